@@ -1,6 +1,6 @@
 # Each replica lacked a lost batch, and the later was not saved
 
-**Partly fixed.** What is left, two batches of one epoch, has a fix that is yet to be tried.
+**Fixed,** first for batches of different epochs, and then [for those of one](#two-batches-of-one-epoch).
 
 Every fragment of two batches was lost, and each of two replicas had read only one. The replica with the earlier batch
 saved a checkpoint. The other could never reach that cut, so [no wait helped](bug-seal-overtakes-the-last-copy.md). It
@@ -39,22 +39,48 @@ that were sent ahead, beside large ones of the oldest epoch, could so keep all o
 counts whole blobs, and feeds fewer such batches early. The test is
 `small_batches_that_are_fed_early_keep_only_so_many_large_blobs_in_memory`.
 
-## What is left
+## Two batches of one epoch
 
-`known_bug_if_each_replica_lacks_a_lost_batch_of_one_epoch_neither_is_saved`. Batches A and B belong to one epoch. One
-replica has fed only A, the other only B, and both have left the caches. Then that epoch cannot be saved, since the job
-is opaque: its state does not give its input back, and two states cannot be merged.
+Batches A and B belong to one epoch. One replica has fed only A, the other only B, and both have left the caches. Then
+that epoch could not be saved, since the job is opaque: its state does not give its input back, and two states cannot be
+merged.
 
-Nor can every batch be held until its epoch ends, since an epoch may be larger than the nodes' memory. And to feed a
+Not every batch can be held until its epoch ends, since an epoch may be larger than the nodes' memory. And to feed a
 batch only once every replica has read it would make a replica wait for a slow one, which is what replicas are to
-prevent. A larger cache only makes this rarer.
+prevent. We first took that for a proof that there is no fix. But it also needs the members of a replica to read their
+shares independently, so that each replica can be ahead in another share.
 
-We first took that for a proof that there is no fix. But it also needs the members of a replica to read their shares
-independently, so that each replica can be ahead in another share, and that is only how they work today.
+**Fix.** A member [holds](../crates/cluster/src/execution/held.rs) each batch that it has fed until all the members of
+*its own* replica have read their shares up to that place in the ledger. It feeds no more while it holds 16 MiB, early
+batches included. The replica whose members have all come furthest has then read every batch that any replica has
+dropped. Any other that was read is still held, and is stored again. No replica waits for another, and a lone replica
+holds only its early batches, as before.
 
-**Left to try.** A member holds each batch that it has fed until all the members of *its own* replica have read their
-shares up to that place in the ledger, and feeds no more while it holds too much. The replica whose members have all
-come furthest has then read every batch that any replica has dropped. Any other that was read is still held, and is
-stored again. That is the rule above, with a place in an epoch instead of a whole epoch. Memory stays bounded, and no
-replica waits for another. But members must tell each other how far they have read, and a slow one would hold up the
-rest of its replica within an epoch, not only at its end.
+Each heartbeat says how far its member has read. Once a member has held 4 MiB in an epoch, the leader's news gives the
+least for its generation. A complete epoch needs no news, so small epochs wait for nothing.
+
+It cannot deadlock. All that a member has fed is before the place that it has read to. So the news frees all that the
+last member holds, and that one goes on. A full member always asks for the news, and what is late or lost is repeated.
+
+**Tests.** `if_each_replica_lacks_a_lost_batch_of_one_epoch_both_are_saved`, and the stories in `held_batches.rs`. The
+first of those also fails if a full member drops its oldest batches instead of waiting.
+
+**Cost,** with several replicas. Heartbeats and their replies have changed. The bound on what is held is the same, but
+it is reached more often. A member that cannot read holds up the rest of its replica within an epoch, and without a
+leader each feeds only 16 MiB more. News takes two heartbeats, in which a member gets through what it may hold and what
+it reads ahead. That limits it to about 100 MiB/s, and in theory to 40 MiB/s if batches are tiny.
+
+These are the seconds until the announcement, in the stories' world, with two replicas of two nodes. Computing takes no
+time there, so this is the worst case. It has not been measured on real machines.
+
+| One epoch | Links | Before | After |
+|---|---|--:|--:|
+| 512 MiB in batches of 1 MiB, sent at 150 MiB/s | unlimited | 3.37 | 3.52 |
+| The same, as fast as the links allow | 1 Gbit/s | 5.84 | 5.84 |
+| 1 GiB, sent at 1,450 MiB/s | unlimited | 0.74 | 2.72 |
+| A replay of 512 MiB, from the restart | 10 Gbit/s | 0.38 | 1.73 |
+| The same | 1 Gbit/s | 2.19 | 2.78 |
+| A replay of 256 MiB in batches of 64 KiB | 1 Gbit/s | 1.45 | 1.95 |
+
+**What it does not cover.** A batch that no member has read, and that has left its taker's cache, has no copy. Nor has
+one that only the furthest replica has, once that fails too.

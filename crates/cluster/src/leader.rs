@@ -270,6 +270,7 @@ impl Leader {
             delays_sealing: (!is_full || cx.state().unreadable_blobs() > 0)
                 && self.delays_sealing(cx, announcer),
             congested,
+            read_to: cx.generations().filter_map(|record| detector.read_to(record)).collect(),
             quarantined: quarantined.map(|(node, _)| node).collect(),
             bottlenecks: Bottleneck::among(&Vec::from_iter(saturated)),
             blocker: detector.blocker(cx),

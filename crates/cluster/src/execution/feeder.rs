@@ -4,24 +4,25 @@
 //! The feeder is a cursor over the ledger's state, not a listener for its events. Live input, a
 //! replay after recovery and a node that caught up from a snapshot are therefore one code path.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_dataflow::Engine;
-use tidewater_ledger::{Batch, BlobId, GenerationRecord, Member, State, Ticket};
+use tidewater_ledger::{Batch, GenerationRecord, Member, State, Ticket};
 use tidewater_progress::{Epoch, Generation, Rank};
 
+use super::held::Held;
 use crate::context::{Context, Waiter};
 use crate::placement::{Plan, rank_of_blob};
+use crate::protocol::{HeartbeatReply, Place};
 
 /// Bounds on what is read ahead of the engine, and the first also on what waits in it for a thread.
 const MAX_QUEUED_BYTES: u64 = 64 << 20;
 const MAX_QUEUED_STEPS: usize = 256;
 
-/// Bounds on what is fed beyond the oldest unfinished epoch. More would only wait in the engine.
+/// A bound on what is fed beyond the oldest unfinished epoch. More would only wait in the engine.
 const MAX_EPOCHS_IN_ENGINE: u64 = 8;
-const MAX_EARLY_BYTES: u64 = 16 << 20;
 
 /// What the ledger says of a closed epoch.
 #[derive(Clone, Copy)]
@@ -38,15 +39,8 @@ pub(super) struct Closed {
 pub(super) struct Trimmed;
 
 enum Step {
-    Feed { batch: Batch, ticket: Ticket, payload: Option<Bytes> },
+    Feed { batch: Batch, place: Place, ticket: Ticket, payload: Option<Bytes> },
     Close(Closed),
-}
-
-/// The last batch that was fed early from a blob. It keeps the whole blob in memory.
-struct Early {
-    epoch: Epoch,
-    blob_bytes: u64,
-    _payload: Bytes,
 }
 
 pub(super) struct Feeder {
@@ -54,13 +48,11 @@ pub(super) struct Feeder {
     members: Vec<Member>,
     rank: Rank,
     live_from: Epoch,
-    /// The next batch to consider: its epoch, and its place in that epoch.
-    cursor: (Epoch, usize),
+    /// The next batch to consider.
+    cursor: Place,
     queue: VecDeque<Step>,
     queued_bytes: u64,
-    /// What was fed to epochs beyond the oldest. If that one lacks a lost batch, the workers can never save
-    /// what they have made of these. The ledger can store one again for as long as it is held here.
-    early: BTreeMap<BlobId, Early>,
+    held: Held,
 }
 
 impl Feeder {
@@ -70,25 +62,25 @@ impl Feeder {
             members: record.members.clone(),
             rank,
             live_from: Plan::of(record).live_from,
-            cursor: (first_epoch, 0),
+            cursor: Place::first(first_epoch),
             queue: VecDeque::new(),
             queued_bytes: 0,
-            early: BTreeMap::new(),
+            held: Held::default(),
         }
     }
 
     /// Moves the cursor over what has been committed, and starts reading this member's share.
     pub fn read_ahead(&mut self, cx: &mut Context) -> Result<(), Trimmed> {
         while self.queued_bytes < MAX_QUEUED_BYTES && self.queue.len() < MAX_QUEUED_STEPS {
-            let (epoch, index) = self.cursor;
+            let place @ Place { epoch, index } = self.cursor;
             if cx.state().builds().is_fenced(epoch) {
                 break;
             }
             let record = cx.state().epoch(epoch).ok_or(Trimmed)?;
             if let Some(batch) = record.batches.get(index) {
-                self.cursor.1 += 1;
+                self.cursor.index += 1;
                 if rank_of_blob(batch.blob, epoch >= self.live_from, &self.members) == self.rank {
-                    self.start_reading(batch.clone(), cx);
+                    self.start_reading(batch.clone(), place, cx);
                 }
             } else if epoch < cx.state().open_epoch() {
                 self.queue.push_back(Step::Close(Closed {
@@ -97,7 +89,7 @@ impl Feeder {
                     is_cut: record.is_bulk_load || record.cut_for == Some(self.generation),
                     live_at: (epoch >= self.live_from).then_some(cx.now),
                 }));
-                self.cursor = (epoch.next(), 0);
+                self.cursor = Place::first(epoch.next());
             } else {
                 break;
             }
@@ -105,11 +97,11 @@ impl Feeder {
         Ok(())
     }
 
-    fn start_reading(&mut self, batch: Batch, cx: &mut Context) {
+    fn start_reading(&mut self, batch: Batch, place: Place, cx: &mut Context) {
         let waiter = Waiter::Runtime(self.generation);
         let ticket = cx.request(waiter, |ledger, now| ledger.read_batch(&batch, now));
         self.queued_bytes += batch.len;
-        self.queue.push_back(Step::Feed { batch, ticket, payload: None });
+        self.queue.push_back(Step::Feed { batch, place, ticket, payload: None });
     }
 
     pub fn read(&mut self, answered: Ticket, bytes: Bytes) {
@@ -130,7 +122,7 @@ impl Feeder {
 
     /// The bytes of input from `first` on that the cursor has not reached, whichever member feeds them.
     pub fn unread_bytes(&self, state: &State, first: Epoch) -> u64 {
-        let (epoch, index) = self.cursor.max((first, 0));
+        let Place { epoch, index } = self.cursor.max(Place::first(first));
         let passed = state.epoch(epoch).into_iter().flat_map(|it| &it.batches).take(index);
         state.batch_bytes_from(epoch) - passed.map(|batch| batch.len).sum::<u64>()
     }
@@ -148,6 +140,20 @@ impl Feeder {
         }
     }
 
+    /// The place before which this member has read all of its share.
+    pub fn read_to(&self) -> Place {
+        let unread = self.queue.iter().find_map(|step| match step {
+            &Step::Feed { place, payload: None, .. } => Some(place),
+            _ => None,
+        });
+        unread.unwrap_or(self.cursor)
+    }
+
+    /// Whether this member wants to hear how far the others have read.
+    pub fn holds_much(&self, cx: &Context) -> bool {
+        cx.config.replicas > 1 && self.held.asks()
+    }
+
     /// Feeds what is ready, as far as the next close, which it returns.
     pub fn feed(
         &mut self,
@@ -155,39 +161,39 @@ impl Feeder {
         engine: &Engine,
         oldest: Epoch,
         paused_after: Option<Epoch>,
-        congested_elsewhere: bool,
+        news: &HeartbeatReply,
     ) -> Option<Closed> {
         let horizon = Epoch(oldest.0 + MAX_EPOCHS_IN_ENGINE);
-        self.early.retain(|_, it| it.epoch > oldest);
-        let mut early_bytes: u64 = self.early.values().map(|it| it.blob_bytes).sum();
+        let congested_elsewhere = news.congested.contains(&self.generation);
+        // A lone replica is always the furthest, and need hold nothing of its oldest epoch.
+        let read_to = match cx.config.replicas {
+            1 => Some(Place::first(oldest.next())),
+            _ => news.read_to.iter().find(|it| it.0 == self.generation).map(|it| it.1),
+        };
         loop {
+            self.held.release(oldest, read_to);
             match self.queue.front()? {
                 &Step::Close(closed) if closed.epoch < horizon => {
                     self.queue.pop_front();
                     engine.close(closed.epoch, closed.is_cut);
                     return Some(closed);
                 }
-                Step::Feed { batch, payload: Some(payload), .. } if batch.epoch < horizon => {
+                Step::Feed { batch, place, payload: Some(payload), .. }
+                    if batch.epoch < horizon =>
+                {
                     // A backlog may be records of later epochs, which only the oldest epoch's completion
                     // can release. So that epoch waits only for what drains by itself.
                     let limit = cx.config.max_backlog_bytes;
                     let must_wait = paused_after.is_some_and(|last| batch.epoch > last)
                         || engine.queued_bytes() as u64 > limit.min(MAX_QUEUED_BYTES)
+                        || self.held.is_full()
                         || (batch.epoch > oldest
-                            && (congested_elsewhere
-                                || engine.backlog_bytes() as u64 > limit
-                                || early_bytes >= MAX_EARLY_BYTES));
+                            && (congested_elsewhere || engine.backlog_bytes() as u64 > limit));
                     if must_wait {
                         return None;
                     }
-                    if batch.epoch > oldest {
-                        let blob_bytes = cx.state().blob_bytes(batch.blob).unwrap_or(batch.len);
-                        let held =
-                            Early { epoch: batch.epoch, blob_bytes, _payload: payload.clone() };
-                        if self.early.insert(batch.blob, held).is_none() {
-                            early_bytes += blob_bytes;
-                        }
-                    }
+                    let blob_bytes = cx.state().blob_bytes(batch.blob).unwrap_or(batch.len);
+                    self.held.add(*place, batch.blob, blob_bytes, payload.clone());
                     engine.feed(&batch.input, batch.epoch, payload.clone());
                     self.queued_bytes -= batch.len;
                     self.queue.pop_front();

@@ -5,6 +5,7 @@
 
 mod cutoff;
 mod feeder;
+mod held;
 mod job_watch;
 mod pause;
 mod recorder;

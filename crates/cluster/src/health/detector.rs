@@ -11,7 +11,7 @@ use super::poor_links::{Reports, delayed_by_losses};
 use crate::checkpoint::{DiskSpace, cost};
 use crate::context::Context;
 use crate::placement::{NodeHealth, Presence, Running, Survey};
-use crate::protocol::{Blocker, Heartbeat, MemberStatus, Position, Signals, Symptom};
+use crate::protocol::{Blocker, Heartbeat, MemberStatus, Place, Position, Signals, Symptom};
 use crate::timing::{LASTING_LOSS, SLOW_LEADER, WAIT_AFTER_LOSS};
 
 pub(crate) struct FailureDetector {
@@ -196,6 +196,13 @@ impl FailureDetector {
             record.members.iter().map(|it| self.member(it.node, generation)?.offers_cut);
         let epoch = offers.next()??;
         offers.all(|other| other == Some(epoch)).then_some(Cut { generation, epoch })
+    }
+
+    /// How far all the members of a generation have read, if one of them wants to know.
+    pub fn read_to(&self, record: &GenerationRecord) -> Option<(Generation, Place)> {
+        self.find_member(record, |it| it.holds_much)?;
+        let statuses = record.members.iter().map(|it| self.member(it.node, record.generation));
+        Some((record.generation, statuses.map(|it| Some(it?.read_to)).min()??))
     }
 
     pub fn is_heartbeat_overdue(&self, cx: &Context, node: NodeId) -> bool {

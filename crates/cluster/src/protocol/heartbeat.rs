@@ -65,6 +65,10 @@ pub(crate) struct MemberStatus {
     /// It is reading or computing something just now.
     pub is_working: bool,
     pub congested: bool,
+    /// It has read all of its share before this place.
+    pub read_to: Place,
+    /// It holds many batches, until it hears that the other members have read as far.
+    pub holds_much: bool,
     /// What it still had to read was trimmed, so its generation can never catch up.
     pub overtaken: bool,
     /// It has long been waiting for one batch or chunk.
@@ -77,6 +81,21 @@ pub(crate) struct MemberStatus {
     pub bytes_per_second: Option<u64>,
     /// From the root of the progress tree alone, while an epoch is stalled.
     pub blocker: Option<Blocker>,
+}
+
+/// A batch's place in the order in which members read the ledger.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub(crate) struct Place {
+    pub epoch: Epoch,
+    pub index: usize,
+}
+
+impl Place {
+    pub fn first(epoch: Epoch) -> Place {
+        Place { epoch, index: 0 }
+    }
 }
 
 /// How far a node has read the ledger, in the two things that other members wait for.
@@ -112,6 +131,8 @@ pub(crate) struct HeartbeatReply {
     pub delays_sealing: bool,
     /// The generations with a congested member, which are to be fed gently.
     pub congested: Vec<Generation>,
+    /// How far all its members have read, for each generation with one that holds much.
+    pub read_to: Vec<(Generation, Place)>,
     /// The nodes that have a quarantined copy.
     pub quarantined: Vec<NodeId>,
     pub bottlenecks: Vec<Bottleneck>,

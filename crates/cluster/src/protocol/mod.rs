@@ -18,7 +18,7 @@ pub use self::announcements::Timing;
 pub(crate) use self::announcements::{horizons, summary, worker_memory_of};
 pub use self::bottleneck::{Bottleneck, Resource};
 pub use self::heartbeat::Blocker;
-pub(crate) use self::heartbeat::{Heartbeat, HeartbeatReply, MemberStatus, Position};
+pub(crate) use self::heartbeat::{Heartbeat, HeartbeatReply, MemberStatus, Place, Position};
 pub use self::lane::Lane;
 pub(crate) use self::loss::{LinkLoss, Loss};
 pub use self::message::{ArrivingAnswer, Message};

@@ -6,6 +6,7 @@ mod busy;
 mod detours;
 mod half_working;
 mod handovers;
+mod held_batches;
 mod hung_disks;
 mod job;
 mod long_answers;

@@ -925,10 +925,8 @@ fn so_it_is_whichever_nodes_took_them_and_whether_or_not_it_has_been_fed() {
     }
 }
 
-/// `journal/bug-each-replica-lacks-a-lost-batch.md` has a rule that is left to try.
 #[test]
-#[should_panic(expected = "the last copy is gone")]
-fn known_bug_if_each_replica_lacks_a_lost_batch_of_one_epoch_neither_is_saved() {
+fn if_each_replica_lacks_a_lost_batch_of_one_epoch_both_are_saved() {
     lose_batches_at_once(&mut with_small_caches(), [(0, 0), (3, 0)]);
 }
 
