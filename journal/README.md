@@ -193,6 +193,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [To call off a handover ended the workers that held the last copy](bug-resume-ends-the-last-copy.md) | Fixed |
 | [A seal overtook a slow replica that held the last copy of a later batch](bug-seal-overtakes-the-last-copy.md) | Fixed |
 | [Each replica lacked a lost batch, and the later was not saved](bug-each-replica-lacks-a-lost-batch.md) | Fixed |
+| [Small batches that were read ahead kept large blobs in memory](bug-read-ahead-keeps-whole-blobs.md) | Fixed |
 | [A checkpoint was sealed though its own chunks were unreadable](bug-unreadable-checkpoint-is-sealed.md) | Fixed |
 | [A new cluster of two nodes had no majority, with no fault](bug-two-nodes-had-no-majority-without-a-fault.md) | Open |
 | [An interrupted handover went on after `resume`](bug-interrupted-handover-outlasts-resume.md) | Partly fixed |

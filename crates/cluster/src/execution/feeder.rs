@@ -4,12 +4,12 @@
 //! The feeder is a cursor over the ledger's state, not a listener for its events. Live input, a
 //! replay after recovery and a node that caught up from a snapshot are therefore one code path.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_dataflow::Engine;
-use tidewater_ledger::{Batch, GenerationRecord, Member, State, Ticket};
+use tidewater_ledger::{Batch, BlobId, GenerationRecord, Member, State, Ticket};
 use tidewater_progress::{Epoch, Generation, Rank};
 
 use super::held::Held;
@@ -18,6 +18,7 @@ use crate::placement::{Plan, rank_of_blob};
 use crate::protocol::{HeartbeatReply, Place};
 
 /// Bounds on what is read ahead of the engine, and the first also on what waits in it for a thread.
+/// A batch that has been read keeps its whole blob in memory, so that is what counts.
 const MAX_QUEUED_BYTES: u64 = 64 << 20;
 const MAX_QUEUED_STEPS: usize = 256;
 
@@ -52,6 +53,9 @@ pub(super) struct Feeder {
     cursor: Place,
     queue: VecDeque<Step>,
     queued_bytes: u64,
+    /// The size of each blob that has batches in the queue, and how many it has.
+    queued_blobs: BTreeMap<BlobId, (u64, usize)>,
+    queued_blob_bytes: u64,
     held: Held,
 }
 
@@ -65,13 +69,15 @@ impl Feeder {
             cursor: Place::first(first_epoch),
             queue: VecDeque::new(),
             queued_bytes: 0,
+            queued_blobs: BTreeMap::new(),
+            queued_blob_bytes: 0,
             held: Held::default(),
         }
     }
 
     /// Moves the cursor over what has been committed, and starts reading this member's share.
     pub fn read_ahead(&mut self, cx: &mut Context) -> Result<(), Trimmed> {
-        while self.queued_bytes < MAX_QUEUED_BYTES && self.queue.len() < MAX_QUEUED_STEPS {
+        while self.queued_blob_bytes < MAX_QUEUED_BYTES && self.queue.len() < MAX_QUEUED_STEPS {
             let place @ Place { epoch, index } = self.cursor;
             if cx.state().builds().is_fenced(epoch) {
                 break;
@@ -101,6 +107,12 @@ impl Feeder {
         let waiter = Waiter::Runtime(self.generation);
         let ticket = cx.request(waiter, |ledger, now| ledger.read_batch(&batch, now));
         self.queued_bytes += batch.len;
+        let (_, batches) = self.queued_blobs.entry(batch.blob).or_insert_with(|| {
+            let blob_bytes = cx.state().blob_bytes(batch.blob).unwrap_or(batch.len);
+            self.queued_blob_bytes += blob_bytes;
+            (blob_bytes, 0)
+        });
+        *batches += 1;
         self.queue.push_back(Step::Feed { batch, place, ticket, payload: None });
     }
 
@@ -192,7 +204,13 @@ impl Feeder {
                     if must_wait {
                         return None;
                     }
-                    let blob_bytes = cx.state().blob_bytes(batch.blob).unwrap_or(batch.len);
+                    let queued = self.queued_blobs.get_mut(&batch.blob).expect("it is queued");
+                    queued.1 -= 1;
+                    let (blob_bytes, batches_left) = *queued;
+                    if batches_left == 0 {
+                        self.queued_blobs.remove(&batch.blob);
+                        self.queued_blob_bytes -= blob_bytes;
+                    }
                     self.held.add(*place, batch.blob, blob_bytes, payload.clone());
                     engine.feed(&batch.input, batch.epoch, payload.clone());
                     self.queued_bytes -= batch.len;

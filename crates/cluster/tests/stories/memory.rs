@@ -1,6 +1,8 @@
 //! A state that grows towards the nodes' memory budgets. Each story says how large the workers are,
 //! and a process measures as large as those that it holds.
 
+use std::time::Duration;
+
 use std::sync::Arc;
 
 use tidewater_cluster::ledger::{self, Availability, Resize};
@@ -419,4 +421,33 @@ fn small_batches_that_are_fed_early_keep_only_so_many_large_blobs_in_memory() {
     // It reads 256 batches ahead, 64 blobs make 16 MiB, and the cache has room for 16.
     let held = BLOBS - world.node(0).status().unreadable_blobs as u64;
     assert!((256 + 60..=256 + 64 + 16).contains(&held), "{held} blobs are held");
+}
+
+/// Nor does what is read ahead, which here would be more than the node's whole budget.
+#[test]
+fn small_batches_that_are_read_ahead_keep_only_so_many_large_blobs_in_memory() {
+    const BLOBS: u64 = 200;
+    let mut world = World::running(job::hearing_closes(), 2, |config| {
+        config.checkpoints.every_bytes_per_node = 1 << 30;
+        config.ledger.max_pending_bytes = 16 << 20;
+        config.memory_budget = 256 << 20;
+    });
+    world.run_for(seconds(5));
+    for pair in 0..BLOBS {
+        let small = NewBatch { epoch: Some(Epoch(1)), ..job::ballast_of(1, 2 * pair) };
+        let answers =
+            world.submit_at_once(vec![(0, small), (0, job::ballast_of(1536, 2 * pair + 1))]);
+        assert!(answers.iter().all(Result::is_ok), "{pair}: {answers:?}");
+        world.run_for(Duration::from_millis(100));
+    }
+    assert_eq!(world.node(0).ledger().state().copies_in_use().count() as u64, BLOBS);
+    world.slow_down(1, u64::MAX, 1);
+    world.close_empty_epochs(0, 2);
+    world.run_for(seconds(1));
+    (0..2).for_each(|node| world.delete_fragments(node));
+    // The losses are listed 8 MiB at a time.
+    world.run_for(seconds(180));
+    // It reads 64 MiB ahead and holds 16, each with one more blob, and the cache has room for 4.
+    let held = (BLOBS - world.node(0).status().unreadable_blobs as u64) * 3 / 2;
+    assert!((64..=64 + 16 + 3 + 4).contains(&held), "{held} MiB are held");
 }
