@@ -244,7 +244,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [With a longer `election_timeout`, a connected majority never elected a leader](bug-no-election-with-longer-timeout.md) | Fixed |
 | [No leader was elected after one death while the cluster grew](bug-no-leader-after-death-while-growing.md) | Fixed |
 | [A node that was cut off from the leader alone served nothing](bug-node-cut-off-from-the-leader-serves-nothing.md) | Fixed |
-| [A resumed node took an old answer that had waited at a relay](bug-resumed-node-takes-an-old-answer-from-a-relay.md) | Partly fixed |
+| [A resumed node took an old answer that had waited at a relay](bug-resumed-node-takes-an-old-answer-from-a-relay.md) | Fixed |
 | [Rot in a log could go unseen for over 10 s](bug-rot-in-a-log-is-found-late.md) | Fixed |
 | [The mark on a linked log could damage it](bug-mark-on-a-linked-log-damages-it.md) | Fixed |
 | [A node that is no member could hide that another was resumed](bug-stranger-hides-a-resumed-node.md) | Fixed |

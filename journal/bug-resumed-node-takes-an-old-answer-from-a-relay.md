@@ -1,6 +1,6 @@
 # A resumed node took an old answer that had waited at a relay
 
-**Partly fixed.**
+**Fixed.**
 
 **How it showed,** in stories. A node with a [detour](bug-node-cut-off-from-the-leader-serves-nothing.md) asked the
 leader for its commit, and was put back to a snapshot from before that. The relay still had the answer queued. The node
@@ -17,17 +17,17 @@ between the same two nodes has come over the same connection.
 well. A question to the leader now also has 20 bits of its deadline in nanoseconds, which the answer must repeat. They
 would match by chance once in a million times.
 
-**The tests** are the three of a resumed node in the cluster's `detours.rs`, which all failed before.
+**An entry can wait at a corner too.** A resumed node was exposed by an entry of its own only if that differed from the
+request that now had its serial. So if a client repeated the very request that the node had forgotten, the old entry
+answered it: a part was told that it had left, and its later idle vote stood. A request's serial now has the same kind
+of mark, and an entry with another mark exposes the node. No entry is longer, but the log's format has changed. The
+state ignores marks: in a first attempt it did not, and so applied a resumed node's request under a number that had been
+used.
+
+**The tests** are the four of a resumed node in the cluster's `detours.rs`, which all failed before.
 
 **The cost.** An envelope is a byte longer. After a relay reconnects or restarts, what it is given is lost until the
 next hello, for up to 0.2 s. A hello can wait in a queue too, and then shows only what its sender had heard when it made
 it.
 
-A run's tickets must stay below 2⁴⁴, which is over five years at 100,000 requests a second.
-
-**Open.** An entry can wait at a corner too. A resumed node gives out the same serials again, and is exposed by an entry
-of its own only if that differs from the request that now has its serial. So if a client repeats the very request that
-the node has forgotten, the old entry answers it. That is wrong if another request has undone it since: a part was told
-that it had left, and its later idle vote stood. No read is answered in this way, so the node still names no epoch as
-the latest. To put a mark like a question's into each request is left to try, and would change the log's format.
-`known_bug_a_resumed_node_takes_an_old_entry_for_a_request_that_it_repeats`
+A run's tickets and requests must stay below 2⁴⁴, which is over five years at 100,000 requests a second.

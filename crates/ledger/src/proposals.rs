@@ -1,7 +1,8 @@
 //! This node's requests on their way through the log.
 //!
 //! A request is sent to the leader again and again until this node applies it or gives up. The
-//! state applies each serial number at most once, so its first outcome is its only one.
+//! state applies each number at most once, so its first outcome is its only one. A serial is
+//! the request's number with its [mark](crate::marks), so no other request's entry can answer it.
 //!
 //! A deposed leader may still hold a copy, though, and a salvage of its log would apply an unpinned
 //! batch from that. So such a batch is called refused only if this node is still in the term in which
@@ -11,6 +12,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::marks::{marked, unmarked};
 use crate::message::Body;
 use crate::outbox::Outbox;
 use crate::state::{Action, Command, Outcome};
@@ -30,9 +32,10 @@ struct Pending {
 
 #[derive(Default)]
 pub(crate) struct Proposals {
+    /// By number.
     pending: BTreeMap<u64, Pending>,
-    next_serial: u64,
-    /// Requests from this serial on have not been sent to `leader`.
+    next_number: u64,
+    /// Requests from this number on have not been sent to `leader`.
     unsent: u64,
     leader: Option<NodeId>,
     /// The oldest request and since when it has been the oldest, or was last resent.
@@ -54,8 +57,8 @@ impl Proposals {
             return last.tickets.extend(tickets);
         }
         self.pending
-            .insert(self.next_serial, Pending { action, tickets, deadline, first_term: None });
-        self.next_serial += 1;
+            .insert(self.next_number, Pending { action, tickets, deadline, first_term: None });
+        self.next_number += 1;
     }
 
     /// Sends whatever `leader` has not been sent.
@@ -64,32 +67,35 @@ impl Proposals {
             (self.leader, self.unsent) = (leader, 0);
         }
         let (Some(leader), Some(&floor)) = (leader, self.pending.keys().next()) else { return };
-        let request = |(&serial, pending): (&u64, &mut Pending)| {
+        let request = |(&number, pending): (&u64, &mut Pending)| {
             pending.first_term.get_or_insert(term);
+            let serial = marked(number, pending.deadline);
             Command::Request { origin, serial, floor, action: pending.action.clone() }
         };
         let commands: Vec<_> = self.pending.range_mut(self.unsent..).map(request).collect();
-        self.unsent = self.next_serial;
+        self.unsent = self.next_number;
         if !commands.is_empty() {
             out.send(leader, Body::Propose(commands));
         }
     }
 
     /// Whether any of `commands` is a request in the name of this `run` that it does not remember
-    /// making. It would then take the outcome of that request for the outcome of a new one.
+    /// making. No outcome may then be [settled](Self::settle), as it could be taken for a new one's.
     pub fn has_forgotten_any(&self, run: Member, commands: &[Command]) -> bool {
         commands.iter().any(|command| match command {
             Command::Request { origin, serial, action, .. } if *origin == run => {
-                let differs = self.pending.get(serial).is_some_and(|it| it.action != *action);
-                *serial >= self.next_serial || differs
+                let number = unmarked(*serial);
+                let differs =
+                    |it: &Pending| marked(number, it.deadline) != *serial || it.action != *action;
+                number >= self.next_number || self.pending.get(&number).is_some_and(differs)
             }
             _ => false,
         })
     }
 
     /// Answers a request that this node, which is now in `term`, has just applied.
-    pub fn settle(&mut self, serial: u64, outcome: Outcome, term: u64, out: &mut Outbox) {
-        let Some(Pending { action, tickets, first_term, .. }) = self.pending.remove(&serial) else {
+    pub fn settle(&mut self, number: u64, outcome: Outcome, term: u64, out: &mut Outbox) {
+        let Some(Pending { action, tickets, first_term, .. }) = self.pending.remove(&number) else {
             return;
         };
         match outcome {

@@ -176,7 +176,10 @@ mod tests {
     fn the_new_nodes_alone_do_not_commit_the_entry_that_ends_a_joint_stage() {
         let (node, settings) = (NodeId(1), Default::default());
         let origin = Member { node, incarnation: Incarnation(1) };
-        let request = |serial, action| Command::Request { origin, serial, floor: 0, action };
+        let request = |number, action| {
+            let serial = crate::marks::marked(number, Default::default());
+            Command::Request { origin, serial, floor: 0, action }
+        };
         let resize = Resize { add: vec![], remove: vec![NodeId(0), NodeId(2)] };
         let entries = [
             Command::Start { node, nonce: 0, replaces: None, settings },

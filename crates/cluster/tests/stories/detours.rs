@@ -272,10 +272,8 @@ fn nor_does_a_resumed_node_take_an_old_answer_from_a_corner_of_the_grid() {
     assert_eq!(world.answer(node, ticket), None, "that was said before it asked");
 }
 
-/// See `journal/bug-resumed-node-takes-an-old-answer-from-a-relay.md`.
 #[test]
-#[should_panic(expected = "acknowledged a vote that was not cast")]
-fn known_bug_a_resumed_node_takes_an_old_entry_for_a_request_that_it_repeats() {
+fn a_resumed_node_takes_no_old_entry_for_a_request_that_it_repeats() {
     let [mut world, mut twin] = [(); 2].map(|()| World::new(4, LAYOUTS[1]));
     [&mut world, &mut twin].into_iter().for_each(|world| world.run_for(seconds(5)));
     let (leader, node) = (world.leader(0), 3 - world.leader(0));

@@ -14,6 +14,7 @@ use std::mem;
 use std::time::Duration;
 
 use super::driver::RaftDriver;
+use crate::marks::{marked, unmarked};
 use crate::message::{Envelope, Kind, RaftMessage, ReadId};
 use crate::node_set::NodeSet;
 use crate::outbox::Outbox;
@@ -22,14 +23,6 @@ use crate::{Config, Failure, Incarnation, Membership, NodeId, Reply, Ticket};
 
 /// In the question of a run that has no incarnation yet. Its nonce stands in for the ticket.
 const STARTING: Incarnation = Incarnation(0);
-
-/// A run that is resumed from a snapshot gives out the same tickets again, so a question has its
-/// ticket times this prime, plus what that leaves of its deadline in nanoseconds.
-const MARKS: u64 = 1_048_573;
-
-fn marked(ticket: Ticket, deadline: Duration) -> u64 {
-    ticket.0 * MARKS + deadline.as_nanos() as u64 % MARKS
-}
 
 /// This node's reads. One question to the leader speaks for all that began before it.
 #[derive(Default)]
@@ -64,8 +57,8 @@ impl Reader {
         if self.starting == Some((id, false)) {
             self.starting = Some((id, true));
         } else if Some(id.run) == self.run {
-            let ticket = Ticket(id.ticket / MARKS);
-            if self.reads.get(&ticket).is_some_and(|it| marked(ticket, it.0) == id.ticket) {
+            let ticket = Ticket(unmarked(id.ticket));
+            if self.reads.get(&ticket).is_some_and(|it| marked(ticket.0, it.0) == id.ticket) {
                 let covered = self.reads.range_mut(..=ticket);
                 covered.for_each(|(_, (_, index))| _ = index.get_or_insert(commit));
             }
@@ -83,7 +76,7 @@ impl Reader {
             && let Some((&last, &(deadline, None))) = self.reads.last_key_value()
         {
             self.asked = Some((last, leader));
-            let kind = Kind::AskCommit(ReadId { run, ticket: marked(last, deadline) });
+            let kind = Kind::AskCommit(ReadId { run, ticket: marked(last.0, deadline) });
             out.send(leader, RaftMessage { term, kind });
         }
     }

@@ -24,7 +24,8 @@ pub(crate) enum Command {
     AdvanceMembership { version: u64 },
     /// Records a node's start. `replaces` keeps a late copy from undoing a later start.
     Start { node: NodeId, nonce: u64, replaces: Option<Incarnation>, settings: ClusterSettings },
-    /// Something that `origin` waits for. It no longer waits for serials below `floor`.
+    /// Something that `origin` waits for. It no longer waits for those numbered below `floor`.
+    /// The serial is [marked](crate::marks), but the mark is for `origin` alone to heed.
     Request { origin: Member, serial: u64, floor: u64, action: Action },
     /// These nodes have synced the log through a committed entry. The leader adds one to each entry.
     Synced { through: Position, nodes: NodeSet },

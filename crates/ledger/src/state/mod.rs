@@ -525,6 +525,7 @@ impl State {
                 }
             }
             Command::Request { origin, serial, floor, action } => {
+                let serial = crate::marks::unmarked(serial);
                 if self.runs.admit(origin, serial, floor) {
                     let outcome = self.act(action, at, changes);
                     self.seal_if_whole(changes);
