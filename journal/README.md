@@ -196,7 +196,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Small batches that were read ahead kept large blobs in memory](bug-read-ahead-keeps-whole-blobs.md) | Fixed |
 | [A checkpoint was sealed though its own chunks were unreadable](bug-unreadable-checkpoint-is-sealed.md) | Fixed |
 | [A new cluster of two nodes had no majority, with no fault](bug-two-nodes-had-no-majority-without-a-fault.md) | Open |
-| [An interrupted handover went on after `resume`](bug-interrupted-handover-outlasts-resume.md) | Partly fixed |
+| [An interrupted handover went on after `resume`](bug-interrupted-handover-outlasts-resume.md) | Fixed |
 | [A job change waited for good for a broken replica](bug-job-change-waits-for-a-broken-replica.md) | Fixed |
 | [On full disks, the replica that is to make room first waits 20 s for another](bug-saver-gives-another-replica-a-head-start.md) | Fixed |
 | [A follower that was far behind caught up at two entries a sync](bug-follower-far-behind-catches-up-slowly.md) | Fixed |

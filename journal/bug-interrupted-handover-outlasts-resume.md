@@ -1,6 +1,6 @@
 # An interrupted handover went on after `resume`
 
-**Partly fixed.**
+**Fixed.**
 
 **How it showed.** An outside check killed `upgrade` or `change-job` before it had printed anything, and ran `resume`.
 That exited with 0, and named the old build. But under load the handover went on in 7 cases of 13, and every old node
@@ -12,7 +12,12 @@ before it goes to the ledger, and did so even if its client had gone. `resume` f
 **The fix.** A request that is held back is dropped when its client hangs up. The test is
 `a_handover_that_is_interrupted_while_it_is_held_back_does_not_outlast_a_resume`. It costs nothing.
 
-**Open.** If the node does not see the hang-up, as when the operator's machine is cut off, the request still waits its 5
-s. And one that has just gone to the ledger may commit after the `resume`, as it always could. Left to try: the ledger
-counts resumes, and refuses a request that was made before the latest.
-`known_bug_a_handover_whose_command_vanishes_unseen_outlasts_a_resume`
+**That left two cases.** If the node did not see the hang-up, as when the operator's machine was cut off, the request
+still waited its 5 s. And one that had just gone to the ledger could commit after the `resume`, as it always could. So
+the ledger counts resumes. A request has the count that its node knew when it came, and is refused if there has been
+another since. The tests are `a_handover_whose_command_vanishes_unseen_does_not_outlast_a_resume` and the one after it.
+
+**The cost.** A request in the log, and a snapshot, are 8 bytes longer, which changes both formats. A node that has yet
+to apply a `resume` refuses a handover that is asked for after it. That is a `503`, which the commands repeat.
+
+A request counts from when a node reads it. One that the network delivers only after the `resume` is a new one.

@@ -181,7 +181,7 @@ and five held only with `vouch` or `replace-keys`.
 
 | Violation | Since |
 |---|---|
-| After a handover's command was killed, `resume` exited with 0, but in 7 cases of 13 the handover went on, and the old nodes stopped. | [Partly fixed](bug-interrupted-handover-outlasts-resume.md) |
+| After a handover's command was killed, `resume` exited with 0, but in 7 cases of 13 the handover went on, and the old nodes stopped. | [Fixed](bug-interrupted-handover-outlasts-resume.md) |
 
 The case of the last copy was changed to follow the runbook, now that a handover is refused at once. It still fails on
 cd2874f. One lead was not followed up: with every `openat` delayed by 150 ms on all nodes, an earlier build seemed to

@@ -78,8 +78,13 @@ pub struct NewBuild {
 /// A step that concerns builds or the job's failure. Each is safe to repeat.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum BuildStep {
-    /// From an operator: hand over to this build.
-    Request(NewBuild),
+    /// From an operator: hand over to another build, unless it has been called off in the meantime.
+    Request {
+        /// What is asked for.
+        new: NewBuild,
+        /// The [count of resumes](crate::Builds::resumes) when the operator asked.
+        resumes: u64,
+    },
     /// From an operator: call off any handover, and let the old build try every epoch again.
     Resume,
     /// From a member: its generation cannot go on.

@@ -239,6 +239,11 @@ pub enum Failure {
     /// The cluster will not hand over to another build in that way.
     #[error(transparent)]
     Build(BuildObjection),
+    /// The handover was asked for before the latest resume, as far as the node that was asked knew.
+    #[error(
+        "a `resume` has overtaken this request for a handover; ask again if it is still wanted"
+    )]
+    CalledOff,
     /// The data is behind the sealed checkpoint.
     #[error("the data has been trimmed; start from the latest checkpoint")]
     Trimmed,

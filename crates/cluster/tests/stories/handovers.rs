@@ -154,11 +154,19 @@ fn a_handover_that_is_interrupted_while_it_is_held_back_does_not_outlast_a_resum
     interrupt_and_resume(true);
 }
 
-/// See `journal/bug-interrupted-handover-outlasts-resume.md`.
 #[test]
-#[should_panic(expected = "the handover went on")]
-fn known_bug_a_handover_whose_command_vanishes_unseen_outlasts_a_resume() {
+fn a_handover_whose_command_vanishes_unseen_does_not_outlast_a_resume() {
     interrupt_and_resume(false);
+}
+
+#[test]
+fn a_handover_that_a_resume_has_overtaken_is_refused_and_may_be_asked_for_again() {
+    let mut world = with_input(3);
+    world.slow_checks(seconds(1) / 2);
+    let ticket = world.act(0, |node, now| node.change_build(Some(JOB_CHANGE), now));
+    world.request(1, |node, now| node.change_build(None, now)).unwrap();
+    assert_eq!(world.request(0, |_, _| ticket), Err(Failure::Ledger(ledger::Failure::CalledOff)));
+    ask(&mut world, JOB_CHANGE).unwrap();
 }
 
 #[test]

@@ -44,6 +44,8 @@ pub struct Builds {
     pub failure: Option<JobFailure>,
     /// Why the last upgrade was undone, until another handover is asked for.
     pub rejection: Option<String>,
+    /// How often an operator has resumed. That also calls off the requests that are still on their way.
+    pub resumes: u64,
     /// How many checkpoints have ended in the job's failure since one was sealed, and the first epoch
     /// after that one.
     failed_saves: (u8, Epoch),
@@ -78,7 +80,7 @@ impl Builds {
     /// job change's do, and a trial's will once it has passed.
     pub fn may_end_last_copy(&self, step: &BuildStep) -> bool {
         match step {
-            BuildStep::Request(new) => !self.has_granted(*new),
+            BuildStep::Request { new, .. } => !self.has_granted(*new),
             BuildStep::Resume => self.handover.is_some(),
             BuildStep::Failed(..) | BuildStep::Passed(_) => false,
         }
@@ -98,8 +100,11 @@ impl Builds {
         context: &mut Context,
     ) -> Result<(), BuildObjection> {
         match step {
-            BuildStep::Request(new) => return self.request_build(new, context),
-            BuildStep::Resume => self.resume(context),
+            BuildStep::Request { new, .. } => return self.request_build(new, context),
+            BuildStep::Resume => {
+                self.resumes += 1;
+                self.resume(context);
+            }
             BuildStep::Failed(generation, failure) => self.fail(generation, failure, context),
             BuildStep::Passed(generation) => {
                 if context.generations.is_running(generation) && self.is_on_trial() {

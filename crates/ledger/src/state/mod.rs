@@ -63,8 +63,8 @@ use crate::node_set::NodeSet;
 use crate::placement::{Placement, fragments_needed, is_readable_by};
 use crate::position::Position;
 use crate::{
-    BlobId, ClusterId, Computed, Cut, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member, NewBatch,
-    NewGeneration, NodeId, Reply, Room, Urgency,
+    BlobId, BuildStep, ClusterId, Computed, Cut, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member,
+    NewBatch, NewGeneration, NodeId, Reply, Room, Urgency,
 };
 
 /// All that the cluster has agreed on, as far as one node has applied it.
@@ -601,6 +601,9 @@ impl State {
                 Ok(())
             }
             Action::Resize(resize) => self.resize(resize, at, changes),
+            Action::Build(BuildStep::Request { resumes, .. }) if resumes < self.builds.resumes => {
+                Err(Failure::CalledOff)
+            }
             Action::Build(step)
                 if self.unreadable_blobs() > 0 && self.builds.may_end_last_copy(&step) =>
             {

@@ -12,13 +12,17 @@ fn take(world: &mut World, step: BuildStep) -> Answer {
     world.call(0, |ledger, now| ledger.take_build_step(step, now))
 }
 
+fn ask(world: &mut World, new: NewBuild) -> Answer {
+    let resumes = world.ledger(0).state().builds().resumes;
+    take(world, BuildStep::Request { new, resumes })
+}
+
 /// No node would ever save it, and no other checkpoint could be planned.
 #[test]
 fn no_checkpoint_is_planned_for_a_generation_that_has_just_been_stopped() {
     let mut world = World::new(3);
     start_generation(&mut world, None).unwrap();
-    take(&mut world, BuildStep::Request(NewBuild { gives_equal_answers: false, ..UPGRADE }))
-        .unwrap();
+    ask(&mut world, NewBuild { gives_equal_answers: false, ..UPGRADE }).unwrap();
     let late = world.call(0, |ledger, now| ledger.plan_checkpoint(Generation(1), now));
     assert_eq!(late, Err(Failure::Superseded));
 }
@@ -31,11 +35,11 @@ fn a_bulk_load_that_the_old_build_will_never_compute_does_not_bar_an_upgrade() {
     world.close(0, 1).unwrap();
     assert_eq!(world.ledger(0).state().unsaved_bulk_load(), Some(Epoch(1)));
     let nothing = Err(Failure::Build(BuildObjection::NothingToCompare));
-    assert_eq!(take(&mut world, BuildStep::Request(UPGRADE)), nothing, "saving it trims all");
+    assert_eq!(ask(&mut world, UPGRADE), nothing, "saving it trims all");
 
     let giving_up = NewBuild { give_up: Some(Epoch(1)), ..UPGRADE };
-    assert_eq!(take(&mut world, BuildStep::Request(giving_up)), Ok(Reply::Done));
-    assert_eq!(take(&mut world, BuildStep::Request(UPGRADE)), Ok(Reply::Done), "it is fenced off");
+    assert_eq!(ask(&mut world, giving_up), Ok(Reply::Done));
+    assert_eq!(ask(&mut world, UPGRADE), Ok(Reply::Done), "it is fenced off");
 }
 
 #[test]
@@ -52,7 +56,7 @@ fn an_epoch_is_announced_once_when_closed_and_only_by_a_run_that_goes_on_and_has
     assert_eq!(record(&mut world, Computed { epoch: Epoch(0), ..next }), Some((0, 0)));
     let follows = Chain::default().extended(1, 1);
     assert_eq!(record(&mut world, Computed { follows, ..next }), Some((0, 0)));
-    take(&mut world, BuildStep::Request(NewBuild { give_up: Some(Epoch(1)), ..UPGRADE })).unwrap();
+    ask(&mut world, NewBuild { give_up: Some(Epoch(1)), ..UPGRADE }).unwrap();
     assert_eq!(record(&mut world, next), Some((0, 0)), "it has been given up");
 }
 
@@ -60,9 +64,8 @@ fn an_epoch_is_announced_once_when_closed_and_only_by_a_run_that_goes_on_and_has
 #[test]
 fn an_announced_epoch_is_given_up_only_if_a_handover_may_be_stuck_in_its_replay() {
     let change = NewBuild { gives_equal_answers: false, ..UPGRADE };
-    let give_up = |world: &mut World, epoch| {
-        take(world, BuildStep::Request(NewBuild { give_up: Some(Epoch(epoch)), ..change }))
-    };
+    let give_up =
+        |world: &mut World, epoch| ask(world, NewBuild { give_up: Some(Epoch(epoch)), ..change });
     let too_late = |epoch| Err(Failure::Build(BuildObjection::Announced(Epoch(epoch))));
     let mut world = World::new(3);
     (0..2).for_each(|epoch| finish(&mut world, epoch));
@@ -78,7 +81,7 @@ fn an_announced_epoch_is_given_up_only_if_a_handover_may_be_stuck_in_its_replay(
     assert_eq!(give_up(&mut world, 1), too_late(1), "the job has halted at a later one");
 
     take(&mut world, BuildStep::Resume).unwrap();
-    take(&mut world, BuildStep::Request(change)).unwrap();
+    ask(&mut world, change).unwrap();
     announce(&mut world).unwrap();
     assert_eq!(give_up(&mut world, 2), too_late(2), "it was only slow");
     assert_eq!(give_up(&mut world, 1), Ok(Reply::Done));

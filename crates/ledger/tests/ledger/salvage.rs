@@ -252,7 +252,11 @@ fn the_build_and_its_handover_are_kept_and_so_is_what_was_announced() {
     let mut old = with_history(3);
     let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None };
     let request = |world: &mut World, new| {
-        world.call(0, |ledger, now| ledger.take_build_step(BuildStep::Request(new), now)).unwrap()
+        world
+            .call(0, |ledger, now| {
+                ledger.take_build_step(BuildStep::Request { new, resumes: 0 }, now)
+            })
+            .unwrap()
     };
     announce(&mut old).unwrap();
     request(&mut old, new);
@@ -269,7 +273,8 @@ fn a_trial_is_called_off_if_the_salvage_leaves_it_nothing_to_compare() {
     announce(&mut old).unwrap();
     let previous = old.ledger(0).state().builds().current;
     let new = NewBuild { build: Build(7), gives_equal_answers: true, give_up: None };
-    old.call(0, |ledger, now| ledger.take_build_step(BuildStep::Request(new), now)).unwrap();
+    old.call(0, |ledger, now| ledger.take_build_step(BuildStep::Request { new, resumes: 0 }, now))
+        .unwrap();
     // The checkpoint is of epoch 0, so the trial replays epochs 1 and 2.
     for (missing, build, fence) in [(2, Build(7), Some(Epoch(2))), (1, previous, None)] {
         let (world, _) = salvage(&disks_without(&mut old, missing), 3, false).unwrap();
@@ -639,7 +644,10 @@ fn a_handover_does_not_keep_closed_the_epoch_of_a_pinned_batch_that_is_missing()
         (0..4).for_each(|epoch| send_and_close(&mut old, epoch));
         (0..2).for_each(|epoch| finish(&mut old, epoch));
         let new = NewBuild { build: Build(7), gives_equal_answers, give_up: None };
-        old.call(0, |ledger, now| ledger.take_build_step(BuildStep::Request(new), now)).unwrap();
+        old.call(0, |ledger, now| {
+            ledger.take_build_step(BuildStep::Request { new, resumes: 0 }, now)
+        })
+        .unwrap();
         let (mut world, _) = salvage(&disks_without(&mut old, 2), 3, false).unwrap();
         assert!(world.ledger(0).state().builds().fence <= Some(Epoch(2)));
         (0..4).for_each(|epoch| send_and_close(&mut world, epoch));
@@ -651,7 +659,8 @@ fn a_job_change_ends_if_the_salvage_leaves_the_old_build_nothing_to_save() {
     let mut old = World::new(5);
     (0..2).for_each(|epoch| send_and_close(&mut old, epoch));
     let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None };
-    old.call(0, |ledger, now| ledger.take_build_step(BuildStep::Request(new), now)).unwrap();
+    old.call(0, |ledger, now| ledger.take_build_step(BuildStep::Request { new, resumes: 0 }, now))
+        .unwrap();
     let (mut world, _) = salvage(&disks_without(&mut old, 0), 3, false).unwrap();
     start_generation(&mut world, None).unwrap();
     let state = world.ledger(0).state();
