@@ -7,7 +7,7 @@ use crate::state::Start;
 use crate::{ClusterId, Config, Incarnation, NodeId};
 
 /// The version of all that the ledger stores.
-const FORMAT: u32 = 13;
+const FORMAT: u32 = 14;
 
 /// The most unrecorded starts to remember. One that is dropped can only make a disk look old.
 const MAX_STARTS: usize = 1024;

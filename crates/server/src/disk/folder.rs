@@ -16,7 +16,7 @@ use crate::durable;
 use crate::timings::RETRY_READS_FOR;
 
 /// The version of every file in a data folder, and every record in them. Raise it when any changes.
-pub const DISK_FORMAT: u32 = 14;
+pub const DISK_FORMAT: u32 = 15;
 /// Up to this much of what ext4 calls free is for its own use, and not even root can have it.
 const KEPT_FROM_ROOT_BYTES: u64 = 16 << 20;
 
