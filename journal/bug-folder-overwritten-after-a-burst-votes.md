@@ -1,6 +1,6 @@
 # A folder that was overwritten in place after a burst of writes lost batches
 
-**Fixed** for a folder. The log's file alone can still be put back by one write, after a power cut.
+**Fixed** for a folder. On a slow disk, the log's file alone can still be put back by one write, after a power cut.
 
 **How it showed,** on real processes, in a check from outside. A node was backed up, wrote nothing for a second, and
 then helped to acknowledge nine batches and announce an epoch, all within 60 ms. Its files were overwritten with the
@@ -47,18 +47,23 @@ With syncs of 1.2 s, a restart of the leader took 19.3 s, and then 19.7. A log w
 copy, unless its node is running: that stops, and mends it. A tool that copies the folder of a running node may report
 that the witness has vanished. The stamp's format changed.
 
-**What lost.** Syncing the log first and the name afterwards leaves nothing open, but that restart then took 35.6 s,
-which breaks the promise of 30. The change time cannot be forged, but a `chown` of every volume would make copies of a
+**The log alone, by one write.** The name without the older id was synced only by the next write, so a power cut could
+bring the older id back, and with it hide a log that was put back alone. That name is now synced before the write is
+confirmed, unless the write has already taken 500 ms. The test is
+`nor_the_name_that_exposes_a_log_which_is_put_back_alone_by_one_write`. It [costs](cost-of-the-fixes.md) a second round
+of syncs in each write.
+
+**What lost.** Two rounds on every disk leave nothing open, but that restart then took 35.6 s, which breaks the promise
+of 30. The change time cannot be forged, but a `chown` of every volume would make copies of a
 majority. A new file for each write is told from the last only once the kernel's clock has ticked.
 
 ## What is left
 
-A restore leaves no trace if it puts back the log but leaves the witness as it is, and undoes just one write, and a
-power cut came after that write and before the next sync.
+A restore leaves no trace if it puts back the log but leaves the witness as it is, and undoes just one write, and that write's syncs took 500 ms or its last one failed, and a power cut came before the next.
 `known_bug_a_log_that_is_put_back_alone_by_one_write_after_a_power_cut_is_no_copy` shows it.
 
 Assume that (1) a write waits for one round of syncs, as slow disks require; (2) a power cut during that round may keep
-any part of what it syncs; and (3) change times say nothing. Whatever a write leaves outside the log by the time that it
+any part of what it syncs; and (3) change times say nothing, since a `chown` of the folder, which often follows a restore, renews them all. Whatever a write leaves outside the log by the time that it
 is confirmed, it syncs in that round. By (2), a power cut can keep all of that and nothing of the write, and the node
 must then vote. By (3), it sees the same if the write was confirmed, the power was cut, and the log was put back.
 

@@ -1,5 +1,6 @@
 // Preloaded into a command, this writes to the file $SYNCED what each of its syncs made durable:
 // "INODE SIZE" for a file, and "FOLDER'S-INODE/NAME INODE" for each name in a folder.
+// If $SYNCS_ARE_FREE is set, they never wait for the real disk.
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <fcntl.h>
@@ -23,5 +24,7 @@ int fsync(int fd) {
         fprintf(synced, "%lu %ld\n", it.st_ino, it.st_size);
     }
     fclose(synced);
-    return syscall(SYS_fsync, fd);
+    return getenv("SYNCS_ARE_FREE") ? 0 : syscall(SYS_fsync, fd);
 }
+
+int fdatasync(int fd) { return getenv("SYNCS_ARE_FREE") ? 0 : syscall(SYS_fdatasync, fd); }

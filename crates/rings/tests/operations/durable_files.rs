@@ -5,7 +5,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
 
-use crate::program::Site;
+use reqwest::Method;
+
+use crate::program::{Site, status};
 
 fn watched_site() -> Site {
     let site = Site::new();
@@ -75,4 +77,27 @@ fn nor_any_of_a_folder_that_was_copied_without_a_sync_once_its_node_is_ready() {
     for path in segments.into_iter().chain([folder.join("owner"), fragments, folder]) {
         assert_durable(&site, &path);
     }
+}
+
+/// While the witness names the write before too, a log that is put back by one write agrees with it.
+#[test]
+fn nor_the_name_that_exposes_a_log_which_is_put_back_alone_by_one_write() {
+    let site = watched_site();
+    site.run("init c --nodes 1 --workers 1 --port PORT --epoch-every manual");
+    let environment = [("LD_PRELOAD", "./watch.so"), ("SYNCED", "synced"), ("SYNCS_ARE_FREE", "")];
+    let node = site.node_with(0, &environment);
+    site.wait_until_ready(0);
+    for epoch in 0..10 {
+        let close = site.request(0, Method::POST, &format!("/v1/epochs/{epoch}/close"));
+        assert_eq!(status(close), 200);
+    }
+    drop(node);
+
+    let synced = fs::read_to_string(site.path("synced")).unwrap();
+    let names = synced.split(['/', ' ']).filter_map(|it| it.strip_prefix("witness-"));
+    let (ended, begun): (Vec<_>, Vec<_>) =
+        names.filter_map(|it| it.split_once('-')).partition(|(durable, last)| durable == last);
+    let left_open = begun.iter().filter(|&&(_, last)| !ended.contains(&(last, last))).count();
+    // The kill may have cut one write short, and a busy machine can make another look slow.
+    assert!(begun.len() >= 10 && left_open <= 3, "{left_open} of {} writes", begun.len());
 }

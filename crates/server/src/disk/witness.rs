@@ -10,17 +10,19 @@
 //! undoes, the name and the log share an id. A log that is put back shares none with `b-b`. If a power
 //! cut has left `a-b`, a backup from before `b` still brings another name, and so another file.
 //!
-//! The two syncs run side by side, and the last name waits for the next, so that a slow disk is waited
-//! for only once.
+//! The last name is then synced too, so that no power cut leaves `a-b` after a write that was confirmed.
+//! But a slow disk is waited for only once: there, that name waits for the next write.
 
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
+use std::time::Instant;
 
 use super::files::{WITNESS, is_witness, names_in};
 use crate::security::random_bytes;
+use crate::timings::SLOW_SYNC;
 
 /// The ids of the last write that is known to be durable, and of the last that was begun.
 pub(super) type Writes = [u64; 2];
@@ -98,6 +100,7 @@ impl Witness {
 
     /// Syncs the `log`, which has just been written to and stamped with `writes`, and records that.
     pub(super) fn sync_with(&mut self, log: &File, writes: Writes) -> io::Result<()> {
+        let began = Instant::now();
         self.rename(writes)?;
         let sync_name = || self.open_folder.sync_all();
         thread::scope(|scope| {
@@ -105,7 +108,12 @@ impl Witness {
             log.sync_data()?;
             helper.map_or_else(|_| sync_name(), |it| it.join().expect("a sync does not panic"))
         })?;
-        self.rename([writes[1]; 2])
+        self.rename([writes[1]; 2])?;
+        if began.elapsed() < SLOW_SYNC {
+            // The write stands either way. To fail it would erase it, and leave a name that agrees with no log.
+            _ = self.open_folder.sync_all();
+        }
+        Ok(())
     }
 
     fn rename(&mut self, writes: Writes) -> io::Result<()> {

@@ -302,7 +302,7 @@ fn a_deleted_log_that_is_written_afresh_and_linked_back_with_its_witness_is_a_co
     assert!(is_copy(&dir));
 }
 
-/// `a_power_cut_at_any_step_of_a_write_leaves_no_copy` leaves the very same files.
+/// Only a slow disk is left so. `a_power_cut_at_any_step_of_a_write_leaves_no_copy` leaves the very same files.
 #[test]
 #[should_panic(expected = "it passes for the original")]
 fn known_bug_a_log_that_is_put_back_alone_by_one_write_after_a_power_cut_is_no_copy() {
