@@ -63,9 +63,8 @@ own moment; for how things work now, see [docs/](../docs/README.md).
 | [retention](retention.md) | Let an epoch age only by the epochs that close after its announcement, and have the engine tell jobs what to forget. |
 | [last-stalls](last-stalls.md) | Count only news as a leader's sign of life, move the workers off a node that cannot save, and take no steady input for a bulk load. |
 | [slow-disks](slow-disks.md) | Give an election no deadline, and back off every other wait for the disks. |
-| [stragglers](stragglers.md) | Relieve a slow machine by measures that a hot key cannot fake. The next entry replaced its rules. |
 | [flow-control](flow-control.md) | Pace senders by what receivers have finished, probe behind the data, and give up only what has stalled. |
-| [stragglers](stragglers.md) | Relieve a slow machine by measures that a hot key cannot fake. |
+| [stragglers](stragglers.md) | Relieve a slow machine by measures that a hot key cannot fake. The next entry replaced its rules. |
 | [straggler-rule](straggler-rule.md) | Relieve a node once the lateness that it has caused exceeds the cost of moving, and charge nobody under shared load. |
 | [background-budget](background-budget.md) | Start only the checkpoint bytes that will be finished before the next close, by measured speed. |
 | [cluster-modules](cluster-modules.md) | Sort the cluster crate by responsibility, and keep three kinds of relay. |
@@ -121,6 +120,7 @@ own moment; for how things work now, see [docs/](../docs/README.md).
 | [black-box-checker](black-box-checker.md) | Check the promises from the documents alone, by recording first and judging later. |
 | [checker-runs](checker-runs.md) | Not a decision: every run of that checker, with its commit, its seed and its faults. |
 | [checks-of-the-fixes](checks-of-the-fixes.md) | Not a decision: each independent check of the promises since cef0337, with its violations. |
+| [suspicions](suspicions.md) | Not a decision: what was only suspected, or seen once, at cef0337, and what came of it. |
 | [test-time](test-time.md) | Compile the product once for all the tests. A cold run on two cores still takes 21 minutes. |
 | [bugs-found-by-review](bugs-found-by-review.md) | Read what the simulator does not run. Two of the bugs found there lost acknowledged data. |
 
@@ -133,25 +133,21 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 
 | Bug | State |
 |---|---|
-| [A bare majority that has no room for a whole checkpoint takes no input](bug-bare-majority-has-no-room-for-a-checkpoint.md) | Partly fixed |
 | [A failure during a bulk load repeats all of it](bug-failure-repeats-a-bulk-load.md) | Open |
 | [Frozen workers, on a node that has under three, stall every epoch](bug-frozen-workers-stall-every-epoch.md) | Open |
 | [Links that are too slow for heartbeats cause elections and generations](bug-links-too-slow-for-heartbeats.md) | Open |
-| [On the grid, recovery from a lossy minority of nearly half could take over 30 s](bug-lossy-minority-on-the-grid-recovers-late.md) | Fixed |
-| [A lossy node that is being removed keeps its workers](bug-lossy-node-that-is-leaving-keeps-its-workers.md) | Fixed |
-| [Only one replica runs, though every node is ready](bug-one-replica-runs-though-all-nodes-are-ready.md) | Partly fixed |
 | [On slow and full disks, recovery is late if a producer has run ahead](bug-recovery-on-slow-and-full-disks-is-late.md) | Open |
 | [Recovery from restarts in every checkpoint is late on a busy machine](bug-recovery-is-late-on-a-busy-machine.md) | Open |
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
-| [Workers keep going back to a lossy minority, and recovery misses its 30 s](bug-workers-return-to-a-lossy-minority.md) | Fixed |
+| [A new cluster of two nodes had no majority, with no fault](bug-two-nodes-had-no-majority-without-a-fault.md) | Open |
+| [A bare majority that has no room for a whole checkpoint takes no input](bug-bare-majority-has-no-room-for-a-checkpoint.md) | Partly fixed |
+| [Only one replica runs, though every node is ready](bug-one-replica-runs-though-all-nodes-are-ready.md) | Partly fixed |
 | [A load in several epochs is repeated by a much later failure](bug-failure-after-a-load-in-several-epochs.md) | Partly fixed |
-| [Input that goes on during a slow save piles up, and the next wait is for all of it](bug-slow-save-lets-input-pile-up.md) | Fixed |
 | [`form` with a stale file made a second cluster, which acknowledged input](bug-form-with-a-stale-file-makes-a-second-cluster.md) | Partly fixed |
 | [Congestion passes for a lossy node](bug-congestion-passes-for-a-lossy-node.md) | Partly fixed |
 | [A greedy choice misses the sound majority, and leaves workers on lossy links](bug-greedy-choice-misses-the-sound-majority.md) | Partly fixed |
 | [After a job change, an idle cluster answers no look-up of the latest epoch](bug-idle-cluster-answers-no-look-up-after-a-job-change.md) | Partly fixed |
 | [A resize at a bare majority, on nearly full disks, holds up input](bug-resize-and-checkpoint-stall-on-full-disks.md) | Partly fixed |
-| [A job change whose checkpoint does not fit restarts the workers without rest](bug-job-change-restarts-without-rest-on-full-disks.md) | Fixed |
 | [Lossy links cost a needless election or generation](bug-lossy-links-cost-a-needless-election-or-generation.md) | Partly fixed |
 | [A folder that was overwritten in place after a burst of writes lost batches](bug-folder-overwritten-after-a-burst-votes.md) | Fixed, but for a log alone on a slow disk |
 | [An old disk votes after 2 s, and an acknowledged batch is gone](bug-old-disk-votes-while-leader-is-paused.md) | Partly fixed |
@@ -163,6 +159,13 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [A job that overflows its stack kills the nodes at every replay](bug-stack-overflow-kills-the-nodes-at-every-replay.md) | Partly fixed |
 | [A state that grows faster than its input outgrows the disks, with no warning](bug-state-outgrows-the-disks-unannounced.md) | Partly fixed |
 | [Three tests could pass without reaching their case](bug-tests-can-pass-without-testing.md) | Partly fixed |
+| [Two resumed nodes got a false entry elected](bug-two-resumed-nodes-elect-a-false-entry.md) | Partly fixed |
+| [A node that was cut off from the leader alone served nothing](bug-node-cut-off-from-the-leader-serves-nothing.md) | Partly fixed |
+| [On the grid, recovery from a lossy minority of nearly half could take over 30 s](bug-lossy-minority-on-the-grid-recovers-late.md) | Fixed |
+| [A lossy node that is being removed keeps its workers](bug-lossy-node-that-is-leaving-keeps-its-workers.md) | Fixed |
+| [Workers keep going back to a lossy minority, and recovery misses its 30 s](bug-workers-return-to-a-lossy-minority.md) | Fixed |
+| [Input that goes on during a slow save piles up, and the next wait is for all of it](bug-slow-save-lets-input-pile-up.md) | Fixed |
+| [A job change whose checkpoint does not fit restarts the workers without rest](bug-job-change-restarts-without-rest-on-full-disks.md) | Fixed |
 | [Readers who hang up take a node past its memory budget](bug-abandoned-reads-exhaust-memory.md) | Fixed |
 | [A graph that is loaded until refused, in an epoch after 0, kills the nodes for memory at every replay](bug-acknowledged-chain-kills-nodes-for-memory-at-every-replay.md) | Fixed |
 | [Two `add-node`s at once dropped a node from `cluster.toml`](bug-add-node-drops-a-node-from-the-file.md) | Fixed |
@@ -195,13 +198,11 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Each replica lacked a lost batch, and the later was not saved](bug-each-replica-lacks-a-lost-batch.md) | Fixed |
 | [Small batches that were read ahead kept large blobs in memory](bug-read-ahead-keeps-whole-blobs.md) | Fixed |
 | [A checkpoint was sealed though its own chunks were unreadable](bug-unreadable-checkpoint-is-sealed.md) | Fixed |
-| [A new cluster of two nodes had no majority, with no fault](bug-two-nodes-had-no-majority-without-a-fault.md) | Open |
 | [An interrupted handover went on after `resume`](bug-interrupted-handover-outlasts-resume.md) | Fixed |
 | [A job change waited for good for a broken replica](bug-job-change-waits-for-a-broken-replica.md) | Fixed |
 | [On full disks, the replica that is to make room first waits 20 s for another](bug-saver-gives-another-replica-a-head-start.md) | Fixed |
 | [A follower that was far behind caught up at two entries a sync](bug-follower-far-behind-catches-up-slowly.md) | Fixed |
 | [The fragments of refused batches keep a tight disk full for a minute](bug-refused-batches-hold-their-room.md) | Fixed |
-| [Two resumed nodes got a false entry elected](bug-two-resumed-nodes-elect-a-false-entry.md) | Fixed |
 | [Requests timed out on slow disks, once entries had to be final](bug-requests-time-out-on-slow-disks.md) | Fixed |
 | [A new leader answered a read before an entry was final](bug-new-leader-reads-before-an-entry-is-final.md) | Fixed |
 | [A true and a false entry that were both fetched left no leader](bug-rival-entries-that-were-both-fetched-leave-no-leader.md) | Fixed |
@@ -243,7 +244,6 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [A new node crashed at every start on another node's fragments](bug-new-node-crashes-on-another-nodes-fragments.md) | Fixed |
 | [With a longer `election_timeout`, a connected majority never elected a leader](bug-no-election-with-longer-timeout.md) | Fixed |
 | [No leader was elected after one death while the cluster grew](bug-no-leader-after-death-while-growing.md) | Fixed |
-| [A node that was cut off from the leader alone served nothing](bug-node-cut-off-from-the-leader-serves-nothing.md) | Fixed |
 | [A resumed node took an old answer that had waited at a relay](bug-resumed-node-takes-an-old-answer-from-a-relay.md) | Fixed |
 | [Rot in a log could go unseen for over 10 s](bug-rot-in-a-log-is-found-late.md) | Fixed |
 | [The mark on a linked log could damage it](bug-mark-on-a-linked-log-damages-it.md) | Fixed |

@@ -1,5 +1,7 @@
 # Congestion passes for a lossy node
 
+**Partly fixed.**
+
 Five real nodes and their clients shared one link of 20 or 50 Mbit/s, with a queue of 60 KB, and were offered more than
 it carried. In six runs of seven, sound nodes lost their workers for
 [poor links](bug-lossy-minority-stalls-every-epoch.md), in two to five generations a minute. Epochs went on being

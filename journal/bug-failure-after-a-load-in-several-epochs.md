@@ -44,9 +44,7 @@ may wait for it. We have not measured what it does to latency.
 On real processes that shared one busy core, 4M links were sent ahead as ten epochs. One node was killed after a rest,
 and the next epoch took 38.7 s before this fix and 6.2 s after it, with the same digest. The simulator seldom has so
 much unsaved, so we also ran it with the 10 s and the 3 s set to nothing. In 1,600 seeds members made 45,000 such cuts.
-One seed with tight disks stalled, as it does without the fix. But the simulator's job does nothing at the start of an
-epoch, so it cannot show a cut that is made too late. With a job that does, which we did not keep, such a cut was caught
-in 21 seeds of 40 when it was planted, and none was found among 38,519 in 1,916 seeds.
+One seed with tight disks stalled, as it does without the fix.
 
 That could not have shown a wrong cut, since the simulator's job does nothing as an epoch starts: with the pause
 ignored, 100 seeds passed. So we gave it keyed state that each start changes. With the pause ignored, 21 seeds of 40

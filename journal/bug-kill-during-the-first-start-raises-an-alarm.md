@@ -4,10 +4,10 @@
 
 **How it showed.** `status` warned of a copy that held nothing, until an operator deleted it.
 
-**The cause.** The log's two witnesses and its draft are made before the log has its name. The next start found the log
+**The cause.** The log's witness and its draft are made before the log has its name. The next start found the log
 missing from a folder that was not empty, and kept that folder.
 
-**The fix.** With no fragments, and only those three files, there is nothing to keep.
+**The fix.** With no fragments, and only those files, there is nothing to keep.
 
 **The test** is `a_kill_during_the_very_first_start_raises_no_alarm`, in the server's `disk/tests/log.rs`.
 

@@ -44,7 +44,7 @@ without the flag.
 and batches are still sent over such links. With 3 to 5% lost and heavy input, up to half of the batches were not taken
 within 10 s, and an epoch waited up to 18 s. A clean cut of a few seconds can pass for loss once it has healed, and so
 cost a node its workers for 40 s. On the grid, a lossy minority of nearly half
-[could still take over 30 s](bug-lossy-minority-on-the-grid-recovers-late.md).
+[could take over 30 s](bug-lossy-minority-on-the-grid-recovers-late.md), which is fixed.
 
 **The cost.** A node whose links lose 3% of their packets, and stall for it, loses its workers until 40 s after that
 ends. Input is meanwhile coded for fewer holders, and takes more disk. While every link stalls, an election takes up to

@@ -1,6 +1,6 @@
 # A node that was cut off from the leader alone served nothing
 
-**Fixed.**
+**Partly fixed.** A node that reaches the leader only through two others, or over a lossy link, still answers `503`.
 
 **How it showed,** on real processes, in a check from outside. All three nodes restarted with the link between nodes 1
 and 2 cut. Node 2 was elected with node 0's vote. Node 1, which reached node 0 and so a majority, answered `503` to

@@ -23,8 +23,8 @@ cannot put a birth time back. A *witness* beside the log now
 its old name.
 
 **What it cost.** Copies that leave the rest no majority wait for an operator. That includes a cluster of one, a whole
-cluster that is moved at once, and a file system whose inode numbers change. No format changed: a log with no stamp is
-stamped at its first write.
+cluster that is moved at once, and a file system whose inode numbers change. A log with no stamp was at first stamped
+and trusted, but [now counts as a copy](bug-salvaged-folder-delivered-twice-votes.md).
 
 **What we tried.** Letting a copy vote once *every* node has replied. A commit is on a majority, so it is certain to be
 seen only if the nodes that are no copies meet every majority, and then, for an odd number, they can let the copy back
@@ -40,7 +40,7 @@ Take two runs of nodes A, B and C. In both, C is cut off at time *t*. In the fir
 later, and A never. In the second, A and B go on to acknowledge a batch; then A falls silent, and B comes back at the
 same time as in the first, restored to *t*. By (1) and (2), B and C see the same in both runs. By (3) they go on within
 30 s in the first, so they do in the second, without the batch, which neither has. Two nodes of three have then failed
-at once, which is outside the promises. The test is
+at once. The original of a folder that was copied, and then run, is such a disk too. The test is
 `known_bug_a_disk_that_goes_back_without_a_trace_votes_while_every_witness_is_away`.
 
 ## The loss is reported

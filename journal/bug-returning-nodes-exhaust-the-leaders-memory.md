@@ -20,5 +20,5 @@ that keeps up is served as before.
 
 **What lost.** A small window for every follower, which would make each epoch wait for the slowest disk.
 
-**What is left.** A single entry that is larger than a message still goes whole. With no leader, a log that is fetched
-still goes in one piece to each node that asks.
+**What is left.** A single entry that is larger than a message still goes whole. A log that was fetched did too, which
+is [fixed](bug-fetched-log-has-no-bound.md).

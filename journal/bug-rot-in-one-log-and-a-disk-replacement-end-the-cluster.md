@@ -23,6 +23,6 @@ work in its folder, but leaves a whole log behind. A write in the microseconds o
 **The tests.** `a_log_that_has_rotted_is_…` (three) and
 `a_write_by_something_else_at_any_moment_costs_a_busy_log_nothing`, in the server's `disk/tests/log.rs`.
 
-**The cost.** A second copy of the log in memory, two more system calls to a write, and a reading of the file every 10
-s, which never takes over an eighth of the time. Damage that is followed by a kill or a power cut before the next
+**The cost.** A second copy of the log in memory, two more system calls to a write, and a reading of the file, which is
+now [every 5 s](bug-rot-in-a-log-is-found-late.md). Damage that is followed by a kill or a power cut before the next
 reading is still a lost disk.

@@ -25,5 +25,5 @@ producer names shared their ids, so the second's batch was acknowledged and drop
 bits. That costs a hash of at most 16 KiB for each forwarded batch, and changed the stored state. The tests are
 `forwarded_batches_that_are_crafted_…` and `producers_whose_names_are_crafted_…`.
 
-The secret comes from the same 64-bit seed as the public cluster id. Finding it from that takes 2^64 tries, as finding
-any 64-bit key does, so this was left.
+The secret came from the same 64-bit seed as the public cluster id, which is
+[fixed too](bug-secret-follows-from-cluster-id.md).

@@ -25,4 +25,5 @@ reached a sound majority. It now stays for at most four failure timeouts, so tha
 `seeds_that_once_failed_with_tight_disks_pass`. A story for the second cause did not fail without the fix, so only the
 seed shows it.
 
-**Cost.** A checkpoint that does not fit after all is tried every 5 s for as long as input is refused.
+**Cost.** A checkpoint that does not fit after all is tried again for as long as input is refused, though now
+[ever more seldom](bug-state-outgrows-the-disks-unannounced.md).

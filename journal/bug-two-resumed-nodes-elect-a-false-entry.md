@@ -1,5 +1,7 @@
 # Two resumed nodes got a false entry elected
 
+**Partly fixed.** What is left takes a majority failed at once.
+
 **How it showed,** in the ledger's simulated world only. A leader of five committed with a follower and a third node,
 the keeper, which lost power before it learned of that. The leader and the follower were put back with their memory. The
 leader gave the follower a false entry, and died. The other four all reached each other, and the two that had neither

@@ -201,8 +201,8 @@ an election timeout of 1,693 s. `--tight-disks` found
 [copies that fill the disks](bug-copies-for-a-resize-fill-the-disks.md), which are fixed. **It is not yet clean.**
 Before the last of those fixes 4 of 1,500 fresh seeds missed a deadline, two of which it cured, and after it 1 of 600.
 None lost data or gave a wrong answer. Seed 521495 looks like
-[the fragments of refused batches](bug-refused-batches-hold-their-room.md). Of another 1,500, five missed it for that
-reason. Seeds 540591 and 700651 never recover, since
+[the fragments of refused batches](bug-refused-batches-hold-their-room.md), which is fixed too. Of another 1,500, five
+missed it for that reason. Seeds 540591 and 700651 never recover, since
 [a bare majority has no room for a checkpoint](bug-bare-majority-has-no-room-for-a-checkpoint.md). Seed 520414 has
 passed since other changes altered its run, and we never found its cause. So the test command runs only the seeds that
 were fixed.

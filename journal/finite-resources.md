@@ -43,7 +43,7 @@ answered, beside the usual small producers. A run has three phases.
 | 1 | `waste` | The bytes of messages, of records, written or queued exceed 1.5 times what the batches offered so far need, plus a small allowance for heartbeats. |
 | 1 | `stall` | The busiest device has worked for under half of the time, less 15 s. |
 | 1 | `churn` | There is an election or a new generation, and no machine has been lost. |
-| 2 | `memory` | One machine's lanes and disk queues hold over twice the ledger's limit, or twice 16 batches if that is more. |
+| 2 | `memory` | One machine's lanes and disk queues hold over twice the ledger's limit, or two batches for each machine, up to 16 machines, if that is more. |
 | 3 | The fifth promise | The closed epochs, and then a new batch, are not announced within 30 s. |
 
 Every older check runs too, so every answer is compared with the model's.
@@ -189,6 +189,8 @@ At `9130bde`, after the last change of behaviour, 10,000 more seeds with unlimit
 and so were 1,000 with `--forward`. Of 1,000 with finite resources (from 940,000), **seed 940473 fails:** on three nodes
 with disks of 1 MiB/s, a backfill causes one replica to be dropped. We have not traced why.
 
+Both have since been [fixed](bug-shared-load-causes-an-election-or-a-generation.md).
+
 ## What it leaves out
 
 - Loss in the network's queues, and TCP's back-off. Real links under a shaper show gaps of seconds that this never does.
@@ -196,7 +198,8 @@ with disks of 1 MiB/s, a backfill causes one replica to be dropped. We have not 
 - The page cache. Every read costs the disk its bytes, which is harsher too.
 - The engine's queues, in the checks on memory. This job emits a whole epoch in one step, which no queue can refuse.
   `cargo xtask sim progress` tests those.
-- Clusters of over 16 machines, unless asked for, and resizing and releases under caps.
+- The job's memory. The cluster's stories in `memory.rs`, and tests on real processes, stand in for that.
+- Clusters of over 16 machines, or resizing and releases under caps, unless asked for.
 - A live producer's latency beside the backfill. Its batches are checked, but not timed.
 
 ## The simulator's own modules

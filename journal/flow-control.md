@@ -133,6 +133,7 @@ enough to be replaced. The leader also gave up one sound node, and took it back 
 two replicas twice. We take the cause to be TCP's back-off on single connections, which the slack's median cannot see,
 but did not capture the packets. Two things that might cure it are untried: having a node read only as many bodies at
 once as its link carries, and stretching the leader's timeout for a node that is taking uploads.
+The second has [since been done](bug-shared-load-causes-an-election-or-a-generation.md#a-generation-for-uploads).
 
 After the load at 100 Mbit/s, and a pause of 3 s, 100 epochs with their checkpoints had a p50 of 260 ms, a **p99 of 294
 ms** and a worst of 299. Before, the worst had been 546. That meets 300 ms with nothing to spare, and the five epochs

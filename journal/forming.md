@@ -70,6 +70,7 @@ ordinary restart, so it needs something from outside its folder.
 With both fixes, 1,200 seeds of each size passed. The simulated operator now hands out the configuration after each
 change, as the runbook always asked. Without that, the planted bug `old-configuration`, 10 of 600 seeds still fail, and
 that is the truth about a machine that is restored whole, with its old configuration. We list it as known to be broken.
+(That has since been [partly fixed](bug-restored-founder-forks-the-cluster.md), and that planted bug is gone.)
 The other planted bug, which forms a cluster whenever the initial nodes are all empty, fails 144 of 600.
 
 A further 600 seeds that grow from one node then found a stall, in two of them. While the new nodes were still joining,

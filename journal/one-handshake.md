@@ -106,3 +106,4 @@ are emulated, so the times mean little.
 **The old answer is not cured.** A resumed node was asked for its status in the tenth of a second before it was exposed,
 and named an earlier latest epoch than it had before. It cannot know better until it has heard from a peer, so only a
 round trip for every such read would prevent it. The documents now list it as a limit, and the checker still reports it.
+That round trip has [since been added](bug-paused-leader-vouches-for-stale-status.md).
