@@ -291,7 +291,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [`salvage` names too late an epoch to resend from](bug-salvage-names-too-late-an-epoch-to-resend.md) | Fixed |
 | [After `salvage --without-checkpoint`, resending doubles batches](bug-salvage-without-checkpoint-doubles-batches.md) | Fixed |
 | [A salvaged cluster refuses its missing batches after five minutes](bug-salvaged-cluster-refuses-its-missing-batches.md) | Fixed |
-| [A salvaged cluster shut out a session that began long after the surviving log ends](bug-salvaged-cluster-shuts-out-a-late-session.md) | Fixed |
+| [A salvaged cluster shut out a session that began long after the surviving log ends](bug-salvaged-cluster-shuts-out-a-late-session.md) | Fixed, but sessions without an id are kept |
 | [A salvaged folder that was copied to its node a second time voted as an old disk](bug-salvaged-folder-delivered-twice-votes.md) | Fixed |
 | [The same id with other, crafted rows is acknowledged](bug-same-id-with-other-rows-is-acknowledged.md) | Fixed |
 | [The job's secret and the cluster's public id came from one seed](bug-secret-follows-from-cluster-id.md) | Fixed |

@@ -59,13 +59,15 @@ majority. A new file for each write is told from the last only once the kernel's
 
 ## What is left
 
-A restore leaves no trace if it puts back the log but leaves the witness as it is, and undoes just one write, and that write's syncs took 500 ms or its last one failed, and a power cut came before the next.
+A restore leaves no trace if it puts back the log but leaves the witness as it is, and undoes just one write, and that
+write's syncs took 500 ms or its last one failed, and a power cut came before the next.
 `known_bug_a_log_that_is_put_back_alone_by_one_write_after_a_power_cut_is_no_copy` shows it.
 
 Assume that (1) a write waits for one round of syncs, as slow disks require; (2) a power cut during that round may keep
-any part of what it syncs; and (3) change times say nothing, since a `chown` of the folder, which often follows a restore, renews them all. Whatever a write leaves outside the log by the time that it
-is confirmed, it syncs in that round. By (2), a power cut can keep all of that and nothing of the write, and the node
-must then vote. By (3), it sees the same if the write was confirmed, the power was cut, and the log was put back.
+any part of what it syncs; and (3) change times say nothing, since a `chown` of the folder, which often follows a
+restore, renews them all. Whatever a write leaves outside the log by the time that it is confirmed, it syncs in that
+round. By (2), a power cut can keep all of that and nothing of the write, and the node must then vote. By (3), it sees
+the same if the write was confirmed, the power was cut, and the log was put back.
 
 A file system that uses inode numbers again, and has neither births nor generations, cannot tell a new file from a
 deleted one. There, a restore that deletes first is [one without a trace](bug-old-disk-votes-while-leader-is-paused.md).

@@ -26,10 +26,10 @@ open, and if it ends, its part stands by. The tests are
 `a_framed_pipe_that_is_cut_between_two_rows_leaves_their_epoch_open` and
 `a_part_whose_framed_pipe_ends_early_holds_no_other_up`.
 
-**Plain CSV cannot be helped.** Assume that a whole plain workload in a pipe must have its last epoch closed, as it
-always has, and that the reader learns nothing but the bytes. Every prefix of a workload that ends with a row is a whole
-workload too, so the cut one and the whole one are the same input. For the same reason its part cannot both stand by and
-not. The tests are `known_bug_a_pipe_that_is_not_framed_is_taken_to_end_where_it_is_cut` and
+**Plain CSV cannot be helped.** Assume that a whole plain workload in a pipe must have its last epoch closed, as
+`replay -` is specified to, and that the reader learns nothing but the bytes. Every prefix of a workload that ends with
+a row is a whole workload too, so the cut one and the whole one are the same input. For the same reason its part cannot
+both stand by and not. The tests are `known_bug_a_pipe_that_is_not_framed_is_taken_to_end_where_it_is_cut` and
 `known_bug_a_part_whose_plain_pipe_ends_early_holds_the_others_up`. `generate` does not frame by default, since other
 programs read its output as CSV.
 

@@ -1,6 +1,6 @@
 # A salvaged cluster shut out a session that began long after the surviving log ends
 
-**Fixed.**
+**Fixed,** at a cost that falls short of a promise.
 
 If the survivor had been down for 300 epochs or more, a session that began after that got `410` when it resent, once a
 session that began as late in the new cluster had ended.
@@ -17,3 +17,6 @@ cluster had run on.
 
 **Cost.** Four more bytes in each id of a session. In a salvaged cluster, a client that leaves the id out uses up a name
 with each session, and after a million must wait for them.
+Sessions were promised never to be rationed, so
+`known_bug_in_a_salvaged_cluster_a_session_without_its_id_never_ends` shows that. Such a name is the same whether its
+session began here or in the old cluster. To end it is to refuse the old one's batches, which was the worse bug.

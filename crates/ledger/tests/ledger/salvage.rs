@@ -740,6 +740,17 @@ fn the_sessions_of_each_salvaged_cluster_end_and_shut_out_only_its_own() {
     assert_eq!(world.submit(0, of(first.old_cluster, 3, "unseen")), acknowledged(20));
 }
 
+/// It may as well be one of the old cluster's, which can resend at any time.
+#[test]
+#[should_panic(expected = "the session is kept")]
+fn known_bug_in_a_salvaged_cluster_a_session_without_its_id_never_ends() {
+    let (mut world, _) = salvage(&disks_of(&mut with_short_memory(3, 5), [1]), 3, false).unwrap();
+    let names = world.ledger(0).state().producer_names();
+    world.submit(0, NewBatch { producer: "session~3~new".into(), ..batch(9, None) }).unwrap();
+    (3..330).for_each(|epoch| finish(&mut world, epoch));
+    assert_eq!(world.ledger(0).state().producer_names(), names, "the session is kept");
+}
+
 #[test]
 fn only_the_announcements_from_the_first_missing_batch_on_are_taken_back() {
     let mut old = with_history(5);
