@@ -42,8 +42,11 @@ that was formed on purpose from an old file is stopped if a majority of the old 
 
 In the first two, assume that a node learns only from its disk and its messages, and that a new cluster must form, as
 must one whose every disk is gone once the operator says so. All that `form` and the nodes can see is then bit for bit
-what they see on such a day, so they must form one now. The third is a choice: replacing machines in the file after the
-loss of every disk, and running plain `form`, is a procedure that is in use, and it looks just the same.
+what they see on such a day, so they must form one now. The third is a choice. We tried a permit that is used up
+whatever the addresses, which is a few lines and closes that case. But the fault test for a survivor of an old cluster
+gives up every disk, replaces a machine in the file, runs plain `form`, and requires the new cluster to carry on. It
+could no longer do so, and we undid the change. `form` sees the same in both, so only one can be had. If that test were
+given `--force`, the change would be worth making.
 
 What the second cluster acknowledges until they meet is only in its quarantined copies, though a client that has heard
 the first one's id is refused. `known_bug_a_second_cluster_acknowledges_batches_until_the_first_reaches_it` shows it.
