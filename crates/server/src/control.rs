@@ -25,13 +25,13 @@ use tokio::sync::{oneshot, watch};
 use tracing::{debug, error, info, warn};
 
 use crate::build::BuildLog;
+use crate::cpu_watch::CpuWatch;
 use crate::disk::Disk;
 use crate::engine_runner::EngineRunner;
 use crate::events::{Answer, Event, Events, Inspection};
 use crate::gateway::{Health, View};
 use crate::metrics::{Metrics, Readings};
-use crate::os::Steal;
-use crate::os::{MemoryGauge, SnapshotWatch, cpu_demand, overflowed_generation};
+use crate::os::{MemoryGauge, SnapshotWatch, overflowed_generation};
 use crate::saturation::Saturation;
 use crate::threads::ThreadPool;
 use crate::timings::{COUNT_PACKETS_EVERY, MEASURE_MACHINE_EVERY, MEASURE_MEMORY_EVERY};
@@ -57,6 +57,7 @@ pub(crate) struct Control {
     pub(crate) state: ThreadPool,
     pub(crate) disk: Disk,
     pub(crate) gauge: MemoryGauge,
+    pub(crate) cpu: CpuWatch,
     pub(crate) snapshots: SnapshotWatch,
     pub(crate) saturation: Saturation,
     /// How many cores this node has to itself.
@@ -73,8 +74,7 @@ impl Control {
     /// Runs until told to stop, or until the node finds that it must.
     pub(crate) fn run(&mut self, events: &Receiver<(Instant, Event)>) -> Result<()> {
         let (mut inspections, mut measure_machine_at) = (Vec::<Inspection>::new(), Duration::ZERO);
-        let (mut steal, mut measure_memory_at) = (Steal::default(), Duration::ZERO);
-        let mut count_packets_at = Duration::ZERO;
+        let (mut measure_memory_at, mut count_packets_at) = (Duration::ZERO, Duration::ZERO);
         loop {
             if self.now() >= count_packets_at {
                 count_packets_at = self.now() + COUNT_PACKETS_EVERY;
@@ -92,7 +92,7 @@ impl Control {
                 measure_machine_at = self.now() + MEASURE_MACHINE_EVERY;
                 self.node.set_free_disk(self.disk.room_bytes());
                 self.node.set_has_quarantine(self.disk.quarantined_copies() > 0);
-                self.node.set_stolen_time(steal.measure());
+                self.node.set_stolen_time(self.cpu.latest().stolen_percent);
                 self.transport.note_removals(|node| self.node.ledger().has_left(node));
                 self.measure_saturation();
                 self.patrol(None);
@@ -179,7 +179,7 @@ impl Control {
         self.saturation.sample(self.now(), |resource| match resource {
             Resource::Network => self.transport.time_limited_by_network(),
             Resource::Disk => self.metrics.syncs.fragment_time(),
-            Resource::Cpu => cpu_demand() / self.cores,
+            Resource::Cpu => self.cpu.latest().demand / self.cores,
         });
         self.node.set_saturated(self.saturation.saturated());
     }

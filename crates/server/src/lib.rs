@@ -18,6 +18,7 @@ mod build;
 mod capacity;
 mod config;
 mod control;
+mod cpu_watch;
 mod disk;
 pub mod durable;
 mod engine_runner;

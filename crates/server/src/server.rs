@@ -16,6 +16,7 @@ use tokio::runtime::{self, Runtime};
 use tokio::sync::watch;
 
 use crate::control::Control;
+use crate::cpu_watch::CpuWatch;
 use crate::disk::{Disk, Owner};
 use crate::engine_runner::EngineRunner;
 use crate::events::{Event, Events};
@@ -199,6 +200,7 @@ impl Parts {
             state: ThreadPool::spawn("state", threads, Priority::Background),
             disk,
             gauge,
+            cpu: CpuWatch::spawn(),
             snapshots,
             saturation: Default::default(),
             cores: threads as u32,

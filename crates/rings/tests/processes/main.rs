@@ -12,6 +12,8 @@ mod disks;
 mod quarantine;
 mod readiness;
 #[cfg(target_os = "linux")]
+mod slow_counters;
+#[cfg(target_os = "linux")]
 mod slow_disks;
 #[cfg(target_os = "linux")]
 mod slow_network;

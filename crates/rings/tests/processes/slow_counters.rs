@@ -1,0 +1,45 @@
+//! A cluster serves however long the kernel takes to show its counters.
+
+use std::process::Command;
+use std::time::Duration;
+
+use tidewater::client::Client;
+use tidewater::local::{LocalCluster, Plan};
+use tidewater_workload::Change;
+
+use crate::auditor::Auditor;
+use crate::cluster::{PROGRAM, block_on, csv};
+
+/// Makes `./program`, which runs `$1` with a delay before each reading of a thread's processor time.
+const BUILD: &str = r#"
+cc -shared -fPIC -o slow.so -x c - <<C
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int open64(const char *path, int flags, int mode) {
+    if (strstr(path, "/schedstat") && access("$PWD/slow", F_OK) == 0) usleep(150000);
+    return syscall(SYS_openat, -100 /* AT_FDCWD */, path, flags, mode);
+}
+C
+printf '#!/bin/sh\nLD_PRELOAD="%s/slow.so" exec "%s" "$@"\n' "$PWD" "$1" > program
+chmod +x program
+"#;
+
+#[test]
+fn epochs_are_announced_while_processor_time_takes_seconds_to_measure() {
+    let dir = tempfile::tempdir().unwrap();
+    let arguments = ["-ec", BUILD, "sh", PROGRAM];
+    assert!(Command::new("sh").args(arguments).current_dir(&dir).status().unwrap().success());
+    let plan = Plan { workers: Some(3), ..Plan::nodes(3) };
+    let cluster = LocalCluster::processes(&dir.path().join("program"), &plan).unwrap();
+    std::fs::write(dir.path().join("slow"), "").unwrap();
+    // Every node has begun to measure by then.
+    std::thread::sleep(Duration::from_secs(1));
+
+    let client = Client::new(cluster.addresses()).unwrap();
+    let client = client.with_stall_timeout(Duration::from_secs(30));
+    let changes = [Change { from: 0, to: 1, delta: 1 }];
+    block_on(client.producer("links", "test").send(0, None, &csv(&changes))).unwrap();
+    block_on(client.close(0)).unwrap();
+    Auditor::new(&client).check_epoch(&changes);
+}
