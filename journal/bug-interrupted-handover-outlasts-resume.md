@@ -17,7 +17,12 @@ still waited its 5 s. And one that had just gone to the ledger could commit afte
 the ledger counts resumes. A request has the count that its node knew when it came, and is refused if there has been
 another since. The tests are `a_handover_whose_command_vanishes_unseen_does_not_outlast_a_resume` and the one after it.
 
-**The cost.** A request in the log, and a snapshot, are 8 bytes longer, which changes both formats. A node that has yet
-to apply a `resume` refuses a handover that is asked for after it. That is a `503`, which the commands repeat.
+**That left two more,** both shown on real processes. A request that the network delivered only after the `resume` had
+the new count. So did the next attempt of a command that was still running, as after a `503` or `reading-back`. The
+commands now read the count once, from a node that has made sure that it is up to date, and send it with every attempt.
+The test is `a_handover_that_a_node_reads_only_after_a_resume_is_refused_until_it_is_run_again`.
 
-A request counts from when a node reads it. One that the network delivers only after the `resume` is a new one.
+**The cost.** A request in the log, and a snapshot, are 8 bytes longer, which changes both formats. The commands make
+one more request. If a request names no count, a node that has yet to apply an earlier `resume` refuses it with `503`.
+
+[The reverse](bug-interrupted-resume-undoes-a-later-handover.md) is open.

@@ -55,7 +55,7 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(formation::read, formation::form))
         .routes(routes!(nodes::change))
         .routes(routes!(builds::read, builds::change))
-        .routes(routes!(builds::resume))
+        .routes(routes!(builds::count_resumes, builds::resume))
         .routes(routes!(console::timings))
         .routes(routes!(console::dataflow))
         .routes(routes!(status::metrics))

@@ -26,6 +26,8 @@ pub struct BuildStatus {
     pub waiting_for: Option<String>,
     /// Why the last upgrade was undone.
     pub rejection: Option<String>,
+    /// How often an operator has resumed.
+    pub resumes: u64,
 }
 
 /// Stops a node that has been refused for long enough.
@@ -60,6 +62,7 @@ impl BuildStatus {
             fence: builds.fence,
             waiting_for: waiting_for(builds),
             rejection: builds.rejection.clone(),
+            resumes: builds.resumes,
         }
     }
 }

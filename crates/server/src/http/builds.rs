@@ -7,7 +7,7 @@ use axum::extract::State;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_cluster::ledger::{self, NewBuild};
-use tidewater_cluster::{BuildStatus, Failure, NotServing};
+use tidewater_cluster::{BuildStatus, Failure, Node, NotServing};
 use tidewater_progress::Epoch;
 use utoipa::ToSchema;
 
@@ -56,6 +56,14 @@ pub(super) struct Handover {
     equal_answers: bool,
     /// A closed epoch that the old build will never finish.
     give_up: Option<u64>,
+    /// What `GET /v1/build/resume` said before the first attempt. Any later resume then calls this off.
+    resumes: Option<u64>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Resumes {
+    /// How often an operator has resumed.
+    resumes: u64,
 }
 
 impl From<BuildStatus> for Builds {
@@ -110,7 +118,7 @@ pub(super) async fn change(
     State(api): State<Arc<Api>>,
     body: Bytes,
 ) -> Result<Json<Builds>, Problem> {
-    let Handover { build, job, disk_format, equal_answers, give_up } =
+    let Handover { build, job, disk_format, equal_answers, give_up, resumes } =
         serde_json::from_slice(&body)
             .map_err(|error| Problem::bad_request(format!("this is not a handover: {error}")))?;
     if job.is_some_and(|it| it != api.job.name) || disk_format.is_some_and(|it| it != DISK_FORMAT) {
@@ -122,20 +130,47 @@ pub(super) async fn change(
     }
     let (build, give_up) = (build.parse().map_err(Problem::bad_request)?, give_up.map(Epoch));
     let new = NewBuild { build, gives_equal_answers: equal_answers, give_up };
-    change_build(api, Some(new)).await
+    change_build(api, Some(new), resumes).await
 }
 
-async fn change_build(api: Arc<Api>, new: Option<NewBuild>) -> Result<Json<Builds>, Problem> {
-    let answer = api.gateway.events.request(move |node, now| node.change_build(new, now));
+async fn change_build(
+    api: Arc<Api>,
+    new: Option<NewBuild>,
+    resumes: Option<u64>,
+) -> Result<Json<Builds>, Problem> {
+    let answer = api.gateway.events.request(move |node, now| match resumes {
+        Some(resumes) => node.change_build_as_of(resumes, new, now),
+        None => node.change_build(new, now),
+    });
     match answer.await.ok_or_else(Problem::stopping)? {
         // No other node would do better, and the operator must act.
         Err(Failure::Ledger(unreadable @ ledger::Failure::Unreadable)) => {
             let what = if new.is_some() { "begin" } else { "be called off" };
             return Err(Problem::conflict(format!("no handover can {what}: {unreadable}")));
         }
+        // A count that is the node's own may only be lagging, so another attempt may do better.
+        Err(Failure::Ledger(called_off @ ledger::Failure::CalledOff)) if resumes.is_some() => {
+            return Err(Problem::conflict(called_off.to_string()));
+        }
         answer => answer?,
     };
     read(State(api)).await
+}
+
+/// Count the resumes so far
+///
+/// Unlike `/v1/status`, this also answers while the job is failing.
+#[utoipa::path(
+    get, path = "/v1/build/resume", operation_id = "count_resumes",
+    responses(
+        (status = 200, body = Resumes),
+        (status = 503, body = Problem, content_type = "application/problem+json"),
+    ),
+)]
+pub(super) async fn count_resumes(State(api): State<Arc<Api>>) -> Result<Json<Resumes>, Problem> {
+    api.gateway.request(Node::refresh).await?;
+    let status = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?.status;
+    Ok(Json(Resumes { resumes: status.builds.resumes }))
 }
 
 /// Call off a handover, and try a failed epoch again
@@ -147,5 +182,5 @@ async fn change_build(api: Arc<Api>, new: Option<NewBuild>) -> Result<Json<Build
     ),
 )]
 pub(super) async fn resume(State(api): State<Arc<Api>>) -> Result<Json<Builds>, Problem> {
-    change_build(api, None).await
+    change_build(api, None, None).await
 }

@@ -58,6 +58,11 @@ struct Builds {
     fence_reason: Option<String>,
 }
 
+#[derive(Deserialize)]
+struct Resumes {
+    resumes: u64,
+}
+
 impl BuildName {
     pub(super) fn apply_to(&self, job: &Job) -> Job {
         self.build.into_iter().fold(job.clone(), Job::with_build)
@@ -75,13 +80,19 @@ impl Handover {
         TestCluster::new(move |scope| dataflow(scope), 1, 2, 0)
             .context("this build's dataflow cannot be built")?;
         let (ours, client) = (self.name.apply_to(job).build()?.to_string(), admin(&self.dir)?);
-        let request = json!({
+        let mut request = json!({
             "build": ours,
             "job": job.name(),
             "disk_format": DISK_FORMAT,
             "equal_answers": equal_answers,
             "give_up": self.give_up,
         });
+        // A `resume` from now on calls off every attempt, however late a node reads it.
+        match client.get_json::<Resumes>("/v1/build/resume").await {
+            // An older Tidewater, which will refuse this disk format, and say so.
+            Err(error) if error.code() == Some("wrong-method") => {}
+            reply => request["resumes"] = reply?.resumes.into(),
+        }
         let mut report = reporter(self.json);
         let mut builds = ask(&client, "/v1/build", &request, &mut report).await?;
         while builds.build != ours {

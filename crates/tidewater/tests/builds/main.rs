@@ -2,6 +2,7 @@
 
 mod job;
 mod replays;
+mod resumes;
 mod site;
 
 use crate::job::Version::{Doubled, First, Mended, Mute};

@@ -49,7 +49,8 @@ fn program() {
 /// A folder with a cluster of three nodes in it.
 pub struct Site {
     dir: TempDir,
-    port: u16,
+    /// Node 0's.
+    pub port: u16,
     /// The file to run. While there is none, the versions are told apart by `$TIDEWATER_BUILD`.
     pub executable: Option<PathBuf>,
     /// Whether programs ignore an alarm that they do not handle, as the first in a container does.
