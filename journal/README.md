@@ -200,6 +200,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [A checkpoint was sealed though its own chunks were unreadable](bug-unreadable-checkpoint-is-sealed.md) | Fixed |
 | [A cluster had no majority while the kernel's counters were slow to read](bug-slow-counters-leave-no-majority.md) | Fixed |
 | [An interrupted handover went on after `resume`](bug-interrupted-handover-outlasts-resume.md) | Fixed |
+| [An interrupted `resume` undid a later handover](bug-interrupted-resume-undoes-a-later-handover.md) | Open |
 | [A job change waited for good for a broken replica](bug-job-change-waits-for-a-broken-replica.md) | Fixed |
 | [On full disks, the replica that is to make room first waits 20 s for another](bug-saver-gives-another-replica-a-head-start.md) | Fixed |
 | [A follower that was far behind caught up at two entries a sync](bug-follower-far-behind-catches-up-slowly.md) | Fixed |

@@ -169,6 +169,23 @@ fn a_handover_that_a_resume_has_overtaken_is_refused_and_may_be_asked_for_again(
     ask(&mut world, JOB_CHANGE).unwrap();
 }
 
+/// See `journal/bug-interrupted-resume-undoes-a-later-handover.md`.
+#[test]
+#[should_panic(expected = "the later handover was called off")]
+fn known_bug_a_resume_whose_command_vanishes_unseen_calls_off_a_later_handover() {
+    let mut world = with_input(3);
+    (0..3).for_each(|node| world.slow_saves(node, seconds(8)));
+    ask(&mut world, JOB_CHANGE).unwrap();
+    world.slow_checks(seconds(1) / 2);
+    world.act(1, |node, now| node.change_build(None, now));
+    world.run_for(seconds(1) / 10);
+    ask(&mut world, JOB_CHANGE).unwrap();
+    world.run_for(seconds(4));
+    let builds = world.node(0).status().builds;
+    let goes_on = builds.next.unwrap_or(builds.build) == JOB_CHANGE.build;
+    assert!(goes_on, "the later handover was called off");
+}
+
 #[test]
 fn a_node_that_hears_too_few_of_the_others_sends_the_operator_to_another() {
     let mut world = with_input(9);
