@@ -2,6 +2,7 @@
 
 mod node;
 
+use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
@@ -18,6 +19,9 @@ use crate::formation::{Attempt, Formation, FormedNote};
 use crate::layout::Layout;
 use crate::timing::{LOCAL_POLL, PROBE_TIMEOUT, READY_WITHIN, STOP_WITHIN};
 use crate::{Job, Target};
+
+/// How much of each node's log is shown after a panic. It has room for a node's own backtrace.
+const LOG_LINES_SHOWN: usize = 60;
 
 /// The shape of a [`LocalCluster`].
 #[derive(Clone, Debug)]
@@ -43,7 +47,8 @@ impl Plan {
     }
 }
 
-/// Nodes with real sockets and disks, which are killed when this is dropped.
+/// Nodes with real sockets and disks, which are killed when this is dropped. If a panic drops it, it
+/// first prints whether each node is running, and the end of its log.
 ///
 /// Its methods block, and may be called from inside an async runtime.
 pub struct LocalCluster {
@@ -198,6 +203,23 @@ impl LocalCluster {
             && Instant::now() < deadline
         {
             std::thread::sleep(LOCAL_POLL);
+        }
+    }
+}
+
+/// A test that fails would otherwise take the nodes' logs with it, and they may be all that says why.
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            return;
+        }
+        for node in 0..self.nodes.len() {
+            let state = self.nodes[node].as_mut().map_or("is not started".into(), LocalNode::state);
+            let log = fs::read(self.data_dir(node as u16).with_extension("log"));
+            let log = String::from_utf8_lossy(log.as_deref().unwrap_or_default());
+            let tail = log.lines().skip(log.lines().count().saturating_sub(LOG_LINES_SHOWN));
+            eprintln!("node {node} at {} {state}", self.config.nodes[node].http);
+            tail.for_each(|line| eprintln!("    {line}"));
         }
     }
 }

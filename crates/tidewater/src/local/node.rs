@@ -69,6 +69,16 @@ impl LocalNode {
         }
     }
 
+    /// Whether it is running, and if a process is not, how it ended.
+    pub(super) fn state(&mut self) -> String {
+        if let LocalNode::Process(process) = self
+            && let Ok(Some(status)) = process.child.try_wait()
+        {
+            return format!("has stopped with {status}");
+        }
+        if self.has_stopped() { "has stopped" } else { "is running" }.into()
+    }
+
     /// Why a node that has stopped did so.
     pub(super) fn last_words(self) -> Error {
         let mut process = match self {
