@@ -199,6 +199,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Small batches that were read ahead kept large blobs in memory](bug-read-ahead-keeps-whole-blobs.md) | Fixed |
 | [A checkpoint was sealed though its own chunks were unreadable](bug-unreadable-checkpoint-is-sealed.md) | Fixed |
 | [A cluster had no majority while the kernel's counters were slow to read](bug-slow-counters-leave-no-majority.md) | Fixed |
+| [A node aborted if the system refused it one more thread](bug-node-aborts-when-refused-a-thread.md) | Fixed |
 | [An interrupted handover went on after `resume`](bug-interrupted-handover-outlasts-resume.md) | Fixed |
 | [An interrupted `resume` undid a later handover](bug-interrupted-resume-undoes-a-later-handover.md) | Open |
 | [A job change waited for good for a broken replica](bug-job-change-waits-for-a-broken-replica.md) | Fixed |

@@ -148,6 +148,10 @@ impl Problem {
         Problem::internal(format!("the job panicked on this request: {message}"))
     }
 
+    pub(crate) fn no_thread() -> Problem {
+        Problem::unavailable("this node is stopping, or can start no thread; try another node")
+    }
+
     pub(crate) fn stopping() -> Problem {
         Problem::unavailable("this node is stopping; try another")
     }

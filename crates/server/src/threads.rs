@@ -1,10 +1,12 @@
-//! Threads that take tasks from one queue, oldest first.
+//! Threads that take tasks from one queue, oldest first, and threads for one task.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::io;
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use parking_lot::{Condvar, Mutex};
+use tidewater_dataflow::catch_job_panic;
 use tidewater_pool::chore;
 
 use crate::os::Priority;
@@ -73,6 +75,27 @@ pub(crate) fn spawn<T: Send + 'static>(
         body()
     };
     thread::Builder::new().name(name.to_owned()).spawn(body).expect("a thread can be started")
+}
+
+/// Does `work` on one of the runtime's spare threads. Fails, and drops it, if there is none and the
+/// system will not start one, or if the runtime is stopping.
+pub(crate) async fn on_spare_thread<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<T> {
+    // Tokio then panics, and keeps the task for its next thread. So the task is given the work only
+    // afterwards, and the panic is caught as a job's is, which keeps it from ending the process.
+    let (hand_over, handed) = mpsc::channel::<Box<dyn FnOnce() -> T + Send>>();
+    let start = || tokio::task::spawn_blocking(move || handed.recv().map(|work| work()));
+    let task = catch_job_panic(start).map_err(io::Error::other)?;
+    hand_over.send(Box::new(work)).ok();
+    task.await?.map_err(io::Error::other)
+}
+
+/// A runtime for which the system starts no thread, since none could have such a stack.
+#[cfg(test)]
+pub(crate) fn runtime_without_threads() -> tokio::runtime::Runtime {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.thread_stack_size(1 << 60).enable_all().build().unwrap()
 }
 
 #[cfg(test)]

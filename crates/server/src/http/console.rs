@@ -15,6 +15,7 @@ use utoipa::ToSchema;
 
 use super::api::Api;
 use crate::problem::Problem;
+use crate::threads::on_spare_thread;
 
 /// One reply holds everything, so the console needs neither other routes nor the internet.
 const PAGE: &str = concat!(
@@ -108,8 +109,8 @@ pub(super) async fn dataflow(State(api): State<Arc<Api>>) -> Result<Json<Vec<Ope
     let engine =
         engine.ok_or_else(|| Problem::unavailable("this node runs no workers just now"))?;
     // If the generation has ended meanwhile, this frees its state, which can take seconds.
-    let described = tokio::task::spawn_blocking(move || describe(&engine)).await;
-    Ok(Json(described.map_err(|_| Problem::stopping())?))
+    let described = on_spare_thread(move || describe(&engine)).await;
+    Ok(Json(described.map_err(|_| Problem::no_thread())?))
 }
 
 fn describe(engine: &Engine) -> Vec<Operator> {

@@ -7,6 +7,7 @@ use tokio::time::timeout;
 use crate::gateway::overloaded;
 use crate::os::Priority;
 use crate::problem::Problem;
+use crate::threads::on_spare_thread;
 use crate::timings::QUEUE_TIMEOUT;
 
 /// Work that has begun cannot be stopped, so without these, readers who hang up would pile it up.
@@ -31,5 +32,20 @@ pub(crate) async fn compute_in_turn<T: Send + 'static>(
         Priority::Normal.adopt();
         catch_job_panic(work).map_err(Problem::panic)?
     };
-    tokio::task::spawn_blocking(work).await.map_err(|_| Problem::stopping())?
+    on_spare_thread(work).await.map_err(|_| Problem::no_thread())?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::threads::runtime_without_threads;
+
+    #[test]
+    fn work_that_gets_no_thread_is_turned_away_and_gives_its_turn_back() {
+        static TURN: Semaphore = Semaphore::const_new(1);
+        let runtime = runtime_without_threads();
+        let outcome = runtime.block_on(compute_in_turn(TURN.try_acquire().unwrap(), || Ok(())));
+        assert!(outcome.is_err());
+        assert_eq!(TURN.available_permits(), 1);
+    }
 }

@@ -1,20 +1,21 @@
 //! Dialling and accepting one connection.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidewater_ledger::NodeId;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::time::{interval, timeout};
 
 use super::handshake::{Greeting, refusal};
 use crate::Address;
 use crate::os::PacketCounter;
 use crate::security::{Stream, Tls};
+use crate::threads::on_spare_thread;
 use crate::timings::CONNECT_TIMEOUT;
 
 /// The two directions of a connection that has passed its handshake.
@@ -89,13 +90,20 @@ impl Identity {
 /// While nothing answers, a fresh attempt joins the earlier ones each `again`. Left to itself, TCP
 /// would repeat a lost SYN only after one second, then after longer.
 async fn reach(address: &Address, again: Duration) -> io::Result<TcpStream> {
-    let found: Vec<SocketAddr> = lookup_host((&*address.host, address.port)).await?.collect();
+    let found = look_up(address.clone()).await?;
     let (mut attempts, mut tick) = (FuturesUnordered::new(), interval(again));
     loop {
         tokio::select! {
             _ = tick.tick() => attempts.push(TcpStream::connect(&found[..])),
             Some(outcome) = attempts.next() => return outcome,
         }
+    }
+}
+
+async fn look_up(Address { host, port }: Address) -> io::Result<Vec<SocketAddr>> {
+    match host.parse::<IpAddr>() {
+        Ok(ip) => Ok(vec![SocketAddr::new(ip, port)]),
+        Err(_) => Ok(on_spare_thread(move || (host, port).to_socket_addrs()).await??.collect()),
     }
 }
 
@@ -116,4 +124,18 @@ fn plain(socket: TcpStream) -> Connection {
 fn secure(stream: impl Stream, packets: PacketCounter) -> Connection {
     let (reader, writer) = tokio::io::split(stream);
     Connection { reader: Box::new(reader), writer: Box::new(writer), packets }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::threads::runtime_without_threads;
+
+    #[test]
+    fn a_call_by_name_merely_fails_while_no_thread_can_be_started() {
+        let address = Address { host: "localhost".into(), port: 1 };
+        let call = reach(&address, CONNECT_TIMEOUT);
+        let error = runtime_without_threads().block_on(call).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::Other);
+    }
 }
