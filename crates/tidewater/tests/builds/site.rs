@@ -208,6 +208,10 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            let output = fs::read_to_string(&self.output).unwrap_or_default();
+            eprintln!("a command whose exit status is {:?} said:\n{output}", self.child.try_wait());
+        }
         self.child.kill().and_then(|()| self.child.wait()).ok();
     }
 }
