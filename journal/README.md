@@ -149,7 +149,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [After a job change, an idle cluster answers no look-up of the latest epoch](bug-idle-cluster-answers-no-look-up-after-a-job-change.md) | Partly fixed |
 | [A resize at a bare majority, on nearly full disks, holds up input](bug-resize-and-checkpoint-stall-on-full-disks.md) | Partly fixed |
 | [Lossy links cost a needless election or generation](bug-lossy-links-cost-a-needless-election-or-generation.md) | Partly fixed |
-| [A folder that was overwritten in place after a burst of writes lost batches](bug-folder-overwritten-after-a-burst-votes.md) | Fixed, but for a log alone on a slow disk |
+| [A folder that was overwritten in place after a burst of writes lost batches](bug-folder-overwritten-after-a-burst-votes.md) | Fixed |
 | [An old disk votes after 2 s, and an acknowledged batch is gone](bug-old-disk-votes-while-leader-is-paused.md) | Partly fixed |
 | [An open epoch that takes half of the disks, with the last checkpoint, never completes](bug-open-epoch-outgrows-tight-disks.md) | Partly fixed |
 | [`replay --part` hung if one part's rows ended early](bug-replay-hangs-when-one-part-ends-early.md) | Partly fixed |

@@ -1,6 +1,6 @@
 # A folder that was overwritten in place after a burst of writes lost batches
 
-**Fixed** for a folder. On a slow disk, the log's file alone can still be put back by one write, after a power cut.
+**Fixed,** for a folder and then for [the log's file alone](#the-log-alone).
 
 **How it showed,** on real processes, in a check from outside. A node was backed up, wrote nothing for a second, and
 then helped to acknowledge nine batches and announce an epoch, all within 60 ms. Its files were overwritten with the
@@ -47,27 +47,35 @@ With syncs of 1.2 s, a restart of the leader took 19.3 s, and then 19.7. A log w
 copy, unless its node is running: that stops, and mends it. A tool that copies the folder of a running node may report
 that the witness has vanished. The stamp's format changed.
 
-**The log alone, by one write.** The name without the older id was synced only by the next write, so a power cut could
-bring the older id back, and with it hide a log that was put back alone. That name is now synced before the write is
-confirmed, unless the write has already taken 500 ms. The test is
-`nor_the_name_that_exposes_a_log_which_is_put_back_alone_by_one_write`. It [costs](cost-of-the-fixes.md) a second round
-of syncs in each write.
+**What lost.** The change time cannot be forged, but a `chown` of every volume would make copies of a majority. A new
+file for each write is told from the last only once the kernel's clock has ticked.
 
-**What lost.** Two rounds on every disk leave nothing open, but that restart then took 35.6 s, which breaks the promise
-of 30. The change time cannot be forged, but a `chown` of every volume would make copies of a
-majority. A new file for each write is told from the last only once the kernel's clock has ticked.
+## The log alone
+
+The name without the older id is synced only by the next write. So a power cut could bring the older id back, and with
+it hide a log that was put back alone, by one write. On ext4, that showed in six tries of six. A power cut *during* that
+write can leave the same name and the same log, and the node must then vote, so we held that one round of syncs could
+not be enough. But the node need not tell the two apart, if it has the write either way.
+
+**The fix.** The witness holds each write too, in the older of two slots, and is synced in the same round. A start that
+finds the log one write behind the name takes that write from there. A write that is too large for a slot is durable in
+the log before the witness hears of it, so a log that lacks it is a copy. After a failed write, the name is durably
+taken back before the log is cleared. So no crash leaves a log that ends with a write which the name does not know,
+unless that write follows the name's last. Any other such log is now a copy: its backup saw a write that was undone.
+
+**The tests** are `a_log_that_is_put_back_alone_by_one_write_after_a_power_cut_gets_that_write_again`, the two that
+follow it, and the last two in `durable_files.rs`. On ext4, the write was there again in twelve tries of twelve, four
+of them with syncs of 550 ms.
+
+**The cost.** Each write takes three syncs side by side and not two, another short-lived thread, and a third copy of its
+bytes. The witness grows to at most 520 KiB. A failed write costs one more sync.
+
+**What lost.** Syncing the last name too, in a second round. With syncs of 1.2 s, a restart of the leader then took
+35.6 s, which breaks the promise of 30. Skipping that round once a write had taken 500 ms left the hole on slow disks,
+and nearly doubled epochs on all that were a little faster: with syncs of 450 ms, from 4.8 s to 8.9, and a restart of
+all nodes from 17.9 s to 29.6.
 
 ## What is left
-
-A restore leaves no trace if it puts back the log but leaves the witness as it is, and undoes just one write, and that
-write's syncs took 500 ms or its last one failed, and a power cut came before the next.
-`known_bug_a_log_that_is_put_back_alone_by_one_write_after_a_power_cut_is_no_copy` shows it.
-
-Assume that (1) a write waits for one round of syncs, as slow disks require; (2) a power cut during that round may keep
-any part of what it syncs; and (3) change times say nothing, since a `chown` of the folder, which often follows a
-restore, renews them all. Whatever a write leaves outside the log by the time that it is confirmed, it syncs in that
-round. By (2), a power cut can keep all of that and nothing of the write, and the node must then vote. By (3), it sees
-the same if the write was confirmed, the power was cut, and the log was put back.
 
 A file system that uses inode numbers again, and has neither births nor generations, cannot tell a new file from a
 deleted one. There, a restore that deletes first is [one without a trace](bug-old-disk-votes-while-leader-is-paused.md).

@@ -120,7 +120,7 @@ The API has gained `?follows=` with `409 batch-ahead`, `same_rows` in a `410`, a
 - A lost disk rejoins two round trips later. A start syncs all that it finds, and waits 5 s for a block that cannot be
   read.
 - Each write to the log [syncs its folder too](bug-folder-overwritten-after-a-burst-votes.md), beside the file. That
-  adds about 1 ms to an acknowledgement.
+  adds about 1 ms to an acknowledgement. It also writes and syncs a copy in the witness, in the same round.
 - A node of under 1 GiB [keeps no free memory](bug-tiny-node-acknowledges-more-than-it-can-close.md), for about a fifth
   more CPU. One of under 2 GiB [pays nearly as much](bug-many-cores-make-a-small-node-refuse-input.md) in a cluster that
   has a node without workers.

@@ -1,4 +1,4 @@
-//! Every duration in this crate, with its reason. None assumes a speed of a link or a disk.
+//! Every duration in this crate, with its reason. None stands for the speed of a link or a disk.
 
 use std::time::Duration;
 
@@ -87,9 +87,6 @@ pub(crate) const LOG_IS_READ_WITHIN: Duration = Duration::from_secs(10);
 pub(crate) const SHORTEST_LOG_SCRUB_REST: Duration = Duration::from_millis(500);
 /// One read of that file has hung after this long, as one of a fragment has.
 pub(crate) const HUNG_LOG_READ: Duration = Duration::from_secs(10);
-/// A write to the log whose syncs take this long waits for no more. At over a second for each of two
-/// rounds, a recovery would miss its 30 s.
-pub(crate) const SLOW_SYNC: Duration = Duration::from_millis(500);
 /// How far a file's time is put back after each write: more than any file system rounds it by.
 pub(crate) const BACKDATING: Duration = Duration::from_secs(3);
 

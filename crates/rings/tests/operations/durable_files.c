@@ -1,11 +1,14 @@
 // Preloaded into a command, this writes to the file $SYNCED what each of its syncs made durable:
 // "INODE SIZE" for a file, and "FOLDER'S-INODE/NAME INODE" for each name in a folder.
-// If $SYNCS_ARE_FREE is set, they never wait for the real disk.
+// For a sync of a witness's data alone, it writes "data NAME". That finds the disk full, once, if
+// there is a file named "full".
 #define _GNU_SOURCE
 #include <dirent.h>
+#include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -24,7 +27,17 @@ int fsync(int fd) {
         fprintf(synced, "%lu %ld\n", it.st_ino, it.st_size);
     }
     fclose(synced);
-    return getenv("SYNCS_ARE_FREE") ? 0 : syscall(SYS_fsync, fd);
+    return syscall(SYS_fsync, fd);
 }
 
-int fdatasync(int fd) { return getenv("SYNCS_ARE_FREE") ? 0 : syscall(SYS_fdatasync, fd); }
+int fdatasync(int fd) {
+    char link[64], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", fd);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/witness-")) {
+        FILE *synced = fopen(getenv("SYNCED"), "a");
+        fprintf(synced, "data %s\n", strrchr(path, '/') + 1);
+        fclose(synced);
+        if (unlink("full") == 0) return errno = ENOSPC, -1;
+    }
+    return syscall(SYS_fdatasync, fd);
+}

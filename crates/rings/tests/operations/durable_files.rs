@@ -1,5 +1,6 @@
 //! What a command has written is on disk by the time it reports success.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -81,11 +82,10 @@ fn nor_any_of_a_folder_that_was_copied_without_a_sync_once_its_node_is_ready() {
 
 /// While the witness names the write before too, a log that is put back by one write agrees with it.
 #[test]
-fn nor_the_name_that_exposes_a_log_which_is_put_back_alone_by_one_write() {
+fn nor_the_copy_that_mends_a_log_which_is_put_back_alone_by_one_write() {
     let site = watched_site();
     site.run("init c --nodes 1 --workers 1 --port PORT --epoch-every manual");
-    let environment = [("LD_PRELOAD", "./watch.so"), ("SYNCED", "synced"), ("SYNCS_ARE_FREE", "")];
-    let node = site.node_with(0, &environment);
+    let node = site.node_with(0, &[("LD_PRELOAD", "./watch.so"), ("SYNCED", "synced")]);
     site.wait_until_ready(0);
     for epoch in 0..10 {
         let close = site.request(0, Method::POST, &format!("/v1/epochs/{epoch}/close"));
@@ -93,11 +93,33 @@ fn nor_the_name_that_exposes_a_log_which_is_put_back_alone_by_one_write() {
     }
     drop(node);
 
-    let synced = fs::read_to_string(site.path("synced")).unwrap();
-    let names = synced.split(['/', ' ']).filter_map(|it| it.strip_prefix("witness-"));
-    let (ended, begun): (Vec<_>, Vec<_>) =
-        names.filter_map(|it| it.split_once('-')).partition(|(durable, last)| durable == last);
-    let left_open = begun.iter().filter(|&&(_, last)| !ended.contains(&(last, last))).count();
-    // The kill may have cut one write short, and a busy machine can make another look slow.
-    assert!(begun.len() >= 10 && left_open <= 3, "{left_open} of {} writes", begun.len());
+    let synced = site.read("synced");
+    let names = synced.split(['/', ' ', '\n']).filter_map(|it| it.strip_prefix("witness-"));
+    let begun =
+        BTreeSet::from_iter(names.filter(|it| it.split_once('-').is_some_and(|(a, b)| a != b)));
+    let unsynced =
+        begun.iter().filter(|it| !synced.contains(&format!("data witness-{it}"))).count();
+    // The kill may have cut one write short.
+    assert!(begun.len() >= 10 && unsynced <= 1, "{unsynced} of {} writes", begun.len());
+}
+
+/// A power cut could otherwise leave the name of the write that failed beside a log with the next.
+#[test]
+fn the_name_of_a_write_that_failed_is_taken_back_before_the_next_begins() {
+    let site = watched_site();
+    site.run("init c --nodes 1 --workers 1 --port PORT --epoch-every manual");
+    let node = site.node_with(0, &[("LD_PRELOAD", "./watch.so"), ("SYNCED", "synced")]);
+    site.wait_until_ready(0);
+    fs::write(site.path("full"), "").unwrap();
+    site.load();
+    drop(node);
+
+    let synced = site.read("synced");
+    let names = synced.lines().filter_map(|it| it.split_once("/witness-")?.1.split(' ').next());
+    let names = Vec::from_iter(names.map(|it| it.split_once('-').unwrap()));
+    assert!(!site.path("full").exists());
+    for pair in names.windows(2) {
+        let ((durable, begun), next) = (pair[0], pair[1]);
+        assert!(next.0 == begun || [durable, begun].contains(&next.1), "{pair:?}");
+    }
 }

@@ -55,6 +55,41 @@ struct Slot {
     copy: Option<Changes>,
 }
 
+/// What the witness holds of a write.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Witnessed {
+    stamp: Option<Bytes>,
+    /// Absent if it is too large. It is then durable in the log already.
+    copy: Option<Changes>,
+}
+
+/// How a log stands to its witness.
+enum Standing {
+    /// It ends with the write of that id, and is all that was confirmed.
+    Whole(u64),
+    /// It lacks just this write, which may have been confirmed.
+    Lacks(u64, Changes),
+    Copy,
+}
+
+impl Standing {
+    /// Also returns the witness. A copy gets a new one, and so stays a copy until it is written to.
+    fn of(path: &Path, stamp: Option<Bytes>) -> io::Result<(Witness, Standing)> {
+        let copy = || Ok((Witness::create(stamp::folder_of(path))?, Standing::Copy));
+        let Some((witness, last)) = stamp::check(path, stamp)? else { return copy() };
+        let Some(writes) = witness.open_write().filter(|&[durable, _]| durable == last) else {
+            return Ok((witness, Standing::Whole(last)));
+        };
+        let (_, stamp) = Place::of(path, &witness)?.stamp(writes)?;
+        let mut slots = witness.slots()?.into_iter().filter_map(|it| Some(unframe(&it, 0)?.0));
+        match slots.find(|it: &Witnessed| it.stamp == stamp).map(|it| it.copy) {
+            None => Ok((witness, Standing::Whole(last))),
+            Some(Some(changes)) => Ok((witness, Standing::Lacks(writes[1], changes))),
+            Some(None) => copy(),
+        }
+    }
+}
+
 /// What a file holds, and what must be done to it before it is appended to.
 pub(super) struct Scan {
     pub(super) contents: Contents,
@@ -189,6 +224,8 @@ pub(super) struct LogFile {
     repairs: Option<Vec<(u64, Changes)>>,
     /// Whether the older slot may tell of a write that failed.
     has_stray_slot: bool,
+    /// The same for the witness's name.
+    has_stray_name: bool,
     /// Whether it is a copy that does not say so yet. The write that gives it a true [stamp] must.
     is_unmarked_copy: bool,
     /// Whether it may be marked as a copy only because it was to be replaced. The next write undoes that.
@@ -223,6 +260,7 @@ impl LogFile {
                 older_slot: 0,
                 repairs: None,
                 has_stray_slot: false,
+                has_stray_name: false,
                 is_unmarked_copy: false,
                 has_stray_mark: false,
                 place,
@@ -263,34 +301,54 @@ impl LogFile {
             checksum,
             has_bad_blocks: is_damaged,
         } = Scan::of(&mut file)?;
-        // This syncs the folder too, where a killed process may have replaced the file.
         // Trouble with the witness must not pass for a log that is missing or corrupt.
         let blame = |error| if is_corruption(&error) { io::Error::other(error) } else { error };
-        let (witness, is_own) = stamp::check(path, stamp).map_err(blame)?;
+        let (witness, standing) = Standing::of(path, stamp).map_err(blame)?;
         let place = Place::of(path, &witness).map_err(blame)?;
-        let is_unmarked_copy = !is_own && !contents.is_empty();
+        let is_unmarked_copy = matches!(standing, Standing::Copy) && !contents.is_empty();
         if is_unmarked_copy {
             contents.insert(LogKey::COPIED, Bytes::new());
         }
         let (path, left_as, repairs) = (path.to_owned(), Fingerprint::of(path), Some(repairs));
-        Ok((
-            LogFile {
-                path,
-                file,
-                left_as,
-                end,
-                older_slot,
-                repairs,
-                has_stray_slot: false,
-                is_unmarked_copy,
-                has_stray_mark: false,
-                place,
-                witness,
-                checksum,
-                is_damaged,
-            },
-            contents,
-        ))
+        let mut log = LogFile {
+            path,
+            file,
+            left_as,
+            end,
+            older_slot,
+            repairs,
+            has_stray_slot: false,
+            has_stray_name: false,
+            is_unmarked_copy,
+            has_stray_mark: false,
+            place,
+            witness,
+            checksum,
+            is_damaged,
+        };
+        log.catch_up(standing, &mut contents).map_err(blame)?;
+        Ok((log, contents))
+    }
+
+    /// Brings the log and its witness level, since the node may confirm all that a start has found.
+    /// Like a new witness, this syncs the folder, where a killed process may have replaced the file.
+    fn catch_up(&mut self, standing: Standing, contents: &mut Contents) -> io::Result<()> {
+        match standing {
+            Standing::Whole(last) => self.witness.settle(last),
+            Standing::Lacks(id, changes) => {
+                apply(contents, changes.clone());
+                contents.remove(&LogKey(stamp::KEY));
+                if self.is_damaged {
+                    self.has_stray_name = true;
+                    return self.rewrite(contents);
+                }
+                self.repair()?;
+                // The witness is left alone, since it has the only copy.
+                self.write(changes, None)?;
+                self.witness.settle(id)
+            }
+            Standing::Copy => Ok(()),
+        }
     }
 
     /// The length of its records.
@@ -306,12 +364,17 @@ impl LogFile {
     /// Returns once the write is durable. After a failure it may be there, whole, or not at all.
     pub(super) fn append(&mut self, changes: Changes) -> io::Result<()> {
         self.check_is_intact()?;
+        // First, since a name that outlived its write would show that the log has lost something.
+        if self.has_stray_name {
+            self.witness.take_back()?;
+        }
         let writes = self.witness.next_write();
         let stamp = self.place.stamp(writes)?;
         let mark = self.is_unmarked_copy.then(|| (LogKey::COPIED.0, Some(Bytes::new())));
         let mark = mark.or(self.has_stray_mark.then_some((LogKey::COPIED.0, None)));
         let changes = [stamp].into_iter().chain(mark).chain(changes).collect();
         let result = self.repair().and_then(|()| self.write(changes, Some(writes)));
+        self.has_stray_name = result.is_err();
         if result.as_ref().is_err_and(|error| !is_corruption(error)) {
             self.note_own_write();
             self.repairs.get_or_insert_default();
@@ -328,7 +391,8 @@ impl LogFile {
         }
         self.witness.mend()?;
         self.mark_if_linked(contents)?;
-        *self = LogFile::create(&self.path, self.witness.clone(), contents)?;
+        let new = LogFile::create(&self.path, self.witness.clone(), contents)?;
+        *self = LogFile { has_stray_name: self.has_stray_name, ..new };
         // This renames the witness, so that it no longer agrees with the old file.
         self.append(Changes::new())
     }
@@ -381,10 +445,13 @@ impl LogFile {
     }
 
     /// A busy node is nearly always in a sync, so a change during one must not pass for its own.
-    fn sync(&mut self, witnessed: Option<Writes>) -> io::Result<()> {
+    fn sync(&mut self, witnessed: Option<(Writes, Option<Changes>)>) -> io::Result<()> {
         self.note_own_write();
         match witnessed {
-            Some(writes) => self.witness.sync_with(&self.file, writes)?,
+            Some((writes, copy)) => {
+                let slot = frame(&Witnessed { stamp: self.place.stamp(writes)?.1, copy }, 0)?;
+                self.witness.sync_with(&self.file, writes, &slot)?;
+            }
             None => self.file.sync_data()?,
         }
         self.check_is_intact()
@@ -424,7 +491,7 @@ impl LogFile {
         }
         self.has_stray_slot = true;
         self.file.write_all_at(&frame(&slot, self.older_slot)?, self.older_slot)?;
-        self.sync(witnessed)?;
+        self.sync(witnessed.map(|writes| (writes, slot.copy)))?;
         self.has_stray_slot = false;
         self.checksum = checksum;
         (self.end, self.older_slot) = (end, SLOT_BYTES - self.older_slot);

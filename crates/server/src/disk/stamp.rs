@@ -39,7 +39,7 @@ impl Place {
     }
 }
 
-fn folder_of(path: &Path) -> &Path {
+pub(super) fn folder_of(path: &Path) -> &Path {
     path.parent().expect("the log is in a folder")
 }
 
@@ -67,16 +67,15 @@ fn generation(_: &File) -> Option<u128> {
     None
 }
 
-/// The witness of the durable log at `path`, and whether the stamp that was `found` there is its own.
-/// One that is not will stay so, until it is replaced.
-pub(super) fn check(path: &Path, found: Option<Bytes>) -> io::Result<(Witness, bool)> {
+/// The witness of the log at `path` and the id of the log's last write, if the stamp that was `found` there
+/// is its own.
+pub(super) fn check(path: &Path, found: Option<Bytes>) -> io::Result<Option<(Witness, u64)>> {
     if let Some(Ok((place, writes))) = found.map(|it| borsh::from_slice::<(Place, Writes)>(&it))
-        && let Some(mut witness) = Witness::find(folder_of(path))?
+        && let Some(witness) = Witness::find(folder_of(path))?
         && witness.agrees_with(writes)
         && place == Place::of(path, &witness)?
     {
-        witness.settle(writes)?;
-        return Ok((witness, true));
+        return Ok(Some((witness, writes[1])));
     }
-    Ok((Witness::create(folder_of(path))?, false))
+    Ok(None)
 }

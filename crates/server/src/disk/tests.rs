@@ -229,7 +229,7 @@ fn a_damaged_folder_opens_as_an_old_or_lost_disk_and_never_as_a_wrong_one() {
             let dir = TempDir::new().unwrap();
             write(&dir);
             let path = files_but_the_ballast(&dir).remove(nth);
-            let is_witness = path == witness(&dir);
+            let loses_witness = path == witness(&dir) && eighth == 8;
             let mut bytes = fs::read(&path).unwrap();
             // Zeros are mostly padding, which no harm could show in.
             let used = Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at] != 0));
@@ -239,7 +239,7 @@ fn a_damaged_folder_opens_as_an_old_or_lost_disk_and_never_as_a_wrong_one() {
                 None => fs::remove_file(&path).unwrap(),
             }
             let mut log = open(&dir).stored.log;
-            assert_eq!(log.remove(&LogKey::COPIED).is_some(), is_witness, "{}", path.display());
+            assert_eq!(log.remove(&LogKey::COPIED).is_some(), loses_witness, "{}", path.display());
             for (index, (LogKey(key), value)) in (0..).zip(log) {
                 assert!(key == index && value == vec![key as u8; 50], "{}", path.display());
             }

@@ -1,4 +1,4 @@
-//! An empty file beside the log, whose *name* says which write to the log came last.
+//! A file beside the log, whose *name* says which write to the log came last.
 //!
 //! Each write has a random id. The witness is renamed twice for it, before anyone hears of it:
 //!
@@ -10,29 +10,35 @@
 //! undoes, the name and the log share an id. A log that is put back shares none with `b-b`. If a power
 //! cut has left `a-b`, a backup from before `b` still brings another name, and so another file.
 //!
-//! The last name is then synced too, so that no power cut leaves `a-b` after a write that was confirmed.
-//! But a slow disk is waited for only once: there, that name waits for the next write.
+//! All syncs run side by side, and the last name waits for the next, so that a slow disk is waited for
+//! only once. So `a-b` beside a log that ends at `a` may mean that `b` was cut short, or that it was
+//! confirmed and the log alone was put back. Either way it is sound to make `b` again, and so the file
+//! *holds* each write too. It has two slots, since `a-b` can outlast the start of the write after `b`.
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
-use std::time::Instant;
 
-use super::files::{WITNESS, is_witness, names_in};
+use super::files::{WITNESS, is_bad_block, is_witness, names_in};
 use crate::security::random_bytes;
-use crate::timings::SLOW_SYNC;
 
 /// The ids of the last write that is known to be durable, and of the last that was begun.
 pub(super) type Writes = [u64; 2];
 
+/// Has room for whatever fits in a slot of the log, and a stamp.
+const SLOT_BYTES: u64 = 260 << 10;
+
 #[derive(Clone)]
 pub(super) struct Witness {
     folder: PathBuf,
-    /// Kept open, so that a write needs no descriptor.
+    /// These are kept open, so that a write needs no descriptor.
     open_folder: Arc<File>,
+    file: Arc<File>,
     writes: Writes,
+    older_slot: u64,
 }
 
 impl Witness {
@@ -50,13 +56,17 @@ impl Witness {
     /// Makes one that agrees with no log yet, in place of any that are in `folder`.
     pub(super) fn create(folder: &Path) -> io::Result<Witness> {
         witnesses_in(folder)?.iter().try_for_each(|name| fs::remove_file(folder.join(name)))?;
-        let witness = Witness::named(folder, [new_id(); 2])?;
-        File::create(witness.path())?.sync_all()?;
+        let writes = [new_id(); 2];
+        File::create(folder.join(name_for(writes)))?.sync_all()?;
+        let witness = Witness::named(folder, writes)?;
         witness.open_folder.sync_all().map(|()| witness)
     }
 
     fn named(folder: &Path, writes: Writes) -> io::Result<Witness> {
-        Ok(Witness { folder: folder.to_owned(), open_folder: File::open(folder)?.into(), writes })
+        let file =
+            File::options().read(true).write(true).open(folder.join(name_for(writes)))?.into();
+        let open_folder = File::open(folder)?.into();
+        Ok(Witness { folder: folder.to_owned(), open_folder, file, writes, older_slot: 0 })
     }
 
     pub(super) fn path(&self) -> PathBuf {
@@ -68,24 +78,48 @@ impl Witness {
     }
 
     /// Makes it the one witness in its folder again, for a log that is about to be written afresh.
-    pub(super) fn mend(&self) -> io::Result<()> {
+    pub(super) fn mend(&mut self) -> io::Result<()> {
         let others = witnesses_in(&self.folder)?.into_iter().map(|name| self.folder.join(name));
         others.filter(|path| *path != self.path()).try_for_each(fs::remove_file)?;
         if self.is_missing() {
             File::create(self.path())?.sync_all()?;
         }
+        self.file = Witness::named(&self.folder, self.writes)?.file;
         Ok(())
     }
 
     /// Whether a crash can have left it beside a log that is stamped with these.
-    pub(super) fn agrees_with(&self, writes: Writes) -> bool {
-        writes.iter().any(|id| self.writes.contains(id))
+    pub(super) fn agrees_with(&self, [durable, last]: Writes) -> bool {
+        self.writes.contains(&last) || durable == self.writes[1]
     }
 
-    /// Catches up with the durable log that a start has found, since the node may confirm all of that.
-    pub(super) fn settle(&mut self, [_, last]: Writes) -> io::Result<()> {
+    /// The write that it names as begun, unless that has ended.
+    pub(super) fn open_write(&self) -> Option<Writes> {
+        Some(self.writes).filter(|[durable, begun]| durable != begun)
+    }
+
+    /// What its slots hold. One that cannot be read is as one that was torn.
+    pub(super) fn slots(&self) -> io::Result<Vec<Vec<u8>>> {
+        let len = self.file.metadata()?.len();
+        let read = |at| {
+            let mut bytes = vec![0; len.saturating_sub(at).min(SLOT_BYTES) as usize];
+            match self.file.read_exact_at(&mut bytes, at) {
+                Err(error) if is_bad_block(&error) => Ok(Vec::new()),
+                other => other.map(|()| bytes),
+            }
+        };
+        [0, SLOT_BYTES].into_iter().map(read).collect()
+    }
+
+    /// Durably names just the write that the log ends with.
+    pub(super) fn settle(&mut self, last: u64) -> io::Result<()> {
         self.rename([last; 2])?;
         self.open_folder.sync_all()
+    }
+
+    /// Durably stops naming a write that has failed.
+    pub(super) fn take_back(&mut self) -> io::Result<()> {
+        self.settle(self.writes[0])
     }
 
     /// What to stamp the next write with.
@@ -99,20 +133,21 @@ impl Witness {
     }
 
     /// Syncs the `log`, which has just been written to and stamped with `writes`, and records that.
-    pub(super) fn sync_with(&mut self, log: &File, writes: Writes) -> io::Result<()> {
-        let began = Instant::now();
+    pub(super) fn sync_with(&mut self, log: &File, writes: Writes, slot: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(slot, self.older_slot)?;
         self.rename(writes)?;
-        let sync_name = || self.open_folder.sync_all();
+        let syncs: [&(dyn Fn() -> io::Result<()> + Sync); 2] =
+            [&|| self.open_folder.sync_all(), &|| self.file.sync_data()];
         thread::scope(|scope| {
-            let helper = thread::Builder::new().spawn_scoped(scope, sync_name);
+            let helpers =
+                syncs.map(|sync| (thread::Builder::new().spawn_scoped(scope, sync), sync));
             log.sync_data()?;
-            helper.map_or_else(|_| sync_name(), |it| it.join().expect("a sync does not panic"))
+            helpers.into_iter().try_for_each(|(helper, sync)| {
+                helper.map_or_else(|_| sync(), |it| it.join().expect("a sync does not panic"))
+            })
         })?;
         self.rename([writes[1]; 2])?;
-        if began.elapsed() < SLOW_SYNC {
-            // The write stands either way. To fail it would erase it, and leave a name that agrees with no log.
-            _ = self.open_folder.sync_all();
-        }
+        self.older_slot = SLOT_BYTES - self.older_slot;
         Ok(())
     }
 

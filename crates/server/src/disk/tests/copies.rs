@@ -302,13 +302,55 @@ fn a_deleted_log_that_is_written_afresh_and_linked_back_with_its_witness_is_a_co
     assert!(is_copy(&dir));
 }
 
-/// Only a slow disk is left so. `a_power_cut_at_any_step_of_a_write_leaves_no_copy` leaves the very same files.
+/// `a_power_cut_at_any_step_of_a_write_leaves_no_copy` leaves the very same files.
 #[test]
-#[should_panic(expected = "it passes for the original")]
-fn known_bug_a_log_that_is_put_back_alone_by_one_write_after_a_power_cut_is_no_copy() {
+fn a_log_that_is_put_back_alone_by_one_write_after_a_power_cut_gets_that_write_again() {
     let (dir, backup) = one_write_after_a_backup(true);
     fs::copy(log(&backup), log(&dir)).unwrap();
-    assert!(is_copy(&dir), "it passes for the original");
+    let whole = [(LogKey(0), vec![1].into()), (LogKey(1), vec![0].into())].into();
+    (0..2).for_each(|_| assert_eq!(open(&dir).stored.log, whole));
+    fs::copy(log(&backup), log(&dir)).unwrap();
+    assert!(is_copy(&dir));
+}
+
+/// Has the log put back to before a write of so many `bytes`. The power was cut `later` writes on, and
+/// took back all the renamings that it could.
+fn put_back_alone(earlier: u8, bytes: usize, later: u8) -> TempDir {
+    let dir = used();
+    let opened = open(&dir);
+    write_to(&opened, earlier);
+    let (backup, before) = (fs::read(log(&dir)).unwrap(), witness(&dir));
+    opened.apply(DiskRequest::WriteLog(vec![(LogKey(2), Some(vec![7; bytes].into()))]));
+    let name = name_between(&before, &witness(&dir));
+    write_to(&opened, later);
+    drop(opened);
+    fs::rename(witness(&dir), name).and_then(|()| fs::write(log(&dir), backup)).unwrap();
+    dir
+}
+
+#[test]
+fn so_does_one_whose_next_write_had_begun_unless_the_write_is_too_large_and_it_is_a_copy() {
+    let most = log_file::SLOT_BYTES as usize;
+    for (earlier, later) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        for (bytes, fits) in [(1, true), (most - 200, true), (most, false)] {
+            let found = open(&put_back_alone(earlier, bytes, later)).stored.log;
+            let found = [LogKey(2), LogKey::COPIED].map(|key| found.contains_key(&key));
+            assert_eq!(found, [fits, !fits], "{earlier}, {bytes}, {later}");
+        }
+    }
+}
+
+#[test]
+fn a_log_that_is_put_back_alone_to_a_write_which_a_power_cut_undid_is_a_copy() {
+    let dir = used();
+    let (before, name) = (fs::read(log(&dir)).unwrap(), witness(&dir));
+    write(&dir, LogKey(2), Some(vec![2]));
+    let backup = fs::read(log(&dir)).unwrap();
+    fs::rename(witness(&dir), &name).and_then(|()| fs::write(log(&dir), before)).unwrap();
+    write(&dir, LogKey(1), Some(vec![1]));
+    fs::rename(witness(&dir), name_between(&name, &witness(&dir))).unwrap();
+    fs::write(log(&dir), backup).unwrap();
+    assert!(is_copy(&dir));
 }
 
 /// Whether it shows that a quiet node's log is overwritten with a backup from before so many quick writes.

@@ -73,25 +73,33 @@ fn a_young_log_that_is_cut_short_after_its_first_slot_is_a_lost_disk() {
     }
 }
 
-/// The record and the slot share a sync, so each may reach the disk whole, in part or not at all.
+/// The record, the slot and the witness are synced at once, so each may reach the disk whole, in part or not
+/// at all.
 #[test]
 fn a_power_cut_in_the_middle_of_a_write_leaves_all_of_it_or_none_however_often_it_happens() {
     let (dir, mut held) = (TempDir::new().unwrap(), 0);
-    for (slot_share, record_share) in (0..27).map(|round| (round % 3, round / 3 % 3)) {
+    for round in 0..81 {
+        let [slot_share, record_share, witness_share] = [1, 3, 27].map(|it| round / it % 3);
         let real = open(&dir);
         assert_eq!(real.stored.log.len(), held);
         // The first write makes any repair, and the second is the one that is cut off.
         real.apply(entry(held as u64));
         let (before, name) = (fs::read(file(&dir)).unwrap(), witness(&dir));
+        let mut torn = fs::read(&name).unwrap();
         real.apply(entry(held as u64 + 1));
         drop(real);
+        let whole = fs::read(witness(&dir)).unwrap();
+        torn.resize(whole.len(), 0);
+        let changed = Vec::from_iter((0..whole.len()).filter(|&at| torn[at] != whole[at]));
+        changed[..changed.len() * witness_share / 2].iter().for_each(|&at| torn[at] = whole[at]);
+        fs::write(witness(&dir), torn).unwrap();
         fs::rename(witness(&dir), name_between(&name, &witness(&dir))).unwrap();
         let mut after = fs::read(file(&dir)).unwrap();
         let changed = Vec::from_iter((0..before.len()).filter(|&at| before[at] != after[at]));
         changed[changed.len() * slot_share / 2..].iter().for_each(|&at| after[at] = before[at]);
         after.truncate(before.len() + (after.len() - before.len()) * record_share / 2);
         fs::write(file(&dir), after).unwrap();
-        held += 1 + usize::from(slot_share == 2 || record_share == 2);
+        held += 1 + usize::from([slot_share, record_share, witness_share].contains(&2));
     }
 }
 
