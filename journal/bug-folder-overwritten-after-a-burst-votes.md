@@ -68,7 +68,8 @@ follow it, and the last two in `durable_files.rs`. On ext4, the write was there 
 of them with syncs of 550 ms.
 
 **The cost.** Each write takes three syncs side by side and not two, another short-lived thread, and a third copy of its
-bytes. The witness grows to at most 520 KiB. A failed write costs one more sync.
+bytes. The witness grows to at most 520 KiB. A failed write costs one more sync. With syncs of 450 ms an epoch took 4.9
+s before and after, and with syncs of 1.2 s the slowest of three restarts of the leader took 18.8 s and then 18.9.
 
 **What lost.** Syncing the last name too, in a second round. With syncs of 1.2 s, a restart of the leader then took
 35.6 s, which breaks the promise of 30. Skipping that round once a write had taken 500 ms left the hole on slow disks,
