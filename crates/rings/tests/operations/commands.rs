@@ -50,10 +50,7 @@ fn a_node_that_cannot_start_says_why_in_one_line() {
 
 #[test]
 fn a_hangup_or_a_signal_to_reload_leaves_a_node_running() {
-    let site = Site::new();
-    site.run("init c --nodes 1 --workers 2 --port PORT --epoch-every manual");
-    let mut node = site.node(0);
-    site.wait_until_ready(0);
+    let (site, mut node) = Site::with_one_node(2);
     for name in ["HUP", "USR1", "USR2"] {
         node.signal(name);
         wait_until("the signal is logged", || {

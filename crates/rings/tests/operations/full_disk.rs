@@ -42,12 +42,18 @@ int fdatasync(int file) {
 C
 "#;
 
-#[test]
-fn a_node_starts_and_votes_though_its_disk_is_too_full_to_rename_the_witness() {
+/// It has `./full.so`, and a cluster of one that has yet to be started.
+fn site_with_the_library() -> Site {
     let site = Site::new();
     let built = Command::new("sh").args(["-ec", BUILD]).current_dir(site.path("")).status();
     assert!(built.unwrap().success());
     site.run("init c --nodes 1 --workers 1 --port PORT --epoch-every manual");
+    site
+}
+
+#[test]
+fn a_node_starts_and_votes_though_its_disk_is_too_full_to_rename_the_witness() {
+    let site = site_with_the_library();
     let node = site.node(0);
     site.wait_until_ready(0);
     drop(node);
@@ -64,10 +70,7 @@ fn a_node_starts_and_votes_though_its_disk_is_too_full_to_rename_the_witness() {
 /// The disk has plenty of room, as far as the node can see.
 #[test]
 fn a_node_votes_though_its_ballast_takes_the_last_of_a_quota() {
-    let site = Site::new();
-    let built = Command::new("sh").args(["-ec", BUILD]).current_dir(site.path("")).status();
-    assert!(built.unwrap().success());
-    site.run("init c --nodes 1 --workers 1 --port PORT --epoch-every manual");
+    let site = site_with_the_library();
     let _node = site.node_with(0, &[("LD_PRELOAD", "./full.so")]);
     site.wait_until_ready(0);
 
@@ -77,10 +80,7 @@ fn a_node_votes_though_its_ballast_takes_the_last_of_a_quota() {
 
 /// A cluster of one that has stopped, with a batch in a segment that cannot be synced.
 fn site_with_an_unsynced_segment() -> Site {
-    let site = Site::new();
-    let built = Command::new("sh").args(["-ec", BUILD]).current_dir(site.path("")).status();
-    assert!(built.unwrap().success());
-    site.run("init c --nodes 1 --workers 1 --port PORT --epoch-every manual");
+    let site = site_with_the_library();
     let node = site.node(0);
     site.wait_until_ready(0);
     site.load();

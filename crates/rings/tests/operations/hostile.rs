@@ -6,20 +6,12 @@ use std::time::Duration;
 
 use reqwest::Method;
 
-use crate::program::{BATCH, LINKS, Running, Site, status, wait_until};
-
-fn one_node() -> (Site, Running) {
-    let site = Site::new();
-    site.run("init c --nodes 1 --workers 2 --port PORT --epoch-every manual");
-    let node = site.node(0);
-    site.wait_until_ready(0);
-    (site, node)
-}
+use crate::program::{BATCH, LINKS, Site, status, wait_until};
 
 /// Set `FUZZ_ROUNDS` to try more requests, and `FUZZ_SEED` to repeat a run.
 #[test]
 fn no_request_crashes_a_node_or_gets_a_server_error() {
-    let (site, mut node) = one_node();
+    let (site, mut node) = Site::with_one_node(2);
     site.load();
     let put = format!("PUT {BATCH}1?epoch=1 HTTP/1.1\r\ncontent-type: text/csv\r\n");
     let get = |path: &str| format!("GET {path} HTTP/1.1\r\n\r\n");
@@ -97,7 +89,7 @@ fn is_held(upload: &TcpStream) -> bool {
 fn unfinished_uploads_are_bounded_and_their_room_is_given_back() {
     // A ninth is refused while the eight are young, and evicts one that has stalled for a second.
     for age in [Duration::ZERO, Duration::from_millis(1500)] {
-        let (site, _node) = one_node();
+        let (site, _node) = Site::with_one_node(2);
         let put = |body| status(site.request(0, Method::PUT, BATCH).body(body));
         let stalled = [(); 8].map(|()| stall(&site));
         std::thread::sleep(age);

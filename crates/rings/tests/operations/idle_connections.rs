@@ -42,10 +42,7 @@ fn assert_served(site: &Site, token: &str) {
 
 #[test]
 fn more_silent_connections_than_a_node_holds_shut_no_client_out() {
-    let site = Site::new();
-    site.run("init c --nodes 1 --workers 2 --port PORT --epoch-every manual");
-    let _node = site.node(0);
-    site.wait_until_ready(0);
+    let (site, _node) = Site::with_one_node(2);
     let _crowd = crowd(site.port, 4100, b"");
     assert_served(&site, "none");
 }

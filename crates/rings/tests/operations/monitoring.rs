@@ -8,10 +8,7 @@ use reqwest::Method;
 use crate::program::Site;
 
 fn metrics_after_one_epoch() -> (Site, String) {
-    let site = Site::new();
-    site.run("init c --nodes 1 --workers 2 --port PORT --epoch-every manual");
-    let _node = site.node(0);
-    site.wait_until_ready(0);
+    let (site, _node) = Site::with_one_node(2);
     site.load();
     site.run("watch --to 127.0.0.1:PORT --count 1");
     let page = site.request(0, Method::GET, "/metrics").send().unwrap().text().unwrap();

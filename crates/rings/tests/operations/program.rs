@@ -31,6 +31,15 @@ impl Site {
         Site { dir: TempDir::new().unwrap(), port: free_ports(12).unwrap() }
     }
 
+    /// With the cluster `c`, whose only node is ready, and whose epochs close only on request.
+    pub fn with_one_node(workers: u32) -> (Site, Running) {
+        let site = Site::new();
+        site.run(&format!("init c --nodes 1 --workers {workers} --port PORT --epoch-every manual"));
+        let node = site.node(0);
+        site.wait_until_ready(0);
+        (site, node)
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
     }

@@ -210,10 +210,7 @@ fn a_command_that_waits_keeps_what_was_written_to_the_configuration_meanwhile() 
 
 #[test]
 fn a_node_can_be_added_after_an_addition_that_the_file_never_recorded_was_called_off() {
-    let site = Site::new();
-    site.run("init c --nodes 1 --workers 2 --port PORT --epoch-every manual");
-    let _first = site.node(0);
-    site.wait_until_ready(0);
+    let (site, _first) = Site::with_one_node(2);
     let host = |id: u16| format!("127.0.0.1:{}", site.port + 2 * id);
     // This is all that `add-node` has done if it is killed before it writes the file.
     let add = serde_json::json!({ "add": [{ "id": 1, "address": host(1) }] }).to_string();

@@ -119,10 +119,7 @@ fn nor_if_it_was_still_reading_the_old_folders() {
 
 #[test]
 fn a_salvaged_folder_that_was_made_for_another_host_has_no_vote_where_it_was_left() {
-    let site = Site::new();
-    site.run("init c --nodes 1 --workers 1 --port PORT --epoch-every manual");
-    let old = site.node(0);
-    site.wait_until_ready(0);
+    let (site, old) = Site::with_one_node(1);
     drop(old);
     site.run("init new --nodes 1 --workers 1 --port PORT --epoch-every manual");
     let (file, local) = (site.path("new/cluster.toml"), site.read("new/cluster.toml"));

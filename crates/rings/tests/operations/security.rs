@@ -81,10 +81,7 @@ fn listening_beyond_loopback_without_credentials_needs_the_flag() {
 
 #[test]
 fn without_tokens_a_node_answers_programs_and_its_own_pages_but_no_other_site() {
-    let site = Site::new();
-    site.run("init c --nodes 1 --workers 1 --port PORT --epoch-every manual");
-    let _node = site.node(0);
-    site.wait_until_ready(0);
+    let (site, _node) = Site::with_one_node(1);
     let ask = |method, path, headers: &str| {
         let headers = headers.split(' ').filter_map(|header| header.split_once('='));
         let request = site.request(0, method, path);

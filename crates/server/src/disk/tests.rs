@@ -51,6 +51,14 @@ fn put(serial: u64, bytes: Vec<u8>, urgency: Urgency) -> DiskRequest {
     DiskRequest::PutFragment { blob: blob(serial), bytes: bytes.into(), urgency, reserve: 0 }
 }
 
+/// A folder that is not in use, with so many small fragments in one segment.
+fn folder_with_fragments(count: u64) -> TempDir {
+    let dir = TempDir::new().unwrap();
+    let opened = open(&dir);
+    (0..count).for_each(|serial| _ = opened.apply(put(serial, vec![1; 100], Urgency::Urgent)));
+    dir
+}
+
 #[test]
 fn a_fragment_is_refused_if_the_room_kept_for_a_checkpoint_is_not_there() {
     let dir = TempDir::new().unwrap();
@@ -204,10 +212,7 @@ fn deleting_fragments_gives_their_space_back() {
 
 #[test]
 fn a_torn_write_costs_only_its_own_fragment() {
-    let dir = TempDir::new().unwrap();
-    let real = open(&dir);
-    (0..3).for_each(|serial| _ = real.apply(put(serial, vec![1; 100], Urgency::Urgent)));
-    drop(real);
+    let dir = folder_with_fragments(3);
     let segment = &files(&dir.path().join("tidewater-fragments"))[0];
     let bytes = fs::read(segment).unwrap();
     fs::write(segment, &bytes[..bytes.len() - 1]).unwrap();
@@ -312,10 +317,7 @@ fn a_segment_that_cannot_be_opened_is_kept_and_costs_only_its_own_fragments() {
 
 #[test]
 fn a_segment_that_can_be_opened_again_does_not_displace_what_was_rebuilt_meanwhile() {
-    let dir = TempDir::new().unwrap();
-    let opened = open(&dir);
-    (0..9).for_each(|serial| _ = opened.apply(put(serial, vec![1; 100], Urgency::Urgent)));
-    drop(opened);
+    let dir = folder_with_fragments(9);
     let segment = dir.path().join("tidewater-fragments/0000000000000000.segment");
     let aside = dir.path().join("aside");
     fs::rename(&segment, &aside).unwrap();

@@ -200,11 +200,7 @@ fn a_loop_that_never_ends_is_stopped_by_a_job_change() {
 #[test]
 fn a_build_that_cannot_load_the_checkpoint_stays_up_to_be_replaced() {
     let site = Site::new();
-    let nodes = site.form(First);
-    site.pay(0, 5);
-    site.run(Mute, "change-job c");
-    drop(nodes);
-    let nodes = site.start(Mute);
+    let nodes = site.change_job_after_one_epoch(First, Mute);
     wait_until("the failure is reported", || {
         let status = site.status();
         status["job_failure"]["message"].as_str().is_some_and(|it| it.contains("state `feed`"))

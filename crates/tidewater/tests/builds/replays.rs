@@ -105,11 +105,7 @@ fn a_node_that_wakes_from_a_pause_takes_no_old_epoch_for_the_latest() {
 #[test]
 fn a_look_up_of_the_latest_epoch_is_not_gone_for_good_after_a_job_change() {
     let site = Site::new();
-    let nodes = site.form(First);
-    site.pay(0, 5);
-    site.run(Doubled, "change-job c");
-    drop(nodes);
-    let _nodes = site.start(Doubled);
+    let _nodes = site.change_job_after_one_epoch(First, Doubled);
     wait_until("it is told why", || {
         let (status, body) = site.get(0, "/latest/share");
         assert!([0, 503].contains(&status), "{status}: {body}");
@@ -137,11 +133,7 @@ fn a_job_change_that_closes_the_open_epoch_leaves_an_idle_cluster_answering_look
 #[should_panic(expected = "only a close would end this")]
 fn known_bug_after_a_job_change_an_idle_cluster_answers_no_look_up_of_the_latest_epoch() {
     let site = Site::new();
-    let nodes = site.form(First);
-    site.pay(0, 5);
-    site.run(Doubled, "change-job c");
-    drop(nodes);
-    let _nodes = site.start(Doubled);
+    let _nodes = site.change_job_after_one_epoch(First, Doubled);
     wait_until("it is answered", || {
         let (status, body) = site.get(0, "/latest/share");
         assert!(!body.contains("the job has changed"), "only a close would end this: {body}");
@@ -193,11 +185,7 @@ fn other_code_under_the_same_name_rewrites_nothing() {
 #[test]
 fn an_upgrade_cannot_pass_on_no_epochs() {
     let site = Site::new();
-    let nodes = site.form(Mended);
-    site.pay(0, 5);
-    site.run(First, "change-job c");
-    drop(nodes);
-    let _nodes = site.start(First);
+    let _nodes = site.change_job_after_one_epoch(Mended, First);
     site.pay(1, POISON);
     wait_for_failure(&site, "unlucky");
     let mut upgrade = site.spawn(Doubled, "upgrade c");
@@ -223,11 +211,7 @@ fn a_true_upgrade_keeps_the_look_ups_of_earlier_epochs() {
 fn an_upgrade_just_after_every_fragment_was_deleted_loses_nothing() {
     let site = Site::new();
     // A batch would be stored again from a node's cache. A checkpoint, as this leaves, is in none.
-    let nodes = site.form(Mended);
-    site.pay(0, 5);
-    site.run(First, "change-job c");
-    drop(nodes);
-    let nodes = site.start(First);
+    let nodes = site.change_job_after_one_epoch(Mended, First);
     site.wait_until_ready();
     site.pay(1, 6);
     site.send_payment(2, 7);

@@ -127,6 +127,15 @@ impl Site {
         nodes
     }
 
+    /// Forms a cluster of the `old` version, pays 5 in epoch 0, and starts the `new` one in its place.
+    pub fn change_job_after_one_epoch(&self, old: Version, new: Version) -> Vec<Running> {
+        let nodes = self.form(old);
+        self.pay(0, 5);
+        self.run(new, "change-job c");
+        drop(nodes);
+        self.start(new)
+    }
+
     pub fn wait_until_ready(&self) {
         wait_until("every node is ready", || (0..NODES).all(|it| self.get(it, "/readyz").0 == 200));
     }
