@@ -128,6 +128,31 @@ impl Arguments {
         }
         Scenario { bug, trace: self.trace, ending: self.ending.unwrap_or(drawn.ending), ..drawn }
     }
+
+    /// Those that a command needs in order to repeat a seed, besides the common options.
+    fn flags(&self) -> String {
+        let flags = [
+            self.ending.map(|ending| format!(" --ending {ending}")),
+            self.edition.map(|edition| format!(" --edition {edition}")),
+            self.sparse.then(|| " --sparse".to_owned()),
+            self.await_leader.then(|| " --await-leader".to_owned()),
+            self.resize.then(|| " --resize".to_owned()),
+            self.releases.then(|| " --releases".to_owned()),
+            self.straggler.then(|| " --straggler".to_owned()),
+            self.lossy.then(|| " --lossy".to_owned()),
+            self.lulls.then(|| " --lulls".to_owned()),
+            self.forward.then(|| " --forward".to_owned()),
+            self.slow_disks.then(|| " --slow-disks".to_owned()),
+            self.tight_disks.then(|| " --tight-disks".to_owned()),
+            self.timings.then(|| " --timings".to_owned()),
+            self.resume.then(|| " --resume".to_owned()),
+            self.strangers.then(|| " --strangers".to_owned()),
+            self.starved.then(|| " --starved".to_owned()),
+            self.overload.then(|| " --overload".to_owned()),
+            Some(self.overrides.flags()),
+        ];
+        flags.into_iter().flatten().collect()
+    }
 }
 
 /// Runs the seeds, and returns those that failed with what all of them exercised.
@@ -168,27 +193,27 @@ pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
         progress_bytes_per_epoch: traffic.as_ref().map(|it| it.progress_bytes),
         more,
     };
-    let flags = [
-        arguments.ending.map(|ending| format!(" --ending {ending}")),
-        arguments.edition.map(|edition| format!(" --edition {edition}")),
-        arguments.sparse.then(|| " --sparse".to_owned()),
-        arguments.await_leader.then(|| " --await-leader".to_owned()),
-        arguments.resize.then(|| " --resize".to_owned()),
-        arguments.releases.then(|| " --releases".to_owned()),
-        arguments.straggler.then(|| " --straggler".to_owned()),
-        arguments.lossy.then(|| " --lossy".to_owned()),
-        arguments.lulls.then(|| " --lulls".to_owned()),
-        arguments.forward.then(|| " --forward".to_owned()),
-        arguments.slow_disks.then(|| " --slow-disks".to_owned()),
-        arguments.tight_disks.then(|| " --tight-disks".to_owned()),
-        arguments.timings.then(|| " --timings".to_owned()),
-        arguments.resume.then(|| " --resume".to_owned()),
-        arguments.strangers.then(|| " --strangers".to_owned()),
-        arguments.starved.then(|| " --starved".to_owned()),
-        arguments.overload.then(|| " --overload".to_owned()),
-        Some(arguments.overrides.flags()),
-    ];
-    let flags: String = flags.into_iter().flatten().collect();
-    summary.print(&format!("cluster{flags}"), options, &failures);
+    summary.print(&format!("cluster{}", arguments.flags()), options, &failures);
     Ok(failures.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn the_command_that_repeats_a_seed_has_every_switch_that_changes_the_run() {
+        let command = || Arguments::augment_args(Command::new("cluster"));
+        let all = command();
+        let switches = all.get_arguments().filter(|it| !it.get_action().takes_values());
+        let switches = Vec::from_iter(switches.map(|it| format!("--{}", it.get_long().unwrap())));
+        assert!(switches.contains(&"--lulls".to_owned()));
+        for switch in switches.iter().filter(|it| !["--json", "--unmeasured"].contains(&&it[..])) {
+            let matches = command().try_get_matches_from(["cluster", switch]).unwrap();
+            let arguments = Arguments::from_arg_matches(&matches).unwrap();
+            assert_eq!(arguments.flags(), format!(" {switch}"));
+        }
+    }
 }
