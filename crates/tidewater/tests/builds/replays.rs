@@ -207,15 +207,8 @@ fn a_true_upgrade_keeps_the_look_ups_of_earlier_epochs() {
     });
 }
 
-#[test]
-fn an_upgrade_just_after_every_fragment_was_deleted_loses_nothing() {
-    let site = Site::new();
-    // A batch would be stored again from a node's cache. A checkpoint, as this leaves, is in none.
-    let nodes = site.change_job_after_one_epoch(Mended, First);
-    site.wait_until_ready();
-    site.pay(1, 6);
-    site.send_payment(2, 7);
-    site.digests(2);
+/// The upgrade must wait until the `open` epoch has been saved. Then 9 is paid before it, and 11 after.
+fn delete_every_fragment_and_upgrade(site: &Site, nodes: Vec<Running>, open: u64) -> Vec<Running> {
     for node in 0..nodes.len() {
         let files = fs::read_dir(site.dir().join(format!("d{node}/tidewater-fragments"))).unwrap();
         files.for_each(|file| fs::remove_file(file.unwrap().path()).unwrap());
@@ -230,13 +223,51 @@ fn an_upgrade_just_after_every_fragment_was_deleted_loses_nothing() {
 
     // The workers are still there to save it.
     wait_until("a checkpoint is planned", || !site.status()["checkpointing"].is_null());
-    assert_eq!(site.send(0, Method::POST, "/v1/epochs/2/close", "").unwrap().status(), 200);
-    site.pay(3, 9);
+    assert_eq!(
+        site.send(0, Method::POST, &format!("/v1/epochs/{open}/close"), "").unwrap().status(),
+        200
+    );
+    site.pay(open + 1, 9);
     site.run(Mended, "upgrade c");
     drop(nodes);
-    let _nodes = site.start(Mended);
-    site.pay(4, 11);
+    let nodes = site.start(Mended);
+    site.pay(open + 2, 11);
+    nodes
+}
+
+#[test]
+fn an_upgrade_just_after_every_fragment_was_deleted_loses_nothing() {
+    let site = Site::new();
+    // This leaves a checkpoint, which no node can store again from its cache.
+    let nodes = site.change_job_after_one_epoch(Mended, First);
+    site.wait_until_ready();
+    site.pay(1, 6);
+    site.send_payment(2, 7);
+    site.digests(2);
+    let _nodes = delete_every_fragment_and_upgrade(&site, nodes, 2);
     assert_eq!(site.digests(5), digests(&[5, 6, 7, 9, 11]));
+}
+
+#[test]
+fn nor_does_it_if_all_that_was_deleted_is_batches() {
+    const ROWS: usize = 32 << 10;
+    const BATCHES: usize = 20;
+    let mut site = Site::new();
+    site.memory = Some("256MiB");
+    let nodes = site.form(First);
+    site.pay(0, 5);
+    site.send_payment(1, 7);
+    // These 5 MiB push the first batches out of the cache, which would store them again.
+    for batch in 0..BATCHES {
+        let path = format!("/v1/inputs/payments/batches/padding/{batch}?epoch=1");
+        site.insist(Method::PUT, &path, &format!("cents\n{}", "0\n".repeat(ROWS)));
+    }
+    site.digests(1);
+    assert!(site.status()["checkpoint"].is_null(), "{}", site.status());
+    let _nodes = delete_every_fragment_and_upgrade(&site, nodes, 1);
+    let mut expected = digests(&[vec![5], vec![0; BATCHES * ROWS], vec![7, 9, 11]].concat());
+    expected.drain(1..=BATCHES * ROWS);
+    assert_eq!(site.digests(4), expected);
 }
 
 /// `journal/bug-upgrade-changes-a-look-up.md` says why no trial can prevent this.

@@ -55,6 +55,8 @@ pub struct Site {
     pub executable: Option<PathBuf>,
     /// Whether programs ignore an alarm that they do not handle, as the first in a container does.
     pub ignores_alarms: bool,
+    /// Each node's budget, if it is not to go by the machine's memory.
+    pub memory: Option<&'static str>,
 }
 
 /// A command in the background, with all its output in one file. It is killed when dropped.
@@ -66,7 +68,7 @@ pub struct Running {
 impl Site {
     pub fn new() -> Site {
         let (dir, port) = (TempDir::new().unwrap(), free_ports(4 * NODES).unwrap());
-        let site = Site { dir, port, executable: None, ignores_alarms: false };
+        let site = Site { dir, port, executable: None, ignores_alarms: false, memory: None };
         let init = format!("init c --nodes {NODES} --port {port} --workers 3 --epoch-every manual");
         site.run(Version::First, &init);
         site
@@ -88,6 +90,7 @@ impl Site {
         }
         command.args(["--exact", "site::program", "--ignored", "--nocapture"]);
         command.env("VERSION", format!("{version:?}")).env("ARGUMENTS", arguments);
+        command.envs(self.memory.map(|budget| ("TIDEWATER_MEMORY", budget)));
         if self.executable.is_none() {
             command.env("TIDEWATER_BUILD", format!("{:016x}", version as u64 + 1));
         }
@@ -175,7 +178,7 @@ impl Site {
         self.insist(Method::PUT, &batch, &format!("cents\n{cents}\n"));
     }
 
-    fn insist(&self, method: Method, path: &str, body: &str) {
+    pub fn insist(&self, method: Method, path: &str, body: &str) {
         wait_until(path, || {
             self.send(0, method.clone(), path, body).is_some_and(|it| it.status() == 200)
         });
