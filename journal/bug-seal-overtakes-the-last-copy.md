@@ -22,4 +22,13 @@ closed and computed. A replica that is stuck on lost data delays a seal by up to
 earlier data too, so that seldom helped. And it waited for good for a replica whose workers had hung, though the saver
 held everything.
 
+**Found in review.** The seal also waited if the checkpoint had lost its own chunks, and so
+[could never be sealed](bug-unreadable-checkpoint-is-sealed.md). Meanwhile the saver went on to the lost batch, after
+which it could cut no more. If the slow replica then restarted, neither that batch nor an earlier one was saved. Such a
+checkpoint is now given up at once, if the next cut would still come before the batch and no job change needs it. The
+save is then repeated, even if the chunks would have come back. The test is
+`a_checkpoint_that_has_lost_its_chunks_makes_way_for_another_though_its_seal_would_wait`.
+
+The first test had come to pass without the fix, since its loss took those chunks too. It now also runs with them kept.
+
 **Since.** That did not help if [each replica lacked a lost batch](bug-each-replica-lacks-a-lost-batch.md).

@@ -307,6 +307,11 @@ impl Saver {
         let lost = || cx.state().unreadable_epochs().map(Some);
         if is_delayed && lost().any(|epoch| epoch >= own) {
             self.waits_until = cx.now + WAIT_FOR_REPLICAS;
+            // One that has lost a chunk would wait in vain, until it was too late to cut before that batch.
+            let (state, open) = (cx.state(), Some(cx.state().open_epoch()));
+            self.is_giving_up |= state.unreadable_pending_checkpoint().is_some()
+                && state.builds().fence.is_none()
+                && lost().all(|epoch| epoch < own || epoch > open);
         } else if self.frees_room || lost().any(|epoch| epoch < own) {
             self.waits_until = self.waits_until.min(cx.now + FULL_DISKS_WAIT_FOR_REPLICAS);
         } else if is_delayed && self.timeout.is_some() {

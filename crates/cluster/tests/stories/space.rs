@@ -787,18 +787,17 @@ fn lose_a_batch_that_was_sent_ahead(world: &mut World, taker: u32, next: u64) {
     (0..4).for_each(|node| world.lose_fragments_unseen(node));
 }
 
-#[test]
-fn a_seal_does_not_overtake_a_slow_replica_that_alone_holds_a_lost_batch_after_the_cut() {
+/// The second replica falls further behind than it reads ahead, and then a batch is lost in some way.
+fn fall_behind_with_the_last_copy(lose: fn(&mut World)) {
     for behind_for in [5, 100] {
         let mut world = World::running(job::hearing_closes(), 4, |config| {
             (config.replicas, config.checkpoints.every_epochs) = (2, 290)
         });
         world.run_for(seconds(5));
-        // It falls further behind than it reads ahead.
         [1, 3].into_iter().for_each(|node| world.slow_down(node, u64::MAX, 1));
         world.close_empty_epochs(0, 290);
         world.lose_for_good();
-        lose_a_batch_that_was_sent_ahead(&mut world, 1, 291);
+        lose(&mut world);
         world.close_empty_epochs(0, 292);
         world.run_for(seconds(behind_for));
         assert!(world.node(0).status().unreadable_blobs > 0);
@@ -808,11 +807,27 @@ fn a_seal_does_not_overtake_a_slow_replica_that_alone_holds_a_lost_batch_after_t
     }
 }
 
+#[test]
+fn a_seal_does_not_overtake_a_slow_replica_that_alone_holds_a_lost_batch_after_the_cut() {
+    fall_behind_with_the_last_copy(|world| lose_a_batch_that_was_sent_ahead(world, 1, 291));
+    // That takes the checkpoint's chunks too, which is enough to prevent its seal.
+    fall_behind_with_the_last_copy(|world| {
+        world.run_for(seconds(5));
+        let chunks = Vec::from_iter(world.node(0).ledger().state().copies_in_use().map(|it| it.0));
+        let ahead = NewBatch { epoch: Some(Epoch(291)), ..job::ballast(1) };
+        world.request(1, |node, now| node.submit(ahead, now)).unwrap();
+        world.run_for(seconds(1));
+        world.delete_all_fragments_but(&chunks);
+    });
+}
+
 /// A checkpoint waits for the second replica, which has computed one lost batch and alone holds another.
 fn lose_everything_while_a_seal_waits() -> World {
-    let mut world = World::running(job::hearing_closes(), 4, |config| {
-        (config.replicas, config.checkpoints.every_epochs) = (2, 290)
-    });
+    lose_everything_with(|config| (config.replicas, config.checkpoints.every_epochs) = (2, 290))
+}
+
+fn lose_everything_with(tune: fn(&mut Config)) -> World {
+    let mut world = World::running(job::hearing_closes(), 4, tune);
     world.request(0, |node, now| node.submit(job::ballast(0), now)).unwrap();
     world.close_empty_epochs(0, 1);
     world.run_for(seconds(5));
@@ -866,6 +881,22 @@ fn a_seal_does_not_wait_for_a_hung_replica_if_the_saver_has_computed_all_that_is
     world.run_until(|world| world.node(0).status().unreadable_blobs > 0);
     world.close_empty_epochs(0, 5);
     expect_the_others_to_save(&mut world, 0, 6);
+}
+
+/// Once the slow replica has restarted, only the other has the earlier batch, and cannot pass the later.
+#[test]
+fn a_checkpoint_that_has_lost_its_chunks_makes_way_for_another_though_its_seal_would_wait() {
+    let mut world = lose_everything_with(|config| {
+        (config.replicas, config.checkpoints.every_epochs) = (2, 290);
+        // The batches are more than a node's cache holds.
+        config.ledger.max_pending_bytes = 1 << 20;
+    });
+    world.close_empty_epochs(0, 291);
+    world.run_for(seconds(10));
+    world.kill(3);
+    world.start(3);
+    world.run_until(|world| world.node(0).status().checkpoint.is_some());
+    expect_the_slow_replica_to_save(&mut world);
 }
 
 #[test]
