@@ -14,8 +14,9 @@ only when each blob has enough fragments that were found sound, which any sound 
 missing is rebuilt, or its blob is listed as unreadable and the request refused. No worker takes part, so a halted job
 is replaced as before.
 
-**Test.** `a_job_change_does_not_end_the_workers_that_hold_the_last_copy_though_the_loss_is_not_yet_known`, the
-stories in `handovers.rs`, and on real processes `an_upgrade_just_after_every_fragment_was_deleted_loses_nothing` and the one after it.
+**Test.** `a_job_change_does_not_end_the_workers_that_hold_the_last_copy_though_the_loss_is_not_yet_known`, the stories
+in `handovers.rs`, and on real processes `an_upgrade_just_after_every_fragment_was_deleted_loses_nothing` and the one
+after it.
 
 **Cost.** A handover begins only once a majority has read its whole share of the data. The old build serves meanwhile.
 If that takes over 5 s, the request gets `409 reading-back` and must be repeated, as the commands do. Nodes have two

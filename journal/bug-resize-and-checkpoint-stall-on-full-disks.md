@@ -18,7 +18,8 @@ no longer wanted is dropped, and one that was refused is offered again each seco
 15 s.
 
 **Test.** `a_resize_at_a_bare_majority_leaves_room_for_the_checkpoint_that_input_waits_for`, and the seed:
-`a_resize_at_a_bare_majority_on_full_disks_does_not_hold_up_input_for_over_30_s`. The seed now passes even if no room is kept for the checkpoint, so only the first guards that.
+`a_resize_at_a_bare_majority_on_full_disks_does_not_hold_up_input_for_over_30_s`. The seed now passes even if no room is
+kept for the checkpoint, so only the first guards that.
 
 **Cost.** On disks that cannot hold both, input waits for one checkpoint at the start of a resize: up to 6 s in runs in
 which it had waited for 1 s.
