@@ -31,3 +31,11 @@ At 8f8a2df both of those seeds pass, and so do the first 40 of each of those two
   only paused a process, and resumed it after another had run in its place.
 - **While syncs take 4 s, a restart of the leader took a minute.** That has not been timed since each entry's syncs were
   doubled. With syncs of 1.2 s it [takes 20 s](bug-folder-overwritten-after-a-burst-votes.md).
+
+## Seen since, and no broken promise
+
+- **`--seed 9102060 --machines 2 --workers 7` ends with "epoch 63 was never trimmed".** A full disk failed a checkpoint
+  just before the faults ended, and the next waits 5 s. The check allows twelve epochs, which took 3.6 s. Left to run, the
+  cluster trims it 0.3 s later. The check has not been loosened.
+- **While every sync takes 1.2 s, a restart of all three nodes and one more epoch take 46 s.** An epoch alone takes 12.
+  The 30 s are promised from the end of the faults, and this one has not ended.
