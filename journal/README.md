@@ -159,6 +159,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [A job that overflows its stack kills the nodes at every replay](bug-stack-overflow-kills-the-nodes-at-every-replay.md) | Partly fixed |
 | [A state that grows faster than its input outgrows the disks, with no warning](bug-state-outgrows-the-disks-unannounced.md) | Partly fixed |
 | [Three tests could pass without reaching their case](bug-tests-can-pass-without-testing.md) | Partly fixed |
+| [Another program's write, during an append of fragments, passed for the node's own](bug-write-during-an-append-passes-for-our-own.md) | Partly fixed |
 | [Two resumed nodes got a false entry elected](bug-two-resumed-nodes-elect-a-false-entry.md) | Partly fixed |
 | [A node that was cut off from the leader alone served nothing](bug-node-cut-off-from-the-leader-serves-nothing.md) | Partly fixed |
 | [On the grid, recovery from a lossy minority of nearly half could take over 30 s](bug-lossy-minority-on-the-grid-recovers-late.md) | Fixed |

@@ -114,7 +114,8 @@ returned wrong input without a word.
 ## What remains
 
 Rot that changes no stamp is unknown until it is read: within a pass for fragments, and at the next start for the log.
-So is a write by another program that lands during one of our own to the same file.
+So is a write by another program that lands [at the very moment](bug-write-during-an-append-passes-for-our-own.md) of
+one of our own to the same file.
 
 ## Orphans kept a repaired node counted as failed
 

@@ -4,7 +4,7 @@
 //! segment is deleted when its last fragment is. Deletions are not recorded. A deleted fragment may
 //! reappear after a restart, and the ledger then deletes it again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::path::PathBuf;
@@ -184,22 +184,33 @@ impl Fragments {
         progressed: &dyn Fn(),
     ) -> io::Result<u64> {
         let file = OpenOptions::new().write(true).open(&segment.path)?;
-        let (mut places, mut writer) = (Vec::new(), PacedWriter::new(&file, at));
-        segment.change(|| {
-            let written = group.iter().try_for_each(|(blob, bytes)| {
-                let (version, len) = (self.counter.fetch_add(1, Relaxed), bytes.len() as u64);
-                let header = Header { blob: blob.to_bytes(), version, len };
-                let at = writer.offset();
-                writer.write(&header.encode(at)?, progressed)?;
-                writer.write(bytes, progressed)?;
-                places.push((*blob, Place { segment: segment.clone(), at, len, version }));
-                Ok(())
-            });
-            backdate(&file);
-            written
-        })?;
+        let (mut places, mut parts, mut end) = (Vec::new(), VecDeque::new(), at);
+        for (blob, bytes) in group {
+            let (version, len) = (self.counter.fetch_add(1, Relaxed), bytes.len() as u64);
+            let header = Header { blob: blob.to_bytes(), version, len };
+            parts.extend([header.encode(end)?.into(), bytes.clone()]);
+            places.push((*blob, Place { segment: segment.clone(), at: end, len, version }));
+            end += HEADER_BYTES as u64 + len;
+        }
+        let mut writer = PacedWriter::new(&file, at);
+        while !parts.is_empty() {
+            segment.change(|| {
+                let written = writer.fill_slice(&mut parts);
+                backdate(&file);
+                written
+            })?;
+            // A long write is nearly always waiting, so a change meanwhile must not pass for its own.
+            if writer.pace()? {
+                progressed();
+            }
+            if !parts.is_empty() {
+                self.is_intact(segment);
+            }
+        }
         file.sync_data()?;
         places.into_iter().for_each(|(blob, place)| self.insert(blob, place));
+        // A patrol may have reported it already, but too early to put these in doubt.
+        self.is_suspect.fetch_or(segment.is_altered(), Relaxed);
         Ok(writer.offset())
     }
 

@@ -383,6 +383,60 @@ fn a_patrol_reports_each_change_by_others_once_and_writes_go_elsewhere() {
     assert_eq!(open(&dir).stored.fragments, [blob(3)]);
 }
 
+/// Spoils the first fragment of a long write, at that write's first wait for the device. Returns what
+/// a patrol finds just then, if one is made, and what one finds after the write.
+fn patrols_of_a_long_write_that_is_spoiled(patrols_during: bool) -> (Option<bool>, bool) {
+    let dir = TempDir::new().unwrap();
+    let (store, during) = (open(&dir).disk.store.clone(), std::cell::OnceCell::new());
+    let spoil = || {
+        overwrite(&files(&store.folder.fragments())[0], 100, &[0xff; 4]);
+        patrols_during.then(|| store.fragments.patrol())
+    };
+    let group = [(blob(0), vec![7; 2 << 20].into())];
+    store.fragments.put(&mut Tail::default(), &group, &|| _ = during.get_or_init(spoil)).unwrap();
+    assert_ne!(store.fragments.get(blob(0)).unwrap(), group[0].1);
+    (during.into_inner().unwrap(), store.fragments.patrol())
+}
+
+#[test]
+fn a_write_by_something_else_during_a_long_one_of_our_own_is_found_by_the_next_patrol() {
+    assert_eq!(patrols_of_a_long_write_that_is_spoiled(false), (None, true));
+}
+
+/// The first report cannot put a fragment in doubt that is not stored yet.
+#[test]
+fn it_is_found_while_the_device_is_still_busy_and_again_once_the_fragment_is_stored() {
+    assert_eq!(patrols_of_a_long_write_that_is_spoiled(true), (Some(true), true));
+}
+
+#[test]
+fn a_long_write_of_our_own_raises_no_alarm() {
+    let dir = TempDir::new().unwrap();
+    let (store, mut tail) = (open(&dir).disk.store.clone(), Tail::default());
+    // The first header and its fragment fill a slice exactly, and the next header straddles one.
+    let sizes = [(256 << 10) - 48, (256 << 10) - 60, 3 << 20, 1];
+    let group = Vec::from_iter((0..).zip(sizes).map(|(it, len)| (blob(it), vec![7; len].into())));
+    store.fragments.put(&mut tail, &group, &|| assert!(!store.fragments.patrol())).unwrap();
+    assert!(!store.fragments.patrol());
+    assert!(group.iter().all(|(blob, bytes)| store.fragments.check(*blob).as_ref() == Some(bytes)));
+}
+
+#[test]
+#[should_panic(expected = "only a scrub will find it")]
+fn known_bug_a_write_by_something_else_at_the_very_moment_of_our_own_passes_for_ours() {
+    let dir = TempDir::new().unwrap();
+    let path = dir.path().join("0.segment");
+    fs::write(&path, [7; 100]).unwrap();
+    let segment = segment::Segment::at(path.clone());
+    let theirs_and_then_ours = || {
+        overwrite(&path, 0, &[0xff; 4]);
+        overwrite(&path, 100, &[7; 100]);
+        Ok(())
+    };
+    segment.change(theirs_and_then_ours).unwrap();
+    assert!(segment.has_changed(), "only a scrub will find it");
+}
+
 #[test]
 fn a_log_that_goes_on_taking_writes_is_one_that_a_start_would_find_whole() {
     let sample = TempDir::new().unwrap();

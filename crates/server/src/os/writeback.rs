@@ -4,9 +4,12 @@
 //! of it: 3 s for a fragment of 16 MiB on a disk of 5 MiB/s, in which the node could not vote. Here
 //! the device never has more than two slices of one file, however slow it is.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+
+use bytes::Bytes;
 
 /// Two slices keep a fast device busy. A shorter write is left to its sync, and costs nothing more.
 const SLICE_BYTES: u64 = 256 << 10;
@@ -29,24 +32,33 @@ impl PacedWriter<'_> {
         self.offset
     }
 
-    /// Calls `progressed` each time that the device has finished a slice.
-    pub(crate) fn write(&mut self, mut bytes: &[u8], progressed: impl Fn()) -> io::Result<()> {
-        while !bytes.is_empty() {
-            // Slices end on page boundaries, so that no page is written again while in flight.
-            let slice_end = (self.filling + SLICE_BYTES).next_multiple_of(SLICE_BYTES);
-            let (part, rest) = bytes.split_at(bytes.len().min((slice_end - self.offset) as usize));
-            self.file.write_all_at(part, self.offset)?;
-            (self.offset, bytes) = (self.offset + part.len() as u64, rest);
-            if self.offset == slice_end {
-                let start = std::mem::replace(&mut self.filling, slice_end);
-                write_back(self.file, start, slice_end, false)?;
-                if let Some(earlier) = self.in_flight.replace(start) {
-                    write_back(self.file, earlier, start, true)?;
-                    progressed();
-                }
-            }
+    /// Takes as much from the front of `parts` as the slice has room for, without waiting for the device.
+    pub(crate) fn fill_slice(&mut self, parts: &mut VecDeque<Bytes>) -> io::Result<()> {
+        while let Some(front) = parts.front_mut()
+            && self.offset < self.slice_end()
+        {
+            let part = front.split_to(front.len().min((self.slice_end() - self.offset) as usize));
+            self.file.write_all_at(&part, self.offset)?;
+            self.offset += part.len() as u64;
+            parts.pop_front_if(|rest| rest.is_empty());
         }
         Ok(())
+    }
+
+    /// Gives the device the slice, if that is full. Returns whether it waited for the one before.
+    pub(crate) fn pace(&mut self) -> io::Result<bool> {
+        if self.offset < self.slice_end() {
+            return Ok(false);
+        }
+        let start = std::mem::replace(&mut self.filling, self.offset);
+        write_back(self.file, start, self.offset, false)?;
+        let Some(earlier) = self.in_flight.replace(start) else { return Ok(false) };
+        write_back(self.file, earlier, start, true).map(|()| true)
+    }
+
+    /// Slices end on page boundaries, so that no page is written again while in flight.
+    fn slice_end(&self) -> u64 {
+        (self.filling + SLICE_BYTES).next_multiple_of(SLICE_BYTES)
     }
 }
 
@@ -87,9 +99,16 @@ mod tests {
         let bytes: Vec<u8> = (0..5 * SLICE_BYTES).map(|index| (index % 251) as u8).collect();
         let (mut writer, waits) = (PacedWriter::new(&file, 100), Cell::new(0));
         let (short, long) = bytes.split_at(SLICE_BYTES as usize);
-        writer.write(short, || waits.set(waits.get() + 1)).unwrap();
+        let mut write = |bytes| {
+            let mut parts = VecDeque::from([Bytes::copy_from_slice(bytes)]);
+            while !parts.is_empty() {
+                writer.fill_slice(&mut parts).unwrap();
+                waits.set(waits.get() + u32::from(writer.pace().unwrap()));
+            }
+        };
+        write(short);
         assert_eq!(waits.get(), 0);
-        writer.write(long, || waits.set(waits.get() + 1)).unwrap();
+        write(long);
         assert_eq!((waits.get(), writer.offset()), (3, 100 + 5 * SLICE_BYTES));
         let mut found = vec![0; bytes.len()];
         file.read_exact_at(&mut found, 100).unwrap();
