@@ -139,6 +139,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [On slow and full disks, recovery is late if a producer has run ahead](bug-recovery-on-slow-and-full-disks-is-late.md) | Open |
 | [Recovery from restarts in every checkpoint is late on a busy machine](bug-recovery-is-late-on-a-busy-machine.md) | Open |
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
+| [Under a quota, input takes the room for a checkpoint, and is then refused for good](bug-quota-leaves-no-room-for-a-checkpoint.md) | Open |
 | [A new cluster of two nodes had no majority, with no fault](bug-two-nodes-had-no-majority-without-a-fault.md) | Open |
 | [A bare majority that has no room for a whole checkpoint takes no input](bug-bare-majority-has-no-room-for-a-checkpoint.md) | Partly fixed |
 | [Only one replica runs, though every node is ready](bug-one-replica-runs-though-all-nodes-are-ready.md) | Partly fixed |

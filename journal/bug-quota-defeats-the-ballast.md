@@ -20,4 +20,4 @@ tried a real quota.
 that the log had no spare room. The test is `a_ballast_that_a_crash_left_short_is_made_again`.
 
 **The cost.** At such a limit, each write also tries to make the ballast. The node still cannot see the limit coming, so
-it keeps no room for a checkpoint below it, as the runbook now says.
+it [keeps no room for a checkpoint](bug-quota-leaves-no-room-for-a-checkpoint.md) below it.

@@ -99,6 +99,35 @@ fn input_that_would_fill_the_disks_is_refused_only_until_its_epoch_closes() {
     }
 }
 
+/// Fills disks of 6 MiB with one epoch's input, closes that, and sends the refused batch again.
+fn expect_a_close_to_make_room(limit: fn(&mut World, usize)) {
+    let mut world = World::running(job::keeping_cargo(), 3, |_| {});
+    limit(&mut world, 6 << 20);
+    let send = |world: &mut World, batch| world.request(0, |node, now| node.submit(batch, now));
+    (0..4).for_each(|it| _ = send(&mut world, job::cargo(it)).unwrap());
+    let epoch = world.send_rows(0);
+    let mut ballast = (0..).map(|it| job::ballast_of(64, it));
+    let refused = ballast.find(|it| send(&mut world, it.clone()).is_err()).unwrap();
+    world.run_for(seconds(10));
+    world.close(0, epoch);
+    let began = world.now;
+    while send(&mut world, refused.clone()).is_err() {
+        assert!(world.now < began + seconds(600), "input is refused for good");
+        world.run_for(seconds(1));
+    }
+}
+
+#[test]
+fn a_limit_that_the_nodes_can_see_leaves_room_to_save_a_state() {
+    expect_a_close_to_make_room(World::limit_disks);
+}
+
+#[test]
+#[should_panic(expected = "input is refused for good")]
+fn known_bug_a_quota_leaves_no_room_for_the_checkpoint_that_would_free_it() {
+    expect_a_close_to_make_room(World::set_quotas);
+}
+
 /// Sends batches that name `epoch` for two minutes, or until one is refused for good.
 fn insist_on(world: &mut World, epoch: Epoch, kibibytes: u64) -> Option<NewBatch> {
     let (began, mut sequence) = (world.now, 0);

@@ -56,6 +56,8 @@ struct Machine {
     is_on_a_timer: bool,
     /// The most bytes of fragments that its disk holds.
     capacity: Option<usize>,
+    /// Whether that is a quota, which the count of free space does not show.
+    hides_capacity: bool,
     /// The blobs of which any disk has lost a fragment, and see [`World::lose_for_good`].
     lost: BTreeSet<ledger::BlobId>,
     loses_for_good: bool,
@@ -312,6 +314,12 @@ impl World {
 
     pub fn limit_disks(&mut self, bytes: usize) {
         self.machines.iter_mut().for_each(|machine| machine.capacity = Some(bytes));
+    }
+
+    /// The same, by a limit that a node learns of only when a write fails.
+    pub fn set_quotas(&mut self, bytes: usize) {
+        self.limit_disks(bytes);
+        self.machines.iter_mut().for_each(|machine| machine.hides_capacity = true);
     }
 
     /// Has every write take this long. As in the simulator, all waits may then be 60 syncs longer.
@@ -645,7 +653,8 @@ impl Machine {
             }
         }
         let room = room_on(&self.disk, self.capacity);
-        node.set_free_disk(room as u64);
+        let visible_room = if self.hides_capacity { usize::MAX } else { room };
+        node.set_free_disk(visible_room as u64);
         for tasks in [&mut self.reads, &mut self.chunks] {
             while let Some((_, task)) = tasks.pop_front_if(|(done_at, _)| *done_at <= now) {
                 node.task_done(task.run(), now);
@@ -679,7 +688,7 @@ impl Machine {
                     sent.push((to, Packet::Control(message, urgency)))
                 }
                 Effect::Disk { id, request: DiskRequest::PutFragment { bytes, reserve, .. } }
-                    if bytes.len().max(reserve as usize) > room =>
+                    if bytes.len() > room || reserve as usize > visible_room =>
                 {
                     node.disk_done(id, Err(DiskError::Full), now);
                 }
