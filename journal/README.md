@@ -161,12 +161,12 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [A state that grows faster than its input outgrows the disks, with no warning](bug-state-outgrows-the-disks-unannounced.md) | Partly fixed |
 | [Three tests could pass without reaching their case](bug-tests-can-pass-without-testing.md) | Partly fixed |
 | [Another program's write, during an append of fragments, passed for the node's own](bug-write-during-an-append-passes-for-our-own.md) | Partly fixed |
+| [Input that goes on during a slow save piles up, and the next wait is for all of it](bug-slow-save-lets-input-pile-up.md) | Partly fixed |
 | [Two resumed nodes got a false entry elected](bug-two-resumed-nodes-elect-a-false-entry.md) | Partly fixed |
 | [A node that was cut off from the leader alone served nothing](bug-node-cut-off-from-the-leader-serves-nothing.md) | Partly fixed |
 | [On the grid, recovery from a lossy minority of nearly half could take over 30 s](bug-lossy-minority-on-the-grid-recovers-late.md) | Fixed |
 | [A lossy node that is being removed keeps its workers](bug-lossy-node-that-is-leaving-keeps-its-workers.md) | Fixed |
 | [Workers keep going back to a lossy minority, and recovery misses its 30 s](bug-workers-return-to-a-lossy-minority.md) | Fixed |
-| [Input that goes on during a slow save piles up, and the next wait is for all of it](bug-slow-save-lets-input-pile-up.md) | Fixed |
 | [A job change whose checkpoint does not fit restarts the workers without rest](bug-job-change-restarts-without-rest-on-full-disks.md) | Fixed |
 | [Readers who hang up take a node past its memory budget](bug-abandoned-reads-exhaust-memory.md) | Fixed |
 | [A graph that is loaded until refused, in an epoch after 0, kills the nodes for memory at every replay](bug-acknowledged-chain-kills-nodes-for-memory-at-every-replay.md) | Fixed |

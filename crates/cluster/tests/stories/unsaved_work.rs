@@ -568,3 +568,13 @@ fn a_node_that_returns_after_the_replay_does_not_wait_for_the_save_without_end()
     world.run_until(|world| world.node(node).admission().is_ok());
     assert!(!world.members(0).contains(&node) && world.node(0).status().checkpoint.is_none());
 }
+
+#[test]
+#[should_panic(expected = "the recovery is late")]
+fn known_bug_a_failure_during_a_load_repeats_over_30_s_of_work_if_a_save_takes_20_s() {
+    let mut world = load_while_each_chunk_takes(seconds(5));
+    load(&mut world, 1, 12);
+    world.kill(2);
+    world.run_for(seconds(30));
+    assert!(backlog(&world) == 0, "the recovery is late");
+}
