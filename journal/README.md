@@ -162,6 +162,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Three tests could pass without reaching their case](bug-tests-can-pass-without-testing.md) | Partly fixed |
 | [Another program's write, during an append of fragments, passed for the node's own](bug-write-during-an-append-passes-for-our-own.md) | Partly fixed |
 | [Input that goes on during a slow save piles up, and the next wait is for all of it](bug-slow-save-lets-input-pile-up.md) | Partly fixed |
+| [With a long `election_timeout`, one node's crash makes a sound node unready](bug-sound-node-is-unready-with-a-long-election-timeout.md) | Partly fixed |
 | [Two resumed nodes got a false entry elected](bug-two-resumed-nodes-elect-a-false-entry.md) | Partly fixed |
 | [A node that was cut off from the leader alone served nothing](bug-node-cut-off-from-the-leader-serves-nothing.md) | Partly fixed |
 | [On the grid, recovery from a lossy minority of nearly half could take over 30 s](bug-lossy-minority-on-the-grid-recovers-late.md) | Fixed |
@@ -305,7 +306,6 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [After a shrink to two nodes, one lost disk lost an acknowledged batch](bug-shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) | Fixed |
 | [With a long `election_timeout`, slow disks stop all input](bug-slow-disks-stop-input-with-a-long-election-timeout.md) | Fixed |
 | [A small node refuses input that would fit, with `429` for ever](bug-small-node-refuses-input-that-fits.md) | Fixed |
-| [With a long `election_timeout`, one node's crash makes a sound node unready](bug-sound-node-is-unready-with-a-long-election-timeout.md) | Fixed |
 | [Split votes made a sound node unready](bug-split-votes-make-a-sound-node-unready.md) | Fixed |
 | [`status` gets `503` while 4,096 requests wait for the log](bug-status-is-refused-while-proposals-pile-up.md) | Fixed |
 | [The simulator timed a recovery from before a flawed upgrade took effect](bug-simulator-times-a-recovery-from-before-a-flawed-upgrade.md) | Fixed |

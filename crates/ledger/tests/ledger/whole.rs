@@ -51,6 +51,33 @@ fn a_late_fragment_is_rebuilt_in_time_however_long_the_election_timeout() {
     assert_eq!(world.machines[node].disk.fragments.len(), 1);
 }
 
+/// A slow link holds a fragment up for 8 s, and is quick again once the writer has died.
+fn expect_to_outlast_a_slow_writer(configure: fn(&mut Config)) {
+    let mut world = World::with(3, 0, configure);
+    let [_, writer, node] = world.leader_first()[..] else { unreachable!() };
+    (world.payload_delay, world.delayed_holder) = (seconds(1000), Some(node));
+    assert_eq!(world.submit(writer, batch(1, None)), acknowledged(0));
+    world.run_for(seconds(8));
+    world.kill(writer);
+    world.payload_delay = millis(0);
+    for _ in 0..300 {
+        world.run_for(millis(100));
+        assert!(world.ledger(node).is_whole(), "a sound node is unready");
+    }
+    assert_eq!(world.machines[node].disk.fragments.len(), 1);
+}
+
+#[test]
+fn a_fragment_whose_slow_writer_dies_is_rebuilt_in_time() {
+    expect_to_outlast_a_slow_writer(|_| {});
+}
+
+#[test]
+#[should_panic(expected = "a sound node is unready")]
+fn known_bug_with_a_long_election_timeout_a_slow_writer_that_dies_makes_its_holder_unready() {
+    expect_to_outlast_a_slow_writer(|config| config.election_timeout = seconds(10));
+}
+
 #[test]
 fn a_node_that_goes_on_lacking_a_fragment_is_not_whole() {
     let mut world = World::new(3);
