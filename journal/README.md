@@ -163,6 +163,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Another program's write, during an append of fragments, passed for the node's own](bug-write-during-an-append-passes-for-our-own.md) | Partly fixed |
 | [Input that goes on during a slow save piles up, and the next wait is for all of it](bug-slow-save-lets-input-pile-up.md) | Partly fixed |
 | [With a long `election_timeout`, one node's crash makes a sound node unready](bug-sound-node-is-unready-with-a-long-election-timeout.md) | Partly fixed |
+| [A node's repair never ended under load](bug-repair-never-ends-under-load.md) | Partly fixed |
 | [Two resumed nodes got a false entry elected](bug-two-resumed-nodes-elect-a-false-entry.md) | Partly fixed |
 | [A node that was cut off from the leader alone served nothing](bug-node-cut-off-from-the-leader-serves-nothing.md) | Partly fixed |
 | [On the grid, recovery from a lossy minority of nearly half could take over 30 s](bug-lossy-minority-on-the-grid-recovers-late.md) | Fixed |
@@ -280,7 +281,6 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [A removed node's key could forge an announcement](bug-removed-node-can-still-forge-announcements.md) | Fixed |
 | [A removed node ran on for ever, saying that it had no majority](bug-removed-node-never-stops.md) | Fixed |
 | [Repair filled the room that was kept for a checkpoint](bug-repair-fills-the-room-kept-for-a-checkpoint.md) | Fixed |
-| [A node's repair never ended under load](bug-repair-never-ends-under-load.md) | Fixed |
 | [`replay` could not send again a batch that a salvage had lost](bug-replay-cannot-resend-a-batch-that-a-salvage-lost.md) | Fixed |
 | [A `replay --part` producer could not be restarted after epoch 300](bug-replay-cannot-restart-after-300-epochs.md) | Fixed |
 | [A resize could not use the last copy of some data, and calling it off deleted that](bug-resize-drops-or-ignores-the-last-copy.md) | Fixed |

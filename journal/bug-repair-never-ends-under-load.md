@@ -1,6 +1,6 @@
 # A node's repair never ended under load
 
-**Fixed.**
+**Partly fixed.** What is left takes a node that goes on missing much of the load.
 
 **How it showed.** It was suspected from the code, and seven tries on real processes had not shown it. In the ledger's
 simulated world, eight writers kept sending large batches to nine slow disks. The one that had been wiped rebuilt none
@@ -18,8 +18,13 @@ minutes. The cluster's simulator does not show the bug: 300 fresh seeds with `--
 without.
 
 **The cost.** An eighth of the queue's bound and one fragment more may wait for the disk, and writers' fragments for
-that node wait behind them. A node whose repair cannot keep up with what it misses of the load still never becomes
-whole.
+that node wait behind them.
+
+**What is left.** Repair stores one window for each sync, and nothing slows the writers for it, since no write waits for
+the slowest holders. So a node that misses fragments as fast as that stays unready until the load eases. With 100
+fragments to rebuild, and four of the eight writers unable to reach it, it lacked 111 to 113 for two minutes. With two
+such writers it was whole in a minute. A slow link to it does the same. The test is
+`known_bug_a_disk_that_misses_fragments_as_fast_as_it_rebuilds_them_is_never_whole`.
 
 **What failed.** Room for all that repair works on at once, 8 MiB, is far more than the simulator's small machines give
 their writers. One of its seeds then outgrew its bound on memory, and in another a bare majority was late with a

@@ -13,7 +13,7 @@ Not a decision: each thing that was suspected, or had been seen once, and what c
 | With `--overload --releases`, seed 7993054 and 22 in 100 waited "in vain for a sound build". | The simulator was wrong: it timed a handover while its caps were on. It now lifts them before that deadline begins. |
 | With `--overload --sparse --forward`, seed 31061044 and 23 in 100 failed as `waste`. | The simulator [left out a relay's second hop](finite-resources.md), and that hid [a bug](bug-backfill-on-the-grid-sends-too-much.md), which is fixed. |
 | A stack overflow in a job kills the nodes at every replay. | [Partly fixed](bug-stack-overflow-kills-the-nodes-at-every-replay.md). |
-| A node's repair may never end under load. | [Fixed](bug-repair-never-ends-under-load.md). |
+| A node's repair may never end under load. | [Partly fixed](bug-repair-never-ends-under-load.md). |
 | Three kinds of straggler are never relieved. | [Tried](straggler-rule.md#do-those-that-are-not-relieved-break-a-promise). Only [frozen workers](bug-frozen-workers-stall-every-epoch.md) broke a promise, which is open. |
 | `members()` cannot list a ring of two million in time. | [Fixed](bug-python-cannot-list-a-large-ring.md). |
 | In Rust, a `409` whose body is cut off loses its code. | [Fixed](bug-cut-off-feed-passes-for-complete.md). |

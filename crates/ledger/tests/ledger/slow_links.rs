@@ -173,3 +173,36 @@ fn a_disk_is_rebuilt_though_writers_never_leave_any_room_for_large_fragments() {
     assert_eq!(lost.iter().filter(|&(blob, it)| held.get(blob) == Some(it)).count(), 10);
     assert!(world.ledger(wiped).is_whole());
 }
+
+/// Four of the eight writers cannot reach the wiped node, which so has their fragments to rebuild too.
+#[test]
+#[should_panic(expected = "repair does not keep up")]
+fn known_bug_a_disk_that_misses_fragments_as_fast_as_it_rebuilds_them_is_never_whole() {
+    let mut world = World::with(9, 0, |config| config.max_pending_bytes = 100_000);
+    let mut large =
+        (0..).map(|it| NewBatch { payload: vec![7; 150_000].into(), ..batch(it, None) });
+    large.by_ref().take(100).for_each(|it| assert_eq!(world.submit(0, it), acknowledged(0)));
+    world.run_for(seconds(1));
+    let nodes = world.leader_first();
+    let (&wiped, writers) = nodes.split_last().unwrap();
+    world.replace_disk(wiped, MemoryDisk::default());
+    world.start(wiped);
+    world.settle();
+
+    world.cuts.extend(writers[1..5].iter().map(|&writer| (writer, wiped)));
+    world.extra_sync = millis(300);
+    let (mut asked, end) = (vec![None; writers.len()], world.now + seconds(120));
+    while world.now < end {
+        for (asked, &node) in asked.iter_mut().zip(writers) {
+            if asked.is_none_or(|it| !world.owes(&it)) {
+                let batch = large.next().unwrap();
+                *asked = Some(world.ask(node, |ledger, now| ledger.submit(batch, now)));
+            }
+        }
+        world.run_for(millis(200));
+    }
+    let was_whole = world.ledger(wiped).is_whole();
+    world.run_for(seconds(60));
+    assert!(world.ledger(wiped).is_whole(), "not even once the load has ended");
+    assert!(was_whole, "repair does not keep up");
+}
