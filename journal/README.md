@@ -202,6 +202,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Each replica lacked a lost batch, and the later was not saved](bug-each-replica-lacks-a-lost-batch.md) | Fixed |
 | [Small batches that were read ahead kept large blobs in memory](bug-read-ahead-keeps-whole-blobs.md) | Fixed |
 | [A checkpoint was sealed though its own chunks were unreadable](bug-unreadable-checkpoint-is-sealed.md) | Fixed |
+| [A salvage, or a failing job, dropped the checkpoint that held the last copy](bug-kept-checkpoint-is-dropped.md) | Fixed |
 | [A cluster had no majority while the kernel's counters were slow to read](bug-slow-counters-leave-no-majority.md) | Fixed |
 | [A node aborted if the system refused it one more thread](bug-node-aborts-when-refused-a-thread.md) | Fixed |
 | [An interrupted handover went on after `resume`](bug-interrupted-handover-outlasts-resume.md) | Fixed |

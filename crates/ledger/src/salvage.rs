@@ -181,7 +181,8 @@ impl Salvage {
             let these = usable.iter().filter(sides_with_best).map(|it| it.number).collect();
             return Err(SalvageError::TwoHistories { these, those, from });
         }
-        if let Some(saved_by) = state.checkpoint().and_then(|it| it.workers())
+        if let Some(saved_by) =
+            state.checkpoint().or(state.kept_checkpoint()).and_then(|it| it.workers())
             && saved_by != workers
         {
             return Err(SalvageError::OtherWorkers(saved_by));
@@ -199,9 +200,11 @@ impl Salvage {
         self.unconfirmed.clear();
     }
 
-    /// The blobs of the sealed checkpoint, and of every batch after it.
+    /// The blobs of the sealed checkpoint, of every batch after it, and of any whole checkpoint that
+    /// a job change has kept.
     pub fn blobs(&self) -> BTreeSet<BlobId> {
-        let chunks = self.state.checkpoint().into_iter().flat_map(|it| it.blobs());
+        let checkpoints = self.state.checkpoint().into_iter().chain(self.state.kept_checkpoint());
+        let chunks = checkpoints.flat_map(|it| it.blobs());
         let batches = self.state.epochs().flat_map(|(_, record)| &record.batches);
         chunks.chain(batches.map(|batch| batch.blob)).collect()
     }
@@ -252,6 +255,10 @@ impl Salvage {
         let mut rng = StdRng::seed_from_u64(seed);
         let folders = (0..self.config.nodes).map(|_| FolderId(rng.r#gen())).collect();
         let formation = Formation { cluster: ClusterId(rng.r#gen()), folders, is_salvaged: true };
+        let kept = self.state.kept_checkpoint();
+        if kept.is_some_and(|it| it.blobs().all(|blob| self.recoded.contains_key(&blob))) {
+            self.state.seal_kept_checkpoint();
+        }
         let (last_seen_open, lost_checkpoint) = (self.committed_open, self.lost_checkpoint());
         let is_decoded = |batch: &Batch| self.recoded.contains_key(&batch.blob);
         let is_unconfirmed = |batch: &Batch| self.unconfirmed.contains(&(batch.epoch, batch.index));

@@ -214,6 +214,11 @@ impl State {
             .filter(|it| !unreadable.is_empty() && it.blobs().any(is_unreadable))
     }
 
+    /// The pending checkpoint, if it is whole: a job change keeps it until it or its input can be read.
+    pub(crate) fn kept_checkpoint(&self) -> Option<&Checkpoint> {
+        self.pending_checkpoint().filter(|it| it.is_whole())
+    }
+
     /// The generation whose checkpoint waits for the open epoch to close, if closed epochs have input
     /// that an earlier cut would trim. That takes a replay, so all the data must be readable.
     pub fn saver_awaiting_close(&self) -> Option<&GenerationRecord> {
@@ -596,6 +601,12 @@ impl State {
             Action::Summarize { cut, workers, summary } => {
                 self.checkpoints.summarize(cut, (workers, summary), self.open_epoch())
             }
+            // Either could drop what may be the last copy, and a failure is reported again.
+            Action::Abandon(_) | Action::Build(BuildStep::Failed(..))
+                if self.kept_checkpoint().is_some() =>
+            {
+                Err(Failure::Unreadable)
+            }
             Action::Abandon(cut) => {
                 self.abandon(cut, changes);
                 Ok(())
@@ -934,6 +945,15 @@ impl State {
     /// The first epoch with a batch that `later` lacks, though it would not if it came after this state.
     pub(crate) fn first_epoch_with_a_batch_unknown_to(&self, later: &State) -> Option<Epoch> {
         self.epochs.ids().first_unknown_to(later.epochs.ids())
+    }
+
+    /// Seals the kept checkpoint, now that it has been decoded.
+    pub(crate) fn seal_kept_checkpoint(&mut self) {
+        let changes = &mut Changes::default();
+        self.checkpoints.seal_if_whole(&mut self.epochs, &mut self.catalog, changes);
+        self.announce(changes);
+        let (builds, mut context) = self.builds_mut();
+        builds.follow(false, &mut context);
     }
 
     /// Takes out the batches that the new `cluster` will lack, and frees their ids to be sent again.

@@ -9,6 +9,7 @@ mod disks;
 mod forming;
 mod handovers;
 mod handshakes;
+mod kept_checkpoints;
 mod majorities;
 mod peers_ahead;
 mod producers;

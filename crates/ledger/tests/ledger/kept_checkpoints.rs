@@ -1,0 +1,181 @@
+//! A job change keeps a whole checkpoint that cannot be read, for as long as its input cannot either.
+//! Whichever comes back may be the last copy.
+
+use tidewater_ledger::*;
+use tidewater_progress::{Epoch, Generation, WorkerId};
+
+use crate::checkpoints::{finish, save, start_generation};
+use crate::resizing::{ask, await_nodes};
+use crate::salvage::salvage;
+use crate::world::*;
+
+const CHANGE: NewBuild = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None };
+const CUT: Cut = Cut { generation: Generation(2), epoch: Epoch(1) };
+
+/// The disks as they were before the loss, and the blobs that were then on them.
+struct Backup {
+    disks: Vec<MemoryDisk>,
+    input: Vec<BlobId>,
+    chunks: Vec<BlobId>,
+}
+
+impl Backup {
+    /// Restarts every node with its fragments of these blobs.
+    fn put_back(&self, world: &mut World, blobs: &[BlobId]) {
+        for (node, disk) in self.disks.iter().enumerate() {
+            world.kill(node);
+            let fragments = blobs.iter().map(|blob| (*blob, disk.fragments[blob].clone()));
+            world.machines[node].disk.fragments.extend(fragments);
+            world.start(node);
+        }
+    }
+}
+
+fn state(world: &World) -> &State {
+    world.ledger(0).state()
+}
+
+fn take(world: &mut World, step: BuildStep) -> Answer {
+    world.call(0, |ledger, now| ledger.take_build_step(step, now))
+}
+
+/// Two epochs hold so many batches of these `bytes`. Every fragment is lost when their checkpoint
+/// lacks only its summary.
+fn losing_all(batches: u64, bytes: usize) -> (World, Backup) {
+    let mut world = World::new(3);
+    for sequence in 0..batches {
+        let mut batch = batch(sequence, None);
+        batch.payload = batch.payload.repeat(bytes.div_ceil(batch.payload.len())).into();
+        world.submit(0, batch).unwrap();
+    }
+    // That empties the cache of the node that took them.
+    world.start(0);
+    world.settle();
+    (0..2).for_each(|epoch| finish(&mut world, epoch));
+    let blobs = |world: &World| Vec::from_iter(state(world).copies_in_use().map(|it| it.0));
+    let input = blobs(&world);
+    take(&mut world, BuildStep::Request { new: CHANGE, resumes: 0 }).unwrap();
+    start_generation(&mut world, Some(1)).unwrap();
+    (0..2).for_each(|worker| _ = save(&mut world, CUT, worker, 0, true).unwrap());
+    world.run_for(seconds(10));
+    let chunks = Vec::from_iter(blobs(&world).into_iter().filter(|it| !input.contains(it)));
+    let disks = Vec::from_iter(world.machines.iter().map(|it| it.disk.clone()));
+    for machine in &mut world.machines {
+        machine.disk.fragments.clear();
+        machine.ledger.as_mut().unwrap().suspect_disk();
+    }
+    (world, Backup { disks, input, chunks })
+}
+
+fn summarize(world: &mut World) {
+    world.call(0, |ledger, now| ledger.summarize_checkpoint(CUT, 2, "all".into(), now)).unwrap();
+    assert!(state(world).unreadable_pending_checkpoint().is_some(), "it is kept");
+}
+
+/// Generation 3 has taken over from the one that saved it.
+fn keeping() -> (World, Backup) {
+    let (mut world, backup) = losing_all(2, 1);
+    world.run_until("the loss to be known", |it| state(it).unreadable_blobs() == 4);
+    summarize(&mut world);
+    start_generation(&mut world, Some(2)).unwrap();
+    (world, backup)
+}
+
+fn expect_it_sealed(world: &mut World) {
+    world.run_until("the seal", |it| state(it).checkpoint().is_some());
+    world.settle();
+    assert_eq!((state(world).builds().current, state(world).unreadable_blobs()), (CHANGE.build, 0));
+    assert_eq!((state(world).builds().job_since, state(world).builds().fence), (Epoch(2), None));
+    let chunk = state(world).checkpoint().unwrap().chunks(WorkerId(1))[0];
+    let read = world.call(0, |ledger, now| ledger.read_chunk(chunk, now));
+    assert_eq!(read, Ok(Reply::Bytes("1/0".into())));
+}
+
+#[test]
+fn no_operator_can_move_the_fence_from_it_or_take_that_away() {
+    let (mut world, backup) = keeping();
+    let others = [
+        NewBuild { give_up: Some(Epoch(0)), ..CHANGE },
+        NewBuild { gives_equal_answers: true, ..CHANGE },
+        NewBuild { build: Build(8), ..CHANGE },
+    ];
+    let requests = others.map(|new| BuildStep::Request { new, resumes: 0 });
+    for step in requests.into_iter().chain([BuildStep::Resume]) {
+        assert_eq!(take(&mut world, step), Err(Failure::Unreadable));
+    }
+    assert_eq!(take(&mut world, BuildStep::Request { new: CHANGE, resumes: 0 }), Ok(Reply::Done));
+    backup.put_back(&mut world, &backup.chunks);
+    expect_it_sealed(&mut world);
+}
+
+#[test]
+fn a_change_of_nodes_waits_for_whichever_comes_back() {
+    for does_input_return in [true, false] {
+        let (mut world, backup) = keeping();
+        let added = [world.add_machine(), world.add_machine()];
+        ask(&mut world, 0, &added, &[1, 2]).unwrap();
+        world.run_for(seconds(20));
+        assert_eq!(state(&world).membership().stage(), Stage::Preparing);
+        backup.put_back(&mut world, if does_input_return { &backup.input } else { &backup.chunks });
+        world.run_until("all to be read", |it| state(it).unreadable_blobs() == 0);
+        // No workers may be left on the nodes that go.
+        let latest = state(&world).generation(0).unwrap().generation.0;
+        world.settle();
+        start_generation(&mut world, Some(latest)).unwrap();
+        await_nodes(&mut world, &[0, 3, 4]);
+        match does_input_return {
+            true => assert_eq!(world.read_everything(3).len(), 2),
+            false => expect_it_sealed(&mut world),
+        }
+    }
+}
+
+#[test]
+fn a_job_that_fails_as_it_replays_does_not_move_the_fence_from_it() {
+    for kind in [FailureKind::Computing, FailureKind::Differing, FailureKind::Saving] {
+        let (mut world, backup) = keeping();
+        let (epoch, message) = (Epoch(0), String::new());
+        let failure = JobFailure { operator: None, epoch, message, is_repeated: true, kind };
+        take(&mut world, BuildStep::Failed(Generation(3), failure)).ok();
+        backup.put_back(&mut world, &backup.chunks);
+        expect_it_sealed(&mut world);
+    }
+}
+
+/// A chunk whose answer was lost is sent again, and its saver gives up if that finds the disks full.
+#[test]
+fn nor_can_its_saver_give_it_up() {
+    let (mut world, backup) = keeping();
+    world.call(0, |ledger, now| ledger.abandon_checkpoint(CUT, now)).ok();
+    backup.put_back(&mut world, &backup.chunks);
+    expect_it_sealed(&mut world);
+}
+
+#[test]
+fn a_salvage_goes_on_from_whichever_it_can_decode() {
+    let (mut old, backup) = keeping();
+    old.run_for(seconds(3));
+    let with = |blobs: &[BlobId]| {
+        let mut disk = old.machines[1].disk.clone();
+        disk.fragments.extend(blobs.iter().map(|it| (*it, backup.disks[1].fragments[it].clone())));
+        salvage(&[disk], 3, false)
+    };
+    assert_eq!(with(&backup.chunks[..1]).err(), Some(SalvageError::NothingReadable));
+
+    let (mut world, report) = with(&[&backup.input, &backup.chunks[..1]].concat()).unwrap();
+    assert_eq!((report.checkpoint, world.read_everything(0).len()), (None, 2));
+    assert_eq!(state(&world).builds().sealing_before(), Some(Epoch(2)));
+
+    let (mut world, report) = with(&backup.chunks).unwrap();
+    assert_eq!((report.checkpoint, report.missing_batches), (Some(CUT.epoch), vec![]));
+    expect_it_sealed(&mut world);
+    assert_eq!(world.submit(0, batch(1, None)), acknowledged(0));
+}
+
+#[test]
+fn a_salvage_refuses_to_give_it_to_another_number_of_workers() {
+    let (mut old, _) = keeping();
+    old.run_for(seconds(3));
+    let refusal = Salvage::begin(&[old.machines[1].disk.log.clone()], old.config.clone(), 3).err();
+    assert_eq!(refusal, Some(SalvageError::OtherWorkers(2)));
+}
