@@ -18,7 +18,8 @@ Other unreadable data does not stop a seal, so a checkpoint still rescues it.
 so the ledger's format has changed.
 
 **What it does not cover.** A seal reads nothing back. If a majority loses chunks and no node has noticed, they are
-sealed, just as they may be lost a moment after the seal.
+sealed, just as they may be lost a moment after the seal. A loss that had been noticed could be
+[listed too late](bug-much-lost-input-hides-lost-chunks.md) as well.
 
 **Found in review.** A job change's workers can cut only once, and their successors must replay. If its input was lost
 for good, and the chunks only for a while, to give them up dropped the last copy, which a seal would have kept. So while
@@ -27,6 +28,6 @@ if the input does. The test is `a_job_change_whose_input_is_unreadable_too_goes_
 
 At first it still ended with its generation, like any that is pending, so after a restart the chunks were of no use. But
 a checkpoint that is whole needs no saver. It now stays for as long as the job change waits for that very cut, and the
-generations that start meanwhile plan none. If the fence moves, or there is a salvage, it is dropped. That keeps its
+generations that start meanwhile plan none. [Nothing else drops it](bug-kept-checkpoint-is-dropped.md). That keeps its
 chunks on the disks for longer, and is another rule for applying the log. The tests are
 `a_restart_does_not_drop_a_job_changes_unreadable_checkpoint_while_its_input_is_lost` and the one after it.

@@ -144,3 +144,32 @@ fn whichever_comes_back_will_do_after_every_node_has_restarted() {
         expect_the_new_build(world);
     }
 }
+
+/// The lost input is more than the nodes try to rebuild at once, and the save ends seconds after the loss.
+#[test]
+fn a_job_change_does_not_seal_lost_chunks_because_much_input_is_lost_too() {
+    let mut world = World::new(3, |config| {
+        config.ledger.max_pending_bytes = 2 << 20;
+        config.checkpoints.every_bytes_per_node = 1 << 30;
+    });
+    world.run_for(seconds(5));
+    world.slow_saves(2, seconds(3));
+    for batch in (0..64).map(job::ballast) {
+        world.request(0, |node, now| node.submit(batch, now)).unwrap();
+    }
+    world.close_empty_epochs(0, 1);
+    let state = |world: &World| world.node(0).ledger().state().clone();
+    let input = Vec::from_iter(state(&world).copies_in_use().map(|(blob, _)| blob));
+    let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None };
+    world.request(0, |node, now| node.change_build(Some(new), now)).unwrap();
+    world.run_until(|world| state(world).pending_checkpoint().is_some_and(|it| it.bytes() > 0));
+    world.run_for(seconds(1));
+    let put_back = world.back_up_fragments();
+    world.delete_all_fragments_but(&[]);
+    world.run_for(seconds(3));
+    world.slow_saves(2, seconds(0));
+    world.run_for(seconds(20));
+    assert!(world.node(0).status().checkpoint.is_none(), "it was sealed");
+    put_back(&mut world, &input);
+    expect_the_new_build(world);
+}

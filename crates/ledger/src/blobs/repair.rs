@@ -2,8 +2,12 @@
 //!
 //! Rebuilding a fragment means fetching its whole blob. So one that its writer still has queued is
 //! waited for, and only so much is rebuilt at once.
+//!
+//! A rebuild is also how a blob is found to be [unreadable](super::unreadable), and that decides whether
+//! the pending checkpoint may be sealed. So its lost chunks have a lane of their own: they wait for no
+//! other rebuilds, and hold up none.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::context::Context;
@@ -23,10 +27,16 @@ struct Rebuild {
 }
 
 #[derive(Default)]
-pub(super) struct Repair {
+struct Lane {
     /// With the time at which each is due.
     queue: VecDeque<(Duration, BlobId)>,
     under_way: BTreeMap<BlobId, Rebuild>,
+}
+
+#[derive(Default)]
+pub(super) struct Repair {
+    /// The second is for the lost chunks of the pending checkpoint.
+    lanes: [Lane; 2],
     /// The oldest blob that each writer last said it is still to deliver here, and when it said so.
     undelivered: BTreeMap<NodeId, (BlobId, Duration)>,
 }
@@ -38,7 +48,7 @@ fn grace(context: &Context) -> Duration {
 
 impl Repair {
     pub fn wants(&self, blob: BlobId) -> bool {
-        self.under_way.contains_key(&blob)
+        self.lanes.iter().any(|lane| lane.under_way.contains_key(&blob))
     }
 
     pub fn note_undelivered(&mut self, writer: NodeId, oldest: Option<BlobId>, now: Duration) {
@@ -48,15 +58,35 @@ impl Repair {
         };
     }
 
-    fn is_on_its_way(&self, blob: BlobId, context: &Context) -> bool {
-        let undelivered = self.undelivered.get(&blob.node);
-        undelivered.is_some_and(|&(oldest, at)| oldest <= blob && context.now < at + grace(context))
-    }
-
-    /// Starts as many rebuilds as are due and fit. One that has stalled joins the back of the queue.
     pub fn advance(&mut self, store: &mut FragmentStore, reader: &mut Reader, context: &Context) {
+        let missing = store.take_newly_missing();
+        let pending = context.state.pending_checkpoint().filter(|_| !missing.is_empty());
+        let names = pending.into_iter().flat_map(|it| it.blobs());
+        let chunks = BTreeSet::from_iter(names.map(|name| context.state.catalog().in_use(name)));
+        for blob in missing {
+            let is_lost_chunk = chunks.contains(&blob) && !store.is_late(blob);
+            let lane = &mut self.lanes[usize::from(is_lost_chunk)];
+            lane.queue.push_back((context.now + grace(context), blob));
+        }
+        let is_on_its_way = |blob: BlobId| {
+            let undelivered = self.undelivered.get(&blob.node);
+            undelivered
+                .is_some_and(|&(oldest, at)| oldest <= blob && context.now < at + grace(context))
+        };
+        self.lanes.iter_mut().for_each(|lane| lane.advance(store, reader, is_on_its_way, context));
+    }
+}
+
+impl Lane {
+    /// Starts as many rebuilds as are due and fit. One that has stalled joins the back of the queue.
+    fn advance(
+        &mut self,
+        store: &FragmentStore,
+        reader: &mut Reader,
+        is_on_its_way: impl Fn(BlobId) -> bool,
+        context: &Context,
+    ) {
         let (now, due) = (context.now, context.now + grace(context));
-        self.queue.extend(store.take_newly_missing().into_iter().map(|blob| (due, blob)));
         // One that failed on a full disk keeps its place for a while, which paces its retries.
         let is_over = |&blob: &BlobId, rebuild: &mut Rebuild| {
             if reader.is_progressing(blob) || store.is_writing(blob) {
@@ -75,7 +105,7 @@ impl Repair {
             let Some(coding) = context.state.coding(blob).filter(|_| store.lacks(blob)) else {
                 continue;
             };
-            if self.is_on_its_way(blob, context) || store.is_writing(blob) {
+            if is_on_its_way(blob) || store.is_writing(blob) {
                 self.queue.push_back((due, blob));
             } else {
                 let rebuild =

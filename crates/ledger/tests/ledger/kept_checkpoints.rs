@@ -179,3 +179,24 @@ fn a_salvage_refuses_to_give_it_to_another_number_of_workers() {
     let refusal = Salvage::begin(&[old.machines[1].disk.log.clone()], old.config.clone(), 3).err();
     assert_eq!(refusal, Some(SalvageError::OtherWorkers(2)));
 }
+
+/// Only 8 MiB are rebuilt at once, and a blob that is lost holds its place for seconds.
+#[test]
+fn its_loss_is_known_in_time_however_much_input_is_lost_too() {
+    let (mut world, backup) = losing_all(24, 1 << 20);
+    world.run_for(seconds(3));
+    summarize(&mut world);
+    backup.put_back(&mut world, &backup.input);
+    world.run_until("all to be read", |it| state(it).unreadable_blobs() == 0);
+    assert_eq!(state(&world).copies_in_use().count(), 24);
+}
+
+/// No node lacks its chunks, so none would read them to rebuild its own.
+#[test]
+fn so_is_its_return() {
+    let (mut world, backup) = losing_all(32, 1 << 20);
+    world.run_until("the loss to be known", |it| state(it).unreadable_blobs() == 34);
+    summarize(&mut world);
+    backup.put_back(&mut world, &backup.chunks);
+    expect_it_sealed(&mut world);
+}

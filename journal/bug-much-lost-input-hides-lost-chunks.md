@@ -1,0 +1,23 @@
+# Much lost input hid the loss of a checkpoint's chunks, and their return
+
+**Fixed.**
+
+Every fragment was lost during a job change, and the nodes noticed. With 4 MiB of input, the checkpoint was
+[kept pending](bug-unreadable-checkpoint-is-sealed.md). With 20 MiB it was sealed, and that deleted the input, which
+might have come back. And if it was kept, and only its chunks came back, to every node, it was never sealed.
+
+**Cause.** A blob is listed as unreadable when a node fails to rebuild it. A node rebuilds 8 MiB at a time, in order,
+and a lost blob holds its place for seconds, so the chunks waited behind all the input. To strike blobs off the list,
+the leader tried only its first 8 MiB, again and again.
+
+**Fix.** The lost chunks of the pending checkpoint are rebuilt in a lane of their own. Merely to put them first would
+hide the input's loss instead, and the checkpoint would be given up. And the leader tries the rest of the list too, 8
+MiB about every second.
+
+**Test.** `a_job_change_does_not_seal_lost_chunks_because_much_input_is_lost_too`, and the ledger's
+`its_loss_is_known_in_time_however_much_input_is_lost_too` and `so_is_its_return`.
+
+**Cost.** A node that has lost fragments may read 8 MiB more at once, and so may a leader with a long list.
+
+**What it does not cover.** It still takes about 2 s to list a chunk, once a node has noticed. A seal in that time has
+the same result as a loss just after the seal, which no rule for sealing can prevent.
