@@ -274,6 +274,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [`send` waited for hours on a dead connection, while its node was busy for others](bug-python-send-hangs-on-dead-connection.md) | Fixed |
 | [A machine's queues outgrow their bound](bug-queues-on-the-grid-outgrow-their-bound.md) | Fixed |
 | [A quota, or a lack of inodes, defeated the log's ballast](bug-quota-defeats-the-ballast.md) | Fixed |
+| [At a quota, a large log could not take its next snapshot](bug-quota-stops-a-large-log.md) | Fixed |
 | [An `add-node` that was refused left a key which the cluster believed](bug-refused-addition-leaves-a-key-that-is-believed.md) | Fixed |
 | [A removed node's key could exhaust any node's memory](bug-removed-key-can-exhaust-memory.md) | Fixed |
 | [A removal did not end while its leader was cut off from a node that stays](bug-removal-stalls-under-a-leader-that-is-cut-off.md) | Fixed |

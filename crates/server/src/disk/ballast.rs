@@ -4,57 +4,83 @@
 //! The room that it frees is for the log alone, even under a limit that the count of free space does
 //! not show, such as a quota. So the log uses that room before the ballast can be made again, and no
 //! fragment is stored while the ballast does not fit.
+//!
+//! It grows with the log, which needs room for a snapshot beside its file. What it gains is a part of
+//! the room that is kept for the log anyway, and so still counts as free.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
-use super::files::{is_full, sync_dir};
+use super::files::{RESERVE_BYTES, is_full, sync_dir};
 
-const BALLAST_BYTES: u64 = 8 << 20;
+const LEAST_BYTES: u64 = 8 << 20;
+
+/// A snapshot can be as large as the log, and is written twice. And the log must be able to grow for a
+/// while, if a larger ballast does not fit at once.
+const TIMES_THE_LOG: u64 = 4;
 
 pub(super) struct Ballast {
     path: PathBuf,
-    is_held: Mutex<bool>,
+    /// The size that it should have, and the size that it has, or 0.
+    wanted: AtomicU64,
+    held: Mutex<u64>,
 }
 
 impl Ballast {
     pub(super) fn of(folder: &Path) -> Ballast {
         let path = folder.join("ballast");
-        // A crash can leave a part of one.
-        let is_whole = path.metadata().is_ok_and(|file| file.len() == BALLAST_BYTES);
-        Ballast { is_held: Mutex::new(is_whole), path }
+        // A crash can leave a part of one, which is then less than is wanted.
+        let held = Mutex::new(path.metadata().map_or(0, |file| file.len()));
+        Ballast { wanted: LEAST_BYTES.into(), held, path }
+    }
+
+    /// Has it made larger when it is next restored, if a log of so many `bytes` needs that.
+    pub(super) fn cover(&self, bytes: u64) {
+        self.wanted
+            .fetch_max((TIMES_THE_LOG * bytes).next_power_of_two().min(RESERVE_BYTES), Relaxed);
+    }
+
+    /// How much of the disk it takes beyond its least size.
+    pub(super) fn gained_bytes(&self) -> u64 {
+        let taken = self.path.metadata().map_or(0, |file| file.len().min(512 * file.blocks()));
+        taken.saturating_sub(LEAST_BYTES)
     }
 
     /// Gives the space up, and does `work` before anything else of this node's can take it.
     pub(super) fn spend_on<T>(&self, work: impl FnOnce() -> T) -> T {
-        let mut is_held = self.is_held.lock();
-        if std::mem::take(&mut *is_held) {
+        let mut held = self.held.lock();
+        if std::mem::take(&mut *held) > 0 {
             tracing::warn!("the disk is full; using the space held back for the log");
         }
         self.remove();
         work()
     }
 
-    /// Makes it again if it has been spent. Returns false if there is no room for it.
+    /// Makes it again if it has been spent, or is too small. Returns false if there is no room for it.
     pub(super) fn restore(&self) -> bool {
-        let mut is_held = self.is_held.lock();
-        if *is_held {
+        let (mut held, wanted) = (self.held.lock(), self.wanted.load(Relaxed));
+        if *held >= wanted {
             return true;
         }
         // A part of it would hold the last of the room, and never be spent.
-        let made = self.make().inspect_err(|_| self.remove());
-        *is_held = made.is_ok();
+        let made = self.make(wanted).inspect_err(|_| self.remove());
+        *held = if made.is_ok() { wanted } else { 0 };
         !made.is_err_and(|error| is_full(&error))
     }
 
-    fn make(&self) -> io::Result<()> {
+    fn make(&self, bytes: u64) -> io::Result<()> {
         let mut file = File::create(&self.path)?;
         let flags = rustix::fs::FallocateFlags::empty();
-        match rustix::fs::fallocate(&file, flags, 0, BALLAST_BYTES).map_err(io::Error::from) {
-            Err(error) if !is_full(&error) => file.write_all(&vec![1; BALLAST_BYTES as usize]),
+        match rustix::fs::fallocate(&file, flags, 0, bytes).map_err(io::Error::from) {
+            Err(error) if !is_full(&error) => {
+                let part = vec![1; LEAST_BYTES as usize];
+                (0..bytes / LEAST_BYTES).try_for_each(|_| file.write_all(&part))
+            }
             result => result,
         }
     }

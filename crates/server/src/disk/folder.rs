@@ -157,13 +157,15 @@ impl Folder {
         }
     }
 
-    /// The bytes that this process could still write. Unknown counts as none.
+    /// The bytes that this process could still write, if its ballast were of the least size. Unknown
+    /// counts as none.
     pub(super) fn free_bytes(&self) -> u64 {
         let privileged = rustix::process::geteuid().is_root();
         rustix::fs::fstatvfs(&self.lock).map_or(0, |space| {
             let bytes = |blocks| space.f_frsize.saturating_mul(blocks);
             let for_root = bytes(space.f_bfree).saturating_sub(KEPT_FROM_ROOT_BYTES);
-            bytes(space.f_bavail).max(if privileged { for_root } else { 0 })
+            let free = bytes(space.f_bavail).max(if privileged { for_root } else { 0 });
+            free.saturating_add(self.ballast.gained_bytes())
         })
     }
 }

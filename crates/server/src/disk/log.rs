@@ -142,6 +142,7 @@ impl Log {
 
     /// Whether `bytes` will fit, after dropping or restoring the ballast as the free space allows.
     fn make_room(&self, bytes: u64) -> bool {
+        self.folder.ballast.cover(self.file.len());
         let (free, needed) = (self.folder.free_bytes(), bytes + MARGIN_BYTES);
         if free < needed {
             return self.folder.ballast.spend_on(|| self.folder.free_bytes() >= needed);

@@ -14,6 +14,8 @@ use crate::metrics::Metrics;
 
 mod copies;
 mod log;
+#[cfg(target_os = "linux")]
+mod quota;
 
 struct Opened {
     disk: Disk,
