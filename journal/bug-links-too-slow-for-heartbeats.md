@@ -23,8 +23,19 @@ enough. It loses its workers, and its writes time out and are uploaded again. In
 That is the product's fault, and not the budget's. Three more of twelve such seeds had a generation after some minutes.
 The test is `known_bug_uploads_that_leave_no_room_for_heartbeats_cause_a_generation`.
 
-**What failed there.** In that test the leader sends the node 12 KB/s of entries, where its share is under 0.5 KB/s.
-Raft may send a few entries again at every answer to a heartbeat. We spaced out all such resends, and also refused
+It need not end by itself, and faster links only move the limit.
+`--overload --backfill-mib 200 --lose-minority --seed 9300027 --observe 3300` sends 50 uploads to one node of three, on
+links of 3 to 13 Mbit/s, far more than a backfill that is sized for 20 s. With no fault, it had twelve generations,
+sealed no checkpoint after the first half minute, and acknowledged none of the backfill in its last 1,500 s, while 240
+MB came to be queued. With `--streams 12` it ends in 1,189 s.
+
+Seed 9300016 looks alike, at 208.7 of 209.7 MB for ever, but that is the simulator's doing. Two batches timed out and
+committed all the same. Their repeats were held back for over 300 epochs, and then got `410`, at which their clients
+stopped, while the run waits for an acknowledgement. The real server answers a repeated id before it asks whether input
+must wait.
+
+**What failed for uploads.** In that test the leader sends the node 12 KB/s of entries, where its share is under 0.5
+KB/s. Raft may send a few entries again at every answer to a heartbeat. We spaced out all such resends, and also refused
 uploads while late ones were arriving and a link was backed up. All 8 runs still had a generation, and both changes were
 taken out. The 256 uploads have all begun before anything is late, and heartbeats alone are 2 KB/s.
 
