@@ -10,9 +10,9 @@ might have come back. And if it was kept, and only its chunks came back, to ever
 and a lost blob holds its place for seconds, so the chunks waited behind all the input. To strike blobs off the list,
 the leader tried only its first 8 MiB, again and again.
 
-**Fix.** The lost chunks of the pending checkpoint are rebuilt in a lane of their own. Merely to put them first would
-hide the input's loss instead, and the checkpoint would be given up. And the leader tries the rest of the list too, 8
-MiB about every second.
+**Fix.** While other rebuilds take all the room, the pending checkpoint's lost chunks have a lane of their own. Merely
+to put them first would hide the input's loss instead, and the checkpoint would be given up. And the leader tries the
+rest of the list too, 8 MiB about every second.
 
 **Test.** `a_job_change_does_not_seal_lost_chunks_because_much_input_is_lost_too`, and the ledger's
 `its_loss_is_known_in_time_however_much_input_is_lost_too` and `so_is_its_return`.

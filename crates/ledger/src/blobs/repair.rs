@@ -4,8 +4,8 @@
 //! waited for, and only so much is rebuilt at once.
 //!
 //! A rebuild is also how a blob is found to be [unreadable](super::unreadable), and that decides whether
-//! the pending checkpoint may be sealed. So its lost chunks have a lane of their own: they wait for no
-//! other rebuilds, and hold up none.
+//! the pending checkpoint may be sealed. So while the other rebuilds take all the room, its lost chunks
+//! have a lane of their own.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -35,8 +35,8 @@ struct Lane {
 
 #[derive(Default)]
 pub(super) struct Repair {
-    /// The second is for the lost chunks of the pending checkpoint.
-    lanes: [Lane; 2],
+    all: Lane,
+    lost_chunks: Lane,
     /// The oldest blob that each writer last said it is still to deliver here, and when it said so.
     undelivered: BTreeMap<NodeId, (BlobId, Duration)>,
 }
@@ -48,7 +48,7 @@ fn grace(context: &Context) -> Duration {
 
 impl Repair {
     pub fn wants(&self, blob: BlobId) -> bool {
-        self.lanes.iter().any(|lane| lane.under_way.contains_key(&blob))
+        [&self.all, &self.lost_chunks].iter().any(|lane| lane.under_way.contains_key(&blob))
     }
 
     pub fn note_undelivered(&mut self, writer: NodeId, oldest: Option<BlobId>, now: Duration) {
@@ -63,29 +63,29 @@ impl Repair {
         let pending = context.state.pending_checkpoint().filter(|_| !missing.is_empty());
         let names = pending.into_iter().flat_map(|it| it.blobs());
         let chunks = BTreeSet::from_iter(names.map(|name| context.state.catalog().in_use(name)));
-        for blob in missing {
-            let is_lost_chunk = chunks.contains(&blob) && !store.is_late(blob);
-            let lane = &mut self.lanes[usize::from(is_lost_chunk)];
-            lane.queue.push_back((context.now + grace(context), blob));
-        }
+        let due = context.now + grace(context);
+        let lost = missing.iter().filter(|&&blob| chunks.contains(&blob) && !store.is_late(blob));
+        self.lost_chunks.queue.extend(lost.map(|&blob| (due, blob)));
+        self.all.queue.extend(missing.into_iter().map(|blob| (due, blob)));
         let is_on_its_way = |blob: BlobId| {
             let undelivered = self.undelivered.get(&blob.node);
             undelivered
                 .is_some_and(|&(oldest, at)| oldest <= blob && context.now < at + grace(context))
         };
-        self.lanes.iter_mut().for_each(|lane| lane.advance(store, reader, is_on_its_way, context));
+        self.all.end(store, reader, context);
+        self.lost_chunks.end(store, reader, context);
+        self.all.start(store, reader, is_on_its_way, context);
+        if self.all.has_room() {
+            while self.lost_chunks.queue.pop_front_if(|(_, blob)| !store.lacks(*blob)).is_some() {}
+        } else {
+            self.lost_chunks.start(store, reader, is_on_its_way, context);
+        }
     }
 }
 
 impl Lane {
-    /// Starts as many rebuilds as are due and fit. One that has stalled joins the back of the queue.
-    fn advance(
-        &mut self,
-        store: &FragmentStore,
-        reader: &mut Reader,
-        is_on_its_way: impl Fn(BlobId) -> bool,
-        context: &Context,
-    ) {
+    /// Ends the rebuilds that are done. One that has stalled joins the back of the queue.
+    fn end(&mut self, store: &FragmentStore, reader: &mut Reader, context: &Context) {
         let (now, due) = (context.now, context.now + grace(context));
         // One that failed on a full disk keeps its place for a while, which paces its retries.
         let is_over = |&blob: &BlobId, rebuild: &mut Rebuild| {
@@ -98,6 +98,17 @@ impl Lane {
             reader.cancel_if_unwanted(blob);
             self.queue.extend(store.lacks(blob).then_some((due, blob)));
         }
+    }
+
+    /// Starts as many rebuilds as are due and fit.
+    fn start(
+        &mut self,
+        store: &FragmentStore,
+        reader: &mut Reader,
+        is_on_its_way: impl Fn(BlobId) -> bool,
+        context: &Context,
+    ) {
+        let (now, due) = (context.now, context.now + grace(context));
         while context.incarnation.is_some()
             && self.has_room()
             && let Some((_, blob)) = self.queue.pop_front_if(|(due, _)| *due <= now)
