@@ -31,7 +31,7 @@ restart.
 messages a second, and so does one for each member that keeps its look-ups waiting. The node in the middle carries the
 entries and fragments between the leader and the other end, and copies any snapshot or long answer that passes. An asker
 cannot see such an answer coming, so one that takes over 5 s to arrive fails. Two nodes that no single third one joins
-by sound links still cannot talk.
+by sound links [still cannot talk](bug-node-with-no-sound-detour-serves-nothing.md).
 
 **What lost.** At first a node with a detour to the leader counted as present, and lossy nodes then cost needless
 generations. On paper, the leader could hand over to a node that reaches all. But there may be none, each handover

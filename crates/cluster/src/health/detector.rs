@@ -313,7 +313,10 @@ impl FailureDetector {
     /// for its silence has a short wait, and a lossy link can pass for sound for as long as that.
     pub fn note_unsound(&mut self, nodes: &BTreeSet<NodeId>, now: Duration) {
         for (node, entry) in (0..).map(NodeId).zip(&mut self.entries) {
-            entry.poor_since = nodes.contains(&node).then(|| entry.poor_since.unwrap_or(now));
+            // One that has gone round its poor link is left out of the survey, but is no sounder for that.
+            let mut links = entry.heartbeat.iter().flat_map(|it| &it.losses);
+            let is_poor = nodes.contains(&node) || (entry.is_detoured && links.any(|it| it.stalls));
+            entry.poor_since = is_poor.then(|| entry.poor_since.unwrap_or(now));
             let Some(since) = entry.poor_since else { continue };
             entry.sound_since = now;
             if now >= since + LASTING_LOSS {

@@ -1,7 +1,8 @@
 //! Finds a way round a broken link, for a node that could not otherwise serve its clients.
 //!
 //! A node needs the leader for everything, and the members of a generation for look-ups. If one of
-//! those answers none of its pings, it *seeks* that node through each of its neighbours in turn:
+//! those answers none of its pings, or their link is poor, it *seeks* that node through each of its
+//! neighbours in turn:
 //!
 //! ```text
 //!  seeker ──hello──▶ neighbour ──hello──▶ sought
@@ -9,8 +10,9 @@
 //! ```
 //!
 //! Each end that gets the other's hello has the [`Router`] send by way of that neighbour. The seeker
-//! goes on saying hello until a ping is answered, and a detour lapses without that. Pings and records
-//! take no detour, and a node that has had to seek the leader gets no workers.
+//! goes on saying hello until a ping is answered over a link that is not poor, and a detour lapses
+//! without that. Pings and records take no detour, and a node that has had to seek the leader gets no
+//! workers.
 //!
 //! **A detour is trusted no further than a connection.** It begins with the same hellos, which expose a
 //! machine that has been resumed from a snapshot, and it ends with the connection that it runs over.
@@ -40,7 +42,7 @@ pub(crate) struct Detours {
 }
 
 struct Search {
-    /// No ping has been answered since then.
+    /// The direct link has not been seen to work since then.
     since: Duration,
     /// The neighbour that last brought a hello back, and when.
     found: Option<(NodeId, Duration)>,
@@ -88,9 +90,9 @@ impl Detours {
         }
     }
 
-    /// The direct link to `node` has been seen to work.
-    pub fn link_works(&mut self, node: NodeId, router: &mut Router) {
-        if self.searches.remove(&node).is_some() {
+    /// Something has crossed the direct link to `node`. Over a poor link, that proves nothing.
+    pub fn link_works(&mut self, cx: &Context, node: NodeId, router: &mut Router) {
+        if !cx.ledger.is_poorly_linked(node) && self.searches.remove(&node).is_some() {
             router.end_detour_to(node);
         }
     }

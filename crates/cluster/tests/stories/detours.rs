@@ -6,6 +6,7 @@ use tidewater_cluster::ledger::{Part, Vote};
 use tidewater_cluster::{Ask, Config, Reply};
 use tidewater_progress::Epoch;
 
+use crate::half_working::Flaw;
 use crate::world::{Packet, World};
 use crate::{count_rows, look_up, seconds, two_replicas};
 
@@ -158,6 +159,92 @@ fn a_node_whose_detour_is_cut_too_vouches_for_nothing() {
     world.finish_epochs(leader, 1);
     assert!(world.request(node, |node, now| node.refresh(now)).is_err());
     assert!(world.node(node).serving().is_err());
+}
+
+/// How often, in a minute of asking, `node` cannot say that epoch 0 is the latest, or answer for it.
+fn refusals(world: &mut World, node: u32) -> usize {
+    let (end, mut refusals) = (world.now + seconds(60), 0);
+    while world.now < end {
+        let serves = world.node(node).serving().is_ok()
+            && world.request(node, |node, now| node.refresh(now)) == Ok(Reply::Refreshed(Epoch(1)))
+            && world.request(node, |node, now| node.ask(count_rows(Epoch(0)), now)).is_ok();
+        refusals += usize::from(!serves);
+        world.run_for(seconds(1));
+    }
+    refusals
+}
+
+/// A cluster that has announced one epoch, and its nodes from the leader on.
+fn with_an_epoch<const NODES: usize>(layout: fn(&mut Config)) -> (World, [u32; NODES]) {
+    let mut world = World::new(NODES as u32, layout);
+    world.finish_epochs(0, 1);
+    let nodes = std::array::from_fn(|it| (world.leader(0) + it as u32) % NODES as u32);
+    (world, nodes)
+}
+
+#[test]
+fn a_node_goes_round_a_lossy_link_to_the_leader_until_that_is_mended() {
+    for (layout, percent) in LAYOUTS.into_iter().flat_map(|it| [30, 45, 60].map(|loss| (it, loss)))
+    {
+        let (mut world, [leader, node, _]) = with_an_epoch(layout);
+        let (term, _) = upheavals(&world);
+        world.spoil_link(node, leader, Flaw::Loses(percent));
+        world.run_for(seconds(30));
+        assert_eq!(refusals(&mut world, node), 0, "with {percent}% lost");
+        all_serve(&mut world, 3);
+        assert_eq!(upheavals(&world), (term, 2));
+
+        world.mend_links();
+        world.run_for(seconds(60));
+        world.finish_epochs(leader, 2);
+        world.run_until(|world| world.members(leader).len() == 3);
+    }
+}
+
+/// A lossy link can pass for sound for a while, and the node's penalty is forgiven after 15 minutes.
+#[test]
+fn a_detour_does_not_shorten_the_wait_for_workers_after_a_lossy_link() {
+    let (mut world, [leader, node, _]) = with_an_epoch(|_| {});
+    world.spoil_link(node, leader, Flaw::Loses(30));
+    world.run_for(seconds(1000));
+    world.mend_links();
+    world.run_for(seconds(30));
+    assert_eq!(world.generations.len(), 2);
+    world.run_until(|world| world.members(leader).contains(&node));
+}
+
+#[test]
+fn it_gives_that_detour_up_and_takes_workers_once_the_majority_needs_it() {
+    let (mut world, [leader, node, third, lost @ ..]) = with_an_epoch::<5>(|_| {});
+    world.spoil_link(node, leader, Flaw::Loses(15));
+    world.run_for(seconds(30));
+    assert!(!world.members(third).contains(&node));
+    lost.into_iter().for_each(|it| world.kill(it));
+    world.finish_epochs(third, 1);
+    assert!(world.members(third).contains(&node));
+}
+
+/// `journal/bug-node-with-no-sound-detour-serves-nothing.md` has the reasons for this and the next.
+#[test]
+#[should_panic(expected = "it did not serve")]
+fn known_bug_a_node_that_reaches_the_leader_only_through_two_others_serves_nothing() {
+    let (mut world, [leader, one, other, middle, node]) = with_an_epoch(|_| {});
+    cut(&mut world, middle, leader);
+    [leader, one, other].into_iter().for_each(|it| cut(&mut world, node, it));
+    world.run_for(seconds(30));
+    assert_eq!(refusals(&mut world, middle), 0);
+    assert_eq!(refusals(&mut world, node), 0, "it did not serve");
+}
+
+#[test]
+#[should_panic(expected = "it did not serve")]
+fn known_bug_a_node_whose_only_way_to_the_leader_has_a_lossy_link_serves_nothing() {
+    let (mut world, [leader, middle, node]) = with_an_epoch(|_| {});
+    cut(&mut world, node, leader);
+    world.spoil_link(node, middle, Flaw::Loses(15));
+    world.run_for(seconds(30));
+    assert_eq!(refusals(&mut world, middle), 0);
+    assert_eq!(refusals(&mut world, node), 0, "it did not serve");
 }
 
 /// A leader, a node with a detour to it, and their relay. It comes out the same every time.
