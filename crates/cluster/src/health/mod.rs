@@ -18,6 +18,7 @@
 mod chance;
 mod damping;
 mod detector;
+mod frozen;
 mod links;
 mod losses;
 mod meter;

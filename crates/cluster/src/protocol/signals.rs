@@ -28,7 +28,8 @@ pub(crate) struct Signals {
     pub load_percent: u64,
     /// How many workers it has.
     pub workers: u32,
-    /// The share of the processor time that it wants which goes to other tenants of its host.
+    /// The share of the processor time that it wants which goes to other tenants of its host, or
+    /// [`Signals::FROZEN`].
     pub stolen_percent: u64,
 }
 
@@ -44,6 +45,9 @@ pub(crate) enum Symptom {
 }
 
 impl Signals {
+    /// The stolen time of a node whose workers get no thread at all.
+    pub const FROZEN: u8 = 100;
+
     /// The median of each signal.
     pub fn median(all: &[Signals]) -> Signals {
         Signals::ranked(all, |count| count / 2)
