@@ -35,7 +35,7 @@ At 8f8a2df both of those seeds pass, and so do the first 40 of each of those two
 ## Seen since, and no broken promise
 
 - **`--seed 9102060 --machines 2 --workers 7` ends with "epoch 63 was never trimmed".** A full disk failed a checkpoint
-  just before the faults ended, and the next waits 5 s. The check allows twelve epochs, which took 3.6 s. Left to run, the
-  cluster trims it 0.3 s later. The check has not been loosened.
+  just before the faults ended, and the next waits 5 s. The check allows twelve epochs, which took 3.6 s. Left to run,
+  the cluster trims it 0.3 s later. The check has not been loosened.
 - **While every sync takes 1.2 s, a restart of all three nodes and one more epoch take 46 s.** An epoch alone takes 12.
   The 30 s are promised from the end of the faults, and this one has not ended.
