@@ -207,6 +207,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Much lost input hid the loss of a checkpoint's chunks, and their return](bug-much-lost-input-hides-lost-chunks.md) | Fixed |
 | [A cluster had no majority while the kernel's counters were slow to read](bug-slow-counters-leave-no-majority.md) | Fixed |
 | [A node aborted if the system refused it one more thread](bug-node-aborts-when-refused-a-thread.md) | Fixed |
+| [`vouch` changed a data folder of another format](bug-vouch-changes-a-folder-of-another-format.md) | Fixed |
 | [An interrupted handover went on after `resume`](bug-interrupted-handover-outlasts-resume.md) | Fixed |
 | [An interrupted `resume` undid a later handover](bug-interrupted-resume-undoes-a-later-handover.md) | Open |
 | [A job change waited for good for a broken replica](bug-job-change-waits-for-a-broken-replica.md) | Fixed |

@@ -179,20 +179,36 @@ impl Owner {
     }
 
     fn check(&self, found: &str) -> Result<()> {
+        check_format(found)?;
         let advice = [
-            "run the build that wrote it",
             "give each cluster its own folders",
             "the job and the numbers of initial nodes, workers and replicas are fixed for a cluster's life",
             "check --id and --data",
         ];
         let ours = self.describe();
-        let mut found = found.lines();
-        for (ours, advice) in ours.lines().zip(advice) {
+        let mut found = found.lines().skip(1);
+        for (ours, advice) in ours.lines().skip(1).zip(advice) {
             let found = found.next().unwrap_or("nothing");
             ensure!(found == ours, "the data folder belongs to {found}, not {ours}; {advice}");
         }
         Ok(())
     }
+}
+
+/// Fails if the folder at `path` says that it is of another format. One that says nothing is given up by its node.
+pub(super) fn check_format_of(path: &Path) -> Result<()> {
+    let found = fs::read(path.join("owner")).ok().and_then(|sealed| unseal(&sealed));
+    found.map_or(Ok(()), |found| check_format(&found))
+}
+
+fn check_format(owner: &str) -> Result<()> {
+    let (found, ours) =
+        (owner.lines().next().unwrap_or("nothing"), format!("format {DISK_FORMAT}"));
+    ensure!(
+        found == ours,
+        "the data folder belongs to {found}, not {ours}; run the build that wrote it"
+    );
+    Ok(())
 }
 
 /// Adds a checksum, so that a damaged file is not mistaken for another node's.

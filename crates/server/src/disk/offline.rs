@@ -16,7 +16,7 @@ use bytes::Bytes;
 use tidewater_ledger::{BlobId, LogKey};
 
 use super::files::{FRAGMENTS, LOG, LOG_FILE, names_in};
-use super::folder::{Folder, Owner};
+use super::folder::{Folder, Owner, check_format_of};
 use super::fragments::{Fragments, Tail};
 use super::log::Log;
 use super::log_file::{LogFile, Scan, is_corruption};
@@ -37,6 +37,7 @@ fn lock(path: &Path) -> Result<File> {
 /// that. A copy that is later made of it is a copy again.
 pub fn vouch(path: &Path) -> Result<()> {
     let _lock = lock(path)?;
+    check_format_of(path)?;
     let (mut log, _) =
         LogFile::open(&path.join(LOG).join(LOG_FILE)).context("cannot read its log")?;
     log.append(vec![(LogKey::COPIED.0, None)]).context("cannot write to its log")
