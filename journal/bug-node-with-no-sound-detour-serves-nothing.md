@@ -1,6 +1,7 @@
 # A node with no sound detour to the leader serves nothing
 
-**Partly fixed.** A lossy link is now gone round, if one other node reaches both ends by sound links.
+**Partly fixed.** A lossy link is now gone round, if one other node reaches both ends by sound links, and a majority has
+workers without this one.
 
 **How it showed,** in stories, in which a node was asked for the latest epoch and a look-up about once a second. Each
 case breaks P28.
@@ -21,8 +22,14 @@ That alone hid the link from the leader, which leaves a node with a detour out o
 to wait 40 s for workers when its link passed for sound. A link that stalls now prolongs that wait in any case. With 5%
 lost for 22 minutes, the workers went back too soon in 5 runs of 14, against 7 before the fix.
 
+At first a node did so even when the job needed it. One whose disk hangs still carries a detour. So if the other two of
+three had a link that lost 15%, and were restarted, whichever did not lead went round that link, and got no workers.
+Epochs then waited over 30 s in 5 stories of 12, against none before the fix. So a poor link is now shunned only while
+the leader reaches a majority that has workers, not counting this node. Otherwise any answer to a ping ends the detour,
+as before.
+
 **Tests,** in the cluster's `detours.rs`: `a_node_goes_round_a_lossy_link_to_the_leader_until_that_is_mended`, and the
-two that follow it.
+three that follow it.
 
 **Cost.** The node in the middle carries that traffic for as long as the link is poor, and hellos with it.
 

@@ -1,8 +1,8 @@
 //! Finds a way round a broken link, for a node that could not otherwise serve its clients.
 //!
 //! A node needs the leader for everything, and the members of a generation for look-ups. If one of
-//! those answers none of its pings, or their link is poor, it *seeks* that node through each of its
-//! neighbours in turn:
+//! those answers none of its pings, or it [shuns](Detours::shuns) their link, it *seeks* that node
+//! through each of its neighbours in turn:
 //!
 //! ```text
 //!  seeker ──hello──▶ neighbour ──hello──▶ sought
@@ -10,9 +10,9 @@
 //! ```
 //!
 //! Each end that gets the other's hello has the [`Router`] send by way of that neighbour. The seeker
-//! goes on saying hello until a ping is answered over a link that is not poor, and a detour lapses
-//! without that. Pings and records take no detour, and a node that has had to seek the leader gets no
-//! workers.
+//! goes on saying hello until a ping is answered over a link that it does not shun, and a detour
+//! lapses without that. Pings and records take no detour, and a node that has had to seek the leader
+//! gets no workers.
 //!
 //! **A detour is trusted no further than a connection.** It begins with the same hellos, which expose a
 //! machine that has been resumed from a snapshot, and it ends with the connection that it runs over.
@@ -90,9 +90,19 @@ impl Detours {
         }
     }
 
-    /// Something has crossed the direct link to `node`. Over a poor link, that proves nothing.
+    /// Whether the link to `node` is poor, and a majority has workers without this node. Otherwise the job
+    /// may need this one, which a detour to the leader would keep from it: a poor link is better than none.
+    pub fn shuns(cx: &Context, node: NodeId) -> bool {
+        let others = cx.generations().flat_map(|record| &record.members).filter(|it| {
+            let is_current = cx.state().incarnation(it.node) == Some(it.incarnation);
+            it.node != cx.node() && is_current && cx.ledger.reaches(it.node)
+        });
+        cx.ledger.is_poorly_linked(node) && others.count() >= cx.majority()
+    }
+
+    /// Something has crossed the direct link to `node`. That is no reason to go back to a poor one.
     pub fn link_works(&mut self, cx: &Context, node: NodeId, router: &mut Router) {
-        if !cx.ledger.is_poorly_linked(node) && self.searches.remove(&node).is_some() {
+        if !Detours::shuns(cx, node) && self.searches.remove(&node).is_some() {
             router.end_detour_to(node);
         }
     }

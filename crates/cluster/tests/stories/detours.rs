@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_cluster::ledger::{Part, Vote};
-use tidewater_cluster::{Ask, Config, Reply};
+use tidewater_cluster::{Ask, Config, DiskRequest, Reply};
 use tidewater_progress::Epoch;
 
 use crate::half_working::Flaw;
@@ -222,6 +222,22 @@ fn it_gives_that_detour_up_and_takes_workers_once_the_majority_needs_it() {
     lost.into_iter().for_each(|it| world.kill(it));
     world.finish_epochs(third, 1);
     assert!(world.members(third).contains(&node));
+}
+
+/// The third node would carry a detour, but is no part of any majority.
+#[test]
+fn a_node_that_the_majority_needs_takes_no_detour_through_one_whose_disk_hangs() {
+    for loss_seed in 0..12 {
+        let (mut world, [leader, node, third]) = with_an_epoch(|_| {});
+        world.loss_seed = loss_seed;
+        world.spoil_link(node, leader, Flaw::Loses(15));
+        world.run_for(seconds(30));
+        assert!(!world.members(third).contains(&node));
+        world.hang(third, |it| matches!(it, DiskRequest::WriteLog(_)));
+        [leader, node].into_iter().for_each(|it| world.start(it));
+        world.run_until(|world| world.members(leader).contains(&node));
+        world.finish_epochs(leader, 1);
+    }
 }
 
 /// `journal/bug-node-with-no-sound-detour-serves-nothing.md` has the reasons for this and the next.
