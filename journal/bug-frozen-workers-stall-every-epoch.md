@@ -18,7 +18,8 @@ are a majority, and also during a replay, which is where it freezes when it is t
 may hold the last copy of any data.
 
 **Tests,** in the cluster's `stragglers.rs`: `frozen_workers_on_a_node_that_has_under_three_stall_no_epoch_for_good`,
-and the four that follow it.
+and the four that follow it. On three real nodes, with a follower's or the leader's idle threads stopped, no epoch then
+waited over 17 s.
 
 **Cost.** Without workers such a node looks well. So it is tried again after 40 s and then every five minutes, and each
 try stalls its replica for 15 s and a recovery. A machine that is so busy that its workers get no thread for 15 s loses
