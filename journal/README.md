@@ -212,6 +212,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [An interrupted `resume` undid a later handover](bug-interrupted-resume-undoes-a-later-handover.md) | Open |
 | [A job change waited for good for a broken replica](bug-job-change-waits-for-a-broken-replica.md) | Fixed |
 | [On full disks, the replica that is to make room first waits 20 s for another](bug-saver-gives-another-replica-a-head-start.md) | Fixed |
+| [After one lost fragment, a read tried every dead node before it asked again](bug-read-tries-every-dead-node-first.md) | Fixed |
 | [A follower that was far behind caught up at two entries a sync](bug-follower-far-behind-catches-up-slowly.md) | Fixed |
 | [The fragments of refused batches keep a tight disk full for a minute](bug-refused-batches-hold-their-room.md) | Fixed |
 | [Requests timed out on slow disks, once entries had to be final](bug-requests-time-out-on-slow-disks.md) | Fixed |

@@ -2,6 +2,7 @@
 
 use rand::seq::SliceRandom;
 use tidewater_ledger::*;
+use tidewater_progress::Epoch;
 
 use crate::world::*;
 
@@ -20,6 +21,29 @@ fn any_bare_majority_reads_everything_and_takes_more_even_after_a_power_cut() {
         assert_eq!(world.submit(survivors[0], batch(10, None)), acknowledged(0));
         assert_eq!(world.read_everything(survivors[1]).len(), 11);
     }
+}
+
+#[test]
+fn a_read_asks_again_for_a_lost_fragment_without_trying_every_dead_node_first() {
+    let mut world = World::new(101);
+    let nodes = world.leader_first();
+    world.submit(nodes[0], batch(1, None)).unwrap();
+    world.run_for(seconds(1));
+    nodes[51..].iter().for_each(|&node| world.kill(node));
+    world.settle();
+    let (reader, state) = (nodes[1], world.ledger(nodes[0]).state());
+    let (_, needed) = state.fragments_needed().next().unwrap();
+    let stored = state.epoch(Epoch(0)).unwrap().batches[0].clone();
+
+    // For a while, one holder too few hears the reader.
+    world.cuts.extend(nodes[needed as usize - 1..51].iter().map(|&node| (reader, node)));
+    let asked = world.ask(reader, |ledger, now| ledger.read_batch(&stored, now));
+    world.run_for(seconds(1));
+    assert!(world.owes(&asked));
+    world.cuts.clear();
+    let mended_at = world.now;
+    assert_eq!(world.await_answer(asked), Ok(Reply::Bytes(batch(1, None).payload)));
+    assert!(world.now - mended_at < seconds(2), "it took {:?}", world.now - mended_at);
 }
 
 #[test]

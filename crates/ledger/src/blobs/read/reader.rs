@@ -61,6 +61,8 @@ struct Read {
     waiters: Vec<Waiter>,
     /// Who is left to ask in this round, best first.
     candidates: VecDeque<NodeId>,
+    /// The holders whose answers were lost, and that are yet to be candidates again.
+    lost: BTreeSet<NodeId>,
     fetches: BTreeMap<NodeId, Fetch>,
     fetches_sent: u64,
     fragments: BTreeMap<NodeId, Bytes>,
@@ -145,6 +147,9 @@ impl Read {
 
     /// A read can outlast the ranking that it began with, so a holder that has failed or fallen
     /// behind since is asked last, and not at all for a spare fragment.
+    ///
+    /// Each holder that is down takes a while to pass over, and there may be hundreds. So they take
+    /// turns with those whose answers were lost.
     fn next_candidate(
         &mut self,
         is_spare: bool,
@@ -156,7 +161,11 @@ impl Read {
         let last_resort =
             || (!is_spare).then(|| self.candidates.iter().position(is_up).unwrap_or(0));
         let index = self.candidates.iter().position(keeps_up).or_else(last_resort)?;
-        self.candidates.remove(index)
+        let node = self.candidates.remove(index)?;
+        if !is_up(&node) {
+            self.candidates.extend(std::mem::take(&mut self.lost));
+        }
+        Some(node)
     }
 
     /// If the holders that answer have lost too much, asks for the fragments of the silent through
@@ -248,6 +257,7 @@ impl Reader {
                 stage: Stage::Queued,
                 waiters: Vec::new(),
                 candidates: VecDeque::new(),
+                lost: BTreeSet::new(),
                 fetches: BTreeMap::new(),
                 fetches_sent: 0,
                 fragments: BTreeMap::new(),
@@ -355,6 +365,7 @@ impl Reader {
             && read.fetches.get(&from).is_some_and(|fetch| fetch.serial == serial)
         {
             read.fetches.remove(&from);
+            read.lost.insert(from);
             read.advance(blob, &self.holders, context);
         }
     }
