@@ -201,6 +201,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [To call off a handover ended the workers that held the last copy](bug-resume-ends-the-last-copy.md) | Fixed |
 | [A seal overtook a slow replica that held the last copy of a later batch](bug-seal-overtakes-the-last-copy.md) | Fixed |
 | [Each replica lacked a lost batch, and the later was not saved](bug-each-replica-lacks-a-lost-batch.md) | Fixed |
+| [A member on a thin link holds up a large epoch](bug-thin-link-holds-up-a-large-epoch.md) | Open |
 | [Small batches that were read ahead kept large blobs in memory](bug-read-ahead-keeps-whole-blobs.md) | Fixed |
 | [A checkpoint was sealed though its own chunks were unreadable](bug-unreadable-checkpoint-is-sealed.md) | Fixed |
 | [A salvage, or a failing job, dropped the checkpoint that held the last copy](bug-kept-checkpoint-is-dropped.md) | Fixed |

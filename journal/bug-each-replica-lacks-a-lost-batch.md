@@ -82,5 +82,7 @@ time there, so this is the worst case. It has not been measured on real machines
 | The same | 1 Gbit/s | 2.19 | 2.78 |
 | A replay of 256 MiB in batches of 64 KiB | 1 Gbit/s | 1.45 | 1.95 |
 
+With one member on [a thin link](bug-thin-link-holds-up-a-large-epoch.md), it added at most 0.1 s in those stories.
+
 **What it does not cover.** A batch that no member has read, and that has left its taker's cache, has no copy. Nor has
 one that only the furthest replica has, once that fails too.

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use tidewater_cluster::Lane;
 
+/// How often the world, and each connection in it, takes a step.
+pub const STEP: Duration = Duration::from_millis(2);
 pub const SEGMENT_BYTES: usize = 1448;
 const FIRST_TIMEOUT: Duration = Duration::from_millis(200);
 const LONGEST_TIMEOUT: Duration = Duration::from_millis(3200);
@@ -15,6 +17,8 @@ pub enum Flaw {
     Loses(u64),
     /// The connection breaks whenever it has carried so many bytes, and is made again at once.
     BreaksAfter(usize),
+    /// It carries so many megabits a second, and loses nothing.
+    Carries(u64),
 }
 
 pub struct Connection<Message> {
@@ -58,6 +62,11 @@ impl<Message> Connection<Message> {
                 }
                 Flaw::BreaksAfter(bytes) if self.carried >= bytes => {
                     (*self, step.has_broken) = (Connection::new(self.flaw, self.random), true);
+                }
+                Flaw::Carries(megabits) => {
+                    let takes = Duration::from_nanos(8000 * SEGMENT_BYTES as u64 / megabits);
+                    self.resend_at = self.resend_at.max(now.saturating_sub(STEP)) + takes;
+                    self.carry_a_segment(&mut step.arrived);
                 }
                 _ => {
                     self.timeout = FIRST_TIMEOUT;

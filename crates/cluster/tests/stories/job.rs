@@ -129,6 +129,28 @@ pub fn sending_at_starts() -> Dataflow {
     })
 }
 
+/// The plain job, whose workers pass each row of the input `freight` to another, which drops it.
+pub fn passing_freight() -> Dataflow {
+    Arc::new(|scope: &Scope| {
+        counting_by(1)(scope);
+        let rows = scope.input::<(u64, String)>("freight").exchange(|row| row.0);
+        rows.unary::<()>("take", Watch::Nothing, |input, _, _| input.for_each(drop));
+    })
+}
+
+pub fn freight(megabytes: u64, sequence: u64) -> NewBatch {
+    let rows = Vec::from_iter((0..1000 * megabytes).map(|key| (scramble(key), "x".repeat(988))));
+    NewBatch {
+        input: "freight".into(),
+        producer: "freight".into(),
+        sequence,
+        epoch: None,
+        rows: rows.len() as u64,
+        payload: encode_batch(&rows),
+        room: None,
+    }
+}
+
 pub fn chore(sequence: u64) -> NewBatch {
     let rows = Vec::from_iter(0..u64::from(CHORE_ROWS));
     NewBatch {

@@ -18,6 +18,7 @@ mod saving;
 mod space;
 mod stragglers;
 mod strangers;
+mod thin_links;
 mod unsaved_work;
 mod world;
 

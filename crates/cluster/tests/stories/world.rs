@@ -10,10 +10,9 @@ use tidewater_cluster::*;
 use tidewater_dataflow::{Dataflow, Engine, Polled, Scratch};
 use tidewater_progress::{Epoch, Generation};
 
-use crate::half_working::{Connection, Flaw, SEGMENT_BYTES};
+use crate::half_working::{Connection, Flaw, SEGMENT_BYTES, STEP};
 use crate::job;
 
-const STEP: Duration = Duration::from_millis(2);
 pub const WORKERS: u32 = 10;
 /// How much of a capped link's queue has left the process, so that urgent messages cannot overtake it.
 const SOCKET_BUFFER: Duration = Duration::from_millis(100);
@@ -87,6 +86,8 @@ struct Machine {
     reads_begun: usize,
     /// See [`World::cap_link`].
     uplink: Option<Uplink>,
+    /// See [`World::cap_downlink`]. Each packet has its sender.
+    downlink: Option<Connection<(NodeId, Packet)>>,
 }
 
 /// A machine's way out, where that has a finite speed.
@@ -429,6 +430,11 @@ impl World {
         self.machines[node as usize].uplink = Some(Uplink { bytes_per_second, idle_at: self.now });
     }
 
+    /// Lets a node receive only so many megabits a second, of which the most urgent come first.
+    pub fn cap_downlink(&mut self, node: u32, megabits: u64) {
+        self.machines[node as usize].downlink = Some(Connection::new(Flaw::Carries(megabits), 0));
+    }
+
     /// Has the link between two nodes only half work, in both directions.
     pub fn spoil_link(&mut self, one: u32, other: u32, flaw: Flaw) {
         for (from, to) in [(one, other), (other, one)].into_iter().filter(|_| one != other) {
@@ -589,7 +595,10 @@ impl World {
     fn arrive(&mut self, from: u32, to: u32, packet: Packet) {
         let machine = &mut self.machines[to as usize];
         if machine.node.is_some() && !self.cuts.contains(&(from, to)) {
-            machine.inbox.push_back((NodeId(from), packet));
+            match &mut machine.downlink {
+                Some(link) => link.send(packet.lane(), packet.size(), (NodeId(from), packet)),
+                None => machine.inbox.push_back((NodeId(from), packet)),
+            }
         }
     }
 
@@ -629,6 +638,7 @@ impl Machine {
 
     fn step(&mut self, now: Duration, expected: Option<&[u64]>) -> Vec<(NodeId, Packet)> {
         let mut sent = Vec::new();
+        self.inbox.extend(self.downlink.iter_mut().flat_map(|link| link.step(now).arrived));
         let Some(node) = self.node.as_mut().filter(|_| !self.paused) else { return sent };
         let is_turn =
             |every: u64| ((now.as_millis() / STEP.as_millis()) as u64).is_multiple_of(every.max(1));
