@@ -22,7 +22,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
 
-use super::files::{WITNESS, is_bad_block, is_witness, names_in};
+use super::files::{BLOCK_BYTES, WITNESS, is_bad_block, is_witness, names_in};
 use crate::security::random_bytes;
 
 /// The ids of the last write that is known to be durable, and of the last that was begun.
@@ -134,7 +134,9 @@ impl Witness {
 
     /// Syncs the `log`, which has just been written to and stamped with `writes`, and records that.
     pub(super) fn sync_with(&mut self, log: &File, writes: Writes, slot: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(slot, self.older_slot)?;
+        // To write a part of a block, the kernel would have to read it, and it may be bad.
+        let padding = vec![0; slot.len().next_multiple_of(BLOCK_BYTES) - slot.len()];
+        self.file.write_all_at(&[slot, &padding].concat(), self.older_slot)?;
         self.rename(writes)?;
         let syncs: [&(dyn Fn() -> io::Result<()> + Sync); 2] =
             [&|| self.open_folder.sync_all(), &|| self.file.sync_data()];

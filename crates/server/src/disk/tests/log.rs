@@ -320,6 +320,18 @@ fn a_block_that_cannot_be_read_is_damage_like_any_other() {
     assert_eq!(SLOTS.map(|slot| found_without(&[slot, last])), [Some(4), None]);
 }
 
+/// To write a part of a block, the kernel must first read it. If that one is bad, it never can.
+#[test]
+fn a_write_replaces_whole_blocks_of_the_witness_so_that_a_bad_one_cannot_stop_it() {
+    let dir = TempDir::new().unwrap();
+    let real = open(&dir);
+    for index in 0..2 {
+        real.apply(entry(index));
+        let len = witness(&dir).metadata().unwrap().len() as usize;
+        assert!(len > 0 && len.is_multiple_of(files::BLOCK_BYTES), "{len}");
+    }
+}
+
 #[test]
 fn a_device_that_fails_a_few_reads_at_a_start_costs_no_log() {
     let dir = TempDir::new().unwrap();
