@@ -101,6 +101,7 @@ pub(super) struct Scan {
     /// Of all the records, as they will be once repaired.
     checksum: crc32fast::Hasher,
     has_bad_blocks: bool,
+    has_torn_slot: bool,
 }
 
 impl Scan {
@@ -147,8 +148,9 @@ impl Scan {
         if end < durable {
             return Err(invalid(format!("it is sound for {end} of its {durable} bytes")));
         }
+        let has_torn_slot = slots.iter().any(Option::is_none);
         // No power cut leaves a bad block, so this is not a write that was torn in both its places.
-        if bad_until > end && end < len && slots.iter().any(Option::is_none) {
+        if bad_until > end && end < len && has_torn_slot {
             return Err(invalid("neither its end nor the slot for that can be read"));
         }
         let stamp = contents.remove(&LogKey(stamp::KEY));
@@ -160,6 +162,7 @@ impl Scan {
             repairs,
             checksum,
             has_bad_blocks: bad_until > 0,
+            has_torn_slot,
         })
     }
 }
@@ -222,9 +225,10 @@ pub(super) struct LogFile {
     /// Present until the first write, and after one that failed, when rubbish may follow `end`. The
     /// work is left for the next write, since the disk may be full now.
     repairs: Option<Vec<(u64, Changes)>>,
-    /// Whether the older slot may tell of a write that failed.
+    /// Whether the older slot may tell of a write that failed, or was torn and could be made whole by
+    /// a part of the next.
     has_stray_slot: bool,
-    /// The same for the witness's name.
+    /// Whether the witness's name may tell of a write that failed.
     has_stray_name: bool,
     /// Whether it is a copy that does not say so yet. The write that gives it a true [stamp] must.
     is_unmarked_copy: bool,
@@ -300,6 +304,7 @@ impl LogFile {
             repairs,
             checksum,
             has_bad_blocks: is_damaged,
+            has_torn_slot,
         } = Scan::of(&mut file)?;
         // Trouble with the witness must not pass for a log that is missing or corrupt.
         let blame = |error| if is_corruption(&error) { io::Error::other(error) } else { error };
@@ -317,7 +322,7 @@ impl LogFile {
             end,
             older_slot,
             repairs,
-            has_stray_slot: false,
+            has_stray_slot: has_torn_slot,
             has_stray_name: false,
             is_unmarked_copy,
             has_stray_mark: false,

@@ -103,6 +103,27 @@ fn a_power_cut_in_the_middle_of_a_write_leaves_all_of_it_or_none_however_often_i
     }
 }
 
+/// A write that is made again differs only in its stamp, which is in the first sector of its slot.
+#[test]
+fn two_power_cuts_that_keep_different_parts_of_the_same_write_leave_no_copy() {
+    let dir = TempDir::new().unwrap();
+    four_writes(&dir, entry(3));
+    for kept in [0..512, 512..1024] {
+        let (mut log, _) = log_file::LogFile::open(&file(&dir)).unwrap();
+        log.repair().unwrap();
+        let (mut torn, name) = (fs::read(file(&dir)).unwrap(), witness(&dir));
+        log.append(vec![(9, Some(vec![7; 600].into()))]).unwrap();
+        let whole = fs::read(file(&dir)).unwrap();
+        for at in SLOTS.into_iter().flat_map(|slot| kept.clone().map(move |at| slot as usize + at))
+        {
+            torn[at] = whole[at];
+        }
+        fs::write(file(&dir), torn).and_then(|()| fs::write(witness(&dir), "")).unwrap();
+        fs::rename(witness(&dir), name_between(&name, &witness(&dir))).unwrap();
+    }
+    assert_eq!(Vec::from_iter(open(&dir).stored.log.into_keys()), [0, 1, 2, 3].map(LogKey));
+}
+
 #[test]
 fn the_last_write_to_the_log_is_made_again_if_its_record_is_gone() {
     for (share, last) in (0..4).flat_map(|share| [(share, entry(3)), (share, large_entry(3))]) {
