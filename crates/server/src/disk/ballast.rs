@@ -39,10 +39,10 @@ impl Ballast {
         Ballast { wanted: LEAST_BYTES.into(), held, path }
     }
 
-    /// Has it made larger when it is next restored, if a log of so many `bytes` needs that.
+    /// Sets the size at which it is next made to what a log of so many `bytes` needs.
     pub(super) fn cover(&self, bytes: u64) {
-        self.wanted
-            .fetch_max((TIMES_THE_LOG * bytes).next_power_of_two().min(RESERVE_BYTES), Relaxed);
+        let wanted = (TIMES_THE_LOG * bytes).next_power_of_two();
+        self.wanted.store(wanted.clamp(LEAST_BYTES, RESERVE_BYTES), Relaxed);
     }
 
     /// How much of the disk it takes beyond its least size.

@@ -57,6 +57,7 @@ impl Log {
         let (file, contents) = opened.with_context(|| format!("cannot open {}", path.display()))?;
         // A killed process may have made the log's folder, and not yet synced its name.
         sync_dir(&folder.path)?;
+        folder.ballast.cover(file.len());
         let log = Log { file, contents: contents.clone(), folder };
         log.make_room(0);
         Ok((log, contents))
@@ -78,13 +79,8 @@ impl Log {
             return Err(DiskError::Full);
         }
         apply(&mut self.contents, changes.clone());
-        // Another program can take the room between our looking and our writing, or a quota run out.
-        let written = match self.write_to_file(changes.clone()) {
-            Err(error) if is_full(&error) => {
-                self.folder.clone().ballast.spend_on(|| self.write_to_file(changes))
-            }
-            other => other,
-        };
+        let written = self.with_ballast_if_needed(|log| log.write_to_file(changes.clone()));
+        self.folder.ballast.cover(self.file.len());
         written.map_err(|error| {
             if !is_full(&error) {
                 return DiskError::Failed(error.to_string());
@@ -92,6 +88,17 @@ impl Log {
             tracing::warn!(%error, "the log ran out of space; waiting for room");
             DiskError::Full
         })
+    }
+
+    /// Room that counts as free may be in the ballast, or beyond a quota, or just have been taken.
+    fn with_ballast_if_needed(
+        &mut self,
+        write: impl Fn(&mut Log) -> io::Result<()>,
+    ) -> io::Result<()> {
+        match write(self) {
+            Err(error) if is_full(&error) => self.folder.clone().ballast.spend_on(|| write(self)),
+            other => other,
+        }
     }
 
     fn write_to_file(&mut self, changes: Changes) -> io::Result<()> {
@@ -123,7 +130,7 @@ impl Log {
             && self.folder.is_claimed()
             && self.make_room(2 * self.bytes_held())
         {
-            match self.file.rewrite(&self.contents) {
+            match self.with_ballast_if_needed(|log| log.file.rewrite(&log.contents)) {
                 Ok(()) => tracing::warn!("the log's file was damaged, and has been written afresh"),
                 Err(error) => tracing::error!(%error, "cannot replace the log's damaged file"),
             }
@@ -142,7 +149,6 @@ impl Log {
 
     /// Whether `bytes` will fit, after dropping or restoring the ballast as the free space allows.
     fn make_room(&self, bytes: u64) -> bool {
-        self.folder.ballast.cover(self.file.len());
         let (free, needed) = (self.folder.free_bytes(), bytes + MARGIN_BYTES);
         if free < needed {
             return self.folder.ballast.spend_on(|| self.folder.free_bytes() >= needed);

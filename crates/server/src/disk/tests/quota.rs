@@ -32,10 +32,10 @@ ssize_t pwrite64(int file, const void *bytes, size_t len, long at) {
 C
 "#;
 
-#[test]
-fn a_large_log_is_rewritten_though_fragments_have_taken_the_rest_of_a_quota() {
+/// Runs the test that calls this again, in a process of its own that has `./quota.so`.
+fn under_a_quota(test: fn()) {
     if std::env::var_os("UNDER_A_QUOTA").is_some() {
-        return rewrite_a_large_log();
+        return test();
     }
     let dir = TempDir::new().unwrap();
     assert!(Command::new("sh").args(["-ec", BUILD]).current_dir(&dir).status().unwrap().success());
@@ -45,21 +45,65 @@ fn a_large_log_is_rewritten_though_fragments_have_taken_the_rest_of_a_quota() {
     assert!(output.status.success() && dir.path().join("quota").exists(), "{output:?}");
 }
 
-fn rewrite_a_large_log() {
-    let opened = open_as(Path::new("data"), &owner()).unwrap();
-    let put_in_log = |key, bytes| (LogKey(key), Some(vec![7; bytes].into()));
+fn put_in_log(key: u64, bytes: usize) -> (LogKey, Option<Bytes>) {
+    (LogKey(key), Some(vec![7; bytes].into()))
+}
+
+fn with_a_large_log(folder: &Path) -> Opened {
+    let opened = open_as(folder, &owner()).unwrap();
     (1..=60)
         .for_each(|key| _ = opened.apply(DiskRequest::WriteLog(vec![put_in_log(key, 200_000)])));
+    opened
+}
 
+fn fill_a_quota(opened: &Opened) {
     fs::write("quota", (100 << 20).to_string()).unwrap();
     let refusal = (0..100).find_map(|serial| {
         opened.disk.submit(DiskId(0), put(serial, vec![1; 1 << 20], Urgency::Urgent));
         opened.results.recv().unwrap().err()
     });
     assert_eq!(refusal, Some(DiskError::Full));
+}
 
+/// Replaces all of a large log.
+fn snapshot(bytes: usize) -> DiskRequest {
     let deletes = (1..=60).map(|key| (LogKey(key), None));
-    opened.apply(DiskRequest::WriteLog(deletes.chain([put_in_log(0, 5 << 20)]).collect()));
-    drop(opened);
-    assert_eq!(open_as(Path::new("data"), &owner()).unwrap().stored.log.len(), 1);
+    DiskRequest::WriteLog(deletes.chain([put_in_log(0, bytes)]).collect())
+}
+
+#[test]
+fn a_large_log_is_rewritten_though_fragments_have_taken_the_rest_of_a_quota() {
+    under_a_quota(|| {
+        let opened = with_a_large_log(Path::new("data"));
+        fill_a_quota(&opened);
+        opened.apply(snapshot(5 << 20));
+        drop(opened);
+        assert_eq!(open_as(Path::new("data"), &owner()).unwrap().stored.log.len(), 1);
+    });
+}
+
+/// A full disk with no quota is the same, since the ballast holds most of what counts as free there.
+#[test]
+fn a_large_log_that_has_rotted_is_mended_in_the_room_that_its_ballast_holds() {
+    under_a_quota(|| {
+        let opened = with_a_large_log(Path::new("data"));
+        fill_a_quota(&opened);
+        let path = Path::new("data/tidewater-log/log");
+        let modified = path.metadata().unwrap().modified().unwrap();
+        overwrite(path, 1 << 20, &[0xff; 4]);
+        fs::File::open(path).unwrap().set_modified(modified).unwrap();
+        drop(opened);
+        assert_eq!(open_as(Path::new("data"), &owner()).unwrap().stored.log.len(), 60);
+    });
+}
+
+/// No fragment is stored until the ballast fits, and the larger one may never do so.
+#[test]
+fn a_ballast_that_has_been_spent_is_made_again_for_the_log_as_it_now_is() {
+    let dir = TempDir::new().unwrap();
+    let opened = with_a_large_log(dir.path());
+    opened.apply(snapshot(100));
+    opened.disk.store.folder.ballast.spend_on(|| {});
+    opened.apply(put(0, vec![1; 100], Urgency::Urgent));
+    assert_eq!(dir.path().join("ballast").metadata().unwrap().len(), 8 << 20);
 }
