@@ -67,10 +67,11 @@ unless that write follows the name's last. Any other such log is now a copy: its
 follow it, and the last two in `durable_files.rs`. On ext4, the write was there again in twelve tries of twelve, four
 of them with syncs of 550 ms.
 
-**What an attempt to break it found,** both now mended, and tested in `log.rs` of the disk tests:
+**What an attempt to break it found,** all now mended, and tested in `log.rs` and `quota.rs` of the disk tests:
 
 - A bad block in the witness stopped its node at every start, as a flipped bit on Btrfs showed. To write a part of a
   block, the kernel must first read it. The witness is now written in whole blocks.
+- A start that had no room to make the write again failed. The node now waits, and its next write makes that one first.
 - A power cut could keep the first sector of a write's slot in the log, and a second cut the rest of the same write,
   made again after the restart. The slot was then whole, with the first one's stamp, and the log passed for a copy. A
   torn slot is now erased before the next write, at the cost of a sync. A search stood in for the system's calls, failed
@@ -79,9 +80,7 @@ of them with syncs of 550 ms.
 
 **The cost.** Each write takes three syncs side by side and not two, another short-lived thread, and a third copy of its
 bytes. The witness grows to at most 520 KiB. A failed write costs one more sync. With syncs of 450 ms an epoch took 4.9
-s before and after, and with syncs of 1.2 s the slowest of three restarts of the leader took 18.8 s and then 18.9. A
-start that must make a write again needs room for it. If the disk has none and the ballast is already spent, that start
-fails and says so, and the first with room makes the write.
+s before and after, and with syncs of 1.2 s the slowest of three restarts of the leader took 18.8 s and then 18.9.
 
 **What lost.** Syncing the last name too, in a second round. With syncs of 1.2 s, a restart of the leader then took
 35.6 s, which breaks the promise of 30. Skipping that round once a write had taken 500 ms left the hole on slow disks,

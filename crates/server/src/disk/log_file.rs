@@ -25,7 +25,7 @@ use bytes::Bytes;
 use tidewater_ledger::LogKey;
 
 use super::files::{
-    BLOCK_BYTES, LOG_DRAFT, is_bad_block, read_past_cache, read_patiently, sync_dir,
+    BLOCK_BYTES, LOG_DRAFT, is_bad_block, is_full, read_past_cache, read_patiently, sync_dir,
 };
 use super::fingerprint::{Fingerprint, backdate};
 use super::stamp::{self, Place};
@@ -230,6 +230,8 @@ pub(super) struct LogFile {
     has_stray_slot: bool,
     /// Whether the witness's name may tell of a write that failed.
     has_stray_name: bool,
+    /// A write that only the witness has, with its id.
+    lacks: Option<(u64, Changes)>,
     /// Whether it is a copy that does not say so yet. The write that gives it a true [stamp] must.
     is_unmarked_copy: bool,
     /// Whether it may be marked as a copy only because it was to be replaced. The next write undoes that.
@@ -265,6 +267,7 @@ impl LogFile {
                 repairs: None,
                 has_stray_slot: false,
                 has_stray_name: false,
+                lacks: None,
                 is_unmarked_copy: false,
                 has_stray_mark: false,
                 place,
@@ -324,6 +327,7 @@ impl LogFile {
             repairs,
             has_stray_slot: has_torn_slot,
             has_stray_name: false,
+            lacks: None,
             is_unmarked_copy,
             has_stray_mark: false,
             place,
@@ -343,17 +347,33 @@ impl LogFile {
             Standing::Lacks(id, changes) => {
                 apply(contents, changes.clone());
                 contents.remove(&LogKey(stamp::KEY));
-                if self.is_damaged {
-                    self.has_stray_name = true;
-                    return self.rewrite(contents);
+                (self.lacks, self.has_stray_name) = (Some((id, changes)), true);
+                match if self.is_damaged { self.rewrite(contents) } else { self.make_again() } {
+                    // The node waits for room as it would at any write, and the next one does this first.
+                    Err(error) if is_full(&error) => Ok(()),
+                    other => other,
                 }
-                self.repair()?;
-                // The witness is left alone, since it has the only copy.
-                self.write(changes, None)?;
-                self.witness.settle(id)
             }
             Standing::Copy => Ok(()),
         }
+    }
+
+    /// Makes the write that it lacks, if any. Until then the witness is left alone: it has the only copy.
+    fn make_again(&mut self) -> io::Result<()> {
+        let Some((id, changes)) = self.lacks.clone() else { return Ok(()) };
+        self.repair_and_write(changes, None)?;
+        self.witness.settle(id)?;
+        self.lacks = None;
+        Ok(())
+    }
+
+    fn repair_and_write(&mut self, changes: Changes, witnessed: Option<Writes>) -> io::Result<()> {
+        let result = self.repair().and_then(|()| self.write(changes, witnessed));
+        if result.as_ref().is_err_and(|error| !is_corruption(error)) {
+            self.note_own_write();
+            self.repairs.get_or_insert_default();
+        }
+        result
     }
 
     /// The length of its records.
@@ -369,6 +389,7 @@ impl LogFile {
     /// Returns once the write is durable. After a failure it may be there, whole, or not at all.
     pub(super) fn append(&mut self, changes: Changes) -> io::Result<()> {
         self.check_is_intact()?;
+        self.make_again()?;
         // First, since a name that outlived its write would show that the log has lost something.
         if self.has_stray_name {
             self.witness.take_back()?;
@@ -378,12 +399,9 @@ impl LogFile {
         let mark = self.is_unmarked_copy.then(|| (LogKey::COPIED.0, Some(Bytes::new())));
         let mark = mark.or(self.has_stray_mark.then_some((LogKey::COPIED.0, None)));
         let changes = [stamp].into_iter().chain(mark).chain(changes).collect();
-        let result = self.repair().and_then(|()| self.write(changes, Some(writes)));
+        let result = self.repair_and_write(changes, Some(writes));
         self.has_stray_name = result.is_err();
-        if result.as_ref().is_err_and(|error| !is_corruption(error)) {
-            self.note_own_write();
-            self.repairs.get_or_insert_default();
-        } else if result.is_ok() {
+        if result.is_ok() {
             (self.is_unmarked_copy, self.has_stray_mark) = (false, false);
         }
         result

@@ -2,7 +2,6 @@
 
 use super::*;
 
-/// It runs no `cp`, since a child process would hold the other tests' locks for a moment.
 fn back_up(dir: &TempDir, duplicate: impl Fn(&Path, &Path)) -> TempDir {
     let backup = TempDir::new().unwrap();
     for file in files(dir.path()) {

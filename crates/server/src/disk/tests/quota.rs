@@ -107,3 +107,30 @@ fn a_ballast_that_has_been_spent_is_made_again_for_the_log_as_it_now_is() {
     opened.apply(put(0, vec![1; 100], Urgency::Urgent));
     assert_eq!(dir.path().join("ballast").metadata().unwrap().len(), 8 << 20);
 }
+
+#[test]
+fn a_start_with_no_room_for_the_write_that_only_the_witness_has_makes_it_before_the_next() {
+    under_a_quota(|| {
+        let (data, log) = (Path::new("data"), "data/tidewater-log/log");
+        let witness =
+            || files(data).into_iter().find(|it| it.to_str().unwrap().contains("witness")).unwrap();
+        let keys = || Vec::from_iter(open_as(data, &owner()).unwrap().stored.log.into_keys());
+        let opened = open_as(data, &owner()).unwrap();
+        opened.apply(entry(0));
+        let (backup, before) = (fs::read(log).unwrap(), witness());
+        opened.apply(entry(1));
+        drop(opened);
+        fs::rename(witness(), name_between(&before, &witness())).unwrap();
+        fs::write(log, backup).unwrap();
+
+        fs::write("quota", "0").unwrap();
+        assert_eq!(keys(), [0, 1].map(LogKey));
+        let opened = open_as(data, &owner()).unwrap();
+        opened.disk.submit(DiskId(0), entry(2));
+        assert_eq!(opened.results.recv().unwrap(), Err(DiskError::Full));
+        fs::write("quota", (100 << 20).to_string()).unwrap();
+        opened.apply(entry(2));
+        drop(opened);
+        assert_eq!(keys(), [0, 1, 2].map(LogKey));
+    });
+}
