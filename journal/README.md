@@ -321,6 +321,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [The test of how `bench` times a stall could stop the node too late](bug-test-of-a-stall-in-bench-is-flaky.md) | Fixed |
 | [The test of replacing every node gave an election only 3 s](bug-test-of-replacing-nodes-is-flaky.md) | Fixed |
 | [The test of unfinished uploads failed one run in 33](bug-test-of-stalled-uploads-is-flaky.md) | Fixed |
+| [The disk's tests now and then found their own folder in use](bug-tests-of-the-disk-find-their-folder-in-use.md) | Fixed |
 | [Two of the server's tests now and then drew the same port](bug-tests-of-the-server-draw-the-same-port.md) | Fixed |
 | [On tight disks, a bare majority refuses input for good though a checkpoint would fit](bug-tight-disks-stall-a-bare-majority.md) | Fixed |
 | [On tight disks, input waits for a checkpoint, that for a close, and the close for that input](bug-tight-disks-stall-an-epoch-for-good.md) | Fixed |

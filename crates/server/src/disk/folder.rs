@@ -40,7 +40,17 @@ pub(super) struct Folder {
     pub(super) ballast: Ballast,
     /// What its `owner` file says.
     sealed_owner: String,
-    lock: File,
+    lock: Lock,
+}
+
+/// A folder that has been opened and locked.
+pub(super) struct Lock(pub(super) File);
+
+impl Drop for Lock {
+    /// To close it is not enough, since a child process has a copy until that has started.
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+    }
 }
 
 impl Folder {
@@ -54,7 +64,7 @@ impl Folder {
             other => other.with_context(|| format!("cannot lock the data folder {shown}"))?,
         }
         let (ballast, sealed_owner) = (Ballast::of(path), seal(&owner.describe()));
-        let folder = Folder { path: path.to_owned(), ballast, sealed_owner, lock };
+        let folder = Folder { path: path.to_owned(), ballast, sealed_owner, lock: Lock(lock) };
         let found = match read_patiently(RETRY_READS_FOR, || fs::read(path.join("owner"))) {
             Err(error) if error.kind() == io::ErrorKind::NotFound || is_bad_block(&error) => None,
             other => unseal(&other.with_context(|| format!("cannot read {shown}/owner"))?),
@@ -78,9 +88,9 @@ impl Folder {
     fn shut_out(&self, users: u32) {
         let restrict = |metadata: fs::Metadata| match metadata.permissions().mode() {
             mode if mode & users == 0 => Ok(()),
-            mode => self.lock.set_permissions(fs::Permissions::from_mode(mode & !users)),
+            mode => self.lock.0.set_permissions(fs::Permissions::from_mode(mode & !users)),
         };
-        if let Err(error) = self.lock.metadata().and_then(restrict) {
+        if let Err(error) = self.lock.0.metadata().and_then(restrict) {
             let folder = self.path.display();
             warn!(%folder, %error, "other users may read the data; give the node a folder of its own");
         }
@@ -161,7 +171,7 @@ impl Folder {
     /// counts as none.
     pub(super) fn free_bytes(&self) -> u64 {
         let privileged = rustix::process::geteuid().is_root();
-        rustix::fs::fstatvfs(&self.lock).map_or(0, |space| {
+        rustix::fs::fstatvfs(&self.lock.0).map_or(0, |space| {
             let bytes = |blocks| space.f_frsize.saturating_mul(blocks);
             let for_root = bytes(space.f_bfree).saturating_sub(KEPT_FROM_ROOT_BYTES);
             let free = bytes(space.f_bavail).max(if privileged { for_root } else { 0 });
@@ -219,4 +229,17 @@ fn seal(text: &str) -> String {
 fn unseal(sealed: &[u8]) -> Option<String> {
     let (text, _) = str::from_utf8(sealed).ok()?.rsplit_once("checksum ")?;
     (seal(text).as_bytes() == sealed).then(|| text.to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_that_is_closed_is_free_though_a_child_process_has_a_copy_of_its_lock() {
+        let dir = tempfile::TempDir::new().unwrap();
+        let owner = Owner { cluster: "test".into(), fingerprint: 1, node: NodeId(0) };
+        let _copy = Folder::open(dir.path(), &owner).unwrap().lock.0.try_clone().unwrap();
+        Folder::open(dir.path(), &owner).unwrap();
+    }
 }

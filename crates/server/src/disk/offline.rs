@@ -16,19 +16,20 @@ use bytes::Bytes;
 use tidewater_ledger::{BlobId, LogKey};
 
 use super::files::{FRAGMENTS, LOG, LOG_FILE, names_in};
-use super::folder::{Folder, Owner, check_format_of};
+use super::folder::{Folder, Lock, Owner, check_format_of};
 use super::fragments::{Fragments, Tail};
 use super::log::Log;
 use super::log_file::{LogFile, Scan, is_corruption};
 use super::segment::{HEADER_BYTES, Segment};
 
-/// Keeps any node from starting on a data folder, until the file is dropped.
-fn lock(path: &Path) -> Result<File> {
+/// Keeps any node from starting on a data folder, until this is dropped.
+fn lock(path: &Path) -> Result<Lock> {
     let lock = File::open(path)?;
     match lock.try_lock() {
         Err(TryLockError::WouldBlock) => bail!("a node is using it; stop every node first"),
         other => other?,
     }
+    let lock = Lock(lock);
     ensure!(path.join(LOG).exists() || path.join(FRAGMENTS).exists(), "it is no data folder");
     Ok(lock)
 }
@@ -47,7 +48,7 @@ pub fn vouch(path: &Path) -> Result<()> {
 pub(crate) struct OldFolder {
     /// Every copy of each fragment: its segment, where it begins, and its length.
     fragments: BTreeMap<BlobId, Vec<(Arc<Segment>, u64, usize)>>,
-    _lock: File,
+    _lock: Lock,
 }
 
 impl OldFolder {
