@@ -23,11 +23,28 @@ enough. It loses its workers, and its writes time out and are uploaded again. In
 That is the product's fault, and not the budget's. Three more of twelve such seeds had a generation after some minutes.
 The test is `known_bug_uploads_that_leave_no_room_for_heartbeats_cause_a_generation`.
 
-It need not end by itself, and faster links only move the limit.
+In the simulator it need not end by itself, and faster links only move the limit.
 `--overload --backfill-mib 200 --lose-minority --seed 9300027 --observe 3300` sends 50 uploads to one node of three, on
 links of 3 to 13 Mbit/s, far more than a backfill that is sized for 20 s. With no fault, it had twelve generations,
 sealed no checkpoint after the first half minute, and acknowledged none of the backfill in its last 1,500 s, while 240
 MB came to be queued. With `--streams 12` it ends in 1,189 s.
+
+**On real nodes** we have not seen that stall. The simulator hands every batch that has arrived to the ledger, and has
+each that times out uploaded again. The server too lets all 50 uploads begin. But it keeps what it has read, hands on
+only a window's worth, which is two such batches, and refuses new uploads while a window's worth waits. We sent 50
+batches at once to one of three processes, whose links were shaped by `tbf`:
+
+| Link | Batch | Stored | After | Uploaded again | New generations |
+|---|---|---|---|---|---|
+| 13 Mbit/s | 4 MiB | 50 | 743 s | 4 | 2 |
+| 5 Mbit/s, to the leader | 4 MiB | 34 | 1,319 s | 0 | 4 |
+| 5 Mbit/s | 4 MiB | 30 | 1,315 s | 1 | 5 |
+| 1 Mbit/s | 512 KiB | 30 | 1,012 s | 17 | 2 |
+
+We stopped the last three there, so they do not show that it ends. Hardly any batch was stored while the uploads filled
+the link, which took up to 7 minutes. There were later pauses too, and the second run was stopped in one of over 2
+minutes. The last case stores nothing in 1,200 s in the simulator, for four seeds of four. That has no test, since it
+would not show what the server does.
 
 Seed 9300016 looks alike, at 208.7 of 209.7 MB for ever, but that is the simulator's doing. Two batches timed out and
 committed all the same. Their repeats were held back for over 300 epochs, and then got `410`, at which their clients
