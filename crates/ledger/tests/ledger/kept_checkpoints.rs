@@ -39,24 +39,39 @@ fn take(world: &mut World, step: BuildStep) -> Answer {
     world.call(0, |ledger, now| ledger.take_build_step(step, now))
 }
 
+fn batch_of(bytes: usize, sequence: u64) -> NewBatch {
+    let batch = batch(sequence, None);
+    NewBatch { payload: batch.payload.repeat(bytes.div_ceil(batch.payload.len())).into(), ..batch }
+}
+
 /// Two epochs hold so many batches of these `bytes`. Every fragment is lost when their checkpoint
 /// lacks only its summary.
 fn losing_all(batches: u64, bytes: usize) -> (World, Backup) {
+    losing_all_with(0, batches, bytes, |_| 0)
+}
+
+/// The same, if `taker` took the batches, and `more` was stored, which says how many chunks that was.
+fn losing_all_with(
+    taker: usize,
+    batches: u64,
+    bytes: usize,
+    more: fn(&mut World) -> u32,
+) -> (World, Backup) {
     let mut world = World::new(3);
     for sequence in 0..batches {
-        let mut batch = batch(sequence, None);
-        batch.payload = batch.payload.repeat(bytes.div_ceil(batch.payload.len())).into();
-        world.submit(0, batch).unwrap();
+        world.submit(taker, batch_of(bytes, sequence)).unwrap();
     }
     // That empties the cache of the node that took them.
-    world.start(0);
+    world.start(taker);
     world.settle();
     (0..2).for_each(|epoch| finish(&mut world, epoch));
     let blobs = |world: &World| Vec::from_iter(state(world).copies_in_use().map(|it| it.0));
     let input = blobs(&world);
     take(&mut world, BuildStep::Request { new: CHANGE, resumes: 0 }).unwrap();
     start_generation(&mut world, Some(1)).unwrap();
-    (0..2).for_each(|worker| _ = save(&mut world, CUT, worker, 0, true).unwrap());
+    let saved = more(&mut world);
+    save(&mut world, CUT, 0, saved, true).unwrap();
+    save(&mut world, CUT, 1, 0, true).unwrap();
     world.run_for(seconds(10));
     let chunks = Vec::from_iter(blobs(&world).into_iter().filter(|it| !input.contains(it)));
     let disks = Vec::from_iter(world.machines.iter().map(|it| it.disk.clone()));
@@ -196,6 +211,35 @@ fn its_loss_is_known_in_time_however_much_input_is_lost_too() {
 fn so_is_its_return() {
     let (mut world, backup) = losing_all(32, 1 << 20);
     world.run_until("the loss to be known", |it| state(it).unreadable_blobs() == 34);
+    summarize(&mut world);
+    backup.put_back(&mut world, &backup.chunks);
+    expect_it_sealed(&mut world);
+}
+
+/// Blobs are rebuilt in the order of the nodes that wrote them, so here the chunks come first.
+#[test]
+fn so_is_the_loss_of_its_input_however_large_it_is() {
+    let (mut world, backup) = losing_all_with(1, 2, 1, |world| {
+        for index in 0..24 {
+            let (worker, bytes) = (WorkerId(0), vec![0; 1 << 20].into());
+            let chunk = NewChunk { cut: CUT, worker, index, last: false, bytes };
+            world.call(0, |ledger, now| ledger.save_chunk(chunk, now)).unwrap();
+        }
+        24
+    });
+    world.run_for(seconds(3));
+    summarize(&mut world);
+    backup.put_back(&mut world, &backup.chunks);
+    expect_it_sealed(&mut world);
+}
+
+#[test]
+fn and_however_much_later_input_is_lost() {
+    let (mut world, backup) = losing_all_with(1, 2, 1, |world| {
+        (2..26).for_each(|sequence| _ = world.submit(0, batch_of(1 << 20, sequence)).unwrap());
+        0
+    });
+    world.run_for(seconds(3));
     summarize(&mut world);
     backup.put_back(&mut world, &backup.chunks);
     expect_it_sealed(&mut world);
