@@ -27,3 +27,8 @@ only the chunks are listed when the checkpoint becomes whole, it is given up.
 checkpoint was then given up, and its chunks were of no use when they came back. So during a job change, what it would
 trim has a lane too, which may read another 8 MiB at once. The tests are
 `so_is_the_loss_of_its_input_however_large_it_is` and the one after it.
+
+And on slow links the leader went on to the next turn before the reads of the last had failed, and never ended those.
+It came to hold in memory what was left of 69 of 100 lost blobs. A turn now lasts until none of its reads can succeed,
+so a long list takes longer to go through on such links. The test is
+`a_leader_on_slow_links_tries_only_a_few_of_the_listed_blobs_at_once`.

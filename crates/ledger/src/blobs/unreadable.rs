@@ -47,11 +47,11 @@ impl Unreadable {
         if leads && let (_, Some(rest)) = try_to_read(listed.iter(), reader, context) {
             let turn = self.turn.max(rest);
             let in_turn = listed.range(turn..).chain(listed.range(rest..turn));
-            if let (mut tried, Some(next)) = try_to_read(in_turn, reader, context)
+            if let (tried, Some(next)) = try_to_read(in_turn, reader, context)
                 && tried.iter().any(|blob| add.contains(blob))
+                && !tried.iter().any(|&blob| reader.is_progressing(blob))
                 && context.now >= self.next_turn_at
             {
-                tried.retain(|&blob| !reader.is_progressing(blob));
                 tried.into_iter().for_each(|blob| reader.cancel_if_unwanted(blob));
                 self.turn = next;
                 self.next_turn_at = context.now + context.longest_probe_interval();

@@ -1,6 +1,8 @@
 //! A job change keeps a whole checkpoint that cannot be read, for as long as its input cannot either.
 //! Whichever comes back may be the last copy.
 
+use std::collections::BTreeSet;
+
 use tidewater_ledger::*;
 use tidewater_progress::{Epoch, Generation, WorkerId};
 
@@ -243,4 +245,31 @@ fn and_however_much_later_input_is_lost() {
     summarize(&mut world);
     backup.put_back(&mut world, &backup.chunks);
     expect_it_sealed(&mut world);
+}
+
+/// One fragment is left of each blob, which is too few. A read holds it in memory, and keeps asking.
+#[test]
+fn a_leader_on_slow_links_tries_only_a_few_of_the_listed_blobs_at_once() {
+    let mut world = World::with(5, 0, |config| config.max_pending_bytes = 8 << 20);
+    (0..100).for_each(|sequence| _ = world.submit(0, batch_of(1 << 20, sequence)).unwrap());
+    world.run_for(seconds(5));
+    (0..5).for_each(|node| world.kill(node));
+    (1..5).for_each(|node| world.machines[node].disk.fragments.clear());
+    (0..5).for_each(|node| world.start(node));
+    world.run_for(seconds(100));
+    assert_eq!(state(&world).unreadable_blobs(), 100);
+    world.payload_delay = millis(400);
+    (0..5).for_each(|node| world.start(node));
+    for _ in 0..50 {
+        world.overheard = Some(Vec::new());
+        world.run_for(seconds(2));
+        let leader = world.leader_first()[0];
+        let sent =
+            world.overheard.iter().flatten().filter(|it| it.0 == leader && !it.2.is_payload());
+        let sent = String::from_iter(sent.map(|it| format!("{:?}", it.2)));
+        let asked = sent.split("Fetch { blob:").skip(1).map(|it| it.split("urgency").next());
+        let asked = BTreeSet::from_iter(asked).len();
+        // The first eight, two turns, and its own rebuilds.
+        assert!(asked <= 32, "it is reading {asked} blobs");
+    }
 }
