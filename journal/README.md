@@ -134,7 +134,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | Bug | State |
 |---|---|
 | [A failure during a bulk load repeats all of it](bug-failure-repeats-a-bulk-load.md) | Open |
-| [Frozen workers, on a node that has under three, stall every epoch](bug-frozen-workers-stall-every-epoch.md) | Partly fixed |
+| [Frozen workers, on a node that has under three, stall every epoch](bug-frozen-workers-stall-every-epoch.md) | Open |
 | [A node with no sound detour to the leader serves nothing](bug-node-with-no-sound-detour-serves-nothing.md) | Partly fixed |
 | [Links that are too slow for heartbeats cause elections and generations](bug-links-too-slow-for-heartbeats.md) | Open |
 | [On slow and full disks, recovery is late if a producer has run ahead](bug-recovery-on-slow-and-full-disks-is-late.md) | Open |

@@ -113,12 +113,12 @@ was right.
 | That input on links of 20 Mbit/s, and one node's packets wait up to 0.4, or 1.6 s | 0.9, or 4.8 s | After 12, or 28 s |
 
 Once workers that had stood still for two minutes ran again, the next epoch took 0.1 s. So slow workers make epochs
-late, as the promises allow. But ones that stood still stalled them until an operator stepped in, which has since been
-[partly fixed](bug-frozen-workers-stall-every-epoch.md). We did not find a load that shielded a slow network for good.
+late, as the promises allow. But ones that stand still stall them until an operator steps in, which is
+[an open bug](bug-frozen-workers-stall-every-epoch.md). We did not find a load that shielded a slow network for good.
 
-**We left the rule as it is.** Workers that stand still within a step, on a node that has under three, look just like
-one long step of the job. To restart that would repeat the step elsewhere, and one that is longer than the patience
-would never end. An operator who stops the node ends the wait. The test is
+**We left the rule as it is.** Workers that stand still, on a node that has under three, look just like one long step of
+the job. To restart that would repeat the step elsewhere, and one that is longer than the patience would never end. An
+operator who stops the node ends the wait. The test is
 `stragglers_that_are_not_relieved_make_epochs_late_and_nothing_worse`.
 
 ## What was not merged

@@ -144,8 +144,6 @@ pub(crate) const RELIEF_BACKOFF: Duration = seconds(60);
 pub(crate) const LONGEST_BACKOFF: Duration = seconds(300);
 /// Longer than any back-off, or a node would be forgiven for merely having been kept out.
 pub(crate) const FORGIVEN_AFTER: Duration = seconds(900);
-/// Workers that get no thread for this long are frozen. It leaves half of a recovery's time for the rest.
-pub(crate) const FROZEN_AFTER: Duration = seconds(15);
 /// A member that has waited this long for one read says so, in case a broken link is the reason.
 pub(crate) const STUCK_READ: Duration = seconds(8);
 /// A link's losses are counted, and it is probed, in rounds of this length: about two of TCP's timeouts.

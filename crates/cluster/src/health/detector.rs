@@ -282,7 +282,6 @@ impl FailureDetector {
             is_voter: cx.state().membership().is_voter(node),
             presence: entry.presence(cx, self.timeout),
             lacks_disks: entry.lacks_disks(cx),
-            is_frozen: entry.is_frozen(cx),
             penalty: damping.penalty(node, cx.now),
             is_suppressed: cx.now < entry.waits_until
                 || cx.now - entry.present_since.max(entry.sound_since)
@@ -387,14 +386,6 @@ impl Entry {
         };
         let is_stuck = member.cannot_save || (member.cannot_read && !unreachable.is_empty());
         is_stuck && cx.generation(member.generation).is_some()
-    }
-
-    fn is_frozen(&self, cx: &Context) -> bool {
-        let Some(Heartbeat { member: Some(member), signals, .. }) = &self.heartbeat else {
-            return false;
-        };
-        signals.stolen_percent == Signals::FROZEN.into()
-            && cx.generation(member.generation).is_some()
     }
 
     fn symptom(&self, baseline: Signals) -> Option<Symptom> {

@@ -18,7 +18,6 @@
 mod chance;
 mod damping;
 mod detector;
-mod frozen;
 mod links;
 mod losses;
 mod meter;

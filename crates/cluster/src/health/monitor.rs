@@ -6,7 +6,6 @@ use std::time::Duration;
 use tidewater_ledger::NodeId;
 
 use super::FlapDamping;
-use super::frozen::FrozenWorkers;
 use super::links::LinkProber;
 use super::losses::Losses;
 use super::meter::Meter;
@@ -25,7 +24,6 @@ pub(crate) struct Monitor {
     meter: Meter,
     prober: LinkProber,
     pub losses: Losses,
-    pub frozen: FrozenWorkers,
     aggregator: Aggregator,
     next_heartbeat: Duration,
     last_leader: Option<NodeId>,
@@ -57,7 +55,7 @@ impl Monitor {
     }
 
     pub fn set_stolen_time(&mut self, percent: u8) {
-        self.meter.stolen_percent = percent.min(Signals::FROZEN - 1);
+        self.meter.stolen_percent = percent;
     }
 
     pub fn upload_is_late(&mut self, bytes: usize, now: Duration) {
@@ -183,7 +181,6 @@ impl Monitor {
         self.losses.tick(cx);
         let (busy_workers, workers) = runtime.map_or((0, 0), Runtime::load);
         self.meter.sample_load(busy_workers, workers);
-        self.frozen.tick(runtime.map(|it| &*it.handle.engine), cx.timings.tick);
         if self.is_link_full(cx) {
             self.link_full_until = cx.now + SIGNALS_REMEMBERED;
         }
@@ -205,10 +202,7 @@ impl Monitor {
 
     /// While clients' uploads fill this node's link, its round trips say nothing of the link itself.
     fn signals(&self, now: Duration) -> Signals {
-        let mut signals = self.meter.signals();
-        if self.frozen.are_frozen() {
-            signals.stolen_percent = Signals::FROZEN.into();
-        }
+        let signals = self.meter.signals();
         if self.is_receiving(now) { Signals { round_trip_micros: 0, ..signals } } else { signals }
     }
 

@@ -32,8 +32,6 @@ pub(crate) struct NodeHealth {
     pub presence: Presence,
     /// It reaches too few disks to read what it needs, or to store its part of a checkpoint.
     pub lacks_disks: bool,
-    /// Its workers have long had no thread.
-    pub is_frozen: bool,
     /// How often it has lately cost a generation, and whether it must wait for that.
     pub penalty: u32,
     pub is_suppressed: bool,
@@ -270,14 +268,11 @@ impl Survey {
         can_spare.then_some(straggler)
     }
 
-    /// Whether the node is to lose its workers for want of disks or threads. If the rest are no majority,
-    /// the fault is the cluster's, and another generation would do no better. Frozen workers may yet
-    /// thaw, and save the last copy.
-    fn is_stuck(&self, node: NodeId) -> bool {
-        let is_stuck = |&node: &NodeId| {
-            self.health(node).lacks_disks || (self.health(node).is_frozen && !self.has_unreadable)
-        };
-        is_stuck(&node) && Some(self.ids().filter(is_stuck).count()) <= self.to_spare()
+    /// Whether the node is to lose its workers for want of disks. If the rest are no majority, the
+    /// fault is the cluster's, and another generation would do no better.
+    fn is_cut_off_from_disks(&self, node: NodeId) -> bool {
+        let lacks_disks = |&node: &NodeId| self.health(node).lacks_disks;
+        lacks_disks(&node) && Some(self.ids().filter(lacks_disks).count()) <= self.to_spare()
     }
 
     /// Whether a member that is no longer a voter has a bad link to another.
@@ -300,9 +295,8 @@ impl Survey {
                 blamed.push((node, Cause::Restarted));
             } else if self.health(node).presence == Presence::Gone {
                 blamed.push((node, Cause::Silent));
-            } else if self.is_stuck(node) {
-                let lacks_disks = self.health(node).lacks_disks;
-                blamed.push((node, if lacks_disks { Cause::TooFewDisks } else { Cause::Slow }));
+            } else if self.is_cut_off_from_disks(node) {
+                blamed.push((node, Cause::TooFewDisks));
             } else if partitioned.contains(&node) || self.is_leaving_and_cut_off(node, running) {
                 let is_poor = has_poor_link[node.index()];
                 blamed.push((node, if is_poor { Cause::PoorLinks } else { Cause::Partitioned }));
@@ -329,7 +323,9 @@ impl Survey {
     ) -> Option<Vec<BTreeSet<NodeId>>> {
         let relieved = self.relieved(partitioned);
         let is_fit = |&node: &NodeId| {
-            self.is_fit(node, partitioned) && Some(node) != relieved && !self.is_stuck(node)
+            self.is_fit(node, partitioned)
+                && Some(node) != relieved
+                && !self.is_cut_off_from_disks(node)
         };
         let (mut trusted, mut suppressed): (Vec<_>, Vec<_>) = (self.ids().filter(is_fit))
             .partition(|&node| !self.health(node).is_suppressed || self.is_member(node));

@@ -11,7 +11,6 @@ fn settled(nodes: usize, replicas: usize) -> Survey {
         is_voter: true,
         presence: Presence::Present,
         lacks_disks: false,
-        is_frozen: false,
         penalty: 0,
         is_suppressed: false,
         may_be_spare: true,

@@ -28,8 +28,7 @@ pub(crate) struct Signals {
     pub load_percent: u64,
     /// How many workers it has.
     pub workers: u32,
-    /// The share of the processor time that it wants which goes to other tenants of its host, or
-    /// [`Signals::FROZEN`].
+    /// The share of the processor time that it wants which goes to other tenants of its host.
     pub stolen_percent: u64,
 }
 
@@ -45,9 +44,6 @@ pub(crate) enum Symptom {
 }
 
 impl Signals {
-    /// The stolen time of a node whose workers get no thread at all.
-    pub const FROZEN: u8 = 100;
-
     /// The median of each signal.
     pub fn median(all: &[Signals]) -> Signals {
         Signals::ranked(all, |count| count / 2)

@@ -461,10 +461,6 @@ impl World {
         self.machines[node as usize].node.as_ref().expect("the node is running")
     }
 
-    pub fn engine(&self, node: u32) -> Arc<Engine> {
-        self.machines[node as usize].handle.as_ref().expect("the node has workers").engine.clone()
-    }
-
     pub fn leader(&self, according_to: u32) -> u32 {
         self.node(according_to).status().leader.expect("there is a leader").0
     }

@@ -384,11 +384,6 @@ impl Engine {
         self.core.schedule.lock().busy()
     }
 
-    /// How many steps local workers have begun, if some wait for a thread and none has one.
-    pub fn unattended_after(&self) -> Option<u64> {
-        self.core.schedule.lock().unattended_after()
-    }
-
     /// Each watched frontier, as this rank knows it.
     pub fn frontiers(&self) -> Vec<(Location, Antichain)> {
         let schedule = self.core.schedule.lock();

@@ -29,7 +29,6 @@ pub(super) struct Schedule {
     /// The workers whose long work waits for room in the exchange.
     paused: Vec<usize>,
     running: usize,
-    steps_begun: u64,
     view: Arc<View>,
     sum: Report,
 }
@@ -45,7 +44,6 @@ impl Schedule {
             queue: VecDeque::new(),
             paused: Vec::new(),
             running: 0,
-            steps_begun: 0,
             view: Arc::new(View { frontiers, admitted: first }),
             sum: Report::default(),
         }
@@ -77,7 +75,6 @@ impl Schedule {
         let slot = self.queue.pop_front_if(|_| self.started)?;
         self.statuses[slot] = Status::Running;
         self.running += 1;
-        self.steps_begun += 1;
         Some((slot, self.view.clone()))
     }
 
@@ -141,11 +138,6 @@ impl Schedule {
     /// How many workers are queued or running.
     pub fn busy(&self) -> usize {
         self.queue.len() + self.running
-    }
-
-    /// How many steps have begun, if workers wait for a thread and none has one.
-    pub fn unattended_after(&self) -> Option<u64> {
-        (self.started && self.running == 0 && !self.queue.is_empty()).then_some(self.steps_begun)
     }
 
     pub fn is_idle(&self) -> bool {
