@@ -77,7 +77,18 @@ of the later runs.
 | `identity`, worst epoch in ms | 32 (32 to 32) | 46 (39 to 49) |
 | `identity`, load in s | 7.8 (7.2 to 8.6) | 8.8 (7.7 to 9.4) |
 
-So an epoch takes 9 to 10 ms longer than it did at cef0337. Part of that is the
+Last, the witness also holds a copy of each write:
+
+| Median (range) | cef0337 | de83fbd |
+|---|--:|--:|
+| `payments`, p50 in ms | 19.8 (19.6 to 21.2) | 28.1 (26.2 to 28.1) |
+| `payments`, worst epoch in ms | 25 (24 to 26) | 36 (35 to 36) |
+| `payments`, load in s | 17.3 (17.3 to 18.5) | 16.6 (15.9 to 17.0) |
+| `identity`, p50 in ms | 24.5 (23.6 to 25.4) | 37.5 (33.8 to 39.1) |
+| `identity`, worst epoch in ms | 32 (29 to 34) | 53 (48 to 62) |
+| `identity`, load in s | 8.3 (7.2 to 8.9) | 7.8 (7.7 to 8.8) |
+
+So an epoch takes 8 to 13 ms longer than it did at cef0337. Part of that is the
 [commit of its announcement](bug-honest-force-contradicts-an-announcement.md), but we did not time the fixes apart. A
 commit costs more on many machines, or on slower disks, and that has not been measured.
 
@@ -89,12 +100,15 @@ send the input to a new cluster.
 
 The same goes for the data folders and the nodes of d53f762, since the log's stamp, the ledger's commands and state,
 heartbeats and fetches have changed again. And for those of 25b3de7: the ledger now plans a cut that it used to refuse,
-and nodes have messages for detours and for reading back. Not every change raised a format number, so builds from in
-between must not be mixed either.
+and nodes have messages for detours and for reading back. And for those of 6e77a06: requests are marked, resumes are
+counted, a job change keeps its checkpoint, and heartbeats say how far a member has read. The formats are now 15 for the
+disk, 14 for the ledger and 24 for the wire. Not every change raised a format number, so builds from in between must not
+be mixed either.
 
 The API has gained `?follows=` with `409 batch-ahead`, `same_rows` in a `410`, and the votes `idle=starting` and
 `idle=left`. A session's name now holds the cluster's id. A workload may be framed, and `init` leaves a permit for
-`form`. A handover may answer `409 reading-back`, and the status has `next_node_id`.
+`form`. A handover may answer `409 reading-back`, and the status has `next_node_id`. A handover may name the `resumes`
+that `GET /v1/build/resume` gave.
 
 ## Availability
 
@@ -139,6 +153,11 @@ The API has gained `?follows=` with `409 batch-ahead`, `same_rows` in a `410`, a
   MiB where 11 had, and in another 0.8 for 5. A resize on tight disks may wait 30 s for a checkpoint that never comes.
 - A member keeps up to 16 MiB of the batches that it has fed early, and a node has as many threads again for saving and
   restoring.
+- With several replicas, a member [holds each batch](bug-each-replica-lacks-a-lost-batch.md#two-batches-of-one-epoch)
+  until all of its replica has read as far. So it feeds at most about 100 MiB/s of one epoch, and only 16 MiB more while
+  there is no leader. The figures above are with one replica.
+- The ballast [grows with the log](bug-quota-stops-a-large-log.md), from 8 MiB to at most 128.
+- A node on a poor link [goes round it](bug-node-with-no-sound-detour-serves-nothing.md), and has no workers meanwhile.
 - A change of nodes waits until its copies have been read back, and on tight disks for a checkpoint.
 - To form again, or from a copy of the folder, takes `form --force`. Folders that `salvage` makes for other hosts take
   `vouch`.
