@@ -72,6 +72,8 @@ of them with syncs of 550 ms.
 - A bad block in the witness stopped its node at every start, as a flipped bit on Btrfs showed. To write a part of a
   block, the kernel must first read it. The witness is now written in whole blocks.
 - A start that had no room to make the write again failed. The node now waits, and its next write makes that one first.
+  Until then that write may not be durable, if its own sync had failed. That is safe only because a node confirms
+  nothing before its first write. The search below met 6,700 such starts, and lost no confirmed write.
 - A power cut could keep the first sector of a write's slot in the log, and a second cut the rest of the same write,
   made again after the restart. The slot was then whole, with the first one's stamp, and the log passed for a copy. A
   torn slot is now erased before the next write, at the cost of a sync. A search stood in for the system's calls, failed

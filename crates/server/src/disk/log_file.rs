@@ -349,7 +349,8 @@ impl LogFile {
                 contents.remove(&LogKey(stamp::KEY));
                 (self.lacks, self.has_stray_name) = (Some((id, changes)), true);
                 match if self.is_damaged { self.rewrite(contents) } else { self.make_again() } {
-                    // The node waits for room as it would at any write, and the next one does this first.
+                    // The next write does this first. Until then it may not be durable, but a node
+                    // confirms nothing before it has written a record of its start.
                     Err(error) if is_full(&error) => Ok(()),
                     other => other,
                 }
