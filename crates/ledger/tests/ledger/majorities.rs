@@ -47,6 +47,35 @@ fn a_read_asks_again_for_a_lost_fragment_without_trying_every_dead_node_first() 
 }
 
 #[test]
+fn a_read_begins_a_new_round_though_holders_that_count_as_down_keep_losing_their_answers() {
+    let mut world = World::new(5);
+    let nodes = world.leader_first();
+    (1..=8).for_each(|it| _ = world.submit(nodes[0], batch(it, None)).unwrap());
+    world.run_for(seconds(1));
+    for &node in &nodes[3..] {
+        world.cuts.insert((node, nodes[0]));
+        world.machines[node].loses_fragments = true;
+    }
+    world.run_for(seconds(3));
+
+    // For a while, two of the three others cannot read their fragments.
+    nodes[1..3].iter().for_each(|&node| world.machines[node].reads_fail = true);
+    let mut asked = Vec::new();
+    for stored in world.ledger(nodes[0]).state().epoch(Epoch(0)).unwrap().batches.clone() {
+        asked.push(world.ask(nodes[1], |ledger, now| ledger.read_batch(&stored, now)));
+        world.run_for(millis(13));
+    }
+    world.run_for(seconds(3));
+    assert!(asked.iter().all(|it| world.owes(it)));
+    nodes[1..3].iter().for_each(|&node| world.machines[node].reads_fail = false);
+    world.run_for(seconds(2));
+    for (sequence, asked) in (1..).zip(asked) {
+        assert!(!world.owes(&asked), "batch {sequence} has not been read");
+        assert_eq!(world.await_answer(asked), Ok(Reply::Bytes(batch(sequence, None).payload)));
+    }
+}
+
+#[test]
 fn a_write_under_way_when_nodes_die_is_coded_again_for_those_that_are_left() {
     let mut world = World::new(16);
     let nodes = world.leader_first();

@@ -149,7 +149,8 @@ impl Read {
     /// behind since is asked last, and not at all for a spare fragment.
     ///
     /// Each holder that is down takes a while to pass over, and there may be hundreds. So they take
-    /// turns with those whose answers were lost.
+    /// turns with those that are up and whose answers were lost. Two that are down could put each other
+    /// back for ever, and the round would never end.
     fn next_candidate(
         &mut self,
         is_spare: bool,
@@ -163,7 +164,7 @@ impl Read {
         let index = self.candidates.iter().position(keeps_up).or_else(last_resort)?;
         let node = self.candidates.remove(index)?;
         if !is_up(&node) {
-            self.candidates.extend(std::mem::take(&mut self.lost));
+            self.candidates.extend(std::mem::take(&mut self.lost).into_iter().filter(is_up));
         }
         Some(node)
     }
