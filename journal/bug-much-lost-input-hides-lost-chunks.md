@@ -20,12 +20,10 @@ rest of the list too, 8 MiB about every second.
 **Cost.** A node that has lost fragments may read 8 MiB more at once, and so may a leader with a long list.
 
 **What it does not cover.** It still takes about 2 s to list a chunk, once a node has noticed. A seal in that time has
-the same result as a loss just after the seal, which no rule for sealing can prevent. The same goes for the input: if
-only the chunks are listed when the checkpoint becomes whole, it is given up.
+the same result as a loss just after the seal, which no rule for sealing can prevent.
 
 **Found in review.** The input's loss was still hidden if 8 MiB of lost chunks, or of later input, came before it. The
-checkpoint was then given up, and its chunks were of no use when they came back. So during a job change, what it would
-trim has a lane too, which may read another 8 MiB at once. The tests are
+checkpoint was then given up, and its chunks were of no use when they came back. A lane for the input only narrowed that race, and is gone again: now [the leader reads the input](bug-checkpoint-is-given-up-before-its-input-is-read.md) first. The tests are
 `so_is_the_loss_of_its_input_however_large_it_is` and the one after it.
 
 And on slow links the leader went on to the next turn before the reads of the last had failed, and never ended those.

@@ -5,17 +5,15 @@
 //!
 //! A rebuild is also how a blob is found to be [unreadable](super::unreadable), and that decides whether
 //! the pending checkpoint may be sealed. So while the other rebuilds take all the room, its lost chunks
-//! have a lane of their own. So has what a job change's would trim, which decides whether that is kept.
+//! have a lane of their own.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tidewater_progress::Epoch;
-
 use super::context::Context;
 use super::read::Reader;
 use super::store::FragmentStore;
-use crate::{BlobId, NodeId, State, Urgency};
+use crate::{BlobId, NodeId, Urgency};
 
 /// Each fetch costs packets, so a small cluster, whose blobs take few, rebuilds more at a time.
 const MAX_FETCHES: u32 = 512;
@@ -39,9 +37,6 @@ struct Lane {
 pub(super) struct Repair {
     all: Lane,
     lost_chunks: Lane,
-    lost_input: Lane,
-    /// The fence of any job change, and the blobs that its checkpoint would trim.
-    job_change: (Option<Epoch>, BTreeSet<BlobId>),
     /// The oldest blob that each writer last said it is still to deliver here, and when it said so.
     undelivered: BTreeMap<NodeId, (BlobId, Duration)>,
 }
@@ -51,18 +46,9 @@ fn grace(context: &Context) -> Duration {
     2 * context.longest_probe_interval()
 }
 
-/// The blobs that a checkpoint just before `fence` would trim.
-fn blobs_before(fence: Epoch, state: &State) -> impl Iterator<Item = BlobId> {
-    let chunks = state.checkpoint().into_iter().flat_map(|it| it.blobs());
-    let epochs = state.epochs().take_while(move |(epoch, _)| *epoch < fence);
-    let batches = epochs.flat_map(|(_, record)| &record.batches);
-    chunks.chain(batches.map(|batch| batch.blob)).map(|name| state.catalog().in_use(name))
-}
-
 impl Repair {
     pub fn wants(&self, blob: BlobId) -> bool {
-        let lanes = [&self.all, &self.lost_chunks, &self.lost_input];
-        lanes.iter().any(|lane| lane.under_way.contains_key(&blob))
+        [&self.all, &self.lost_chunks].iter().any(|lane| lane.under_way.contains_key(&blob))
     }
 
     pub fn note_undelivered(&mut self, writer: NodeId, oldest: Option<BlobId>, now: Duration) {
@@ -77,15 +63,9 @@ impl Repair {
         let pending = context.state.pending_checkpoint().filter(|_| !missing.is_empty());
         let names = pending.into_iter().flat_map(|it| it.blobs());
         let chunks = BTreeSet::from_iter(names.map(|name| context.state.catalog().in_use(name)));
-        let fence = context.state.builds().sealing_before();
-        if self.job_change.0 != fence {
-            let input = fence.into_iter().flat_map(|it| blobs_before(it, context.state));
-            (self.job_change, self.lost_input.queue) = ((fence, input.collect()), VecDeque::new());
-        }
         let due = context.now + grace(context);
-        let lost = || missing.iter().filter(|&&it| !store.is_late(it)).map(|&it| (due, it));
-        self.lost_chunks.queue.extend(lost().filter(|(_, blob)| chunks.contains(blob)));
-        self.lost_input.queue.extend(lost().filter(|(_, blob)| self.job_change.1.contains(blob)));
+        let lost = missing.iter().filter(|&&blob| chunks.contains(&blob) && !store.is_late(blob));
+        self.lost_chunks.queue.extend(lost.map(|&blob| (due, blob)));
         self.all.queue.extend(missing.into_iter().map(|blob| (due, blob)));
         let is_on_its_way = |blob: BlobId| {
             let undelivered = self.undelivered.get(&blob.node);
@@ -94,15 +74,11 @@ impl Repair {
         };
         self.all.end(store, reader, context);
         self.lost_chunks.end(store, reader, context);
-        self.lost_input.end(store, reader, context);
         self.all.start(store, reader, is_on_its_way, context);
-        // The input goes first, since to list the chunks alone would have them given up.
-        for lane in [&mut self.lost_input, &mut self.lost_chunks] {
-            if self.all.has_room() {
-                while lane.queue.pop_front_if(|(_, blob)| !store.lacks(*blob)).is_some() {}
-            } else {
-                lane.start(store, reader, is_on_its_way, context);
-            }
+        if self.all.has_room() {
+            while self.lost_chunks.queue.pop_front_if(|(_, blob)| !store.lacks(*blob)).is_some() {}
+        } else {
+            self.lost_chunks.start(store, reader, is_on_its_way, context);
         }
     }
 }

@@ -9,13 +9,17 @@
 //! The fragments may be on a node that is down, so the leader keeps trying to read what is listed, and
 //! has each blob struck off once any read of it succeeds. It stays with the first few, and the rest
 //! take turns, so that those which are lost for good hide none that has come back.
+//!
+//! That a blob is not listed does not show that it can be read. So before a job change gives up a whole
+//! checkpoint whose chunks are listed, the leader reads all that it would trim.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::context::Context;
 use super::read::Reader;
 use crate::state::Action;
-use crate::{BlobId, Urgency};
+use crate::{BlobId, Cut, Urgency};
 
 /// How much the leader tries to read at once, of the first and again of the rest.
 const MAX_BLOBS: usize = 64;
@@ -28,11 +32,35 @@ pub(super) struct Unreadable {
     /// The first of the blobs whose turn it is, and the earliest that the next may have theirs.
     turn: BlobId,
     next_turn_at: Duration,
+    /// The cut of the kept checkpoint, and the blobs that are still to be read before it is given up.
+    unproven: Option<(Cut, BTreeSet<BlobId>)>,
 }
 
 impl Unreadable {
     pub fn was_read(&mut self, blob: BlobId, context: &Context) {
         self.read_again.extend(context.state.catalog().unreadable().get(&blob));
+        self.unproven.iter_mut().for_each(|(_, blobs)| _ = blobs.remove(&blob));
+    }
+
+    /// Reads on through the input of the kept checkpoint, and has that given up at the end. It starts
+    /// over if any of the input is listed meanwhile.
+    pub fn prove_input(
+        &mut self,
+        reader: &mut Reader,
+        leads: bool,
+        context: &Context,
+    ) -> Option<Action> {
+        let state = context.state;
+        let kept = leads.then(|| state.kept_cut_with_no_input_listed()).flatten();
+        // A change of nodes may have put other copies in their place.
+        self.unproven.take_if(|(cut, blobs)| {
+            kept != Some(*cut) || blobs.iter().any(|&blob| state.coding(blob).is_none())
+        });
+        let cut = kept?;
+        let input = || (cut, state.blobs_before(cut.epoch.next()).collect());
+        let (_, blobs) = self.unproven.get_or_insert_with(input);
+        try_to_read(blobs.iter(), reader, context);
+        blobs.is_empty().then_some(Action::GiveUpKept(cut))
     }
 
     /// The work of each heartbeat. Returns the correction to the list, if this node has one.

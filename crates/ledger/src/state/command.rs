@@ -110,6 +110,8 @@ pub(crate) enum Action {
         blobs: Vec<BlobId>,
         ticks: u64,
     },
+    /// Gives up a job change's kept checkpoint, since all that it would trim has just been read.
+    GiveUpKept(Cut),
 }
 
 /// The claim that a blob's fragments are on disk.

@@ -219,6 +219,22 @@ impl State {
         self.pending_checkpoint().filter(|it| it.is_whole())
     }
 
+    /// Its cut, unless some of what it would trim is listed as unreadable too.
+    pub(crate) fn kept_cut_with_no_input_listed(&self) -> Option<Cut> {
+        let (kept, unreadable) = (self.kept_checkpoint()?, self.catalog.unreadable());
+        let own = kept.blobs().filter(|&it| unreadable.contains(&self.catalog.in_use(it))).count();
+        let listed = self.unreadable_epochs().filter(|&it| it <= kept.cut().epoch).count();
+        (listed <= own).then(|| kept.cut())
+    }
+
+    /// The blobs that a checkpoint just before `fence` would trim.
+    pub(crate) fn blobs_before(&self, fence: Epoch) -> impl Iterator<Item = BlobId> {
+        let chunks = self.checkpoint().into_iter().flat_map(|it| it.blobs());
+        let epochs = self.epochs().take_while(move |(epoch, _)| *epoch < fence);
+        let batches = epochs.flat_map(|(_, record)| &record.batches);
+        chunks.chain(batches.map(|batch| batch.blob)).map(|name| self.catalog.in_use(name))
+    }
+
     /// The generation whose checkpoint waits for the open epoch to close, if closed epochs have input
     /// that an earlier cut would trim. That takes a replay, so all the data must be readable.
     pub fn saver_awaiting_close(&self) -> Option<&GenerationRecord> {
@@ -611,6 +627,12 @@ impl State {
                 self.abandon(cut, changes);
                 Ok(())
             }
+            Action::GiveUpKept(cut) => {
+                if self.kept_cut_with_no_input_listed() == Some(cut) {
+                    self.abandon(cut, changes);
+                }
+                Ok(())
+            }
             Action::Resize(resize) => self.resize(resize, at, changes),
             Action::Build(BuildStep::Request { resumes, .. }) if resumes < self.builds.resumes => {
                 Err(Failure::CalledOff)
@@ -832,15 +854,13 @@ impl State {
     }
 
     /// One that cannot be read is given up instead, since what it would trim may be all that can.
-    /// But a job change cannot save again without that, so while neither can be read it keeps both.
+    /// But a job change cannot save again without that, so it keeps both until either has been read.
     fn seal_if_whole(&mut self, changes: &mut Changes) {
         let Some(whole) = self.pending_checkpoint().filter(|it| it.is_whole()) else { return };
-        let (cut, unreadable) = (whole.cut(), self.catalog.unreadable());
-        let own = whole.blobs().filter(|&it| unreadable.contains(&self.catalog.in_use(it))).count();
-        let lacks_more = || self.unreadable_epochs().filter(|&it| it <= cut.epoch).count() > own;
-        if own == 0 {
+        let cut = whole.cut();
+        if self.unreadable_pending_checkpoint().is_none() {
             self.checkpoints.seal_if_whole(&mut self.epochs, &mut self.catalog, changes);
-        } else if self.builds.sealing_before().is_none() || !lacks_more() {
+        } else if self.builds.sealing_before().is_none() {
             self.abandon(cut, changes);
         }
     }

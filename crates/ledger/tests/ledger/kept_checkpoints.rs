@@ -273,3 +273,39 @@ fn a_leader_on_slow_links_tries_only_a_few_of_the_listed_blobs_at_once() {
         assert!(asked <= 32, "it is reading {asked} blobs");
     }
 }
+
+/// Only its chunks are lost, and listed. It still lacks its summary.
+fn losing_the_chunks(batches: u64, bytes: usize) -> (World, Backup) {
+    let (mut world, backup) = losing_all(batches, bytes);
+    for (machine, disk) in world.machines.iter_mut().zip(&backup.disks) {
+        let input = backup.input.iter().map(|blob| (*blob, disk.fragments[blob].clone()));
+        machine.disk.fragments.extend(input);
+    }
+    world.run_for(seconds(10));
+    assert_eq!(state(&world).unreadable_blobs(), backup.chunks.len());
+    (world, backup)
+}
+
+/// No node has noticed that the last batch is lost too.
+#[test]
+fn it_is_kept_though_only_its_chunks_are_listed_when_it_becomes_whole() {
+    for (batches, bytes) in [(2, 1), (24, 1 << 20)] {
+        let (mut world, backup) = losing_the_chunks(batches, bytes);
+        let last = backup.input.last().unwrap();
+        world.machines.iter_mut().for_each(|it| _ = it.disk.fragments.remove(last));
+        world.call(0, |it, now| it.summarize_checkpoint(CUT, 2, "all".into(), now)).unwrap();
+        world.run_for(seconds(20));
+        backup.put_back(&mut world, &backup.chunks);
+        expect_it_sealed(&mut world);
+    }
+}
+
+#[test]
+fn it_is_given_up_once_all_of_its_input_has_been_read_though_the_leader_fails() {
+    let (mut world, _) = losing_the_chunks(24, 1 << 20);
+    summarize(&mut world);
+    world.start(world.leader_first()[0]);
+    world.settle();
+    world.run_until("it to be given up", |it| state(it).pending_checkpoint().is_none());
+    assert_eq!((state(&world).unreadable_blobs(), state(&world).copies_in_use().count()), (0, 24));
+}
