@@ -30,3 +30,7 @@ And on slow links the leader went on to the next turn before the reads of the la
 It came to hold in memory what was left of 69 of 100 lost blobs. A turn now lasts until none of its reads can succeed,
 so a long list takes longer to go through on such links. The test is
 `a_leader_on_slow_links_tries_only_a_few_of_the_listed_blobs_at_once`.
+
+With nodes down as well, a read that had failed looked hopeful again each time that it asked them, which held up its
+turn. The last of 40 blobs had come back, and was still listed after 120 s. One failure in a turn now counts, and it
+takes 80 s. The test is the one after that.

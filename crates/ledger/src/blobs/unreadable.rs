@@ -32,6 +32,8 @@ pub(super) struct Unreadable {
     /// The first of the blobs whose turn it is, and the earliest that the next may have theirs.
     turn: BlobId,
     next_turn_at: Duration,
+    /// Those of them that have been tried in vain in this turn.
+    failed: BTreeSet<BlobId>,
     /// The cut of the kept checkpoint, and the blobs that are still to be read before it is given up.
     unproven: Option<(Cut, BTreeSet<BlobId>)>,
 }
@@ -75,11 +77,17 @@ impl Unreadable {
         if leads && let (_, Some(rest)) = try_to_read(listed.iter(), reader, context) {
             let turn = self.turn.max(rest);
             let in_turn = listed.range(turn..).chain(listed.range(rest..turn));
-            if let (tried, Some(next)) = try_to_read(in_turn, reader, context)
-                && tried.iter().any(|blob| add.contains(blob))
-                && !tried.iter().any(|&blob| reader.is_progressing(blob))
+            let (tried, next) = try_to_read(in_turn, reader, context);
+            self.failed.retain(|blob| tried.contains(blob));
+            self.failed.extend(tried.iter().filter(|blob| add.contains(blob)));
+            // A read that asks again those who are down looks as if it might succeed.
+            let may_succeed = |&blob| !self.failed.contains(&blob) && reader.is_progressing(blob);
+            if let Some(next) = next
+                && !self.failed.is_empty()
+                && !tried.iter().any(may_succeed)
                 && context.now >= self.next_turn_at
             {
+                self.failed.clear();
                 tried.into_iter().for_each(|blob| reader.cancel_if_unwanted(blob));
                 self.turn = next;
                 self.next_turn_at = context.now + context.longest_probe_interval();

@@ -309,3 +309,23 @@ fn it_is_given_up_once_all_of_its_input_has_been_read_though_the_leader_fails() 
     world.run_until("it to be given up", |it| state(it).pending_checkpoint().is_none());
     assert_eq!((state(&world).unreadable_blobs(), state(&world).copies_in_use().count()), (0, 24));
 }
+
+#[test]
+fn and_it_gets_to_the_last_of_them_though_two_nodes_are_down() {
+    let mut world = World::with(5, 0, |config| config.max_pending_bytes = 8 << 20);
+    (0..40).for_each(|sequence| _ = world.submit(0, batch_of(1 << 20, sequence)).unwrap());
+    world.run_for(seconds(5));
+    let last = state(&world).copies_in_use().last().unwrap().0;
+    let disks = Vec::from_iter(world.machines.iter().map(|it| it.disk.clone()));
+    (0..5).for_each(|node| world.kill(node));
+    (1..5).for_each(|node| world.machines[node].disk.fragments.clear());
+    (0..5).for_each(|node| world.start(node));
+    world.run_for(seconds(60));
+    assert_eq!(state(&world).unreadable_blobs(), 40);
+    world.payload_delay = millis(400);
+    Backup { disks, input: Vec::new(), chunks: Vec::new() }.put_back(&mut world, &[last]);
+    world.run_for(seconds(1));
+    (3..5).for_each(|node| world.kill(node));
+    world.run_for(seconds(120));
+    assert_eq!(state(&world).unreadable_blobs(), 39);
+}
