@@ -23,8 +23,9 @@ rest of the list too, 8 MiB about every second.
 the same result as a loss just after the seal, which no rule for sealing can prevent.
 
 **Found in review.** The input's loss was still hidden if 8 MiB of lost chunks, or of later input, came before it. The
-checkpoint was then given up, and its chunks were of no use when they came back. A lane for the input only narrowed that race, and is gone again: now [the leader reads the input](bug-checkpoint-is-given-up-before-its-input-is-read.md) first. The tests are
-`so_is_the_loss_of_its_input_however_large_it_is` and the one after it.
+checkpoint was then given up, and its chunks were of no use when they came back. A lane for the input only narrowed that
+race, and is gone again: now [the leader reads the input](bug-checkpoint-is-given-up-before-its-input-is-read.md) first.
+The tests are `so_is_the_loss_of_its_input_however_large_it_is` and the one after it.
 
 And on slow links the leader went on to the next turn before the reads of the last had failed, and never ended those.
 It came to hold in memory what was left of 69 of 100 lost blobs. A turn now lasts until none of its reads can succeed,

@@ -23,7 +23,9 @@ sealed, just as they may be lost a moment after the seal. A loss that had been n
 
 **Found in review.** A job change's workers can cut only once, and their successors must replay. If its input was lost
 for good, and the chunks only for a while, to give them up dropped the last copy, which a seal would have kept. So while
-neither can be read, a job change keeps the checkpoint pending. It is sealed if its chunks come back first, and given up if the input does, and [has been read](bug-checkpoint-is-given-up-before-its-input-is-read.md). The test is `a_job_change_whose_input_is_unreadable_too_goes_on_with_whichever_comes_back`.
+neither can be read, a job change keeps the checkpoint pending. It is sealed if its chunks come back first, and given up
+if the input does, and [has been read](bug-checkpoint-is-given-up-before-its-input-is-read.md). The test is
+`a_job_change_whose_input_is_unreadable_too_goes_on_with_whichever_comes_back`.
 
 At first it still ended with its generation, like any that is pending, so after a restart the chunks were of no use. But
 a checkpoint that is whole needs no saver. It now stays for as long as the job change waits for that very cut, and the
