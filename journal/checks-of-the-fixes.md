@@ -189,9 +189,29 @@ have no majority, and `resume` timed out in four tries of four.
 
 The simulator ran 10,000 fresh seeds on 71f1dd2, from 28020000, with no violation.
 
-## After the last fix
+## On b24f1ba
 
-On b24f1ba: 23 runs, with 248 faults, 993 power cuts and 95,671 batches, at load averages of 40 to 112. There was no
+23 runs, with 248 faults, 993 power cuts and 95,671 batches, at load averages of 40 to 112. There was no
 violation, and the slowest recovery took 11.8 s. After 109 commands that were killed, no handover outlasted a `resume`
 that named the old build. The 44 scripts that were run all held. There was no time for the other 22, for the cases of
 the known issues, or for partial cuts, resizes, salvages and the clients, so their results are those of 71f1dd2.
+
+## On 8f8a2df
+
+77 runs, with 684 faults, 1,258 power cuts and 275,834 batches, at load averages of 30 to 276. Nothing new lost a batch
+or gave a wrong answer. The slowest recovery took 24.8 s, but for the first two rows below. Six known issues showed
+again, the bulk load with 63 s. Of the 66 scripts, 60 held, as on 71f1dd2. One of those could not set up its case at a
+load average of 167, and was run again.
+
+| Violation | Since |
+|---|---|
+| With opens under `/proc` delayed by 30 ms, there was no majority. | [Fixed](bug-slow-counters-leave-no-majority.md) |
+| With one member on a link of 20 Mbit/s, two of about 30 epochs of 70 MB took 36 and 68 s. | [Open](bug-thin-link-holds-up-a-large-epoch.md) |
+| `vouch` changed a folder of an older format. | [Fixed](bug-vouch-changes-a-folder-of-another-format.md) |
+
+Nodes of 512 MiB refused 26 large batches with `413`. The documents say that they do, but P15, as it was listed, allows
+any batch of up to 32 MiB. The cases for held batches and for a job change's kept checkpoint pass on b24f1ba too, so
+they do not prove those fixes. In 439 new clusters of two nodes, none lacked a majority.
+
+The simulator ran 10,000 fresh seeds on 9d49a33, from 29010000, with no violation. With `--tight-disks`, one of 1,000
+failed, as a [known stall](bug-recovery-on-slow-and-full-disks-is-late.md).
