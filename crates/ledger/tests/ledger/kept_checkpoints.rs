@@ -329,3 +329,26 @@ fn and_it_gets_to_the_last_of_them_though_two_nodes_are_down() {
     world.run_for(seconds(120));
     assert_eq!(state(&world).unreadable_blobs(), 39);
 }
+
+/// Its reads of the lost chunks fill its window, so those of the input never begin.
+#[test]
+#[should_panic(expected = "waited 30 s for it to be given up")]
+fn known_bug_a_cluster_of_one_with_little_memory_keeps_it_though_its_input_is_sound() {
+    let mut world = World::with(1, 0, |config| config.max_pending_bytes = 16 << 20);
+    world.submit(0, batch(0, None)).unwrap();
+    (0..2).for_each(|epoch| finish(&mut world, epoch));
+    let input = state(&world).copies_in_use().next().unwrap().0;
+    take(&mut world, BuildStep::Request { new: CHANGE, resumes: 0 }).unwrap();
+    start_generation(&mut world, Some(1)).unwrap();
+    for index in 0..24 {
+        let (worker, bytes) = (WorkerId(0), vec![0; 1 << 20].into());
+        let chunk = NewChunk { cut: CUT, worker, index, last: index == 23, bytes };
+        world.call(0, |ledger, now| ledger.save_chunk(chunk, now)).unwrap();
+    }
+    save(&mut world, CUT, 1, 0, true).unwrap();
+    world.machines[0].disk.fragments.retain(|&blob, _| blob == input);
+    world.machines[0].ledger.as_mut().unwrap().suspect_disk();
+    world.run_for(seconds(30));
+    summarize(&mut world);
+    world.run_until("it to be given up", |it| state(it).pending_checkpoint().is_none());
+}
