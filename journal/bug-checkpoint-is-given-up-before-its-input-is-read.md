@@ -20,5 +20,3 @@ another rule, so the ledger's format has changed.
 
 **What it does not cover.** Input that a majority loses after the leader has read it. That has the same result as a loss
 just after the checkpoint was given up.
-
-It can also [stall a cluster of one](bug-cluster-of-one-keeps-a-lost-checkpoint.md), which used to save again.

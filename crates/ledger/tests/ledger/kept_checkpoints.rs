@@ -330,10 +330,9 @@ fn and_it_gets_to_the_last_of_them_though_two_nodes_are_down() {
     assert_eq!(state(&world).unreadable_blobs(), 39);
 }
 
-/// Its reads of the lost chunks fill its window, so those of the input never begin.
+/// Its reads of the lost chunks would fill its window, if it counted as cut off.
 #[test]
-#[should_panic(expected = "waited 30 s for it to be given up")]
-fn known_bug_a_cluster_of_one_with_little_memory_keeps_it_though_its_input_is_sound() {
+fn a_cluster_of_one_with_little_memory_gives_it_up_too() {
     let mut world = World::with(1, 0, |config| config.max_pending_bytes = 16 << 20);
     world.submit(0, batch(0, None)).unwrap();
     (0..2).for_each(|epoch| finish(&mut world, epoch));

@@ -298,7 +298,8 @@ impl Reader {
             let read = self.reads.get_mut(&blob).filter(|read| read.stage == Stage::Queued);
             let Some(read) = read else { return false };
             let (lane, len) = (read.urgency as usize, read.coding.len as usize);
-            let taken = if answering.len() >= read.coding.needed { expected } else { begun };
+            let is_cut_off = read.coding.nodes > 1 && answering.len() < read.coding.needed;
+            let taken = if is_cut_off { begun } else { expected };
             let has_room = taken[lane] <= context.window_bytes();
             if has_room {
                 begun[lane] += len;
