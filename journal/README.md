@@ -208,7 +208,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Much lost input hid the loss of a checkpoint's chunks, and their return](bug-much-lost-input-hides-lost-chunks.md) | Fixed |
 | [A job change gave up a checkpoint before it knew that its input could be read](bug-checkpoint-is-given-up-before-its-input-is-read.md) | Fixed |
 | [A cluster of one never read the input of the checkpoint that it kept](bug-cluster-of-one-keeps-a-lost-checkpoint.md) | Fixed |
-| [A cluster had no majority while the kernel's counters were slow to read](bug-slow-counters-leave-no-majority.md) | Fixed |
+| [A cluster had no majority while the kernel's counters were slow to read](bug-slow-counters-leave-no-majority.md) | Partly fixed |
 | [A node aborted if the system refused it one more thread](bug-node-aborts-when-refused-a-thread.md) | Fixed |
 | [`vouch` changed a data folder of another format](bug-vouch-changes-a-folder-of-another-format.md) | Fixed |
 | [An interrupted handover went on after `resume`](bug-interrupted-handover-outlasts-resume.md) | Fixed |

@@ -205,7 +205,7 @@ load average of 167, and was run again.
 
 | Violation | Since |
 |---|---|
-| With opens under `/proc` delayed by 30 ms, there was no majority. | [Fixed](bug-slow-counters-leave-no-majority.md) |
+| With opens under `/proc` delayed by 30 ms, there was no majority. | [Partly fixed](bug-slow-counters-leave-no-majority.md) |
 | With one member on a link of 20 Mbit/s, two of about 30 epochs of 70 MB took 36 and 68 s. | [Open](bug-thin-link-holds-up-a-large-epoch.md) |
 | `vouch` changed a folder of an older format. | [Fixed](bug-vouch-changes-a-folder-of-another-format.md) |
 

@@ -10,14 +10,14 @@ use tidewater_workload::Change;
 use crate::auditor::Auditor;
 use crate::cluster::{PROGRAM, block_on, csv};
 
-/// Makes `./program`, which runs `$1` with a delay before each reading of a thread's processor time.
+/// Makes `./program`, which runs `$1` with a delay of `$3` µs before it opens a path that has `$2` in it.
 const BUILD: &str = r#"
 cc -shared -fPIC -o slow.so -x c - <<C
 #include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 int open64(const char *path, int flags, int mode) {
-    if (strstr(path, "/schedstat") && access("$PWD/slow", F_OK) == 0) usleep(150000);
+    if (strstr(path, "$2") && access("$PWD/slow", F_OK) == 0) usleep($3);
     return syscall(SYS_openat, -100 /* AT_FDCWD */, path, flags, mode);
 }
 C
@@ -25,10 +25,9 @@ printf '#!/bin/sh\nLD_PRELOAD="%s/slow.so" exec "%s" "$@"\n' "$PWD" "$1" > progr
 chmod +x program
 "#;
 
-#[test]
-fn epochs_are_announced_while_processor_time_takes_seconds_to_measure() {
+fn announce_an_epoch_with_slow(paths: &str, micros: &str) {
     let dir = tempfile::tempdir().unwrap();
-    let arguments = ["-ec", BUILD, "sh", PROGRAM];
+    let arguments = ["-ec", BUILD, "sh", PROGRAM, paths, micros];
     assert!(Command::new("sh").args(arguments).current_dir(&dir).status().unwrap().success());
     let plan = Plan { workers: Some(3), ..Plan::nodes(3) };
     let cluster = LocalCluster::processes(&dir.path().join("program"), &plan).unwrap();
@@ -42,4 +41,16 @@ fn epochs_are_announced_while_processor_time_takes_seconds_to_measure() {
     block_on(client.producer("links", "test").send(0, None, &csv(&changes))).unwrap();
     block_on(client.close(0)).unwrap();
     Auditor::new(&client).check_epoch(&changes);
+}
+
+#[test]
+fn epochs_are_announced_while_processor_time_takes_seconds_to_measure() {
+    announce_an_epoch_with_slow("/schedstat", "150000");
+}
+
+/// The control thread still reads that itself.
+#[test]
+#[should_panic(expected = "Unavailable")]
+fn known_bug_a_cluster_has_no_majority_while_memory_takes_seconds_to_measure() {
+    announce_an_epoch_with_slow("/proc/", "3000000");
 }
