@@ -215,3 +215,26 @@ they do not prove those fixes. In 439 new clusters of two nodes, none lacked a m
 
 The simulator ran 10,000 fresh seeds on 9d49a33, from 29010000, with no violation. With `--tight-disks`, one of 1,000
 failed, as a [known stall](bug-recovery-on-slow-and-full-disks-is-late.md).
+
+## On cb03046
+
+68 runs, with 564 faults, 1,937 power cuts and 174,136 batches, at load averages of 74 to 294. Nothing new lost a batch
+or gave a wrong answer. The slowest recovery took 18.4 s, but for the known issues. Six of those showed again, the bulk
+load with 60.5 s, and so did these. The same 60 of the 66 scripts held.
+
+| Violation | Since |
+|---|---|
+| With every `openat` delayed by 150 ms, there was still no majority for up to 39 s. | [Open](bug-slow-counters-leave-no-majority.md) |
+| With the leader on a link of 20 Mbit/s, an epoch of 77 MB took 70 s, and input was refused meanwhile. | [Open](bug-thin-link-holds-up-a-large-epoch.md) |
+
+Nodes of 512 MiB went on refusing a batch of 4 MB after its epoch was announced, while they took one of 1 MB. The
+runbook says to send smaller batches, but read strictly, P42 says that a refusal clears by itself. The case of a log
+that is put back alone passes on 8f8a2df too, so it does not prove that fix. P9, P10, quotas and the soak were not run.
+
+The simulator ran 10,000 fresh seeds on cb03046, from 29200000, and 1,000 with `--tight-disks`, with no violation.
+
+## After the last fix
+
+On 1228541, which changes only how a cluster of one reads: 10 runs, five of them on one node or grown from one, with 117
+faults, 165 power cuts and 39,735 batches. There was no violation, and the slowest recovery took 9.2 s. The 16 scripts
+that were run all held. The other results are those of cb03046.
