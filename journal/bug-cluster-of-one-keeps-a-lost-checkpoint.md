@@ -14,4 +14,5 @@ window, and those of the input never began.
 
 **Test.** `a_cluster_of_one_with_little_memory_gives_it_up_too`.
 
-**Cost.** None that is known.
+**Cost.** Reads of such a blob now lend their room when its disk is slow or hung, or the reader is cut off. With reads
+of 20 s, 119 were under way where 3 had been. Then only the callers' bounds hold: 64 MiB of input, and 16 chunks.
