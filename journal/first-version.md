@@ -80,7 +80,7 @@ members is found by reading every account on every worker.
 ## What testing it found
 
 On 1, 2, 3 and 5 processes we compare every digest, the folded feed and sampled look-ups with the oracle, and kill every
-node at once under load, four times a run (`crates/rings/tests/processes`). We had expected bugs
+node at once under load, four times a run (`crates/program/tests/processes`). We had expected bugs
 where the layers first met. These tests found none. The first `bench` found one: the client could
 panic if its runtime shut down while it was waiting for an announcement.
 

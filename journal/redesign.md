@@ -73,7 +73,7 @@ are p50 / worst of 30 epochs in ms, and then the load in s. The redesign took 2 
 | `identity` | 26 / 44, 44; 26 / 41, 41; 25 / 39, 36 | 23 / 40, 36; 25 / 35, 38; 23 / 50, 37 |
 
 ```sh
-git checkout fdb098e && git rm -rq crates/rings/src && git checkout 50751b5 -- crates/rings/src && git checkout fdb098e -- crates/rings/src/commands
+git checkout fdb098e && git rm -rq crates/rings/src && git checkout 50751b5 -- crates/rings/src && git checkout fdb098e -- crates/program/src/commands
 scripts/shapes.py after=target/release/tidewater --shapes payments identity --scale 0.25 --epochs 30 --seeds 831
 ```
 

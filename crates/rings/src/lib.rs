@@ -14,7 +14,6 @@
 //! | An epoch's phases, each with its own messages | `compact`, `apply`, `solve`, `settle`, and `phase` for their outline |
 //! | Frontiers and capabilities | `dataflow`, which alone knows of them |
 //! | Look-ups and the feed | `look_up`, `history`, and `routes` for their HTTP |
-//! | The command line | `commands` |
 
 mod apply;
 #[cfg(test)]
@@ -22,7 +21,6 @@ mod audit;
 mod block;
 mod blocks;
 mod change;
-mod commands;
 mod compact;
 mod dataflow;
 mod directory;
@@ -39,7 +37,6 @@ mod sketch;
 mod solve;
 
 pub use change::{Change, LINKS, mix};
-pub use commands::main;
 pub use dataflow::{dataflow, dataflow_within};
 pub use history::questions::{feed, links_of, members, ring_of};
 pub use limits::Limits;

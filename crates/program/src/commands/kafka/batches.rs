@@ -13,8 +13,8 @@ use siphasher::sip::SipHasher13;
 use tidewater::client::{Batch, Client, Error, Producer, SendError};
 
 use super::progress::Round;
-use crate::LINKS;
 use crate::commands::batch::encode;
+use tidewater_rings::LINKS;
 
 const QUESTIONS_AT_ONCE: usize = 32;
 

@@ -11,8 +11,8 @@ use tidewater_workload::{Change, Part};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::LINKS;
 use crate::commands::batch::encode;
+use tidewater_rings::LINKS;
 
 /// How many nodes one producer sends to at once, when it has that much to send.
 pub(super) const LANES: usize = 8;
