@@ -1,5 +1,8 @@
 # Admit by how long batches take, and let producers find the rate
 
+**The real machine.** Size a node's window by how long batches take, share it fairly, and have producers halve theirs on
+`429`.
+
 ## The problem
 
 On 16 machines of 1 core with links of 100 Mbit/s, a load of 19M rows had no row acknowledged in 170 s, though the links

@@ -1,5 +1,8 @@
 # Awkward shapes in the generator
 
+**Measuring and testing.** Make 35 hostile graphs from sliding windows, so that they run at any scale, in parts, and are
+checked.
+
 35 hostile graphs are made from the same sliding windows as the ordinary two, so they run at any scale, in parts, and
 are checked.
 

@@ -1,5 +1,8 @@
 # One budget for background bytes
 
+**Durability and recovery.** Start only the checkpoint bytes that will be finished before the next close, by measured
+speed.
+
 Start only the bytes that the other nodes will have finished before the next close, going by how fast they have finished
 the rest.
 

@@ -1,5 +1,7 @@
 # Checking the promises from outside
 
+**Measuring and testing.** Check the promises from the documents alone, by recording first and judging later.
+
 A checker written from the documents alone found six bugs and two limits to recovery that the simulator had not;
 the bugs are fixed, and the limits remain on machines that are badly overloaded.
 

@@ -1,5 +1,7 @@
 # Bugs found by reading what the simulator does not run
 
+**Measuring and testing.** Read what the simulator does not run. Two of the bugs found there lost acknowledged data.
+
 A sceptical reading of the disk, the HTTP layer, the connectors and the ledger's rarer branches found eight bugs, two of
 which could lose acknowledged data, and nearly all of them lay between two parts that were each right by their own
 tests.
@@ -51,14 +53,14 @@ code, it no longer showed that the test command would catch the bug. It now want
 ## A later reading
 
 We read the blobs, the transport, the keys, `form` and the disk again after the fixes. That found
-[wrong bytes after a salvage](bug-fragment-of-a-lost-cluster-is-read-as-wrong-bytes.md),
-[a last copy that a resize dropped](bug-resize-drops-or-ignores-the-last-copy.md),
-[a crash of a new node](bug-new-node-crashes-on-another-nodes-fragments.md),
-[a repair that never ended](bug-repair-never-ends-under-load.md) and
-[a use for a removed key](bug-removed-key-can-exhaust-memory.md). Three more suspicions each proved right when we tried
-them: [a quota that defeated the ballast](bug-quota-defeats-the-ballast.md),
-[a segment that failed every start](bug-segment-that-cannot-be-opened-fails-every-start.md) and
-[an id that was used up](bug-add-node-picks-an-id-that-is-used-up.md).
+[wrong bytes after a salvage](bugs/fragment-of-a-lost-cluster-is-read-as-wrong-bytes.md),
+[a last copy that a resize dropped](bugs/resize-drops-or-ignores-the-last-copy.md),
+[a crash of a new node](bugs/new-node-crashes-on-another-nodes-fragments.md),
+[a repair that never ended](bugs/repair-never-ends-under-load.md) and
+[a use for a removed key](bugs/removed-key-can-exhaust-memory.md). Three more suspicions each proved right when we tried
+them: [a quota that defeated the ballast](bugs/quota-defeats-the-ballast.md),
+[a segment that failed every start](bugs/segment-that-cannot-be-opened-fails-every-start.md) and
+[an id that was used up](bugs/add-node-picks-an-id-that-is-used-up.md).
 
 ## What remains
 

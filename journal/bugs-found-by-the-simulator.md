@@ -1,5 +1,7 @@
 # Bugs found by the cluster simulator
 
+**Measuring and testing.** Every bug that the cluster simulator found. Most needed a machine that was half there.
+
 Every bug that `cargo xtask sim cluster` has found in the shipping code, with its seed, its cause and its fix.
 
 Each seed is kept in `crates/sim/tests/cluster.rs`. To see one fail, check out the parent of its fix and run it with
@@ -197,12 +199,12 @@ The first and third rows found about one failure in 5,000 seeds, so a clean row 
 `--timings` found nothing in 1,700 seeds, but for three waits of the simulator's own that had not been scaled with the
 timeouts. A fourth, for a new leader on slow disks, showed later: seed 7317076 with `--resume` gave up after 338 s, with
 an election timeout of 1,693 s. `--tight-disks` found
-[stalls of a bare majority](bug-tight-disks-stall-a-bare-majority.md), and
-[copies that fill the disks](bug-copies-for-a-resize-fill-the-disks.md), which are fixed. **It is not yet clean.**
+[stalls of a bare majority](bugs/tight-disks-stall-a-bare-majority.md), and
+[copies that fill the disks](bugs/copies-for-a-resize-fill-the-disks.md), which are fixed. **It is not yet clean.**
 Before the last of those fixes 4 of 1,500 fresh seeds missed a deadline, two of which it cured, and after it 1 of 600.
 None lost data or gave a wrong answer. Seed 521495 looks like
-[the fragments of refused batches](bug-refused-batches-hold-their-room.md), which is fixed too. Of another 1,500, five
+[the fragments of refused batches](bugs/refused-batches-hold-their-room.md), which is fixed too. Of another 1,500, five
 missed it for that reason. Seeds 540591 and 700651 never recover, since
-[a bare majority has no room for a checkpoint](bug-bare-majority-has-no-room-for-a-checkpoint.md). Seed 520414 has
+[a bare majority has no room for a checkpoint](bugs/bare-majority-has-no-room-for-a-checkpoint.md). Seed 520414 has
 passed since other changes altered its run, and we never found its cause. So the test command runs only the seeds that
 were fixed.

@@ -1,9 +1,12 @@
 # One build at a time, and a fence between builds
 
+**Durability and recovery.** Let one build run at a time, named by its file's hash, and hand over behind a fence past
+which nothing was announced.
+
 The ledger names the only executable that may run. Another takes over at an epoch that provably nobody has announced.
 
 The poll and `--force`, described here, have since given way to
-[committing every announcement](bug-honest-force-contradicts-an-announcement.md).
+[committing every announcement](bugs/honest-force-contradicts-an-announcement.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # A bulk load's claim to a checkpoint
 
+**Durability and recovery.** Mark a bulk load in the ledger as it closes, so that no restart can cost it its checkpoint.
+
 The close of a bulk load marks it in the ledger. Every generation cuts its state there, and no seat announces it while
 the mark stands.
 

@@ -1,5 +1,8 @@
 # Telling two histories apart
 
+**Durability and recovery.** Hash each announcement onto the last, and have clients hand it back, since only they can
+tell a restored cluster from a restarted one.
+
 Every announcement carries a *chain*: a hash of the chain before it and of the epoch's batches and digest. A client
 hands back the last one when it resumes, and the node compares it before it sends anything.
 

@@ -1,5 +1,7 @@
 # The record of the black-box checks
 
+**Measuring and testing.** Not a decision: every run of that checker, with its commit, its seed and its faults.
+
 Each run of [the checker](black-box-checker.md) that we have kept, with its commit. A section describes its own moment.
 [docs/promises.md](../docs/promises.md) says what is promised and checked now.
 

@@ -1,5 +1,7 @@
 # Checking that frontiers are never early
 
+**Measuring and testing.** Hold every frontier against the truth, and plant bugs to test the test.
+
 A simulator holds every frontier against the work that is really outstanding, and planted bugs showed us that its first
 version was nearly blind to the subtlest mistake.
 

@@ -1,5 +1,8 @@
 # Keeping the checkpoint young
 
+**Durability and recovery.** Let a node that is behind with a checkpoint stop yielding to epochs, since the slowest node
+sets the length of the next recovery.
+
 A seat that falls behind with its share of a checkpoint stops being courteous, and a state that is slow to restore is
 saved sooner.
 

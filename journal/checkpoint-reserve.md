@@ -1,5 +1,8 @@
 # Keeping room for the checkpoint
 
+**The real machine.** Have each disk keep as much room free as the ledger holds, so that the checkpoint that frees it
+fits.
+
 A disk refuses batches once its free room is less than its share of the last checkpoint and of the input since. A
 checkpoint is tried whenever input waits for one.
 

@@ -1,5 +1,7 @@
 # When to take a checkpoint, and how to hide it
 
+**Durability and recovery.** Save the whole state after every 1.5 s of work, in the quiet part of each second.
+
 Save the whole state whenever the epochs since the last save took 1.5 s, and do it in the quiet part of each second.
 
 ## The problem

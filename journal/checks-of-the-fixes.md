@@ -1,5 +1,7 @@
 # Checking the fixes since cef0337 from outside
 
+**Measuring and testing.** Not a decision: each independent check of the promises since cef0337, with its violations.
+
 Not a decision: each check of [the list of promises](../docs/promises.md#every-promise-and-its-latest-result), by
 somebody who had not read the code. Every node was its own process, on one machine.
 
@@ -11,13 +13,13 @@ connector, the Python client, and the jobs `hops` and `cycles`. The slowest reco
 
 | Violation | Since |
 |---|---|
-| A disk that was overwritten in place lost a batch, and so did a founder. | [Fixed](bug-old-disk-votes-while-leader-is-paused.md) |
-| A disk that was put back to a snapshot of its blocks lost a batch. | [Open](bug-old-disk-votes-while-leader-is-paused.md) |
-| A founder that was restored without a trace forked the cluster, for a client that returned no membership. | [Open](bug-restored-founder-forks-the-cluster.md) |
-| `form` on a rebuilt machine acknowledged a batch that the real cluster never got. | [Open](bug-form-with-a-stale-file-makes-a-second-cluster.md) |
-| Tight disks still stalled an epoch after the first fix, in two runs of four. | [Fixed](bug-tight-disks-stall-an-epoch-for-good.md) |
-| A paused leader gave a stale status, before that was fixed. | [Fixed](bug-paused-leader-vouches-for-stale-status.md) |
-| Just after a shrink to two nodes, damage to one made a blob unreadable, though both were ready. | [Fixed](bug-shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) |
+| A disk that was overwritten in place lost a batch, and so did a founder. | [Fixed](bugs/old-disk-votes-while-leader-is-paused.md) |
+| A disk that was put back to a snapshot of its blocks lost a batch. | [Open](bugs/old-disk-votes-while-leader-is-paused.md) |
+| A founder that was restored without a trace forked the cluster, for a client that returned no membership. | [Open](bugs/restored-founder-forks-the-cluster.md) |
+| `form` on a rebuilt machine acknowledged a batch that the real cluster never got. | [Open](bugs/form-with-a-stale-file-makes-a-second-cluster.md) |
+| Tight disks still stalled an epoch after the first fix, in two runs of four. | [Fixed](bugs/tight-disks-stall-an-epoch-for-good.md) |
+| A paused leader gave a stale status, before that was fixed. | [Fixed](bugs/paused-leader-vouches-for-stale-status.md) |
+| Just after a shrink to two nodes, damage to one made a blob unreadable, though both were ready. | [Fixed](bugs/shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) |
 
 One more report was the recorder's own mistake: it left out a `PUT` that was still waiting when the run ended. With that
 batch entered as unanswered, the record is clean.
@@ -29,9 +31,9 @@ batch entered as unanswered, the record is clean.
 
 | Violation | Since |
 |---|---|
-| A majority's disks that were put back counted as lost, in four runs. | [Fixed](bug-mislaid-disks-that-are-put-back-count-as-lost.md) |
-| After `change-job` on an idle cluster, look-ups of the latest epoch got `503` for 90 s. | [Open](bug-idle-cluster-answers-no-look-up-after-a-job-change.md) |
-| Three lossy nodes of seven stopped announcements for over 90 s. | [Fixed](bug-lossy-minority-stalls-every-epoch.md) |
+| A majority's disks that were put back counted as lost, in four runs. | [Fixed](bugs/mislaid-disks-that-are-put-back-count-as-lost.md) |
+| After `change-job` on an idle cluster, look-ups of the latest epoch got `503` for 90 s. | [Open](bugs/idle-cluster-answers-no-look-up-after-a-job-change.md) |
+| Three lossy nodes of seven stopped announcements for over 90 s. | [Fixed](bugs/lossy-minority-stalls-every-epoch.md) |
 | Blobs were listed as unreadable for 0.3 s. | Five nodes of nine had failed, which is outside the promise. Nobody else has read that record. |
 
 Two reproductions passed, but slowly: at load averages of 95 to 181, their one large epoch took 31 to 66 s. One of a
@@ -46,11 +48,11 @@ when they were.
 
 | Violation | Since |
 |---|---|
-| A power cut undid a folder that had just been copied, and a batch was lost. | [Fixed](bug-power-cut-undoes-a-folder-that-was-just-copied.md) |
-| A salvaged folder that was delivered twice lost a batch. | [Fixed](bug-salvaged-folder-delivered-twice-votes.md) |
-| So did the original of such a folder. | [Fixed](bug-salvaged-folder-delivered-twice-votes.md), unless it was made for this machine |
-| A state outgrew its disks, and all input was refused. | [Partly fixed](bug-state-outgrows-the-disks-unannounced.md) |
-| Recovery from a failure during a bulk load took 202 s. | [Open](bug-failure-repeats-a-bulk-load.md) |
+| A power cut undid a folder that had just been copied, and a batch was lost. | [Fixed](bugs/power-cut-undoes-a-folder-that-was-just-copied.md) |
+| A salvaged folder that was delivered twice lost a batch. | [Fixed](bugs/salvaged-folder-delivered-twice-votes.md) |
+| So did the original of such a folder. | [Fixed](bugs/salvaged-folder-delivered-twice-votes.md), unless it was made for this machine |
+| A state outgrew its disks, and all input was refused. | [Partly fixed](bugs/state-outgrows-the-disks-unannounced.md) |
+| Recovery from a failure during a bulk load took 202 s. | [Open](bugs/failure-repeats-a-bulk-load.md) |
 
 One reproduction of unsaved work took 59 s on the first, which was then fixed. That of a look-up among chosen account
 ids missed its limit once, with 5.3 s at a load average of 169.
@@ -64,12 +66,12 @@ found, but six known issues showed:
 
 | Violation | Since |
 |---|---|
-| A disk that was put back to a snapshot of its blocks lost batches. | [Open](bug-old-disk-votes-while-leader-is-paused.md) |
-| So restored, a founder forked the cluster, for clients that returned no membership. | [Open](bug-restored-founder-forks-the-cluster.md) |
-| `form --force` made a second cluster, which acknowledged a batch. | [Open](bug-form-with-a-stale-file-makes-a-second-cluster.md) |
-| `replay` closed an epoch whose plain CSV was cut off in a pipe. | [Open](bug-replay-hangs-when-one-part-ends-early.md) |
-| Recovery from a failure during a bulk load took 50 s. | [Open](bug-failure-repeats-a-bulk-load.md) |
-| After `change-job` on an idle cluster, look-ups of the latest epoch got `503`. | [Open](bug-idle-cluster-answers-no-look-up-after-a-job-change.md) |
+| A disk that was put back to a snapshot of its blocks lost batches. | [Open](bugs/old-disk-votes-while-leader-is-paused.md) |
+| So restored, a founder forked the cluster, for clients that returned no membership. | [Open](bugs/restored-founder-forks-the-cluster.md) |
+| `form --force` made a second cluster, which acknowledged a batch. | [Open](bugs/form-with-a-stale-file-makes-a-second-cluster.md) |
+| `replay` closed an epoch whose plain CSV was cut off in a pipe. | [Open](bugs/replay-hangs-when-one-part-ends-early.md) |
+| Recovery from a failure during a bulk load took 50 s. | [Open](bugs/failure-repeats-a-bulk-load.md) |
+| After `change-job` on an idle cluster, look-ups of the latest epoch got `503`. | [Open](bugs/idle-cluster-answers-no-look-up-after-a-job-change.md) |
 
 Of the 66 scripts that first showed the bugs of cef0337, 58 held as they were, though one of those is tied to the old
 wire format and proves nothing. One is the bulk load above. Five follow steps that now need `vouch` or `replace-keys`,
@@ -79,7 +81,7 @@ from 27020100, with no violation.
 ## Once entries had to be final
 
 The same check, on fresh seeds, on three builds since entries must be
-[final](bug-two-resumed-nodes-elect-a-false-entry.md).
+[final](bugs/two-resumed-nodes-elect-a-false-entry.md).
 
 | Build | Cores | Runs | Faults | Batches | Load average | Slowest recovery |
 |---|--:|--:|--:|--:|--:|--:|
@@ -92,10 +94,10 @@ known issues above showed each time, the bulk load with 60, 77 and 33 s. These w
 
 | Build | Violation | Since |
 |---|---|---|
-| da3ce09 | A folder that was overwritten in place lost batches. | [Fixed](bug-folder-overwritten-after-a-burst-votes.md), at first in part. That seed then held five times, as did five fresh ones. |
-| 17f8db3 | With two replicas, the loss of a follower stalled announcements for 1.2 s. | [Partly fixed](bug-one-replica-runs-though-all-nodes-are-ready.md) |
-| 17f8db3 | One recovery of a script took 32.6 s. On e043a25 that script held. | [Open](bug-recovery-is-late-on-a-busy-machine.md) |
-| e043a25 | Small nodes refused input for good, in three runs of five. | [Fixed](bug-many-cores-make-a-small-node-refuse-input.md) |
+| da3ce09 | A folder that was overwritten in place lost batches. | [Fixed](bugs/folder-overwritten-after-a-burst-votes.md), at first in part. That seed then held five times, as did five fresh ones. |
+| 17f8db3 | With two replicas, the loss of a follower stalled announcements for 1.2 s. | [Partly fixed](bugs/one-replica-runs-though-all-nodes-are-ready.md) |
+| 17f8db3 | One recovery of a script took 32.6 s. On e043a25 that script held. | [Open](bugs/recovery-is-late-on-a-busy-machine.md) |
+| e043a25 | Small nodes refused input for good, in three runs of five. | [Fixed](bugs/many-cores-make-a-small-node-refuse-input.md) |
 
 Two cases were wrong, and were replaced and read by somebody else. One counted batches as lost that were pinned to a
 later epoch, and one counted logs as given up that it had damaged itself. The script of timer epochs could not set up
@@ -107,8 +109,8 @@ started that node again 50 ms before, and that it stopped by itself within anoth
 that record.
 
 The simulator ran 10,000 fresh seeds on da3ce09, of which
-[two failed](bug-simulator-times-a-recovery-from-before-a-flawed-upgrade.md), and 10,000 on 17f8db3, from 27040100, with
-no violation.
+[two failed](bugs/simulator-times-a-recovery-from-before-a-flawed-upgrade.md), and 10,000 on 17f8db3, from 27040100,
+with no violation.
 
 ## On d53f762
 
@@ -120,9 +122,9 @@ again, the bulk load with 133 s, and so did these:
 
 | Violation | Since |
 |---|---|
-| One recovery from restarts in every checkpoint took 34.7 s. | [Open](bug-recovery-is-late-on-a-busy-machine.md) |
-| A load in several epochs stayed unsaved, and its recovery took 60 s. | [Partly fixed](bug-failure-after-a-load-in-several-epochs.md) |
-| Rot in a log was mended after 13.2 s, at a load average of 184, where the documents said that it is read every 10 s. | The 10 s were the rest between two readings, and the documents were changed to say so. The schedule has since been [fixed](bug-rot-in-a-log-is-found-late.md) instead. |
+| One recovery from restarts in every checkpoint took 34.7 s. | [Open](bugs/recovery-is-late-on-a-busy-machine.md) |
+| A load in several epochs stayed unsaved, and its recovery took 60 s. | [Partly fixed](bugs/failure-after-a-load-in-several-epochs.md) |
+| Rot in a log was mended after 13.2 s, at a load average of 184, where the documents said that it is read every 10 s. | The 10 s were the rest between two readings, and the documents were changed to say so. The schedule has since been [fixed](bugs/rot-in-a-log-is-found-late.md) instead. |
 
 The report of a removed node that still ran came once more, in 35 removals. It is a race in the recorder, which looks at
 the node a second time after its wait has ended, and takes one that is just exiting for one that runs. That node had
@@ -140,9 +142,9 @@ issues showed again, the bulk load with 61 s, and so did these:
 
 | Violation | Since |
 |---|---|
-| One recovery from restarts in every checkpoint took just over 30 s. | [Open](bug-recovery-is-late-on-a-busy-machine.md) |
-| One epoch of 7M rows was announced 40 s after a fault. | [Open](bug-failure-repeats-a-bulk-load.md) |
-| One node of three answered `503` for 31 s, until a cut was mended. It seems to have been cut off from the leader alone. | Unsettled at first, and no test showed it: `docs/recovery.md` counted such a node as failed, but `docs/api.md` spoke only of one that is cut off from a majority. It proved to be a bug, and is [fixed](bug-node-cut-off-from-the-leader-serves-nothing.md). |
+| One recovery from restarts in every checkpoint took just over 30 s. | [Open](bugs/recovery-is-late-on-a-busy-machine.md) |
+| One epoch of 7M rows was announced 40 s after a fault. | [Open](bugs/failure-repeats-a-bulk-load.md) |
+| One node of three answered `503` for 31 s, until a cut was mended. It seems to have been cut off from the leader alone. | Unsettled at first, and no test showed it: `docs/recovery.md` counted such a node as failed, but `docs/api.md` spoke only of one that is cut off from a majority. It proved to be a bug, and is [fixed](bugs/node-cut-off-from-the-leader-serves-nothing.md). |
 
 Two more reports were mistakes of the cases: the recorder's race above, and a case that killed a majority of the old
 nodes during a growth. Of the 66 scripts, 59 held, among them those of a load in several epochs and of small nodes. Two
@@ -150,8 +152,8 @@ are above, and five need `vouch` or `replace-keys` and held with those. There wa
 among them the shapes of graphs, salvages amid a resize, and idle clients.
 
 The simulator ran 3,000 fresh seeds on cd2874f, from 27070100, with no violation. With `--tight-disks`, 2 of 3,000
-failed a little before that, both as [known](bug-bare-majority-has-no-room-for-a-checkpoint.md)
-[stalls](bug-recovery-on-slow-and-full-disks-is-late.md).
+failed a little before that, both as [known](bugs/bare-majority-has-no-room-for-a-checkpoint.md)
+[stalls](bugs/recovery-on-slow-and-full-disks-is-late.md).
 
 A second check of the same build ran most of what the first had no time for, and added partial partitions, failing jobs
 and handovers just after disks had failed. It made 47 runs, with 475 faults, 1,857 power cuts and 182,381 batches, at
@@ -159,10 +161,10 @@ load averages of 7 to 106. The slowest recovery took 7.4 s. Five known issues sh
 
 | Violation | Since |
 |---|---|
-| `upgrade`, like `change-job`, ended the last copy if it came within 1.5 s of the loss of every fragment. | [Fixed](bug-job-change-ends-the-last-copy.md) |
-| A follower that was cut off from a member answered `503` to feeds and look-ups for up to 43 s. | [Fixed](bug-node-cut-off-from-the-leader-serves-nothing.md) |
-| The removal of a leader did not end while it was cut off from a node that the rest needed. | [Fixed](bug-removal-stalls-under-a-leader-that-is-cut-off.md) |
-| A stack overflow stopped the nodes that met it. | [Open](bug-stack-overflow-kills-the-nodes-at-every-replay.md) |
+| `upgrade`, like `change-job`, ended the last copy if it came within 1.5 s of the loss of every fragment. | [Fixed](bugs/job-change-ends-the-last-copy.md) |
+| A follower that was cut off from a member answered `503` to feeds and look-ups for up to 43 s. | [Fixed](bugs/node-cut-off-from-the-leader-serves-nothing.md) |
+| The removal of a leader did not end while it was cut off from a node that the rest needed. | [Fixed](bugs/removal-stalls-under-a-leader-that-is-cut-off.md) |
+| A stack overflow stopped the nodes that met it. | [Open](bugs/stack-overflow-kills-the-nodes-at-every-replay.md) |
 
 It also read the five scripts that were given `vouch` or `replace-keys`, and found them as strict as before.
 
@@ -181,7 +183,7 @@ and five held only with `vouch` or `replace-keys`.
 
 | Violation | Since |
 |---|---|
-| After a handover's command was killed, `resume` exited with 0, but in 7 cases of 13 the handover went on, and the old nodes stopped. | [Fixed](bug-interrupted-handover-outlasts-resume.md) |
+| After a handover's command was killed, `resume` exited with 0, but in 7 cases of 13 the handover went on, and the old nodes stopped. | [Fixed](bugs/interrupted-handover-outlasts-resume.md) |
 
 The case of the last copy was changed to follow the runbook, now that a handover is refused at once. It still fails on
 cd2874f. One lead was not followed up: with every `openat` delayed by 150 ms on all nodes, an earlier build seemed to
@@ -205,16 +207,16 @@ load average of 167, and was run again.
 
 | Violation | Since |
 |---|---|
-| With opens under `/proc` delayed by 30 ms, there was no majority. | [Partly fixed](bug-slow-counters-leave-no-majority.md) |
-| With one member on a link of 20 Mbit/s, two of about 30 epochs of 70 MB took 36 and 68 s. | [Open](bug-thin-link-holds-up-a-large-epoch.md) |
-| `vouch` changed a folder of an older format. | [Fixed](bug-vouch-changes-a-folder-of-another-format.md) |
+| With opens under `/proc` delayed by 30 ms, there was no majority. | [Partly fixed](bugs/slow-counters-leave-no-majority.md) |
+| With one member on a link of 20 Mbit/s, two of about 30 epochs of 70 MB took 36 and 68 s. | [Open](bugs/thin-link-holds-up-a-large-epoch.md) |
+| `vouch` changed a folder of an older format. | [Fixed](bugs/vouch-changes-a-folder-of-another-format.md) |
 
 Nodes of 512 MiB refused 26 large batches with `413`. The documents say that they do, but P15, as it was listed, allows
 any batch of up to 32 MiB. The cases for held batches and for a job change's kept checkpoint pass on b24f1ba too, so
 they do not prove those fixes. In 439 new clusters of two nodes, none lacked a majority.
 
 The simulator ran 10,000 fresh seeds on 9d49a33, from 29010000, with no violation. With `--tight-disks`, one of 1,000
-failed, as a [known stall](bug-recovery-on-slow-and-full-disks-is-late.md).
+failed, as a [known stall](bugs/recovery-on-slow-and-full-disks-is-late.md).
 
 ## On cb03046
 
@@ -224,8 +226,8 @@ load with 60.5 s, and so did these. The same 60 of the 66 scripts held.
 
 | Violation | Since |
 |---|---|
-| With every `openat` delayed by 150 ms, there was still no majority for up to 39 s. | [Open](bug-slow-counters-leave-no-majority.md) |
-| With the leader on a link of 20 Mbit/s, an epoch of 77 MB took 70 s, and input was refused meanwhile. | [Open](bug-thin-link-holds-up-a-large-epoch.md) |
+| With every `openat` delayed by 150 ms, there was still no majority for up to 39 s. | [Open](bugs/slow-counters-leave-no-majority.md) |
+| With the leader on a link of 20 Mbit/s, an epoch of 77 MB took 70 s, and input was refused meanwhile. | [Open](bugs/thin-link-holds-up-a-large-epoch.md) |
 
 Nodes of 512 MiB went on refusing a batch of 4 MB after its epoch was announced, while they took one of 1 MB. The
 runbook says to send smaller batches, but read strictly, P42 says that a refusal clears by itself. The case of a log

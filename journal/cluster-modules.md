@@ -1,5 +1,7 @@
 # The cluster crate's modules
 
+**Durability and recovery.** Sort the cluster crate by responsibility, and keep three kinds of relay.
+
 Folders by responsibility, which import one way, with one file of durations. It is clearer and it is not shorter.
 
 ## The problem

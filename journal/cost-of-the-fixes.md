@@ -1,6 +1,8 @@
 # What the fixes since cef0337 cost
 
-Each [bug's entry](README.md#bugs) has its own costs. These are the ones that every user meets.
+**Measuring and testing.** Add up what the fixes for lost data and stalls cost in latency, disk and formats.
+
+Each [bug's entry](bugs/README.md) has its own costs. These are the ones that every user meets.
 
 ## Speed
 
@@ -42,7 +44,7 @@ its slowest loads and worst epochs.
 | `identity`, worst epoch in ms | 38 (28 to 49) | 42 (37 to 50) |
 | `identity`, load in s | 7.6 (7.3 to 8.4) | 8.0 (7.2 to 11.9) |
 
-Since then, each entry waits until [a majority has synced its commit](bug-two-resumed-nodes-elect-a-false-entry.md).
+Since then, each entry waits until [a majority has synced its commit](bugs/two-resumed-nodes-elect-a-false-entry.md).
 That is another round trip and another sync for a batch, for a close and for an announcement:
 
 | Median (range) | cef0337 | da3ce09 |
@@ -54,7 +56,7 @@ That is another round trip and another sync for a batch, for a close and for an 
 | `identity`, worst epoch in ms | 29 (29 to 30) | 39 (37 to 45) |
 | `identity`, load in s | 7.5 (7.1 to 7.6) | 7.4 (7.4 to 7.9) |
 
-Now each write to the log also [renames its witness, and syncs that](bug-folder-overwritten-after-a-burst-votes.md):
+Now each write to the log also [renames its witness, and syncs that](bugs/folder-overwritten-after-a-burst-votes.md):
 
 | Median (range) | cef0337 | 9612394 |
 |---|--:|--:|
@@ -89,7 +91,7 @@ Last, the witness also holds a copy of each write:
 | `identity`, load in s | 8.3 (7.2 to 8.9) | 7.8 (7.7 to 8.8) |
 
 So an epoch takes 8 to 13 ms longer than it did at cef0337. Part of that is the
-[commit of its announcement](bug-honest-force-contradicts-an-announcement.md), but we did not time the fixes apart. A
+[commit of its announcement](bugs/honest-force-contradicts-an-announcement.md), but we did not time the fixes apart. A
 commit costs more on many machines, or on slower disks, and that has not been measured.
 
 ## Formats
@@ -119,52 +121,52 @@ that `GET /v1/build/resume` gave.
   [refused for 8 to 9 s at scale 0.04, and 16 to 24 s at 0.1](worst-recovery.md). A load without a fault met no refusal
   that `status` showed.
 - Input for later epochs gets an eighth of the room, and a batch that could never fit gets `413`.
-- Small nodes still [refuse input somewhat sooner](bug-small-node-refuses-input-that-fits.md) than they did, and run
+- Small nodes still [refuse input somewhat sooner](bugs/small-node-refuses-input-that-fits.md) than they did, and run
   closer to their budget.
-- Input waits for a checkpoint once [10 s of work is unsaved](bug-each-recovery-is-longer-than-the-last.md): for the
-  rest of a replay, and up to 15 s more. [One load](bug-failure-after-a-load-in-several-epochs.md) took 77 s, where it
+- Input waits for a checkpoint once [10 s of work is unsaved](bugs/each-recovery-is-longer-than-the-last.md): for the
+  rest of a replay, and up to 15 s more. [One load](bugs/failure-after-a-load-in-several-epochs.md) took 77 s, where it
   had taken 49. Epoch numbers stop following the clock in a stall.
-- A node with [lossy links](bug-lossy-minority-stalls-every-epoch.md) has no workers until 40 s after they recover, and
+- A node with [lossy links](bugs/lossy-minority-stalls-every-epoch.md) has no workers until 40 s after they recover, and
   sends up to 1 MB a second of test traffic meanwhile. A clean cut of a few seconds can pass for such loss. While
-  [most pings wait in queues](bug-congestion-passes-for-a-lossy-node.md), a link that loses under 10% is kept 10 s
+  [most pings wait in queues](bugs/congestion-passes-for-a-lossy-node.md), a link that loses under 10% is kept 10 s
   longer.
-- On [links that are backed up](bug-shared-load-causes-an-election-or-a-generation.md), a hung leader is replaced up to
-  4 s later, and that lasts [longer after them](bug-lossy-links-cost-a-needless-election-or-generation.md). While a node
-  takes late uploads, a hung disk shows after 6 s and not 1.5, and a broken link after 10 s and not 3.5.
+- On [links that are backed up](bugs/shared-load-causes-an-election-or-a-generation.md), a hung leader is replaced up to
+  4 s later, and that lasts [longer after them](bugs/lossy-links-cost-a-needless-election-or-generation.md). While a
+  node takes late uploads, a hung disk shows after 6 s and not 1.5, and a broken link after 10 s and not 3.5.
 - A lost disk rejoins two round trips later. A start syncs all that it finds, and waits 5 s for a block that cannot be
   read.
-- Each write to the log [syncs its folder too](bug-folder-overwritten-after-a-burst-votes.md), beside the file. That
+- Each write to the log [syncs its folder too](bugs/folder-overwritten-after-a-burst-votes.md), beside the file. That
   adds about 1 ms to an acknowledgement. It also writes and syncs a copy in the witness, in the same round.
-- A node of under 1 GiB [keeps no free memory](bug-tiny-node-acknowledges-more-than-it-can-close.md), for about a fifth
-  more CPU. One of under 2 GiB [pays nearly as much](bug-many-cores-make-a-small-node-refuse-input.md) in a cluster that
-  has a node without workers.
-- Work on the open epoch [waits for the last closed one](bug-failure-after-a-load-in-several-epochs.md), and with over
+- A node of under 1 GiB [keeps no free memory](bugs/tiny-node-acknowledges-more-than-it-can-close.md), for about a fifth
+  more CPU. One of under 2 GiB [pays nearly as much](bugs/many-cores-make-a-small-node-refuse-input.md) in a cluster
+  that has a node without workers.
+- Work on the open epoch [waits for the last closed one](bugs/failure-after-a-load-in-several-epochs.md), and with over
   10 s of work unsaved, for its close or a cut.
-- Around an election, [a batch that fails is `unknown`](bug-salvage-keeps-an-unpinned-batch-that-was-refused.md), where
+- Around an election, [a batch that fails is `unknown`](bugs/salvage-keeps-an-unpinned-batch-that-was-refused.md), where
   it was refused with a reason.
-- A checkpoint that [did not fit](bug-state-outgrows-the-disks-unannounced.md) is repeated ever more seldom, down to
+- A checkpoint that [did not fit](bugs/state-outgrows-the-disks-unannounced.md) is repeated ever more seldom, down to
   once an hour, until the disks have more room.
-- A flapping node [costs a spare replica a restore](bug-one-replica-runs-though-all-nodes-are-ready.md) each time. The
-  leader [pings removed nodes](bug-removed-node-never-stops.md) for ever, and counts a dropped message each second.
-- On the grid, fragments [get round a dead relay](bug-backfill-on-the-grid-sends-too-much.md) 0.4 to 3.4 s later.
+- A flapping node [costs a spare replica a restore](bugs/one-replica-runs-though-all-nodes-are-ready.md) each time. The
+  leader [pings removed nodes](bugs/removed-node-never-stops.md) for ever, and counts a dropped message each second.
+- On the grid, fragments [get round a dead relay](bugs/backfill-on-the-grid-sends-too-much.md) 0.4 to 3.4 s later.
 - A handover, and a `resume` during one, waits until the nodes have read their fragments back, and is refused while data
   is unreadable. So is another aim for a resize whose copies may be the last.
-- With nodes down, [less input fits](bug-bare-majority-has-no-room-for-a-checkpoint.md) on tight disks: in one test 8.8
+- With nodes down, [less input fits](bugs/bare-majority-has-no-room-for-a-checkpoint.md) on tight disks: in one test 8.8
   MiB where 11 had, and in another 0.8 for 5. A resize on tight disks may wait 30 s for a checkpoint that never comes.
 - A member keeps up to 16 MiB of the batches that it has fed early, and a node has as many threads again for saving and
   restoring.
-- With several replicas, a member [holds each batch](bug-each-replica-lacks-a-lost-batch.md#two-batches-of-one-epoch)
+- With several replicas, a member [holds each batch](bugs/each-replica-lacks-a-lost-batch.md#two-batches-of-one-epoch)
   until all of its replica has read as far. So it feeds at most about 100 MiB/s of one epoch, and only 16 MiB more while
   there is no leader. The figures above are with one replica.
-- The ballast [grows with the log](bug-quota-stops-a-large-log.md), from 8 MiB to at most 128.
-- A node on a poor link [goes round it](bug-node-with-no-sound-detour-serves-nothing.md), and has no workers meanwhile.
+- The ballast [grows with the log](bugs/quota-stops-a-large-log.md), from 8 MiB to at most 128.
+- A node on a poor link [goes round it](bugs/node-with-no-sound-detour-serves-nothing.md), and has no workers meanwhile.
 - A change of nodes waits until its copies have been read back, and on tight disks for a checkpoint.
 - To form again, or from a copy of the folder, takes `form --force`. Folders that `salvage` makes for other hosts take
   `vouch`.
-- `salvage` [leaves out the last pinned batches](bug-salvage-keeps-a-batch-that-was-refused.md) that it cannot confirm,
+- `salvage` [leaves out the last pinned batches](bugs/salvage-keeps-a-batch-that-was-refused.md) that it cannot confirm,
   even if they were acknowledged, and opens their epoch again. A salvaged cluster rations sessions that lack its id.
 - A node stops, and needs a restart, when its job overflows the stack or its hypervisor reports a snapshot.
 - A command waits up to 1 s for a silent node. A `replay --part` that is run again alone takes 10 s longer.
 - The Kafka connector stops where it cannot prove what was applied. That includes
-  [some elections](bug-kafka-skips-records-that-replace-lost-ones-and-expire.md) that lost nothing, of a partition whose
-  records have all expired.
+  [some elections](bugs/kafka-skips-records-that-replace-lost-ones-and-expire.md) that lost nothing, of a partition
+  whose records have all expired.

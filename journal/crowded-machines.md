@@ -1,5 +1,8 @@
 # Latency on machines that are short of time
 
+**The real machine.** Copy a late batch to a second node, and keep checkpoints out of queues and caches. Keeping cores
+awake was much slower.
+
 Our machines' hosts are short of CPU, so the tail comes from whichever machine is stalled; we route round stalls and
 spend less, and keeping cores awake made things much worse.
 

@@ -1,5 +1,7 @@
 # Charge a body for the bytes that it points at
 
+**The real machine.** Charge a body for the bytes that it points at, and stop decoding when its request is dropped.
+
 An Arrow body of 7.8 MB held 200,000 string views, all pointing at one number padded to 4 MiB with zeros. Decoding it
 meant reading 840 GB of digits. That went on after the client had left, and kept the process alive through SIGTERM.
 

@@ -1,5 +1,7 @@
 # The log lives in fjall, and fragments in plain segments
 
+**The real machine.** Fragments go in plain append-only files, apart from the log.
+
 **Partly replaced:** the log has left `fjall` for [a file of its own](log-file.md), but what is said here of fragments
 still holds.
 

@@ -1,5 +1,8 @@
 # A last call before the close
 
+**Progress and the engine.** End the early part of an epoch's input before the close, so that most of its solving is
+done by then.
+
 Each node ends the *early part* of an epoch's input a little before it expects the close, so that work which needs a
 frontier can be done on most of the changes while nobody is waiting.
 

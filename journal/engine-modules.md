@@ -1,5 +1,8 @@
 # Modules that point one way, and a general engine
 
+**Progress and the engine.** Fail on any import cycle between modules, and keep digests and epoch 0 out of the engine's
+core.
+
 A check now fails on any import cycle between modules, and the engine's state is divided among parts that own it.
 
 ## What counts as a cycle

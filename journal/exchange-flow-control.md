@@ -1,5 +1,8 @@
 # Flow control for records between workers
 
+**Progress and the engine.** Pace records by a window, pause long work while queues are full, and never refuse what has
+arrived.
+
 A sender may have only a window of bytes that its receiver has not finished with, and long work pauses while a node's
 queues are full. Records that have arrived are always handled, so a loop cannot deadlock.
 

@@ -1,5 +1,7 @@
 # The fast rings job
 
+**The rings job.** Keep small rings whole in one place, and large ones as ranked trees under a handle.
+
 **Replaced:** the rings job now uses [segments](segments.md), and the code that this page describes, with its `hops`
 example, is at commit `2154db2`.
 

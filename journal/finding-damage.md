@@ -1,5 +1,8 @@
 # Damage is found when it happens, and not when the data is needed
 
+**Durability and recovery.** Keep a copy of the log's latest write, watch the files' fingerprints, and doubt every
+fragment at the first sign of damage.
+
 **Partly replaced:** the log has left `fjall` for [a file of its own](log-file.md), but what is said here of fragments
 still holds.
 
@@ -114,7 +117,7 @@ returned wrong input without a word.
 ## What remains
 
 Rot that changes no stamp is unknown until it is read: within a pass for fragments, and at the next start for the log.
-So is a write by another program that lands [at the very moment](bug-write-during-an-append-passes-for-our-own.md) of
+So is a write by another program that lands [at the very moment](bugs/write-during-an-append-passes-for-our-own.md) of
 one of our own to the same file.
 
 ## Orphans kept a repaired node counted as failed

@@ -1,5 +1,8 @@
 # A simulator that can be overloaded
 
+**Measuring and testing.** Give the simulator links, disks and processors that run out, and check that they are busy
+with work that is needed.
+
 The cluster simulator's machines now have links, disks and processors of finite speed, and a run fails if the cluster
 wastes them or leaves them idle. The model predicts the collapse that real machines showed, and it then found a dozen
 more bugs.
@@ -61,7 +64,7 @@ it, and the worst 126%.
 **On the grid, a relayed byte is needed twice.** The budget once left out the second hop, and so a quarter of the seeds
 with `--sparse` failed as `waste`. It now adds the share of a machine's peers that are not its neighbours. The median
 run sends 85% of that, and the worst of 100 sent 149%. Without `--sparse` nothing has changed. About one such seed in
-100 still failed, [for a bug](bug-backfill-on-the-grid-sends-too-much.md).
+100 still failed, [for a bug](bugs/backfill-on-the-grid-sends-too-much.md).
 
 **Real bytes, not small ones that count as large.** With tiny batches and tiny speeds a seed would cost a tenth as much.
 But the product's windows, groups and chunks are sizes in bytes, and none would ever be reached. So records carry 4 KiB
@@ -189,7 +192,7 @@ At `9130bde`, after the last change of behaviour, 10,000 more seeds with unlimit
 and so were 1,000 with `--forward`. Of 1,000 with finite resources (from 940,000), **seed 940473 fails:** on three nodes
 with disks of 1 MiB/s, a backfill causes one replica to be dropped. We have not traced why.
 
-Both have since been [fixed](bug-shared-load-causes-an-election-or-a-generation.md).
+Both have since been [fixed](bugs/shared-load-causes-an-election-or-a-generation.md).
 
 ## What it leaves out
 

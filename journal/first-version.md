@@ -1,5 +1,7 @@
 # The first version: smallest label, with ranks
 
+**The rings job.** Start with the smallest id as the label. Renaming the giant ring took seconds.
+
 A plain, careful algorithm ran end to end in tens of milliseconds an epoch, and showed that renaming the giant ring
 would cost seconds.
 

@@ -1,5 +1,8 @@
 # Flow control from the writer to the disk
 
+**Durability and recovery.** Pace senders by what receivers have finished, probe behind the data, and give up only what
+has stalled.
+
 Senders keep a window of unfinished bytes, send again only what a probe finds lost, and give up only what has stopped
 progressing. A load that never finished on links of 100 Mbit/s now takes about as long as its bytes need.
 [docs/flow-control.md](../docs/flow-control.md) has the rules as they stand.
@@ -133,7 +136,7 @@ enough to be replaced. The leader also gave up one sound node, and took it back 
 two replicas twice. We take the cause to be TCP's back-off on single connections, which the slack's median cannot see,
 but did not capture the packets. Two things that might cure it are untried: having a node read only as many bodies at
 once as its link carries, and stretching the leader's timeout for a node that is taking uploads.
-The second has [since been done](bug-shared-load-causes-an-election-or-a-generation.md#a-generation-for-uploads).
+The second has [since been done](bugs/shared-load-causes-an-election-or-a-generation.md#a-generation-for-uploads).
 
 After the load at 100 Mbit/s, and a pause of 3 s, 100 epochs with their checkpoints had a p50 of 260 ms, a **p99 of 294
 ms** and a worst of 299. Before, the worst had been 546. That meets 300 ms with nothing to spare, and the five epochs

@@ -1,5 +1,8 @@
 # Forming only on command
 
+**Durability and recovery.** Form a cluster only on command. Lifting the limit on growth then uncovered two forks that
+it had hidden.
+
 An empty node only ever joins. A cluster comes to be when an operator runs `form`, and the decision is one write on
 node 0.
 
@@ -28,7 +31,7 @@ These were argued, not measured.
 The list makes a late request harmless. Node 0 refuses it unless its own folder is the one named, and a node whose
 folder is not named counts as a lost disk, which cannot vote. `up` needs one more thing, since it runs `form` unasked:
 the file `DIR/formed`. An operator who has emptied every folder on purpose gets a new cluster from
-[`form --force`](bug-form-with-a-stale-file-makes-a-second-cluster.md).
+[`form --force`](bugs/form-with-a-stale-file-makes-a-second-cluster.md).
 
 ## What could then go
 
@@ -70,7 +73,7 @@ ordinary restart, so it needs something from outside its folder.
 With both fixes, 1,200 seeds of each size passed. The simulated operator now hands out the configuration after each
 change, as the runbook always asked. Without that, the planted bug `old-configuration`, 10 of 600 seeds still fail, and
 that is the truth about a machine that is restored whole, with its old configuration. We list it as known to be broken.
-(That has since been [partly fixed](bug-restored-founder-forks-the-cluster.md), and that planted bug is gone.)
+(That has since been [partly fixed](bugs/restored-founder-forks-the-cluster.md), and that planted bug is gone.)
 The other planted bug, which forms a cluster whenever the initial nodes are all empty, fails 144 of 600.
 
 A further 600 seeds that grow from one node then found a stall, in two of them. While the new nodes were still joining,

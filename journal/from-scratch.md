@@ -1,5 +1,8 @@
 # Loops that are right after a removal, and a kit that compares with a run from scratch
 
+**Progress and the engine.** Keep each change with its iteration, limit loops, and test every epoch against a run from
+scratch.
+
 ## The problem
 
 Connected components, written as the guide taught, announced wrong labels. Link 1-2, 2-3, 3-4 and 4-2, then remove 1-2:

@@ -1,5 +1,7 @@
 # One cure for every failure: a new generation
 
+**Durability and recovery.** Cure every failure by restoring a checkpoint and replaying, after 2.5 s of silence.
+
 Whatever goes wrong, the leader commits a new list of seats, and they restore the last checkpoint and replay the ledger.
 
 ## The problem

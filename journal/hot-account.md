@@ -1,5 +1,7 @@
 # The hot account
 
+**The rings job.** Keep a hot anchor's links on its neighbours' workers.
+
 **Replaced:** the rings job now uses [segments](segments.md), and the code that this page describes, with its `hops`
 example, is at commit `2154db2`.
 

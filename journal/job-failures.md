@@ -1,5 +1,8 @@
 # A job's panic is the job's failure, not the node's
 
+**Durability and recovery.** Catch a job's panic, try again one epoch at a time, and then halt just before the epoch
+that fails.
+
 It costs one generation. If it happens again, the job halts just before that epoch, and the nodes stay up to be told
 what to do.
 

@@ -1,5 +1,7 @@
 # Exactly once from Kafka, with a log of intentions
 
+**The real machine.** Write down a batch's offsets before sending it, to apply each record exactly once.
+
 The connector writes down which offsets make up a batch before it sends the batch, and that log doubles as a lock.
 
 ## The problem
@@ -22,7 +24,7 @@ None of these was measured; they were decided by what can go wrong.
 
 A write of ours can land twice, and an old connector may still be running. One rule handles both: a round names the
 round that it follows, and counts only if it is the first to do so. The first rule, that a round counts only at the
-offset that it expected, [let connectors starve one another](bug-kafka-connectors-block-each-other.md).
+offset that it expected, [let connectors starve one another](bugs/kafka-connectors-block-each-other.md).
 
 ## The cluster as the witness
 
@@ -38,13 +40,13 @@ the epoch. Batches are numbered without gaps, so two questions place the log exa
 | Several batches to a round | The second would hide a hole in the same way. |
 | Stop at every `410` | Any kill under load, and five minutes down, would need a new cluster. |
 
-A `410` [says whether the id was applied with the same rows](bug-kafka-cannot-tell-whose-forgotten-batch-it-is.md), so
+A `410` [says whether the id was applied with the same rows](bugs/kafka-cannot-tell-whose-forgotten-batch-it-is.md), so
 a connector that comes back late need not guess.
 
 ## The client
 
 We first used `rskafka`, so that building Tidewater needs no C++ compiler. It
-[could not decode a null header](bug-kafka-stops-for-good-at-null-header.md), had no time limits, and hid topic ids,
+[could not decode a null header](bugs/kafka-stops-for-good-at-null-header.md), had no time limits, and hid topic ids,
 leader epochs and topic settings. The connector now makes its six requests itself, with the messages of
 `kafka-protocol`.
 

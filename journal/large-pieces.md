@@ -1,5 +1,7 @@
 # Large pieces
 
+**The rings job.** Let the larger piece stay put, drop a remembered branch in one hop, and talk to a solver in lists.
+
 **Replaced:** the rings job now uses [segments](segments.md), and the code that this page describes, with its `hops`
 example, is at commit `2154db2`.
 

@@ -1,5 +1,8 @@
 # The stalls between the fixes
 
+**Durability and recovery.** Count only news as a leader's sign of life, move the workers off a node that cannot save,
+and take no steady input for a bulk load.
+
 Readiness, builds, bulk loads, salvage and slow disks were built side by side. Each passed its own tests, and the
 simulator still stalled in about one seed in a thousand where two of them met. Every fix below has a test that failed
 first.

@@ -1,5 +1,8 @@
 # Rejoining is one state machine, and every rule in it stays
 
+**Durability and recovery.** Make rejoining one state machine, and keep each of its rules, since taking any out loses
+data or stalls.
+
 The ledger's modules now own their state and import one way. That made the crate easier to read and 6% longer, where we
 had aimed for a sixth shorter.
 

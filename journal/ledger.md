@@ -1,5 +1,7 @@
 # A ledger that any majority can read
 
+**Durability and recovery.** Every node votes in one Raft group, and holds a fragment of every payload.
+
 Every node votes in one Raft group and holds a fragment of every payload, because nothing smaller survives the loss of
 any 63 machines of 128.
 

@@ -1,5 +1,8 @@
 # The log is one file with two slots
 
+**The real machine.** The log goes in one checksummed file with two slots, in place of an LSM tree and what watched over
+it.
+
 An LSM tree and four mechanisms that watched over it became one append-only file. It has the same guarantees, one sync
 for a write in place of two, and no dependency.
 

@@ -1,5 +1,7 @@
 # Small batches go to the leader, and share a blob
 
+**The real machine.** Forward small batches to the leader, so that any number of producers make 40 blobs a second.
+
 ## The problem
 
 On 16 machines of 1 core, 32,000 rows a second from four producers had a median latency of 55 ms. The same rows from 64

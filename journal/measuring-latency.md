@@ -1,5 +1,7 @@
 # Measuring latency without flattering it
 
+**Measuring and testing.** Fix every due instant in advance, and let skew count against us.
+
 The load generator fixes every due instant in advance, sends no row early, and lets skew between producers count against
 us.
 

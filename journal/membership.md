@@ -1,5 +1,7 @@
 # Changing the nodes without a moment's weakness
 
+**Durability and recovery.** Copy every blob for a new set of nodes before that set has any say.
+
 Every blob gets a second copy for the new set of nodes before that set has any say, and the old copy stays until it has
 all of it.
 

@@ -1,5 +1,7 @@
 # Refusing input before memory runs out
 
+**The real machine.** Refuse input by a forecast of what the fewest nodes would need, made from the size of the process.
+
 Each node forecasts what it would need if failures left it the most workers that they can, with all acknowledged input
 computed. Input is refused while any forecast is over 75% of the smallest budget.
 

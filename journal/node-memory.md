@@ -1,5 +1,7 @@
 # What a node's memory went on
 
+**The real machine.** Stop the allocator rounding up and hoarding, and give memory back only when it is needed.
+
 Over two fifths of a small node was not its data but the allocator's: requests rounded up, pages kept for each thread,
 and memory that loading had left.
 
@@ -76,5 +78,5 @@ took it again, for 1.59 GiB a node against 1.49.
 Neither `MIMALLOC_MINIMAL_PURGE_SIZE=2MiB` nor `allow_thp=2` spared the huge pages: 40% remained either way, against 99%
 with no giving back. So there is now one rule in place of four. A node gives memory back only while it is over a third
 of its budget, or short of memory. Its resident size is therefore its peak, and says little about how much it needs. A
-node of under 1 GiB has since become [the exception](bug-tiny-node-acknowledges-more-than-it-can-close.md), and keeps
+node of under 1 GiB has since become [the exception](bugs/tiny-node-acknowledges-more-than-it-can-close.md), and keeps
 none.

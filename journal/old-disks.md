@@ -1,5 +1,8 @@
 # A node cannot know that its own disk is old
 
+**Durability and recovery.** Record each start and each confirmation in the ledger, so that an empty or old disk cannot
+vote as its former self.
+
 **Partly replaced:** the defences that this page puts in the transport are now [one handshake](one-handshake.md) in the
 ledger, and the rest is [one state machine](ledger-layout.md).
 

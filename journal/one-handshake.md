@@ -1,5 +1,8 @@
 # One handshake, inside the ledger
 
+**Durability and recovery.** Let the ledger decide when a connection opens, on the proof of a ping and not of a sleep,
+so that a resumed machine can be simulated.
+
 The defences against a machine that is resumed from a snapshot moved from the transport into the ledger. A ping replaced
 a sleep, and the simulator now resumes machines.
 
@@ -106,4 +109,4 @@ are emulated, so the times mean little.
 **The old answer is not cured.** A resumed node was asked for its status in the tenth of a second before it was exposed,
 and named an earlier latest epoch than it had before. It cannot know better until it has heard from a peer, so only a
 round trip for every such read would prevent it. The documents now list it as a limit, and the checker still reports it.
-That round trip has [since been added](bug-paused-leader-vouches-for-stale-status.md).
+That round trip has [since been added](bugs/paused-leader-vouches-for-stale-status.md).

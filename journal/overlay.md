@@ -1,5 +1,8 @@
 # One grid for all control traffic
 
+**Durability and recovery.** Above 128 nodes, bundle all control traffic over one grid, and go round a relay that gives
+no receipt.
+
 Above 128 nodes, every control message goes along a row and down a column, in bundles, and round any relay that gives no
 receipt.
 

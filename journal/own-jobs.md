@@ -1,5 +1,8 @@
 # Jobs of your own: make the contract hard to break
 
+**Progress and the engine.** Give a job's author operators that cannot depend on order, and a kit that names the
+mistake.
+
 Writing two small jobs showed that the engine's API left every author to keep order-independence by hand, so we added
 operators that keep it for them, and a kit that names the mistake.
 

@@ -1,5 +1,8 @@
 # Our own runtime, not timely's
 
+**Progress and the engine.** Write our own runtime, and keep timely as an oracle and a yardstick. Its exchange within
+one machine is still faster.
+
 We wrote progress tracking and the dataflow runtime ourselves, and keep the `timely` crate as an oracle and a yardstick.
 
 ## The problem

@@ -1,5 +1,7 @@
 # How records cross the network
 
+**Progress and the engine.** Gather records by machine, relay them only when that saves packets, and rest after a burst.
+
 Records are gathered by machine, relayed over a grid only when that saves packets, and sent after a rest that grows with
 the last burst.
 

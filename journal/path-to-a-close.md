@@ -1,5 +1,7 @@
 # From the last batch to the close, on 128 machines
 
+**Durability and recovery.** Linger for company, relay, and send the close along with the last batch.
+
 Waiting a moment for company, relaying over a grid, and sending the close along with the last batch cut the ledger's
 share of the latency in simulation from 90 ms, at 40 µs a packet, to 26 ms at 60 µs.
 

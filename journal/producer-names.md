@@ -1,5 +1,8 @@
 # Ration lasting names, and let a session's name carry its age
 
+**The real machine.** Ration names that are kept for good, and let a session's name carry its age so that it can be
+dropped.
+
 A batch id that has been forgotten must never be applied again. The ledger keeps that promise with one number for each
 producer, its highest forgotten sequence, and kept at most a million producers. One client took them all in 40 s, and
 from then on no new producer could ever send. Our own Python client took one name for each instance.

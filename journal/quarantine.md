@@ -1,5 +1,7 @@
 # A log that is given up is kept
 
+**Durability and recovery.** A log that is given up is kept with its fragments, and raises an alarm.
+
 Whatever makes a node give up its log, it keeps that log and its fragments in `quarantine/N`, rejoins, and raises an
 alarm until an operator takes the copy away.
 
@@ -50,7 +52,7 @@ them apart, and it matters only once a majority has failed.
 
 If two histories share a term that the returning node did not lead, it could not tell their leader from a resumed one,
 and had *that* node quarantined, after which the cluster stalled.
-[That has been fixed](bug-returning-node-quarantines-the-leader-and-stalls.md).
+[That has been fixed](bugs/returning-node-quarantines-the-leader-and-stalls.md).
 
 ## What it taught us
 

@@ -1,5 +1,7 @@
 # Mending a tree when a link goes
 
+**The rings job.** Note neighbours' ranks on links, give hubs slack, and lower a rank only for an orphan.
+
 **Replaced:** the rings job now uses [segments](segments.md), and the code that this page describes, with its `hops`
 example, is at commit `2154db2`.
 

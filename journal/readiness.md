@@ -1,5 +1,8 @@
 # Ready means that the next disk may go
 
+**Durability and recovery.** A node is ready only when its disk is whole, and data that cannot be read is listed in the
+ledger.
+
 `/readyz` is `200` only when a node's own log and fragments are whole. Clients get another probe, and data that cannot
 be read is recorded in the ledger.
 

@@ -1,5 +1,8 @@
 # The redesign: real modules, standard names, fewer mechanisms
 
+**Progress and the engine.** Give the crates real modules and the field's words, and pace every sender. It left more
+lines, not fewer.
+
 The modules now own their state and import one way, the words are the field's, and overload no longer makes a cluster
 collapse. But we aimed for a sixth fewer lines in `ledger`, `cluster` and `server`, and **have a sixth more.**
 

@@ -1,5 +1,8 @@
 # One replica or two
 
+**Durability and recovery.** Two replicas hide a lost machine, at twice the state. They are the default from 16 hosts
+up.
+
 Two replicas hide a lost machine almost completely, for 1.5 times the CPU and 1.7 times the memory, so they are the
 default from 16 hosts up.
 

@@ -1,5 +1,7 @@
 # A leader remembers on disk which term it led
 
+**Durability and recovery.** Store the last term led, so that a resumed leader is exposed even after a restart.
+
 A leader that is resumed from a snapshot of its memory, and then restarted, could lose a committed entry all by itself.
 Its disk now records the term that it led, so that it can still be exposed.
 

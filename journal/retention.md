@@ -1,5 +1,8 @@
 # When an epoch may be forgotten
 
+**Durability and recovery.** Let an epoch age only by the epochs that close after its announcement, and have the engine
+tell jobs what to forget.
+
 An epoch ages only by the epochs that close after it was announced. The engine tells each job what has expired, and no
 job counts for itself.
 

@@ -1,5 +1,7 @@
 # The rings job's state: memory and cache misses
 
+**The rings job.** Pack the state, page the hubs, and fetch for many messages at once.
+
 **Replaced:** the rings job now uses [segments](segments.md), and the code that this page describes and measures is at
 commit `2154db2`.
 

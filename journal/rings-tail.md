@@ -1,5 +1,8 @@
 # The rings job's slow epochs
 
+**The rings job.** Dissolve a ring in three hops, send a loss straight to one piece, and hurry deep losses after the
+close.
+
 **Replaced:** the rings job now uses [segments](segments.md), and the code that this page describes, with its `hops`
 example, is at commit `2154db2`.
 

@@ -1,5 +1,7 @@
 # When the rings job waits
 
+**The rings job.** Run free, work before the close, and wait twice.
+
 **Replaced:** the rings job now uses [segments](segments.md), and the code that this page describes, with its `hops`
 example, is at commit `2154db2`.
 

@@ -1,5 +1,7 @@
 # The record of runs
 
+**Measuring and testing.** Not a decision: every measurement of the whole system, with its commit and its command.
+
 Every measurement of the whole system that we have kept, each with its commit and its command. A section describes its
 own moment, so what it calls unfixed may have been fixed since. [docs/benchmarks.md](../docs/benchmarks.md) has the
 current figures.

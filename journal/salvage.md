@@ -1,5 +1,7 @@
 # Salvage
 
+**Durability and recovery.** When most disks are lost, say so, and make a new cluster offline from what can be decoded.
+
 When the sound disks are no majority, every node says so, and `salvage` makes the disks of a new cluster, offline, from
 what can be decoded.
 

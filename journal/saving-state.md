@@ -1,5 +1,7 @@
 # Saving state while the job runs
 
+**Progress and the engine.** Cut a checkpoint by changing one number, and copy a key only when it is about to change.
+
 A checkpoint is cut by changing one number, and a key is copied only if it is about to change before it has been saved.
 
 ## The problem

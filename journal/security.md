@@ -1,5 +1,7 @@
 # TLS is on by default, because it costs little
 
+**The real machine.** TLS between hosts by default, since it costs 1 to 4% of the CPU.
+
 Mutual TLS added about 0.5 s of CPU for each gigabyte between nodes, which is 1 to 4% of the main job's CPU, and its
 effect on latency was smaller than the noise.
 

@@ -1,5 +1,8 @@
 # Rings from segments
 
+**The rings job.** Solve a small graph of connected groups, so that an epoch's cost follows its changes. It replaced the
+ranked trees, though ordinary days are slower.
+
 The rings job now keeps accounts in connected groups, and solves the small graph of those. Hostile graphs that stalled
 it for minutes take well under a second. **The price is slower ordinary days:** on 128 machines p50 is 210 to 240 ms,
 where the [ranked trees](fast-rings.md) took 150 to 220, and 4 epochs of 140 missed the target.

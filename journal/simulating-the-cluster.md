@@ -1,5 +1,8 @@
 # Simulating the whole cluster
 
+**Measuring and testing.** Run the shipping node through storms of faults, heal only a bare majority, and judge by what
+clients were told.
+
 One thread runs the shipping node, ledger and engine through storms of faults, and demands that any bare majority
 finishes; what it found were stalls, never a wrong answer.
 

@@ -1,5 +1,8 @@
 # When room runs out, the client that keeps the node waiting makes way
 
+**The real machine.** When connections or buffers run out, evict a client that keeps the node waiting, but never from
+the older half.
+
 Every resource that a client could hold was bounded, and we took that for a defence. A bound protects the node, but it
 gives the resource to whoever is slowest. From outside, 4,100 idle connections with no token made `/healthz` time out,
 and eight slow readers of a long feed shut out every other reader.

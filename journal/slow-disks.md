@@ -1,5 +1,7 @@
 # Slow disks: an election has no deadline, and every other wait backs off
 
+**Durability and recovery.** Give an election no deadline, and back off every other wait for the disks.
+
 ## The problem
 
 With syncs of 1.2 s, a cluster kept working until its leader restarted, and then had no leader for ever. An election

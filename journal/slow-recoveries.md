@@ -1,5 +1,8 @@
 # Recoveries that took over 30 s
 
+**Durability and recovery.** Seal a checkpoint before announcing a bulk load, keep queues short, and let catching up
+come first.
+
 We expected thrashing, and found mostly that no checkpoint was ever sealed; the rest was reads and queues that made
 congestion worse.
 

@@ -1,5 +1,7 @@
 # Smaller checkpoints
 
+**Durability and recovery.** Let the job pack its own tables, and go on saving them whole.
+
 The rings job packs its own tables bit by bit, which leaves 69% of the bytes for `payments` and 84% for `identity`, and
 takes less CPU than compressing them did.
 

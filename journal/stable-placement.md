@@ -1,5 +1,7 @@
 # Keys: a stable hash, an owner that is checked, and a count before every run
 
+**Progress and the engine.** Place a key by a hash of its encoding, and check its owner when it is added and restored.
+
 ## The problem
 
 Reading the code found three ways in which a restore could change an answer without a sign. A test reproduced each.

@@ -1,5 +1,8 @@
 # One rule for stragglers
 
+**Durability and recovery.** Relieve a node once the lateness that it has caused exceeds the cost of moving, and charge
+nobody under shared load.
+
 Relieve a node once the lateness that it has caused exceeds the cost of moving, and charge nobody while the whole
 cluster is under load.
 
@@ -114,7 +117,7 @@ was right.
 
 Once workers that had stood still for two minutes ran again, the next epoch took 0.1 s. So slow workers make epochs
 late, as the promises allow. But ones that stand still stall them until an operator steps in, which is
-[an open bug](bug-frozen-workers-stall-every-epoch.md). We did not find a load that shielded a slow network for good.
+[an open bug](bugs/frozen-workers-stall-every-epoch.md). We did not find a load that shielded a slow network for good.
 
 **We left the rule as it is.** Workers that stand still, on a node that has under three, look just like one long step of
 the job. To restart that would repeat the step elsewhere, and one that is longer than the patience would never end. An

@@ -1,5 +1,8 @@
 # A machine that is slow but never dead
 
+**Durability and recovery.** Relieve a slow machine by measures that a hot key cannot fake. The next entry replaced its
+rules.
+
 **Replaced:** the rules on this page gave way to [one rule for stragglers](straggler-rule.md), which keeps only their
 signals.
 

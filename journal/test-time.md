@@ -1,5 +1,7 @@
 # Where the test command's time goes
 
+**Measuring and testing.** Compile the product once for all the tests. A cold run on two cores still takes 21 minutes.
+
 Compile the product once and take the debug checks out of one dependency, which saves a quarter of the CPU without
 touching a seed, a fault or a limit.
 

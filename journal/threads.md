@@ -1,5 +1,7 @@
 # Network threads take short turns
 
+**The real machine.** Threads that pass messages on ask for short time slices.
+
 When workers kept every core busy, the threads that pass messages on woke up to 2.8 ms late at p99; asking Linux for
 short time slices cut that to about 0.15 ms without taking any CPU from the workers.
 

@@ -1,5 +1,7 @@
 # Times, scopes, and what may cross between epochs
 
+**Progress and the engine.** One type of time, and nothing but keyed state passes from one epoch to the next.
+
 Times are one run-time type, loops can only advance their own iteration, and nothing but keyed state passes from one
 epoch to the next.
 

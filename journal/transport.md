@@ -1,5 +1,7 @@
 # One connection a pair, four lanes, and no patience with silence
 
+**The real machine.** One connection for each pair, with four lanes, given up after two seconds of silence.
+
 Small messages overtake large ones inside one TCP connection, senders write from their own threads, and a silent
 connection is replaced after about two seconds, so traffic resumed within a second of a 20-second partition healing.
 

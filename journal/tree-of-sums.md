@@ -1,5 +1,7 @@
 # A tree of sums, not a broadcast
 
+**Progress and the engine.** Sum progress up a tree and send only frontiers down, instead of telling every worker.
+
 Progress is summed by machine and then up a tree, and only frontiers come down: at 1,000 workers that is 1,450 times
 fewer messages than telling everyone.
 

@@ -1,5 +1,7 @@
 # A route takes only the parameters that its description lists
 
+**The real machine.** Check every query against the API's description, so that a misspelt parameter is never ignored.
+
 `GET /v1/accounts/3?epcoh=0` got `200`, with the answer for the latest epoch. Someone who tried the API from outside
 found it. Of all the ways in which a client could be hurt by a request, this one alone gave a wrong answer.
 

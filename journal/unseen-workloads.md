@@ -1,5 +1,8 @@
 # Workloads that the job was not tuned on
 
+**Measuring and testing.** Try 31 workloads that the job was not tuned on. Chains were fixed; a lost anchor is still
+slow.
+
 **Replaced:** the rings job now uses [segments](segments.md), and the code that this page measures is at commit
 `2154db2`.
 

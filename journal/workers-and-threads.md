@@ -1,5 +1,7 @@
 # Workers are shards, not threads
 
+**Progress and the engine.** A worker is a shard that any thread may run, not a thread.
+
 Any thread runs any worker from one queue, and a machine holds its progress back while any of its workers is busy.
 
 ## The problem

@@ -1,5 +1,7 @@
 # A workload without history, and an oracle that halves time
 
+**Measuring and testing.** Make every epoch a pure function of the seed, and check it by halving time.
+
 Any part of any epoch is a pure function of the seed, and 256 epochs of the full-size graph are checked in half a
 minute.
 

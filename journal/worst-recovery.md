@@ -1,5 +1,7 @@
 # Recovery from two faults at their worst moments
 
+**Measuring and testing.** Time two faults at their worst moments.
+
 Seven nodes run `payments` on one quiet machine of 32 cores. When about nine tenths of a checkpoint have been sent,
 three are killed, the leader among them. They return as soon as the rest have begun a new generation. Once they serve, 3
 to 4 s after the first fault, three others are killed for good, the new leader among them.
@@ -19,7 +21,7 @@ and every digest was right.
 | The load's | 0.04 | 15.4, 15.4, 14.6 | 16 to 17 | 14 | 12.1 to 13.8 |
 | The load's | 0.1 | **39.2, 36.4, 35.9** | 37 to 40 | 35 to 38 | 30.7 to 32.8 |
 
-**The last row misses the 30 s.** That is [the open bug](bug-failure-repeats-a-bulk-load.md): four nodes compute the
+**The last row misses the 30 s.** That is [the open bug](bugs/failure-repeats-a-bulk-load.md): four nodes compute the
 whole load again. Under steady input, they restored the load's checkpoint and replayed about 110 epochs at scale 0.04,
 and 90 at 0.1.
 

@@ -198,7 +198,7 @@ fn a_framed_pipe_that_is_cut_between_two_rows_leaves_their_epoch_open() {
     cut_off_a_pipe(" --framed");
 }
 
-/// `journal/bug-replay-hangs-when-one-part-ends-early.md` says why nothing can prevent this.
+/// `journal/bugs/replay-hangs-when-one-part-ends-early.md` says why nothing can prevent this.
 #[test]
 #[should_panic(expected = "without all its rows")]
 fn known_bug_a_pipe_that_is_not_framed_is_taken_to_end_where_it_is_cut() {

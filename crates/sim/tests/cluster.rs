@@ -182,7 +182,7 @@ fn seeds_that_once_failed_with_tight_disks_pass() {
     }
 }
 
-/// See `journal/bug-resize-and-checkpoint-stall-on-full-disks.md`.
+/// See `journal/bugs/resize-and-checkpoint-stall-on-full-disks.md`.
 #[test]
 fn a_resize_at_a_bare_majority_on_full_disks_does_not_hold_up_input_for_over_30_s() {
     let arguments =
@@ -289,7 +289,7 @@ fn a_bare_majority_on_lossy_links_drops_a_lossy_minority_while_nodes_are_being_a
     assert_eq!(run(arguments.scenario(720_029, None)).violation.map(|it| it.to_string()), None);
 }
 
-/// See `journal/bug-backfill-on-the-grid-is-refused-for-long.md`.
+/// See `journal/bugs/backfill-on-the-grid-is-refused-for-long.md`.
 #[test]
 fn on_the_grid_a_bare_majority_takes_a_backfill_within_30_s() {
     let overrides = Overrides { batch_kib: Some(512), ..Overrides::default() };
@@ -305,7 +305,7 @@ fn on_the_grid_a_bare_majority_takes_a_backfill_within_30_s() {
     });
 }
 
-/// See `journal/bug-backfill-on-the-grid-sends-too-much.md`.
+/// See `journal/bugs/backfill-on-the-grid-sends-too-much.md`.
 #[test]
 fn on_the_grid_a_backfill_through_every_node_keeps_to_its_budget() {
     let overrides = Overrides {
@@ -337,7 +337,7 @@ fn runs_on_slowed_links_with(what: &str, backfill: Overrides) -> u64 {
     coverage.runs_with(what)
 }
 
-/// See `journal/bug-shared-load-causes-an-election-or-a-generation.md`, for the next test too.
+/// See `journal/bugs/shared-load-causes-an-election-or-a-generation.md`, for the next test too.
 #[test]
 fn links_that_all_slow_down_at_once_cause_no_election() {
     let (batch_kib, streams, gateways, observe) = (Some(512), Some(16), Some(16), Some(15));
@@ -356,7 +356,7 @@ fn uploads_that_fill_a_slow_link_cause_no_generation() {
     assert!(runs == 0, "shared load caused a generation in {runs} runs");
 }
 
-/// See `journal/bug-links-too-slow-for-heartbeats.md`, for the next test too.
+/// See `journal/bugs/links-too-slow-for-heartbeats.md`, for the next test too.
 #[test]
 #[should_panic(expected = "shared load caused an election")]
 fn known_bug_links_on_which_no_frame_arrives_for_a_second_cause_an_election() {
@@ -593,7 +593,7 @@ mod planted {
         assert!(run(scenario(seed, None)).violation.is_none(), "seed {seed} fails without it");
     }
 
-    /// `journal/bug-restored-founder-forks-the-cluster.md` shows that no node can prevent this.
+    /// `journal/bugs/restored-founder-forks-the-cluster.md` shows that no node can prevent this.
     #[test]
     #[should_panic(expected = "a batch was lost")]
     fn known_bug_a_founder_that_is_restored_without_a_trace_forks_the_cluster() {

@@ -2,6 +2,7 @@
 //! that they give print what they say.
 
 mod commands;
+mod index;
 mod links;
 mod wrapping;
 
@@ -10,15 +11,18 @@ use std::path::PathBuf;
 
 use crate::command::{Outcome, root};
 
+const FOLDERS: [&str; 8] =
+    [".", "checker", "deploy", "docs", "docs/plots", "journal", "journal/bugs", "reproductions"];
+
 pub fn check() -> Outcome {
     check_pages()?;
     commands::check()
 }
 
-/// Wraps every page, and then reports any broken links.
+/// Wraps every page and writes the journal's indexes, and then reports any broken links.
 pub fn wrap() -> Outcome {
     for (path, page) in pages()? {
-        let wrapped = wrapping::wrap(&page);
+        let wrapped = wrapping::wrap(&index::refreshed(&path, &page)?);
         if wrapped != page {
             fs::write(&path, wrapped).map_err(|error| format!("{}: {error}", path.display()))?;
         }
@@ -33,6 +37,9 @@ fn check_pages() -> Outcome {
         if wrapping::wrap(&page) != page {
             faults.push(format!("{name} has lines that are too long; run `cargo xtask wrap`"));
         }
+        if index::refreshed(&path, &page)? != page {
+            faults.push(format!("{name} does not list today's entries; run `cargo xtask wrap`"));
+        }
         let broken = links::broken(&path, &page);
         faults.extend(broken.iter().map(|link| format!("{name} has a broken link to {link}")));
     }
@@ -42,7 +49,7 @@ fn check_pages() -> Outcome {
 /// The path and the text of each Markdown page.
 fn pages() -> Outcome<Vec<(PathBuf, String)>> {
     let mut pages = Vec::new();
-    for folder in [".", "checker", "deploy", "docs", "docs/plots", "journal", "reproductions"] {
+    for folder in FOLDERS {
         let files = fs::read_dir(root().join(folder)).into_iter().flatten().flatten();
         for path in files.map(|file| file.path()) {
             if path.extension().is_some_and(|extension| extension == "md") {

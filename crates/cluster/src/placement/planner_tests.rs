@@ -169,7 +169,7 @@ fn the_choice_among_a_thousand_nodes_takes_less_than_a_tick_of_the_leader() {
     assert!((0..20).map(time).any(|it| it.as_millis() < 50));
 }
 
-/// See `journal/bug-greedy-choice-misses-the-sound-majority.md`.
+/// See `journal/bugs/greedy-choice-misses-the-sound-majority.md`.
 #[test]
 #[should_panic(expected = "workers stay on poor links")]
 fn known_bug_the_search_for_a_sound_majority_among_hundreds_of_nodes_can_be_given_up() {

@@ -240,7 +240,7 @@ fn a_node_that_the_majority_needs_takes_no_detour_through_one_whose_disk_hangs()
     }
 }
 
-/// `journal/bug-node-with-no-sound-detour-serves-nothing.md` has the reasons for this and the next two.
+/// `journal/bugs/node-with-no-sound-detour-serves-nothing.md` has the reasons for this and the next two.
 #[test]
 #[should_panic(expected = "it did not serve")]
 fn known_bug_a_node_that_reaches_the_leader_only_through_two_others_serves_nothing() {

@@ -169,7 +169,7 @@ fn a_handover_that_a_resume_has_overtaken_is_refused_and_may_be_asked_for_again(
     ask(&mut world, JOB_CHANGE).unwrap();
 }
 
-/// See `journal/bug-interrupted-resume-undoes-a-later-handover.md`.
+/// See `journal/bugs/interrupted-resume-undoes-a-later-handover.md`.
 #[test]
 #[should_panic(expected = "the later handover was called off")]
 fn known_bug_a_resume_whose_command_vanishes_unseen_calls_off_a_later_handover() {

@@ -228,7 +228,7 @@ fn a_node_with_a_hung_disk_is_no_reason_to_replace_a_leader_over_a_poor_link() {
     assert_eq!(cost_of_a_poor_link_beside_a_hung_disk(0), (0, 0));
 }
 
-/// See `journal/bug-lossy-links-cost-a-needless-election-or-generation.md`. It stops at the first seed
+/// See `journal/bugs/lossy-links-cost-a-needless-election-or-generation.md`. It stops at the first seed
 /// to show that.
 #[test]
 #[should_panic(expected = "needless generations and terms")]
@@ -445,7 +445,7 @@ fn a_dead_node_is_not_the_lossy_one_that_rules_out_queues() {
     assert_eq!(world.members(nodes[0]).len(), 4);
 }
 
-/// See `journal/bug-one-replica-runs-though-all-nodes-are-ready.md`.
+/// See `journal/bugs/one-replica-runs-though-all-nodes-are-ready.md`.
 #[test]
 #[should_panic(expected = "the loss of one follower stalled an epoch")]
 fn known_bug_soon_after_a_lossy_node_is_mended_only_one_replica_runs() {

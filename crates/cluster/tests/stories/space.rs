@@ -604,7 +604,7 @@ fn a_checkpoint_that_did_not_fit_while_links_were_cut_is_repeated_once_they_are_
     world.run_until(|world| world.node(0).admission().is_ok());
 }
 
-/// See `journal/bug-recovery-on-slow-and-full-disks-is-late.md`. The limit is the simulator's.
+/// See `journal/bugs/recovery-on-slow-and-full-disks-is-late.md`. The limit is the simulator's.
 #[test]
 #[should_panic(expected = "the epochs ahead took")]
 fn known_bug_recovery_on_slow_and_full_disks_is_late_if_a_producer_has_run_ahead() {
@@ -1214,7 +1214,7 @@ fn a_halted_job_does_not_hold_up_a_resize_whose_copies_need_the_room_of_its_chec
     }
 }
 
-/// See `journal/bug-resize-and-checkpoint-stall-on-full-disks.md`. Each disk has room for the 2 MiB of
+/// See `journal/bugs/resize-and-checkpoint-stall-on-full-disks.md`. Each disk has room for the 2 MiB of
 /// state twice over.
 #[test]
 #[should_panic(expected = "input was still refused")]

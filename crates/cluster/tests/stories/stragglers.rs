@@ -118,7 +118,7 @@ fn stragglers_that_are_not_relieved_make_epochs_late_and_nothing_worse() {
     world.finish_epochs(leader, 1);
 }
 
-/// Five nodes share ten workers. `journal/bug-frozen-workers-stall-every-epoch.md` has the reasons.
+/// Five nodes share ten workers. `journal/bugs/frozen-workers-stall-every-epoch.md` has the reasons.
 #[test]
 #[should_panic(expected = "one node's frozen workers stalled the epoch")]
 fn known_bug_frozen_workers_on_a_node_that_has_under_three_stall_every_epoch() {

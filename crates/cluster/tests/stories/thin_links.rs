@@ -1,5 +1,5 @@
 //! A large epoch, while one member receives far more slowly than the rest.
-//! See `journal/bug-thin-link-holds-up-a-large-epoch.md`.
+//! See `journal/bugs/thin-link-holds-up-a-large-epoch.md`.
 
 use std::time::Duration;
 

@@ -40,7 +40,7 @@ fn a_copy_waits_for_the_only_node_that_knows_better_however_long_and_says_so() {
     assert!(!world.machines[victim].disk.log.contains_key(&LogKey::COPIED));
 }
 
-/// `journal/bug-old-disk-votes-while-leader-is-paused.md` shows that no node can prevent this.
+/// `journal/bugs/old-disk-votes-while-leader-is-paused.md` shows that no node can prevent this.
 #[test]
 #[should_panic(expected = "the batch is lost")]
 fn known_bug_a_disk_that_goes_back_without_a_trace_votes_while_every_witness_is_away() {

@@ -367,7 +367,7 @@ fn two_resumed_nodes_get_no_false_entry_elected_while_its_keeper_restarts() {
     }
 }
 
-/// `journal/bug-two-resumed-nodes-elect-a-false-entry.md` shows that no node can prevent this.
+/// `journal/bugs/two-resumed-nodes-elect-a-false-entry.md` shows that no node can prevent this.
 #[test]
 #[should_panic(expected = "the close was lost")]
 fn known_bug_two_resumed_nodes_get_a_false_entry_elected_while_its_keeper_is_cut_off() {

@@ -230,7 +230,7 @@ fn but_it_is_exposed_if_it_hears_of_nobody_that_has_applied_the_growth() {
     assert!((0..20).filter(is_exposed).count() > 0);
 }
 
-/// `journal/bug-returning-node-quarantines-the-leader-and-stalls.md` says why neither may vote.
+/// `journal/bugs/returning-node-quarantines-the-leader-and-stalls.md` says why neither may vote.
 #[test]
 #[should_panic(expected = "too many disks are lost")]
 fn known_bug_a_lost_disk_and_a_node_that_missed_a_growth_are_two_lost_disks_of_three() {
@@ -342,7 +342,7 @@ fn followers_that_cannot_tell_which_history_is_true_keep_both_and_say_so() {
     }
 }
 
-/// `journal/bug-resumed-leader-acknowledges-two-histories.md` shows that no node can prevent this.
+/// `journal/bugs/resumed-leader-acknowledges-two-histories.md` shows that no node can prevent this.
 #[test]
 #[should_panic(expected = "a batch is lost")]
 fn known_bug_a_resumed_leader_and_a_thawed_follower_acknowledge_a_second_history() {

@@ -128,7 +128,7 @@ fn a_job_change_that_closes_the_open_epoch_leaves_an_idle_cluster_answering_look
     wait_until("no more is closed", || site.status()["open_epoch"] == 2);
 }
 
-/// `journal/bug-idle-cluster-answers-no-look-up-after-a-job-change.md` says why there is none to give.
+/// `journal/bugs/idle-cluster-answers-no-look-up-after-a-job-change.md` says why there is none to give.
 #[test]
 #[should_panic(expected = "only a close would end this")]
 fn known_bug_after_a_job_change_an_idle_cluster_answers_no_look_up_of_the_latest_epoch() {
@@ -270,7 +270,7 @@ fn nor_does_it_if_all_that_was_deleted_is_batches() {
     assert_eq!(site.digests(4), expected);
 }
 
-/// `journal/bug-upgrade-changes-a-look-up.md` says why no trial can prevent this.
+/// `journal/bugs/upgrade-changes-a-look-up.md` says why no trial can prevent this.
 #[test]
 #[should_panic(expected = "one epoch has two answers")]
 fn known_bug_a_false_upgrade_that_gives_the_same_digests_changes_a_look_up() {

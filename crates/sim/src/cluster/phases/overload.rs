@@ -168,7 +168,7 @@ mod tests {
     use crate::cluster::scenario::FaultKind;
     use crate::cluster::{Arguments, Overrides, run};
 
-    /// See `journal/bug-queues-on-the-grid-outgrow-their-bound.md`, for the next test too.
+    /// See `journal/bugs/queues-on-the-grid-outgrow-their-bound.md`, for the next test too.
     #[test]
     fn on_the_grid_no_machine_queues_more_than_its_bound() {
         crash_machines_under_uneven_caps(true);

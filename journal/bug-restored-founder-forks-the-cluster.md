@@ -1,47 +1,0 @@
-# One machine, restored with its old `cluster.toml`, forks the cluster
-
-**Partly fixed.** What is left takes a restore without a trace *and* a client that never heard of the growth.
-
-**How it showed.** A cluster of one grew to three. Its first machine was put back from an earlier backup while cut off,
-took itself for the whole cluster, acknowledged a batch, and announced an epoch with another digest.
-
-**The cause.** The only guard was `committed` in `cluster.toml`, which the backup had put back too.
-
-**The fix** has two parts, either of which is enough.
-
-- [A copied folder has no vote](bug-old-disk-votes-while-leader-is-paused.md), even if it remembers a cluster of one, or
-  reaches every node that it remembers. No growth is restricted.
-- Every reply has the membership's version in `Tidewater-Membership`, and both clients send back the highest that they
-  have seen. A node that is behind it answers `503`, to reads too. It does no more, since it may only be lagging, and
-  since a client's word must not be able to stop a node.
-
-**The tests.** `copies_from_before_a_growth_…` in the ledger's stories; `a_cluster_of_one_grows_…` on processes, which
-takes the three guards away one by one; `test_python_membership.py`. In the simulator, a machine restored with its
-configuration is now an ordinary fault, and the planted bug `copy-votes` shows that the fault can bite.
-
-**What it cost.** One header each way. Just after a change of nodes, a lagging node may send a client to another.
-
-**What we tried,** on paper: allowing no growth that leaves a majority of some earlier cluster as a minority of this
-one. To grow from one to three, `add-node` would then have to retire the first node, and add its machine again under a
-new id. That renames the problem. The backup brings back the old id with the rest, at the address that clients use, and
-serves as before. It would also make every growth copy the data twice.
-
-## What is left cannot be fixed
-
-Assume that (1) a restore leaves everything that the machine can read as it once was; (2) neither the client nor an
-outside service tells it anything newer; (3) a cluster serves again after a restart, with no operator; and (4) it may
-grow to where a majority of its earlier nodes is a minority.
-
-In one run, those machines are switched off at time *t*, and on again later, while the rest stay down. In another, the
-cluster grows after *t* and takes input, and those machines are then put back to *t* and cut off. By (1) and (2) they
-see the same in both. By (3) they acknowledge the client's batch in the first, so they do in the second, where the
-majority never gets it. The test is `known_bug_a_founder_that_is_restored_without_a_trace_forks_the_cluster`.
-
-Assumption (2) is stronger than it need be for our own tools. The connector writes the version into its progress as soon
-as it hears of it, at the cost of a round: `test_a_restarted_connector_feeds_no_nodes_from_before_…`.
-
-The console now keeps the version for as long as its tab is open: `test_it_believes_no_node_that_has_gone_back_…`.
-`replay` and the other commands have nowhere to keep it, so each first asks every node that it was given, and goes by
-the highest: `a_command_passes_over_a_node_that_is_restored_from_before_a_change_of_nodes`. That costs a request to each
-node, and up to a second if one is silent. A command that reaches only the restored machine is still the client of the
-proof.

@@ -1,50 +1,0 @@
-# A state that grows faster than its input outgrows the disks, with no warning
-
-**Partly fixed.**
-
-A graph that grew in small, closed epochs was taken until its next checkpoint, of 11.4 MB, no longer fitted in 7.8 MB.
-Input was then refused until the disks grew. Nothing is lost. But `status` advised a close, which does not help, and did
-not warn that no checkpoint fits. The workers started afresh every 21 s to try again, and a node whose disk was replaced
-by one of the same size never became ready.
-
-**Cause.** The room that is kept, and the warning, both go by the last checkpoint and the input since. A job may make
-more state than that, and a checkpoint that failed for want of room taught the leader nothing.
-
-**Fix.** The leader notes how much room a failed checkpoint had. Until there is a quarter more:
-
-- `status` warns without a break, and producers are told that a close will not help and that the disks must grow;
-- the workers start afresh after 15 s, and then after four times as long each time, up to an hour, but sooner if there
-  is [a little more room, which lasts](bug-room-that-swings-restarts-the-workers.md);
-- if a majority of the disks are whole, batches are rebuilt into the room that another keeps, until it is as full as
-  those that would make a majority with it.
-
-Closed epochs are announced and look-ups answered all the while. With more room, the next attempt comes within 8 s.
-
-**Two flaws of that fix.** At first a disk was rebuilt until it was as full as any majority, which might include itself.
-One checkpoint that failed for a passing reason then had a small disk follow its own room down to nothing, and a bare
-majority refused input for good. And room that grew by under a sixteenth went unused for up to an hour, though it was
-enough. The tests are `a_checkpoint_that_fails_for_a_passing_reason_does_not_cost_a_small_disk_its_reserve` and
-`a_checkpoint_that_only_just_did_not_fit_is_repeated_once_there_is_a_little_more_room`.
-
-At first any room beyond the last attempt's brought the next. A file of 4 KiB that came and went then had the workers
-start afresh 31 times in ten minutes, and look-ups wait for each replay. The test is
-`room_that_only_wavers_does_not_have_the_workers_start_afresh_without_end`.
-
-**Test.** `a_cluster_whose_state_has_outgrown_the_disks_says_so_and_rests_until_they_grow`,
-`a_checkpoint_that_did_not_fit_is_repeated_as_soon_as_there_is_more_room` and
-`a_disk_is_rebuilt_though_no_checkpoint_fits_on_any`. For what is open,
-`known_bug_a_state_that_grows_faster_than_its_input_outgrows_the_disks` and
-`known_bug_a_disk_is_not_rebuilt_while_no_checkpoint_fits_and_no_majority_is_whole`.
-
-**Cost.** The leader's news has a new reason to refuse input, and a heartbeat says whether its node is whole. Where no
-other majority is whole, as with two nodes, a replaced disk still waits for the disks to grow. A checkpoint that fails
-twice for a passing reason, while input waits and no epoch closes, is repeated after a minute, and not after 15 s. A new
-leader learns afresh, so it warns only after an attempt of its own.
-
-**Still open.** Input stays refused until the disks grow. Assume that acknowledged input is never
-lost, and that the job's state cannot be compressed. Some disks must then hold that state, or the input that makes it,
-and a job can make either as large as it likes. In the test they are 20 and 10 MiB, and each disk has 6. The limit is
-half of the room and not all of it, because the last checkpoint may be deleted only once the next is whole. So nothing
-can remove the limit, but this shows nothing about a state that takes between half of the room and all of it.
-
-**Not tried.** Incremental checkpoints, which would keep the chunks that have not changed, could move the limit.

@@ -1,0 +1,224 @@
+# Bugs
+
+Each bug has one entry: how it showed, its cause, its fix, its test and what it cost.
+[cost-of-the-fixes](../cost-of-the-fixes.md) adds up the costs, and [worst-recovery](../worst-recovery.md) times two
+faults at their worst moments. What is not wholly fixed, unless it is only in a test, is among the
+[known issues](../../docs/known-issues.md).
+
+<!-- `cargo xtask wrap` writes the rest of this page. -->
+
+## Open
+
+| Entry | In short |
+|---|---|
+| [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
+| [frozen-workers-stall-every-epoch](frozen-workers-stall-every-epoch.md) | Frozen workers, on a node that has under three, stall every epoch |
+| [interrupted-resume-undoes-a-later-handover](interrupted-resume-undoes-a-later-handover.md) | An interrupted `resume` undid a later handover |
+| [links-too-slow-for-heartbeats](links-too-slow-for-heartbeats.md) | Links that are too slow for heartbeats cause elections and generations |
+| [quota-leaves-no-room-for-a-checkpoint](quota-leaves-no-room-for-a-checkpoint.md) | Under a quota, input takes the room for a checkpoint, and is then refused for good |
+| [recovery-is-late-on-a-busy-machine](recovery-is-late-on-a-busy-machine.md) | Recovery from restarts in every checkpoint is late on a busy machine |
+| [recovery-on-slow-and-full-disks-is-late](recovery-on-slow-and-full-disks-is-late.md) | On slow and full disks, recovery is late if a producer has run ahead |
+| [thin-link-holds-up-a-large-epoch](thin-link-holds-up-a-large-epoch.md) | A member on a thin link holds up a large epoch |
+| [two-nodes-had-no-majority-without-a-fault](two-nodes-had-no-majority-without-a-fault.md) | A new cluster of two nodes had no majority for two minutes, with no fault |
+| [upgrade-changes-a-look-up](upgrade-changes-a-look-up.md) | A false upgrade that gives the same digests changes the answer to a look-up |
+
+## Partly fixed
+
+| Entry | In short |
+|---|---|
+| [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
+| [congestion-passes-for-a-lossy-node](congestion-passes-for-a-lossy-node.md) | Congestion passes for a lossy node |
+| [failure-after-a-load-in-several-epochs](failure-after-a-load-in-several-epochs.md) | A load in several epochs is repeated by a much later failure |
+| [form-with-a-stale-file-makes-a-second-cluster](form-with-a-stale-file-makes-a-second-cluster.md) | `form` with a stale file made a second cluster, which acknowledged input |
+| [greedy-choice-misses-the-sound-majority](greedy-choice-misses-the-sound-majority.md) | A greedy choice misses the sound majority, and leaves workers on lossy links |
+| [idle-cluster-answers-no-look-up-after-a-job-change](idle-cluster-answers-no-look-up-after-a-job-change.md) | After a job change, an idle cluster answers no look-up of the latest epoch |
+| [lossy-links-cost-a-needless-election-or-generation](lossy-links-cost-a-needless-election-or-generation.md) | Lossy links cost a needless election or generation |
+| [node-cut-off-from-the-leader-serves-nothing](node-cut-off-from-the-leader-serves-nothing.md) | A node that was cut off from the leader alone served nothing |
+| [node-with-no-sound-detour-serves-nothing](node-with-no-sound-detour-serves-nothing.md) | A node with no sound detour to the leader serves nothing |
+| [old-disk-votes-while-leader-is-paused](old-disk-votes-while-leader-is-paused.md) | An old disk votes after 2 s, and an acknowledged batch is gone |
+| [one-replica-runs-though-all-nodes-are-ready](one-replica-runs-though-all-nodes-are-ready.md) | Only one replica runs, though every node is ready |
+| [open-epoch-outgrows-tight-disks](open-epoch-outgrows-tight-disks.md) | An open epoch that takes half of the disks, with the last checkpoint, never completes |
+| [repair-never-ends-under-load](repair-never-ends-under-load.md) | A node's repair never ended under load |
+| [replay-hangs-when-one-part-ends-early](replay-hangs-when-one-part-ends-early.md) | `replay --part` hung if one part's rows ended early |
+| [resize-and-checkpoint-stall-on-full-disks](resize-and-checkpoint-stall-on-full-disks.md) | A resize at a bare majority, on nearly full disks, holds up input |
+| [restored-founder-forks-the-cluster](restored-founder-forks-the-cluster.md) | One machine, restored with its old `cluster.toml`, forks the cluster |
+| [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
+| [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |
+| [slow-counters-leave-no-majority](slow-counters-leave-no-majority.md) | A cluster had no majority while the kernel's counters were slow to read |
+| [slow-save-lets-input-pile-up](slow-save-lets-input-pile-up.md) | Input that goes on during a slow save piles up, and the next wait is for all of it |
+| [sound-node-is-unready-with-a-long-election-timeout](sound-node-is-unready-with-a-long-election-timeout.md) | With a long `election_timeout`, one node's crash makes a sound node unready |
+| [stack-overflow-kills-the-nodes-at-every-replay](stack-overflow-kills-the-nodes-at-every-replay.md) | A job that overflows its stack kills the nodes at every replay |
+| [state-outgrows-the-disks-unannounced](state-outgrows-the-disks-unannounced.md) | A state that grows faster than its input outgrows the disks, with no warning |
+| [tests-can-pass-without-testing](tests-can-pass-without-testing.md) | Three tests could pass without reaching their case |
+| [two-resumed-nodes-elect-a-false-entry](two-resumed-nodes-elect-a-false-entry.md) | Two resumed nodes got a false entry elected |
+| [write-during-an-append-passes-for-our-own](write-during-an-append-passes-for-our-own.md) | Another program's write, during an append of fragments, passed for the node's own |
+
+## Fixed
+
+| Entry | In short |
+|---|---|
+| [abandoned-reads-exhaust-memory](abandoned-reads-exhaust-memory.md) | Readers who hang up take a node past its memory budget |
+| [acknowledged-chain-kills-nodes-for-memory-at-every-replay](acknowledged-chain-kills-nodes-for-memory-at-every-replay.md) | A graph that is loaded until refused, in an epoch after 0, kills the nodes for memory at every replay |
+| [add-node-drops-a-node-from-the-file](add-node-drops-a-node-from-the-file.md) | Two `add-node`s at once dropped a node from `cluster.toml` |
+| [add-node-picks-an-id-that-is-used-up](add-node-picks-an-id-that-is-used-up.md) | After an addition was cut short and called off, every `add-node` was refused |
+| [adding-nodes-deletes-the-last-readable-copy](adding-nodes-deletes-the-last-readable-copy.md) | Adding nodes deleted the last readable copy |
+| [backfill-on-the-grid-is-refused-for-long](backfill-on-the-grid-is-refused-for-long.md) | On the grid, a bare majority refuses the end of a backfill for over 30 s |
+| [backfill-on-the-grid-sends-too-much](backfill-on-the-grid-sends-too-much.md) | On the grid, a backfill sends more than its budget |
+| [backlog-is-gone-one-epoch-early](backlog-is-gone-one-epoch-early.md) | A backlog's look-ups are gone one epoch early |
+| [callers-without-a-token-stop-all-input](callers-without-a-token-stop-all-input.md) | A caller with no token has the whole cluster refuse input |
+| [check-succeeds-on-a-wrong-digest-in-a-pipe](check-succeeds-on-a-wrong-digest-in-a-pipe.md) | `check --json FILE | head -1` succeeded on a wrong digest |
+| [checkpoint-is-given-up-before-its-input-is-read](checkpoint-is-given-up-before-its-input-is-read.md) | A job change gave up a checkpoint before it knew that its input could be read |
+| [checkpoint-that-input-waits-for-is-late](checkpoint-that-input-waits-for-is-late.md) | On full disks, the checkpoint that input waits for is itself kept waiting |
+| [client-sends-token-in-the-clear](client-sends-token-in-the-clear.md) | A token without `--ca` was sent in the clear |
+| [cluster-of-one-keeps-a-lost-checkpoint](cluster-of-one-keeps-a-lost-checkpoint.md) | A cluster of one never read the input of the checkpoint that it kept |
+| [configuration-is-never-synced](configuration-is-never-synced.md) | The configuration, keys and `salvage.json` are never synced |
+| [copies-for-a-resize-fill-the-disks](copies-for-a-resize-fill-the-disks.md) | The copies for a change of nodes fill the disks, and then nothing can free them |
+| [csv-text-swallows-rows-and-loses-spaces](csv-text-swallows-rows-and-loses-spaces.md) | Text in CSV swallowed later rows, and lost its spaces |
+| [cut-off-feed-passes-for-complete](cut-off-feed-passes-for-complete.md) | A feed that was cut off passed for complete |
+| [data-folders-are-readable-by-all-users](data-folders-are-readable-by-all-users.md) | Every user of a machine can read a node's data folder |
+| [device-that-drops-out-at-a-start-costs-its-log](device-that-drops-out-at-a-start-costs-its-log.md) | A device that dropped out for a moment at a start cost its node the log |
+| [differing-digests-contradict-an-announcement](differing-digests-contradict-an-announcement.md) | After two digests differ, the cluster contradicts itself |
+| [each-leader-waits-for-a-checkpoint-that-cannot-fit](each-leader-waits-for-a-checkpoint-that-cannot-fit.md) | Each leader in turn waits for a checkpoint that cannot fit |
+| [each-recovery-is-longer-than-the-last](each-recovery-is-longer-than-the-last.md) | Faults that land in checkpoints make each recovery longer than the last |
+| [each-replica-lacks-a-lost-batch](each-replica-lacks-a-lost-batch.md) | Each replica lacked a lost batch, and the later was not saved |
+| [epoch-never-ends-after-one-large-step](epoch-never-ends-after-one-large-step.md) | An epoch never ended after one large step |
+| [every-pod-can-read-every-key](every-pod-can-read-every-key.md) | On Kubernetes, every pod could read every node's key |
+| [fault-makes-a-checkpoint-wait-for-a-close-again](fault-makes-a-checkpoint-wait-for-a-close-again.md) | On full disks, a fault makes the checkpoint wait for a close all over again |
+| [fetched-false-entries-leave-no-leader](fetched-false-entries-leave-no-leader.md) | False entries that were fetched left no leader |
+| [fetched-log-has-no-bound](fetched-log-has-no-bound.md) | A fetched log came in one message of any size |
+| [field-after-a-fragment-corrupts-it](field-after-a-fragment-corrupts-it.md) | A field after the fragment corrupted every fragment that was sent to a peer |
+| [folder-overwritten-after-a-burst-votes](folder-overwritten-after-a-burst-votes.md) | A folder that was overwritten in place after a burst of writes lost batches |
+| [follower-far-behind-catches-up-slowly](follower-far-behind-catches-up-slowly.md) | A follower that was far behind caught up at two entries a sync |
+| [fragment-of-a-lost-cluster-is-read-as-wrong-bytes](fragment-of-a-lost-cluster-is-read-as-wrong-bytes.md) | After a salvage, a fragment of the lost cluster was read as wrong bytes |
+| [honest-force-contradicts-an-announcement](honest-force-contradicts-an-announcement.md) | `--force` contradicts an announcement, even when the operator's word is true |
+| [hung-checkpoint-writes-stop-checkpoints-unseen](hung-checkpoint-writes-stop-checkpoints-unseen.md) | Hung checkpoint writes stopped all checkpoints, unseen |
+| [interrupted-handover-outlasts-resume](interrupted-handover-outlasts-resume.md) | An interrupted handover went on after `resume` |
+| [job-change-ends-the-last-copy](job-change-ends-the-last-copy.md) | A job change ended the workers that held the last copy |
+| [job-change-restarts-without-rest-on-full-disks](job-change-restarts-without-rest-on-full-disks.md) | A job change whose checkpoint does not fit restarts the workers without rest |
+| [job-change-waits-for-a-broken-replica](job-change-waits-for-a-broken-replica.md) | A job change waited for good for a broken replica |
+| [job-that-cannot-be-saved-restarts-for-ever](job-that-cannot-be-saved-restarts-for-ever.md) | A job that panics while being saved restarts for ever, and `status` says nothing |
+| [job-that-fails-in-a-replay-cannot-be-replaced](job-that-fails-in-a-replay-cannot-be-replaced.md) | A job that fails while replaying an announced epoch never halts, and cannot be replaced |
+| [kafka-cannot-tell-whose-forgotten-batch-it-is](kafka-cannot-tell-whose-forgotten-batch-it-is.md) | The Kafka connector could not tell whose rows a forgotten batch held |
+| [kafka-connectors-block-each-other](kafka-connectors-block-each-other.md) | Three Kafka connectors starved one another |
+| [kafka-decompresses-a-whole-fetch](kafka-decompresses-a-whole-fetch.md) | A backlog that compressed well took the Kafka connector a thousand times its size in memory |
+| [kafka-doubles-records-after-salvage](kafka-doubles-records-after-salvage.md) | After a salvage, the Kafka connector's own advice doubled every record |
+| [kafka-drops-records-from-new-brokers](kafka-drops-records-from-new-brokers.md) | The Kafka connector dropped records from new brokers that had the same topic name |
+| [kafka-hangs-on-silent-connection](kafka-hangs-on-silent-connection.md) | The Kafka connector waited for ever on a silent broker |
+| [kafka-loses-records-after-broker-power-loss](kafka-loses-records-after-broker-power-loss.md) | After a broker's power cut, the Kafka connector dropped new records in silence |
+| [kafka-misses-restore-from-copy](kafka-misses-restore-from-copy.md) | The Kafka connector carried on over a cluster that was restored from a copy |
+| [kafka-skips-expired-records-of-new-partition](kafka-skips-expired-records-of-new-partition.md) | The Kafka connector skipped the expired records of a new partition |
+| [kafka-skips-records-of-recreated-topic](kafka-skips-records-of-recreated-topic.md) | The Kafka connector skipped the first records of a topic that was made again |
+| [kafka-skips-records-that-replace-lost-ones-and-expire](kafka-skips-records-that-replace-lost-ones-and-expire.md) | The Kafka connector skipped records that replaced lost ones and then expired |
+| [kafka-stops-for-good-at-an-unusual-framing](kafka-stops-for-good-at-an-unusual-framing.md) | Valid gzip and Snappy records stopped the Kafka connector at every start |
+| [kafka-stops-for-good-at-null-header](kafka-stops-for-good-at-null-header.md) | One valid record with a null header stopped the Kafka connector at every start |
+| [kafka-takes-a-replaced-leader-for-lost-records](kafka-takes-a-replaced-leader-for-lost-records.md) | The Kafka connector took a replaced leader for a loss of records |
+| [kept-checkpoint-is-dropped](kept-checkpoint-is-dropped.md) | A salvage, or a failing job, dropped the checkpoint that held the last copy |
+| [kill-during-the-first-start-raises-an-alarm](kill-during-the-first-start-raises-an-alarm.md) | A kill during a node's very first start raised an alarm about a quarantined copy |
+| [large-batches-kill-the-nodes-at-every-replay](large-batches-kill-the-nodes-at-every-replay.md) | Three large batches, sent at once, kill the nodes for memory at every replay |
+| [large-feed-cannot-be-read](large-feed-cannot-be-read.md) | The feed of a large epoch could not be read on another node |
+| [late-give-up-loses-every-feed](late-give-up-loses-every-feed.md) | Giving up an epoch a moment too late loses every earlier feed |
+| [late-heartbeats-depose-a-sound-leader](late-heartbeats-depose-a-sound-leader.md) | Late heartbeats from two lossy nodes deposed a sound leader |
+| [later-epochs-starve-the-open-one](later-epochs-starve-the-open-one.md) | A producer that runs ahead starves the open epoch for good |
+| [leader-out-of-reach-of-the-sound-holders](leader-out-of-reach-of-the-sound-holders.md) | An epoch stalls for good under a leader that cannot reach the holders of a batch |
+| [leaked-key-cannot-be-replaced-after-resize](leaked-key-cannot-be-replaced-after-resize.md) | A leaked key cannot be replaced once a node has been added |
+| [look-up-of-latest-epoch-is-gone](look-up-of-latest-epoch-is-gone.md) | A look-up that names no epoch gets a final `410` |
+| [look-ups-that-timed-out-keep-input-stalled](look-ups-that-timed-out-keep-input-stalled.md) | A burst of look-ups stops all input, long after the last has timed out |
+| [lossy-link-stalls-the-cluster](lossy-link-stalls-the-cluster.md) | One link that was lossy, or kept resetting, stalled the cluster |
+| [lossy-minority-on-the-grid-recovers-late](lossy-minority-on-the-grid-recovers-late.md) | On the grid, recovery from a lossy minority of nearly half could take over 30 s |
+| [lossy-minority-stalls-every-epoch](lossy-minority-stalls-every-epoch.md) | Two nodes of five that lost packets stopped all announcements |
+| [lossy-node-that-is-leaving-keeps-its-workers](lossy-node-that-is-leaving-keeps-its-workers.md) | A lossy node that is being removed keeps its workers |
+| [many-cores-make-a-small-node-refuse-input](many-cores-make-a-small-node-refuse-input.md) | Many cores make a small node refuse input that fits |
+| [mark-on-a-linked-log-damages-it](mark-on-a-linked-log-damages-it.md) | The mark on a linked log could damage it |
+| [mislaid-disks-that-are-put-back-count-as-lost](mislaid-disks-that-are-put-back-count-as-lost.md) | A majority's disks that were only mislaid counted as lost once they were put back |
+| [much-lost-input-hides-lost-chunks](much-lost-input-hides-lost-chunks.md) | Much lost input hid the loss of a checkpoint's chunks, and their return |
+| [new-leader-reads-before-an-entry-is-final](new-leader-reads-before-an-entry-is-final.md) | A new leader answered a read before an acknowledged entry was final there |
+| [new-node-crashes-on-another-nodes-fragments](new-node-crashes-on-another-nodes-fragments.md) | A new node crashed at every start on another node's fragments |
+| [no-election-with-longer-timeout](no-election-with-longer-timeout.md) | With a longer `election_timeout`, a connected majority never elected a leader |
+| [no-leader-after-death-while-growing](no-leader-after-death-while-growing.md) | No leader was elected after one death while the cluster grew |
+| [node-aborts-when-refused-a-thread](node-aborts-when-refused-a-thread.md) | A node aborted if the system refused it one more thread |
+| [node-of-old-cluster-makes-false-announcements](node-of-old-cluster-makes-false-announcements.md) | A surviving node of an old cluster made a new one announce the old one's epochs |
+| [one-hung-read-stalls-the-cluster](one-hung-read-stalls-the-cluster.md) | One hung read on one disk stopped all announcements |
+| [one-large-journal-stops-checkpoints-and-expels-a-node](one-large-journal-stops-checkpoints-and-expels-a-node.md) | One large journal stopped checkpoints, and a sound node was expelled |
+| [one-look-up-of-a-hub-stalls-every-epoch](one-look-up-of-a-hub-stalls-every-epoch.md) | One look-up of an account's links stops every announcement, if the ids of its far ends were chosen |
+| [one-node-on-a-timer-closes-manual-epochs](one-node-on-a-timer-closes-manual-epochs.md) | One node on a timer closes a manual cluster's epochs |
+| [paused-leader-vouches-for-stale-status](paused-leader-vouches-for-stale-status.md) | A paused and replaced leader vouches for a stale status |
+| [power-cut-undoes-a-folder-that-was-just-copied](power-cut-undoes-a-folder-that-was-just-copied.md) | A power cut undid a folder that had just been copied |
+| [probe-under-a-removed-id-stops-elections](probe-under-a-removed-id-stops-elections.md) | A probe from another cluster, under a removed id, could stop elections |
+| [python-cannot-list-a-large-ring](python-cannot-list-a-large-ring.md) | Python's `members()` could not list a ring of two million before its epoch was gone |
+| [python-cannot-read-a-long-field](python-cannot-read-a-long-field.md) | Python's `changes()` could not read a feed with a long field |
+| [python-cannot-resend-after-salvage](python-cannot-resend-after-salvage.md) | Python's default `send` showed no id, so its batches could not be sent again after a salvage |
+| [python-doubles-batch-after-410](python-doubles-batch-after-410.md) | Python sent a batch again under a new id after a `410`, and doubled it |
+| [python-errors-hang-a-pool-of-processes](python-errors-hang-a-pool-of-processes.md) | An `Unknown` or a `Rejected` hung a Python pool of processes |
+| [python-resend-after-unknown-goes-wrong](python-resend-after-unknown-goes-wrong.md) | Sending a batch again after `Unknown` misreported its fate |
+| [python-send-hangs-on-dead-connection](python-send-hangs-on-dead-connection.md) | `send` waited for hours on a dead connection, while its node was busy for others |
+| [queues-on-the-grid-outgrow-their-bound](queues-on-the-grid-outgrow-their-bound.md) | A machine's queues outgrow their bound |
+| [quota-defeats-the-ballast](quota-defeats-the-ballast.md) | A quota, or a lack of inodes, defeated the log's ballast |
+| [quota-stops-a-large-log](quota-stops-a-large-log.md) | At a quota, a large log could not take its next snapshot |
+| [read-ahead-keeps-whole-blobs](read-ahead-keeps-whole-blobs.md) | Small batches that were read ahead kept large blobs in memory |
+| [read-tries-every-dead-node-first](read-tries-every-dead-node-first.md) | After one lost fragment, a read tried every dead node before it asked again |
+| [refused-addition-leaves-a-key-that-is-believed](refused-addition-leaves-a-key-that-is-believed.md) | An `add-node` that was refused left a key which the cluster believed |
+| [refused-batches-hold-their-room](refused-batches-hold-their-room.md) | The fragments of refused batches keep a tight disk full for a minute |
+| [removal-stalls-under-a-leader-that-is-cut-off](removal-stalls-under-a-leader-that-is-cut-off.md) | A removal did not end while its leader was cut off from a node that stays |
+| [remove-node-changes-another-cluster](remove-node-changes-another-cluster.md) | `remove-node` removed a node of another cluster on the same ports |
+| [remove-node-waits-for-a-close](remove-node-waits-for-a-close.md) | `remove-node` waited for a close that never came |
+| [removed-key-can-exhaust-memory](removed-key-can-exhaust-memory.md) | A removed node's key could exhaust any node's memory |
+| [removed-node-can-still-forge-announcements](removed-node-can-still-forge-announcements.md) | A removed node's key could forge an announcement |
+| [removed-node-never-stops](removed-node-never-stops.md) | A removed node ran on for ever, saying that it had no majority |
+| [repair-fills-the-room-kept-for-a-checkpoint](repair-fills-the-room-kept-for-a-checkpoint.md) | Repair filled the room that was kept for a checkpoint |
+| [replay-cannot-resend-a-batch-that-a-salvage-lost](replay-cannot-resend-a-batch-that-a-salvage-lost.md) | `replay` could not send again a batch that a salvage had lost |
+| [replay-cannot-restart-after-300-epochs](replay-cannot-restart-after-300-epochs.md) | A `replay --part` producer could not be restarted after epoch 300 |
+| [requests-time-out-on-slow-disks](requests-time-out-on-slow-disks.md) | Requests timed out on slow disks, once entries had to be final |
+| [resize-drops-or-ignores-the-last-copy](resize-drops-or-ignores-the-last-copy.md) | A resize could not use the last copy of some data, and calling it off deleted that |
+| [restored-minority-halts-the-cluster](restored-minority-halts-the-cluster.md) | A forked minority halted the sound majority with "two digests differ" |
+| [resume-ends-the-last-copy](resume-ends-the-last-copy.md) | To call off a handover ended the workers that held the last copy |
+| [resumed-node-opens-a-connection-on-demand-without-proof](resumed-node-opens-a-connection-on-demand-without-proof.md) | A resumed node opened a connection on demand without a proof |
+| [resumed-node-takes-an-old-answer-from-a-relay](resumed-node-takes-an-old-answer-from-a-relay.md) | A resumed node took an old answer that had waited at a relay |
+| [returning-node-destroys-the-rescue-of-unreadable-data](returning-node-destroys-the-rescue-of-unreadable-data.md) | A returning node destroyed the last copy of unreadable data |
+| [returning-nodes-exhaust-the-leaders-memory](returning-nodes-exhaust-the-leaders-memory.md) | A returning minority exhausted the leader's memory |
+| [rival-entries-that-were-both-fetched-leave-no-leader](rival-entries-that-were-both-fetched-leave-no-leader.md) | A true and a false entry that were both fetched left no leader |
+| [room-that-swings-restarts-the-workers](room-that-swings-restarts-the-workers.md) | Room that swings restarts the workers without end |
+| [rot-in-a-log-is-found-late](rot-in-a-log-is-found-late.md) | Rot in a log could go unseen for over 10 s |
+| [rot-in-one-log-and-a-disk-replacement-end-the-cluster](rot-in-one-log-and-a-disk-replacement-end-the-cluster.md) | Rot in one log, and a disk replaced by the runbook, ended the cluster |
+| [salvage-drops-one-of-two-histories-unreported](salvage-drops-one-of-two-histories-unreported.md) | `salvage` picks one of two histories, and reports nothing missing |
+| [salvage-during-a-job-change-plans-a-false-checkpoint](salvage-during-a-job-change-plans-a-false-checkpoint.md) | A salvage during a job change could plan a checkpoint before epoch 0 |
+| [salvage-keeps-a-batch-that-was-refused](salvage-keeps-a-batch-that-was-refused.md) | A salvage kept a batch that was refused, so its rows could be in twice |
+| [salvage-keeps-an-unpinned-batch-that-was-refused](salvage-keeps-an-unpinned-batch-that-was-refused.md) | A salvage could keep an unpinned batch that the next leader refused |
+| [salvage-lets-an-upgrade-pass-untried](salvage-lets-an-upgrade-pass-untried.md) | A salvage during an upgrade's trial could let the new build pass untried |
+| [salvage-names-too-late-an-epoch-to-resend](salvage-names-too-late-an-epoch-to-resend.md) | `salvage` names too late an epoch to resend from |
+| [salvage-without-checkpoint-doubles-batches](salvage-without-checkpoint-doubles-batches.md) | After `salvage --without-checkpoint`, resending doubles batches |
+| [salvaged-cluster-refuses-its-missing-batches](salvaged-cluster-refuses-its-missing-batches.md) | A salvaged cluster refuses its missing batches after five minutes |
+| [salvaged-cluster-shuts-out-a-late-session](salvaged-cluster-shuts-out-a-late-session.md) | A salvaged cluster shut out a session that began long after the surviving log ends |
+| [salvaged-folder-delivered-twice-votes](salvaged-folder-delivered-twice-votes.md) | A salvaged folder that was copied to its node a second time voted as an old disk |
+| [same-id-with-other-rows-is-acknowledged](same-id-with-other-rows-is-acknowledged.md) | The same id with other, crafted rows is acknowledged |
+| [saver-gives-another-replica-a-head-start](saver-gives-another-replica-a-head-start.md) | On full disks, the replica that is to make room first waits 20 s for another |
+| [seal-overtakes-the-last-copy](seal-overtakes-the-last-copy.md) | A seal overtook a slow replica that held the last copy of a later batch |
+| [secret-follows-from-cluster-id](secret-follows-from-cluster-id.md) | The job's secret and the cluster's public id came from one seed |
+| [segment-that-cannot-be-opened-fails-every-start](segment-that-cannot-be-opened-fails-every-start.md) | A segment that could not be opened failed every start |
+| [shared-load-causes-an-election-or-a-generation](shared-load-causes-an-election-or-a-generation.md) | Shared load causes an election, or a new generation |
+| [shrink-to-two-leaves-a-batch-on-half-of-each-disk](shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) | After a shrink to two nodes, one lost disk lost an acknowledged batch |
+| [simulator-times-a-recovery-from-before-a-flawed-upgrade](simulator-times-a-recovery-from-before-a-flawed-upgrade.md) | The simulator timed a recovery from before a flawed upgrade took effect |
+| [slow-disks-stop-input-with-a-long-election-timeout](slow-disks-stop-input-with-a-long-election-timeout.md) | With a long `election_timeout`, slow disks stop all input |
+| [small-node-refuses-input-that-fits](small-node-refuses-input-that-fits.md) | A small node refuses input that would fit, with `429` for ever |
+| [split-votes-make-a-sound-node-unready](split-votes-make-a-sound-node-unready.md) | Split votes made a sound node unready |
+| [status-is-refused-while-proposals-pile-up](status-is-refused-while-proposals-pile-up.md) | `status` gets `503` while 4,096 requests wait for the log |
+| [stranger-hides-a-resumed-node](stranger-hides-a-resumed-node.md) | A node that is no member could hide that another was resumed |
+| [stuck-saver-blocks-the-last-copy](stuck-saver-blocks-the-last-copy.md) | A saver that cannot replay keeps another replica from saving the last copy |
+| [test-of-a-backlog-fails-on-slow-disks](test-of-a-backlog-fails-on-slow-disks.md) | The test of look-ups in a backlog fails on slow disks |
+| [test-of-a-kill-in-a-loop-is-flaky](test-of-a-kill-in-a-loop-is-flaky.md) | The test of a kill inside a loop could miss its case, or pass without it |
+| [test-of-a-stall-in-bench-is-flaky](test-of-a-stall-in-bench-is-flaky.md) | The test of how `bench` times a stall could stop the node too late |
+| [test-of-replacing-nodes-is-flaky](test-of-replacing-nodes-is-flaky.md) | The test of replacing every node gave an election only 3 s |
+| [test-of-stalled-uploads-is-flaky](test-of-stalled-uploads-is-flaky.md) | The test of unfinished uploads failed one run in 33 |
+| [tests-of-the-disk-find-their-folder-in-use](tests-of-the-disk-find-their-folder-in-use.md) | The disk's tests now and then found their own folder in use |
+| [tests-of-the-server-draw-the-same-port](tests-of-the-server-draw-the-same-port.md) | Two of the server's tests now and then drew the same port |
+| [tight-disks-stall-a-bare-majority](tight-disks-stall-a-bare-majority.md) | On tight disks, a bare majority refuses input for good though a checkpoint would fit |
+| [tight-disks-stall-an-epoch-for-good](tight-disks-stall-an-epoch-for-good.md) | On tight disks, input waits for a checkpoint, that for a close, and the close for that input |
+| [timer-epochs-pile-up-during-a-stall](timer-epochs-pile-up-during-a-stall.md) | Timer epochs pile up without bound during a stall |
+| [tiny-node-acknowledges-more-than-it-can-close](tiny-node-acknowledges-more-than-it-can-close.md) | A node of under 256 MiB acknowledges a first batch that takes it over its budget |
+| [two-full-disks-of-five-stop-checkpoints](two-full-disks-of-five-stop-checkpoints.md) | Two full disks of five stopped all checkpoints |
+| [unknown-cannot-be-settled-in-a-stall](unknown-cannot-be-settled-in-a-stall.md) | In a long stall, an unknown outcome can never be settled |
+| [unreadable-block-in-the-log-is-a-crash-loop](unreadable-block-in-the-log-is-a-crash-loop.md) | A bad sector in the log was a crash loop |
+| [unreadable-checkpoint-is-sealed](unreadable-checkpoint-is-sealed.md) | A checkpoint was sealed though its own chunks were unreadable |
+| [up-forms-an-empty-cluster-after-a-killed-salvage](up-forms-an-empty-cluster-after-a-killed-salvage.md) | `up` forms an empty cluster after a salvage that was killed |
+| [vouch-changes-a-folder-of-another-format](vouch-changes-a-folder-of-another-format.md) | `vouch` changed a data folder of another format |
+| [web-page-can-remove-nodes](web-page-can-remove-nodes.md) | A web page could read rings, close epochs and remove nodes |
+| [workers-return-to-a-lossy-minority](workers-return-to-a-lossy-minority.md) | Workers keep going back to a lossy minority, and recovery misses its 30 s |

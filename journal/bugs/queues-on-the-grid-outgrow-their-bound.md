@@ -1,0 +1,42 @@
+# A machine's queues outgrow their bound
+
+**Fixed.**
+
+**How it showed,** in the simulator only, and first with `--overload --sparse`, which keeps a small cluster to the grid
+of one of over 128. While caps differed and machines crashed, one had up to a third more queued than twice
+`max_pending_bytes`, on the grid and off it. Nothing was lost, and no answer was wrong.
+
+**The causes.** We listed what lay in the fullest machine's lanes.
+
+1. A group took batches until it had 1 MiB, whatever its coding. With a bare majority usable, each fragment is the whole
+   group, and every holder may be sent one beyond its window. That was nearly all of the bytes off the grid.
+2. On the grid, a relay held up to five copies of one fetched fragment. A control message whose receipt is late is sent
+   again by another way, and the holder answered every copy of a fetch.
+3. Probes [overtook their fragments](backfill-on-the-grid-sends-too-much.md) there.
+
+**The fix.** Once a group's coding is chosen, afresh too, it gives back the batches that would make its fragments large.
+So they come to at most a quarter of `max_pending_bytes`, unless it is one batch. A fetch carries the time at which it
+was asked, and a holder ignores a copy of any of its last 1,024.
+
+| Nine machines, small queues, 6 Mbit/s, a minute of crashes | Runs | Over the bound | The fullest |
+|---|--:|--:|--:|
+| Before, off the grid | 10 | 6 | 136% |
+| After | 17 | 0 | 49% |
+| Before, on the grid, stopped at the bound | 10 | 6 | |
+| With the third cause and the first mended | 17 | 1 | 116% |
+| With all three | 117 | 0 | 91% |
+
+**What failed.** Keeping fragments to a relay that the leader has lost sight of, but that still gives receipts, changed
+nothing in 69 runs (89% against 91%), and was taken out. So when a route really changes, what is still queued on the old
+one can be sent a second time.
+
+At first a batch that was given back took its group's time, which is that of the youngest. While no write could finish
+and batches kept coming, it was then made young again at every regrouping, and was still not refused after 23 s. It now
+keeps its own time and its place in the queue.
+
+**The tests** are `on_the_grid_no_machine_queues_more_than_its_bound` and `off_the_grid_…`, with 16 seeds each,
+`a_batch_that_its_group_gives_back_is_still_refused_in_time` and
+`a_fetch_that_arrives_several_times_is_answered_once`.
+
+**The cost.** A fetch has 8 more bytes, which changes the protocol. While few nodes are usable, or budgets are small,
+fewer batches share a blob, so the same input takes more packets and descriptors.
