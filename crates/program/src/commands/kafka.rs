@@ -1,70 +1,54 @@
-//! `tidewater kafka`: changes from a Kafka topic, exactly once, and announcements to another.
-//!
-//! ```text
-//! TOPIC ──▶ intake ──▶ cluster ──▶ publisher ──▶ TOPIC.announcements
-//!            │  ▲
-//!            │  └────▶ TOPIC.progress     which records make up each batch
-//!            └───────▶ TOPIC.rejected     records that are not changes
-//! ```
-//!
-//! The rule: skip nothing that is not proven to be applied, and send nothing under a new id that may
-//! have been. Three things must agree for that: the topic ([`source`]), the [`progress`] log and the
-//! cluster ([`batches`]). Any of them can lose data or be replaced, so each is checked against the
-//! others. Where they disagree the connector stops, and does so again at every start.
+//! `tidewater kafka`: the Kafka connector, feeding the links of the rings job.
 
-mod advice;
-mod batches;
-mod broker;
 mod change;
-mod connection;
-mod intake;
-mod progress;
-mod publisher;
-mod record;
-mod source;
-mod timings;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tidewater::Target;
+use tidewater::client::Batch;
+use tidewater_kafka::{Connector, Input, Rows};
+use tidewater_rings::LINKS;
+use tidewater_workload::Change;
 
-use self::broker::Brokers;
-use self::intake::Intake;
-use self::source::Place;
+use super::batch::{BATCH_ROWS, encode};
 
 #[derive(clap::Args)]
 pub struct Kafka {
-    /// Some of the Kafka cluster's brokers.
-    #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',', required = true)]
-    brokers: Vec<String>,
-    /// The topic of changes. A record is `{"from": "7", "to": "9", "delta": 1}`, or `7,9,1`.
-    #[arg(long)]
-    topic: String,
-    /// Starts the names of the connector's own three topics. By default, the name of --topic.
-    #[arg(long)]
-    name: Option<String>,
-    /// Your word that a partition lost none of the records that have expired before this offset.
-    #[arg(long, value_name = "PARTITION:OFFSET")]
-    nothing_lost_before: Vec<Place>,
+    #[command(flatten)]
+    connector: Connector,
     #[command(flatten)]
     target: Target,
 }
 
 impl Kafka {
-    /// Runs until something is wrong that waiting cannot mend. It is safe to kill at any moment.
     pub async fn run(self) -> Result<()> {
-        let (client, name) = (self.target.client()?, self.name.as_ref().unwrap_or(&self.topic));
-        client.status().await.context("cannot reach the Tidewater cluster")?;
-        let brokers = Brokers::connect(self.brokers).await?;
-        let mut intake =
-            Intake::open(&brokers, &client, &self.topic, name, &self.nothing_lost_before).await?;
-        let announcements = brokers.own_topic(&format!("{name}.announcements")).await?;
-        // Before any record is sent: the cluster may have taken back what was published.
-        let next = publisher::resume(&client, &announcements).await?;
-        intake.claim_cluster().await?;
-        eprintln!(
-            "reading changes from `{}`, and announcing to `{name}.announcements`",
-            self.topic
-        );
-        tokio::try_join!(intake.run(), publisher::run(&client, &announcements, next)).map(drop)
+        self.connector.run(&self.target.client()?, &Links).await
+    }
+}
+
+struct Links;
+
+struct Changes(Vec<Change>);
+
+impl Input for Links {
+    fn name(&self) -> &str {
+        LINKS
+    }
+
+    fn batch_rows(&self) -> usize {
+        BATCH_ROWS
+    }
+
+    fn rows(&self) -> Box<dyn Rows> {
+        Box::new(Changes(Vec::new()))
+    }
+}
+
+impl Rows for Changes {
+    fn push(&mut self, value: &[u8]) -> Result<()> {
+        change::parse(value).map(|change| self.0.push(change))
+    }
+
+    fn batch(&self) -> Result<Batch> {
+        encode(&self.0)
     }
 }

@@ -28,9 +28,9 @@ use kafka_protocol::protocol::Request;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::connection::{Connection, Line};
-use super::record::{self, Record};
-use super::timings::{
+use crate::connection::{Connection, Line};
+use crate::record::{self, Record};
+use crate::timings::{
     BROKER_TIMEOUT, COMPLAIN_EVERY, CONNECT_TIMEOUT, FIRST_BACKOFF, FIRST_SILENCE, IDLE_PAUSE,
     LONGEST_BACKOFF, LONGEST_SILENCE, UNKNOWN_TOPIC_TIMEOUT,
 };

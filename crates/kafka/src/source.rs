@@ -14,12 +14,11 @@ use std::str::FromStr;
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::advice::START_AFRESH;
-use super::broker::{Brokers, Partition};
-use super::connection::Line;
-use super::progress::{Round, Span};
-use super::record::Record;
-use crate::commands::batch::BATCH_ROWS;
+use crate::advice::START_AFRESH;
+use crate::broker::{Brokers, Partition};
+use crate::connection::Line;
+use crate::progress::{Round, Span};
+use crate::record::Record;
 
 /// Each takes a connection.
 const FETCHES_AT_ONCE: usize = 16;
@@ -147,9 +146,9 @@ impl<'a> Source<'a> {
     }
 
     /// The records that follow `round`, if there are any yet, and their spans.
-    pub async fn read_after(&mut self, round: &Round) -> Result<(Vec<Span>, Records)> {
+    pub async fn read_after(&mut self, round: &Round, most: usize) -> Result<(Vec<Span>, Records)> {
         self.recognize(round)?;
-        let share = (BATCH_ROWS / self.readers.len().max(1)).max(1);
+        let share = (most / self.readers.len().max(1)).max(1);
         let reads = self.readers.iter_mut().enumerate().map(|(index, reader)| {
             reader.read_after(round.spans.get(index).cloned().unwrap_or_default(), share)
         });

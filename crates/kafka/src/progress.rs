@@ -14,9 +14,9 @@ use std::ops::Range;
 use anyhow::{Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::advice::START_AFRESH;
-use super::broker::Partition;
-use super::record::Record;
+use crate::advice::START_AFRESH;
+use crate::broker::Partition;
+use crate::record::Record;
 
 /// Records that are sent as one batch. Every earlier batch was acknowledged before this was written.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

@@ -2,10 +2,10 @@
 //! chain which history of the cluster the connector has fed.
 
 use anyhow::{Context, Result};
-use tidewater::client::{Announcement, Client, Error};
+use tidewater_client::{Announcement, Client, Error};
 
-use super::advice::START_AFRESH;
-use super::broker::Partition;
+use crate::advice::START_AFRESH;
+use crate::broker::Partition;
 
 pub async fn run(client: &Client, topic: &Partition<'_>, first: u64) -> Result<()> {
     let mut next = Some(first);

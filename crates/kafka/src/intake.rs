@@ -4,19 +4,17 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tidewater::client::{Client, Error};
-use tidewater_workload::Change;
+use tidewater_client::{Batch, Client, Error};
 use tokio::time::{Instant, sleep};
 
-use super::advice::START_AFRESH;
-use super::batches::{Batches, Verdict};
-use super::broker::{Brokers, Partition};
-use super::change;
-use super::progress::{Entry, Link, Progress, Round};
-use super::record::Record;
-use super::source::{Place, Records, Source};
-use super::timings::{IDLE_PAUSE, REFRESH_EVERY};
-use crate::commands::batch::encode;
+use crate::advice::START_AFRESH;
+use crate::batches::{Batches, Verdict};
+use crate::broker::{Brokers, Partition};
+use crate::input::Input;
+use crate::progress::{Entry, Link, Progress, Round};
+use crate::record::Record;
+use crate::source::{Place, Records, Source};
+use crate::timings::{IDLE_PAUSE, REFRESH_EVERY};
 
 /// How much of a malformed record is copied. The rest is still at its offset.
 const REJECTED_BYTES: usize = 16 << 10;
@@ -25,6 +23,7 @@ const REMEMBERED_BATCHES: u64 = 1_000_000;
 
 pub struct Intake<'a> {
     client: &'a Client,
+    input: &'a dyn Input,
     cluster: &'a str,
     brokers: &'a Brokers,
     source: Source<'a>,
@@ -42,17 +41,19 @@ impl<'a> Intake<'a> {
     pub async fn open(
         brokers: &'a Brokers,
         client: &'a Client,
+        input: &'a dyn Input,
         topic: &'a str,
         name: &'a str,
         vouched: &'a [Place],
     ) -> Result<Self> {
         let intake = Self {
             client,
+            input,
             cluster: client.cluster().context("the cluster did not give its id")?,
             brokers,
             source: Source::open(brokers, topic, vouched).await?,
             progress: Progress::open(brokers.own_topic(&format!("{name}.progress")).await?).await?,
-            batches: Batches::new(client, name),
+            batches: Batches::new(client, input, name),
             rejected: brokers.own_topic(&format!("{name}.rejected")).await?,
             settled: None,
             refreshed: Instant::now(),
@@ -123,7 +124,7 @@ impl<'a> Intake<'a> {
             self.source.refresh().await?;
             self.refreshed = Instant::now();
         }
-        let (spans, records) = self.source.read_after(&head.round).await?;
+        let (spans, records) = self.source.read_after(&head.round, self.input.batch_rows()).await?;
         let round = head.successor(self.cluster, self.client.membership(), spans);
         // An empty round records that the batch before it is applied, so a restart need not ask.
         if !is_due && !head.round.has_batch() && round == head.repeat() {
@@ -211,22 +212,21 @@ impl<'a> Intake<'a> {
         if !round.has_batch() {
             return Ok(Verdict::Applied);
         }
-        let batch = encode(&self.sift(&round.topic, records).await?)?;
+        let batch = self.sift(&round.topic, records).await?;
         self.batches.send(round, &batch).await
     }
 
     /// Keeps the changes, and sets everything else aside.
-    async fn sift(&self, topic: &str, records: Records) -> Result<Vec<Change>> {
-        let mut changes = Vec::new();
+    async fn sift(&self, topic: &str, records: Records) -> Result<Batch> {
+        let mut rows = self.input.rows();
         for (partition, records) in records.into_iter().enumerate() {
             for record in records {
-                match change::parse(&record.value) {
-                    Ok(change) => changes.push(change),
-                    Err(why) => self.reject(topic, partition, record, why).await?,
+                if let Err(why) = rows.push(&record.value) {
+                    self.reject(topic, partition, record, why).await?;
                 }
             }
         }
-        Ok(changes)
+        rows.batch()
     }
 
     async fn reject(

@@ -10,16 +10,16 @@
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use siphasher::sip::SipHasher13;
-use tidewater::client::{Batch, Client, Error, Producer, SendError};
+use tidewater_client::{Batch, Client, Error, Producer, SendError};
 
-use super::progress::Round;
-use crate::commands::batch::encode;
-use tidewater_rings::LINKS;
+use crate::input::Input;
+use crate::progress::Round;
 
 const QUESTIONS_AT_ONCE: usize = 32;
 
 pub struct Batches<'a> {
     client: &'a Client,
+    input: &'a dyn Input,
     name: &'a str,
 }
 
@@ -37,8 +37,8 @@ pub enum Verdict {
 }
 
 impl<'a> Batches<'a> {
-    pub fn new(client: &'a Client, name: &'a str) -> Self {
-        Self { client, name }
+    pub fn new(client: &'a Client, input: &'a dyn Input, name: &'a str) -> Self {
+        Self { client, input, name }
     }
 
     /// Sends the batch of `round`, until the cluster says something of it. It stays absent if the
@@ -62,7 +62,7 @@ impl<'a> Batches<'a> {
     /// Whether the cluster has applied batch `sequence` of the log that `round` is in. To ask, the id
     /// is sent with no rows to an epoch that is never open, so nothing can be applied.
     pub async fn is_used(&self, round: &Round, sequence: u64) -> Result<bool> {
-        let (producer, nothing) = (self.producer(round, sequence), encode(&[])?);
+        let (producer, nothing) = (self.producer(round, sequence), self.input.rows().batch()?);
         let ask = async || producer.send(sequence, Some(u64::MAX), &nothing).await;
         Ok(verdict(ask).await? != Verdict::Absent)
     }
@@ -79,7 +79,7 @@ impl<'a> Batches<'a> {
     }
 
     fn producer(&self, round: &Round, sequence: u64) -> Producer {
-        self.client.producer(LINKS, &self.producer_name(round, sequence))
+        self.client.producer(self.input.name(), &self.producer_name(round, sequence))
     }
 
     /// The first name is the same for every log, so a new log can tell that there was another. The
