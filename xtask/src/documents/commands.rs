@@ -2,7 +2,7 @@
 //!
 //! A document's `sh` and `console` blocks run in one shell, in order. In a `console` block a command
 //! follows `$ ` and the other lines are what it must print, where `…` stands for anything.
-//! Two things differ from a reader's run: the tests' programs are not built again, and the port is a free one.
+//! Only the port differs from a reader's run.
 
 use std::fs;
 use std::net::TcpListener;
@@ -33,17 +33,12 @@ pub fn check() -> Outcome {
     {
         return Err(format!("the guide quotes code that is not in the example:\n{}", stale.1));
     }
-    let programs = crate::programs::build()?;
-    let follow = |path| follow(path, &programs).map_err(|why| format!("{path}: {why}"));
+    let follow = |path| follow(path).map_err(|why| format!("{path}: {why}"));
     DOCUMENTS.into_iter().try_for_each(follow)
 }
 
-fn follow(path: &str, programs: &str) -> Outcome {
-    let text = read(path)?
-        .replace("cargo run --release --", &format!("'{programs}/tidewater'"))
-        .replace("cargo build --quiet --release --bin hops", "true")
-        .replace("$PWD/target/release", programs);
-    let steps = steps(&text.replace(PORT, &free_ports()?.to_string()));
+fn follow(path: &str) -> Outcome {
+    let steps = steps(&read(path)?.replace(PORT, &free_ports()?.to_string()));
     let mut script =
         "set -eo pipefail; trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n".to_owned();
     for step in &steps {
