@@ -13,7 +13,7 @@ import os
 import sys
 import time
 
-from harness import Cluster, cannot_tell, run, verdict, within
+from harness import Cluster, cannot_tell, digest, run, verdict, within, wrong_answer
 
 BATCHES, BODY = 30, "from,to,delta\n" + "1,2,1\n1,2,-1\n" * 30_000
 if "--inside" not in sys.argv:
@@ -41,6 +41,8 @@ with Tight(3, "--workers", 3, environment={"TIDEWATER_MEMORY": "1GiB"}) as clust
         cannot_tell("epoch 0 was not announced")
     for sequence in range(BATCHES):
         if within(35, lambda: is_taken(sequence)) is None:
+            if (announcement := cluster.finish(1, 30)[0]) and announcement["digest"] != digest({}):
+                wrong_answer(f"epoch 1 has no links, but its digest is {announcement['digest']}")
             verdict(False, f"batch {sequence} of {BATCHES} was refused for 35 s")
         if "--control" in sys.argv:
             cluster.finish(1 + sequence)

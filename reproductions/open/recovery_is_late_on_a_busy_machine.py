@@ -17,7 +17,7 @@ import subprocess
 import sys
 import time
 
-from harness import Cluster, cannot_tell, verdict, within
+from harness import Cluster, cannot_tell, json_lines, verdict, within, wrong_answer
 
 RECIPE, SECONDS = ["--scale", "0.005", "--rate", "15", "--epochs", "1000"], 200
 
@@ -33,8 +33,9 @@ def is_saving(now):
 
 
 with Cluster(3, "--workers", 3, environment={"TIDEWATER_MEMORY": "8GiB"}) as cluster:
-    command = [cluster.binary, "bench", "--to", cluster.addresses, "--no-check", *RECIPE]
-    bench, heard, stalls = subprocess.Popen(command, stdout=subprocess.DEVNULL), [], []
+    command = [cluster.binary, "bench", "--to", cluster.addresses, "--no-check", "--json", *RECIPE]
+    record = cluster.folder / "record.jsonl"
+    bench, heard, stalls = subprocess.Popen(command, stdout=record.open("w")), [], []
     try:
         cluster.subscribe(0, 0, heard)
         if within(120, lambda: len(heard) > 5) is None or status(cluster)["open_epoch"] > len(heard) + 1:
@@ -51,4 +52,7 @@ with Cluster(3, "--workers", 3, environment={"TIDEWATER_MEMORY": "8GiB"}) as clu
             stalls.append(within(150, lambda: len(heard) > awaited) or 150)
     finally:
         bench.kill()
+    checked = json_lines(subprocess.run([cluster.binary, "check", "--json", record], capture_output=True, text=True).stdout)
+    if checked[-1]["wrong"]:
+        wrong_answer(f"{checked[-1]['wrong']} digests")
 verdict(max(stalls) <= 30, f"recoveries took {', '.join(f'{stall:.1f}' for stall in stalls)} s")
