@@ -14,14 +14,21 @@ import tidewater
 
 PROGRAM = os.environ["TIDEWATER_PROGRAM"]
 TOOLS = Path(os.environ["TIDEWATER_TOOLS"])
+PORTS_IN_BLOCK = 16
+CLAIMS = ExitStack()
 
 
 def free_ports(count):
-    """The first of `count` free ports, below those that the system hands out by itself."""
+    """The first of `count` free ports, below those that the system hands out by itself.
+
+    A UDP socket on the first port of their block keeps other tests off them until this process ends.
+    """
+    assert count <= PORTS_IN_BLOCK
     while True:
-        first = random.SystemRandom().randrange(14000, 15000 - count)
+        first = random.SystemRandom().randrange(10_000, 16_384, PORTS_IN_BLOCK)
         with ExitStack() as stack:
             try:
+                CLAIMS.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", first))
                 for port in range(first, first + count):
                     stack.enter_context(socket.socket()).bind(("127.0.0.1", port))
                 return first

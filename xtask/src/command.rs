@@ -48,3 +48,8 @@ pub fn output(command: &mut Command) -> Outcome<String> {
     }
     Ok(String::from_utf8_lossy(&result.stdout).into_owned())
 }
+
+/// How many cores this process may use.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}

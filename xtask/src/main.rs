@@ -4,8 +4,10 @@ mod command;
 mod cycles;
 mod dependencies;
 mod documents;
+mod nextest;
 mod programs;
 mod prometheus;
+mod python;
 mod test;
 
 use std::process::ExitCode;

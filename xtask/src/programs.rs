@@ -1,17 +1,28 @@
-//! The programs that the later steps of the test command run.
-//!
-//! They are the ones that the tests were built with. A plain `cargo build` turns on fewer features
-//! of the dependencies, and so would compile the whole product a second time.
+//! Builds the programs that the later steps of the test command run.
 
-use std::path::Path;
+use std::path::PathBuf;
 
-use crate::command::{Outcome, PLANTED_BUGS, cargo, run};
+use crate::command::{Outcome, PLANTED_BUGS, cargo, root, run};
 
-/// Builds `tidewater` and `hops`, unless the tests have, and returns their folder.
+/// Where Cargo puts what it builds.
+pub fn target_dir() -> PathBuf {
+    root().join(std::env::var_os("CARGO_TARGET_DIR").unwrap_or_else(|| "target".into()))
+}
+
+pub fn build_tests() -> Outcome {
+    run(&mut cargo(&["test", "--quiet", "--no-run", "--workspace", PLANTED_BUGS]))
+}
+
+/// The programs as they ship, which the documents' commands and the reproductions run.
+pub fn build_release() -> Outcome {
+    run(&mut cargo(&["build", "--quiet", "--release", "--bin=tidewater", "--bin=hops"]))
+}
+
+/// Builds `tidewater` as the tests do, unless they have, and returns its folder. A plain `cargo build`
+/// turns on fewer features of the dependencies, and so would compile the whole product a second time.
 pub fn build() -> Outcome<String> {
     // Naming any one test brings in the features of them all.
-    let targets = ["--bin=tidewater", "--bin=hops", "--test=commands"];
+    let targets = ["--bin=tidewater", "--test=operations"];
     run(cargo(&["build", "--quiet", "--workspace", PLANTED_BUGS]).args(targets))?;
-    let xtask = std::env::current_exe().map_err(|error| format!("cannot find xtask: {error}"))?;
-    Ok(xtask.parent().unwrap_or(Path::new(".")).display().to_string())
+    Ok(target_dir().join("debug").display().to_string())
 }

@@ -1,41 +1,91 @@
-//! The one test command. To add a check, write a function and list it in [`STEPS`].
+//! The one test command. To add a check, write a function and list it in [`STAGES`].
 
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::process::Command;
 use std::time::Instant;
 
-use crate::command::{Outcome, PLANTED_BUGS, cargo, command, output, run};
+use crate::command::{Outcome, PLANTED_BUGS, cargo, command, cores, output, run};
+use crate::programs;
 
 type Step = (&'static str, fn() -> Outcome);
 
-/// Quickest first, so that a slip is reported early.
-const STEPS: &[Step] = &[
-    ("format", format),
-    ("cycles", || crate::cycles::check(&[])),
-    ("no-planted-bugs", product_has_no_planted_bugs),
-    ("lints", lints),
-    ("tests", tests),
-    ("prometheus", crate::prometheus::check),
-    ("documents", crate::documents::check),
-    ("acceptance", acceptance),
-    // After `acceptance`, which installs the Python that this needs.
-    ("dependencies", crate::dependencies::check),
-    ("black-box", black_box),
-    ("reproductions", reproductions),
+/// A stage's steps need nothing of each other. All compiling is in the first stage, so that it does
+/// not take the cores from tests that have deadlines.
+const STAGES: [&[Step]; 2] = [
+    &[
+        ("format", format),
+        ("cycles", || crate::cycles::check(&[])),
+        ("no-planted-bugs", product_has_no_planted_bugs),
+        ("lints", lints),
+        ("python", crate::python::check),
+        ("nextest", || crate::nextest::install().map(drop)),
+        ("build-tests", programs::build_tests),
+        ("build-release", programs::build_release),
+    ],
+    &[
+        ("core-tests", crate::nextest::core_tests),
+        ("tests", crate::nextest::other_tests),
+        ("doctests", doctests),
+        ("prometheus", crate::prometheus::check),
+        ("documents", crate::documents::check),
+        ("acceptance", acceptance),
+        ("dependencies", crate::dependencies::check),
+        ("black-box", black_box),
+        ("reproductions", reproductions),
+    ],
 ];
 
-/// Runs the named steps, or all of them if none is named, and stops at the first that fails.
+/// With fewer cores, real clusters that ran side by side would starve each other.
+const CORES_FOR_SIDE_BY_SIDE: usize = 24;
+
+/// Runs the named steps, or all of them if none is named, and stops after the first stage that fails.
 pub fn run_steps(names: &[String]) -> Outcome {
-    let known: Vec<&str> = STEPS.iter().map(|&(name, _)| name).collect();
+    let known: Vec<&str> = STAGES.concat().iter().map(|&(name, _)| name).collect();
     if let Some(name) = names.iter().find(|name| !known.contains(&name.as_str())) {
         return Err(format!("there is no step `{name}`; choose from {}", known.join(", ")));
     }
-    for (name, step) in STEPS {
-        if names.is_empty() || names.iter().any(|wanted| wanted == name) {
-            let started = Instant::now();
-            step().map_err(|why| format!("{why}\nrepeat it with `cargo xtask test {name}`"))?;
-            eprintln!("== {name}: ok in {:.1?}", started.elapsed());
+    let xtask = std::env::current_exe().map_err(|error| format!("cannot find xtask: {error}"))?;
+    for stage in STAGES {
+        let is_wanted = |step: &&Step| names.is_empty() || names.iter().any(|it| it == step.0);
+        let steps: Vec<&Step> = stage.iter().filter(is_wanted).collect();
+        if steps.len() > 1 && cores() >= CORES_FOR_SIDE_BY_SIDE {
+            side_by_side(&xtask, &steps)?;
+        } else {
+            steps.into_iter().try_for_each(run_step)?;
         }
     }
     Ok(())
+}
+
+fn run_step((name, step): &Step) -> Outcome {
+    let started = Instant::now();
+    step().map_err(|why| format!("{why}\nrepeat it with `cargo xtask test {name}`"))?;
+    eprintln!("== {name}: ok in {:.1?}", started.elapsed());
+    Ok(())
+}
+
+fn side_by_side(xtask: &Path, steps: &[&Step]) -> Outcome {
+    let failures: Vec<String> = std::thread::scope(|scope| {
+        let start = |&&(name, _): &&Step| {
+            scope.spawn(move || run_apart(xtask, name).map_err(|why| format!("== {name}: {why}")))
+        };
+        let threads: Vec<_> = steps.iter().map(start).collect();
+        threads.into_iter().filter_map(|it| it.join().expect("it only waits").err()).collect()
+    });
+    if failures.is_empty() { Ok(()) } else { Err(failures.join("\n")) }
+}
+
+/// Runs a step as a process of its own, and prints its output in one piece when it ends. Until then
+/// the output can be followed in `target/NAME.log`.
+fn run_apart(xtask: &Path, name: &str) -> io::Result<()> {
+    let path = programs::target_dir().join(format!("{name}.log"));
+    let log = File::create(&path)?;
+    let status =
+        Command::new(xtask).args(["test", name]).stdout(log.try_clone()?).stderr(log).status()?;
+    io::copy(&mut File::open(path)?, &mut io::stdout().lock())?;
+    if status.success() { Ok(()) } else { Err(io::Error::other("FAILED")) }
 }
 
 fn format() -> Outcome {
@@ -52,13 +102,19 @@ fn product_has_no_planted_bugs() -> Outcome {
 }
 
 fn lints() -> Outcome {
-    run(&mut cargo(&["clippy", "--workspace", "--all-targets", PLANTED_BUGS, "--", "-Dwarnings"]))?;
-    // No other step sees the product as it ships, without the features that the tests turn on.
-    run(&mut cargo(&["clippy", "--", "-Dwarnings"]))
+    // A folder of its own, since Cargo would make this wait for the build of the tests.
+    let folder = programs::target_dir().join("lints");
+    let clippy = |what: &[&str]| {
+        let mut clippy = cargo(&["clippy", "--quiet", "--target-dir"]);
+        run(clippy.arg(&folder).args(what).args(["--", "-Dwarnings"]))
+    };
+    clippy(&["--workspace", "--all-targets", PLANTED_BUGS])?;
+    // This sees the product as it ships, without the features that the tests turn on.
+    clippy(&[])
 }
 
-fn tests() -> Outcome {
-    run(&mut cargo(&["test", "--workspace", "--no-fail-fast", PLANTED_BUGS]))
+fn doctests() -> Outcome {
+    run(&mut cargo(&["test", "--quiet", "--doc", "--workspace", "--no-fail-fast", PLANTED_BUGS]))
 }
 
 /// The Python client, the Kafka connector and the console, each against the real thing.
@@ -77,6 +133,6 @@ fn reproductions() -> Outcome {
 }
 
 fn run_script(path: &str) -> Outcome {
-    let program = format!("{}/tidewater", crate::programs::build()?);
+    let program = format!("{}/tidewater", programs::build()?);
     run(command("bash", &[path]).env("TIDEWATER_PROGRAM", program))
 }
