@@ -75,8 +75,10 @@ def test_a_batch_on_a_dead_connection_is_sent_again_though_its_node_is_busy(send
 
 def test_a_batch_that_is_refused_for_being_ahead_does_not_hold_up_an_earlier_epochs():
     window = Window()
-    with window.join(8) as ahead:
+
+    def send_ahead(ahead):
         window.refused(0.0)
-        with window.join(7) as earlier:
-            assert window.wait(earlier, 0) and not window.wait(ahead, 0)
-        assert window.wait(ahead, 0)
+        assert window.run(7, lambda earlier: window.wait(earlier, 0) and not window.wait(ahead, 0))
+        return window.wait(ahead, 0)
+
+    assert window.run(8, send_ahead)

@@ -147,6 +147,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [python-cannot-list-a-large-ring](python-cannot-list-a-large-ring.md) | Python's `members()` could not list a ring of two million before its epoch was gone |
 | [python-cannot-read-a-long-field](python-cannot-read-a-long-field.md) | Python's `changes()` could not read a feed with a long field |
 | [python-cannot-resend-after-salvage](python-cannot-resend-after-salvage.md) | Python's default `send` showed no id, so its batches could not be sent again after a salvage |
+| [python-client-is-shared-by-forked-processes](python-client-is-shared-by-forked-processes.md) | After `fork`, the Python client loses batches and gives other accounts' rings |
 | [python-doubles-batch-after-410](python-doubles-batch-after-410.md) | Python sent a batch again under a new id after a `410`, and doubled it |
 | [python-errors-hang-a-pool-of-processes](python-errors-hang-a-pool-of-processes.md) | An `Unknown` or a `Rejected` hung a Python pool of processes |
 | [python-resend-after-unknown-goes-wrong](python-resend-after-unknown-goes-wrong.md) | Sending a batch again after `Unknown` misreported its fate |

@@ -6,7 +6,6 @@ subscription opens until a node has found the last chain that we heard in its ow
 """
 
 import json
-import threading
 import time
 from collections.abc import Generator, Iterator
 from dataclasses import dataclass, fields
@@ -15,6 +14,7 @@ import urllib3
 
 from ._errors import ClusterChanged, Error, HistoryChanged, Rejected, Unavailable
 from ._failover import Nodes
+from ._process import PerProcess, new_lock, this_process
 
 #: A node that announces nothing for this many seconds may be cut off from the rest.
 LONGEST_SILENCE = 3.0
@@ -44,14 +44,14 @@ class History:
     def __init__(self, nodes: Nodes) -> None:
         self._nodes = nodes
         self._newest: Position | None = None
-        self._lock = threading.Lock()
+        self._lock = PerProcess(new_lock)
 
     def follow(
         self, start: int | None, after: str | None, until: float
     ) -> Generator[Announcement, None, None]:
         """Every announcement from epoch `start`, for as long as the clock reads less than `until`."""
         while time.monotonic() < until:
-            response = self._open(start, after, until)
+            response, opened_by = self._open(start, after, until), this_process()
             try:
                 for announcement in _read(response, until):
                     self._nodes.check_cluster(announcement.cluster)
@@ -60,6 +60,8 @@ class History:
                     self._remember((announcement.epoch, announcement.chain))
                     start, after = announcement.epoch + 1, announcement.chain
                     yield announcement
+                    if this_process() != opened_by:
+                        break  # Closing a child's copy of the socket leaves its parent's open.
             except urllib3.exceptions.HTTPError:
                 pass  # The next node takes up where this one broke off.
             finally:
@@ -68,7 +70,7 @@ class History:
             time.sleep(0.02)
 
     def _remember(self, heard: Position) -> None:
-        with self._lock:
+        with self._lock.get():
             if self._newest is None or self._newest[0] < heard[0]:
                 self._newest = heard
             elif self._newest[0] == heard[0] and self._newest != heard:

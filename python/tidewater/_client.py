@@ -12,9 +12,10 @@ from typing import Any
 from urllib.parse import quote
 
 from ._announcements import Announcement, History
-from ._doubts import BatchId, Doubt, Doubts, sent_id
+from ._doubts import BatchId, Doubt, Doubts, SentId, sent_id
 from ._errors import Error, Refused, Rejected, Unavailable, Unknown
 from ._failover import Nodes
+from ._process import PerProcess
 from ._rows import Content, Rows, encode
 from ._session import Session
 
@@ -43,7 +44,7 @@ class Ring:
 
 
 class Client:
-    """A connection to a cluster through any of its nodes. Threads may share it; processes not.
+    """A connection to a cluster through any of its nodes. Threads and processes may share it.
 
     A request moves to another node when one fails or is silent for `quiet` seconds, and gives up
     after `stall_timeout` seconds without progress. Batches go at the rate that the cluster can
@@ -65,7 +66,11 @@ class Client:
         self._history = History(self._nodes)
         self._quiet = quiet
         self._doubts = Doubts()
-        self._sessions: dict[str, Session] = {}
+        self._own_sessions: PerProcess[dict[str, Session]] = PerProcess(dict)
+
+    @property
+    def _sessions(self) -> dict[str, Session]:
+        return self._own_sessions.get()
 
     def send(
         self,
@@ -82,20 +87,29 @@ class Client:
         epoch or none. Give a `batch_id` of your own to make it safe to send them again after this
         program has crashed. Raises `Refused` or `Unknown`, or `ValueError` if the rows are plainly
         not those that were first sent under `batch_id`.
+
+        Whatever interrupts the call, such as a `KeyboardInterrupt`, is given a `batch_id` as
+        `Unknown` is. That is `None` if the batch had no id yet, and so was not sent.
         """
-        content = encode(rows, columns)
-        if batch_id:
-            return self._put(input, batch_id, epoch, self._doubts.recall(input, batch_id, content))
-        session, sent_at = self._session(input), time.monotonic()
         try:
-            receipt = self._put(input, session.next_batch_id(), epoch, content)
-        except Unknown:
-            # The session may have ended. These rows still cannot be sent under another's id, since
-            # even a single attempt may have arrived twice, and been applied the first time.
-            self._sessions.pop(input, None)
+            content, session = encode(rows, columns), None
+            if batch_id:
+                content = self._doubts.recall(input, batch_id, content)
+            else:
+                session = self._session(input)
+                batch_id = session.next_batch_id()
+            doubt, sent_at = self._doubts.begin(input, batch_id, epoch, content), time.monotonic()
+            batch_id = sent_id(input, batch_id, doubt, content)
+            receipt = self._put(batch_id, epoch, content)
+            if session:
+                session.note_acknowledgement(sent_at, receipt)
+            return receipt
+        except Refused:
             raise
-        session.note_acknowledgement(sent_at, receipt)
-        return receipt
+        except BaseException as error:
+            # This makes no call, at which a second signal could be handled.
+            error.__dict__["batch_id"] = batch_id
+            raise
 
     def _session(self, input: str) -> Session:
         """A session that is far from its end."""
@@ -119,10 +133,9 @@ class Client:
             if session.is_old_in(epoch):
                 self._sessions.pop(input, None)
 
-    def _put(self, input: str, batch_id: BatchId, epoch: int | None, content: Content) -> Receipt:
-        producer, sequence = batch_id
+    def _put(self, batch_id: SentId, epoch: int | None, content: Content) -> Receipt:
+        input, (producer, sequence) = batch_id.input, batch_id
         path = f"/v1/inputs/{quote(input, safe='')}/batches/{quote(producer, safe='')}/{sequence}"
-        doubt = self._doubts.begin(input, batch_id, epoch, content)
         try:
             receipt = _receipt(self._nodes.put(path + _at(epoch), producer, epoch, content).data)
         except Error as error:
@@ -133,7 +146,11 @@ class Client:
                 is_refused = not error.in_doubt and self._doubts.rule_out_call(input, batch_id)
             if is_refused:
                 raise Refused(str(error)) from error
-            raise Unknown(error, sent_id(input, batch_id, doubt, content)) from error
+            # The session may have ended. These rows still cannot be sent under another's id, since
+            # even a single attempt may have arrived twice, and been applied the first time.
+            if (session := self._sessions.get(input)) and session.name == producer:
+                self._sessions.pop(input, None)
+            raise Unknown(error, batch_id) from error
         self._doubts.settle(input, batch_id)
         receipt.batch_id = sent_id(input, batch_id, Doubt(content.has_rows), None)
         return receipt

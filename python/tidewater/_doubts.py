@@ -5,9 +5,9 @@ have taken effect, or if the cluster says that every epoch which they could join
 """
 
 import math
-import threading
 from dataclasses import dataclass, replace
 
+from ._process import PerProcess, new_lock
 from ._rows import Content
 from ._session import is_made_up
 
@@ -46,7 +46,7 @@ class Doubts:
 
     def __init__(self) -> None:
         self._doubts: dict[tuple[str, str, int], Doubt] = {}
-        self._lock = threading.Lock()
+        self._lock = PerProcess(new_lock)
 
     def recall(self, input: str, batch_id: BatchId, content: Content) -> Content:
         """Take up what is known of an id that the caller gave, and return what to send under it."""
@@ -58,7 +58,7 @@ class Doubts:
                     f"batch {batch_id} must be sent again with the same rows, columns and input"
                 )
             content = first
-        with self._lock:
+        with self._lock.get():
             known = self._doubts.get((input, *batch_id))
             if not content.has_rows and any(it and it.has_rows for it in (known, doubt)):
                 raise ValueError(
@@ -71,16 +71,16 @@ class Doubts:
     def begin(self, input: str, batch_id: BatchId, epoch: int | None, content: Content) -> Doubt:
         """A call is about to send this id. It is in doubt from now, however that call ends."""
         doubt = Doubt(content.has_rows, math.inf if epoch is None else epoch)
-        with self._lock:
+        with self._lock.get():
             return self._add(input, batch_id, doubt)
 
     def settle(self, input: str, batch_id: BatchId) -> None:
-        with self._lock:
+        with self._lock.get():
             self._doubts.pop((input, *batch_id), None)
 
     def rule_out_call(self, input: str, batch_id: BatchId) -> bool:
         """One call had no effect. Says whether that is now so of them all."""
-        with self._lock:
+        with self._lock.get():
             # If there is none, another thread has had the batch acknowledged.
             doubt = self._doubts.pop((input, *batch_id), None)
             if doubt and doubt.calls > 1:
@@ -89,7 +89,7 @@ class Doubts:
 
     def rule_out_epoch(self, input: str, batch_id: BatchId, closed: int) -> bool:
         """An epoch has closed without this id. Says whether no call can join a later one."""
-        with self._lock:
+        with self._lock.get():
             doubt = self._doubts.get((input, *batch_id))
             if doubt and doubt.last_epoch > closed:
                 return False

@@ -10,23 +10,23 @@ import json
 import math
 import os
 import random
-import socket
 import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 from urllib.parse import urlencode
 
-import urllib3
 from urllib3 import BaseHTTPResponse as Response
-from urllib3.connection import HTTPConnection
 from urllib3.exceptions import ConnectTimeoutError, HTTPError
 
+from ._connections import new_pool
 from ._errors import ClusterChanged, Error, Rejected, Unavailable
+from ._process import PerProcess, new_lock
 from ._rows import Content
-from ._window import Window
+from ._window import Slot, Window
 
 CLUSTER_HEADER = "tidewater-cluster"
 # The version of the cluster's membership. A node that is behind the one it is sent does not serve.
@@ -42,8 +42,6 @@ LONGEST_BACKOFF = 1.0
 LONGEST_WAIT = 10.0
 #: However short the stall timeout, a batch is left with a busy node for this long.
 LEAST_PATIENCE = 2 * LONGEST_WAIT
-#: The kernel ends a connection that has been dead for half a minute, where it has these options.
-KEEP_ALIVE = {"TCP_KEEPIDLE": 15, "TCP_KEEPINTVL": 5, "TCP_KEEPCNT": 3, "TCP_USER_TIMEOUT": 30_000}
 
 
 @dataclass
@@ -54,7 +52,7 @@ class Upload:
     content_type: str
     body: bytes
     #: Its place in the window.
-    slot: object
+    slot: Slot
     #: How long it is left with a node that is busy.
     patience: float
     #: Attempts on nodes that fell silent. Such a node is waited for again, and not sent a copy.
@@ -77,26 +75,18 @@ class Nodes:
         if token and not ca:
             raise ValueError("a token is sent only over TLS; give the cluster's ca.pem as `ca` too")
         self._urls = [f"{'https' if ca else 'http'}://{address.strip()}" for address in addresses]
-        # An upload has no timeout, so only the kernel can end one whose machine has vanished.
-        keep_alive = [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)] + [
-            (socket.IPPROTO_TCP, getattr(socket, name), value)
-            for name, value in KEEP_ALIVE.items()
-            if hasattr(socket, name)
-        ]
-        self._pool = urllib3.PoolManager(
-            ca_certs=ca and os.fspath(ca),
-            maxsize=8,
-            socket_options=[*HTTPConnection.default_socket_options, *keep_alive],
-        )
+        self._pool = PerProcess(partial(new_pool, os.path.abspath(ca) if ca else None))
         self._headers = {"authorization": f"Bearer {token.strip()}"} if token else {}
-        self._membership_lock = threading.Lock()
+        self._membership_lock = PerProcess(new_lock)
         self._stall_timeout = stall_timeout
         self._quiet = quiet
         self._preferred = 0
         self._stride = _stride(len(addresses))
-        self._window = Window()
-        #: When the cluster last showed that it is taking input.
-        self._progress_at = -math.inf
+        self._windows = PerProcess(Window)
+
+    @property
+    def _window(self) -> Window:
+        return self._windows.get()
 
     def move_on(self) -> None:
         """Prefer another node from now on."""
@@ -104,13 +94,15 @@ class Nodes:
 
     def put(self, path: str, producer: str, epoch: int | None, content: Content) -> Response:
         """Send a batch, at the rate that the cluster can take."""
-        with self._window.join(epoch) as slot:
+
+        def send(slot: Slot) -> Response:
             patience = max(self._stall_timeout, LEAST_PATIENCE)
             upload = Upload(producer, content.content_type, content.body, slot, patience)
             response = self.request("PUT", path, upload)
             self._window.acknowledged()
-            self._progress_at = time.monotonic()
             return response
+
+        return self._window.run(epoch, send)
 
     def request(
         self,
@@ -127,7 +119,7 @@ class Nodes:
         wasted = 0.0
 
         def time_left() -> float:
-            since = began if method == "GET" else max(began, self._progress_at)
+            since = began if method == "GET" else max(began, self._window.progress_at)
             return min(until, since + self._stall_timeout) - time.monotonic()
 
         try:
@@ -181,7 +173,7 @@ class Nodes:
         if upload:
             self._window.refused(sent_at)
         if BUSY_HEADER in refusal.headers:
-            self._progress_at = time.monotonic()
+            self._window.progress_at = time.monotonic()
         seconds = refusal.headers.get("retry-after", "")
         # Clients that were refused together should not all come back together.
         time.sleep(max(int(seconds) if seconds.isdecimal() else 0, 1) * random.uniform(1, 1.25))
@@ -221,7 +213,7 @@ class Nodes:
                     raise HTTPError(f"{self._urls[node]} fell silent: {error}") from error
                 break
             if BUSY_HEADER in probe.headers:
-                self._progress_at = busy_at = time.monotonic()
+                self._window.progress_at = busy_at = time.monotonic()
             now = time.monotonic()
             is_overdue = now - began > upload.patience
             if not reply.done() and (is_overdue or now - busy_at > LONGEST_WAIT):
@@ -239,7 +231,7 @@ class Nodes:
         upload: Upload | None = None,
         preload_content: bool = True,
     ) -> Response:
-        response = self._pool.urlopen(
+        response = self._pool.get().urlopen(
             method,
             self._urls[node] + path,
             body=upload.body if upload else None,
@@ -257,7 +249,7 @@ class Nodes:
         if found := response.headers.get(CLUSTER_HEADER):
             self.check_cluster(found)
             if (version := response.headers.get(MEMBERSHIP_HEADER, "")).isdecimal():
-                with self._membership_lock:
+                with self._membership_lock.get():
                     known = self._headers.get(MEMBERSHIP_HEADER, "0")
                     self._headers[MEMBERSHIP_HEADER] = max(known, version, key=int)
         return response

@@ -26,13 +26,13 @@ class Session:
     """A producer for one input, whose name holds the epoch and the cluster in which it began."""
 
     def __init__(self, began: int, cluster: str) -> None:
-        self._name = f"{PREFIX}{began}~{cluster}~{uuid.uuid4().hex}"
+        self.name = f"{PREFIX}{began}~{cluster}~{uuid.uuid4().hex}"
         self._sequences = itertools.count()
         self._alive_at = time.monotonic()
         self._last_epoch = began
 
     def next_batch_id(self) -> tuple[str, int]:
-        return self._name, next(self._sequences)
+        return self.name, next(self._sequences)
 
     def note_acknowledgement(self, sent_at: float, epoch: int) -> None:
         self._alive_at = max(self._alive_at, sent_at)
