@@ -36,7 +36,7 @@ struct When {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct Paging {
-    /// The `next` of the previous page. Pass that page's `epoch` with it.
+    /// The `next` of the previous page. It is refused without that page's `epoch`.
     #[param(value_type = Option<String>)]
     after: Option<u64>,
     /// How many to return at most: 1,000 by default, and never over 10,000.
@@ -44,7 +44,14 @@ struct Paging {
 }
 
 impl Paging {
-    fn limit(&self) -> Result<usize, Problem> {
+    /// Checks a request for a page, and returns the page's size.
+    fn check(&self, when: &When) -> Result<usize, Problem> {
+        // Pages of different epochs would add up to a list that no epoch ever had.
+        if self.after.is_some() && when.epoch.is_none() {
+            return Err(Problem::bad_request(
+                "`after` needs `epoch`: give the `epoch` of the first page with every later page",
+            ));
+        }
         match self.limit.unwrap_or(DEFAULT_PAGE) {
             0 => Err(Problem::bad_request("`limit` must be at least 1")),
             limit => Ok(limit.min(LARGEST_PAGE)),
@@ -128,7 +135,7 @@ async fn members(
     Query(when): Query<When>,
     Query(paging): Query<Paging>,
 ) -> Result<Json<Members>, Problem> {
-    let limit = paging.limit()?;
+    let limit = paging.check(&when)?;
     let snapshot = workers.as_of(when.epoch.map(Epoch)).await?;
     let ring = questions::ring_of(&snapshot, id).await?;
     // One more than a page shows whether there is another.
@@ -155,7 +162,7 @@ async fn links(
     Query(when): Query<When>,
     Query(paging): Query<Paging>,
 ) -> Result<Json<Links>, Problem> {
-    let limit = paging.limit()?;
+    let limit = paging.check(&when)?;
     let snapshot = workers.as_of(when.epoch.map(Epoch)).await?;
     let found = questions::links_of(&snapshot, id, paging.after, limit + 1).await?;
     let link = |&(far, sum): &(u64, i64)| Link { from: id.to_string(), to: far.to_string(), sum };

@@ -123,3 +123,20 @@ fn an_account_s_links_are_listed_in_pages_as_of_any_retained_epoch() {
     assert_eq!(links("epoch=0&limit=2&after=3"), page(0, &[to("4", 1)], None));
     assert_eq!(links("epoch=1"), page(1, &[to("3", 1), to("4", 1)], None));
 }
+
+#[test]
+fn a_later_page_that_names_no_epoch_is_refused() {
+    let mut run = Run::on(1);
+    run.epochs(&[(2..6).map(|to| Change { from: 1, to, delta: 1 }).collect()]);
+    let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    for route in ["rings/1/members", "accounts/1/links"] {
+        let get = |query: &str| {
+            let url = format!("http://{}/v1/{route}?{query}", run.cluster.addresses()[0]);
+            let reply = http.get(url).send().unwrap();
+            (reply.status().as_u16(), reply.text().unwrap())
+        };
+        assert_eq!((get("limit=2").0, get("limit=2&after=3&epoch=0").0), (200, 200), "{route}");
+        let (status, body) = get("limit=2&after=3");
+        assert!(status == 400 && body.contains("`after` needs `epoch`"), "{route}: {body}");
+    }
+}
