@@ -31,7 +31,7 @@ These were argued, not measured.
 The list makes a late request harmless. Node 0 refuses it unless its own folder is the one named, and a node whose
 folder is not named counts as a lost disk, which cannot vote. `up` needs one more thing, since it runs `form` unasked:
 the file `DIR/formed`. An operator who has emptied every folder on purpose gets a new cluster from
-[`form --force`](bugs/form-with-a-stale-file-makes-a-second-cluster.md).
+[another `init`](bugs/form-with-a-stale-file-makes-a-second-cluster.md).
 
 ## What could then go
 

@@ -1,23 +1,30 @@
 #!/usr/bin/env python3
-"""Plays one machine's part in a benchmark on many machines. Start it on all of them at once.
+"""Plays one machine's part in a benchmark on many machines. Each run takes a new cluster, and four steps:
 
-    tidewater init cluster --hosts "$HOSTS" --workers 512 --epoch-every manual    # once; copy `cluster` to every machine
-    scripts/machine-bench.py cluster --hosts "$HOSTS" --index I --feeders 2 --data DIR --out DIR -- --shape twins --scale 1
+    tidewater init cluster --hosts "$HOSTS" --workers 512 --epoch-every manual   # then copy `cluster` to every machine
+    scripts/machine-bench.py cluster --hosts "$HOSTS" --index 0 --data DIR --out DIR --prepare   # on machine 0: prints ID
+    tidewater ticket cluster ID                                                  # where `init` ran: prints TICKET
+    scripts/machine-bench.py cluster --hosts "$HOSTS" --index I --data DIR --out DIR --ticket TICKET \\
+        --feeders 2 -- --shape twins --scale 1                                   # on every machine at once
 
 The first machines are the nodes, in the order of `--hosts`. The next `--feeders` generate the load, in `--parts`
 producers each. A node leaves its log, its timings and its use of memory and CPU in `--out`, and a producer its record.
-Gather those, and run `tidewater check part-*.jsonl` on any machine. Linux only.
+Gather those, and run `tidewater check part-*.jsonl` on any machine. If the cluster does not form, every machine stops
+with an error. Linux only.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import re
 import shutil
 import ssl
 import subprocess
+import sys
 import time
 import urllib.request
+from collections.abc import Iterator
 from pathlib import Path
 
 PORT = 7400
@@ -52,14 +59,45 @@ def usage(process):
     return {"gib": now, "peak_gib": peak, "cpu_s": cpu, "written_gib": written}
 
 
-def serve(options, deadline):
-    """Runs the node until it has announced the last epoch."""
-    shutil.rmtree(options.data, ignore_errors=True)
+@contextlib.contextmanager
+def running_node(options: argparse.Namespace) -> Iterator[subprocess.Popen[bytes]]:
     words = [options.program, "node", "--config", options.cluster / "cluster.toml", "--id", str(options.index)]
     with open(options.out / f"node-{options.index}.log", "w") as log:
         node = subprocess.Popen([*words, "--data", options.data], stderr=log)
-    figures = {}
     try:
+        yield node
+    finally:
+        node.kill()
+        node.wait()
+
+
+def await_formation(options: argparse.Namespace, node: subprocess.Popen[bytes], field: str) -> str:
+    """That field of the node's `/v1/formation`, once it has a value. Exits if it gets none."""
+    deadline = time.monotonic() + options.forming_timeout
+    while node.poll() is None and time.monotonic() < deadline:
+        if value := (get(options, "/v1/formation") or {}).get(field):
+            return str(value)
+        time.sleep(0.2)
+    last_words = (options.out / f"node-{options.index}.log").read_text().splitlines()[-1:]
+    sys.exit(f"error: node {options.index} has no {field.replace('_', ' ')}; its log ends with {last_words}")
+
+
+def prepare(options: argparse.Namespace) -> None:
+    """Makes node 0's empty folder, and prints its id. The ticket is good for that folder alone."""
+    shutil.rmtree(options.data, ignore_errors=True)
+    with running_node(options) as node:
+        print(await_formation(options, node, "empty_folder"))
+
+
+def serve(options, deadline):
+    """Runs the node until it has announced the last epoch."""
+    if options.index != 0:
+        shutil.rmtree(options.data, ignore_errors=True)
+    figures = {}
+    with contextlib.ExitStack() as stack:
+        stack.callback(shutil.rmtree, options.data, ignore_errors=True)
+        node = stack.enter_context(running_node(options))
+        await_formation(options, node, "cluster")
         while node.poll() is None and time.monotonic() < deadline:
             status = get(options, "/v1/status") or {}
             if (epoch := status.get("announced_epoch")) is not None:
@@ -73,14 +111,12 @@ def serve(options, deadline):
         (options.out / f"node-{options.index}.json").write_text(json.dumps(figures))
         # The others need a majority until they have heard of the last epoch too.
         time.sleep(3)
-    finally:
-        node.kill()
-        node.wait()
-        shutil.rmtree(options.data, ignore_errors=True)
 
 
 def feed(options, deadline):
-    subprocess.run([options.program, "form", options.cluster], check=True, stdout=subprocess.DEVNULL)
+    form = [options.program, "form", options.cluster, "--ticket", options.ticket]
+    if subprocess.run(form, stdout=subprocess.DEVNULL).returncode:
+        sys.exit("error: the cluster did not form")
     words = [options.driver or options.program, "bench", "--to", ",".join(f"{host}:{PORT}" for host in options.hosts)]
     words += ["--ca", options.cluster / "ca.pem", "--token-file", options.cluster / "write.token"]
     words += ["--epochs", str(options.epochs), "--no-check", "--json", *options.bench]
@@ -98,20 +134,28 @@ def feed(options, deadline):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("cluster", type=Path, help="the folder that `init` wrote")
+    parser.add_argument("cluster", type=Path, help="the folder that `init` wrote, or a copy of it")
     parser.add_argument("bench", nargs="*", help="flags for `bench`, after `--`")
     parser.add_argument("--hosts", required=True, type=lambda text: text.split(","), help="as given to `init`")
     parser.add_argument("--index", required=True, type=int, help="this machine's number, from 0")
+    step = parser.add_mutually_exclusive_group(required=True)
+    step.add_argument("--prepare", action="store_true", help="only make node 0's empty folder, and print its id")
+    step.add_argument("--ticket", help="what `tidewater ticket` printed for that id")
     parser.add_argument("--feeders", type=int, default=1)
     parser.add_argument("--parts", type=int, default=2)
     parser.add_argument("--epochs", type=int, default=30)
     parser.add_argument("--timeout", type=float, default=540, help="seconds")
+    parser.add_argument("--forming-timeout", type=float, default=60, help="seconds that a node waits for its cluster")
     parser.add_argument("--data", required=True, type=Path, help="the node's folder, which is deleted")
     parser.add_argument("--out", required=True, type=Path)
     parser.add_argument("--program", default="target/release/tidewater")
     parser.add_argument("--driver", help="another program to feed with")
     options = parser.parse_intermixed_args()
+    if options.prepare and options.index != 0:
+        parser.error("--prepare is for machine 0")
     options.out.mkdir(parents=True, exist_ok=True)
+    if options.prepare:
+        return prepare(options)
     role = serve if options.index < len(options.hosts) else feed
     role(options, time.monotonic() + options.timeout)
 

@@ -1,6 +1,6 @@
 # `form` with a stale file made a second cluster, which acknowledged input
 
-**Partly fixed.**
+**Fixed.**
 
 **How it showed.** A cluster of one grew to three. Node 0 was rebuilt with its first `cluster.toml`, and `form` was run
 while the others were paused. It stayed a cluster of its own for good, at an address that the first one's clients used.
@@ -25,31 +25,29 @@ of a formation gained a byte, so the ledger's format and the wire format changed
 **A permit.** A rebuilt machine with only `cluster.toml`, a backup of the operator's folder, and that folder itself if
 nodes were added from elsewhere, all still formed a second cluster. So `init` now leaves `form.permit`, which names its
 own inode and birth time, and without which `form` and `up` form nothing. It is used up before node 0 is asked, but for
-that node's same empty folder, so a command that was killed can be run again. Otherwise it takes `form --force`. The
+that node's same empty folder, so a command that was killed can be run again. Otherwise it took `form --force`. The
 tests are `neither_the_folder_that_formed_a_cluster_nor_an_earlier_copy_of_it_forms_another`, and one in `permit.rs`.
 
-**The cost.** The files `grown` and `form.permit` beside `cluster.toml`, and a field in `GET /v1/formation`. It takes
-`--force` to form again after the loss of every disk, and to form from a copy of the folder, as in Kubernetes. A cluster
-that was formed on purpose from an old file is stopped if a majority of the old one returns: use `init` for a new one.
+**One cluster for each `init`.** Three ways to a second cluster were still open: `--force`; an edited address, since the
+permit was spent for one list of them; and a first cluster formed from a copy, which left the permit unspent. We had kept
+them so that one `init` could form again after the loss of every disk. That convenience is gone, with `--force` and the
+note that `add-node` left. The permit is now spent on one empty folder of node 0, whatever the addresses.
 
-**What is left.** Say that every initial node is empty and has the old file, no later node can be reached, and
-`add-node` left no note in the folder. A second cluster then forms in these cases:
+To form elsewhere, `ticket` spends the permit on that folder's id, and prints a hash that any copy may show to node 0.
+Looking for siblings found four more ways, all closed:
 
-1. The operator says `--force`.
-2. The permit has never been used: the first cluster was formed from a copy, or the operator's whole file system has
-   been put back to before that. (Or to before `form` had finished, along with node 0's first empty folder.)
-3. The addresses in the file have been edited, since a permit is used up for one list of them.
+- `POST /v1/formation` by hand needed no permit. Node 0 now checks the ticket.
+- A ticket could be used again on an image of node 0's first, empty folder. A copy of an empty folder now gets a new id.
+- `salvage` into an early copy of the folder made a cluster with the first one's credentials. It now spends the permit.
+- Two commands that had both read an unspent permit could spend it on two folders. The first line appended now wins.
 
-In the first two, assume that a node learns only from its disk and its messages, and that a new cluster must form, as
-must one whose every disk is gone once the operator says so. All that `form` and the nodes can see is then bit for bit
-what they see on such a day, so they must form one now. The third is a choice. We tried a permit that is used up
-whatever the addresses, which is a few lines and closes that case. But the fault test for a survivor of an old cluster
-gives up every disk, replaces a machine in the file, runs plain `form`, and requires the new cluster to carry on. It
-could no longer do so, and we undid the change. `form` sees the same in both, so only one can be had. If that test were
-given `--force`, the change would be worth making.
+`a_ticket_lets_a_copy_form_the_cluster_once_…` and `…_form_no_second_cluster_whatever_their_addresses` test these.
 
-What the second cluster acknowledges until they meet is only in its quarantined copies, though a client that has heard
-the first one's id is refused. `known_bug_a_second_cluster_acknowledges_batches_until_the_first_reaches_it` shows it.
+**The cost.** Forming from a copy takes a round trip to the original. Starting again takes `init`, and so new credentials.
 
-**What lost.** A permit that any copy can use, since a folder is most often backed up just after `init`. Giving way to
+**What is left** is a restore without a trace, of the permit or of node 0's empty folder, which the promises assume away.
+`known_bug_a_second_cluster_acknowledges_batches_until_the_first_reaches_it` shows what follows.
+
+**What lost.** A ticket that `init` writes, with no round trip: whatever a read-only copy can show on the first day, it
+can show again. One that expires: it would rest on clocks, and be open to reuse until then. A permit that any copy can use, since a folder is most often backed up just after `init`. Giving way to
 any majority of another cluster, since two clusters could then stop each other.

@@ -50,7 +50,7 @@ pub use os::{allow_many_connections, catch_stack_overflows};
 pub use problem::Problem;
 pub use rows::{Fields, Invalid, Row};
 pub use salvage::{SalvageOptions, UNFINISHED_SALVAGE, salvage};
-pub use security::{NodeKey, certify, random_bytes, secure};
+pub use security::{NodeKey, certify, forming_ticket, random_bytes, secure};
 pub use server::{Options, Server, Stopper};
 pub use tidewater_cluster::ledger::Build;
 pub use tidewater_ledger::{LostCheckpoint, MissingBatch, SalvageReport};

@@ -15,6 +15,7 @@ mod tls;
 use std::path::Path;
 
 use anyhow::Result;
+use sha2::{Digest, Sha256};
 
 pub use self::authority::{NodeKey, certify};
 pub(crate) use self::tls::{Stream, Tls};
@@ -33,6 +34,15 @@ fn issue_token(dir: &Path, role: Role) -> Result<String> {
     let token = format!("tw-{}-{}", role.name(), hex::encode(random_bytes::<24>()));
     write_private(&dir.join(format!("{}.token", role.name())), &format!("{token}\n"))?;
     Ok(token)
+}
+
+/// What node 0 must be shown before it forms a cluster with this name and these tokens in its empty
+/// `folder`. A folder is empty only once, so a ticket that is kept or copied forms no second cluster.
+///
+/// It is no secret: it stops mistakes, and the admin token stops strangers.
+pub fn forming_ticket(config: &Config, folder: &str) -> String {
+    let subject = serde_json::json!([config.name, config.tokens, folder]);
+    hex::encode(&Sha256::digest(subject.to_string())[..12])
 }
 
 /// Bytes from the operating system's generator, fit for secrets.

@@ -10,6 +10,7 @@ mod resize;
 mod salvage;
 mod signals;
 mod status;
+mod ticket;
 mod up;
 mod vouch;
 mod watch;
@@ -50,6 +51,8 @@ pub enum Command {
     Node(node::Node),
     /// Make a cluster of nodes that are all up and empty. Safe to repeat
     Form(form::Form),
+    /// Print the ticket that `form` needs if it is run on a copy of the cluster's folder
+    Ticket(ticket::Ticket),
     /// Run every node of a cluster on this machine, until Ctrl-C
     Up(up::Up),
     /// Add nodes to a running cluster
@@ -81,6 +84,7 @@ impl Command {
             Command::Init(init) => init.run(),
             Command::Node(node) => node.run(job),
             Command::Form(form) => block_on(form.run()),
+            Command::Ticket(ticket) => ticket.run(),
             Command::Up(up) => up.run(),
             Command::AddNode(add) => block_on(add.run()),
             Command::RemoveNode(remove) => block_on(remove.run()),

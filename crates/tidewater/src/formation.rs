@@ -1,8 +1,9 @@
 //! Forming a cluster over HTTP, for `form`, `up` and local clusters.
 //!
 //! Each attempt asks every node what its folder holds. Only if all answer, and all are empty, is
-//! node 0 told to form a cluster of just those folders. That takes a [`Permit`], or the operator's
-//! word. Node 0 alone decides, so an attempt may be cut short, repeated, or made twice at once.
+//! node 0 told to form a cluster of just those folders. That takes a *ticket* for node 0's folder, which
+//! only the [`Permit`] gives. Node 0 alone decides, so an attempt may be cut short, repeated, or made
+//! twice at once.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use serde::Deserialize;
 use serde_json::json;
-use tidewater_server::{Config, UNFINISHED_SALVAGE, durable};
+use tidewater_server::{Config, UNFINISHED_SALVAGE, durable, forming_ticket};
 
 use crate::Target;
 use crate::client::{Client, Error};
@@ -35,7 +36,7 @@ struct Holdings {
 pub(crate) enum Attempt {
     /// There is no cluster that answers yet, for this reason.
     Waiting(String),
-    /// Every node is empty, but only the operator can tell that there is no cluster. This says so.
+    /// Every node is empty, but this folder may not form a cluster of them, for this reason.
     Forbidden(String),
     /// At least one node serves this cluster, so a majority has joined it.
     Formed {
@@ -53,27 +54,21 @@ pub(crate) struct Formation {
     timeout: Duration,
     /// As it was before any node was asked, so that a rival's success is not taken for an old one.
     permit: Permit,
-    /// Whether the operator has said that no node of an earlier cluster is left.
-    is_forced: bool,
+    /// What the permit gave, if that is in another folder.
+    ticket: Option<String>,
     /// Whether node 0 has been told to form a cluster.
     pub(crate) has_asked: bool,
 }
 
 impl Formation {
-    pub(crate) fn new(config: &Config, is_forced: bool) -> Result<Formation> {
-        let unfinished = config.dir.join(UNFINISHED_SALVAGE);
-        ensure!(
-            !unfinished.exists(),
-            "a salvage into this folder did not finish; run it again, or delete {} to form an empty \
-             cluster",
-            unfinished.display()
-        );
+    pub(crate) fn new(config: &Config, ticket: Option<String>) -> Result<Formation> {
+        ensure_no_unfinished_salvage(config)?;
         let listed = config.nodes.iter().enumerate().filter(|(_, node)| !node.removed);
         let nodes = listed
             .map(|(id, node)| Ok((id, Target::admin_of(config, vec![node.http.to_string()])?)));
         let nodes = nodes.collect::<Result<_>>()?;
         let (permit, config) = (Permit::read(config), config.clone());
-        Ok(Formation { config, nodes, timeout: PROBE_TIMEOUT, permit, is_forced, has_asked: false })
+        Ok(Formation { config, nodes, timeout: PROBE_TIMEOUT, permit, ticket, has_asked: false })
     }
 
     /// Looks at every node, and forms the cluster if it may. An error means that waiting is no use.
@@ -94,18 +89,11 @@ impl Formation {
             return Ok(Attempt::Waiting(why));
         }
         let folders = self.empty_folders(&answers)?;
-        if let Some(why) = self.permit.objection(folders[0]).filter(|_| !self.is_forced) {
-            return Ok(Attempt::Forbidden(format!(
-                "every node is empty, but {why}, so nodes that were added later may still hold its \
-                 data; if you are sure that none does, `form {} --force` makes a new, empty cluster",
-                self.config.dir.display()
-            )));
-        }
-        // The operator's word is enough where the folder is read-only.
-        let used = self.permit.use_on(folders[0], &self.config);
-        used.or_else(|error| if self.is_forced { Ok(()) } else { Err(error) })
-            .context("forming must use up the folder's permit, unless `form` is given --force")?;
-        let request = json!({ "folders": folders });
+        let ticket = match self.ticket_for(folders[0]) {
+            Ok(ticket) => ticket,
+            Err(why) => return Ok(Attempt::Forbidden(format!("every node is empty, but {why:#}"))),
+        };
+        let request = json!({ "folders": folders, "ticket": ticket });
         self.has_asked = true;
         let first = self.nodes[0].1.clone().with_stall_timeout(self.timeout);
         // Whether or not that arrives, the next attempt will see what came of it.
@@ -114,6 +102,21 @@ impl Formation {
             Err(Error::Rejected(problem)) if problem.status != 409 => bail!("node 0: {problem}"),
             Err(error) => format!("node 0: {error}"),
         }))
+    }
+
+    /// The ticket for node 0's empty `folder`. Unless one was given, that spends the permit.
+    fn ticket_for(&mut self, folder: &str) -> Result<String> {
+        if let Some(ticket) = &self.ticket {
+            return Ok(ticket.clone());
+        }
+        let dir = self.config.dir.display();
+        ensure!(
+            self.permit.is_original(),
+            "{dir} is a copy of the folder that `init` wrote; where the original is, run `ticket \
+             ORIGINAL {folder}`, and then here `form {dir} --ticket TICKET` with what that prints"
+        );
+        self.permit.spend_on(folder)?;
+        Ok(forming_ticket(&self.config, folder))
     }
 
     /// The answers of the nodes that gave one, and what is known of those that did not.
@@ -148,8 +151,7 @@ impl Formation {
              `init` for a new cluster"
         );
         ensure!(
-            answers.iter().all(|it| it.nodes <= answers.len())
-                && !GrowthNote::contradicts(&self.config),
+            answers.iter().all(|it| it.nodes <= answers.len()),
             "every node in this cluster.toml is empty, but nodes have been added since it was written, \
              and may still be running; give every node the current one, or run `init` for a new cluster"
         );
@@ -168,6 +170,18 @@ impl Formation {
         };
         answers.iter().map(folder).collect()
     }
+}
+
+/// An empty cluster must not take the place of one that a killed salvage was making.
+pub(crate) fn ensure_no_unfinished_salvage(config: &Config) -> Result<()> {
+    let unfinished = config.dir.join(UNFINISHED_SALVAGE);
+    ensure!(
+        !unfinished.exists(),
+        "a salvage into this folder did not finish; run it again, or delete {} to form an empty \
+         cluster",
+        unfinished.display()
+    );
+    Ok(())
 }
 
 /// A file beside `cluster.toml` that says that its cluster has formed. `up` never forms one there
@@ -190,35 +204,5 @@ impl FormedNote<'_> {
     pub(crate) fn leave(&self) -> Result<()> {
         Permit::use_up(self.0)?;
         durable::write(&self.path(), "")
-    }
-}
-
-/// A file beside `cluster.toml` with its cluster's name, and how many ids that has given out. It is
-/// still there when an older `cluster.toml` has been put back, which could form a second cluster.
-pub(crate) struct GrowthNote;
-
-impl GrowthNote {
-    const FILE: &str = "grown";
-
-    pub(crate) fn leave(config: &Config) -> Result<()> {
-        durable::write(
-            &config.dir.join(Self::FILE),
-            &format!("{} {}\n", config.nodes.len(), config.name),
-        )
-    }
-
-    /// Leaves the same note beside `to`, if `from` has one.
-    pub(crate) fn copy(from: &Config, to: &Config) -> Result<()> {
-        match std::fs::read_to_string(from.dir.join(Self::FILE)) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
-            note => durable::write(&to.dir.join(Self::FILE), &note?),
-        }
-    }
-
-    fn contradicts(config: &Config) -> bool {
-        let note = std::fs::read_to_string(config.dir.join(Self::FILE)).unwrap_or_default();
-        note.trim_end().split_once(' ').is_some_and(|(ids, name)| {
-            name == config.name && ids.parse().is_ok_and(|ids: usize| ids > config.nodes.len())
-        })
     }
 }

@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tempfile::TempDir;
 use tidewater_server::{Config, EpochEvery, random_bytes};
 
@@ -139,16 +139,19 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Does what `form --force` does. A new cluster has had that done for it.
-    pub fn form(&mut self) -> Result<()> {
+    fn form(&mut self) -> Result<()> {
         let (mut formation, deadline) =
-            (Formation::new(&self.config, true)?, Instant::now() + READY_WITHIN);
-        while let Attempt::Waiting(why) = block_on(formation.attempt())? {
+            (Formation::new(&self.config, None)?, Instant::now() + READY_WITHIN);
+        loop {
+            let why = match block_on(formation.attempt())? {
+                Attempt::Formed { .. } => return FormedNote::of(&self.config).leave(),
+                Attempt::Forbidden(why) => bail!(why),
+                Attempt::Waiting(why) => why,
+            };
             self.check_alive()?;
             ensure!(Instant::now() < deadline, "no cluster formed within {READY_WITHIN:?}: {why}");
             std::thread::sleep(LOCAL_POLL);
         }
-        FormedNote::of(&self.config).leave()
     }
 
     /// Waits until every running node serves, with its log and fragments whole. Fails if one stops

@@ -1,29 +1,30 @@
-//! The file that lets a cluster be formed without the operator's word that none exists.
+//! The file that lets one `init` make one cluster, and never a second.
 //!
 //! Empty nodes look the same on their first day as after their machines were rebuilt, while nodes
 //! that were added meanwhile run on. So the evidence of a first day is kept by the operator: `init`
-//! leaves a *permit*, and forming uses it up. A copy of it counts for nothing, since the original
-//! may have been used after the copy was made.
+//! leaves a *permit*, which is spent on one thing: one empty data folder of node 0, or a salvage.
+//! A copy of the file counts for nothing, since the original may have been spent after it was made.
 //!
-//! The first line names the file itself. Each later one is a use: the addresses that it was for, and
-//! how far it got.
+//! The first line names the file itself. Each later line ends with a use, and the first use wins.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tidewater_server::{Config, durable};
 
 const FILE: &str = "form.permit";
 
-/// In place of a folder's id, once a cluster is known to have formed.
+/// The use that is recorded once a cluster is known to exist.
 const FORMED: &str = "formed";
 
 /// What the permit beside a `cluster.toml` said when it was read.
 pub(crate) struct Permit {
-    /// Its uses for that file's addresses. `None` if it is missing, or a copy.
+    dir: PathBuf,
+    /// `None` if the file is missing, or a copy.
     uses: Option<Vec<String>>,
 }
 
@@ -31,45 +32,62 @@ impl Permit {
     pub(crate) fn issue(config: &Config) -> Result<()> {
         let path = config.dir.join(FILE);
         durable::write(&path, "")?;
-        append(config, &identity(&File::open(path)?)?)
+        append(&config.dir, &identity(&File::open(path)?)?)
     }
 
     pub(crate) fn read(config: &Config) -> Permit {
-        let (path, addresses) = (config.dir.join(FILE), addresses(config));
-        let text = fs::read_to_string(&path).unwrap_or_default();
-        let own = File::open(path).and_then(|file| identity(&file));
-        let is_original = own.is_ok_and(|own| text.lines().next() == Some(&own));
-        let uses = text.lines().filter_map(|line| Some(line.strip_prefix(&addresses)?.to_owned()));
-        Permit { uses: is_original.then(|| uses.collect()) }
+        Permit { dir: config.dir.clone(), uses: read_uses(&config.dir) }
     }
 
-    /// Why node 0 may not be asked to form a cluster in its empty `folder`. If it was asked before
-    /// and that folder is still empty, nothing came of it.
-    pub(crate) fn objection(&self, folder: &str) -> Option<&'static str> {
-        match &self.uses {
-            None => Some("this is not the folder that `init` wrote, or is a copy of it"),
-            Some(uses) if uses.iter().all(|it| it == folder) => None,
-            Some(_) => Some("a cluster has been formed on these nodes before"),
-        }
+    /// Whether this is the very file that `init` wrote.
+    pub(crate) fn is_original(&self) -> bool {
+        self.uses.is_some()
     }
 
-    /// Must come before node 0 is asked, so that a command which is killed has used it up too.
-    pub(crate) fn use_on(&mut self, folder: &str, config: &Config) -> Result<()> {
-        if let Some(uses) = self.uses.as_mut().filter(|uses| !uses.iter().any(|it| it == folder)) {
-            append(config, &format!("{}{folder}", addresses(config)))?;
-            uses.push(folder.to_owned());
-        }
+    /// Fails unless it is unspent, or was spent on this `purpose` by a command that did not finish.
+    pub(crate) fn check(&self, purpose: &str) -> Result<()> {
+        let dir = self.dir.display();
+        let uses = self.uses.as_ref().with_context(|| {
+            format!(
+                "{dir} is not the folder that `init` wrote, or is a copy of it; name the original"
+            )
+        })?;
+        ensure!(
+            uses.iter().all(|it| it == purpose),
+            "{dir} has had a cluster already, or has given its permit to one, and each `init` makes \
+             only one; start that cluster's nodes on their data, or run `init` in a new folder for \
+             a new cluster"
+        );
         Ok(())
     }
 
-    /// After this, not even an image of node 0's first empty folder is formed again.
+    /// Must come before the cluster is made, so that a command which is killed has spent it too.
+    pub(crate) fn spend_on(&mut self, purpose: &str) -> Result<()> {
+        self.check(purpose)?;
+        if self.uses.as_ref().is_some_and(Vec::is_empty) {
+            append(&self.dir, purpose)?;
+            // Another command may have appended first.
+            self.uses = read_uses(&self.dir).map(|uses| uses.into_iter().take(1).collect());
+        }
+        self.check(purpose)
+    }
+
+    /// After this, not even the command that spent it can be repeated.
     pub(crate) fn use_up(config: &Config) -> Result<()> {
-        Permit::read(config).use_on(FORMED, config)
+        match read_uses(&config.dir) {
+            Some(uses) if !uses.iter().any(|it| it == FORMED) => append(&config.dir, FORMED),
+            _ => Ok(()),
+        }
     }
 }
 
-fn addresses(config: &Config) -> String {
-    config.nodes.iter().map(|node| format!("{},", node.peer)).collect::<String>() + " "
+fn read_uses(dir: &Path) -> Option<Vec<String>> {
+    let path = dir.join(FILE);
+    let text = fs::read_to_string(&path).ok()?;
+    let own = File::open(path).and_then(|file| identity(&file)).ok()?;
+    let mut lines = text.lines();
+    let last_word = |line: &str| line.rsplit(' ').next().map(str::to_owned);
+    (lines.next()? == own).then(|| lines.filter_map(last_word).collect())
 }
 
 /// A copy has another inode, or was born later.
@@ -80,8 +98,8 @@ fn identity(file: &File) -> io::Result<String> {
 }
 
 /// One write, so that two commands can do it at once.
-fn append(config: &Config, line: &str) -> Result<()> {
-    let path = config.dir.join(FILE);
+fn append(dir: &Path, line: &str) -> Result<()> {
+    let path = dir.join(FILE);
     let file = OpenOptions::new().append(true).open(&path);
     file.and_then(|mut it| it.write_all(format!("{line}\n").as_bytes()).and(it.sync_all()))
         .with_context(|| format!("cannot write {}", path.display()))
@@ -92,12 +110,33 @@ mod tests {
     use super::*;
     use crate::layout::Layout;
 
-    #[test]
-    fn a_command_that_was_killed_after_asking_may_ask_again_but_only_in_the_same_empty_folder() {
+    fn fresh() -> (tempfile::TempDir, Config) {
         let dir = tempfile::tempdir().unwrap();
         let config = Layout::default().create(dir.path()).unwrap();
-        Permit::read(&config).use_on("first", &config).unwrap();
-        assert_eq!(Permit::read(&config).objection("first"), None);
-        assert!(Permit::read(&config).objection("rebuilt").is_some());
+        (dir, config)
+    }
+
+    #[test]
+    fn a_command_that_was_killed_after_asking_may_ask_again_but_only_in_the_same_empty_folder() {
+        let (_dir, config) = fresh();
+        Permit::read(&config).spend_on("first").unwrap();
+        Permit::read(&config).spend_on("first").unwrap();
+        Permit::read(&config).spend_on("rebuilt").unwrap_err();
+    }
+
+    #[test]
+    fn of_two_commands_that_both_found_it_unspent_only_the_first_spends_it() {
+        let (_dir, config) = fresh();
+        let [mut first, mut second] = [(); 2].map(|()| Permit::read(&config));
+        first.spend_on("one").unwrap();
+        second.spend_on("another").unwrap_err();
+    }
+
+    #[test]
+    fn a_use_that_an_earlier_release_recorded_for_some_addresses_counts_for_all() {
+        let (dir, config) = fresh();
+        append(dir.path(), "elsewhere:7401, first").unwrap();
+        Permit::read(&config).check("first").unwrap();
+        Permit::read(&config).check("rebuilt").unwrap_err();
     }
 }

@@ -133,11 +133,16 @@ impl Rejoin {
     pub fn new(
         config: &Config,
         mut identity: Identity,
-        is_copy: bool,
+        mut is_copy: bool,
         rng: &mut StdRng,
         writer: &mut LogWriter,
     ) -> Self {
         let nonce = rng.r#gen();
+        // The original of an empty folder may have formed a cluster since, so the copy is a new one.
+        if is_copy && identity.folder().if_empty().is_some() {
+            (identity, is_copy) = (Identity::blank(config, FolderId(nonce), false), false);
+            writer.delete(LogKey::COPIED);
+        }
         identity.note_start(nonce);
         writer.put(key::IDENTITY, &identity);
         let settings = ClusterSettings {

@@ -5,7 +5,6 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use tidewater::client::Client;
 use tidewater_workload::Change;
 
 use crate::auditor::Auditor;
@@ -82,13 +81,9 @@ fn a_lone_node_whose_log_is_damaged_stops_rather_than_start_a_new_cluster() {
 
 #[test]
 fn a_cluster_takes_no_write_that_was_meant_for_the_one_that_it_replaced() {
-    let (mut cluster, client) = cluster::start(1);
+    let (cluster, client) = cluster::start(1);
     block_on(client.status()).unwrap();
-    cluster.kill(0);
-    fs::remove_dir_all(cluster.data_dir(0)).unwrap();
-    cluster.start(0).unwrap();
-    cluster.form().unwrap();
-    let newcomer = Client::new(cluster.addresses()).unwrap();
+    let (_cluster, newcomer) = cluster::replace(cluster);
     block_on(newcomer.status()).unwrap();
 
     let batch = csv(&[Change { from: 1, to: 2, delta: 1 }]);

@@ -18,7 +18,19 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
 
 /// Seven workers, which no size of cluster here but one shares evenly.
 pub fn start(nodes: u16) -> (LocalCluster, Client) {
-    let plan = Plan { workers: Some(7), ..Plan::nodes(nodes) };
+    start_as(Plan::nodes(nodes))
+}
+
+/// Deletes a cluster, and starts a new one at the same addresses.
+pub fn replace(old: LocalCluster) -> (LocalCluster, Client) {
+    let addresses = old.addresses();
+    drop(old);
+    let port = addresses[0].rsplit(':').next().unwrap().parse().unwrap();
+    start_as(Plan { port: Some(port), ..Plan::nodes(addresses.len() as u16) })
+}
+
+fn start_as(plan: Plan) -> (LocalCluster, Client) {
+    let plan = Plan { workers: Some(7), ..plan };
     let cluster = LocalCluster::processes(Path::new(PROGRAM), &plan).unwrap();
     let client = Client::new(cluster.addresses()).unwrap();
     (cluster, client)

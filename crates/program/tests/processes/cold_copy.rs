@@ -98,16 +98,12 @@ fn a_client_notices_a_restored_copy_in_any_later_subscription_even_if_the_digest
 
 #[test]
 fn a_subscriber_is_told_of_a_new_cluster_that_has_yet_to_reach_its_epoch() {
-    let (mut cluster, client) = cluster::start(NODES);
+    let (cluster, client) = cluster::start(NODES);
     link(&client, 0, 1);
     hear(&client, 0).unwrap();
 
-    while_stopped(&mut cluster, |folder| fs::remove_dir_all(folder).unwrap());
-    let addresses = cluster.addresses();
-    let config = cluster.data_dir(0).parent().unwrap().to_owned();
-    let formed = Command::new(PROGRAM).args(["form", "--force"]).arg(config).output().unwrap();
-    assert!(formed.status.success());
-    block_on(Client::new(addresses).unwrap().status()).unwrap();
+    let (_cluster, newcomer) = cluster::replace(cluster);
+    block_on(newcomer.status()).unwrap();
     let heard = hear(&client.with_stall_timeout(Duration::from_secs(1)), 1);
     assert!(matches!(heard, Err(Error::ClusterChanged { .. })), "{heard:?}");
 }

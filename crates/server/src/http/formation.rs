@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 
 use super::api::Api;
 use crate::problem::Problem;
+use crate::security::forming_ticket;
 
 /// What one node's data folder holds.
 #[derive(Serialize, ToSchema)]
@@ -29,11 +30,14 @@ pub(super) struct Holdings {
     doubt: Option<String>,
 }
 
-/// The `empty_folder` of every node, in order.
+/// The folders of which to form a cluster.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct EmptyFolders {
+    /// The `empty_folder` of every node, in order.
     folders: Vec<String>,
+    /// What the command `ticket` prints for the first of them.
+    ticket: String,
 }
 
 /// Read what this node's folder holds
@@ -69,10 +73,17 @@ pub(super) async fn read(State(api): State<Arc<Api>>) -> Result<Json<Holdings>, 
     ),
 )]
 pub(super) async fn form(State(api): State<Arc<Api>>, body: Bytes) -> Result<(), Problem> {
-    let malformed =
-        |why: String| Problem::bad_request(format!("this is no list of folders: {why}"));
-    let EmptyFolders { folders } =
+    let malformed = |why: String| {
+        Problem::bad_request(format!("this is no list of folders with a ticket: {why}"))
+    };
+    let EmptyFolders { folders, ticket } =
         serde_json::from_slice(&body).map_err(|error| malformed(error.to_string()))?;
+    if folders.first().is_none_or(|first| ticket != forming_ticket(&api.config, first)) {
+        return Err(Problem::bad_request(
+            "this ticket is not for node 0's data folder and cluster.toml; check it, or if that \
+             folder has been replaced, run `init` in a new folder for a new cluster",
+        ));
+    }
     let folders = folders.iter().map(|id| u64::from_str_radix(id, 16).map(FolderId));
     let folders =
         folders.collect::<Result<_, _>>().map_err(|error| malformed(error.to_string()))?;

@@ -87,7 +87,9 @@ pub(super) fn form(config: &Config) {
         serde_json::from_str::<serde_json::Value>(&reply).unwrap()["empty_folder"].take()
     };
     let folders = Vec::from_iter(config.nodes.iter().map(folder));
-    insist(config, "POST /v1/formation", &serde_json::json!({ "folders": folders }).to_string());
+    let ticket = crate::security::forming_ticket(config, folders[0].as_str().unwrap());
+    let request = serde_json::json!({ "folders": folders, "ticket": ticket });
+    insist(config, "POST /v1/formation", &request.to_string());
 }
 
 /// Repeats a request until it gets `200`, and returns the body.

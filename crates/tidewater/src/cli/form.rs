@@ -14,9 +14,9 @@ use crate::timing::{FORMING_POLL, FORMING_TIMEOUT, WAIT_FOR_THE_REST};
 pub struct Form {
     /// The folder that `init` wrote, with cluster.toml and any ca.pem and admin.token
     dir: PathBuf,
-    /// Form a cluster again, or from a copy of that folder. No node of an earlier one may be left
+    /// What the command `ticket` printed. It is needed only if DIR is a copy of that folder
     #[arg(long)]
-    force: bool,
+    ticket: Option<String>,
     /// Print JSON lines
     #[arg(long)]
     json: bool,
@@ -25,7 +25,7 @@ pub struct Form {
 impl Form {
     pub(super) async fn run(self) -> Result<()> {
         let config = Config::load(&self.dir.join("cluster.toml"))?;
-        let mut formation = Formation::new(&config, self.force)?;
+        let mut formation = Formation::new(&config, self.ticket.clone())?;
         let cluster = self.await_cluster(&mut formation).await?;
         // The folder may be read-only, and then `up` cannot use it either.
         FormedNote::of(&config).leave().ok();

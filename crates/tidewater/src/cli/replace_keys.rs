@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use tidewater_server::{Config, durable};
 
-use crate::formation::{FormedNote, GrowthNote};
+use crate::formation::FormedNote;
 
 #[derive(clap::Args)]
 pub struct ReplaceKeys {
@@ -26,7 +26,6 @@ impl ReplaceKeys {
         if FormedNote::of(&old).exists() {
             FormedNote::of(&new).leave()?;
         }
-        GrowthNote::copy(&old, &new)?;
         // Last, so that a folder that was left unfinished starts no node.
         new.save()?;
         println!("Wrote {}, with a new authority, keys and tokens.", new.path().display());

@@ -15,7 +15,6 @@ use tidewater_server::{Committed, Config, NodeAddresses};
 use super::program::program;
 use crate::Target;
 use crate::client::{Client, Error};
-use crate::formation::GrowthNote;
 use crate::layout::Layout;
 use crate::timing::RESIZE_POLL;
 
@@ -105,7 +104,6 @@ impl AddNode {
         config.committed = Some(change(&client, &json!({ "add": add })).await?);
         keys.into_iter().try_for_each(|key| key.save(&config))?;
         config.save()?;
-        GrowthNote::leave(&config)?;
         drop(lock);
         self.resizing.tell(&json!({ "adding": ids }), &instructions(&config, &ids));
         let added = Vec::from_iter(ids.iter().map(|&id| id as u32));

@@ -12,6 +12,10 @@ use tidewater_server::{
 use super::program::program;
 use crate::Job;
 use crate::formation::FormedNote;
+use crate::permit::Permit;
+
+/// What a salvage spends the new folder's permit on.
+const PURPOSE: &str = "salvage";
 
 /// How many missing batches are named in words. The file has them all.
 const MISSING_SHOWN: usize = 10;
@@ -43,9 +47,14 @@ impl Salvage {
             "{} has had a cluster already; run `init` in a new folder, and name that",
             self.dir.display()
         );
+        let mut permit = Permit::read(&config);
+        permit.check(PURPOSE)?;
         tidewater_server::allow_many_connections();
         let path = self.dir.join("salvage.json");
-        let record = |report: &_| durable::write(&path, &format!("{}\n", as_json(report)));
+        let record = |report: &_| {
+            permit.spend_on(PURPOSE)?;
+            durable::write(&path, &format!("{}\n", as_json(report)))
+        };
         let report = tidewater_server::salvage(
             job,
             &config,

@@ -31,7 +31,7 @@ impl Up {
         let (stop, stopped) = mpsc::channel();
         super::signals::on_stop_signal(move || _ = stop.send(()))?;
         let (note, mut greeted) = (FormedNote::of(&config), false);
-        let mut formation = (!note.exists()).then(|| Formation::new(&config, false)).transpose()?;
+        let mut formation = (!note.exists()).then(|| Formation::new(&config, None)).transpose()?;
         let mut cluster = LocalCluster::supervise(&std::env::current_exe()?, config.clone())?;
         let mut explain_at = note.exists().then(|| Instant::now() + USUAL_START);
         while stopped.recv_timeout(FORMING_POLL) == Err(RecvTimeoutError::Timeout) {
@@ -68,10 +68,10 @@ impl Up {
     }
 
     fn explain_wait(&self) {
-        let (program, dir) = (program(), self.dir.display());
+        let dir = self.dir.display();
         eprintln!(
             "The nodes are not ready yet; their logs in {dir} say why. If all their data has been \
-             deleted, they wait until `{program} form {dir} --force` makes a new cluster."
+             deleted, this cluster is gone: run `up` with a new folder for a new one."
         );
     }
 
