@@ -29,7 +29,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
 | [congestion-passes-for-a-lossy-node](congestion-passes-for-a-lossy-node.md) | Congestion passes for a lossy node |
 | [failure-after-a-load-in-several-epochs](failure-after-a-load-in-several-epochs.md) | A load in several epochs is repeated by a much later failure |
-| [form-with-a-stale-file-makes-a-second-cluster](form-with-a-stale-file-makes-a-second-cluster.md) | `form` with a stale file made a second cluster, which acknowledged input |
 | [greedy-choice-misses-the-sound-majority](greedy-choice-misses-the-sound-majority.md) | A greedy choice misses the sound majority, and leaves workers on lossy links |
 | [idle-cluster-answers-no-look-up-after-a-job-change](idle-cluster-answers-no-look-up-after-a-job-change.md) | After a job change, an idle cluster answers no look-up of the latest epoch |
 | [lossy-links-cost-a-needless-election-or-generation](lossy-links-cost-a-needless-election-or-generation.md) | Lossy links cost a needless election or generation |
@@ -89,6 +88,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [field-after-a-fragment-corrupts-it](field-after-a-fragment-corrupts-it.md) | A field after the fragment corrupted every fragment that was sent to a peer |
 | [folder-overwritten-after-a-burst-votes](folder-overwritten-after-a-burst-votes.md) | A folder that was overwritten in place after a burst of writes lost batches |
 | [follower-far-behind-catches-up-slowly](follower-far-behind-catches-up-slowly.md) | A follower that was far behind caught up at two entries a sync |
+| [form-with-a-stale-file-makes-a-second-cluster](form-with-a-stale-file-makes-a-second-cluster.md) | `form` with a stale file made a second cluster, which acknowledged input |
 | [fragment-of-a-lost-cluster-is-read-as-wrong-bytes](fragment-of-a-lost-cluster-is-read-as-wrong-bytes.md) | After a salvage, a fragment of the lost cluster was read as wrong bytes |
 | [honest-force-contradicts-an-announcement](honest-force-contradicts-an-announcement.md) | `--force` contradicts an announcement, even when the operator's word is true |
 | [hung-checkpoint-writes-stop-checkpoints-unseen](hung-checkpoint-writes-stop-checkpoints-unseen.md) | Hung checkpoint writes stopped all checkpoints, unseen |

@@ -29,9 +29,9 @@ that node's same empty folder, so a command that was killed can be run again. Ot
 tests are `neither_the_folder_that_formed_a_cluster_nor_an_earlier_copy_of_it_forms_another`, and one in `permit.rs`.
 
 **One cluster for each `init`.** Three ways to a second cluster were still open: `--force`; an edited address, since the
-permit was spent for one list of them; and a first cluster formed from a copy, which left the permit unspent. We had kept
-them so that one `init` could form again after the loss of every disk. That convenience is gone, with `--force` and the
-note that `add-node` left. The permit is now spent on one empty folder of node 0, whatever the addresses.
+permit was spent for one list of them; and a first cluster formed from a copy, which left the permit unspent. We had
+kept them so that one `init` could form again after the loss of every disk. That convenience is gone, with `--force` and
+the note that `add-node` left. The permit is now spent on one empty folder of node 0, whatever the addresses.
 
 To form elsewhere, `ticket` spends the permit on that folder's id, and prints a hash that any copy may show to node 0.
 Looking for siblings found four more ways, all closed:
@@ -43,11 +43,13 @@ Looking for siblings found four more ways, all closed:
 
 `a_ticket_lets_a_copy_form_the_cluster_once_…` and `…_form_no_second_cluster_whatever_their_addresses` test these.
 
-**The cost.** Forming from a copy takes a round trip to the original. Starting again takes `init`, and so new credentials.
+**The cost.** Forming from a copy takes a round trip to the original. Starting again takes `init`, and so new
+credentials.
 
-**What is left** is a restore without a trace, of the permit or of node 0's empty folder, which the promises assume away.
-`known_bug_a_second_cluster_acknowledges_batches_until_the_first_reaches_it` shows what follows.
+**What is left** is a restore without a trace, of the permit or of node 0's empty folder, which the promises assume
+away. `known_bug_a_second_cluster_acknowledges_batches_until_the_first_reaches_it` shows what follows.
 
 **What lost.** A ticket that `init` writes, with no round trip: whatever a read-only copy can show on the first day, it
-can show again. One that expires: it would rest on clocks, and be open to reuse until then. A permit that any copy can use, since a folder is most often backed up just after `init`. Giving way to
-any majority of another cluster, since two clusters could then stop each other.
+can show again. One that expires: it would rest on clocks, and be open to reuse until then. A permit that any copy can
+use, since a folder is most often backed up just after `init`. Giving way to any majority of another cluster, since two
+clusters could then stop each other.

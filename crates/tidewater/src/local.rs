@@ -1,19 +1,18 @@
 //! A whole cluster on this machine, for demonstrations, benchmarks and tests.
 
 mod node;
+mod ports;
 
 use std::fs;
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use tempfile::TempDir;
-use tidewater_server::{Config, EpochEvery, random_bytes};
+use tidewater_server::{Config, EpochEvery};
 
 use self::node::{Launcher, LocalNode};
+pub use self::ports::free_ports;
 use crate::blocking::block_on;
 use crate::formation::{Attempt, Formation, FormedNote};
 use crate::layout::Layout;
@@ -225,17 +224,4 @@ impl Drop for LocalCluster {
             tail.for_each(|line| eprintln!("    {line}"));
         }
     }
-}
-
-/// The first of `count` ports that are free now, below those that the system gives to outgoing
-/// connections. A process takes its ranges one after another from a random start, so its own
-/// clusters never collide, even before they listen, and those of two processes rarely do.
-pub fn free_ports(count: u16) -> Result<u16> {
-    static NEXT: LazyLock<AtomicU32> =
-        LazyLock::new(|| u32::from(u16::from_le_bytes(random_bytes())).into());
-    let draw = || 16_384 + (NEXT.fetch_add(count.into(), Ordering::Relaxed) % 14_000) as u16;
-    let free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let mut candidates = std::iter::repeat_with(draw).take(100);
-    let found = candidates.find(|&first| (first..first.saturating_add(count)).all(free));
-    found.with_context(|| format!("cannot find {count} free ports in a row; name the first"))
 }
