@@ -74,7 +74,8 @@ pub(crate) fn reserve(
     let ahead = batch.epoch.map_or(Some(0), |epoch| epoch.0.checked_sub(state.open_epoch().0));
     let room = news.room.filter(|_| !cx.memory.knows()).or_else(|| cx.room(news));
     let room = room.unwrap_or_else(|| state.room(u64::MAX));
-    let spare_disk = free_disk.unwrap_or(u64::MAX).saturating_sub(state.checkpoint_reserve());
+    let spare_disk =
+        free_disk.unwrap_or(u64::MAX).saturating_sub(ledger::checkpoint_reserve(state));
     let share = state.left_of(room).min(spare_disk) / AHEAD_ONE_IN;
     let share = share.min(announcer.unsaved.most_ahead(cx));
     batch.room = (batch.rows > 0).then(|| room.with_ahead_at_most(share));

@@ -162,7 +162,7 @@ impl Leader {
             return self.propose(cx, |ledger, now| ledger.abandon_checkpoint(cut, now));
         }
         let offer = (cx.generations().filter_map(|record| self.detector.offered_cut(record)))
-            .find(|&cut| cx.state().can_cut_late(cut));
+            .find(|&cut| cx.state().checkpoints().can_cut_late(cut));
         if let Some(cut) = offer.filter(|_| space.slack(cx, announcer).is_some()) {
             return self.propose(cx, |ledger, now| ledger.cut_late(cut, now));
         }
@@ -202,7 +202,7 @@ impl Leader {
         let can_trim = space.has_only_the_reserve(cx)
             && space.may_fit_a_checkpoint(cx)
             && !self.scheduler.none_fits()
-            && cx.state().has_input_to_trim();
+            && cx.state().checkpoints().has_input_to_trim();
         if !self.detector.heartbeats().any(opposes) {
             (self.unopposed_at, self.excused_at) = (cx.now, cx.now);
         } else if is_starting || can_trim {

@@ -23,10 +23,9 @@ use crate::position::Position;
 use crate::raft::Log;
 use crate::rejoin::Identity;
 use crate::state::MissingBatch;
+use crate::state::salvaged::SalvagedState;
 use crate::survivors::{StoredLog, Survivor};
-use crate::{
-    Batch, BlobId, ClusterId, Config, NodeId, State, StateEvent, Urgency, fragments_needed,
-};
+use crate::{Batch, BlobId, ClusterId, Config, NodeId, StateEvent, Urgency, fragments_needed};
 
 /// Why nothing was salvaged.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -125,7 +124,7 @@ pub struct Salvage {
     config: Config,
     old_cluster: ClusterId,
     /// The state at `end`, which is where the best log ends.
-    state: State,
+    state: SalvagedState,
     end: Position,
     /// The open epoch at the last entry that is known to have committed, and that no log disputes.
     committed_open: Epoch,
@@ -182,13 +181,13 @@ impl Salvage {
             return Err(SalvageError::TwoHistories { these, those, from });
         }
         if let Some(saved_by) =
-            state.checkpoint().or(state.kept_checkpoint()).and_then(|it| it.workers())
+            state.checkpoint().or(state.checkpoints().kept()).and_then(|it| it.workers())
             && saved_by != workers
         {
             return Err(SalvageError::OtherWorkers(saved_by));
         }
         let (recoded, owners) = Default::default();
-        let (old_cluster, end) = (best.cluster, best.end());
+        let (old_cluster, state, end) = (best.cluster, SalvagedState::new(state), best.end());
         Ok(Self { config, old_cluster, state, end, committed_open, unconfirmed, recoded, owners })
     }
 
@@ -203,7 +202,8 @@ impl Salvage {
     /// The blobs of the sealed checkpoint, of every batch after it, and of any whole checkpoint that
     /// a job change has kept.
     pub fn blobs(&self) -> BTreeSet<BlobId> {
-        let checkpoints = self.state.checkpoint().into_iter().chain(self.state.kept_checkpoint());
+        let checkpoints =
+            self.state.checkpoint().into_iter().chain(self.state.checkpoints().kept());
         let chunks = checkpoints.flat_map(|it| it.blobs());
         let batches = self.state.epochs().flat_map(|(_, record)| &record.batches);
         chunks.chain(batches.map(|batch| batch.blob)).collect()
@@ -255,7 +255,7 @@ impl Salvage {
         let mut rng = StdRng::seed_from_u64(seed);
         let folders = (0..self.config.nodes).map(|_| FolderId(rng.r#gen())).collect();
         let formation = Formation { cluster: ClusterId(rng.r#gen()), folders, is_salvaged: true };
-        let kept = self.state.kept_checkpoint();
+        let kept = self.state.checkpoints().kept();
         if kept.is_some_and(|it| it.blobs().all(|blob| self.recoded.contains_key(&blob))) {
             self.state.seal_kept_checkpoint();
         }
@@ -317,7 +317,7 @@ impl Salvage {
     /// of new blobs, which hold an entry's index, apart from those that were salvaged.
     fn new_logs(&self, formation: &Formation) -> Vec<StoredLog> {
         let mut writer = LogWriter::default();
-        Log::store_starting_at(self.end, &encode(&self.state), &mut writer);
+        Log::store_starting_at(self.end, &encode(&*self.state), &mut writer);
         let log_of = |node| {
             let config = Config { node: NodeId(node), ..self.config.clone() };
             writer.put(key::IDENTITY, &Identity::of_initial_node(&config, formation.clone()));

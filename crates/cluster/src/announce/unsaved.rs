@@ -92,7 +92,7 @@ impl UnsavedWork {
         }
         self.follow_front(cx, furthest, closed_at);
         self.follow_save(cx);
-        if cx.state().closed_cut().is_some() && !self.wait.is_too_much {
+        if cx.state().checkpoints().closed_cut().is_some() && !self.wait.is_too_much {
             self.wait.is_too_much = self.work_behind(cx) > LONGEST_UNSAVED;
             self.wait.is_hurried |=
                 self.slow.values().map(|it| it.time).sum::<Duration>() > LONGEST_UNSAVED;
@@ -167,7 +167,7 @@ impl UnsavedWork {
             let is_past = |it: &Front| it.epoch > cut.epoch || it.arrival == Arrival::Unknown;
             self.front.as_ref().is_some_and(is_past)
         };
-        let (wait, cut) = (&mut self.wait, cx.state().closed_cut());
+        let (wait, cut) = (&mut self.wait, cx.state().checkpoints().closed_cut());
         let ended = wait.saving.take_if(|(saving, _)| Some(*saving) != cut);
         wait.is_in_vain |=
             cut.is_none() && ended.is_some_and(|(it, _)| cx.generation(it.generation).is_some());
@@ -225,7 +225,7 @@ impl UnsavedWork {
     /// Whether input waits for the pending checkpoint. Once that wait has been given up, it still may
     /// not outrun the workers, or the next wait would be for all that it had piled up.
     pub fn holds_input(&self, cx: &Context) -> bool {
-        cx.state().closed_cut().is_some()
+        cx.state().checkpoints().closed_cut().is_some()
             && (self.is_too_much() || (self.wait.is_in_vain && self.backlog(cx) > LONGEST_BACKLOG))
     }
 

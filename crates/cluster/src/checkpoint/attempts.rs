@@ -95,7 +95,7 @@ impl Attempts {
                 self.failures = Some(earlier.and_another(cx.now, had.unwrap_or(0)));
             }
         }
-        if let Some(unreadable) = state.unreadable_pending_checkpoint() {
+        if let Some(unreadable) = state.checkpoints().unreadable_pending() {
             self.withdraw(unreadable.cut());
         }
         if let Some(cut) = pending {

@@ -304,12 +304,12 @@ impl Saver {
         // Of lost data, these workers hold what they have computed, and input is refused until the seal.
         // But a replica that is behind may hold the last copy of the rest.
         let own = cx.generation(self.cut.generation).map(|it| announcer.unfinished_in(it));
-        let lost = || cx.state().unreadable_epochs().map(Some);
+        let lost = || cx.state().checkpoints().unreadable_epochs().map(Some);
         if is_delayed && lost().any(|epoch| epoch >= own) {
             self.waits_until = cx.now + WAIT_FOR_REPLICAS;
             // One that has lost a chunk would wait in vain, until it was too late to cut before that batch.
             let (state, open) = (cx.state(), Some(cx.state().open_epoch()));
-            self.is_giving_up |= state.unreadable_pending_checkpoint().is_some()
+            self.is_giving_up |= state.checkpoints().unreadable_pending().is_some()
                 && state.builds().fence.is_none()
                 && lost().all(|epoch| epoch < own || epoch > open);
         } else if self.frees_room || lost().any(|epoch| epoch < own) {

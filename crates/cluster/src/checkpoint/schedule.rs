@@ -51,7 +51,7 @@ impl Scheduler {
     ) -> Option<&'a GenerationRecord> {
         // Refusals come and go as producers pause, so the wait counts from the first.
         let (state, before) = (cx.state(), self.blocking);
-        let saver = state.saver_awaiting_close().filter(|_| input_waits)?;
+        let saver = state.checkpoints().saver_awaiting_close().filter(|_| input_waits)?;
         let cut = state.pending_checkpoint()?.cut();
         let (_, since) =
             *self.blocking.insert(before.filter(|it| it.0 == cut).unwrap_or((cut, cx.now)));

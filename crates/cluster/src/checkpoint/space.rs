@@ -1,6 +1,6 @@
 //! Whether the cluster's disks have room for more input, and for the checkpoint that would trim it.
 
-use tidewater_ledger::{Urgency, fragments_needed, holders_required};
+use tidewater_ledger::{Urgency, checkpoint_reserve, fragments_needed, holders_required};
 use tidewater_progress::Epoch;
 
 use super::cost::{SavePlan, input_worth_trimming, saved_bytes};
@@ -35,9 +35,12 @@ impl DiskSpace {
         let free = self.free_on(cx.majority());
         let (state, to_save) = (cx.state(), cx.ledger.room_to_save(free));
         // If a resize's copies would not fit beside it, the checkpoint goes first, and leaves less to copy.
-        let to_copy =
-            if to_save > 0 && state.has_input_to_trim() { cx.ledger.room_to_copy() } else { 0 };
-        free >= (state.checkpoint_reserve().max(to_save) + to_copy).max(MIN_FREE_DISK)
+        let to_copy = if to_save > 0 && state.checkpoints().has_input_to_trim() {
+            cx.ledger.room_to_copy()
+        } else {
+            0
+        };
+        free >= (checkpoint_reserve(state).max(to_save) + to_copy).max(MIN_FREE_DISK)
     }
 
     /// Whether input waits for a checkpoint, for which there is still some room.

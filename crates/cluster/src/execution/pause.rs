@@ -63,7 +63,7 @@ impl Pause {
     pub fn refuse_lapsed_cut(&mut self, cx: &mut Context, ours: Generation) {
         let Some((epoch, not_before)) = &mut self.lapsed else { return };
         let cut = Cut { generation: ours, epoch: *epoch };
-        if cx.now >= *not_before && cx.state().closed_cut() == Some(cut) {
+        if cx.now >= *not_before && cx.state().checkpoints().closed_cut() == Some(cut) {
             *not_before = cx.now + REPEAT_EVERY;
             cx.request(Waiter::Nobody, |ledger, now| ledger.abandon_checkpoint(cut, now));
         }
@@ -79,7 +79,7 @@ impl Pause {
         is_cramped: bool,
     ) {
         self.measure(cx, unfinished);
-        let last = cx.state().last_closed_if_unsaved();
+        let last = cx.state().checkpoints().last_closed_if_unsaved();
         if self.after.is_some() && self.after != last {
             self.end(engine);
         }
@@ -98,7 +98,8 @@ impl Pause {
             engine.pause_after(last);
         } else if is_waiting && !self.is_offered {
             // Batches do not wait in case the checkpoint that is being saved should fail.
-            let covered = cx.state().closed_cut().filter(|_| has_batch).map(|cut| cut.epoch);
+            let covered =
+                cx.state().checkpoints().closed_cut().filter(|_| has_batch).map(|cut| cut.epoch);
             let unsaved = self.took.iter().filter(|(epoch, _)| Some(**epoch) > covered);
             let is_much = unsaved.map(|(_, took)| took).sum::<Duration>() > LONGEST_UNSAVED;
             // One lapse after another would keep taking the place of the cuts that closes bring, or
@@ -144,7 +145,7 @@ impl Pause {
         while self.took.first_key_value().is_some_and(|(&epoch, _)| epoch < first) {
             self.took.pop_first();
         }
-        if cx.state().closed_cut().is_some() {
+        if cx.state().checkpoints().closed_cut().is_some() {
             self.busy_at = cx.now;
         }
     }

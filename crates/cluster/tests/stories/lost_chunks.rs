@@ -97,7 +97,7 @@ fn back_after_losing_all(does_input_return: bool, meanwhile: fn(&mut World)) -> 
     let put_back = world.back_up_fragments();
     world.delete_all_fragments_but(&[]);
     world.run_until(|world| {
-        world.node(0).ledger().state().unreadable_pending_checkpoint().is_some()
+        world.node(0).ledger().state().checkpoints().unreadable_pending().is_some()
     });
     world.slow_saves(2, seconds(0));
     world.run_for(seconds(20));

@@ -53,13 +53,13 @@ impl Unreadable {
         context: &Context,
     ) -> Option<Action> {
         let state = context.state;
-        let kept = leads.then(|| state.kept_cut_with_no_input_listed()).flatten();
+        let kept = leads.then(|| state.checkpoints().kept_cut_with_no_input_listed()).flatten();
         // A change of nodes may have put other copies in their place.
         self.unproven.take_if(|(cut, blobs)| {
             kept != Some(*cut) || blobs.iter().any(|&blob| state.coding(blob).is_none())
         });
         let cut = kept?;
-        let input = || (cut, state.blobs_before(cut.epoch.next()).collect());
+        let input = || (cut, state.checkpoints().blobs_before(cut.epoch.next()).collect());
         let (_, blobs) = self.unproven.get_or_insert_with(input);
         try_to_read(blobs.iter(), reader, context);
         blobs.is_empty().then_some(Action::GiveUpKept(cut))

@@ -1,86 +1,42 @@
-//! Checkpoints: planned before a close, filled with chunks, and sealed when whole.
+//! The life of a checkpoint: it is planned, filled with chunks, and then sealed or dropped.
 //!
-//! Input is trimmed only by the command that seals a checkpoint, so the ledger always holds a
-//! whole checkpoint and every batch after it.
-
-use std::collections::BTreeMap;
+//! - Input is trimmed only by the command that seals a checkpoint, so the ledger always holds a whole
+//!   checkpoint and every batch after it.
+//! - A pending checkpoint belongs to a running generation, unless it is whole and a job change waits
+//!   until it can be read.
+//! - While a running generation may compute an unsaved bulk load, a checkpoint that covers it is
+//!   pending. Every generation cuts its state at such an epoch, so any of them can save it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_progress::{Epoch, WorkerId};
+use tidewater_progress::{Epoch, Generation};
 
+use super::builds::Builds;
 use super::catalog::Catalog;
-use super::changes::{Changes, StateEvent};
+use super::changes::{Changes, GenerationRecord, StateEvent};
 use super::command::{ChunkHeader, Descriptor};
 use super::epochs::Epochs;
+use super::generations::Generations;
+use super::manifest::Checkpoint;
 use crate::{BlobId, Cut, Failure};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct WorkerChunks {
-    chunks: BTreeMap<u32, BlobId>,
-    last: Option<u32>,
+/// What the rules need of the rest of the state.
+pub(super) struct Context<'a> {
+    pub epochs: &'a mut Epochs,
+    pub catalog: &'a mut Catalog,
+    pub generations: &'a Generations,
+    pub builds: &'a Builds,
+    pub changes: &'a mut Changes,
 }
 
-impl WorkerChunks {
-    fn is_whole(&self) -> bool {
-        let highest = self.chunks.keys().next_back().copied();
-        self.last.is_some_and(|last| highest == Some(last) && self.chunks.len() > last as usize)
-    }
-}
-
-/// Every worker's saved state at one cut, or as much of it as has arrived.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Checkpoint {
-    cut: Cut,
-    /// How many workers there are, and the summary.
-    summary: Option<(u32, Bytes)>,
-    workers: BTreeMap<WorkerId, WorkerChunks>,
-    bytes: u64,
-}
-
-impl Checkpoint {
-    /// Its name.
-    pub fn cut(&self) -> Cut {
-        self.cut
-    }
-
-    /// What was given to [`Ledger::summarize_checkpoint`](crate::Ledger::summarize_checkpoint).
-    pub fn summary(&self) -> Option<&Bytes> {
-        self.summary.as_ref().map(|(_, summary)| summary)
-    }
-
-    /// One worker's chunks, in order.
-    pub fn chunks(&self, worker: WorkerId) -> Vec<BlobId> {
-        self.workers.get(&worker).map_or(Vec::new(), |of| of.chunks.values().copied().collect())
-    }
-
-    /// The sum of its chunks' lengths, before coding.
-    pub fn bytes(&self) -> u64 {
-        self.bytes
-    }
-
-    /// How many workers it has, once it is summarized.
-    pub(crate) fn workers(&self) -> Option<u32> {
-        self.summary.as_ref().map(|&(workers, _)| workers)
-    }
-
-    /// Every worker's chunks.
-    pub(crate) fn blobs(&self) -> impl Iterator<Item = BlobId> {
-        self.workers.values().flat_map(|worker| worker.chunks.values().copied())
-    }
-
-    pub(super) fn is_whole(&self) -> bool {
-        let has = |worker| self.workers.get(&WorkerId(worker)).is_some_and(WorkerChunks::is_whole);
-        self.summary.as_ref().is_some_and(|&(workers, _)| (0..workers).all(has))
-    }
-}
-
+/// The latest sealed checkpoint, and the next.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Checkpoints {
     sealed: Option<Checkpoint>,
     pending: Option<Checkpoint>,
 }
 
+/// Planning one.
 impl Checkpoints {
     pub fn sealed(&self) -> Option<&Checkpoint> {
         self.sealed.as_ref()
@@ -90,18 +46,83 @@ impl Checkpoints {
         self.pending.as_ref()
     }
 
-    /// There must be none pending.
-    pub fn plan(&mut self, cut: Cut, epochs: &mut Epochs, changes: &mut Changes) {
-        epochs.set_cut(cut.epoch, Some(cut.generation));
-        self.pending = Some(Checkpoint { cut, summary: None, workers: BTreeMap::new(), bytes: 0 });
-        changes.events.push(StateEvent::CheckpointPlanned(cut));
+    pub fn plan_at_open_epoch(
+        &mut self,
+        generation: Generation,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        if !self.can_plan(generation, context) || context.builds.fence.is_some() {
+            return Err(Failure::Superseded);
+        }
+        self.plan(Cut { generation, epoch: context.epochs.open() }, context);
+        Ok(())
     }
 
+    pub fn cut_late(&mut self, cut: Cut, context: &mut Context) -> Result<(), Failure> {
+        if !self.view(context).can_cut_late(cut) {
+            return Err(Failure::Superseded);
+        }
+        self.drop_pending(context);
+        self.plan(cut, context);
+        Ok(())
+    }
+
+    /// During a job change, a generation is started to save the old build's last checkpoint.
+    pub fn plan_for_job_change(&mut self, generation: Generation, context: &mut Context) {
+        if let Some(fence) = context.builds.sealing_before()
+            && self.can_plan(generation, context)
+        {
+            self.plan(Cut { generation, epoch: Epoch(fence.0 - 1) }, context);
+        }
+    }
+
+    /// Has a new generation save the last closed epoch. A bulk load and a fence each have a cut of
+    /// their own, which comes first.
+    pub fn plan_for_saver(&mut self, generation: Generation, context: &mut Context) {
+        if let Some(epoch) = self.view(context).last_closed_if_unsaved()
+            && self.can_plan(generation, context)
+            && context.epochs.unsaved_bulk_load().is_none()
+            && context.builds.fence.is_none()
+        {
+            self.plan(Cut { generation, epoch }, context);
+        }
+    }
+
+    /// The oldest generation is likely to be furthest on, so it is the one to save a bulk load.
+    pub fn plan_for_bulk_load(&mut self, context: &mut Context) {
+        let is_computable = |&epoch: &Epoch| !context.builds.is_fenced(epoch);
+        let Some(epoch) = context.epochs.unsaved_bulk_load().filter(is_computable) else { return };
+        let is_planned = self.pending().is_some_and(|it| it.cut().epoch >= epoch);
+        if !is_planned && let Some(generation) = context.generations.running().min() {
+            self.drop_pending(context);
+            self.plan(Cut { generation, epoch }, context);
+        }
+    }
+
+    fn can_plan(&self, generation: Generation, context: &Context) -> bool {
+        context.generations.is_running(generation) && self.pending.is_none()
+    }
+
+    /// There must be none pending.
+    fn plan(&mut self, cut: Cut, context: &mut Context) {
+        context.epochs.set_cut(cut.epoch, Some(cut.generation));
+        self.pending = Some(Checkpoint::empty(cut));
+        context.changes.events.push(StateEvent::CheckpointPlanned(cut));
+    }
+
+    fn view<'a>(&'a self, context: &'a Context) -> CheckpointsView<'a> {
+        let Context { epochs, catalog, generations, builds, .. } = context;
+        CheckpointsView { checkpoints: self, epochs, catalog, generations, builds }
+    }
+}
+
+/// Filling it, and ending it.
+impl Checkpoints {
     /// The checkpoint at `cut` if it can be added to, or `None` if it is sealed already.
     fn unsealed(&mut self, cut: Cut, open: Epoch) -> Result<Option<&mut Checkpoint>, Failure> {
         match (&mut self.pending, &self.sealed) {
-            (Some(pending), _) if pending.cut == cut && cut.epoch < open => Ok(Some(pending)),
-            (_, Some(sealed)) if sealed.cut == cut => Ok(None),
+            (Some(pending), _) if pending.cut() == cut && cut.epoch < open => Ok(Some(pending)),
+            (_, Some(sealed)) if sealed.cut() == cut => Ok(None),
             _ => Err(Failure::Superseded),
         }
     }
@@ -113,37 +134,37 @@ impl Checkpoints {
         header: ChunkHeader,
         open: Epoch,
     ) -> Result<bool, Failure> {
-        let Some(checkpoint) = self.unsealed(header.cut, open)? else { return Ok(false) };
-        let worker = checkpoint.workers.entry(header.worker).or_default();
-        if worker.chunks.contains_key(&header.index) {
-            return Ok(false);
-        }
-        worker.chunks.insert(header.index, descriptor.blob);
-        worker.last = worker.last.or(header.last.then_some(header.index));
-        checkpoint.bytes += descriptor.coding.len;
-        Ok(true)
+        Ok(self.unsealed(header.cut, open)?.is_some_and(|it| it.add_chunk(descriptor, header)))
     }
 
     pub fn summarize(
         &mut self,
         cut: Cut,
-        summary: (u32, Bytes),
+        (workers, summary): (u32, Bytes),
         open: Epoch,
     ) -> Result<(), Failure> {
         if let Some(checkpoint) = self.unsealed(cut, open)? {
-            checkpoint.summary.get_or_insert(summary);
+            checkpoint.summarize(workers, summary);
         }
         Ok(())
     }
 
-    pub fn seal_if_whole(
-        &mut self,
-        epochs: &mut Epochs,
-        catalog: &mut Catalog,
-        changes: &mut Changes,
-    ) {
+    /// Seals the pending checkpoint once it is whole. An unreadable one is discarded instead, because
+    /// sealing it would delete the older data that a recovery needs. But a job change cannot save again
+    /// without that data, so it keeps both until one of them has been read.
+    pub fn seal_if_whole(&mut self, context: &mut Context) {
+        let Some(cut) = self.view(context).kept().map(Checkpoint::cut) else { return };
+        if self.view(context).unreadable_pending().is_none() {
+            self.seal(context);
+        } else if context.builds.sealing_before().is_none() {
+            self.abandon(cut, context);
+        }
+    }
+
+    /// Seals the pending checkpoint if it is whole, even if it is listed as unreadable.
+    pub fn seal(&mut self, Context { epochs, catalog, changes, .. }: &mut Context) {
         let Some(whole) = self.pending.take_if(|pending| pending.is_whole()) else { return };
-        let (cut, previous) = (whole.cut, self.sealed.replace(whole));
+        let (cut, previous) = (whole.cut(), self.sealed.replace(whole));
         for blob in
             previous.iter().flat_map(Checkpoint::blobs).chain(epochs.trim_through(cut.epoch))
         {
@@ -153,17 +174,144 @@ impl Checkpoints {
         changes.events.push(StateEvent::CheckpointSealed(cut));
     }
 
-    pub fn drop_pending(
-        &mut self,
-        epochs: &mut Epochs,
-        catalog: &mut Catalog,
-        changes: &mut Changes,
-    ) {
+    pub fn abandon(&mut self, cut: Cut, context: &mut Context) {
+        if self.pending().is_some_and(|pending| pending.cut() == cut) {
+            self.drop_pending(context);
+            context.epochs.release_bulk_load(cut.epoch);
+        }
+    }
+
+    /// Gives up the checkpoint that a job change has kept, now that its input has been read.
+    pub fn give_up_kept(&mut self, cut: Cut, context: &mut Context) {
+        if self.view(context).kept_cut_with_no_input_listed() == Some(cut) {
+            self.abandon(cut, context);
+        }
+    }
+
+    /// Drops the pending checkpoint if its generation has ended. A job change keeps one that is whole,
+    /// since that needs its saver no longer, and may be the last copy of what it would trim.
+    pub fn drop_if_orphaned(&mut self, context: &mut Context) {
+        let Some(pending) = self.pending() else { return };
+        let Cut { generation, epoch } = pending.cut();
+        let is_awaited =
+            context.builds.sealing_before() == Some(epoch.next()) && pending.is_whole();
+        if !is_awaited && !context.generations.is_running(generation) {
+            self.drop_pending(context);
+        }
+    }
+
+    pub fn drop_pending(&mut self, Context { epochs, catalog, changes, .. }: &mut Context) {
         let Some(dropped) = self.pending.take() else { return };
-        if dropped.cut.epoch == epochs.open() {
-            epochs.set_cut(dropped.cut.epoch, None);
+        if dropped.cut().epoch == epochs.open() {
+            epochs.set_cut(dropped.cut().epoch, None);
         }
         dropped.blobs().for_each(|blob| catalog.let_go_of(blob, changes));
-        changes.events.push(StateEvent::CheckpointDropped(dropped.cut));
+        changes.events.push(StateEvent::CheckpointDropped(dropped.cut()));
+    }
+}
+
+/// Where the checkpoints stand, given the rest of the state.
+#[derive(Clone, Copy)]
+pub struct CheckpointsView<'a> {
+    pub(super) checkpoints: &'a Checkpoints,
+    pub(super) epochs: &'a Epochs,
+    pub(super) catalog: &'a Catalog,
+    pub(super) generations: &'a Generations,
+    pub(super) builds: &'a Builds,
+}
+
+impl<'a> CheckpointsView<'a> {
+    /// The first epoch that no sealed checkpoint covers.
+    pub fn first_unsaved(self) -> Epoch {
+        self.checkpoints.sealed().map_or(Epoch(0), |sealed| sealed.cut().epoch.next())
+    }
+
+    /// The last closed epoch, unless it is saved.
+    pub fn last_closed_if_unsaved(self) -> Option<Epoch> {
+        let open = self.epochs.open();
+        (self.first_unsaved() < open).then(|| Epoch(open.0 - 1))
+    }
+
+    /// The cut of the pending checkpoint, if that epoch has closed.
+    pub fn closed_cut(self) -> Option<Cut> {
+        self.checkpoints.pending().map(Checkpoint::cut).filter(|cut| cut.epoch < self.epochs.open())
+    }
+
+    /// Whether [`Ledger::cut_late`](crate::Ledger::cut_late) would plan `cut` now. No generation gets
+    /// a second try at one epoch, since the chunks of the two could not be told apart.
+    pub fn can_cut_late(self, cut: Cut) -> bool {
+        let earlier_try = self.epochs.records().get(&cut.epoch).and_then(|record| record.cut_for);
+        self.last_closed_if_unsaved() == Some(cut.epoch)
+            && self.generations.is_running(cut.generation)
+            && earlier_try.is_none_or(|it| !self.generations.is_running(it))
+            && self.checkpoints.pending().is_none_or(|it| it.cut().epoch > cut.epoch)
+            && self.epochs.unsaved_bulk_load().is_none()
+            && self.builds.fence.is_none()
+    }
+
+    /// Whether a checkpoint could trim any input without waiting for a close.
+    pub fn has_input_to_trim(self) -> bool {
+        self.epochs.records().range(..self.epochs.open()).any(|(_, record)| record.bytes > 0)
+    }
+
+    /// The generation whose checkpoint waits for the open epoch to close, if closed epochs have input
+    /// that an earlier cut would trim. That takes a replay, so all the data must be readable.
+    pub fn saver_awaiting_close(self) -> Option<&'a GenerationRecord> {
+        let cut = self.checkpoints.pending()?.cut();
+        let could_cut_earlier = cut.epoch == self.epochs.open()
+            && self.has_input_to_trim()
+            && self.builds.fence.is_none()
+            && self.catalog.unreadable().is_empty();
+        self.generations.record_of(cut.generation).filter(|_| could_cut_earlier)
+    }
+
+    /// The pending checkpoint, if it has a chunk that is unreadable. It is not sealed while it has.
+    pub fn unreadable_pending(self) -> Option<&'a Checkpoint> {
+        self.checkpoints.pending().filter(|it| {
+            !self.catalog.unreadable().is_empty() && it.blobs().any(|it| self.is_unreadable(it))
+        })
+    }
+
+    /// The epoch of each batch and chunk that is known to be unreadable.
+    pub fn unreadable_epochs(self) -> impl Iterator<Item = Epoch> {
+        let chunks = self.all().flat_map(|it| it.blobs().map(|blob| (it.cut().epoch, blob)));
+        let batches = self.epochs.records().values().flat_map(|record| &record.batches);
+        (chunks.chain(batches.map(|it| (it.epoch, it.blob))))
+            .take_while(move |_| !self.catalog.unreadable().is_empty())
+            .filter(move |&(_, name)| self.is_unreadable(name))
+            .map(|(epoch, _)| epoch)
+    }
+
+    /// The pending checkpoint, if it is whole: a job change keeps it until it or its input can be read.
+    pub(crate) fn kept(self) -> Option<&'a Checkpoint> {
+        self.checkpoints.pending().filter(|it| it.is_whole())
+    }
+
+    /// Its cut, unless some of what it would trim is listed as unreadable too.
+    pub(crate) fn kept_cut_with_no_input_listed(self) -> Option<Cut> {
+        let kept = self.kept()?;
+        let own = kept.blobs().filter(|&it| self.is_unreadable(it)).count();
+        let listed = self.unreadable_epochs().filter(|&it| it <= kept.cut().epoch).count();
+        (listed <= own).then(|| kept.cut())
+    }
+
+    /// The blobs that a checkpoint just before `fence` would trim.
+    pub(crate) fn blobs_before(self, fence: Epoch) -> impl Iterator<Item = BlobId> {
+        let chunks = self.checkpoints.sealed().into_iter().flat_map(|it| it.blobs());
+        let batches = self.epochs.records().range(..fence).flat_map(|(_, record)| &record.batches);
+        chunks.chain(batches.map(|batch| batch.blob)).map(move |name| self.catalog.in_use(name))
+    }
+
+    /// Whether `copy` is the one in use of a checkpoint's chunk.
+    pub(crate) fn is_chunk(self, copy: BlobId) -> bool {
+        self.all().flat_map(Checkpoint::blobs).any(|name| self.catalog.in_use(name) == copy)
+    }
+
+    fn all(self) -> impl Iterator<Item = &'a Checkpoint> {
+        self.checkpoints.sealed().into_iter().chain(self.checkpoints.pending())
+    }
+
+    fn is_unreadable(self, name: BlobId) -> bool {
+        self.catalog.unreadable().contains(&self.catalog.in_use(name))
     }
 }

@@ -3,13 +3,8 @@
 //! It is a function of the log alone. Nothing here may depend on which node applies it, or when.
 //!
 //! Each part below owns its data and keeps its own rules. This file hands each command to the parts
-//! that it concerns, and keeps the rules that span them:
-//!
-//! - A pending checkpoint belongs to a running generation, unless it is whole and a job change waits
-//!   until it can be read.
-//! - Only a running generation has an epoch recorded, and no epoch is trimmed until it is announced.
-//! - While a running generation may compute an unsaved bulk load, a checkpoint that covers it is
-//!   pending. Every generation cuts its state at such an epoch, so any of them can save it.
+//! that it concerns, and keeps the rules that span them: only a running generation has an epoch recorded,
+//! and no epoch is trimmed until it is announced.
 
 mod announcements;
 mod batch_ids;
@@ -21,14 +16,14 @@ mod command;
 mod epochs;
 mod generations;
 mod lifetimes;
+mod manifest;
 mod members;
 mod name_allowance;
 mod read_back;
 mod runs;
+pub(crate) mod salvaged;
 mod terms;
 mod votes;
-
-use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::{Epoch, Generation};
@@ -40,8 +35,8 @@ pub use self::builds::Builds;
 use self::catalog::Catalog;
 pub use self::changes::{Batch, GenerationRecord, StateEvent};
 pub(crate) use self::changes::{Changes, Outcome};
-pub use self::checkpoints::Checkpoint;
 use self::checkpoints::Checkpoints;
+pub use self::checkpoints::CheckpointsView;
 pub(crate) use self::command::{
     Action, BatchHeader, ChunkHeader, ClusterSettings, Command, Descriptor,
 };
@@ -50,6 +45,7 @@ pub use self::epochs::{EpochRecord, MissingBatch};
 use self::generations::Generations;
 pub(crate) use self::lifetimes::LIFETIME_TICKS;
 use self::lifetimes::Lifetimes;
+pub use self::manifest::Checkpoint;
 use self::members::Members;
 pub use self::members::Resize;
 use self::read_back::ReadBack;
@@ -60,11 +56,11 @@ pub use self::votes::{After, Part, Vote};
 use crate::code::Coding;
 use crate::membership::{Membership, Stage};
 use crate::node_set::NodeSet;
-use crate::placement::{Placement, fragments_needed, is_readable_by};
+use crate::placement::is_readable_by;
 use crate::position::Position;
 use crate::{
-    BlobId, BuildStep, ClusterId, Computed, Cut, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member,
-    NewBatch, NewGeneration, NodeId, Reply, Room, Urgency,
+    BlobId, BuildStep, Computed, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member, NewBatch,
+    NewGeneration, NodeId, Reply, Room,
 };
 
 /// All that the cluster has agreed on, as far as one node has applied it.
@@ -109,18 +105,6 @@ impl State {
         self.catalog.unreadable().len()
     }
 
-    /// The epoch of each of those that is a batch, or a chunk of a checkpoint.
-    pub fn unreadable_epochs(&self) -> impl Iterator<Item = Epoch> {
-        let chunks = (self.checkpoint().into_iter().chain(self.pending_checkpoint()))
-            .flat_map(|it| it.blobs().map(|blob| (it.cut().epoch, blob)));
-        let batches = self.epochs.records().values().flat_map(|record| &record.batches);
-        let unreadable = self.catalog.unreadable();
-        (chunks.chain(batches.map(|it| (it.epoch, it.blob))))
-            .take_while(|_| !unreadable.is_empty())
-            .filter(|&(_, name)| unreadable.contains(&self.catalog.in_use(name)))
-            .map(|(epoch, _)| epoch)
-    }
-
     /// The first epoch that has not closed.
     pub fn open_epoch(&self) -> Epoch {
         self.epochs.open()
@@ -153,7 +137,7 @@ impl State {
 
     /// The first epoch that has not been trimmed.
     pub fn first_epoch(&self) -> Epoch {
-        self.checkpoint().map_or(Epoch(0), |sealed| sealed.cut().epoch.next())
+        self.checkpoints().first_unsaved()
     }
 
     /// The record of any epoch from the first to the open one, or of a later one with batches.
@@ -201,68 +185,10 @@ impl State {
         self.checkpoints.pending()
     }
 
-    /// Its cut, if that epoch has closed.
-    pub fn closed_cut(&self) -> Option<Cut> {
-        self.pending_checkpoint().map(Checkpoint::cut).filter(|cut| cut.epoch < self.open_epoch())
-    }
-
-    /// The same, if it has a chunk that is unreadable. It is not sealed while it has.
-    pub fn unreadable_pending_checkpoint(&self) -> Option<&Checkpoint> {
-        let unreadable = self.catalog.unreadable();
-        let is_unreadable = |name| unreadable.contains(&self.catalog.in_use(name));
-        self.pending_checkpoint()
-            .filter(|it| !unreadable.is_empty() && it.blobs().any(is_unreadable))
-    }
-
-    /// The pending checkpoint, if it is whole: a job change keeps it until it or its input can be read.
-    pub(crate) fn kept_checkpoint(&self) -> Option<&Checkpoint> {
-        self.pending_checkpoint().filter(|it| it.is_whole())
-    }
-
-    /// Its cut, unless some of what it would trim is listed as unreadable too.
-    pub(crate) fn kept_cut_with_no_input_listed(&self) -> Option<Cut> {
-        let (kept, unreadable) = (self.kept_checkpoint()?, self.catalog.unreadable());
-        let own = kept.blobs().filter(|&it| unreadable.contains(&self.catalog.in_use(it))).count();
-        let listed = self.unreadable_epochs().filter(|&it| it <= kept.cut().epoch).count();
-        (listed <= own).then(|| kept.cut())
-    }
-
-    /// The blobs that a checkpoint just before `fence` would trim.
-    pub(crate) fn blobs_before(&self, fence: Epoch) -> impl Iterator<Item = BlobId> {
-        let chunks = self.checkpoint().into_iter().flat_map(|it| it.blobs());
-        let epochs = self.epochs().take_while(move |(epoch, _)| *epoch < fence);
-        let batches = epochs.flat_map(|(_, record)| &record.batches);
-        chunks.chain(batches.map(|batch| batch.blob)).map(|name| self.catalog.in_use(name))
-    }
-
-    /// The generation whose checkpoint waits for the open epoch to close, if closed epochs have input
-    /// that an earlier cut would trim. That takes a replay, so all the data must be readable.
-    pub fn saver_awaiting_close(&self) -> Option<&GenerationRecord> {
-        let (cut, open) = (self.pending_checkpoint()?.cut(), self.open_epoch());
-        let has_closed_input = self.retained_batch_bytes() > self.batch_bytes_from(open);
-        let could_cut_earlier = cut.epoch == open
-            && has_closed_input
-            && self.builds.fence.is_none()
-            && self.unreadable_blobs() == 0;
-        self.generations.record_of(cut.generation).filter(|_| could_cut_earlier)
-    }
-
-    /// The last closed epoch, unless it is saved.
-    pub fn last_closed_if_unsaved(&self) -> Option<Epoch> {
-        let open = self.open_epoch();
-        (self.first_epoch() < open).then(|| Epoch(open.0 - 1))
-    }
-
-    /// Whether [`Ledger::cut_late`](crate::Ledger::cut_late) would plan `cut` now. No generation gets
-    /// a second try at one epoch, since the chunks of the two could not be told apart.
-    pub fn can_cut_late(&self, cut: Cut) -> bool {
-        let earlier_try = self.epoch(cut.epoch).and_then(|record| record.cut_for);
-        self.last_closed_if_unsaved() == Some(cut.epoch)
-            && self.generations.is_running(cut.generation)
-            && earlier_try.is_none_or(|it| !self.generations.is_running(it))
-            && self.pending_checkpoint().is_none_or(|it| it.cut().epoch > cut.epoch)
-            && self.unsaved_bulk_load().is_none()
-            && self.builds.fence.is_none()
+    /// What else there is to know about those two.
+    pub fn checkpoints(&self) -> CheckpointsView<'_> {
+        let Self { checkpoints, epochs, catalog, generations, builds, .. } = self;
+        CheckpointsView { checkpoints, epochs, catalog, generations, builds }
     }
 
     /// How much input has not been trimmed, before coding.
@@ -305,44 +231,6 @@ impl State {
     /// The bulk load that waits for its checkpoint. Neither it nor a later epoch may be announced.
     pub fn unsaved_bulk_load(&self) -> Option<Epoch> {
         self.epochs.unsaved_bulk_load()
-    }
-
-    /// The room that each disk keeps for the next checkpoint, and so does not give to batches.
-    ///
-    /// Only a checkpoint frees any room, and its size is not known until it has been saved. So a
-    /// disk keeps as much free as the last checkpoint and the input since take up. Any checkpoint
-    /// of up to half the disk then fits, and a larger one would leave no room for its successor.
-    ///
-    /// The room is reckoned for a cluster that has all its nodes. With fewer, each must store more;
-    /// see [`Ledger::room_to_save`](crate::Ledger::room_to_save).
-    pub fn checkpoint_reserve(&self) -> u64 {
-        let bytes = |checkpoint: Option<&Checkpoint>| checkpoint.map_or(0, Checkpoint::bytes);
-        let retained = bytes(self.checkpoint()) + self.epochs.bytes();
-        let unsaved = retained.saturating_sub(bytes(self.pending_checkpoint()));
-        let voters = self.membership().voter_count();
-        unsaved / u64::from(fragments_needed(voters, voters, Urgency::Bulk).unwrap_or(1))
-    }
-
-    /// Whether a checkpoint could trim any input without waiting for a close.
-    pub fn has_input_to_trim(&self) -> bool {
-        self.retained_batch_bytes() > self.batch_bytes_from(self.open_epoch())
-    }
-
-    /// See [`Ledger::room_to_save`](crate::Ledger::room_to_save).
-    pub(crate) fn room_to_save(&self, up: &NodeSet, free: u64) -> u64 {
-        let last = self.checkpoint().filter(|_| self.membership().is_quorum(up));
-        let Some(last) = last else { return 0 };
-        let needed =
-            u64::from(Placement::for_new_data(self.membership(), up, Urgency::Bulk).needed);
-        let saved = self.pending_checkpoint().map_or(0, Checkpoint::bytes);
-        let share = |bytes: u64| bytes.saturating_sub(saved) / needed;
-        let grown = last.bytes() + self.epochs.bytes().min(last.bytes() / 8);
-        // If the last is coded more finely, it frees less than the next takes, and yet another must fit.
-        let coding = last.blobs().next().and_then(|name| self.catalog.locate(name));
-        let freed = last.bytes() / coding.map_or(needed, |(_, it)| it.needed.into());
-        let never_returned = (last.bytes() / needed).saturating_sub(freed);
-        let extra = [never_returned, 0].into_iter().find(|it| free >= share(last.bytes()) + it);
-        extra.map_or(0, |extra| share(grown) + extra)
     }
 
     /// How many producers sent the latest `batches`.
@@ -427,12 +315,6 @@ impl State {
         self.catalog.coding(copy)
     }
 
-    /// Whether `copy` is the one in use of a checkpoint's chunk.
-    pub(crate) fn is_chunk(&self, copy: BlobId) -> bool {
-        let checkpoints = self.checkpoint().into_iter().chain(self.pending_checkpoint());
-        checkpoints.flat_map(Checkpoint::blobs).any(|name| self.catalog.in_use(name) == copy)
-    }
-
     pub(crate) fn members(&self) -> &Members {
         &self.members
     }
@@ -440,6 +322,11 @@ impl State {
     /// Whether this state's history is known to lack an entry that `earlier` had applied.
     pub(crate) fn has_forked_from(&self, earlier: &State) -> bool {
         self.terms.has_forked_from(&earlier.terms)
+    }
+
+    /// The first epoch with a batch that `later` lacks, though it would not if it came after this state.
+    pub(crate) fn first_epoch_with_a_batch_unknown_to(&self, later: &State) -> Option<Epoch> {
+        self.epochs.ids().first_unknown_to(later.epochs.ids())
     }
 
     /// Whether every node that is being added has caught up, and is there.
@@ -526,7 +413,7 @@ impl State {
         let mut changes = Changes::default();
         for command in commands {
             self.apply_command(command, at, &mut changes);
-            self.plan_for_bulk_load(&mut changes);
+            self.change_checkpoints(&mut changes, Checkpoints::plan_for_bulk_load);
         }
         changes
     }
@@ -549,13 +436,13 @@ impl State {
                 let serial = crate::marks::unmarked(serial);
                 if self.runs.admit(origin, serial, floor) {
                     let outcome = self.act(action, at, changes);
-                    self.seal_if_whole(changes);
+                    self.change_checkpoints(changes, Checkpoints::seal_if_whole);
                     self.announce(changes);
-                    self.drop_orphaned_checkpoint(changes);
+                    self.change_checkpoints(changes, Checkpoints::drop_if_orphaned);
                     let has_saver = self.has_saver();
                     let (builds, mut context) = self.builds_mut();
                     builds.follow(has_saver, &mut context);
-                    self.drop_orphaned_checkpoint(changes);
+                    self.change_checkpoints(changes, Checkpoints::drop_if_orphaned);
                     changes.outcomes.push((origin, serial, outcome));
                 }
             }
@@ -600,12 +487,14 @@ impl State {
                 return Outcome::Each(results);
             }
             Action::Close { epoch, part } => self.close(epoch, part, changes),
-            Action::StartGeneration(new) => self.start_generation(new, changes),
+            Action::StartGeneration(new) => self.start_generation(new, changes).map(drop),
             Action::Record(generation, list) => self.record(generation, list),
-            Action::PlanCheckpoint(generation) => self.plan_checkpoint(generation, changes),
+            Action::PlanCheckpoint(generation) => {
+                self.change_checkpoints(changes, |it, cx| it.plan_at_open_epoch(generation, cx))
+            }
             Action::StartSaver(new) => self.start_saver(new, changes),
             Action::CutEarlier(new) => self.cut_earlier(new, changes),
-            Action::CutLate(cut) => self.cut_late(cut, changes),
+            Action::CutLate(cut) => self.change_checkpoints(changes, |it, cx| it.cut_late(cut, cx)),
             Action::Chunk { descriptor, header } => {
                 let result = self.add_chunk(&descriptor, header, changes);
                 self.catalog.release_if_unused(descriptor.blob, changes);
@@ -619,18 +508,16 @@ impl State {
             }
             // Either could drop what may be the last copy, and a failure is reported again.
             Action::Abandon(_) | Action::Build(BuildStep::Failed(..))
-                if self.kept_checkpoint().is_some() =>
+                if self.checkpoints().kept().is_some() =>
             {
                 Err(Failure::Unreadable)
             }
             Action::Abandon(cut) => {
-                self.abandon(cut, changes);
+                self.change_checkpoints(changes, |it, cx| it.abandon(cut, cx));
                 Ok(())
             }
             Action::GiveUpKept(cut) => {
-                if self.kept_cut_with_no_input_listed() == Some(cut) {
-                    self.abandon(cut, changes);
-                }
+                self.change_checkpoints(changes, |it, cx| it.give_up_kept(cut, cx));
                 Ok(())
             }
             Action::Resize(resize) => self.resize(resize, at, changes),
@@ -733,7 +620,7 @@ impl State {
         &mut self,
         new: NewGeneration,
         changes: &mut Changes,
-    ) -> Result<(), Failure> {
+    ) -> Result<Generation, Failure> {
         let is_live_voter = |member: &Member| {
             self.incarnation(member.node) == Some(member.incarnation)
                 && self.membership().is_voter(member.node)
@@ -743,16 +630,10 @@ impl State {
         }
         let record = self.generations.start(new, self.checkpoint().map(Checkpoint::cut))?;
         let generation = record.generation;
-        self.drop_orphaned_checkpoint(changes);
+        self.change_checkpoints(changes, Checkpoints::drop_if_orphaned);
         changes.events.push(StateEvent::Generation(record));
-        // During a job change, it is started to save the old build's last checkpoint.
-        if let Some(fence) = self.builds.sealing_before()
-            && self.can_plan_checkpoint(generation)
-        {
-            let cut = Cut { generation, epoch: Epoch(fence.0 - 1) };
-            self.checkpoints.plan(cut, &mut self.epochs, changes);
-        }
-        Ok(())
+        self.change_checkpoints(changes, |it, cx| it.plan_for_job_change(generation, cx));
+        Ok(generation)
     }
 
     /// A fence or a new build stops every generation, so whatever runs may have what it computes recorded.
@@ -791,52 +672,19 @@ impl State {
             || saver.is_some_and(|it| self.generations.is_running(it))
     }
 
-    fn can_plan_checkpoint(&self, generation: Generation) -> bool {
-        self.generations.is_running(generation) && self.pending_checkpoint().is_none()
-    }
-
-    fn plan_checkpoint(
-        &mut self,
-        generation: Generation,
-        changes: &mut Changes,
-    ) -> Result<(), Failure> {
-        if !self.can_plan_checkpoint(generation) || self.builds.fence.is_some() {
-            return Err(Failure::Superseded);
-        }
-        let cut = Cut { generation, epoch: self.open_epoch() };
-        self.checkpoints.plan(cut, &mut self.epochs, changes);
-        Ok(())
-    }
-
     /// Workers that have begun the open epoch cannot go back, so new ones replay up to it.
     fn cut_earlier(&mut self, new: NewGeneration, changes: &mut Changes) -> Result<(), Failure> {
-        let saver = self.saver_awaiting_close().filter(|it| Some(it.generation) == new.replaces);
+        let saver = self
+            .checkpoints()
+            .saver_awaiting_close()
+            .filter(|it| Some(it.generation) == new.replaces);
         saver.ok_or(Failure::Superseded)?;
         self.start_saver(new, changes)
     }
 
-    fn cut_late(&mut self, cut: Cut, changes: &mut Changes) -> Result<(), Failure> {
-        if !self.can_cut_late(cut) {
-            return Err(Failure::Superseded);
-        }
-        self.checkpoints.drop_pending(&mut self.epochs, &mut self.catalog, changes);
-        self.checkpoints.plan(cut, &mut self.epochs, changes);
-        Ok(())
-    }
-
-    /// A bulk load and a fence each have a cut of their own, which comes first.
     fn start_saver(&mut self, new: NewGeneration, changes: &mut Changes) -> Result<(), Failure> {
-        let replica = new.replica;
-        self.start_generation(new, changes)?;
-        if let Some(generation) = self.generation(replica).map(|record| record.generation)
-            && self.can_plan_checkpoint(generation)
-            && self.first_epoch() < self.open_epoch()
-            && self.unsaved_bulk_load().is_none()
-            && self.builds.fence.is_none()
-        {
-            let cut = Cut { generation, epoch: Epoch(self.open_epoch().0 - 1) };
-            self.checkpoints.plan(cut, &mut self.epochs, changes);
-        }
+        let generation = self.start_generation(new, changes)?;
+        self.change_checkpoints(changes, |it, cx| it.plan_for_saver(generation, cx));
         Ok(())
     }
 
@@ -853,44 +701,16 @@ impl State {
         Ok(())
     }
 
-    /// One that cannot be read is given up instead, since what it would trim may be all that can.
-    /// But a job change cannot save again without that, so it keeps both until either has been read.
-    fn seal_if_whole(&mut self, changes: &mut Changes) {
-        let Some(whole) = self.pending_checkpoint().filter(|it| it.is_whole()) else { return };
-        let cut = whole.cut();
-        if self.unreadable_pending_checkpoint().is_none() {
-            self.checkpoints.seal_if_whole(&mut self.epochs, &mut self.catalog, changes);
-        } else if self.builds.sealing_before().is_none() {
-            self.abandon(cut, changes);
-        }
-    }
-
-    fn abandon(&mut self, cut: Cut, changes: &mut Changes) {
-        if self.pending_checkpoint().is_some_and(|pending| pending.cut() == cut) {
-            self.checkpoints.drop_pending(&mut self.epochs, &mut self.catalog, changes);
-            self.epochs.release_bulk_load(cut.epoch);
-        }
-    }
-
-    /// One that is whole needs its saver no longer, and may be the last copy of what it would trim.
-    fn drop_orphaned_checkpoint(&mut self, changes: &mut Changes) {
-        let Some(pending) = self.pending_checkpoint() else { return };
-        let Cut { generation, epoch } = pending.cut();
-        let is_awaited = self.builds.sealing_before() == Some(epoch.next()) && pending.is_whole();
-        if !is_awaited && !self.generations.is_running(generation) {
-            self.checkpoints.drop_pending(&mut self.epochs, &mut self.catalog, changes);
-        }
-    }
-
-    /// The oldest generation is likely to be furthest on, so it is the one to save a bulk load.
-    fn plan_for_bulk_load(&mut self, changes: &mut Changes) {
-        let is_computable = |&epoch: &Epoch| !self.builds.is_fenced(epoch);
-        let Some(epoch) = self.unsaved_bulk_load().filter(is_computable) else { return };
-        let is_planned = self.pending_checkpoint().is_some_and(|it| it.cut().epoch >= epoch);
-        if !is_planned && let Some(generation) = self.generations.running().min() {
-            self.checkpoints.drop_pending(&mut self.epochs, &mut self.catalog, changes);
-            self.checkpoints.plan(Cut { generation, epoch }, &mut self.epochs, changes);
-        }
+    fn change_checkpoints<T>(
+        &mut self,
+        changes: &mut Changes,
+        change: impl FnOnce(&mut Checkpoints, &mut checkpoints::Context) -> T,
+    ) -> T {
+        let Self { checkpoints, epochs, catalog, generations, builds, .. } = self;
+        change(
+            checkpoints,
+            &mut checkpoints::Context { epochs, catalog, generations, builds, changes },
+        )
     }
 
     fn builds_mut(&mut self) -> (&mut Builds, builds::Context<'_>) {
@@ -956,72 +776,5 @@ impl State {
         self.read_back.start_over(self.applied);
         self.runs.keep_only(self.members.membership());
         changes.events.push(StateEvent::Membership(self.membership().stage()));
-    }
-}
-
-/// The edits that turn a lost cluster's state into a new cluster's first. No command makes them:
-/// they happen once, offline, in a [`Salvage`](crate::Salvage).
-impl State {
-    /// The first epoch with a batch that `later` lacks, though it would not if it came after this state.
-    pub(crate) fn first_epoch_with_a_batch_unknown_to(&self, later: &State) -> Option<Epoch> {
-        self.epochs.ids().first_unknown_to(later.epochs.ids())
-    }
-
-    /// Seals the kept checkpoint, now that it has been decoded.
-    pub(crate) fn seal_kept_checkpoint(&mut self) {
-        let changes = &mut Changes::default();
-        self.checkpoints.seal_if_whole(&mut self.epochs, &mut self.catalog, changes);
-        self.announce(changes);
-        let (builds, mut context) = self.builds_mut();
-        builds.follow(false, &mut context);
-    }
-
-    /// Takes out the batches that the new `cluster` will lack, and frees their ids to be sent again.
-    /// Their epochs, and all later ones, will have other digests than were announced.
-    pub(crate) fn drop_batches(
-        &mut self,
-        cluster: ClusterId,
-        is_lost: impl Fn(&Batch) -> bool,
-    ) -> Vec<MissingBatch> {
-        let missing = self.epochs.salvage(cluster, is_lost);
-        if let Some(first) = missing.iter().map(|batch| batch.epoch).min() {
-            self.announcements.retract_from(first);
-            let (builds, mut context) = self.builds_mut();
-            builds.forget_retracted(&mut context);
-            self.epochs.age_ids(Epoch(0), self.unannounced());
-        }
-        missing
-    }
-
-    /// Takes back the closes of `epoch` and all later ones, none of which may be announced. A fence
-    /// comes back with them, since none is ever beyond the open epoch.
-    pub(crate) fn reopen(&mut self, epoch: Epoch) {
-        self.builds.fence = self.builds.fence.map(|fence| fence.min(epoch));
-        self.epochs.reopen(epoch);
-        self.announcements.age_from(epoch);
-    }
-
-    /// A state with nothing but this one's batches, all in the open epoch 0. Without the checkpoint
-    /// their epochs would mean nothing, and the ids of the batches behind it must not count as applied.
-    pub(crate) fn into_one_epoch(self) -> State {
-        let epochs = self.epochs.into_one_epoch();
-        let settings = ClusterSettings { secret: self.settings.secret, ..Default::default() };
-        State { applied: self.applied, clock: self.clock, settings, epochs, ..State::new(1) }
-    }
-
-    /// Forgets the old nodes and all that they were in the middle of. Every blob that is still
-    /// referred to must be among `codings`, which say how the new nodes hold it.
-    pub(crate) fn move_to_new_nodes(&mut self, nodes: u32, codings: &BTreeMap<BlobId, Coding>) {
-        self.generations.stop_all();
-        self.checkpoints.drop_pending(&mut self.epochs, &mut self.catalog, &mut Changes::default());
-        // The edits may leave a handover nothing to wait for, and no request expects to find one so.
-        let (builds, mut context) = self.builds_mut();
-        builds.follow(false, &mut context);
-        (self.members, self.runs) = (Members::initial(nodes), Runs::default());
-
-        let chunks = self.checkpoint().into_iter().flat_map(Checkpoint::blobs);
-        let batches = self.epochs().flat_map(|(_, record)| &record.batches);
-        let references = chunks.chain(batches.map(|batch| batch.blob));
-        self.catalog = Catalog::of(references.map(|blob| (blob, codings[&blob])));
     }
 }

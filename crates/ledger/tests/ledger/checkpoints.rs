@@ -155,7 +155,7 @@ fn a_late_cut_is_planned_only_at_the_last_closed_epoch_and_only_once() {
 
     finish(&mut world, 2);
     world.submit(0, batch(1, None)).unwrap();
-    assert!(world.ledger(0).state().can_cut_late(cut(2)));
+    assert!(world.ledger(0).state().checkpoints().can_cut_late(cut(2)));
     finish(&mut world, 3);
     assert_eq!(cut_late(&mut world, 2), Err(Failure::Superseded));
 }

@@ -86,7 +86,7 @@ fn losing_all_with(
 
 fn summarize(world: &mut World) {
     world.call(0, |ledger, now| ledger.summarize_checkpoint(CUT, 2, "all".into(), now)).unwrap();
-    assert!(state(world).unreadable_pending_checkpoint().is_some(), "it is kept");
+    assert!(state(world).checkpoints().unreadable_pending().is_some(), "it is kept");
 }
 
 /// Generation 3 has taken over from the one that saved it.

@@ -106,7 +106,8 @@ fn log_every_status(world: &World) {
         ));
         if world.scenario.hardware.disk_room.is_some() {
             let (room, state) = (world.machines[id.index()].disk.room(), node.ledger().state());
-            let (input, reserve) = (state.retained_batch_bytes(), state.checkpoint_reserve());
+            let (input, reserve) =
+                (state.retained_batch_bytes(), tidewater_ledger::checkpoint_reserve(state));
             let saved = state.checkpoint().map(|it| it.bytes());
             world.log(format_args!(
                 "  room {room}, keeps {reserve}, input {input}, saved {saved:?}"

@@ -1,0 +1,116 @@
+//! How a disk's free room is shared between batches, checkpoints, repairs and copies for new nodes.
+//!
+//! Only a checkpoint frees any room. So every other write must leave enough for the next one.
+
+use crate::node_set::NodeSet;
+use crate::placement::{Placement, fragments_needed};
+use crate::{Checkpoint, State, Urgency};
+
+/// What a fragment is written for.
+#[derive(Clone, Copy)]
+pub(crate) enum Write {
+    Batch,
+    RebuiltBatch,
+    /// New or rebuilt.
+    Chunk,
+    /// One of the copies for a new set of nodes, of which so many bytes remain for this disk.
+    Copy {
+        remaining: u64,
+    },
+}
+
+/// What one node's host has said about its disk.
+#[derive(Default)]
+pub struct DiskBudget {
+    free: u64,
+    copies_give_way: bool,
+    rebuilds_down_to: Option<u64>,
+}
+
+impl DiskBudget {
+    /// Takes word of how many bytes this node's disk has `free` for a checkpoint. That is none, if one
+    /// has been tried in them and has failed.
+    pub fn set_free(&mut self, free: u64) {
+        self.free = free;
+    }
+
+    /// While this is set, a resize's copies leave the [room to save](crate::Ledger::room_to_save) alone.
+    /// It must not last unless a checkpoint is coming, or the resize would never end.
+    pub fn have_copies_give_way(&mut self, give_way: bool) {
+        self.copies_give_way = give_way;
+    }
+
+    /// While this is set, batches are rebuilt until the disk has only so many bytes `free`, even into
+    /// the [room that it keeps](checkpoint_reserve).
+    pub fn rebuild_down_to(&mut self, free: Option<u64>) {
+        self.rebuilds_down_to = free;
+    }
+
+    /// The room that a fragment of `len` bytes must leave free, while `unwritten` bytes are queued for
+    /// the disk. A disk can fill before the leader hears of it, so the disk itself keeps this reserve.
+    pub(crate) fn reserve_for(
+        &self,
+        write: Write,
+        (len, unwritten): (u64, u64),
+        state: &State,
+        up: &NodeSet,
+    ) -> u64 {
+        let to_save = room_to_save(state, up, self.free);
+        let kept = checkpoint_reserve(state).max(to_save + len) + unwritten;
+        match write {
+            Write::Chunk => 0,
+            Write::Batch => kept,
+            // A batch has no more right to the room for being rebuilt.
+            Write::RebuiltBatch => (checkpoint_reserve(state) + unwritten)
+                .min(self.rebuilds_down_to.unwrap_or(u64::MAX)),
+            // Copies free room only once all are made, and input may take theirs meanwhile. So they get
+            // the checkpoint's only if they all fit, and none is coming that would fit and trim input.
+            Write::Copy { .. }
+                if self.copies_give_way
+                    && to_save > 0
+                    && state.checkpoints().has_input_to_trim() =>
+            {
+                kept
+            }
+            Write::Copy { remaining } => kept.min(remaining),
+        }
+    }
+}
+
+/// The room that each disk keeps for the next checkpoint, and so does not give to batches.
+///
+/// A checkpoint's size is not known until it has been saved. So a disk keeps as much free as the last
+/// checkpoint and the input since take up. Any checkpoint of up to half the disk then fits, and a larger
+/// one would leave no room for its successor.
+///
+/// The room is reckoned for a cluster that has all its nodes. With fewer, each must store more; see
+/// [`Ledger::room_to_save`](crate::Ledger::room_to_save).
+pub fn checkpoint_reserve(state: &State) -> u64 {
+    let bytes = |checkpoint: Option<&Checkpoint>| checkpoint.map_or(0, Checkpoint::bytes);
+    let retained = bytes(state.checkpoint()) + state.retained_batch_bytes();
+    let unsaved = retained.saturating_sub(bytes(state.pending_checkpoint()));
+    let voters = state.membership().voter_count();
+    unsaved / u64::from(fragments_needed(voters, voters, Urgency::Bulk).unwrap_or(1))
+}
+
+/// See [`Ledger::room_to_save`](crate::Ledger::room_to_save).
+pub(crate) fn room_to_save(state: &State, up: &NodeSet, free: u64) -> u64 {
+    let last = state.checkpoint().filter(|_| state.membership().is_quorum(up));
+    let Some(last) = last else { return 0 };
+    let needed = u64::from(Placement::for_new_data(state.membership(), up, Urgency::Bulk).needed);
+    let saved = state.pending_checkpoint().map_or(0, Checkpoint::bytes);
+    let share = |bytes: u64| bytes.saturating_sub(saved) / needed;
+    let grown = last.bytes() + state.retained_batch_bytes().min(last.bytes() / 8);
+    // If the last is coded more finely, it frees less than the next takes, and yet another must fit.
+    let coding = last.blobs().next().and_then(|name| state.catalog().locate(name));
+    let freed = last.bytes() / coding.map_or(needed, |(_, it)| it.needed.into());
+    let never_returned = (last.bytes() / needed).saturating_sub(freed);
+    let extra = [never_returned, 0].into_iter().find(|it| free >= share(last.bytes()) + it);
+    extra.map_or(0, |extra| share(grown) + extra)
+}
+
+/// The room that each of the nodes that are `up` needs for copies of so many `stale_bytes`.
+pub(crate) fn room_to_copy(state: &State, up: &NodeSet, stale_bytes: u64) -> u64 {
+    let bytes = if state.joiners_are_ready(up) { stale_bytes } else { 0 };
+    bytes / u64::from(Placement::for_replacement(state.membership(), up).needed)
+}
