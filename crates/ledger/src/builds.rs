@@ -25,16 +25,18 @@ pub struct Build(pub u64);
 
 /// A handover from one build to another that is under way.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Handover {
     /// This build takes over at the fence, from a checkpoint that the old one is yet to seal.
-    JobChange(Build),
+    JobChange(Build) = 0,
     /// This build goes on trial, once the old one has announced the epochs before the fence.
-    Upgrade(Build),
+    Upgrade(Build) = 1,
     /// The new build is computing the epochs from the last checkpoint to the fence again.
     Trial {
         /// The build that comes back if it gets one of them wrong.
         previous: Build,
-    },
+    } = 2,
 }
 
 /// Something that kept the job from finishing an epoch.
@@ -55,13 +57,15 @@ pub struct JobFailure {
 
 /// The ways in which a job can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum FailureKind {
     /// It failed while restoring or computing.
-    Computing,
+    Computing = 0,
     /// It failed during a checkpoint, so the cause may be its state's encoding, and not the epoch.
-    Saving,
+    Saving = 1,
     /// It gave another digest than the one that is recorded.
-    Differing,
+    Differing = 2,
 }
 
 /// An operator's request for another build.
@@ -77,6 +81,8 @@ pub struct NewBuild {
 
 /// A step that concerns builds or the job's failure. Each is safe to repeat.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum BuildStep {
     /// From an operator: hand over to another build, unless it has been called off in the meantime.
     Request {
@@ -84,13 +90,13 @@ pub enum BuildStep {
         new: NewBuild,
         /// The [count of resumes](crate::Builds::resumes) when the operator asked.
         resumes: u64,
-    },
+    } = 0,
     /// From an operator: call off any handover, and let the old build try every epoch again.
-    Resume,
+    Resume = 1,
     /// From a member: its generation cannot go on.
-    Failed(Generation, JobFailure),
+    Failed(Generation, JobFailure) = 2,
     /// From a member: its generation, on trial, has given every announced digest.
-    Passed(Generation),
+    Passed(Generation) = 3,
 }
 
 /// Why the cluster will not hand over to another build.

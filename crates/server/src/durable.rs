@@ -11,12 +11,16 @@ use anyhow::{Context, Result};
 
 /// Writes a file whole or not at all, in place of any of that name.
 pub fn write(path: &Path, contents: &str) -> Result<()> {
+    replace(path, contents).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// The same, for a caller that must tell one error from another.
+pub(crate) fn replace(path: &Path, contents: &str) -> io::Result<()> {
     let draft = path.with_added_extension("new");
     File::create(&draft)
         .and_then(|file| fill(file, contents))
         .and_then(|()| fs::rename(&draft, path))
         .and_then(|()| sync_name(path))
-        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Writes a new file that only its owner can read, from the moment it exists.

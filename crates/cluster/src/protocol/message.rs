@@ -33,64 +33,68 @@ pub(crate) enum Content {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum Body {
     /// To a relay, and from there or direct to the leader.
-    HeartbeatToRelay(Box<Heartbeat>),
-    Heartbeats(Vec<(NodeId, Heartbeat)>),
+    HeartbeatToRelay(Box<Heartbeat>) = 0,
+    Heartbeats(Vec<(NodeId, Heartbeat)>) = 1,
     /// The leader's answer to those, or a relay's copy for each node whose heartbeat it carried.
     HeartbeatReply {
         reply: HeartbeatReply,
         is_relayed: bool,
-    },
+    } = 2,
     /// From the leader: your heartbeats are not getting through.
-    BypassRelay,
+    BypassRelay = 3,
     /// The time, if the sender wants to measure the round trip, is only echoed.
     Ping {
         sent_micros: Option<u64>,
-    },
+    } = 4,
     Pong {
         sent_micros: Option<u64>,
         /// No leader would then reach the sender, however sound its links.
         has_stalled_log: bool,
-    },
+    } = 5,
     /// From a member to a node outside its generation: how far that generation has come.
-    Completed(Completed),
-    Question(Question),
-    Answer(Answer),
-    Notice(Notice),
+    Completed(Completed) = 6,
+    Question(Question) = 7,
+    Answer(Answer) = 8,
+    Notice(Notice) = 9,
     /// Tests a link that has lost packets. The time is only echoed, and the ballast only takes room.
     Probe {
         sent_micros: u64,
         ballast: Vec<u8>,
-    },
+    } = 10,
     ProbeReply {
         sent_micros: u64,
-    },
+    } = 11,
     /// Before a handover: read back your fragments, unless you have since applying this log index.
     ReadBack {
         since: u64,
-    },
+    } = 12,
     /// The blobs of which the sender has no sound fragment, once it has done that.
     ReadBackReply {
         since: u64,
         lacking: Option<Vec<BlobId>>,
-    },
-    Detour(Detour),
+    } = 13,
+    Detour(Detour) = 14,
 }
 
 /// How two nodes agree to talk through a third.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum Detour {
     /// From a node that hears no leader. Only a neighbour that does will answer.
-    WhoLeads,
-    Leads(NodeId),
+    WhoLeads = 0,
+    Leads(NodeId) = 1,
     /// To the third node, and from there to the far end.
     Hello {
         from: NodeId,
         to: NodeId,
         is_reply: bool,
         hello: Box<ledger::Hello>,
-    },
+    } = 2,
 }
 
 /// A member's news. It only steers look-ups and checkpoints, and announces nothing.

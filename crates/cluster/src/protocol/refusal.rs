@@ -11,28 +11,30 @@ const LIMIT_PERCENT: u64 = 75;
 
 /// Why the cluster is taking no input for now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Backpressure {
     /// This node's engine has too much work queued.
     #[error("node {0} has too much work queued; send the batch again shortly")]
-    Backlog(NodeId),
+    Backlog(NodeId) = 0,
     /// This many epochs are closed but not announced.
     #[error("{0} closed epochs are not announced yet; send the batch again shortly")]
-    Unannounced(u64),
+    Unannounced(u64) = 1,
     /// Too few nodes have any room on their disks but what they keep for the next checkpoint.
     #[error(
         "the cluster's disks are full until a checkpoint frees them; if this lasts, close the open \
          epoch, free some space, or bring back or remove any dead nodes"
     )]
-    Disk,
+    Disk = 2,
     /// With more input, the job's state might not fit on the nodes that failures could leave.
     #[error("{0}")]
-    Memory(Shortage),
+    Memory(Shortage) = 3,
     /// A failure would repeat too much work, until the pending checkpoint is sealed.
     #[error(
         "a recovery would take too long until the next checkpoint is saved; send the batch again \
          shortly"
     )]
-    Unsaved,
+    Unsaved = 4,
     /// The disks are full, and the checkpoint that was to free them has failed in the room they have.
     #[error(
         "the cluster's disks are full, and the job's state does not fit beside its last checkpoint, \
@@ -41,7 +43,7 @@ pub enum Backpressure {
     Outgrown {
         /// The free bytes beyond which a disk that is being rebuilt is of no more use to a checkpoint.
         free: Option<u64>,
-    },
+    } = 5,
 }
 
 impl Backpressure {

@@ -8,6 +8,8 @@ use bytes::Bytes;
 use crate::{BlobId, Incarnation, NodeId, Urgency};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum FragmentMessage {
     Store {
         blob: BlobId,
@@ -16,88 +18,88 @@ pub(crate) enum FragmentMessage {
         still_to_copy: u64,
         /// It must come last: see [`FragmentMessage::fragment`].
         fragment: Bytes,
-    },
+    } = 0,
     /// "Have you room for a fragment of this size?" A large one is not sent until it is invited.
     Offer {
         blob: BlobId,
         bytes: u64,
-    },
+    } = 1,
     Invite {
         blob: BlobId,
-    },
+    } = 2,
     /// The fragment is synced.
     Stored {
         blob: BlobId,
         incarnation: Incarnation,
-    },
+    } = 3,
     Refused {
         blob: BlobId,
         why: Refusal,
-    },
+    } = 4,
     /// "Which of these do you lack?" It travels behind their fragments.
     StoreProbe {
         serial: u64,
         urgency: Urgency,
         blobs: Vec<BlobId>,
-    },
+    } = 5,
     /// The answer to that, if it lacks any.
     StoreLost {
         serial: u64,
         urgency: Urgency,
         blobs: Vec<BlobId>,
-    },
+    } = 6,
 
     Fetch {
         blob: BlobId,
         urgency: Urgency,
         /// By the reader's clock. It only tells a new request from a copy of an old one.
         asked_micros: u64,
-    },
+    } = 7,
     Fetched {
         blob: BlobId,
         urgency: Urgency,
         fragment: Option<Bytes>,
-    },
+    } = 8,
     /// The fragment that was fetched failed its checksum.
     Corrupt {
         blob: BlobId,
-    },
+    } = 9,
     /// "Which of these have you finished with?"
     FetchProbe {
         urgency: Urgency,
         fetches: Vec<FetchId>,
-    },
+    } = 10,
     /// The answer to that. It travels behind their fragments, so any that has not come is lost.
     FetchLost {
         urgency: Urgency,
         fetches: Vec<FetchId>,
-    },
+    } = 11,
 
     /// "Are you there?" The sender is still to deliver its blobs from `oldest_undelivered` on.
     Ping {
         oldest_undelivered: Option<BlobId>,
-    },
-    Pong(DiskWaits),
+    } = 12,
+    Pong(DiskWaits) = 13,
 
     /// "Fetch this for me, from a holder that I cannot reach."
     FetchVia {
         holder: NodeId,
         blob: BlobId,
         urgency: Urgency,
-    },
+    } = 14,
     /// The answer to that, if the holder gave a fragment.
     FetchedVia {
         holder: NodeId,
         blob: BlobId,
         urgency: Urgency,
         fragment: Bytes,
-    },
+    } = 15,
 
     /// "Here is your fragment of an unreadable blob, from a payload that I still had in memory."
     Rescued {
         blob: BlobId,
         fragment: Bytes,
-    },
+    } = 16,
 }
 
 /// Tells a fetch from an earlier one of the same fragment.
@@ -109,11 +111,13 @@ pub(crate) struct FetchId {
 
 /// Why a holder will not confirm a fragment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum Refusal {
-    DiskFull,
-    DiskFailed,
+    DiskFull = 0,
+    DiskFailed = 1,
     /// The blob's descriptor has been applied, and the holder has no more use for the fragment.
-    Unwanted,
+    Unwanted = 2,
 }
 
 /// How a holder's disk is getting on.

@@ -27,6 +27,7 @@ pub(crate) mod key {
     pub const YIELDED: LogKey = LogKey(6);
     pub const SHARED_TERM: LogKey = LogKey(7);
     pub const FETCHED: LogKey = LogKey(8);
+    // The next is `LogKey::FORMAT`.
 
     pub fn entry(index: u64) -> LogKey {
         LogKey(16 + index)

@@ -22,6 +22,10 @@ impl LogKey {
     /// and so of any age. The ledger deletes it once it has caught up, and an operator may, who
     /// knows better.
     pub const COPIED: LogKey = LogKey(4);
+
+    /// Comes with the first write of a later format, and its value begins with that
+    /// number. A disk must first see to it that builds of earlier formats will refuse it.
+    pub const FORMAT: LogKey = LogKey(9);
 }
 
 /// Work for the disk. Two requests in flight never concern the same blob.

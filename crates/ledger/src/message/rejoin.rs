@@ -8,21 +8,23 @@ use crate::state::Start;
 use crate::{ClusterId, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum RejoinMessage {
     /// The reply repeats the sender's nonce, so one meant for an earlier run is never believed.
     Probe {
         nonce: u64,
-    },
+    } = 0,
     Reply {
         nonce: u64,
         reply: Box<ProbeReply>,
-    },
+    } = 1,
     /// The receiver has been removed from the cluster.
-    Removed,
+    Removed = 2,
     /// The sender has lost its disk, and hears no leader that could let it back in.
-    DiskLost,
+    DiskLost = 3,
     /// The receiver has gone on without this change of nodes.
-    MissedChange(Applied),
+    MissedChange(Applied) = 4,
 }
 
 /// Sums up when a process has sent messages to one peer, so that no other history has the same.

@@ -34,18 +34,20 @@ impl Envelope {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum RelayMessage {
     /// Envelopes, each with the nodes that are to get it.
-    Spread(Vec<(Vec<NodeId>, Envelope)>),
+    Spread(Vec<(Vec<NodeId>, Envelope)>) = 0,
     Passed {
         origin: NodeId,
         envelope: Envelope,
-    },
+    } = 1,
     Reply {
         origin: NodeId,
         envelope: Envelope,
-    },
-    Gathered(Vec<(NodeId, Envelope)>),
+    } = 2,
+    Gathered(Vec<(NodeId, Envelope)>) = 3,
 }
 
 impl RelayMessage {

@@ -15,20 +15,23 @@ use crate::{
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum Command {
     /// Advances the clock by which blobs expire. The leader adds one a second.
-    Tick,
+    Tick = 0,
     /// Closes whichever epoch is open. The leader adds these if epochs close on a timer.
-    CloseOpenEpoch,
+    CloseOpenEpoch = 1,
     /// Ends the stage that the membership is in, if it is still at this version.
-    AdvanceMembership { version: u64 },
+    AdvanceMembership { version: u64 } = 2,
     /// Records a node's start. `replaces` keeps a late copy from undoing a later start.
-    Start { node: NodeId, nonce: u64, replaces: Option<Incarnation>, settings: ClusterSettings },
+    Start { node: NodeId, nonce: u64, replaces: Option<Incarnation>, settings: ClusterSettings } =
+        3,
     /// Something that `origin` waits for. It no longer waits for those numbered below `floor`.
     /// The serial is [marked](crate::marks), but the mark is for `origin` alone to heed.
-    Request { origin: Member, serial: u64, floor: u64, action: Action },
+    Request { origin: Member, serial: u64, floor: u64, action: Action } = 4,
     /// These nodes have synced the log through a committed entry. The leader adds one to each entry.
-    Synced { through: Position, nodes: NodeSet },
+    Synced { through: Position, nodes: NodeSet } = 5,
 }
 
 impl Command {
@@ -50,68 +53,70 @@ pub(crate) struct ClusterSettings {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum Action {
     /// Changes nothing. A node that applies its own has applied all that was committed before.
-    Nothing,
+    Nothing = 0,
     /// Batches whose payloads lie end to end in one blob.
     Batches {
         descriptor: Descriptor,
         batches: Vec<BatchHeader>,
-    },
+    } = 1,
     Close {
         epoch: Epoch,
         part: Option<Part>,
-    },
-    StartGeneration(NewGeneration),
-    Record(Generation, Vec<Computed>),
-    PlanCheckpoint(Generation),
+    } = 2,
+    StartGeneration(NewGeneration) = 3,
+    Record(Generation, Vec<Computed>) = 4,
+    PlanCheckpoint(Generation) = 5,
     /// Replaces the generation that is to cut at the open epoch with one that cuts at the last closed.
-    CutEarlier(NewGeneration),
+    CutEarlier(NewGeneration) = 6,
     Chunk {
         descriptor: Descriptor,
         header: ChunkHeader,
-    },
+    } = 7,
     Summarize {
         cut: Cut,
         workers: u32,
         summary: Bytes,
-    },
-    Abandon(Cut),
-    Resize(Resize),
-    Build(BuildStep),
+    } = 8,
+    Abandon(Cut) = 9,
+    Resize(Resize) = 10,
+    Build(BuildStep) = 11,
     /// A copy of the blob `name` for the new set of nodes.
     Replace {
         name: BlobId,
         descriptor: Descriptor,
-    },
+    } = 12,
     /// Corrects the list of the blobs that cannot be read.
     ListUnreadable {
         add: Vec<BlobId>,
         remove: Vec<BlobId>,
-    },
+    } = 13,
     /// Gives blobs that are still being written a new lifetime, unless they have expired.
-    Extend(Vec<BlobId>),
+    Extend(Vec<BlobId>) = 14,
     /// Takes back this run's confirmations of the unclaimed blobs that expire by that tick.
     Revoke {
         node: NodeId,
         through: u64,
-    },
+    } = 15,
     /// Starts a generation that cuts at the last closed epoch, unless a checkpoint is pending.
-    StartSaver(NewGeneration),
+    StartSaver(NewGeneration) = 16,
     /// A node of the new set has read back its fragments, and found them sound.
     ReadBack {
         node: NodeId,
         round: u64,
-    },
+    } = 17,
     /// Plans a cut at the last closed epoch, for a generation that has not begun the open one.
-    CutLate(Cut),
+    CutLate(Cut) = 18,
     /// Has unclaimed blobs expire within so many ticks, unless their writers extend them.
     Shorten {
         blobs: Vec<BlobId>,
         ticks: u64,
-    },
+    } = 19,
     /// Gives up a job change's kept checkpoint, since all that it would trim has just been read.
-    GiveUpKept(Cut),
+    GiveUpKept(Cut) = 20,
 }
 
 /// The claim that a blob's fragments are on disk.

@@ -4,6 +4,8 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_ledger::NodeId;
@@ -15,8 +17,9 @@ use super::quarantine;
 use crate::durable;
 use crate::timings::RETRY_READS_FOR;
 
-/// The version of every file in a data folder, and every record in them. Raise it when any changes.
+/// The latest format of a data folder that this build opens, and the one that it moves a cluster to.
 pub const DISK_FORMAT: u32 = 15;
+const OLDEST_FORMAT: u32 = 15;
 /// Up to this much of what ext4 calls free is for its own use, and not even root can have it.
 const KEPT_FROM_ROOT_BYTES: u64 = 16 << 20;
 
@@ -28,6 +31,7 @@ const OTHERS: u32 = 0o007;
 const DISOWNED: &str = "disowned";
 
 /// The node that a folder belongs to.
+#[derive(Clone)]
 pub(crate) struct Owner {
     pub(crate) cluster: String,
     pub(crate) fingerprint: u64,
@@ -38,8 +42,9 @@ pub(crate) struct Owner {
 pub(super) struct Folder {
     pub(super) path: PathBuf,
     pub(super) ballast: Ballast,
-    /// What its `owner` file says.
-    sealed_owner: String,
+    owner: Owner,
+    /// The format that its `owner` file names: the latest of anything that has been stored in it.
+    format: AtomicU32,
     lock: Lock,
 }
 
@@ -63,15 +68,21 @@ impl Folder {
             Err(TryLockError::WouldBlock) => bail!("another node is using the data folder {shown}"),
             other => other.with_context(|| format!("cannot lock the data folder {shown}"))?,
         }
-        let (ballast, sealed_owner) = (Ballast::of(path), seal(&owner.describe()));
-        let folder = Folder { path: path.to_owned(), ballast, sealed_owner, lock: Lock(lock) };
+        let folder = Folder {
+            path: path.to_owned(),
+            ballast: Ballast::of(path),
+            owner: owner.clone(),
+            format: OLDEST_FORMAT.into(),
+            lock: Lock(lock),
+        };
         let found = match read_patiently(RETRY_READS_FOR, || fs::read(path.join("owner"))) {
             Err(error) if error.kind() == io::ErrorKind::NotFound || is_bad_block(&error) => None,
             other => unseal(&other.with_context(|| format!("cannot read {shown}/owner"))?),
         };
         match found {
             Some(found) => {
-                owner.check(&found).with_context(|| format!("cannot use {shown}"))?;
+                let format = owner.check(&found).with_context(|| format!("cannot use {shown}"))?;
+                folder.format.store(format, Relaxed);
                 folder.shut_out(OTHERS);
                 folder.sync_as_found().and_then(|()| folder.check_for_log())
             }
@@ -102,10 +113,24 @@ impl Folder {
         self.quarantine(reason.as_deref().unwrap_or("the file `owner` is missing or damaged"))?;
         fs::remove_file(self.path.join(DISOWNED)).ok();
         let mut file = File::create(self.path.join("owner"))?;
-        file.write_all(self.sealed_owner.as_bytes())?;
+        file.write_all(self.sealed_owner().as_bytes())?;
         file.sync_all()?;
         sync_dir(&self.path)?;
         self.path.canonicalize()?.parent().map_or(Ok(()), sync_dir)
+    }
+
+    /// What its `owner` file says.
+    fn sealed_owner(&self) -> String {
+        seal(&self.owner.describe(self.format.load(Relaxed)))
+    }
+
+    /// Has builds of earlier formats refuse the folder. They would take what they cannot read for damage.
+    pub(super) fn raise_format(&self, format: u32) -> io::Result<()> {
+        if format > self.format.load(Relaxed) {
+            durable::replace(&self.path.join("owner"), &seal(&self.owner.describe(format)))?;
+            self.format.store(format, Relaxed);
+        }
+        Ok(())
     }
 
     /// Whatever copied the folder here may have synced nothing, and the node is about to count on all
@@ -143,12 +168,12 @@ impl Folder {
 
     /// Moves the log into [quarantine]. The node then starts as on a lost disk.
     pub(super) fn quarantine(&self, reason: &str) -> io::Result<()> {
-        quarantine::keep(&self.path, &self.sealed_owner, reason)
+        quarantine::keep(&self.path, &self.sealed_owner(), reason)
     }
 
     /// Puts a copy of the log into [quarantine], and leaves the log itself to the node.
     pub(super) fn keep_copy(&self, reason: &str) -> io::Result<()> {
-        quarantine::keep_copy(&self.path, &self.sealed_owner, reason)
+        quarantine::keep_copy(&self.path, &self.sealed_owner(), reason)
     }
 
     /// Has the next start quarantine the log, which is open now. That works even on a full disk,
@@ -181,44 +206,41 @@ impl Folder {
 }
 
 impl Owner {
-    fn describe(&self) -> String {
+    fn describe(&self, format: u32) -> String {
         let Owner { cluster, fingerprint, node: NodeId(node) } = self;
-        format!(
-            "format {DISK_FORMAT}\ncluster {cluster}\nsettings {fingerprint:016x}\nnode {node}\n"
-        )
+        format!("format {format}\ncluster {cluster}\nsettings {fingerprint:016x}\nnode {node}\n")
     }
 
-    fn check(&self, found: &str) -> Result<()> {
-        check_format(found)?;
+    /// Returns the folder's format.
+    fn check(&self, found: &str) -> Result<u32> {
+        let format = check_format(found)?;
         let advice = [
             "give each cluster its own folders",
             "the job and the numbers of initial nodes, workers and replicas are fixed for a cluster's life",
             "check --id and --data",
         ];
-        let ours = self.describe();
+        let ours = self.describe(format);
         let mut found = found.lines().skip(1);
         for (ours, advice) in ours.lines().skip(1).zip(advice) {
             let found = found.next().unwrap_or("nothing");
             ensure!(found == ours, "the data folder belongs to {found}, not {ours}; {advice}");
         }
-        Ok(())
+        Ok(format)
     }
 }
 
-/// Fails if the folder at `path` says that it is of another format. One that says nothing is given up by its node.
+/// Fails if the folder at `path` names a format that this build cannot open.
+/// One that says nothing is given up by its node.
 pub(super) fn check_format_of(path: &Path) -> Result<()> {
     let found = fs::read(path.join("owner")).ok().and_then(|sealed| unseal(&sealed));
-    found.map_or(Ok(()), |found| check_format(&found))
+    found.map_or(Ok(()), |found| check_format(&found).map(drop))
 }
 
-fn check_format(owner: &str) -> Result<()> {
-    let (found, ours) =
-        (owner.lines().next().unwrap_or("nothing"), format!("format {DISK_FORMAT}"));
-    ensure!(
-        found == ours,
-        "the data folder belongs to {found}, not {ours}; run the build that wrote it"
-    );
-    Ok(())
+fn check_format(owner: &str) -> Result<u32> {
+    let found = owner.lines().next().unwrap_or("nothing");
+    (OLDEST_FORMAT..=DISK_FORMAT).find(|format| found == format!("format {format}")).with_context(|| {
+        format!("the data folder belongs to {found}, not format {DISK_FORMAT}; run the build that wrote it")
+    })
 }
 
 /// Adds a checksum, so that a damaged file is not mistaken for another node's.

@@ -102,6 +102,10 @@ impl Log {
     }
 
     fn write_to_file(&mut self, changes: Changes) -> io::Result<()> {
+        let format = changes.iter().find(|(key, _)| *key == LogKey::FORMAT.0);
+        if let Some(format) = format.and_then(|(_, value)| value.as_ref()?.first_chunk()) {
+            self.folder.raise_format(u32::from_le_bytes(*format))?;
+        }
         let deletes = changes.iter().any(|(_, value)| value.is_none());
         if self.file.is_damaged || (deletes && self.is_worth_rewriting()) {
             self.file.check_is_intact().and_then(|()| self.file.rewrite(&self.contents))
