@@ -1,6 +1,8 @@
 import pytest
 from cluster import Cluster
 
+pytest_plugins = ["connector"]
+
 
 @pytest.fixture
 def start_cluster(tmp_path):

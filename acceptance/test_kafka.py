@@ -12,8 +12,6 @@ import struct
 import subprocess
 import time
 import types
-import urllib.error
-import urllib.request
 import zlib
 
 import kafka
@@ -21,123 +19,22 @@ import pyarrow
 import pytest
 from broker import Broker, SecondBroker, Topic
 from cluster import PROGRAM, Cluster, eventually
+from connector import (
+    Tally,
+    expire,
+    feed_in_rounds,
+    leave_a_round_unsent,
+    put,
+    refusal,
+    star,
+    stops_before_it_has,
+    wait_for_round,
+    wait_until_applied,
+    why_it_stops,
+)
 from kafka.record import default_records
 from kafka.record.default_records import DefaultRecordBatchBuilder
 from relay import Relay
-
-
-@pytest.fixture(scope="module")
-def broker(tmp_path_factory):
-    broker = Broker(tmp_path_factory.mktemp("kafka"))
-    try:
-        broker.start()
-        yield broker
-    finally:
-        broker.kill()
-
-
-@pytest.fixture
-def topic(broker, request):
-    name = request.node.name.replace("[", "-").rstrip("]")
-    with contextlib.closing(Topic(broker, name[-90:])) as topic:
-        yield topic
-
-
-def star(first, count):
-    """Links from account 0, in both of the formats."""
-    as_json = b'{"from": "0", "to": %d, "delta": 1, "note": "ignored"}'
-    return [(as_json if to % 2 else b"0,%d,1") % to for to in range(first, first + count)]
-
-
-def wait_until_applied(cluster, size):
-    """Waits for account 0's ring to reach `size`, and returns every announcement until after."""
-    client = cluster.client()
-    client.wait_for(0)
-    eventually(lambda: client.ring(0).size == size)
-    last = client.status()["open_epoch"] + 2
-    announcements = client.announcements(0)
-    return [next(announcements) for _ in range(last + 1)]
-
-
-class Tally:
-    """Counts the changes that a cluster with manual epochs has applied."""
-
-    def __init__(self, cluster):
-        self.cluster, self.counted, self.changes = cluster, 0, 0
-
-    def count(self, closes=1):
-        client = self.cluster.client()
-        first = client.status()["open_epoch"]
-        announcements = client.announcements(self.counted)
-        for epoch in range(first, first + closes):
-            client.close(epoch)
-            while self.counted <= epoch:
-                self.changes += next(announcements).changes
-                self.counted += 1
-        return self.changes
-
-    def reaches(self, changes):
-        eventually(lambda: self.count() >= changes)
-        assert self.count() == changes
-
-    def outlive_ids(self):
-        """Closes epochs until the cluster has forgotten every batch id so far."""
-        spare = f"spare-{self.counted}"
-        while put(self.cluster, spare, 0, "") != 410:
-            self.count(closes=50)
-
-
-def put(cluster, producer, sequence, rows):
-    """Sends a batch by hand, and returns the reply's status."""
-    url = f"http://{cluster.addresses[0]}/v1/inputs/links/batches/{producer}/{sequence}"
-    body, headers = f"from,to,delta\n{rows}".encode(), {"Content-Type": "text/csv"}
-
-    def attempt():
-        try:
-            with urllib.request.urlopen(urllib.request.Request(url, body, headers, method="PUT")) as reply:
-                return reply.status
-        except urllib.error.HTTPError as error:
-            return error.code not in (429, 503) and error.code
-        except OSError:
-            return False
-
-    return eventually(attempt)
-
-
-def feed_in_rounds(topic, tally, accounts):
-    """Has a running connector apply one record at a time."""
-    for account in accounts:
-        before = tally.changes
-        topic.write(star(account, 1), partition=0)
-        tally.reaches(before + 1)
-
-
-def wait_for_round(topic, start, end):
-    """Waits until a round with these offsets of partition 0 is written down."""
-
-    def written():
-        return [(it["spans"][0]["start"], it["spans"][0]["end"]) for it in topic.read(".progress")]
-
-    eventually(lambda: (start, end) in written())
-
-
-def why_it_stops(connector):
-    """The one line with which a connector, whose standard error is a pipe, gives up."""
-    said = connector.communicate(timeout=120)[1].splitlines()
-    assert connector.returncode == 1 and said[-1].startswith("error: "), said
-    return said[-1]
-
-
-def refusal(topic, cluster):
-    return why_it_stops(topic.connect(cluster, stderr=subprocess.PIPE, text=True))
-
-
-def leave_a_round_unsent(topic, cluster, values):
-    """A connector writes down a round of `values`, and dies before sending it, at a failed report."""
-    topic.create(".rejected", **{"max.message.bytes": "1"})
-    topic.write([*values, b"malformed"], partition=0)
-    assert ".rejected" in refusal(topic, cluster)
-    topic.delete(".rejected")
 
 
 def test_each_record_counts_once_through_crashes_and_a_second_connector(start_cluster, topic):
@@ -822,13 +719,6 @@ def cut_topics(broker, tmp_path_factory):
         yield tallies
 
 
-def stops_before_it_has(changes, topic, tally):
-    """Starts a connector, and waits until it has either stopped or applied that many changes."""
-    connector = topic.connect(tally.cluster)
-    eventually(lambda: connector.poll() is not None or tally.count() >= changes)
-    return connector.poll() is not None
-
-
 def test_a_partition_that_is_refilled_to_its_old_end_stops_the_connector(cut_topics):
     topic, tally = cut_topics["refilled"]
     assert "has lost records" in refusal(topic, tally.cluster)
@@ -842,16 +732,11 @@ def test_records_that_replace_lost_ones_and_expire_stop_the_connector(cut_topics
     assert stops_before_it_has(3, topic, tally), "a record expired unread, and the connector went on"
 
 
-def expire(topic, before):
-    with topic.broker.admin() as admin:
-        admin.delete_records({kafka.TopicPartition(topic.name, 0): before})
-
-
 def test_an_election_and_an_expiry_that_were_both_missed_take_an_operators_word(cut_topics):
     topic, tally = cut_topics["expired"]
     expire(topic, before=2)
-    assert "--nothing-lost-before 0:2" in refusal(topic, tally.cluster)
-    topic.connect(tally.cluster, "--nothing-lost-before", "0:2")
+    advice = re.search(r"--nothing-lost-before 0:2:\d+", refusal(topic, tally.cluster))
+    topic.connect(tally.cluster, *advice[0].split())
     eventually(lambda: topic.read(".progress")[-1]["spans"][0]["seen_in"] is None)
     topic.disconnect()
     topic.connect(tally.cluster)

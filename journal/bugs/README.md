@@ -98,20 +98,27 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [job-change-waits-for-a-broken-replica](job-change-waits-for-a-broken-replica.md) | A job change waited for good for a broken replica |
 | [job-that-cannot-be-saved-restarts-for-ever](job-that-cannot-be-saved-restarts-for-ever.md) | A job that panics while being saved restarts for ever, and `status` says nothing |
 | [job-that-fails-in-a-replay-cannot-be-replaced](job-that-fails-in-a-replay-cannot-be-replaced.md) | A job that fails while replaying an announced epoch never halts, and cannot be replaced |
+| [kafka-announces-rings-that-never-existed](kafka-announces-rings-that-never-existed.md) | The Kafka connector had rings announced that never existed |
 | [kafka-cannot-tell-whose-forgotten-batch-it-is](kafka-cannot-tell-whose-forgotten-batch-it-is.md) | The Kafka connector could not tell whose rows a forgotten batch held |
 | [kafka-connectors-block-each-other](kafka-connectors-block-each-other.md) | Three Kafka connectors starved one another |
 | [kafka-decompresses-a-whole-fetch](kafka-decompresses-a-whole-fetch.md) | A backlog that compressed well took the Kafka connector a thousand times its size in memory |
 | [kafka-doubles-records-after-salvage](kafka-doubles-records-after-salvage.md) | After a salvage, the Kafka connector's own advice doubled every record |
+| [kafka-drops-changes-in-common-encodings](kafka-drops-changes-in-common-encodings.md) | The Kafka connector set aside changes in common encodings |
 | [kafka-drops-records-from-new-brokers](kafka-drops-records-from-new-brokers.md) | The Kafka connector dropped records from new brokers that had the same topic name |
 | [kafka-hangs-on-silent-connection](kafka-hangs-on-silent-connection.md) | The Kafka connector waited for ever on a silent broker |
 | [kafka-loses-records-after-broker-power-loss](kafka-loses-records-after-broker-power-loss.md) | After a broker's power cut, the Kafka connector dropped new records in silence |
+| [kafka-malformed-records-hold-up-the-rest](kafka-malformed-records-hold-up-the-rest.md) | Malformed Kafka records held up the rest |
 | [kafka-misses-restore-from-copy](kafka-misses-restore-from-copy.md) | The Kafka connector carried on over a cluster that was restored from a copy |
+| [kafka-progress-outgrows-the-topic](kafka-progress-outgrows-the-topic.md) | The Kafka connector's progress outgrew its input |
+| [kafka-skips-announcements-after-an-absence](kafka-skips-announcements-after-an-absence.md) | The Kafka connector skipped announcements after an absence |
 | [kafka-skips-expired-records-of-new-partition](kafka-skips-expired-records-of-new-partition.md) | The Kafka connector skipped the expired records of a new partition |
 | [kafka-skips-records-of-recreated-topic](kafka-skips-records-of-recreated-topic.md) | The Kafka connector skipped the first records of a topic that was made again |
 | [kafka-skips-records-that-replace-lost-ones-and-expire](kafka-skips-records-that-replace-lost-ones-and-expire.md) | The Kafka connector skipped records that replaced lost ones and then expired |
+| [kafka-stops-at-a-long-topic-name](kafka-stops-at-a-long-topic-name.md) | A long topic name stopped the Kafka connector |
 | [kafka-stops-for-good-at-an-unusual-framing](kafka-stops-for-good-at-an-unusual-framing.md) | Valid gzip and Snappy records stopped the Kafka connector at every start |
 | [kafka-stops-for-good-at-null-header](kafka-stops-for-good-at-null-header.md) | One valid record with a null header stopped the Kafka connector at every start |
 | [kafka-takes-a-replaced-leader-for-lost-records](kafka-takes-a-replaced-leader-for-lost-records.md) | The Kafka connector took a replaced leader for a loss of records |
+| [kafka-word-for-one-election-excuses-the-next](kafka-word-for-one-election-excuses-the-next.md) | An operator's word for one Kafka election excused the next |
 | [kept-checkpoint-is-dropped](kept-checkpoint-is-dropped.md) | A salvage, or a failing job, dropped the checkpoint that held the last copy |
 | [kill-during-the-first-start-raises-an-alarm](kill-during-the-first-start-raises-an-alarm.md) | A kill during a node's very first start raised an alarm about a quarantined copy |
 | [large-batches-kill-the-nodes-at-every-replay](large-batches-kill-the-nodes-at-every-replay.md) | Three large batches, sent at once, kill the nodes for memory at every replay |

@@ -13,9 +13,11 @@ use siphasher::sip::SipHasher13;
 use tidewater_client::{Batch, Client, Error, Producer, SendError};
 
 use crate::input::Input;
-use crate::progress::Round;
+use crate::round::Round;
 
 const QUESTIONS_AT_ONCE: usize = 32;
+/// The longest name that fits in a producer's 128 bytes, after `kafka-`.
+const LONGEST_PLAIN_NAME: usize = 122;
 
 pub struct Batches<'a> {
     client: &'a Client,
@@ -26,8 +28,8 @@ pub struct Batches<'a> {
 /// What the cluster says of a batch.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Verdict {
-    /// It holds these rows under this id.
-    Applied,
+    /// It holds these rows under this id, in this epoch unless it has forgotten which.
+    Applied(Option<u64>),
     /// It holds other rows under this id.
     OtherRows,
     /// It has forgotten a later id of this producer, and with that what it knew of this one.
@@ -78,6 +80,16 @@ impl<'a> Batches<'a> {
         answers.try_filter_map(async |it| Ok(it)).try_collect().await
     }
 
+    /// No batch that is applied by now is in a later epoch than this.
+    pub async fn open_epoch(&self) -> Result<u64> {
+        loop {
+            match self.client.status().await {
+                Err(error @ Error::Unavailable { .. }) => eprintln!("still trying: {error}"),
+                status => return Ok(status?.open_epoch),
+            }
+        }
+    }
+
     fn producer(&self, round: &Round, sequence: u64) -> Producer {
         self.client.producer(self.input.name(), &self.producer_name(round, sequence))
     }
@@ -85,12 +97,11 @@ impl<'a> Batches<'a> {
     /// The first name is the same for every log, so a new log can tell that there was another. The
     /// second is known only to the log's first cluster, and to those salvaged from it.
     fn producer_name(&self, round: &Round, sequence: u64) -> String {
+        let short_name = SipHasher13::new().hash(self.name.as_bytes());
         match sequence % 2 {
-            0 => format!("kafka-{}", self.name),
-            _ => {
-                let short_name = SipHasher13::new().hash(self.name.as_bytes());
-                format!("kafka~{}~{short_name:016x}", round.first_cluster)
-            }
+            0 if self.name.len() <= LONGEST_PLAIN_NAME => format!("kafka-{}", self.name),
+            0 => format!("kafka~{short_name:016x}"),
+            _ => format!("kafka~{}~{short_name:016x}", round.first_cluster),
         }
     }
 }
@@ -100,7 +111,7 @@ async fn verdict(send: impl AsyncFn() -> Result<u64, SendError>) -> Result<Verdi
     loop {
         let problem =
             match send().await.map_err(|(SendError::Unknown(it) | SendError::Refused(it))| it) {
-                Ok(_) => return Ok(Verdict::Applied),
+                Ok(epoch) => return Ok(Verdict::Applied(Some(epoch))),
                 Err(Error::Rejected(problem)) => problem,
                 Err(error @ Error::Unavailable { .. }) => {
                     eprintln!("still trying: {error}");
@@ -109,7 +120,7 @@ async fn verdict(send: impl AsyncFn() -> Result<u64, SendError>) -> Result<Verdi
                 Err(error) => return Err(error.into()),
             };
         return match (problem.code.as_str(), problem.same_rows) {
-            ("gone", Some(true)) => Ok(Verdict::Applied),
+            ("gone", Some(true)) => Ok(Verdict::Applied(None)),
             ("gone", Some(false)) | ("batch-conflict", _) => Ok(Verdict::OtherRows),
             ("gone", None) => Ok(Verdict::Forgotten),
             ("epoch-ahead" | "batch-ahead", _) => Ok(Verdict::Absent),

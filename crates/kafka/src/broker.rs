@@ -9,7 +9,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
 use futures_util::StreamExt;
+use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
@@ -31,8 +33,8 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::connection::{Connection, Line};
 use crate::record::{self, Record};
 use crate::timings::{
-    BROKER_TIMEOUT, COMPLAIN_EVERY, CONNECT_TIMEOUT, FIRST_BACKOFF, FIRST_SILENCE, IDLE_PAUSE,
-    LONGEST_BACKOFF, LONGEST_SILENCE, UNKNOWN_TOPIC_TIMEOUT,
+    BROKER_TIMEOUT, COMPLAIN_EVERY, CONNECT_TIMEOUT, FIRST_BACKOFF, FIRST_SILENCE, LONGEST_BACKOFF,
+    LONGEST_SILENCE, POLL_EVERY, UNKNOWN_TOPIC_TIMEOUT,
 };
 
 const FETCH_BYTES: i32 = 1 << 20;
@@ -62,6 +64,7 @@ pub struct Topic {
 }
 
 /// One partition of a topic.
+#[derive(Clone)]
 pub struct Partition<'a> {
     brokers: &'a Brokers,
     topic: TopicName,
@@ -94,6 +97,45 @@ impl Brokers {
             Ok(Topic { id: found.topic_id.to_string(), partitions: found.partitions.len() })
         };
         self.persist(describe).await.with_context(|| format!("cannot find the topic `{topic}`"))
+    }
+
+    /// The end of every partition that the topic has now. It is known to have at least `partitions`.
+    pub async fn ends(&self, topic: &str, partitions: usize) -> Result<Vec<i64>> {
+        let name = topic_name(topic);
+        let attempt = async |silence| {
+            let routes = self.routes_with_new_partitions(&name, silence).await?;
+            let ask = async |(leader, indexes): (String, Vec<i32>)| {
+                self.call(&leader, &offset_request(&name, &indexes, LATEST), silence).await
+            };
+            let mut ends = HashMap::new();
+            for reply in try_join_all(leaders_in(&routes)?.into_iter().map(ask)).await? {
+                for partition in &only(&reply.topics)?.partitions {
+                    check(partition.error_code)?;
+                    ends.insert(partition.partition_index as usize, partition.offset);
+                }
+            }
+            let all = 0..topic_in(&routes)?.partitions.len().max(partitions).max(1);
+            let ends: Option<_> = all.map(|index| ends.remove(&index)).collect();
+            ends.ok_or(Miss::Code(ResponseError::UnknownTopicOrPartition))
+        };
+        self.persist(attempt).await.with_context(|| format!("cannot read the topic `{topic}`"))
+    }
+
+    /// Asks only the topic's leaders, which a poll must wait for in any case.
+    async fn routes_with_new_partitions(
+        &self,
+        topic: &TopicName,
+        silence: Duration,
+    ) -> Result<Rc<MetadataResponse>, Miss> {
+        let mut routes = self.routes(topic, silence).await?;
+        let (leaders, request) = (leaders_in(&routes)?, metadata_request(Some(topic)));
+        for view in try_join_all(leaders.keys().map(|it| self.call(it, &request, silence))).await? {
+            if topic_in(&view)?.partitions.len() > topic_in(&routes)?.partitions.len() {
+                routes = Rc::new(view);
+                self.routes.borrow_mut().insert(topic.clone(), routes.clone());
+            }
+        }
+        Ok(routes)
     }
 
     /// Has the next request about each topic ask who leads it now.
@@ -205,10 +247,7 @@ impl Brokers {
         topic: Option<&TopicName>,
         silence: Duration,
     ) -> Result<MetadataResponse, Miss> {
-        let topic = topic.map(|it| MetadataRequestTopic::default().with_name(Some(it.clone())));
-        let request = MetadataRequest::default()
-            .with_topics(Some(Vec::from_iter(topic)))
-            .with_allow_auto_topic_creation(false);
+        let request = metadata_request(topic);
         let asked = Vec::from_iter(self.addresses.borrow().iter().take(ASKED_AT_ONCE).cloned());
         self.pass_over(&asked[0]);
         let mut calls =
@@ -294,7 +333,7 @@ impl Partition<'_> {
 
     /// Whether one of these brokers says that it leads the partition, in that leader `epoch`.
     pub async fn is_led_by_one_of(&self, lines: &[Line], epoch: i32) -> bool {
-        let request = self.offset_request(LATEST);
+        let request = offset_request(&self.topic, &[self.index], LATEST);
         for line in lines {
             let topics = line.call(&request, FIRST_SILENCE).await.map(|it| it.topics);
             let mut answers = topics.into_iter().flatten().flat_map(|it| it.partitions);
@@ -305,20 +344,8 @@ impl Partition<'_> {
         false
     }
 
-    fn offset_request(&self, time: i64) -> ListOffsetsRequest {
-        let partition =
-            ListOffsetsPartition::default().with_partition_index(self.index).with_timestamp(time);
-        let topic = ListOffsetsTopic::default()
-            .with_name(self.topic.clone())
-            .with_partitions(vec![partition]);
-        ListOffsetsRequest::default()
-            .with_replica_id(BrokerId(-1))
-            .with_timeout_ms(BROKER_TIMEOUT.as_millis() as i32)
-            .with_topics(vec![topic])
-    }
-
     async fn offset_at(&self, time: i64) -> Result<(i64, i32)> {
-        let request = self.offset_request(time);
+        let request = offset_request(&self.topic, &[self.index], time);
         let offset = self.ask(&request, |reply| {
             let partition = only(&only(&reply.topics)?.partitions)?;
             check(partition.error_code).map(|()| (partition.offset, partition.leader_epoch))
@@ -348,7 +375,7 @@ impl Partition<'_> {
             match self.fetch_at_most(bytes, offsets.start + records.len() as i64).await? {
                 Some(more) if !more.is_empty() => records.extend(more),
                 // A new leader holds back its last records for a moment, but then gives no end.
-                Some(_) if self.end().await? >= offsets.end => sleep(IDLE_PAUSE).await,
+                Some(_) if self.end().await? >= offsets.end => sleep(POLL_EVERY).await,
                 _ => return Ok(None),
             }
         }
@@ -382,11 +409,18 @@ impl Partition<'_> {
         records.with_context(|| format!("cannot read {self} from offset {offset}"))
     }
 
-    /// Appends a record, perhaps more than once.
-    pub async fn append(&self, key: String, value: Vec<u8>) -> Result<()> {
-        let partition = PartitionProduceData::default()
-            .with_index(self.index)
-            .with_records(Some(record::encode(key, value)?));
+    /// Appends a record for each key and value, perhaps more than once.
+    pub async fn append(&self, entries: impl IntoIterator<Item = (String, String)>) -> Result<()> {
+        let mut entries = entries.into_iter();
+        while let Some(batch) = record::encode(&mut entries)? {
+            self.produce(batch).await?;
+        }
+        Ok(())
+    }
+
+    async fn produce(&self, batch: Bytes) -> Result<()> {
+        let partition =
+            PartitionProduceData::default().with_index(self.index).with_records(Some(batch));
         let topic = TopicProduceData::default()
             .with_name(self.topic.clone())
             .with_partition_data(vec![partition]);
@@ -430,6 +464,25 @@ impl fmt::Display for Partition<'_> {
     }
 }
 
+fn metadata_request(topic: Option<&TopicName>) -> MetadataRequest {
+    let topic = topic.map(|it| MetadataRequestTopic::default().with_name(Some(it.clone())));
+    MetadataRequest::default()
+        .with_topics(Some(Vec::from_iter(topic)))
+        .with_allow_auto_topic_creation(false)
+}
+
+fn offset_request(topic: &TopicName, indexes: &[i32], time: i64) -> ListOffsetsRequest {
+    let partition =
+        |&index| ListOffsetsPartition::default().with_partition_index(index).with_timestamp(time);
+    let topic = ListOffsetsTopic::default()
+        .with_name(topic.clone())
+        .with_partitions(indexes.iter().map(partition).collect());
+    ListOffsetsRequest::default()
+        .with_replica_id(BrokerId(-1))
+        .with_timeout_ms(BROKER_TIMEOUT.as_millis() as i32)
+        .with_topics(vec![topic])
+}
+
 fn creation(name: TopicName, replicas: usize) -> CreateTopicsRequest {
     let settings = [
         ("cleanup.policy", "delete"),
@@ -463,6 +516,15 @@ fn topic_in(metadata: &MetadataResponse) -> Result<&MetadataResponseTopic, Miss>
 fn elections_in(metadata: &MetadataResponse) -> Option<i64> {
     let partitions = &topic_in(metadata).ok()?.partitions;
     Some(partitions.iter().map(|it| i64::from(it.leader_epoch)).sum())
+}
+
+/// The topic's partitions, by the address of their leader.
+fn leaders_in(metadata: &MetadataResponse) -> Result<HashMap<String, Vec<i32>>, Miss> {
+    let mut leaders = HashMap::<_, Vec<_>>::new();
+    for it in &topic_in(metadata)?.partitions {
+        leaders.entry(address_of(metadata, it.leader_id)?).or_default().push(it.partition_index);
+    }
+    Ok(leaders)
 }
 
 fn address_of(metadata: &MetadataResponse, id: BrokerId) -> Result<String, Miss> {

@@ -3,21 +3,22 @@
 //! A round is followed by another only once its batch, and the one before, are proven to be applied.
 
 use anyhow::{Context, Result, bail, ensure};
-use serde_json::json;
-use tidewater_client::{Batch, Client, Error};
-use tokio::time::{Instant, sleep};
+use tidewater_client::{Client, Error};
+use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::advice::START_AFRESH;
 use crate::batches::{Batches, Verdict};
-use crate::broker::{Brokers, Partition};
+use crate::broker::Brokers;
 use crate::input::Input;
-use crate::progress::{Entry, Link, Progress, Round};
-use crate::record::Record;
-use crate::source::{Place, Records, Source};
-use crate::timings::{IDLE_PAUSE, REFRESH_EVERY};
+use crate::offsets::{Offsets, Settled};
+use crate::overrides::Overrides;
+use crate::progress::Progress;
+use crate::round::{Applied, Entry, Round};
+use crate::sieve::{Sieve, Sifted};
+use crate::source::Source;
+use crate::timings::REFRESH_EVERY;
 
-/// How much of a malformed record is copied. The rest is still at its offset.
-const REJECTED_BYTES: usize = 16 << 10;
 /// A cluster remembers no more ids than this, so a salvage can have freed none further back.
 const REMEMBERED_BATCHES: u64 = 1_000_000;
 
@@ -29,9 +30,8 @@ pub struct Intake<'a> {
     source: Source<'a>,
     progress: Progress<'a>,
     batches: Batches<'a>,
-    rejected: Partition<'a>,
-    /// The last round that this process has proven to be applied.
-    settled: Option<Link>,
+    sieve: Sieve<'a>,
+    settled: watch::Sender<Option<Settled>>,
     refreshed: Instant,
     /// Whether the last step failed.
     has_failed: bool,
@@ -44,18 +44,23 @@ impl<'a> Intake<'a> {
         input: &'a dyn Input,
         topic: &'a str,
         name: &'a str,
-        vouched: &'a [Place],
+        overrides: &'a Overrides,
     ) -> Result<Self> {
         let intake = Self {
             client,
             input,
             cluster: client.cluster().context("the cluster did not give its id")?,
             brokers,
-            source: Source::open(brokers, topic, vouched).await?,
+            source: Source::open(brokers, topic, &overrides.nothing_lost_before).await?,
             progress: Progress::open(brokers.own_topic(&format!("{name}.progress")).await?).await?,
             batches: Batches::new(client, input, name),
-            rejected: brokers.own_topic(&format!("{name}.rejected")).await?,
-            settled: None,
+            sieve: Sieve {
+                input,
+                topic,
+                rejected: brokers.own_topic(&format!("{name}.rejected")).await?,
+                set_aside_before: &overrides.set_aside_before,
+            },
+            settled: watch::Sender::new(None),
             refreshed: Instant::now(),
             has_failed: false,
         };
@@ -78,6 +83,11 @@ impl<'a> Intake<'a> {
         Ok(())
     }
 
+    /// Follows this intake, to tell how far each epoch has read.
+    pub fn offsets(&self) -> Offsets<'a> {
+        Offsets::new(self.progress.clone(), self.settled.subscribe())
+    }
+
     pub async fn run(mut self) -> Result<()> {
         loop {
             self.step().await?;
@@ -89,10 +99,11 @@ impl<'a> Intake<'a> {
     async fn step(&mut self) -> Result<()> {
         self.recall_membership();
         let head = self.progress.head().cloned();
-        let result = match &head {
-            None => self.begin().await,
-            Some(head) if Some(head.link) == self.settled => self.advance(head).await,
-            Some(head) => self.resume(head).await,
+        let settled = *self.settled.borrow();
+        let result = match (&head, settled) {
+            (None, _) => self.begin().await,
+            (Some(head), Some(it)) if it.link == head.link => self.advance(head, it.applied).await,
+            (Some(head), _) => self.resume(head).await,
         };
         let is_first_failure = !std::mem::replace(&mut self.has_failed, result.is_err());
         if result.as_ref().is_err_and(|error| !error.is::<Error>()) {
@@ -118,22 +129,24 @@ impl<'a> Intake<'a> {
     }
 
     /// Writes the round after `head`, and sends it if it counts.
-    async fn advance(&mut self, head: &Entry) -> Result<()> {
+    async fn advance(&mut self, head: &Entry, applied: Applied) -> Result<()> {
         let is_due = self.refreshed.elapsed() > REFRESH_EVERY;
         if is_due {
             self.source.refresh().await?;
             self.refreshed = Instant::now();
         }
-        let (spans, records) = self.source.read_after(&head.round, self.input.batch_rows()).await?;
-        let round = head.successor(self.cluster, self.client.membership(), spans);
+        let (spans, records) =
+            self.source.read_after(&head.round, self.input.batch_records()).await?;
+        let round = head.successor(self.cluster, self.client.membership(), applied, spans);
         // An empty round records that the batch before it is applied, so a restart need not ask.
         if !is_due && !head.round.has_batch() && round == head.repeat() {
-            sleep(IDLE_PAUSE).await;
             return Ok(());
         }
+        let sifted = self.sieve.sift(&round, records)?;
+        self.sieve.refuse_unreadable(&sifted)?;
         self.progress.propose(&round).await?;
         match self.progress.head().filter(|head| head.round == round).cloned() {
-            Some(ours) => self.settle(&ours, records).await,
+            Some(ours) => self.settle(&ours, sifted).await,
             None => Ok(()),
         }
     }
@@ -151,22 +164,34 @@ impl<'a> Intake<'a> {
             self.fill_salvaged_cluster(head).await?;
         }
         self.rule_out_restore(round).await?;
-        let records = self.source.reread(round).await?;
-        self.settle(head, records).await
+        self.settle(head, self.reread(round).await?).await
+    }
+
+    async fn reread(&self, round: &Round) -> Result<Sifted> {
+        self.sieve.sift(round, self.source.reread(round).await?)
     }
 
     /// Sends the head's batch, and proves that the cluster then has everything up to it.
-    async fn settle(&mut self, head: &Entry, records: Records) -> Result<()> {
-        match self.send(&head.round, records).await? {
-            Verdict::Applied if head.round.has_batch() => {}
-            Verdict::Applied => self.rule_out_restore(&head.round).await?,
+    async fn settle(&self, Entry { round, link }: &Entry, sifted: Sifted) -> Result<()> {
+        let mut applied = match self.send(round, sifted).await? {
+            Verdict::Applied(epoch) if round.has_batch() => {
+                epoch.map_or(Applied::Unknown, Applied::In)
+            }
+            Verdict::Applied(_) => self.rule_out_restore(round).await.map(|()| round.applied)?,
             Verdict::Absent => bail!(restored()),
             Verdict::OtherRows | Verdict::Forgotten => bail!(
                 "the cluster holds other records under the id of the last round in {}, or later batches, since Kafka has lost part of that topic, or another connector has this name; {START_AFRESH}",
                 self.progress.log()
             ),
+        };
+        if applied == Applied::Unknown || round.cluster != self.cluster {
+            applied = Applied::By(self.batches.open_epoch().await?);
         }
-        self.settled = Some(head.link);
+        self.settled.send_replace(Some(Settled {
+            link: *link,
+            batches: round.next_sequence(),
+            applied,
+        }));
         Ok(())
     }
 
@@ -199,50 +224,23 @@ impl<'a> Intake<'a> {
         // Only an odd batch shows that the cluster's ids are this log's. Without one, the rows must.
         let is_heir = recent.clone().any(|it| it % 2 == 1 && absent.binary_search(&it).is_err());
         let wanted = if is_heir { absent } else { recent.collect() };
+        let mut earlier = None;
         for link in self.progress.find(head, &wanted).await? {
-            let entry = self.progress.entry(link).await?.with_context(|| cannot_tell.clone())?;
-            let verdict = self.send(&entry.round, self.source.reread(&entry.round).await?).await?;
-            ensure!(verdict == Verdict::Applied, cannot_tell);
+            let entry =
+                self.progress.entry(link, earlier).await?.with_context(|| cannot_tell.clone())?;
+            let verdict = self.send(&entry.round, self.reread(&entry.round).await?).await?;
+            ensure!(matches!(verdict, Verdict::Applied(_)), cannot_tell);
+            earlier = Some(entry);
         }
         eprintln!("this cluster was salvaged from {old}, and now has every batch that it lacked");
         Ok(())
     }
 
-    async fn send(&self, round: &Round, records: Records) -> Result<Verdict> {
+    async fn send(&self, round: &Round, sifted: Sifted) -> Result<Verdict> {
         if !round.has_batch() {
-            return Ok(Verdict::Applied);
+            return Ok(Verdict::Applied(None));
         }
-        let batch = self.sift(&round.topic, records).await?;
-        self.batches.send(round, &batch).await
-    }
-
-    /// Keeps the changes, and sets everything else aside.
-    async fn sift(&self, topic: &str, records: Records) -> Result<Batch> {
-        let mut rows = self.input.rows();
-        for (partition, records) in records.into_iter().enumerate() {
-            for record in records {
-                if let Err(why) = rows.push(&record.value) {
-                    self.reject(topic, partition, record, why).await?;
-                }
-            }
-        }
-        rows.batch()
-    }
-
-    async fn reject(
-        &self,
-        topic: &str,
-        partition: usize,
-        Record { offset, value, .. }: Record,
-        why: anyhow::Error,
-    ) -> Result<()> {
-        // A parser's complaint may quote the record, which may be huge.
-        let why = format!("{:.200}", why.to_string());
-        eprintln!("set aside offset {offset} of `{topic}` partition {partition}: {why}");
-        let value = String::from_utf8_lossy(&value[..value.len().min(REJECTED_BYTES)]);
-        let report =
-            json!({"partition": partition, "offset": offset, "reason": why, "value": value});
-        self.rejected.append(format!("{partition}/{offset}"), report.to_string().into()).await
+        self.batches.send(round, &self.sieve.report(sifted).await?).await
     }
 }
 

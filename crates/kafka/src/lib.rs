@@ -11,26 +11,44 @@
 //! have been. Three things must agree for that: the topic (`source`), the `progress` log and the
 //! cluster (`batches`). Any of them can lose data or be replaced, so each is checked against the
 //! others. Where they disagree the connector stops, and does so again at every start.
+//!
+//! | Modules | Their job |
+//! |---|---|
+//! | `broker`, `connection`, `record` | The Kafka client. No other module knows the wire protocol. |
+//! | `source`, `reader`, `merge` | Read the partitions in step, and notice records that Kafka has lost. |
+//! | `encoding`, `sieve`, `input` | Turn records into a batch, and report the malformed ones. |
+//! | `round`, `progress`, `batches`, `intake` | Apply each batch exactly once. |
+//! | `publisher`, `offsets` | Publish announcements, each with how far it has read. |
 
 mod advice;
 mod batches;
 mod broker;
 mod connection;
+mod encoding;
 mod input;
 mod intake;
+mod merge;
+mod offsets;
+mod overrides;
 mod progress;
 mod publisher;
+mod reader;
 mod record;
+mod round;
+mod sieve;
 mod source;
 mod timings;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tidewater_client::Client;
 
 use self::broker::Brokers;
 pub use self::input::{Input, Rows};
 use self::intake::Intake;
-use self::source::Place;
+use self::overrides::Overrides;
+
+/// Kafka allows a topic's name 249 characters.
+const LONGEST_NAME: usize = 249 - ".announcements".len();
 
 /// The connector's options, for a command line to include.
 #[derive(clap::Args)]
@@ -44,20 +62,22 @@ pub struct Connector {
     /// Starts the names of the connector's own three topics. By default, the name of --topic.
     #[arg(long)]
     name: Option<String>,
-    /// Your word that a partition lost none of the records that have expired before this offset.
-    #[arg(long, value_name = "PARTITION:OFFSET")]
-    nothing_lost_before: Vec<Place>,
+    #[command(flatten)]
+    overrides: Overrides,
 }
 
 impl Connector {
     /// Runs until something is wrong that waiting cannot mend. It is safe to kill at any moment.
     pub async fn run(self, client: &Client, input: &dyn Input) -> Result<()> {
         let name = self.name.as_ref().unwrap_or(&self.topic);
+        ensure!(
+            name.len() <= LONGEST_NAME,
+            "`{name}.announcements` is too long for the name of a topic; give a --name of at most {LONGEST_NAME} characters"
+        );
         client.status().await.context("cannot reach the Tidewater cluster")?;
         let brokers = Brokers::connect(self.brokers).await?;
         let mut intake =
-            Intake::open(&brokers, client, input, &self.topic, name, &self.nothing_lost_before)
-                .await?;
+            Intake::open(&brokers, client, input, &self.topic, name, &self.overrides).await?;
         let announcements = brokers.own_topic(&format!("{name}.announcements")).await?;
         // Before any record is sent: the cluster may have taken back what was published.
         let next = publisher::resume(client, &announcements).await?;
@@ -66,6 +86,7 @@ impl Connector {
             "reading changes from `{}`, and announcing to `{name}.announcements`",
             self.topic
         );
-        tokio::try_join!(intake.run(), publisher::run(client, &announcements, next)).map(drop)
+        let publish = publisher::run(client, &announcements, intake.offsets(), next);
+        tokio::try_join!(intake.run(), publish).map(drop)
     }
 }

@@ -7,109 +7,42 @@
 //! A round names the round that it follows, and counts only if it is the first to do so. A
 //! duplicated write, or a second connector, therefore cannot fork the log, and a round that does not
 //! count spoils no other. The last round that counts is the *head*.
+//!
+//! Most rounds of a topic with many partitions are written as differences, so reading one takes the
+//! rounds back to the last whole one.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
-use anyhow::{Result, anyhow, bail, ensure};
-use serde::{Deserialize, Serialize};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use tokio::time::Instant;
 
 use crate::advice::START_AFRESH;
 use crate::broker::Partition;
 use crate::record::Record;
+use crate::round::{Applied, Entry, FORMAT, Link, Round, Written};
+use crate::timings::WHOLE_ROUND_EVERY;
 
-/// Records that are sent as one batch. Every earlier batch was acknowledged before this was written.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Round {
-    /// The round that this one follows.
-    pub after: Option<Link>,
-    /// The cluster that has acknowledged the earlier batches.
-    pub cluster: String,
-    /// The latest version of its membership that any copy of the connector has heard of.
-    pub membership: u64,
-    /// The one that was fed first. It differs after a salvage.
-    pub first_cluster: String,
-    pub topic: String,
-    pub topic_id: String,
-    /// How many batches came before. A round without records has none of its own.
-    pub sequence: u64,
-    /// By partition.
-    pub spans: Vec<Span>,
-}
-
-/// One partition's part of a round.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Span {
-    #[serde(flatten)]
-    pub offsets: Range<i64>,
-    /// The fingerprint of the record just before the end, if any round has held that record.
-    pub last: Option<u64>,
-    /// The partition's latest leader epoch in which that record was seen, until it is seen to expire.
-    pub seen_in: Option<i32>,
-    /// From then on, the latest in which the partition is known to have lost nothing before the end.
-    pub expired_in: Option<i32>,
-}
-
-/// Names a record of the log. An offset would not, since Kafka reuses those that it has lost.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Link {
-    offset: i64,
-    fingerprint: u64,
-}
-
-/// A round as it was found in the log.
 #[derive(Clone)]
-pub struct Entry {
-    pub round: Round,
-    pub link: Link,
-}
-
 pub struct Progress<'a> {
     log: Partition<'a>,
     head: Option<Entry>,
+    /// When this process last wrote a whole round that counts.
+    whole_at: Option<Instant>,
 }
 
-impl Span {
-    /// A later leader epoch than this may have given the offsets before the end to other records.
-    pub fn checked_in(&self) -> i32 {
-        self.seen_in.or(self.expired_in).unwrap_or(0)
-    }
-}
-
-impl Round {
-    pub fn has_batch(&self) -> bool {
-        self.spans.iter().any(|span| !span.offsets.is_empty())
-    }
-
-    /// The sequence of the first batch after this round.
-    pub fn next_sequence(&self) -> u64 {
-        self.sequence + u64::from(self.has_batch())
-    }
-}
-
-impl Entry {
-    /// This round again, to follow itself.
-    pub fn repeat(&self) -> Round {
-        Round { after: Some(self.link), ..self.round.clone() }
-    }
-
-    /// The round that follows this one, once this one is known to be applied.
-    pub fn successor(&self, cluster: &str, membership: u64, spans: Vec<Span>) -> Round {
-        let round = &self.round;
-        Round {
-            after: Some(self.link),
-            cluster: cluster.to_owned(),
-            membership,
-            sequence: round.next_sequence(),
-            spans,
-            ..round.clone()
-        }
-    }
+/// Where following the log has stopped.
+#[derive(PartialEq)]
+pub enum Reached {
+    End,
+    /// The round that was looked for, which comes just after the head.
+    Round,
+    /// The log no longer holds the head.
+    Nothing,
 }
 
 impl<'a> Progress<'a> {
     pub async fn open(log: Partition<'a>) -> Result<Self> {
-        let mut progress = Self { log, head: None };
+        let mut progress = Self { log, head: None, whole_at: None };
         progress.catch_up().await?;
         Ok(progress)
     }
@@ -125,18 +58,26 @@ impl<'a> Progress<'a> {
 
     /// Appends a round. It counts if it is then the [`head`](Self::head), or has been followed.
     pub async fn propose(&mut self, round: &Round) -> Result<()> {
-        self.log.append(round.topic.clone(), serde_json::to_vec(round)?).await?;
-        self.catch_up().await
+        let may_be_brief = self.whole_at.is_some_and(|it| it.elapsed() < WHOLE_ROUND_EVERY);
+        let brief = self.head().filter(|_| may_be_brief).and_then(|it| Written::briefly(round, it));
+        let written = brief.unwrap_or_else(|| Written::Whole(round.clone()));
+        self.log.append([(round.sequence.to_string(), serde_json::to_string(&written)?)]).await?;
+        self.catch_up().await?;
+        if matches!(written, Written::Whole(_)) && self.head().is_some_and(|it| it.round == *round)
+        {
+            self.whole_at = Some(Instant::now());
+        }
+        Ok(())
     }
 
     /// Finds the head. It is an earlier one than before if Kafka has lost the log's end.
     pub async fn catch_up(&mut self) -> Result<()> {
-        if self.head.is_some() && self.follow().await? {
+        if self.head.is_some() && self.follow_until(|_| false).await? == Reached::End {
             return Ok(());
         }
         loop {
             self.head = self.some_recent_round().await?;
-            if self.follow().await? {
+            if self.follow_until(|_| false).await? == Reached::End {
                 return Ok(());
             }
         }
@@ -147,8 +88,8 @@ impl<'a> Progress<'a> {
         let held = self.log.offsets().await?;
         for offset in held.clone().rev() {
             if let Some(record) = self.log.record_at(offset).await?
-                && let Some(after) = self.parse(&record)?.round.after
-                && let Some(entry) = self.entry(after).await?
+                && let (Some(after), ..) = self.parse(&record)?.summary()
+                && let Some(entry) = self.entry(after, None).await?
             {
                 return Ok(Some(entry));
             }
@@ -161,53 +102,99 @@ impl<'a> Progress<'a> {
         Ok(None)
     }
 
-    /// Moves the head on to the log's end. Returns false if the log no longer holds it.
-    async fn follow(&mut self) -> Result<bool> {
+    /// Moves the head on, and stops before the first round whose `applied` is `wanted`.
+    pub async fn follow_until(&mut self, wanted: impl Fn(Applied) -> bool) -> Result<Reached> {
         let end = self.log.end().await?;
         let mut next = self.head.as_ref().map_or(0, |head| head.link.offset);
         if self.head.is_some() && next >= end {
-            return Ok(false);
+            return Ok(Reached::Nothing);
         }
         while next < end {
             let fetched = self.log.fetch(next).await?.filter(|it| !it.is_empty());
-            let Some(records) = fetched else { return Ok(false) };
+            let Some(records) = fetched else { return Ok(Reached::Nothing) };
             for record in records {
-                let (entry, head) = (self.parse(&record)?, self.head.as_ref().map(|it| it.link));
-                if head.is_some_and(|it| it.offset == record.offset && it != entry.link) {
-                    return Ok(false);
+                let (written, head) = (self.parse(&record)?, self.head().map(|it| it.link));
+                let link = Link { offset: record.offset, fingerprint: record.fingerprint() };
+                if head.is_some_and(|it| it.offset == link.offset && it != link) {
+                    return Ok(Reached::Nothing);
                 }
-                if entry.round.after == head {
-                    self.head = Some(entry);
+                let (after, _, applied) = written.summary();
+                if after == head {
+                    if wanted(applied) {
+                        return Ok(Reached::Round);
+                    }
+                    let round = written.into_round(self.head().map(|it| &it.round));
+                    self.head =
+                        Some(Entry { round: round.ok_or_else(|| self.unreadable(&record))?, link });
                 }
                 next = record.offset + 1;
             }
         }
-        Ok(true)
+        Ok(Reached::End)
+    }
+
+    /// Moves the head back to the last round whose `applied` is not `too_late`, if the log holds that.
+    pub async fn go_back_while(&mut self, too_late: impl Fn(Applied) -> bool) -> Result<()> {
+        let mut next =
+            self.head().filter(|it| too_late(it.round.applied)).and_then(|it| it.round.after);
+        while let Some(link) = next
+            && let Some((after, _, applied)) = self.written(link).await?.map(|it| it.summary())
+        {
+            if !too_late(applied) {
+                self.head = self.entry(link, None).await?.or(self.head.take());
+                break;
+            }
+            next = after;
+        }
+        Ok(())
     }
 
     /// The rounds up to `head` whose batches have these ascending `sequences`, in that order.
-    pub async fn find(&self, head: &Entry, mut sequences: &[u64]) -> Result<Vec<Link>> {
-        let (mut entry, mut found) = (head.clone(), VecDeque::new());
-        while let Some((&wanted, earlier)) = sequences.split_last() {
-            if entry.round.has_batch() && entry.round.sequence == wanted {
-                found.push_front(entry.link);
-                sequences = earlier;
-            } else if let Some(link) = entry.round.after
-                && let Some(before) = self.entry(link).await?
-            {
-                entry = before;
-            } else {
-                bail!(
+    pub async fn find(&self, head: &Entry, sequences: &[u64]) -> Result<Vec<Link>> {
+        let (mut link, mut after, mut sequence) =
+            (head.link, head.round.after, head.round.sequence);
+        let mut found = VecDeque::new();
+        for &wanted in sequences.iter().rev() {
+            let expired = || {
+                format!(
                     "the cluster lacks batch {wanted}, whose round has expired from {}; {START_AFRESH}",
                     self.log
-                );
+                )
+            };
+            // Of the rounds with one sequence, the last has the batch.
+            while sequence > wanted {
+                link = after.with_context(expired)?;
+                (after, sequence, _) = self.written(link).await?.with_context(expired)?.summary();
             }
+            found.push_front(link);
         }
         Ok(found.into())
     }
 
-    /// The round that `link` names, unless the log no longer holds it.
-    pub async fn entry(&self, link: Link) -> Result<Option<Entry>> {
+    /// The round that `link` names, unless the log no longer holds it. An `earlier` one saves reading
+    /// further back than that.
+    pub async fn entry(&self, link: Link, earlier: Option<Entry>) -> Result<Option<Entry>> {
+        let (mut next, mut differences) = (Some(link), Vec::new());
+        let whole = loop {
+            let Some(link) = next else { return Ok(None) };
+            if let Some(earlier) = earlier.as_ref().filter(|it| it.link == link) {
+                break earlier.round.clone();
+            }
+            match self.written(link).await? {
+                None => return Ok(None),
+                Some(Written::Whole(round)) => break round,
+                Some(difference) => {
+                    (next, ..) = difference.summary();
+                    differences.push(difference);
+                }
+            }
+        };
+        let round =
+            differences.into_iter().try_rfold(whole, |before, it| it.into_round(Some(&before)));
+        Ok(round.map(|round| Entry { round, link }))
+    }
+
+    async fn written(&self, link: Link) -> Result<Option<Written>> {
         let record = self.log.record_at(link.offset).await?;
         record
             .filter(|it| it.fingerprint() == link.fingerprint)
@@ -215,14 +202,18 @@ impl<'a> Progress<'a> {
             .transpose()
     }
 
-    fn parse(&self, record: &Record) -> Result<Entry> {
-        let round = serde_json::from_slice(&record.value).map_err(|_| self.unreadable(record))?;
-        let link = Link { offset: record.offset, fingerprint: record.fingerprint() };
-        Ok(Entry { round, link })
+    fn parse(&self, record: &Record) -> Result<Written> {
+        match serde_json::from_slice(&record.value) {
+            Ok(Written::Whole(round)) if round.format > FORMAT => bail!(self.unreadable(record)),
+            written => written.map_err(|_| self.unreadable(record)),
+        }
     }
 
     fn unreadable(&self, record: &Record) -> anyhow::Error {
         let json = serde_json::from_slice::<serde_json::Value>(&record.value).unwrap_or_default();
+        if json["format"].as_u64() > Some(FORMAT.into()) {
+            return anyhow!("{} was written by a later release; run that release", self.log);
+        }
         match json.get("position") {
             Some(_) => anyhow!(
                 "{} holds the progress of an earlier version, which cannot prove what it applied; let that version finish the topic, and give this one a new topic and a new --name (see docs/kafka.md)",

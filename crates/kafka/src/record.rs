@@ -26,17 +26,34 @@ const GZIP_TRAILER_BYTES: usize = 8;
 /// Begins each stream of Snappy blocks. Two versions follow, which writers do not agree on.
 const SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";
 const SNAPPY_HEADER_BYTES: usize = 16;
+/// What one write holds, but for its last record. A broker takes about 1 MiB by default.
+const WRITTEN_BYTES: usize = 256 << 10;
+/// Where a record batch has its latest timestamp, which a broker may replace with its own time.
+const LATEST_TIMESTAMP_AT: usize = 35;
+
+/// A round's records, by partition.
+pub type Records = Vec<Vec<Record>>;
 
 #[derive(Clone)]
 pub struct Record {
     pub offset: i64,
     /// Counts the partition's elections. Kafka can lose a record only at one of those.
     pub leader_epoch: i32,
+    /// The timestamp that its producer gave it.
     timestamp: i64,
+    /// The same, or the broker's if the topic has `LogAppendTime`.
+    pub time: i64,
+    /// Its size with its key and headers, which stay in memory as long as its value does.
+    pub bytes: usize,
     pub value: Bytes,
 }
 
 impl Record {
+    #[cfg(test)]
+    pub fn at(offset: i64, time: i64) -> Self {
+        Self { offset, leader_epoch: 0, timestamp: time, time, bytes: 20_000, value: Bytes::new() }
+    }
+
     /// Tells this record from another that took its offset after Kafka had lost it.
     pub fn fingerprint(&self) -> u64 {
         let mut hasher = SipHasher13::new();
@@ -47,9 +64,27 @@ impl Record {
     }
 }
 
-/// A record batch of one record.
-pub fn encode(key: String, value: Vec<u8>) -> Result<Bytes> {
-    let record = records::Record {
+/// The next record batch of these keys and values, if any are left.
+pub fn encode(entries: &mut impl Iterator<Item = (String, String)>) -> Result<Option<Bytes>> {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as i64;
+    let (mut records, mut bytes) = (Vec::new(), 0);
+    while bytes < WRITTEN_BYTES
+        && let Some((key, value)) = entries.next()
+    {
+        bytes += key.len() + value.len();
+        records.push(outgoing(records.len() as i32, now, key, value));
+    }
+    if records.is_empty() {
+        return Ok(None);
+    }
+    let options = RecordEncodeOptions { version: 2, compression: Compression::None };
+    let mut batch = BytesMut::new();
+    RecordBatchEncoder::encode(&mut batch, &records, &options)?;
+    Ok(Some(batch.freeze()))
+}
+
+fn outgoing(index: i32, timestamp: i64, key: String, value: String) -> records::Record {
+    records::Record {
         transactional: false,
         control: false,
         delete_horizon: false,
@@ -57,17 +92,14 @@ pub fn encode(key: String, value: Vec<u8>) -> Result<Bytes> {
         producer_id: records::NO_PRODUCER_ID,
         producer_epoch: records::NO_PRODUCER_EPOCH,
         timestamp_type: records::TimestampType::Creation,
-        offset: 0,
-        sequence: records::NO_SEQUENCE,
-        timestamp: SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as i64,
+        offset: index.into(),
+        // The encoder keeps records in one batch only if their sequences rise with their offsets.
+        sequence: records::NO_SEQUENCE + index,
+        timestamp,
         key: Some(key.into()),
         value: Some(value.into()),
         headers: Default::default(),
-    };
-    let options = RecordEncodeOptions { version: 2, compression: Compression::None };
-    let mut batch = BytesMut::new();
-    RecordBatchEncoder::encode(&mut batch, [&record], &options)?;
-    Ok(batch.freeze())
+    }
 }
 
 /// The consecutive records from offset `from`, out of what a fetch gave. Its first record batch may
@@ -78,11 +110,14 @@ pub fn decode(mut fetched: Bytes, from: i64) -> Result<Vec<Record>> {
         && let Some(mut length) = fetched.get(PREFIX_BYTES - 4..PREFIX_BYTES)
         && let Some(batch) = take(PREFIX_BYTES + length.get_u32() as usize, &mut fetched)
     {
-        let (info, mut rest) = open(batch)?;
+        let (info, mut rest) = open(batch.clone())?;
+        let appended = (info.timestamp_type == records::TimestampType::LogAppend)
+            .then(|| batch.slice(LATEST_TIMESTAMP_AT..).get_i64());
         ensure!(!info.transactional, "it is transactional, and such topics cannot be read");
         decoded += rest.len();
         for _ in 0..info.record_count {
-            let record = next_record(&info, &mut rest).context("a record is malformed")?;
+            let record =
+                next_record(&info, appended, &mut rest).context("a record is malformed")?;
             records.extend(Some(record).filter(|it| it.offset >= from));
         }
         batches += 1;
@@ -158,13 +193,19 @@ fn unsnap(mut rest: Bytes) -> Result<Bytes> {
     Ok(records.into())
 }
 
-fn next_record(info: &BatchDecodeInfo, records: &mut Bytes) -> Option<Record> {
+fn next_record(
+    info: &BatchDecodeInfo,
+    appended: Option<i64>,
+    records: &mut Bytes,
+) -> Option<Record> {
     let record = &mut field(records)?;
+    let bytes = record.len();
     let _attributes = record.try_get_u8().ok()?;
     let timestamp = info.min_timestamp.wrapping_add(varint(record)?);
     let offset = info.min_offset.checked_add(varint(record)?)?;
     let (_key, value) = (field(record)?, field(record)?);
-    Some(Record { offset, leader_epoch: info.partition_leader_epoch, timestamp, value })
+    let (leader_epoch, time) = (info.partition_leader_epoch, appended.unwrap_or(timestamp));
+    Some(Record { offset, leader_epoch, timestamp, time, bytes, value })
 }
 
 /// Bytes that follow their length. A null, whose length is -1, reads as empty.

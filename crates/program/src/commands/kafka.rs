@@ -1,8 +1,8 @@
 //! `tidewater kafka`: the Kafka connector, feeding the links of the rings job.
 
-mod change;
+use std::borrow::Cow;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tidewater::Target;
 use tidewater::client::Batch;
 use tidewater_kafka::{Connector, Input, Rows};
@@ -34,7 +34,11 @@ impl Input for Links {
         LINKS
     }
 
-    fn batch_rows(&self) -> usize {
+    fn columns(&self) -> &[&str] {
+        &["from", "to"]
+    }
+
+    fn batch_records(&self) -> usize {
         BATCH_ROWS
     }
 
@@ -44,8 +48,12 @@ impl Input for Links {
 }
 
 impl Rows for Changes {
-    fn push(&mut self, value: &[u8]) -> Result<()> {
-        change::parse(value).map(|change| self.0.push(change))
+    fn push(&mut self, fields: &[Cow<str>], delta: i8) -> Result<()> {
+        let id = |text: &str| {
+            text.trim().parse().ok().context("an account id is a whole number below 2^64")
+        };
+        self.0.push(Change { from: id(&fields[0])?, to: id(&fields[1])?, delta });
+        Ok(())
     }
 
     fn batch(&self) -> Result<Batch> {

@@ -1,0 +1,70 @@
+"""Records as producers really write them. The crate's own tests have every encoding."""
+
+import json
+
+from connector import Tally, leave_a_round_unsent, put, refusal, star
+
+LINK = b'{"from": "0", "to": %d, "delta": "1"}'
+
+
+def test_changes_in_common_encodings_are_applied(start_cluster, topic):
+    values = [
+        b'"0","1","1"\r\n',
+        LINK % 2,
+        b"\xef\xbb\xbf" + LINK % 3,
+        b"\0\0\0\0\x07" + LINK % 4,
+        b'{"schema": {"type": "struct"}, "payload": %s}' % (LINK % 5),
+        b'{"op": "c", "before": null, "after": {"from": 0, "to": 98}}',
+        b'{"op": "r", "before": null, "after": {"from": 0, "to": 99}}',
+        b'{"payload": {"op": "u", "before": {"from": 0, "to": 98}, "after": {"from": 0, "to": 6}}}',
+        b'{"op": "d", "before": {"from": 0, "to": 99}, "after": null}',
+    ]
+    topic.write(values, partition=0)
+    topic.connect(cluster := start_cluster())
+    Tally(cluster).reaches(len(values) + 1)
+    links = cluster.client().get("/v1/accounts/0/links")["links"]
+    assert {int(it["to"]): it["sum"] for it in links} == dict.fromkeys(range(1, 7), 1)
+    assert topic.read(".rejected") == []
+
+
+def test_avro_stops_the_connector_until_that_very_record_is_set_aside(start_cluster, topic):
+    tally, avro = Tally(cluster := start_cluster()), b"\0\0\0\0\x07\x00\x12\x02"
+    topic.write([*star(1, 1), avro, *star(2, 1), avro, *star(3, 1)], partition=1)
+    for _ in range(2):
+        said = refusal(topic, cluster)
+        assert "Avro" in said and said.endswith("--set-aside-before 1:2")
+    assert refusal(topic, cluster, "--set-aside-before", "1:2").endswith("--set-aside-before 1:4")
+
+    topic.connect(cluster, "--set-aside-before", "1:4")
+    tally.reaches(3)
+    assert {it["offset"] for it in topic.read(".rejected") if "Avro" in it["reason"]} == {1, 3}
+
+
+def test_a_round_of_the_first_format_gives_the_rows_that_it_gave_then(start_cluster, topic):
+    tally = Tally(cluster := start_cluster())
+    topic.write([b"0,1,1", LINK % 2], partition=0)
+    leave_a_round_unsent(topic, cluster, [])
+    *_, unsent = topic.read(".progress")
+    del unsent["format"], unsent["applied"]
+    topic.delete(".progress")
+    topic.write([json.dumps(unsent | {"after": None}).encode()], ".progress", partition=0)
+    assert put(cluster, f"kafka-{topic.name}", 0, "0,1,1") == 200
+
+    topic.write([LINK % 3], partition=0)
+    topic.connect(cluster)
+    tally.reaches(2)
+    assert [cluster.client().ring(it).id for it in (1, 2, 3)] == [0, 2, 0]
+    assert [it["offset"] for it in topic.read(".rejected")] == [1, 2]
+
+
+def test_a_burst_of_malformed_records_is_reported_in_a_few_writes(start_cluster, topic):
+    topic.write([None] * 5000, key=b"5,6", partition=0)
+    topic.write(star(1, 1), partition=0)
+    topic.connect(cluster := start_cluster())
+    Tally(cluster).reaches(1)
+
+    assert [it["offset"] for it in topic.read(".rejected")] == list(range(5000))
+    log, writes = memoryview(topic.segment(".rejected").read_bytes()), 0
+    while log:
+        log, writes = log[12 + int.from_bytes(log[8:12]) :], writes + 1
+    assert writes < 10

@@ -1,0 +1,22 @@
+//! One row of CSV. The `csv` crate cannot refuse a stray quote: it reads `"1"2` as account 12.
+
+use std::borrow::Cow;
+
+use anyhow::{Context, Result};
+
+pub fn fields(row: &str) -> Result<Vec<Cow<'_, str>>> {
+    let mut is_quoted = false;
+    let ends_field = |it| {
+        is_quoted ^= it == '"';
+        it == ',' && !is_quoted
+    };
+    row.split(ends_field).map(|it| unquote(it).context("it has a stray quote")).collect()
+}
+
+fn unquote(field: &str) -> Option<Cow<'_, str>> {
+    if !field.contains('"') {
+        return Some(field.into());
+    }
+    let inner = field.trim().strip_prefix('"')?.strip_suffix('"')?;
+    inner.split("\"\"").all(|it| !it.contains('"')).then(|| inner.replace("\"\"", "\"").into())
+}

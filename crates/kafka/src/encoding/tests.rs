@@ -1,0 +1,95 @@
+use std::borrow::Cow;
+
+use anyhow::Result;
+use tidewater_client::Batch;
+
+use super::{Unreadable, first_format, read};
+use crate::input::Rows;
+
+const COLUMNS: &[&str] = &["from", "to"];
+type Links = Vec<(u64, u64, i8)>;
+
+impl Rows for Links {
+    fn push(&mut self, fields: &[Cow<str>], delta: i8) -> Result<()> {
+        Vec::push(self, (fields[0].trim().parse()?, fields[1].trim().parse()?, delta));
+        Ok(())
+    }
+
+    fn batch(&self) -> Result<Batch> {
+        unreachable!("reading makes no batch")
+    }
+}
+
+fn outcome(value: &[u8]) -> (Links, Result<()>) {
+    let mut links = Links::new();
+    let result = read(value, COLUMNS, &mut links);
+    (links, result)
+}
+
+#[test]
+fn common_encodings_give_the_same_row_but_not_in_a_round_of_the_first_format() {
+    let plain: [&[u8]; 2] =
+        [b" 7, 9,-1\r\n", br#"{"from":"7","to":9,"delta":-1,"payload":1,"op":"c","after":2}"#];
+    let others: [&[u8]; _] = [
+        br#""7", "9","-1""#,
+        b"\xef\xbb\xbf7,9,-1",
+        br#"{"from":"7","to":"9","delta":"-1"}"#,
+        b"\0\0\0\0\xff{\"from\":7,\"to\":9,\"delta\":-1}",
+        br#"{"schema":{},"payload":{"from":7,"to":9,"delta":-1}}"#,
+        br#"{"schema":{"type":"string"},"payload":"7,9,-1"}"#,
+        br#"{"schema":{"fields":[{"field":"sum","name":"Decimal"}]},"payload":"7,9,-1"}"#,
+        br#"{"before":null,"after":{"from":7,"to":9,"delta":-1},"op":"c"}"#,
+        br#"{"payload":{"before":{"from":7,"to":9},"after":null,"op":"d"}}"#,
+    ];
+    for value in plain.iter().chain(&others) {
+        let (links, result) = outcome(value);
+        assert_eq!((links, result.ok()), (vec![(7, 9, -1)], Some(())), "{}", value.escape_ascii());
+        let was_read = first_format::read(value, COLUMNS, &mut Links::new()).is_ok();
+        assert_eq!(was_read, plain.contains(value), "{}", value.escape_ascii());
+    }
+}
+
+#[test]
+fn an_update_takes_back_the_old_row_unless_that_was_never_added() {
+    let (links, _) = outcome(br#"{"before":{"from":1,"to":2},"after":{"from":1,"to":3},"op":"u"}"#);
+    assert_eq!(links, [(1, 2, -1), (1, 3, 1)]);
+    let (links, result) =
+        outcome(br#"{"before":{"from":1,"to":null},"after":{"from":1,"to":3},"op":"u"}"#);
+    assert_eq!(links, [(1, 3, 1)]);
+    assert_eq!(result.unwrap_err().to_string(), "its old row is left out");
+}
+
+#[test]
+fn a_record_that_gives_no_row_is_told_its_cause() {
+    let cases: [(&[u8], &str, bool); _] = [
+        (b"\0\0\0\0\x07\x0e\x12\x02", "Avro or Protobuf", true),
+        (b"Obj\x01\x04", "Avro", true),
+        (b"\xff\xfe7\0,\0", "UTF-16", true),
+        (b"\x1f\x8b\x08\0", "gzip", true),
+        (b"Struct{from=7,to=9,delta=1}", "StringConverter", true),
+        (br#"{"before":null,"after":{"from":1,"to":3},"op":"u"}"#, "old row", true),
+        (br#"{"before":{"id":4,"from":null,"to":null},"op":"d"}"#, "old row", true),
+        (br#"{"source":{},"op":"t"}"#, "truncation", true),
+        (br#"{"from":7,"to":9,"delta":1,"__deleted":"true"}"#, "flattened", true),
+        (
+            br#"{"schema":{"fields":[{"field":"to","name":"a.Decimal"}]},"payload":{}}"#,
+            "Decimal",
+            true,
+        ),
+        (b"", "tombstone", false),
+        (br#"{"schema":null,"payload":null}"#, "tombstone", false),
+        (b"\xff\xfe", "UTF-8", false),
+        (br#"7,"1"2,1"#, "stray quote", false),
+        (br#""7","9","1"#, "stray quote", false),
+        (b"7,9,1\n7,8,1", "one row", false),
+        (br#"{"from":7,"from":8,"to":9,"delta":1}"#, "`from` twice", false),
+        (br#"{"from":7,"to":9}"#, "no `delta`", false),
+        (br#"{"from":7,"to":9,"delta":1"#, "not valid JSON", false),
+    ];
+    for (value, cause, stops) in cases {
+        let (links, result) = outcome(value);
+        let why = result.unwrap_err();
+        assert!(links.is_empty() && why.to_string().contains(cause), "{cause}: {why}");
+        assert_eq!(why.is::<Unreadable>(), stops, "{why}");
+    }
+}

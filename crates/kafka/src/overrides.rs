@@ -1,0 +1,51 @@
+//! What an operator can say to get the connector past a stop. Each names the one case that it is for,
+//! so a flag that is left in a service's command line excuses nothing later.
+
+use std::str::FromStr;
+
+use anyhow::{Context, Result};
+
+#[derive(clap::Args)]
+pub struct Overrides {
+    /// Your word that a partition's election lost none of the records that have expired before this
+    /// offset. The connector says what to give when it needs this.
+    #[arg(long, value_name = "PARTITION:OFFSET:LEADER_EPOCH")]
+    pub nothing_lost_before: Vec<Election>,
+    /// Before this offset, set aside records in an encoding that cannot be read, and do not stop.
+    #[arg(long, value_name = "PARTITION:OFFSET")]
+    pub set_aside_before: Vec<Place>,
+}
+
+/// An offset of one partition.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Place {
+    pub partition: usize,
+    pub offset: i64,
+}
+
+/// The election that began a leader epoch, when a partition had been read up to `place`.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Election {
+    pub place: Place,
+    pub leader_epoch: i32,
+}
+
+impl FromStr for Place {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (partition, offset) = text.split_once(':').context("write it as PARTITION:OFFSET")?;
+        Ok(Self { partition: partition.parse()?, offset: offset.parse()? })
+    }
+}
+
+impl FromStr for Election {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (place, epoch) = text.rsplit_once(':').filter(|it| it.0.contains(':')).context(
+            "write it as PARTITION:OFFSET:LEADER_EPOCH; without the flag, the connector says what to give if it needs it",
+        )?;
+        Ok(Self { place: place.parse()?, leader_epoch: epoch.parse()? })
+    }
+}

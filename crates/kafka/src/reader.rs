@@ -1,0 +1,190 @@
+//! One partition, read only for as long as it is the one that the rounds speak of.
+//!
+//! An offset does not identify a record: a topic can be made again, and a broker that loses its last
+//! records gives their offsets to others. So reading goes on from an offset only if the topic has
+//! the same id, and the record before that offset the same fingerprint. If that record has expired,
+//! there must have been no election since it was last seen, as only an election loses records. That
+//! holds even once it was seen to expire, since the replica that is elected may have missed that too.
+//! The one exception is the election of a *witness*: a replica that had it all just before, and has
+//! not restarted since.
+
+use anyhow::{Result, anyhow, ensure};
+
+use crate::advice::START_AFRESH;
+use crate::broker::Partition;
+use crate::connection::Line;
+use crate::merge::Queue;
+use crate::overrides::{Election, Place};
+use crate::record::Record;
+use crate::round::Span;
+
+pub struct Reader<'a> {
+    partition: Partition<'a>,
+    index: usize,
+    vouched: &'a [Election],
+    queue: Queue,
+    /// The fingerprint of the record before the queue.
+    behind: Option<u64>,
+    /// The partition's leader epoch when the queue's last record was fetched, or an earlier one.
+    fetched_in: i32,
+    /// Whether the partition's last record has been compared since the last refresh.
+    is_checked: bool,
+    /// The latest span whose last record was found to have merely expired, and its witnesses then.
+    expired: (Span, Vec<Line>),
+}
+
+impl<'a> Reader<'a> {
+    /// An operator says that the elections which are `vouched` for lost nothing that was read.
+    pub fn new(partition: Partition<'a>, index: usize, vouched: &'a [Election]) -> Self {
+        let (queue, behind, fetched_in, is_checked, expired) = Default::default();
+        Self { partition, index, vouched, queue, behind, fetched_in, is_checked, expired }
+    }
+
+    pub fn queue(&mut self) -> &mut Queue {
+        &mut self.queue
+    }
+
+    /// Has the last record that was read compared again, even if the partition is quiet.
+    pub fn doubt(&mut self) {
+        self.is_checked = false;
+    }
+
+    /// The very records that `span` was written for.
+    pub async fn reread(&self, span: &Span) -> Result<Vec<Record>> {
+        match self.partition.read(span.offsets.clone()).await? {
+            Some(records)
+                if records.last().is_none_or(|it| Some(it.fingerprint()) == span.last) =>
+            {
+                Ok(records)
+            }
+            _ => Err(self.explain_loss(span.offsets.start).await?),
+        }
+    }
+
+    /// Queues records that follow the span that was `read`, now that `poll` has found the partition's
+    /// `end`. Returns an empty span, with what was seen of the record before it.
+    pub async fn fill(&mut self, read: Span, end: i64, poll: u64, share: usize) -> Result<Span> {
+        let (from, mut read) = (read.offsets.end, read.emptied());
+        self.behind = self.queue.skip_to(from).map(|it| it.fingerprint()).or(self.behind);
+        self.queue.note_end(end, poll);
+        if self.behind == read.last && self.top_up(end, poll, share).await? {
+            return Ok(read);
+        }
+        self.queue.restart_at(from);
+        self.fetched_in = self.partition.known_leader_epoch().await?;
+        // A partition that has lost records, and taken as many others, looks just like a quiet one.
+        let has_had_election = from > 0 && read.checked_in() < self.fetched_in;
+        if end != from || !self.is_checked || has_had_election {
+            let Some(records) = self.partition.fetch(from).await? else {
+                return Err(self.explain_loss(from).await?);
+            };
+            if from > 0 {
+                // Checked afterwards, or the partition could have been replaced in between.
+                read = self.check_last(read, records.first()).await?;
+            }
+            self.queue.extend(records, poll);
+            (self.behind, self.is_checked) = (read.last, true);
+        }
+        Ok(read)
+    }
+
+    /// Adds to the queue if it is short. Returns false if it is empty, or Kafka no longer holds it.
+    async fn top_up(&mut self, end: i64, poll: u64, share: usize) -> Result<bool> {
+        let Some(last) = self.queue.records().next_back() else { return Ok(false) };
+        if end == self.queue.next() || !self.queue.wants_more(share) {
+            return Ok(true);
+        }
+        let leader_epoch = self.partition.known_leader_epoch().await?;
+        let Some(records) = self.partition.fetch(self.queue.next()).await? else {
+            return Ok(false);
+        };
+        let found = self.partition.record_at(last.offset).await?;
+        let is_in_place = found.is_some_and(|it| it.fingerprint() == last.fingerprint());
+        if is_in_place {
+            self.queue.extend(records, poll);
+            self.fetched_in = leader_epoch;
+        }
+        Ok(is_in_place)
+    }
+
+    /// The first `count` records of the queue, and the `empty` span extended over them. They stay queued
+    /// until a round that holds them counts.
+    pub fn peek(&self, empty: Span, count: usize) -> (Span, Vec<Record>) {
+        let records = Vec::from_iter(self.queue.records().take(count).cloned());
+        let Some(last) = records.last() else { return (empty, records) };
+        let span = Span {
+            offsets: empty.offsets.start..last.offset + 1,
+            last: Some(last.fingerprint()),
+            seen_in: Some(last.leader_epoch.max(self.fetched_in)),
+            expired_in: None,
+        };
+        (span, records)
+    }
+
+    /// Fails unless the record before the span's end is still in its place, or has merely expired.
+    /// Returns the span with what was seen. `next` is the record after it.
+    async fn check_last(&mut self, read: Span, next: Option<&Record>) -> Result<Span> {
+        let (end, checked_in) = (read.offsets.end, read.checked_in());
+        let is_in_place = |record: &Record| match read.last {
+            Some(last) => record.fingerprint() == last,
+            // It had expired when the connector began, so it will do if it is as old as that.
+            None => record.leader_epoch <= checked_in,
+        };
+        match self.partition.record_at(end - 1).await? {
+            Some(record) if is_in_place(&record) => Ok(Span {
+                seen_in: Some(checked_in.max(self.fetched_in)),
+                expired_in: None,
+                ..read
+            }),
+            None if self.partition.offsets().await?.start >= end => {
+                let epoch = self.rule_out_replacement(&read, next).await?;
+                let span = Span { seen_in: None, expired_in: Some(epoch), ..read };
+                let witnesses = self.partition.witnesses(end, epoch).await;
+                // An election at this very moment hides them, just when they are needed.
+                let earlier = self.expired.1.iter().filter(|it| !it.is_broken());
+                if span != self.expired.0 || witnesses.len() >= earlier.count() {
+                    self.expired = (span.clone(), witnesses);
+                }
+                Ok(span)
+            }
+            _ => Err(self.explain_loss(end).await?),
+        }
+    }
+
+    /// Kafka drops the leader epochs of expired records, so it cannot say what an election cut off.
+    /// Returns what [`Span::expired_in`] now is.
+    async fn rule_out_replacement(&self, read: &Span, next: Option<&Record>) -> Result<i32> {
+        let Self { partition, index, vouched, expired: (known, witnesses), .. } = self;
+        let end = read.offsets.end;
+        // What this process has found may not have reached the progress log.
+        let known_in =
+            known.expired_in.filter(|_| (known.offsets.end, known.last) == (end, read.last));
+        let checked_in = read.checked_in().max(known_in.unwrap_or(0));
+        let leader_epoch = partition.leader_epoch().await?;
+        let place = Place { partition: *index, offset: end };
+        ensure!(
+            leader_epoch <= checked_in
+                || next.is_some_and(|it| it.leader_epoch == checked_in)
+                || vouched.contains(&Election { place, leader_epoch })
+                // Any leader in between could have had a witness cut its log.
+                || known_in == Some(leader_epoch - 1)
+                    && partition.is_led_by_one_of(witnesses, leader_epoch).await,
+            "{partition} has had an election, and has expired up to offset {end}, so unread records may have replaced the last that were read; if it lost none, give --nothing-lost-before {index}:{end}:{leader_epoch}, and otherwise {START_AFRESH}"
+        );
+        Ok(leader_epoch.max(checked_in))
+    }
+
+    async fn explain_loss(&self, needed: i64) -> Result<anyhow::Error> {
+        let (partition, earliest) = (&self.partition, self.partition.offsets().await?.start);
+        let cause = match earliest > needed {
+            true => format!(
+                "the records at offsets {needed} to {} of {partition} have expired, and are not known to be applied",
+                earliest - 1
+            ),
+            false => format!(
+                "{partition} has lost records that were read from it, or the topic was made again, so offset {needed} no longer means what it did"
+            ),
+        };
+        Ok(anyhow!("{cause}; {START_AFRESH}"))
+    }
+}

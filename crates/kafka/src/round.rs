@@ -1,0 +1,203 @@
+//! A round, which is one record of the progress log, and how it is written.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// Covers what a round holds, and how its records are read.
+pub const FORMAT: u32 = 2;
+/// The format of a round that names none.
+pub const FIRST_FORMAT: u32 = 1;
+/// A round is written whole if that repeats no more spans than this.
+const FEW_SPANS: usize = 8;
+
+/// Records that are sent as one batch. Every earlier batch was acknowledged before this was written.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Round {
+    #[serde(default = "first_format")]
+    pub format: u32,
+    /// The round that this one follows.
+    pub after: Option<Link>,
+    /// The cluster that has acknowledged the earlier batches.
+    pub cluster: String,
+    /// The latest version of its membership that any copy of the connector has heard of.
+    pub membership: u64,
+    /// The one that was fed first. It differs after a salvage.
+    pub first_cluster: String,
+    pub topic: String,
+    pub topic_id: String,
+    /// How many batches came before. A round without records has none of its own.
+    pub sequence: u64,
+    /// When the last of those was applied.
+    #[serde(default)]
+    pub applied: Applied,
+    /// By partition.
+    pub spans: Vec<Span>,
+}
+
+/// Which epoch took a batch.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Applied {
+    In(u64),
+    /// This one or an earlier one. The cluster had forgotten which, or it was salvaged.
+    By(u64),
+    /// The first format does not say.
+    #[default]
+    Unknown,
+}
+
+/// One partition's part of a round.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Span {
+    #[serde(flatten)]
+    pub offsets: Range<i64>,
+    /// The fingerprint of the record just before the end, if any round has held that record.
+    pub last: Option<u64>,
+    /// The partition's latest leader epoch in which that record was seen, until it is seen to expire.
+    pub seen_in: Option<i32>,
+    /// From then on, the latest in which the partition is known to have lost nothing before the end.
+    pub expired_in: Option<i32>,
+}
+
+/// Names a record of the log. An offset would not, since Kafka reuses those that it has lost.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Link {
+    pub offset: i64,
+    pub fingerprint: u64,
+}
+
+/// A round as it was found in the log.
+#[derive(Clone)]
+pub struct Entry {
+    pub round: Round,
+    pub link: Link,
+}
+
+/// A round as the log holds it.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Written {
+    Difference(Difference),
+    Whole(Round),
+}
+
+/// How a round differs from the one that it follows.
+#[derive(Serialize, Deserialize)]
+pub struct Difference {
+    after: Link,
+    sequence: u64,
+    applied: Applied,
+    changed: Vec<ChangedSpan>,
+}
+
+/// A partition, and its span's end, `last`, `seen_in` and `expired_in`.
+#[derive(Serialize, Deserialize)]
+struct ChangedSpan(usize, i64, Option<u64>, Option<i32>, Option<i32>);
+
+fn first_format() -> u32 {
+    FIRST_FORMAT
+}
+
+impl Applied {
+    /// Whether the batches are known to be in the output of `epoch`.
+    pub fn is_by(self, epoch: u64) -> bool {
+        matches!(self, Self::In(it) | Self::By(it) if it <= epoch)
+    }
+}
+
+impl Span {
+    /// The span that follows this one if nothing happens.
+    pub fn emptied(&self) -> Self {
+        Self { offsets: self.offsets.end..self.offsets.end, ..*self }
+    }
+
+    /// A later leader epoch than this may have given the offsets before the end to other records.
+    pub fn checked_in(&self) -> i32 {
+        self.seen_in.or(self.expired_in).unwrap_or(0)
+    }
+}
+
+impl Round {
+    pub fn has_batch(&self) -> bool {
+        self.spans.iter().any(|span| !span.offsets.is_empty())
+    }
+
+    /// The sequence of the first batch after this round.
+    pub fn next_sequence(&self) -> u64 {
+        self.sequence + u64::from(self.has_batch())
+    }
+}
+
+impl Entry {
+    /// This round again, to follow itself.
+    pub fn repeat(&self) -> Round {
+        Round { after: Some(self.link), ..self.round.clone() }
+    }
+
+    /// The round that follows this one, once this one is known to be applied.
+    pub fn successor(
+        &self,
+        cluster: &str,
+        membership: u64,
+        applied: Applied,
+        spans: Vec<Span>,
+    ) -> Round {
+        let round = &self.round;
+        Round {
+            format: FORMAT,
+            after: Some(self.link),
+            cluster: cluster.to_owned(),
+            membership,
+            sequence: round.next_sequence(),
+            applied,
+            spans,
+            ..round.clone()
+        }
+    }
+}
+
+impl Written {
+    /// `round` as a difference from the one `before`, if that says it all and is worth while.
+    pub fn briefly(round: &Round, before: &Entry) -> Option<Self> {
+        let spans = round.spans.iter().zip(&before.round.spans).enumerate();
+        let changed = Vec::from_iter(spans.filter(|(_, (new, old))| **new != old.emptied()).map(
+            |(index, (it, _))| {
+                ChangedSpan(index, it.offsets.end, it.last, it.seen_in, it.expired_in)
+            },
+        ));
+        let is_shorter = round.spans.len() - changed.len() > FEW_SPANS;
+        let Round { sequence, applied, .. } = *round;
+        let difference = Difference { after: before.link, sequence, applied, changed };
+        (is_shorter && difference.apply(&before.round)? == *round)
+            .then_some(Self::Difference(difference))
+    }
+
+    /// The round itself. A difference gives none without the round `before` it.
+    pub fn into_round(self, before: Option<&Round>) -> Option<Round> {
+        match self {
+            Self::Difference(it) => it.apply(before?),
+            Self::Whole(it) => Some(it),
+        }
+    }
+
+    /// The round's `after`, `sequence` and `applied`, which either form has.
+    pub fn summary(&self) -> (Option<Link>, u64, Applied) {
+        match self {
+            Self::Difference(it) => (Some(it.after), it.sequence, it.applied),
+            Self::Whole(it) => (it.after, it.sequence, it.applied),
+        }
+    }
+}
+
+impl Difference {
+    fn apply(&self, before: &Round) -> Option<Round> {
+        let mut spans = Vec::from_iter(before.spans.iter().map(Span::emptied));
+        for &ChangedSpan(index, end, last, seen_in, expired_in) in &self.changed {
+            let span = spans.get_mut(index)?;
+            *span = Span { offsets: span.offsets.start..end, last, seen_in, expired_in };
+        }
+        let Self { after, sequence, applied, .. } = *self;
+        Some(Round { after: Some(after), sequence, applied, spans, ..before.clone() })
+    }
+}
