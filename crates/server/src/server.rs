@@ -165,7 +165,7 @@ impl Parts {
         let threads =
             options.threads.unwrap_or(cores.div_ceil(config.neighbours(addresses))).max(1);
         // Before the folder is read, so that nothing which this process knows is older than the count.
-        let snapshots = os::SnapshotWatch::new()?;
+        let snapshots = os::SnapshotWatch::new(config.is_loopback())?;
         let (gauge, memory) = (MemoryGauge::new()?, options.memory_budget(&config)?);
 
         let (metrics, fingerprint) = (Arc::new(Metrics::new()), config.fingerprint(&job.name));

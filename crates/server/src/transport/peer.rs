@@ -291,6 +291,9 @@ async fn receive(
                     return Err(io::Error::other("the peer has been removed"));
                 }
                 let now = Instant::now();
+                // After a pause of this process, the bytes that wait may be of any age, and their
+                // sender may have been put back in time since. Only a new handshake would show that.
+                silence.check(heard_at, now)?;
                 silence.note_bytes(std::mem::replace(&mut heard_at, now), now);
                 let used = deframer.read(&buffer, &mut deliver)?;
                 buffer.drain(..used);
@@ -312,12 +315,44 @@ async fn receive(
                 }
             }
             () = &mut alarm => {
-                let timeout = silence.timeout(Instant::now());
-                if heard_at.elapsed() >= timeout {
-                    return Err(io::Error::new(io::ErrorKind::TimedOut, "the peer fell silent"));
-                }
-                alarm.as_mut().reset((heard_at + timeout).min(Instant::now() + PEER_SILENCE));
+                let now = Instant::now();
+                let deadline = silence.check(heard_at, now)?;
+                alarm.as_mut().reset(deadline.min(now + PEER_SILENCE));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    /// How many messages are delivered of one that arrives while the receiver stands still.
+    async fn delivered_after(pause: Duration) -> (usize, io::ErrorKind) {
+        let (mut framer, mut bytes) = (Framer::default(), Vec::new());
+        framer.push(Lane::Bulk, [Bytes::from("append"), Bytes::new()], &Senders::default());
+        framer.fill(&mut bytes, WRITE_BYTES);
+        let (mut sender, reader) = tokio::io::duplex(READ_BYTES);
+        let (silence, peer, mut delivered) = (Silence::new(Duration::ZERO), Peer::default(), 0);
+        let deliver = |_, _| {
+            delivered += 1;
+            Ok(())
+        };
+        let mut receiving = Box::pin(receive(reader, &silence, deliver, |_| {}, || {}, &peer));
+        assert!(receiving.as_mut().now_or_never().is_none());
+        sender.write_all(&bytes).await.unwrap();
+        drop(sender);
+        std::thread::sleep(pause);
+        let error = receiving.await.unwrap_err();
+        (delivered, error.kind())
+    }
+
+    #[tokio::test]
+    async fn a_node_that_wakes_from_a_long_pause_takes_none_of_the_bytes_that_waited() {
+        assert_eq!(delivered_after(Duration::ZERO).await, (1, io::ErrorKind::UnexpectedEof));
+        assert_eq!(delivered_after(PEER_SILENCE).await, (0, io::ErrorKind::TimedOut));
     }
 }

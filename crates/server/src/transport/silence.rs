@@ -5,6 +5,7 @@
 //! strike many of a node's connections, and most of those soon carry on. So after any connection
 //! has come back from a long gap, all of them get longer for a while.
 
+use std::io;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -30,7 +31,17 @@ impl Silence {
         }
     }
 
-    pub(super) fn timeout(&self, now: Instant) -> Duration {
+    /// Fails if a connection whose last bytes came at `heard_at` has been silent for too long.
+    /// Otherwise it returns when that will be.
+    pub(super) fn check(&self, heard_at: Instant, now: Instant) -> io::Result<Instant> {
+        let deadline = heard_at + self.timeout(now);
+        match now < deadline {
+            true => Ok(deadline),
+            false => Err(io::Error::new(io::ErrorKind::TimedOut, "the peer fell silent")),
+        }
+    }
+
+    fn timeout(&self, now: Instant) -> Duration {
         let is_congested = now < *self.congested_until.lock();
         self.ping_every + if is_congested { CONGESTED_PEER_SILENCE } else { PEER_SILENCE }
     }
