@@ -95,6 +95,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [interrupted-handover-outlasts-resume](interrupted-handover-outlasts-resume.md) | An interrupted handover went on after `resume` |
 | [job-change-ends-the-last-copy](job-change-ends-the-last-copy.md) | A job change ended the workers that held the last copy |
 | [job-change-restarts-without-rest-on-full-disks](job-change-restarts-without-rest-on-full-disks.md) | A job change whose checkpoint does not fit restarts the workers without rest |
+| [job-change-takes-back-rows-never-given](job-change-takes-back-rows-never-given.md) | A job change without a checkpoint takes back rows that were never given |
 | [job-change-waits-for-a-broken-replica](job-change-waits-for-a-broken-replica.md) | A job change waited for good for a broken replica |
 | [job-that-cannot-be-saved-restarts-for-ever](job-that-cannot-be-saved-restarts-for-ever.md) | A job that panics while being saved restarts for ever, and `status` says nothing |
 | [job-that-fails-in-a-replay-cannot-be-replaced](job-that-fails-in-a-replay-cannot-be-replaced.md) | A job that fails while replaying an announced epoch never halts, and cannot be replaced |
@@ -208,6 +209,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [simulator-times-a-recovery-from-before-a-flawed-upgrade](simulator-times-a-recovery-from-before-a-flawed-upgrade.md) | The simulator timed a recovery from before a flawed upgrade took effect |
 | [slow-disks-stop-input-with-a-long-election-timeout](slow-disks-stop-input-with-a-long-election-timeout.md) | With a long `election_timeout`, slow disks stop all input |
 | [small-node-refuses-input-that-fits](small-node-refuses-input-that-fits.md) | A small node refuses input that would fit, with `429` for ever |
+| [snapshot-defences-were-off](snapshot-defences-were-off.md) | Two defences against a resumed machine were off |
 | [split-votes-make-a-sound-node-unready](split-votes-make-a-sound-node-unready.md) | Split votes made a sound node unready |
 | [status-is-refused-while-proposals-pile-up](status-is-refused-while-proposals-pile-up.md) | `status` gets `503` while 4,096 requests wait for the log |
 | [stranger-hides-a-resumed-node](stranger-hides-a-resumed-node.md) | A node that is no member could hide that another was resumed |

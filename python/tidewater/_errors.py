@@ -38,8 +38,8 @@ class HistoryChanged(Error):
     def __init__(self, epoch: int) -> None:
         super().__init__(
             f"the cluster's history does not hold epoch {epoch} as it was announced; it may have "
-            "been restored from a copy, so discard what was taken from it since that copy, and "
-            "start again"
+            "been restored from a copy, or its job changed without a checkpoint, so discard what "
+            "was taken from it, and start again"
         )
         #: The epoch that was compared. The two histories may have parted before it.
         self.epoch = epoch

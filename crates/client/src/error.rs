@@ -50,7 +50,7 @@ pub enum Error {
     },
     /// The cluster no longer stands by an announcement that this client has heard.
     #[error(
-        "the cluster's history does not hold epoch {epoch} as it was announced; it may have been restored from a copy, so discard what was taken from it since that copy, and start again"
+        "the cluster's history does not hold epoch {epoch} as it was announced; it may have been restored from a copy, or its job changed without a checkpoint, so discard what was taken from it, and start again"
     )]
     HistoryChanged {
         /// The epoch that was compared. The two histories may have parted before it.

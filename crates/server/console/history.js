@@ -13,7 +13,7 @@ async function checkHistory(status, head) {
     if ((epoch ?? -1) < seen.epoch) throw new Error(`it has gone back to before epoch ${seen.epoch}, which was final`);
     const reply = await head(`/v1/announcements?from=${seen.epoch + 1}&after=${seen.chain}`);
     if (reply.status === 409) {
-      throw new HistoryChanged(`Epoch ${seen.epoch} is not as it was announced. The cluster may have been restored from a copy.`);
+      throw new HistoryChanged(`Epoch ${seen.epoch} is not in the cluster's present history. It may have been restored from a copy, or its job changed without a checkpoint.`);
     }
     if (!reply.ok && reply.status !== 410) throw new Error(`it cannot confirm epoch ${seen.epoch}`);
   }

@@ -338,6 +338,7 @@ impl Control {
         let health = Health {
             cluster: ledger.cluster(),
             membership: ledger.state().membership().version(),
+            history_since: ledger.state().builds().feed_since,
             folder: ledger.folder(),
             secret: ledger.incarnation().map(|_| ledger.state().secret()),
             doubt: self.node.serving().err(),

@@ -152,6 +152,16 @@ impl Problem {
         Problem::unavailable("this node is stopping, or can start no thread; try another node")
     }
 
+    /// For a reader who would carry what it has taken from one history into the one that begins at `first`.
+    pub(crate) fn new_history(first: Epoch) -> Problem {
+        let detail = format!(
+            "a new history begins with epoch {first}, because a job change could not go on from the \
+             output that was announced before it. Discard what you took from earlier epochs, and \
+             start again from look-ups of epoch {first} or later"
+        );
+        Problem::new(Code::HistoryChanged, detail)
+    }
+
     pub(crate) fn stopping() -> Problem {
         Problem::unavailable("this node is stopping; try another")
     }

@@ -30,6 +30,9 @@ pub(crate) struct Health {
     pub(crate) cluster: Option<ClusterId>,
     /// The version of the membership that the node has applied.
     pub(crate) membership: u64,
+    /// The first epoch of the present history. It is 0, unless a job change could not go on from the
+    /// output that had been announced. What readers hold of earlier epochs is then no base for this one.
+    pub(crate) history_since: Epoch,
     pub(crate) folder: Option<Folder>,
     /// Seeds the hashing of keys to workers.
     pub(crate) secret: Option<u64>,
@@ -53,6 +56,7 @@ impl Default for Health {
         Health {
             cluster: None,
             membership: 0,
+            history_since: Epoch(0),
             folder: None,
             secret: None,
             doubt,

@@ -2,6 +2,8 @@
 //!
 //! A subscriber that resumes hands back the last [`Chain`] that it was given. It gets no reply until
 //! this node has announced that epoch too, and gets events only if the two chains are equal.
+//!
+//! No stream and no chain leads across the start of a new history.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -75,10 +77,12 @@ pub(super) async fn subscribe(
     }
     let oldest =
         |view: &View| view.horizons.of(Reads::Feeds).max(view.oldest().unwrap_or_default());
-    let (oldest, latest) = api.gateway.settle(from, |view| (oldest(view), view.latest())).await?;
-    let next = from.or(latest).unwrap_or(Epoch(0));
+    let latest = |view: &View| view.latest().unwrap_or_default().max(view.health.history_since);
+    let (oldest, latest) = api.gateway.settle(from, |view| (oldest(view), latest(view))).await?;
+    let next = from.unwrap_or(latest);
     Problem::check_retained(next, oldest)?;
-    let subscriber = Subscriber { api, next, content_at: Instant::now() };
+    let first_heard = Epoch(next.0 - u64::from(after.is_some()));
+    let subscriber = Subscriber { api, first_heard, next, content_at: Instant::now() };
     let events = stream::unfold(subscriber, async |mut it| Some((it.next_event().await?, it)));
     // The second header stops proxies from holding events back.
     let headers = [("cache-control", "no-cache"), ("x-accel-buffering", "no")];
@@ -118,10 +122,12 @@ fn resumed_at(headers: &HeaderMap) -> Result<Option<Resumption>, Problem> {
 /// while the node is sound, since a restored cluster may yet be sent the same batches again.
 async fn compare(api: &Api, epoch: Epoch, theirs: Chain) -> Result<(), Problem> {
     let (mut view, mut stopping) = (api.gateway.view.clone(), api.stopping.clone());
-    let announced = |view: &View| view.has_announced(epoch).then(|| view.announcement(epoch));
-    let retained = loop {
-        if let Some(retained) = api.gateway.settle(Some(epoch), announced).await? {
-            break retained;
+    let announced = |view: &View| {
+        view.has_announced(epoch).then(|| (view.announcement(epoch), view.health.history_since))
+    };
+    let (retained, history_since) = loop {
+        if let Some(found) = api.gateway.settle(Some(epoch), announced).await? {
+            break found;
         }
         let has_news = |view: &View| view.has_announced(epoch) || view.health.doubt.is_some();
         tokio::select! {
@@ -130,6 +136,7 @@ async fn compare(api: &Api, epoch: Epoch, theirs: Chain) -> Result<(), Problem> 
         }
     };
     match retained.map(|announcement| announcement.chain) {
+        _ if epoch < history_since => Err(Problem::new_history(history_since)),
         Some(ours) if ours == theirs => Ok(()),
         Some(ours) => Err(Problem::new(
             Code::HistoryChanged,
@@ -147,6 +154,8 @@ async fn compare(api: &Api, epoch: Epoch, theirs: Chain) -> Result<(), Problem> 
 
 struct Subscriber {
     api: Arc<Api>,
+    /// The earliest epoch that the client is known to hold, or else its first.
+    first_heard: Epoch,
     next: Epoch,
     /// When the node last had an announcement for us, or vouched that there was none.
     content_at: Instant,
@@ -154,13 +163,17 @@ struct Subscriber {
 
 impl Subscriber {
     /// `None` ends the stream, which sends the client to another node: this one is stopping, has
-    /// been cut off, or has dropped the next announcement because the client was too slow.
+    /// been cut off, or has dropped the next announcement because the client was too slow. It also ends
+    /// where its history does, and the client is told why when it resumes.
     async fn next_event(&mut self) -> Option<Event> {
         let mut view = self.api.gateway.view.clone();
         let arrived = |view: &View| view.has_announced(self.next);
         timeout(KEEP_ALIVE, view.wait_for(arrived)).await.ok();
         let (arrived, announcement, doubt) = {
             let view = view.borrow();
+            if self.first_heard < self.next && self.next == view.health.history_since {
+                return None;
+            }
             (arrived(&view), view.announcement(self.next), view.health.doubt)
         };
         if arrived || doubt.is_none() {

@@ -28,6 +28,7 @@ pub struct Snapshot {
     epoch: Epoch,
     /// Whether the client named that epoch, and did not just ask for the latest.
     is_named: bool,
+    reads: Reads,
     router: Router,
     generation: Arc<OnceLock<Generation>>,
 }
@@ -56,6 +57,7 @@ impl Snapshot {
             gateway: gateway.clone(),
             epoch,
             is_named,
+            reads,
             router,
             generation: Arc::default(),
         })
@@ -151,6 +153,12 @@ impl Snapshot {
         let (name, generation) = (name.to_owned(), self.generation.get().copied());
         let ask = Ask { worker, name, epoch: self.epoch, question, generation };
         let answer = self.gateway.events.request(move |node, now| node.ask(ask, now)).await;
+        // A feed leads on from the epoch before, and a history's first has none that any reader was
+        // given. This is checked last, since the history may have begun while the question waited.
+        let first = self.gateway.view.borrow().health.history_since;
+        if matches!(self.reads, Reads::Feeds) && self.epoch == first && first > Epoch(0) {
+            return Err(Problem::new_history(first));
+        }
         match answer.ok_or_else(Problem::stopping)? {
             Err(Failure::JobChanged(first)) if !self.is_named => {
                 Err(Problem::unavailable(format!(

@@ -35,7 +35,8 @@ impl SnapshotWatch {
     }
 
     fn required(path: &Path) -> Result<SnapshotWatch> {
-        let why = || format!("{VARIABLE} names {}, which gives no count of snapshots", path.display());
+        let why =
+            || format!("{VARIABLE} names {}, which gives no count of snapshots", path.display());
         let watch = SnapshotWatch::open(path).with_context(why)?;
         ensure!(watch.is_watching(), why());
         Ok(watch)
@@ -67,7 +68,9 @@ impl SnapshotWatch {
 
     /// A device that can no longer be read cannot say that there was no snapshot.
     pub(crate) fn may_have_gone_back(&self) -> bool {
-        self.0.as_ref().is_some_and(|(device, first)| counter(device).ok().flatten() != Some(*first))
+        self.0
+            .as_ref()
+            .is_some_and(|(device, first)| counter(device).ok().flatten() != Some(*first))
     }
 }
 

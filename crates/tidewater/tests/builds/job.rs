@@ -40,6 +40,10 @@ pub enum Version {
     Unreadable,
     /// The same, but it overflows its stack in reading that state back.
     Recursive,
+    /// Its output is the latest amount alone, so each payment takes back the row before.
+    Latest,
+    /// The same, but it adds the time to each amount.
+    ClockedLatest,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -75,8 +79,19 @@ fn count_down(cents: u64) -> u64 {
 impl Version {
     pub fn named(name: &str) -> Version {
         use Version::*;
-        let all =
-            [First, Mended, Doubled, Mute, Clocked, Keeping, Unsavable, Unreadable, Recursive];
+        let all = [
+            First,
+            Mended,
+            Doubled,
+            Mute,
+            Clocked,
+            Keeping,
+            Unsavable,
+            Unreadable,
+            Recursive,
+            Latest,
+            ClockedLatest,
+        ];
         all.into_iter().find(|version| format!("{version:?}") == name).unwrap()
     }
 
@@ -103,6 +118,13 @@ impl Version {
             match self {
                 Version::Mute => {}
                 Version::Clocked => amounts.map(move |cents| (cents + now(), 1)).output(),
+                Version::Latest | Version::ClockedLatest => {
+                    let replace = move |_: &(), latest: &mut Option<u64>, paid: Vec<u64>| {
+                        let new = paid[0] + if self == Version::Latest { 0 } else { now() };
+                        latest.replace(new).map(|old| (old, -1)).into_iter().chain([(new, 1)])
+                    };
+                    amounts.map(|cents| ((), cents)).by_key("latest", replace).output()
+                }
                 Version::Keeping
                 | Version::Unsavable
                 | Version::Unreadable

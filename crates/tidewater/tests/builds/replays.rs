@@ -164,9 +164,12 @@ fn a_job_whose_runs_differ_halts_contradicts_nothing_and_can_be_replaced() {
     let _nodes = site.start(Mended);
     let second =
         u64::from_str_radix(&first[0], 16).unwrap().wrapping_add(digest_of_change(&7u64, 1));
-    assert_eq!(site.digests(2), [first[0].clone(), format!("{second:016x}")]);
+    assert_eq!((site.digests(1), site.digests_from(1, 1)), (first, vec![format!("{second:016x}")]));
     assert_eq!(site.get(0, "/v1/epochs/0/changes").0, 410);
-    assert_eq!(site.get(0, "/v1/epochs/1/changes"), (200, "cents,delta\n7,1\n".to_owned()));
+    assert_eq!(site.get(0, "/v1/epochs/1/changes").0, 409, "a new history begins here");
+    site.pay(2, 9);
+    site.digests(3);
+    assert_eq!(site.get(0, "/v1/epochs/2/changes"), (200, "cents,delta\n9,1\n".to_owned()));
 }
 
 #[test]

@@ -186,10 +186,15 @@ impl Site {
 
     /// The digests of the first `count` epochs, once they are announced.
     pub fn digests(&self, count: usize) -> Vec<String> {
+        self.digests_from(0, count)
+    }
+
+    pub fn digests_from(&self, first: u64, count: usize) -> Vec<String> {
         wait_until("the epochs are announced", || {
-            self.status()["announced_epoch"].as_u64() >= Some(count as u64 - 1)
+            self.status()["announced_epoch"].as_u64() >= Some(first + count as u64 - 1)
         });
-        let events = self.send(0, Method::GET, "/v1/announcements?from=0", "").unwrap();
+        let events =
+            self.send(0, Method::GET, &format!("/v1/announcements?from={first}"), "").unwrap();
         let digest = |line: String| {
             let announcement: Value = serde_json::from_str(line.strip_prefix("data:")?).unwrap();
             Some(announcement["digest"].as_str().unwrap().to_owned())

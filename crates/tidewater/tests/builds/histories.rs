@@ -1,0 +1,68 @@
+//! A job change that cannot go on from the announced output begins a new history, which no reader of
+//! the old one enters unawares.
+
+use std::io::{BufRead, BufReader};
+
+use reqwest::Method;
+use reqwest::blocking::Response;
+
+use crate::job::Version::{ClockedLatest, Latest};
+use crate::site::{Running, Site, wait_until};
+
+fn subscribe(site: &Site, query: &str) -> Response {
+    site.send(0, Method::GET, &format!("/v1/announcements?{query}"), "").unwrap()
+}
+
+/// The ids of a stream's events, each of which is `EPOCH:CHAIN`.
+fn ids(events: Response) -> impl Iterator<Item = String> {
+    let lines = BufReader::new(events.error_for_status().unwrap()).lines().map(Result::unwrap);
+    lines.filter_map(|line| Some(line.strip_prefix("id:")?.trim().to_owned()))
+}
+
+/// Resumes as a subscriber that has heard of `epoch`.
+fn resume_after(site: &Site, epoch: u64) -> Response {
+    let id = ids(subscribe(site, &format!("from={epoch}"))).next().unwrap();
+    subscribe(site, &format!("from={}&after={}", epoch + 1, id.split_once(':').unwrap().1))
+}
+
+/// Announces an epoch 0 that no run can repeat or save, and hands over to a job without the clock.
+fn change_job_without_a_checkpoint(site: &Site) -> Vec<Running> {
+    let mut nodes = site.form(ClockedLatest);
+    site.pay(0, 5);
+    site.digests(1);
+    nodes.pop();
+    wait_until("the job has halted", || site.status()["job_failure"].is_object());
+    site.run(Latest, "change-job c");
+    drop(nodes);
+    site.start(Latest)
+}
+
+#[test]
+fn no_feed_takes_back_a_row_that_the_feed_before_it_did_not_give() {
+    let site = Site::new();
+    let _nodes = change_job_without_a_checkpoint(&site);
+    site.pay(1, 7);
+    site.pay(2, 9);
+    site.digests(3);
+    let (status, feed) = site.get(0, "/v1/epochs/1/changes");
+    assert!(status == 409 && feed.contains("history-changed"), "nobody was given 5: {feed}");
+    let (status, feed) = site.get(0, "/v1/epochs/2/changes");
+    assert!(status == 200 && feed.contains("7,-1\n") && feed.contains("9,1\n"), "{feed}");
+}
+
+#[test]
+fn a_subscriber_of_the_old_history_is_not_led_into_the_new_one() {
+    let site = Site::new();
+    let _nodes = change_job_without_a_checkpoint(&site);
+    site.pay(1, 7);
+    site.digests(2);
+    let refusal = resume_after(&site, 0);
+    assert_eq!(refusal.status(), 409);
+    assert!(refusal.text().unwrap().contains("history-changed"));
+    assert_eq!(
+        ids(subscribe(&site, "from=0")).take(2).count(),
+        1,
+        "a stream ends with its history"
+    );
+    assert_eq!(resume_after(&site, 1).status(), 200);
+}
