@@ -130,6 +130,8 @@ def feed(options, deadline):
     for producer in producers:
         producer.kill()
     print((options.out / f"part-{first}.jsonl").read_text().splitlines()[-1:])
+    if any(producer.wait() for producer in producers):
+        sys.exit("error: a producer failed or ran out of time, so its record is incomplete")
 
 
 def main():

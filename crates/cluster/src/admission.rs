@@ -113,6 +113,24 @@ pub(crate) fn vet(cx: &Context, resize: &Resize, news: &HeartbeatReply) -> Resul
     Ok(())
 }
 
+/// Refuses to add nodes if one restored machine could then fork the cluster. This is judged before the
+/// change is proposed, and not as it is applied, since old logs hold such growths.
+pub(crate) fn vet_growth(cx: &Context, resize: &Resize) -> Result<(), Objection> {
+    let (membership, reachable) = (cx.state().membership(), cx.ledger.reachable());
+    let is_growth = resize.add.iter().any(|(node, _)| node.0 >= membership.ids());
+    // A ledger that is not ready refuses every change, and its state may be old.
+    if !is_growth || cx.ledger.availability() != Availability::Ready {
+        return Ok(());
+    }
+    // To remove a node is to say that it is gone for good.
+    let is_away = |node| !reachable.contains(&node) && !resize.remove.contains(&node);
+    match membership.unsafe_to_grow_without(is_away).as_deref() {
+        None => Ok(()),
+        Some([]) => Err(Objection::LoneNode),
+        Some(&[node, ..]) => Err(Objection::MemberAway(node)),
+    }
+}
+
 /// If so, it has the better reason.
 fn ledger_will_refuse(cx: &Context) -> bool {
     cx.ledger.availability() != Availability::Ready || cx.state().unreadable_blobs() > 0

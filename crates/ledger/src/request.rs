@@ -287,6 +287,18 @@ pub enum Objection {
         /// What it may reach.
         limit: u64,
     },
+    /// The cluster has one node, which would be a majority by itself if it were ever restored.
+    #[error(
+        "a cluster of one node cannot be given more, since a restored backup of that node would \
+         fork it; stop the node, and run `grow` to move all its data to a new, larger cluster"
+    )]
+    LoneNode,
+    /// Those that would miss the growth, and one restored machine, would be a majority of today's nodes.
+    #[error(
+        "node {0} is down, and too few of the others are up to add nodes safely without it; start \
+         it, or remove it first if it is gone for good"
+    )]
+    MemberAway(NodeId),
     /// An earlier change is past the point of no return.
     #[error("another change of membership is finishing; ask again when it has")]
     Busy,

@@ -191,6 +191,11 @@ impl Salvage {
         Ok(Self { config, old_cluster, state, end, committed_open, unconfirmed, recoded, owners })
     }
 
+    /// How many nodes the old cluster relied on in the end.
+    pub fn old_voter_count(&self) -> u32 {
+        self.state.membership().voter_count()
+    }
+
     /// Keeps the *unconfirmed* batches: those pinned to an epoch, and not known to have committed.
     ///
     /// One may have been acknowledged, or else refused for good, and its rows sent under another id.

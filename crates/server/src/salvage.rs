@@ -27,6 +27,8 @@ pub struct SalvageOptions {
     pub may_lose_checkpoint: bool,
     /// Whether to [keep unconfirmed batches](Salvage::keep_unconfirmed).
     pub keeps_unconfirmed: bool,
+    /// Whether to fail unless the survivor is a whole cluster of one, from which nothing is missing.
+    pub is_growth: bool,
 }
 
 /// Writes a data folder for every node of `config`, at `node-I` beside it, from the `survivors` of a
@@ -79,6 +81,10 @@ fn write(
     settings.fingerprint = fingerprint;
     let mut salvage = Salvage::begin(&logs, settings, config.workers)
         .map_err(|error| with_folders(error, survivors))?;
+    ensure!(
+        !options.is_growth || salvage.old_voter_count() == 1,
+        "this folder is one of a cluster of several nodes; start its node again, and use `add-node`"
+    );
     if options.keeps_unconfirmed {
         salvage.keep_unconfirmed();
     }
@@ -106,6 +112,11 @@ fn write(
     }
     let (logs, report) =
         salvage.finish(options.may_lose_checkpoint, u64::from_le_bytes(random_bytes()))?;
+    ensure!(
+        !options.is_growth || report.missing_batches.is_empty(),
+        "{} batches in this folder are damaged; `salvage` can make a new cluster without them",
+        report.missing_batches.len()
+    );
     for (folder, mut log) in new.into_iter().zip(logs) {
         // One that is to be copied to its host stays behind, and could not tell that it had grown old.
         log.extend((!config.is_loopback()).then(|| (LogKey::COPIED, Bytes::new())));

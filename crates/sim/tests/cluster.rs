@@ -573,7 +573,7 @@ mod planted {
         assert!(is_caught(Bug::ReadyBeforeRebuilt, Promise::Durability));
     }
 
-    /// A cluster of one that grows.
+    /// A cluster of one that grows, as earlier releases allowed.
     fn grown_cluster(seed: u64, bug: Option<Bug>) -> Scenario {
         let mut arguments = Arguments { resize: true, ..Arguments::default() };
         arguments.options.machines = Some(1);
@@ -593,10 +593,11 @@ mod planted {
         assert!(run(scenario(seed, None)).violation.is_none(), "seed {seed} fails without it");
     }
 
-    /// `journal/bugs/restored-founder-forks-the-cluster.md` shows that no node can prevent this.
+    /// A lone node can no longer grow. For one that did, no node can prevent this, as
+    /// `journal/bugs/restored-founder-forks-the-cluster.md` shows.
     #[test]
     #[should_panic(expected = "a batch was lost")]
-    fn known_bug_a_founder_that_is_restored_without_a_trace_forks_the_cluster() {
+    fn known_bug_a_lone_node_that_an_earlier_release_grew_forks_if_restored_without_a_trace() {
         let is_lost = |seed| loses_a_batch(grown_cluster(seed, Some(Bug::TracelessRestore)));
         assert!(!(0..2000).par_bridge().any(is_lost), "a batch was lost");
     }

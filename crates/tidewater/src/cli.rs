@@ -1,6 +1,7 @@
 //! The commands that every job's program has.
 
 mod form;
+mod grow;
 mod handover;
 mod init;
 mod node;
@@ -57,6 +58,8 @@ pub enum Command {
     Up(up::Up),
     /// Add nodes to a running cluster
     AddNode(resize::AddNode),
+    /// Move all that a stopped cluster of one node has to a new cluster of several
+    Grow(grow::Grow),
     /// Remove nodes, dead or alive, from a running cluster
     RemoveNode(resize::RemoveNode),
     /// Write a cluster's configuration again, with new keys and tokens
@@ -87,6 +90,7 @@ impl Command {
             Command::Ticket(ticket) => ticket.run(),
             Command::Up(up) => up.run(),
             Command::AddNode(add) => block_on(add.run()),
+            Command::Grow(grow) => grow.run(job),
             Command::RemoveNode(remove) => block_on(remove.run()),
             Command::ReplaceKeys(replace) => replace.run(),
             Command::ChangeJob(handover) => block_on(handover.run(job, false)),

@@ -1,10 +1,10 @@
-//! From a few flags to a whole configuration, for `init`, `up`, `add-node` and local clusters.
+//! From a few flags to a whole configuration, for `init`, `up`, `grow`, `add-node` and local clusters.
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tidewater_server::{
-    Address, CONFIG_FORMAT, Config, EpochEvery, NodeAddresses, durable, random_bytes,
+    Address, CONFIG_FORMAT, Config, EpochEvery, NodeAddresses, Timing, durable, random_bytes,
 };
 
 use crate::permit::Permit;
@@ -42,6 +42,8 @@ pub(crate) struct Layout {
     /// With --hosts: no TLS and no tokens. Anyone on the network can read and change the data
     #[arg(long)]
     pub(crate) insecure: bool,
+    #[arg(skip)]
+    pub(crate) timing: Timing,
 }
 
 impl Layout {
@@ -66,7 +68,7 @@ impl Layout {
             tokens: None,
             initial_nodes: None,
             committed: None,
-            timing: Default::default(),
+            timing: self.timing,
             nodes,
             dir: dir.to_owned(),
         };
@@ -79,6 +81,16 @@ impl Layout {
         }
         Permit::issue(&config)?;
         config.save()?;
+        Ok(config)
+    }
+
+    /// The folder's configuration, which must agree with the flags. If it has none, one is written.
+    pub(crate) fn open_or_create(&self, dir: &Path) -> Result<Config> {
+        let path = dir.join("cluster.toml");
+        let config = if path.exists() { Config::load(&path)? } else { self.create(dir)? };
+        if let Some(flag) = self.conflict_with(&config) {
+            bail!("{flag} differs from {}; drop the flag, or use a new folder", path.display());
+        }
         Ok(config)
     }
 
@@ -111,7 +123,7 @@ impl Layout {
     }
 
     /// The first flag that was given and that an existing configuration contradicts.
-    pub(crate) fn conflict_with(&self, config: &Config) -> Option<&'static str> {
+    fn conflict_with(&self, config: &Config) -> Option<&'static str> {
         let count = config.nodes.len();
         let flags = [
             ("--nodes", self.nodes.is_some_and(|it| usize::from(it) != count)),

@@ -4,6 +4,7 @@
 mod bulk_load;
 mod busy;
 mod detours;
+mod growth;
 mod half_working;
 mod handovers;
 mod held_batches;

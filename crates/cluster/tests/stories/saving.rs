@@ -157,7 +157,8 @@ fn a_node_that_has_lost_its_fragments_holds_up_no_change_of_a_small_cluster() {
             world.delete_fragments(damaged);
             let add = Vec::from_iter((0..added).map(|_| world.add_machine()));
             let remove = Vec::from_iter(removed.map(NodeId));
-            world.request(0, |node, now| node.resize(Resize { add, remove }, now)).unwrap();
+            let change = Resize { add, remove };
+            world.request(0, |node, now| node.resize_with_any_growth(change, now)).unwrap();
             if nodes == 1 {
                 // The only copy is in its workers, which save it at the first close after the alarm.
                 world.run_until(|it| it.node(0).status().checkpointing.is_some());

@@ -154,6 +154,18 @@ impl Membership {
         self.electorates().all(|set| nodes.is_majority_of(set))
     }
 
+    /// The members that are away, if one restored machine could fork the cluster with them after a
+    /// growth. For a cluster of one that is so with nobody away.
+    ///
+    /// A machine that is put back to before a growth remembers the old nodes, and so does a member that
+    /// was away for it. If those are a majority of the old nodes, they can carry on as the old cluster
+    /// while a majority of the new nodes carries on too.
+    pub fn unsafe_to_grow_without(&self, is_away: impl Fn(NodeId) -> bool) -> Option<Vec<NodeId>> {
+        let staying = self.voters.iter().filter(|&node| self.target().contains(node));
+        let away = Vec::from_iter(staying.filter(|&node| is_away(node)));
+        (2 * (away.len() + 1) > self.voters.len() as usize).then_some(away)
+    }
+
     /// Begins a change, alters one that is being prepared, or with the present voters undoes it.
     pub(crate) fn aim_at(&mut self, target: NodeSet) {
         assert!(matches!(self.stage, Stage::Stable | Stage::Preparing), "it is too late to alter");

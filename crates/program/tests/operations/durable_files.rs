@@ -40,13 +40,13 @@ fn assert_durable(site: &Site, path: &Path) {
 #[test]
 fn a_power_cut_takes_back_nothing_that_init_add_node_or_salvage_wrote() {
     let site = watched_site();
-    site.run("init c --nodes 1 --workers 1 --port PORT --epoch-every manual");
-    let node = site.node(0);
+    site.run("init c --nodes 2 --workers 1 --port PORT --epoch-every manual");
+    let nodes = [site.node(0), site.node(1)];
     site.wait_until_ready(0);
     site.load();
-    run_watched(&site, &format!("add-node c 127.0.0.1:{} --no-wait", site.port + 2));
+    run_watched(&site, &format!("add-node c 127.0.0.1:{} --no-wait", site.port + 4));
     assert_durable(&site, &site.path("c/cluster.toml"));
-    drop(node);
+    drop(nodes);
 
     for command in ["init far/new --hosts 127.0.0.1 --workers 1", "salvage far/new data-0"] {
         run_watched(&site, command);

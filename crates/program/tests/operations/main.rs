@@ -5,6 +5,7 @@ mod durable_files;
 mod forming;
 #[cfg(target_os = "linux")]
 mod full_disk;
+mod growing;
 mod hostile;
 mod idle_connections;
 mod memory;

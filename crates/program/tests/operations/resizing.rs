@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use reqwest::Method;
 use serde_json::Value;
 
-use crate::program::{Site, status, wait_until};
+use crate::program::{Running, Site, status, wait_until};
 
 const CREDENTIALS: &str = "--ca c/ca.pem --token-file c/admin.token";
 
@@ -63,102 +63,99 @@ fn every_node_is_replaced_under_load_and_every_answer_is_right() {
 }
 
 #[test]
-fn a_cluster_of_one_grows_and_its_first_node_alone_with_an_old_or_empty_disk_serves_nothing() {
+fn a_pair_grows_and_its_first_nodes_alone_with_old_or_empty_disks_serve_nothing() {
     let site = Site::new();
     let host = |id: u16| format!("127.0.0.1:{}", site.port + 2 * id);
-    site.run(&format!("init c --hosts {} --workers 2 --epoch-every manual --insecure", host(0)));
+    let hosts = [0, 1].map(host).join(",");
+    site.run(&format!("init c --hosts {hosts} --workers 2 --epoch-every manual --insecure"));
     std::fs::create_dir(site.path("image")).unwrap();
     std::fs::copy(site.path("c/cluster.toml"), site.path("image/cluster.toml")).unwrap();
-    let first = site.node(0);
+    let start = |id: u16, dir: &str, data: &str| {
+        site.spawn(&format!("node --config {dir}/cluster.toml --id {id} --data {data}-{id}"))
+    };
+    let start_pair = |dir, data| [0, 1].map(|id| start(id, dir, data));
+    let first = start_pair("c", "data");
     site.wait_until_ready(0);
     site.load();
     drop(first);
-    let mut copy = std::process::Command::new("cp");
-    assert!(
-        copy.arg("-a")
-            .args(["data-0", "old-copy"].map(|it| site.path(it)))
-            .status()
-            .unwrap()
-            .success()
-    );
-    let first = site.node(0);
+    for id in 0..2 {
+        let paths = ["data", "old"].map(|it| site.path(&format!("{it}-{id}")));
+        assert!(std::process::Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+    }
+    let first = start_pair("c", "data");
 
-    let add = format!("add-node c {} {}", host(1), host(2));
+    let add = format!("add-node c {}", [2, 3, 4].map(host).join(" "));
     site.run(&format!("{add} --no-wait"));
-    let added = [site.node(1), site.node(2)];
-    assert!(site.run(&add).contains("has 3 nodes"));
+    let start_added = || [2, 3, 4].map(|id| site.node(id));
+    let added = start_added();
+    assert!(site.run(&add).contains("has 5 nodes"));
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let client = tidewater::client::Client::new([host(0)]).unwrap();
     runtime.block_on(client.status()).unwrap();
 
-    // Its disk goes back to before the growth, when it was a majority by itself.
+    // Their disks go back to before the growth, when they were a majority by themselves.
     drop((first, added));
     let readiness = || status(site.request(0, Method::GET, "/servingz"));
-    let restored = site.spawn("node --config image/cluster.toml --id 0 --data old-copy");
-    wait_until("it says why it waits", || restored.output().contains("is a copy"));
-    std::thread::sleep(Duration::from_secs(4));
-    assert_eq!(readiness(), 503, "{}", restored.output());
+    let serves_nothing = |witness: &Running| {
+        wait_until("it is listening", || readiness() != 0);
+        std::thread::sleep(Duration::from_secs(4));
+        assert_eq!(readiness(), 503, "{}", witness.output());
+    };
+    let restored = start_pair("image", "old");
+    wait_until("they say why", || restored.iter().all(|it| it.output().contains("is a copy")));
+    serves_nothing(&restored[0]);
 
-    // If it cannot tell that it is a copy, the current configuration still holds it back.
+    // If they cannot tell that they are copies, the current configuration still holds them back.
     drop(restored);
-    site.run("vouch old-copy");
-    let restored = site.spawn("node --config c/cluster.toml --id 0 --data old-copy");
-    wait_until("it is listening", || readiness() != 0);
-    std::thread::sleep(Duration::from_secs(4));
-    assert_eq!(readiness(), 503, "{}", restored.output());
+    site.run("vouch old-0 old-1");
+    serves_nothing(&start_pair("c", "old")[0]);
 
-    // Without that too, it serves, but not a client that has heard of the growth.
-    drop(restored);
-    let restored = site.spawn("node --config image/cluster.toml --id 0 --data old-copy");
+    // Without that too, they serve, but not a client that has heard of the growth.
+    let restored = start_pair("image", "old");
     site.wait_until_ready(0);
     let impatient = client.with_stall_timeout(Duration::from_secs(2));
     let refusal = runtime.block_on(impatient.close(1)).unwrap_err().to_string();
     assert!(refusal.contains("change of nodes"), "{refusal}");
 
-    // Its machine is rebuilt from its first image, so all is as on its first day.
+    // Their machines are rebuilt from their first image, so all is as on their first day.
     drop(restored);
-    let mut rebuilt = site.spawn("node --config image/cluster.toml --id 0 --data empty");
-    wait_until("it is listening", || readiness() != 0);
+    let rebuilt = start_pair("image", "empty");
     let form = site.spawn("form c");
-    std::thread::sleep(Duration::from_secs(4));
-    assert_eq!(readiness(), 503, "{}", form.output());
+    serves_nothing(&form);
 
-    let added = [site.node(1), site.node(2)];
-    site.wait_until_ready(0);
-    let account = site.request(0, Method::GET, "/v1/accounts/3?epoch=0").send().unwrap();
-    assert!(account.text().unwrap().contains(r#""ring":"1""#));
+    let added = start_added();
+    let has_the_first_batch = || {
+        site.wait_until_ready(0);
+        let account = site.request(0, Method::GET, "/v1/accounts/3?epoch=0").send().unwrap();
+        assert!(account.text().unwrap().contains(r#""ring":"1""#));
+    };
+    has_the_first_batch();
 
-    // Once it has been removed, the current configuration tells it so, even if it is empty again.
-    assert!(site.run("remove-node c 0").contains("has 2 nodes"));
-    rebuilt.wait();
-    let mut revived = site.spawn("node --config c/cluster.toml --id 0 --data empty-again");
-    revived.wait();
-    assert!(revived.output().contains("has been removed"), "{}", revived.output());
+    // Once one has been removed, the current configuration tells it so, even if it is empty again.
+    let stops = |mut node: Running| {
+        node.wait();
+        assert!(node.output().contains("has been removed"), "{}", node.output());
+    };
+    assert!(site.run("remove-node c 0 1").contains("has 3 nodes"));
+    rebuilt.into_iter().for_each(stops);
+    stops(start(0, "c", "empty-again"));
 
     // Its first configuration does not, but the running cluster does.
-    let mut revived = site.spawn("node --config image/cluster.toml --id 0 --data empty-and-told");
-    revived.wait();
-    assert!(revived.output().contains("has been removed"), "{}", revived.output());
+    stops(start(0, "image", "empty-and-told"));
 
-    // If nobody can tell it, it waits, and serves nothing.
+    // If nobody can tell them, they wait, and serve nothing.
     drop(added);
-    let revived = site.spawn("node --config image/cluster.toml --id 0 --data empty-once-more");
-    wait_until("it is listening", || readiness() != 0);
-    std::thread::sleep(Duration::from_secs(4));
-    assert_eq!(readiness(), 503, "{}", revived.output());
+    serves_nothing(&start_pair("image", "empty-once-more")[0]);
 
-    // Its machine comes back under an id that the first configuration does not have.
-    drop(revived);
-    let _added = [site.node(1), site.node(2)];
-    site.wait_until_ready(2);
+    // A machine comes back under an id that the first configuration does not have.
+    let _added = start_added();
+    (2..5).for_each(|id| site.wait_until_ready(2 * id));
     site.run(&format!("add-node c {} --no-wait", host(0)));
-    let returned = site.node(3);
-    assert!(site.run(&format!("add-node c {}", host(0))).contains("has 3 nodes"));
-    site.wait_until_ready(0);
-    let account = site.request(0, Method::GET, "/v1/accounts/3?epoch=0").send().unwrap();
-    assert!(account.text().unwrap().contains(r#""ring":"1""#));
+    let returned = site.node(5);
+    assert!(site.run(&format!("add-node c {}", host(0))).contains("has 4 nodes"));
+    has_the_first_batch();
     drop(returned);
-    site.refuse("node --config image/cluster.toml --id 3 --data x", "--id must be from 0 to 0");
+    site.refuse("node --config image/cluster.toml --id 5 --data x", "--id must be from 0 to 1");
 }
 
 #[test]
@@ -192,35 +189,38 @@ fn a_command_changes_no_other_cluster_than_its_folders() {
 #[test]
 fn a_command_that_waits_keeps_what_was_written_to_the_configuration_meanwhile() {
     let site = Site::new();
-    site.run("init c --nodes 1 --workers 2 --port PORT --epoch-every manual");
-    let mut nodes = vec![site.node(0)];
+    site.run("init c --nodes 2 --workers 2 --port PORT --epoch-every manual");
+    let mut nodes = vec![site.node(0), site.node(1)];
     site.wait_until_ready(0);
     let add = |id: u16| format!("add-node c 127.0.0.1:{}", site.port + 2 * id);
-    let mut first = site.spawn(&add(1));
-    wait_until("the change has begun", || first.output().contains("waiting for node 1 to start"));
-    site.run(&format!("{} --no-wait", add(2)));
+    let mut first = site.spawn(&add(2));
+    wait_until("the change has begun", || first.output().contains("waiting for node 2 to start"));
+    site.run(&format!("{} --no-wait", add(3)));
     let edited = site.read("c/cluster.toml") + "[timing]\nlatency_target = '400ms'\n";
     std::fs::write(site.path("c/cluster.toml"), edited).unwrap();
 
-    nodes.extend([site.node(1), site.node(2)]);
+    nodes.extend([site.node(2), site.node(3)]);
     assert!(first.wait().success(), "{}", first.output());
     let config = site.read("c/cluster.toml");
-    assert!(config.matches("[[node]]").count() == 3 && config.contains("400ms"), "{config}");
+    assert!(config.matches("[[node]]").count() == 4 && config.contains("400ms"), "{config}");
 }
 
 #[test]
 fn a_node_can_be_added_after_an_addition_that_the_file_never_recorded_was_called_off() {
-    let (site, _first) = Site::with_one_node(2);
+    let site = Site::new();
+    site.run("init c --nodes 2 --workers 2 --port PORT --epoch-every manual");
+    let _nodes = [site.node(0), site.node(1)];
+    site.wait_until_ready(0);
     let host = |id: u16| format!("127.0.0.1:{}", site.port + 2 * id);
     // This is all that `add-node` has done if it is killed before it writes the file.
-    let add = serde_json::json!({ "add": [{ "id": 1, "address": host(1) }] }).to_string();
+    let add = serde_json::json!({ "add": [{ "id": 2, "address": host(2) }] }).to_string();
     assert_eq!(status(site.request(0, Method::POST, "/v1/nodes").body(add)), 200);
-    site.refuse(&format!("add-node c {}", host(2)), "another node's");
-    site.run("remove-node c 1");
+    site.refuse(&format!("add-node c {}", host(3)), "another node's");
+    site.run("remove-node c 2");
 
-    let add = format!("add-node c {}", host(2));
-    assert!(site.run(&format!("{add} --no-wait")).contains("--id 2"));
-    let _added = site.node(2);
-    assert!(site.run(&add).contains("has 2 nodes"));
+    let add = format!("add-node c {}", host(3));
+    assert!(site.run(&format!("{add} --no-wait")).contains("--id 3"));
+    let _added = site.node(3);
+    assert!(site.run(&add).contains("has 3 nodes"));
     site.load();
 }

@@ -174,16 +174,16 @@ fn a_leaked_key_is_replaced_in_a_cluster_that_has_grown_and_shrunk() {
 #[test]
 fn an_addition_that_is_refused_leaves_no_key_for_its_id() {
     let site = Site::new();
-    site.run(&format!("init c --hosts 127.0.0.1:{} --workers 1 --epoch-every manual", site.port));
-    let _node = site.node(0);
+    site.run("init c --hosts 127.0.0.1,127.0.0.1 --port PORT --workers 1 --epoch-every manual");
+    let _nodes = [site.node(0), site.node(1)];
     site.wait_until_ready(0);
     // The id is given out, and the file is then put back to one that does not say so.
     let before = site.read("c/cluster.toml");
     let add = |id: u16| format!("127.0.0.1:{}", site.port + 2 * id);
-    site.run(&format!("add-node c {} --no-wait", add(1)));
+    site.run(&format!("add-node c {} --no-wait", add(2)));
     std::fs::write(site.path("c/cluster.toml"), before).unwrap();
-    let key = site.read("c/node-1.key");
-    site.refuse(&format!("add-node c {} {} --no-wait", add(2), add(3)), "the id 1");
-    assert!(!site.path("c/node-2.key").exists());
-    assert_eq!(site.read("c/node-1.key"), key);
+    let key = site.read("c/node-2.key");
+    site.refuse(&format!("add-node c {} {} --no-wait", add(3), add(4)), "the id 2");
+    assert!(!site.path("c/node-3.key").exists());
+    assert_eq!(site.read("c/node-2.key"), key);
 }

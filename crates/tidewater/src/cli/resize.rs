@@ -16,7 +16,7 @@ use super::program::program;
 use crate::Target;
 use crate::client::{Client, Error};
 use crate::layout::Layout;
-use crate::timing::RESIZE_POLL;
+use crate::timing::{RESIZE_POLL, WAIT_FOR_NEWS_OF_MEMBERS};
 
 const ADVICE_ON_REMOVING: &str = "Leave the nodes that are going running. Each stops by itself when it \
                                   is no longer needed; then delete its service, and keep its \
@@ -101,7 +101,7 @@ impl AddNode {
         let keys = keys.collect::<Result<Vec<_>>>()?;
         let describe = |&id: &usize| json!({ "id": id, "address": config.nodes[id].http });
         let add = Vec::from_iter(ids.iter().map(describe));
-        config.committed = Some(change(&client, &json!({ "add": add })).await?);
+        config.committed = Some(change_patiently(&client, &json!({ "add": add })).await?);
         keys.into_iter().try_for_each(|key| key.save(&config))?;
         config.save()?;
         drop(lock);
@@ -122,6 +122,19 @@ fn list_used_up_ids(config: &mut Config, status: &Status, stand_in: &NodeAddress
 /// Asks for a change, and returns an entry of the ledger's log that is no earlier than it.
 async fn change(client: &Client, change: &serde_json::Value) -> Result<Committed> {
     Ok(serde_json::from_slice::<Begun>(&client.post("/v1/nodes", change).await?)?.committed)
+}
+
+/// An addition can be refused while a member is down, and the node that is asked may have yet to hear
+/// that one has just come up. So a refusal is believed only the second time.
+async fn change_patiently(client: &Client, addition: &serde_json::Value) -> Result<Committed> {
+    match change(client, addition).await {
+        Err(error) if matches!(error.downcast_ref(), Some(Error::Rejected(it)) if it.status == 409) =>
+        {
+            tokio::time::sleep(WAIT_FOR_NEWS_OF_MEMBERS).await;
+            change(client, addition).await
+        }
+        outcome => outcome,
+    }
 }
 
 fn instructions(config: &Config, ids: &[usize]) -> String {

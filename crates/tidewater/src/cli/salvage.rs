@@ -41,31 +41,14 @@ pub struct Salvage {
 impl Salvage {
     pub(super) fn run(self, job: &Job) -> Result<()> {
         let config = Config::load(&self.dir.join("cluster.toml"))?;
-        let note = FormedNote::of(&config);
-        ensure!(
-            !note.exists() && config.committed.is_none(),
-            "{} has had a cluster already; run `init` in a new folder, and name that",
-            self.dir.display()
-        );
-        let mut permit = Permit::read(&config);
-        permit.check(PURPOSE)?;
-        tidewater_server::allow_many_connections();
         let path = self.dir.join("salvage.json");
-        let record = |report: &_| {
-            permit.spend_on(PURPOSE)?;
-            durable::write(&path, &format!("{}\n", as_json(report)))
+        let record = |report: &_| durable::write(&path, &format!("{}\n", as_json(report)));
+        let options = SalvageOptions {
+            may_lose_checkpoint: self.without_checkpoint,
+            keeps_unconfirmed: self.keep_unconfirmed,
+            is_growth: false,
         };
-        let report = tidewater_server::salvage(
-            job,
-            &config,
-            &self.survivors,
-            SalvageOptions {
-                may_lose_checkpoint: self.without_checkpoint,
-                keeps_unconfirmed: self.keep_unconfirmed,
-            },
-            record,
-        )?;
-        note.leave()?;
+        let report = salvage_into(job, &config, &self.survivors, options, record)?;
         match self.json {
             true => println!("{}", as_json(&report)),
             false => {
@@ -141,17 +124,42 @@ impl Salvage {
             out,
             "The old folders are unchanged; keep them. This report is in {dir}/salvage.json."
         )?;
-        match config.is_loopback() {
-            true => writeln!(out, "Start the new cluster with: {} up {dir}", program()),
-            false => {
-                writeln!(
-                    out,
-                    "Copy {dir}/node-I to host I as its --data, run `{} vouch` on it there, and start \
-                     the nodes. Never vouch for another copy once a node has run on one.",
-                    program()
-                )
-            }
-        }
+        writeln!(out, "{}", how_to_start(config))
+    }
+}
+
+/// Makes the one cluster that `config` may have. Its folders get their names only after `record`.
+pub(super) fn salvage_into(
+    job: &Job,
+    config: &Config,
+    survivors: &[PathBuf],
+    options: SalvageOptions,
+    record: impl FnOnce(&SalvageReport) -> Result<()>,
+) -> Result<SalvageReport> {
+    let (note, mut permit) = (FormedNote::of(config), Permit::read(config));
+    ensure!(
+        !note.exists() && config.committed.is_none(),
+        "{} has had a cluster already; run `init` in a new folder, and name that",
+        config.dir.display()
+    );
+    permit.check(PURPOSE)?;
+    tidewater_server::allow_many_connections();
+    let report = tidewater_server::salvage(job, config, survivors, options, |report| {
+        permit.spend_on(PURPOSE)?;
+        record(report)
+    })?;
+    note.leave()?;
+    Ok(report)
+}
+
+pub(super) fn how_to_start(config: &Config) -> String {
+    let (program, dir) = (program(), config.dir.display());
+    match config.is_loopback() {
+        true => format!("Start the new cluster with: {program} up {dir}"),
+        false => format!(
+            "Copy {dir}/node-I to host I as its --data, run `{program} vouch` on it there, and start \
+             the nodes. Never vouch for another copy once a node has run on one."
+        ),
     }
 }
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Instant;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use tidewater_server::Config;
 
 use super::program::program;
@@ -27,7 +27,7 @@ pub struct Up {
 
 impl Up {
     pub(super) fn run(self) -> Result<()> {
-        let config = self.configure()?;
+        let config = self.layout.open_or_create(&self.dir)?;
         let (stop, stopped) = mpsc::channel();
         super::signals::on_stop_signal(move || _ = stop.send(()))?;
         let (note, mut greeted) = (FormedNote::of(&config), false);
@@ -55,16 +55,6 @@ impl Up {
         }
         cluster.stop();
         Ok(())
-    }
-
-    fn configure(&self) -> Result<Config> {
-        let path = self.dir.join("cluster.toml");
-        let config =
-            if path.exists() { Config::load(&path)? } else { self.layout.create(&self.dir)? };
-        if let Some(flag) = self.layout.conflict_with(&config) {
-            bail!("{flag} differs from {}; drop the flag, or use a new folder", path.display());
-        }
-        Ok(config)
     }
 
     fn explain_wait(&self) {

@@ -62,7 +62,7 @@ impl Call {
         };
         match self.request {
             Request::Submit(sequence) => node.submit(batch(sequence), now),
-            Request::Resize => node.resize(latest_change.clone(), now),
+            Request::Resize => node.resize_with_any_growth(latest_change.clone(), now),
             Request::NewBuild(new) => node.change_build(Some(new), now),
             Request::Latest(_) => node.refresh(now),
             Request::Resume => node.change_build(None, now),

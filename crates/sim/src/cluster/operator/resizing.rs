@@ -1,4 +1,6 @@
 //! An operator who adds and removes machines in the middle of the fault phase.
+//!
+//! It also makes the growths that only earlier releases allowed, since such clusters are still running.
 
 use std::collections::BTreeSet;
 

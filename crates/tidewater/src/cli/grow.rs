@@ -1,0 +1,65 @@
+//! `grow`: moves all that a cluster of one node has into a new cluster of several.
+//!
+//! `add-node` cannot do that safely: the lone node, put back to an earlier day, would be a majority
+//! by itself. A new cluster has a new id and new credentials, so its clients refuse that machine.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use tidewater_server::{Config, SalvageOptions};
+
+use super::salvage::{how_to_start, salvage_into};
+use crate::Job;
+use crate::layout::Layout;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("machines").args(["nodes", "hosts"]).required(true))]
+#[command(mut_arg("workers", |it| it.hide(true)))]
+#[command(mut_arg("epoch_every", |it| it.help("When epochs close [default: as before]")))]
+pub struct Grow {
+    /// The lone node's cluster: the folder with its cluster.toml
+    dir: PathBuf,
+    /// Its data folder. Stop the node first: it will never start on that folder again
+    #[arg(value_name = "FOLDER")]
+    data: PathBuf,
+    /// A folder for the new cluster. Node I's data is written to NEW_DIR/node-I
+    new_dir: PathBuf,
+    #[command(flatten)]
+    layout: Layout,
+    /// Print the result as one line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Grow {
+    pub(super) fn run(self, job: &Job) -> Result<()> {
+        let (old, mut layout) = (Config::load(&self.dir.join("cluster.toml"))?, self.layout);
+        ensure!(
+            *layout.workers.get_or_insert(old.workers) == old.workers,
+            "the cluster has {} workers for good; drop --workers",
+            old.workers
+        );
+        ensure!(layout.name.as_ref() != Some(&old.name), "the new cluster needs another --name");
+        layout.epoch_every.get_or_insert(old.epoch_every);
+        layout.timing = old.timing;
+        let new = layout.open_or_create(&self.new_dir)?;
+        ensure!(
+            new.name != old.name,
+            "{} is the old cluster's; name a new folder",
+            new.dir.display()
+        );
+
+        let options =
+            SalvageOptions { is_growth: true, may_lose_checkpoint: false, keeps_unconfirmed: true };
+        let report = salvage_into(job, &new, &[self.data], options, |_| Ok(()))?;
+        let (cluster, old_cluster) = (report.cluster.to_string(), report.old_cluster.to_string());
+        if self.json {
+            println!("{}", serde_json::json!({ "cluster": cluster, "old_cluster": old_cluster }));
+            return Ok(());
+        }
+        println!("Made cluster {cluster}, with everything that {old_cluster} had.");
+        println!("{}", how_to_start(&new));
+        println!("Then restart the clients, with the new addresses and any new credentials.");
+        Ok(())
+    }
+}
