@@ -19,6 +19,7 @@
 
 mod average;
 mod context;
+mod housekeeping;
 mod message;
 mod peers;
 mod read;
@@ -32,6 +33,7 @@ mod unreadable;
 mod write;
 
 pub(crate) use self::context::{Context, Outputs};
+pub(crate) use self::housekeeping::Duties;
 pub(crate) use self::message::FragmentMessage;
 pub(crate) use self::service::Blobs;
 pub use self::task::{Task, TaskDone, hash_of_contents};
