@@ -11,7 +11,7 @@ use tidewater_ledger::{
 };
 
 use crate::announce::Announcer;
-use crate::checkpoint::DiskSpace;
+use crate::checkpoint::{DiskSpace, UnsavedWork};
 use crate::context::Context;
 use crate::execution::Runtime;
 use crate::health::FailureDetector;
@@ -26,6 +26,7 @@ const AHEAD_ONE_IN: u64 = 8;
 pub(crate) fn check(
     cx: &Context,
     announcer: &Announcer,
+    unsaved: &UnsavedWork,
     runtime: Option<&Runtime>,
     news: &HeartbeatReply,
 ) -> Result<(), Backpressure> {
@@ -33,7 +34,7 @@ pub(crate) fn check(
         Ok(())
     } else if let Some(shortage) = Shortage::among(&[(cx.node(), cx.memory_status())]) {
         Err(Backpressure::Memory(shortage))
-    } else if let Some(why) = too_far_behind(cx, announcer) {
+    } else if let Some(why) = too_far_behind(cx, announcer, unsaved) {
         Err(why)
     } else if runtime.is_some_and(|it| it.is_congested(cx)) && cx.generations().count() == 1 {
         Err(Backpressure::Backlog(cx.node()))
@@ -46,18 +47,27 @@ pub(crate) fn check(
 /// so it waits whenever input waits for the job. Input that has been acknowledged never waits for it.
 ///
 /// Nor does a checkpoint: one that is cut at the open epoch needs any backlog computed first.
-pub(crate) fn holds_epoch_timer(cx: &Context, announcer: &Announcer) -> bool {
+pub(crate) fn holds_epoch_timer(
+    cx: &Context,
+    announcer: &Announcer,
+    unsaved: &UnsavedWork,
+) -> bool {
     let state = cx.state();
-    too_far_behind(cx, announcer).is_some() && state.batch_bytes_from(state.open_epoch()) == 0
+    too_far_behind(cx, announcer, unsaved).is_some()
+        && state.batch_bytes_from(state.open_epoch()) == 0
 }
 
 /// Why a recovery would have too much to do if it were given more, if it would.
-fn too_far_behind(cx: &Context, announcer: &Announcer) -> Option<Backpressure> {
+fn too_far_behind(
+    cx: &Context,
+    announcer: &Announcer,
+    unsaved: &UnsavedWork,
+) -> Option<Backpressure> {
     let behind = cx.state().open_epoch().0.saturating_sub(announcer.backlog_from(cx).0);
     if behind > cx.config.max_unannounced_epochs {
         Some(Backpressure::Unannounced(behind))
     } else {
-        announcer.unsaved.holds_input(cx).then_some(Backpressure::Unsaved)
+        unsaved.holds_input(cx).then_some(Backpressure::Unsaved)
     }
 }
 
@@ -65,7 +75,7 @@ fn too_far_behind(cx: &Context, announcer: &Announcer) -> Option<Backpressure> {
 /// `free_disk` is this node's.
 pub(crate) fn reserve(
     cx: &Context,
-    announcer: &Announcer,
+    unsaved: &UnsavedWork,
     batch: &mut NewBatch,
     news: &HeartbeatReply,
     free_disk: Option<u64>,
@@ -77,7 +87,7 @@ pub(crate) fn reserve(
     let spare_disk =
         free_disk.unwrap_or(u64::MAX).saturating_sub(ledger::checkpoint_reserve(state));
     let share = state.left_of(room).min(spare_disk) / AHEAD_ONE_IN;
-    let share = share.min(announcer.unsaved.most_ahead(cx));
+    let share = share.min(unsaved.most_ahead(cx));
     batch.room = (batch.rows > 0).then(|| room.with_ahead_at_most(share));
     if ledger_will_refuse(cx) || ahead.is_none_or(|ahead| ahead > MAX_EPOCHS_AHEAD) {
         return Ok(());

@@ -7,6 +7,7 @@ use tidewater_progress::{Epoch, Generation};
 
 use crate::announce::Announcer;
 use crate::builds::BuildStatus;
+use crate::checkpoint::UnsavedWork;
 use crate::context::Context;
 use crate::execution::Runtime;
 use crate::health::{NotServing, Unready};
@@ -110,7 +111,7 @@ impl Status {
         unready: Option<Unready>,
         backpressure: Option<Backpressure>,
         cx: &Context,
-        announcer: &Announcer,
+        (announcer, unsaved): (&Announcer, &UnsavedWork),
         runtime: Option<&Runtime>,
         news: &HeartbeatReply,
     ) -> Status {
@@ -152,7 +153,7 @@ impl Status {
             }),
             checkpointing: state.pending_checkpoint().map(|pending| pending.cut().epoch),
             cannot_checkpoint: news.cannot_checkpoint,
-            has_too_much_unsaved: announcer.unsaved.is_unbounded(),
+            has_too_much_unsaved: unsaved.is_unbounded(),
             quarantined: news.quarantined.clone(),
             bottlenecks: news.bottlenecks.clone(),
             holding_back,

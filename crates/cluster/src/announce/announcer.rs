@@ -10,7 +10,6 @@ use tidewater_progress::{Epoch, Generation};
 
 use super::idle::IdleWindow;
 use super::input::UsualInput;
-use super::unsaved::UnsavedWork;
 use crate::context::Context;
 use crate::driver::Effect;
 use crate::placement::first_epoch;
@@ -42,7 +41,6 @@ pub(crate) struct Announcer {
     last_completed_at: Duration,
     usual_input: UsualInput,
     pub idle: IdleWindow,
-    pub unsaved: UnsavedWork,
 }
 
 /// When this node learned that an epoch had closed, had fed it, and heard that it was complete.
@@ -100,9 +98,11 @@ impl Announcer {
             self.costs.retain(|&epoch, _| epoch >= first);
             self.clocks.retain(|&epoch, _| epoch >= first);
         }
-        let running = cx.generations().map(|record| (record, self.unfinished_in(record)));
-        let furthest = running.max_by_key(|&(_, unfinished)| unfinished);
-        self.unsaved.follow(cx, furthest, |epoch| Some(self.clocks.get(&epoch)?.closed_at));
+    }
+
+    /// When this node learned that `epoch` had closed, unless a checkpoint covers it.
+    pub fn closed_at(&self, epoch: Epoch) -> Option<Duration> {
+        Some(self.clocks.get(&epoch)?.closed_at)
     }
 
     fn announce(&mut self, cx: &mut Context, announcement: Announcement) {

@@ -7,8 +7,6 @@ mod announcer;
 mod idle;
 mod input;
 mod predictor;
-mod speed;
-mod unsaved;
 
 pub(crate) use self::announcer::Announcer;
 #[cfg(test)]

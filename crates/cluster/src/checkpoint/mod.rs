@@ -11,8 +11,11 @@ mod restorer;
 mod saver;
 mod schedule;
 mod space;
+mod speed;
+mod unsaved;
 
 pub(crate) use self::restorer::Restorer;
 pub(crate) use self::saver::Saver;
 pub(crate) use self::schedule::Scheduler;
 pub(crate) use self::space::DiskSpace;
+pub(crate) use self::unsaved::UnsavedWork;

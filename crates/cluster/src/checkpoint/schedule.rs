@@ -42,23 +42,32 @@ impl Scheduler {
         self.attempts.none_fits()
     }
 
-    /// The generation that must give way to one that cuts earlier, because `input_waits` for its
+    /// Notes whether `input_waits` for the pending checkpoint. Refusals come and go as producers pause,
+    /// so the wait counts from the first.
+    pub fn note_wait_for_close(&mut self, cx: &Context, input_waits: bool) {
+        if input_waits
+            && cx.state().checkpoints().saver_awaiting_close().is_some()
+            && let Some(cut) = cx.state().pending_checkpoint().map(|it| it.cut())
+            && self.blocking.is_none_or(|it| it.0 != cut)
+        {
+            self.blocking = Some((cut, cx.now));
+        }
+    }
+
+    /// The generation that must give way to one that cuts earlier, if input is still waiting for its
     /// checkpoint.
-    pub fn stuck_saver<'a>(
-        &mut self,
-        cx: &'a Context,
-        input_waits: bool,
-    ) -> Option<&'a GenerationRecord> {
-        // Refusals come and go as producers pause, so the wait counts from the first.
-        let (state, before) = (cx.state(), self.blocking);
-        let saver = state.checkpoints().saver_awaiting_close().filter(|_| input_waits)?;
-        let cut = state.pending_checkpoint()?.cut();
-        let (_, since) =
-            *self.blocking.insert(before.filter(|it| it.0 == cut).unwrap_or((cut, cx.now)));
-        let last_closed = state.epoch(Epoch(cut.epoch.0 - 1));
+    pub fn stuck_saver<'a>(&self, cx: &'a Context) -> Option<&'a GenerationRecord> {
+        let saver = cx.state().checkpoints().saver_awaiting_close()?;
+        let (cut, since) = self.blocking?;
+        let last_closed = cx.state().epoch(Epoch(cut.epoch.0 - 1));
         let has_failed = last_closed.is_some_and(|record| record.cut_for == Some(cut.generation));
         let wait = self.attempts.wait_to_repeat().filter(|_| has_failed).unwrap_or(WAIT_FOR_CLOSE);
         (cx.now >= since + wait).then_some(saver)
+    }
+
+    /// The leader is giving up a checkpoint, for a reason that says nothing of the room.
+    pub fn note_withdrawn(&mut self, cut: Cut) {
+        self.attempts.withdraw(cut);
     }
 
     /// The generation that must give way to one that saves for a job change, once that has been given up.
@@ -74,7 +83,7 @@ impl Scheduler {
 
     /// The checkpoint to give up, because data is unreadable, its saver may never get to the cut, and
     /// another generation can. That one may hold the last copy, and could not save it meanwhile.
-    pub fn withdraw_unreachable(&mut self, cx: &Context, announcer: &Announcer) -> Option<Cut> {
+    pub fn unreachable_cut(&self, cx: &Context, announcer: &Announcer) -> Option<Cut> {
         let state = cx.state();
         let cut = state.pending_checkpoint().filter(|_| state.unreadable_blobs() > 0)?.cut();
         let saver = cx.generation(cut.generation)?;
@@ -85,21 +94,19 @@ impl Scheduler {
         let goal = cut.epoch.next().min(state.open_epoch());
         let could_save = |it| announcer.unfinished_in(it) >= goal && can_read(it);
         let is_needed = state.builds().fence.is_some();
-        (is_in_doubt && !is_needed && cx.generations().any(could_save)).then(|| {
-            self.attempts.withdraw(cut);
-            cut
-        })
+        (is_in_doubt && !is_needed && cx.generations().any(could_save)).then_some(cut)
     }
 
-    /// The generation that is to save a checkpoint now, if one is due. It `is_awaited` if a new
-    /// generation waits for it, and `bytes_per_second` is how fast members have moved chunks.
+    /// The generation that is to save a checkpoint now, if one is due. It `is_wanted` if a new
+    /// generation waits for it, or much work is unsaved. `bytes_per_second` is how fast members have
+    /// moved chunks.
     pub fn next(
         &self,
         cx: &Context,
         announcer: &Announcer,
         space: &DiskSpace,
         bytes_per_second: Option<u64>,
-        is_awaited: bool,
+        is_wanted: bool,
         is_refused_by_disks: bool,
     ) -> Option<Generation> {
         let (state, policy) = (cx.state(), &cx.config.checkpoints);
@@ -110,13 +117,12 @@ impl Scheduler {
         let input_bytes = state.retained_batch_bytes();
         let left = left_for_replay(saved_bytes(cx), cx.majority(), bytes_per_second);
         let is_due = |slack| {
-            is_awaited
+            is_wanted
                 // What the workers hold in memory may be all that is left of it.
                 || state.unreadable_blobs() > 0
                 || state.open_epoch().next().0 - state.first_epoch().0 >= policy.every_epochs
                 || input_bytes >= input_worth_trimming(cx)
                 || announcer.cost_since_checkpoint().div_f64(left) >= policy.replay_budget
-                || announcer.unsaved.is_due(cx)
                 // Soon it will not fit, and then nothing could ever be trimmed.
                 || input_bytes > slack
         };

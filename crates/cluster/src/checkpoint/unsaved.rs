@@ -11,10 +11,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_ledger::{Availability, Cut, GenerationRecord};
+use tidewater_ledger::{Availability, Cut};
 use tidewater_progress::{Epoch, Generation};
 
 use super::speed::Speed;
+use crate::announce::Announcer;
 use crate::context::Context;
 use crate::placement::{Plan, first_epoch};
 use crate::timing::{LONGEST_BACKLOG, LONGEST_UNSAVED, USUAL_PERIOD, WAIT_FOR_SAVE};
@@ -75,13 +76,7 @@ struct Wait {
 }
 
 impl UnsavedWork {
-    /// `furthest` is the running generation that has come furthest, and its first unfinished epoch.
-    pub fn follow(
-        &mut self,
-        cx: &Context,
-        furthest: Option<(&GenerationRecord, Epoch)>,
-        closed_at: impl Fn(Epoch) -> Option<Duration>,
-    ) {
+    pub fn follow(&mut self, cx: &Context, announcer: &Announcer) {
         let (first, open) = (cx.state().first_epoch(), cx.state().open_epoch());
         if self.wait.first != first {
             self.wait = Wait { first, ..Wait::default() };
@@ -90,7 +85,7 @@ impl UnsavedWork {
         if self.open.0 != open {
             self.open = (open, cx.now);
         }
-        self.follow_front(cx, furthest, closed_at);
+        self.follow_front(cx, announcer);
         self.follow_save(cx);
         if cx.state().checkpoints().closed_cut().is_some() && !self.wait.is_too_much {
             self.wait.is_too_much = self.work_behind(cx) > LONGEST_UNSAVED;
@@ -100,12 +95,9 @@ impl UnsavedWork {
         self.wait.is_hurried |= self.wait.is_too_much;
     }
 
-    fn follow_front(
-        &mut self,
-        cx: &Context,
-        furthest: Option<(&GenerationRecord, Epoch)>,
-        closed_at: impl Fn(Epoch) -> Option<Duration>,
-    ) {
+    fn follow_front(&mut self, cx: &Context, announcer: &Announcer) {
+        let running = cx.generations().map(|record| (record, announcer.unfinished_in(record)));
+        let furthest = running.max_by_key(|&(_, unfinished)| unfinished);
         let has_followed = std::mem::replace(&mut self.has_followed, true);
         let (state, open) = (cx.state(), cx.state().open_epoch());
         let unrecorded = state.announcements().unrecorded();
@@ -131,7 +123,7 @@ impl UnsavedWork {
         let reached = if has_recorded { heard.max(unrecorded) } else { heard };
         if reached > front.epoch {
             self.computed(cx, &front, reached);
-            let arrival = match closed_at(reached) {
+            let arrival = match announcer.closed_at(reached) {
                 _ if reached >= open => Arrival::InTime,
                 Some(at) if cx.now <= at + USUAL_PERIOD => Arrival::Overlapping,
                 _ => Arrival::Behind,

@@ -1,0 +1,70 @@
+//! What the leader tells the other nodes in reply to their heartbeats.
+
+use tidewater_ledger::GenerationRecord;
+
+use super::situation::Situation;
+use crate::admission;
+use crate::checkpoint::Scheduler;
+use crate::protocol::{Backpressure, Bottleneck, HeartbeatReply};
+
+/// The news that follows the `last`.
+pub(super) fn gather(
+    situation: Situation,
+    scheduler: &Scheduler,
+    last: &HeartbeatReply,
+) -> HeartbeatReply {
+    let Situation { cx, announcer, unsaved, detector, space } = situation;
+    let congestion = |record: &GenerationRecord| {
+        Some((record.generation, detector.find_member(record, |it| it.congested)?))
+    };
+    let (congested, nodes): (Vec<_>, Vec<_>) = cx.generations().filter_map(congestion).unzip();
+    let is_saving = cx.state().pending_checkpoint().is_some();
+    let cannot_checkpoint = !is_saving && space.slack(cx, announcer).is_none();
+    // Each node judges by its own timings, and one that has just restarted has none.
+    let backpressure = admission::verdict(cx, detector, space, cannot_checkpoint, &nodes)
+        .or(unsaved.holds_input(cx).then_some(Backpressure::Unsaved));
+    let is_full = backpressure == Some(Backpressure::Disk);
+    // While another attempt's chunks come in, the disks can seem to have their reserve for a moment.
+    let was_outgrown = matches!(last.backpressure, Some(Backpressure::Outgrown { .. }));
+    let has_chunks = cx.state().pending_checkpoint().is_some_and(|it| it.bytes() > 0);
+    let outgrown = (scheduler.none_fits() && (is_full || (was_outgrown && has_chunks)))
+        .then(|| Backpressure::Outgrown { free: detector.useful_free_disk(cx) });
+    let quarantined = detector.heartbeats().filter(|(_, heartbeat)| heartbeat.has_quarantine);
+    let saturated = detector.heartbeats().map(|(node, it)| (node, it.saturated.as_slice()));
+    HeartbeatReply {
+        backpressure: outgrown.or(backpressure),
+        smallest_budget: admission::smallest_budget(cx, detector),
+        room: admission::least_room(cx, detector),
+        cannot_checkpoint: cannot_checkpoint || outgrown.is_some(),
+        // On full disks, it is input that waits for the seal. But the last copy comes first.
+        delays_sealing: (!is_full || cx.state().unreadable_blobs() > 0)
+            && delays_sealing(situation),
+        congested,
+        read_to: cx.generations().filter_map(|record| detector.read_to(record)).collect(),
+        quarantined: quarantined.map(|(node, _)| node).collect(),
+        bottlenecks: Bottleneck::among(&Vec::from_iter(saturated)),
+        blocker: detector.blocker(cx),
+    }
+}
+
+/// Whether sealing should wait for a replica, which would otherwise have to start again. A client
+/// is waiting for a bulk load, so that waits only for one that has nearly done it too. But while data
+/// is unreadable, any that can go on may hold the last copy.
+fn delays_sealing(Situation { cx, announcer, detector, .. }: Situation) -> bool {
+    let Some(cut) = cx.state().pending_checkpoint().map(|pending| pending.cut()) else {
+        return false;
+    };
+    let is_worth_it = |record: &GenerationRecord| {
+        let is_recovering = detector.find_member(record, |it| it.is_recovering).is_some();
+        let is_working = detector.find_member(record, |it| it.is_working).is_some();
+        if cx.state().unreadable_blobs() > 0 {
+            let can_read = detector.find_member(record, |it| it.cannot_read).is_none();
+            is_working && can_read && record.generation != cut.generation
+        } else if cx.state().unsaved_bulk_load().is_some() {
+            is_working && !is_recovering
+        } else {
+            is_recovering
+        }
+    };
+    cx.generations().filter(|it| announcer.unfinished_in(it) <= cut.epoch).any(is_worth_it)
+}

@@ -1,0 +1,81 @@
+//! When to start the generation that the planner has been asking for.
+
+use std::time::Duration;
+
+use tidewater_ledger::{Cut, Stage};
+
+use super::situation::Situation;
+use crate::checkpoint::cost;
+use crate::context::Context;
+use crate::placement::{Change, Survey};
+use crate::timing::{
+    LONG_REPLAY, SHORT_REPLAY, WAIT_FOR_BACKLOG, WAIT_FOR_CHECKPOINT, WAIT_FOR_COVER,
+};
+
+/// A change that the planner has been asking for.
+pub(super) struct PendingChange {
+    replica: u32,
+    is_urgent: bool,
+    since: Duration,
+    /// The sealed checkpoint at that time.
+    checkpoint: Option<Cut>,
+}
+
+impl PendingChange {
+    /// What is pending, now that the planner wants `change`. It keeps the age of the `last`, if that
+    /// was alike.
+    pub fn follow(last: Option<Self>, change: Option<&Change>, cx: &Context) -> Option<Self> {
+        let &Change { replica, is_urgent, .. } = change?;
+        let (since, checkpoint) = (cx.now, cx.state().checkpoint().map(|sealed| sealed.cut()));
+        let last = last.filter(|it| (it.replica, it.is_urgent) == (replica, is_urgent));
+        last.or(Some(PendingChange { replica, is_urgent, since, checkpoint }))
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent
+    }
+
+    /// Whether it is waiting for a checkpoint, which would shorten its replay.
+    pub fn awaits_checkpoint(&self, situation: Situation) -> bool {
+        !self.is_urgent && !self.is_cheap(situation)
+    }
+
+    /// A generation is expensive, so even an urgent one waits a moment for a node that may be
+    /// failing or returning along with the first. An optional one waits until it is cheap.
+    pub fn is_due(&self, situation: Situation, survey: &Survey) -> bool {
+        let Situation { cx, announcer, detector, .. } = situation;
+        let (state, waited) = (cx.state(), cx.now - self.since);
+        // A broken replica may be waiting for a sound one's nodes. That is no hurry, unless it is
+        // the one that was to save a bulk load, or may be the one to save for a job change, for then the
+        // sound one may announce nothing.
+        let load = state.unsaved_bulk_load().and(state.pending_checkpoint());
+        let saver = load.and_then(|checkpoint| cx.generation(checkpoint.cut().generation));
+        let for_handover = cx.generations().filter(|_| state.builds().sealing_before().is_some());
+        if self.is_urgent || for_handover.chain(saver).any(|it| survey.is_broken(it.replica)) {
+            return !survey.awaits_a_node() || waited >= cx.config.failure_timeout;
+        }
+        let is_saving = state.pending_checkpoint().is_some_and(|checkpoint| {
+            checkpoint.cut().epoch < state.open_epoch() && waited < 2 * WAIT_FOR_CHECKPOINT
+        });
+        // An operator waits for a removal, and the close that its checkpoint needs may never come.
+        let is_forced = state.membership().stage() == Stage::Leaving
+            && state.pending_checkpoint().is_some_and(|it| it.cut().epoch == state.open_epoch());
+        let is_bearable = is_forced || cost::replay_time(cx, announcer) <= LONG_REPLAY;
+        let is_cheap = self.is_cheap(situation) || (waited >= WAIT_FOR_CHECKPOINT && is_bearable);
+        // Neither add to a backlog, nor restart one replica while another is still catching up.
+        let has_backlog = announcer.backlog_from(cx).next() < state.open_epoch();
+        let is_covered = (cx.generations().filter(|other| other.replica != self.replica))
+            .all(|other| announcer.unfinished_in(other).next() >= state.open_epoch());
+        let may_disturb = match has_backlog {
+            true => waited >= WAIT_FOR_BACKLOG && !detector.is_any_recovering(cx),
+            false => is_covered || waited >= WAIT_FOR_COVER,
+        };
+        waited >= cx.config.failure_timeout && may_disturb && is_cheap && !is_saving
+    }
+
+    /// Whether there is little to replay, or as little as one more checkpoint could make it.
+    fn is_cheap(&self, Situation { cx, announcer, .. }: Situation) -> bool {
+        cost::replay_time(cx, announcer) <= SHORT_REPLAY
+            || cx.state().checkpoint().map(|sealed| sealed.cut()) != self.checkpoint
+    }
+}

@@ -1,0 +1,146 @@
+//! The next thing that the leader asks of the ledger: a generation, a checkpoint, or nothing.
+
+use std::time::Duration;
+
+use tidewater_ledger::{Cut, GenerationRecord, Ledger, NewGeneration, Ticket};
+use tidewater_progress::Generation;
+
+use super::pending_change::PendingChange;
+use super::situation::Situation;
+use crate::checkpoint::Scheduler;
+use crate::health::shares;
+use crate::placement::{Cause, Change, Plan, Survey};
+use crate::protocol::HeartbeatReply;
+
+pub(super) enum Proposal {
+    StartGeneration(NewGeneration),
+    StartSaver(NewGeneration),
+    CutEarlier(NewGeneration),
+    CutLate(Cut),
+    PlanCheckpoint(Generation),
+    Withdraw(Cut),
+}
+
+impl Proposal {
+    pub fn submit(self, ledger: &mut Ledger, now: Duration) -> Ticket {
+        match self {
+            Proposal::StartGeneration(new) => ledger.start_generation(new, now),
+            Proposal::StartSaver(new) => ledger.start_saver(new, now),
+            Proposal::CutEarlier(new) => ledger.cut_earlier(new, now),
+            Proposal::CutLate(cut) => ledger.cut_late(cut, now),
+            Proposal::PlanCheckpoint(saver) => ledger.plan_checkpoint(saver, now),
+            Proposal::Withdraw(cut) => ledger.abandon_checkpoint(cut, now),
+        }
+    }
+}
+
+/// `change` is what the planner wants, and `evidence` is against the straggler, if there is one.
+pub(super) fn next(
+    situation: Situation,
+    survey: &Survey,
+    change: Option<(Change, &PendingChange)>,
+    evidence: Option<String>,
+    scheduler: &Scheduler,
+    news: &HeartbeatReply,
+) -> Option<Proposal> {
+    let cx = situation.cx;
+    let handover = scheduler.stuck_handover(cx);
+    let stuck = situation.awaits_close_in_vain(news).then(|| scheduler.stuck_saver(cx));
+    let stuck = stuck.flatten().or(handover);
+    // Nodes that are leaving may join no generation, so their workers must move before any can save.
+    let is_leaving = |saver: &GenerationRecord| {
+        !saver.members.iter().all(|it| cx.state().membership().is_voter(it.node))
+    };
+    let is_awaited = change.as_ref().is_some_and(|(_, it)| it.awaits_checkpoint(situation));
+    if let Some((change, pending)) = change
+        && (stuck.is_some_and(is_leaving) || pending.is_due(situation, survey))
+    {
+        let saves = must_save_first(situation, survey, change.replica, news);
+        let start = if saves { Proposal::StartSaver } else { Proposal::StartGeneration };
+        return Some(start(new_generation(situation, change, evidence)));
+    }
+    if let Some(saver) = stuck.filter(|it| !survey.is_broken(it.replica) && !is_leaving(it)) {
+        let (purpose, start): (_, fn(_) -> _) = match handover {
+            Some(_) => ("for the next build", Proposal::StartGeneration),
+            None => ("to make room on the disks", Proposal::CutEarlier),
+        };
+        let change = Change {
+            replica: saver.replica,
+            members: saver.members.clone(),
+            is_urgent: true,
+            blamed: Vec::new(),
+            reason: format!("saving the closed epochs, {purpose}"),
+        };
+        return Some(start(new_generation(situation, change, None)));
+    }
+    next_for_checkpoints(situation, scheduler, is_awaited)
+}
+
+/// A checkpoint `is_awaited` if a new generation waits for it.
+fn next_for_checkpoints(
+    situation: Situation,
+    scheduler: &Scheduler,
+    is_awaited: bool,
+) -> Option<Proposal> {
+    let Situation { cx, announcer, unsaved, detector, space } = situation;
+    if let Some(cut) = scheduler.unreachable_cut(cx, announcer) {
+        return Some(Proposal::Withdraw(cut));
+    }
+    let offer = (cx.generations().filter_map(|record| detector.offered_cut(record)))
+        .find(|&cut| cx.state().checkpoints().can_cut_late(cut));
+    if let Some(cut) = offer.filter(|_| situation.has_room_to_save()) {
+        return Some(Proposal::CutLate(cut));
+    }
+    let (rate, is_wanted) = (detector.bytes_per_second(), is_awaited || unsaved.is_due(cx));
+    let saver =
+        scheduler.next(cx, announcer, space, rate, is_wanted, situation.is_refused_by_disks());
+    saver.map(Proposal::PlanCheckpoint)
+}
+
+/// Whether the next generation of `replica` is to save the last closed epoch as soon as it has replayed it.
+fn must_save_first(
+    situation: Situation,
+    survey: &Survey,
+    replica: u32,
+    news: &HeartbeatReply,
+) -> bool {
+    let Situation { cx, unsaved, .. } = situation;
+    // With a cut at the open epoch, each failure would add another epoch to replay. But a sound replica
+    // has less to do before it can save.
+    let is_overdue = unsaved.is_too_much()
+        && cx.generations().all(|it| it.replica == replica || survey.is_broken(it.replica))
+        && situation.has_room_to_save();
+    // A checkpoint that needs no close must not give way to one that does, while input waits.
+    let saver = cx.state().checkpoints().closed_cut().and_then(|cut| cx.generation(cut.generation));
+    let interrupts = saver.is_some_and(|it| it.replica == replica);
+    is_overdue || (interrupts && situation.input_waits_for_room(news))
+}
+
+/// `evidence` is against the straggler, if there is one.
+fn new_generation(
+    Situation { cx, unsaved, detector, .. }: Situation,
+    change: Change,
+    evidence: Option<String>,
+) -> NewGeneration {
+    let Change { replica, mut members, blamed, mut reason, .. } = change;
+    if let (Some((_, Cause::Slow)), Some(evidence)) = (blamed.first(), evidence) {
+        reason = format!("{reason}: {evidence}");
+    }
+    // Rank 0 sums every member's progress, and the leader has enough to do. Rank 1, like rank 0,
+    // is among the last to be dealt an extra worker.
+    if let Some(ours) = members.iter().position(|member| member.node == cx.node()) {
+        let second = 1.min(members.len() - 1);
+        members.swap(ours, second);
+    }
+    let signals = Vec::from_iter(detector.heartbeats().map(|(node, it)| (node, it.signals)));
+    let slow_nodes = shares::slow_nodes(&signals, &members, cx.config.workers);
+    // The last ranks are leaves of the progress tree.
+    members.sort_by_key(|member| slow_nodes.iter().any(|it| it.node == member.node));
+    let (live_from, has_too_much_to_replay) = (cx.state().open_epoch(), unsaved.is_too_much());
+    NewGeneration {
+        replica,
+        replaces: cx.state().generation(replica).map(|record| record.generation),
+        members,
+        plan: Plan { live_from, blamed, reason, slow_nodes, has_too_much_to_replay }.encode(),
+    }
+}

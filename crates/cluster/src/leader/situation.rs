@@ -1,0 +1,58 @@
+//! What the leader knows at one tick. It is read-only, so the decisions made from it have no effects.
+
+use tidewater_progress::Generation;
+
+use crate::admission;
+use crate::announce::Announcer;
+use crate::checkpoint::{DiskSpace, Scheduler, UnsavedWork};
+use crate::context::Context;
+use crate::health::FailureDetector;
+use crate::protocol::HeartbeatReply;
+
+#[derive(Clone, Copy)]
+pub(super) struct Situation<'a> {
+    pub cx: &'a Context,
+    pub announcer: &'a Announcer,
+    pub unsaved: &'a UnsavedWork,
+    pub detector: &'a FailureDetector,
+    pub space: &'a DiskSpace,
+}
+
+impl Situation<'_> {
+    /// The generations that have waited long for one read.
+    pub fn unable_to_read(self) -> Vec<Generation> {
+        let stuck = (self.cx.generations())
+            .filter(|record| self.detector.find_member(record, |it| it.cannot_read).is_some());
+        stuck.map(|it| it.generation).collect()
+    }
+
+    /// Whether the next checkpoint is expected to fit on the disks.
+    pub fn has_room_to_save(self) -> bool {
+        self.space.slack(self.cx, self.announcer).is_some()
+    }
+
+    /// Whether input waits for room that a checkpoint has a fair chance of freeing.
+    pub fn can_make_room(self, scheduler: &Scheduler) -> bool {
+        self.space.has_only_the_reserve(self.cx)
+            && self.space.may_fit_a_checkpoint(self.cx)
+            && !scheduler.none_fits()
+            && self.cx.state().checkpoints().has_input_to_trim()
+    }
+
+    /// A disk that has its reserve may still have no room for the batch at hand.
+    pub fn is_refused_by_disks(self) -> bool {
+        self.detector.heartbeats().any(|(_, it)| it.found_disks_full)
+    }
+
+    pub fn input_waits_for_room(self, news: &HeartbeatReply) -> bool {
+        self.is_refused_by_disks() || news.has_full_disks()
+    }
+
+    /// Whether input waits for room, and no close is known to be coming. A timer that waits for the
+    /// backlog will bring one, and sooner than a replay would.
+    pub fn awaits_close_in_vain(self, news: &HeartbeatReply) -> bool {
+        let is_close_coming = self.cx.config.ledger.epoch_every.is_some()
+            && admission::holds_epoch_timer(self.cx, self.announcer, self.unsaved);
+        self.input_waits_for_room(news) && !is_close_coming
+    }
+}
