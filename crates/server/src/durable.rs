@@ -2,22 +2,35 @@
 //!
 //! When a function here returns, the contents are on disk, and so is the name in its folder.
 
+pub(crate) mod private;
+
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
 
-/// Writes a file whole or not at all, in place of any of that name.
+/// Writes a file whole or not at all, in place of any of that name, and no more open than that was.
 pub fn write(path: &Path, contents: &str) -> Result<()> {
     replace(path, contents).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// The same, for a caller that must tell one error from another.
 pub(crate) fn replace(path: &Path, contents: &str) -> io::Result<()> {
+    replace_with_mode(path, contents, path.metadata().map_or(0o666, |it| it.mode() & 0o777))
+}
+
+/// Writes a file that only its owner can read, whole or not at all, in place of any of that name.
+pub fn replace_private(path: &Path, contents: &str) -> Result<()> {
+    replace_with_mode(path, contents, 0o600)
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn replace_with_mode(path: &Path, contents: &str, mode: u32) -> io::Result<()> {
     let draft = path.with_added_extension("new");
-    File::create(&draft)
+    private::remove_if_present(&draft)
+        .and_then(|()| private::create_with_mode(&draft, mode))
         .and_then(|file| fill(file, contents))
         .and_then(|()| fs::rename(&draft, path))
         .and_then(|()| sync_name(path))

@@ -50,7 +50,8 @@ pub fn salvage(
         fs::remove_dir_all(&working)?;
     }
     // Before the long reading of the survivors, since it also keeps an empty cluster from forming here.
-    durable::create_dir_all(&working)?;
+    durable::private::create_dir(&working)?;
+    File::open(&config.dir)?.sync_all()?;
     let drafts = Vec::from_iter(names.iter().map(|name| working.join(name)));
     let outcome = write(job, config, survivors, &working, &drafts, options)
         .and_then(|report| record(&report).map(|()| report));

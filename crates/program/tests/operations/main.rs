@@ -10,6 +10,7 @@ mod hostile;
 mod idle_connections;
 mod memory;
 mod monitoring;
+mod private_files;
 mod program;
 mod resizing;
 mod salvage;

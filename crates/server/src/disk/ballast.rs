@@ -17,6 +17,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 
 use super::files::{RESERVE_BYTES, is_full, sync_dir};
+use crate::durable::private;
+
+pub(super) const BALLAST: &str = "ballast";
 
 const LEAST_BYTES: u64 = 8 << 20;
 
@@ -33,7 +36,7 @@ pub(super) struct Ballast {
 
 impl Ballast {
     pub(super) fn of(folder: &Path) -> Ballast {
-        let path = folder.join("ballast");
+        let path = folder.join(BALLAST);
         // A crash can leave a part of one, which is then less than is wanted.
         let held = Mutex::new(path.metadata().map_or(0, |file| file.len()));
         Ballast { wanted: LEAST_BYTES.into(), held, path }
@@ -74,7 +77,8 @@ impl Ballast {
     }
 
     fn make(&self, bytes: u64) -> io::Result<()> {
-        let mut file = File::create(&self.path)?;
+        let existing = File::options().write(true).truncate(true).open(&self.path);
+        let mut file = existing.or_else(|_| private::create(&self.path))?;
         let flags = rustix::fs::FallocateFlags::empty();
         match rustix::fs::fallocate(&file, flags, 0, bytes).map_err(io::Error::from) {
             Err(error) if !is_full(&error) => {

@@ -2,19 +2,18 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_ledger::NodeId;
-use tracing::warn;
 
-use super::ballast::Ballast;
+use super::ballast::{BALLAST, Ballast};
 use super::files::{FRAGMENTS, LOG, LOG_FILE, is_bad_block, names_in, read_patiently, sync_dir};
-use super::quarantine;
+use super::quarantine::{self, QUARANTINE};
 use crate::durable;
+use crate::durable::private::{self, GROUP, OTHERS};
 use crate::timings::RETRY_READS_FOR;
 
 /// The latest format of a data folder that this build opens, and the one that it moves a cluster to.
@@ -22,10 +21,6 @@ pub const DISK_FORMAT: u32 = 15;
 const OLDEST_FORMAT: u32 = 15;
 /// Up to this much of what ext4 calls free is for its own use, and not even root can have it.
 const KEPT_FROM_ROOT_BYTES: u64 = 16 << 20;
-
-/// Parts of a mode. An operator may let a group into a folder that has been claimed, as for backups.
-const GROUP: u32 = 0o070;
-const OTHERS: u32 = 0o007;
 
 /// Holds the reason for which the last run gave up its log.
 const DISOWNED: &str = "disowned";
@@ -83,11 +78,11 @@ impl Folder {
             Some(found) => {
                 let format = owner.check(&found).with_context(|| format!("cannot use {shown}"))?;
                 folder.format.store(format, Relaxed);
-                folder.shut_out(OTHERS);
+                folder.shut_out(OTHERS)?;
                 folder.sync_as_found().and_then(|()| folder.check_for_log())
             }
             None => {
-                folder.shut_out(GROUP | OTHERS);
+                folder.shut_out(GROUP | OTHERS)?;
                 folder.claim()
             }
         }
@@ -95,16 +90,22 @@ impl Folder {
         Ok(folder)
     }
 
-    /// The data is not encrypted. Only the folder's owner can do this, and a volume may be root's.
-    fn shut_out(&self, users: u32) {
-        let restrict = |metadata: fs::Metadata| match metadata.permissions().mode() {
-            mode if mode & users == 0 => Ok(()),
-            mode => self.lock.0.set_permissions(fs::Permissions::from_mode(mode & !users)),
-        };
-        if let Err(error) = self.lock.0.metadata().and_then(restrict) {
-            let folder = self.path.display();
-            warn!(%folder, %error, "other users may read the data; give the node a folder of its own");
+    /// Only the folder's owner can close it, and a volume may be root's. So what earlier runs left in
+    /// it is closed too, and one or the other must succeed.
+    fn shut_out(&self, users: u32) -> Result<()> {
+        let is_closed = private::restrict(users, &self.path).is_ok();
+        let outsiders = private::outsiders_of(&self.lock.0.metadata()?);
+        for name in ["owner", DISOWNED, BALLAST, LOG, FRAGMENTS, QUARANTINE] {
+            let path = self.path.join(name);
+            if let (Err(error), false) = (private::shut_out(outsiders, &path), is_closed) {
+                bail!(
+                    "other users can read {}, and it cannot be made private: {error}; give the folder \
+                     to the user that runs the node, with `chown -R`",
+                    path.display()
+                );
+            }
         }
+        Ok(())
     }
 
     /// A log whose owner is unknown cannot be trusted, so the folder starts as a lost disk.
@@ -112,7 +113,7 @@ impl Folder {
         let reason = fs::read_to_string(self.path.join(DISOWNED));
         self.quarantine(reason.as_deref().unwrap_or("the file `owner` is missing or damaged"))?;
         fs::remove_file(self.path.join(DISOWNED)).ok();
-        let mut file = File::create(self.path.join("owner"))?;
+        let mut file = private::create(&self.path.join("owner"))?;
         file.write_all(self.sealed_owner().as_bytes())?;
         file.sync_all()?;
         sync_dir(&self.path)?;
@@ -179,7 +180,9 @@ impl Folder {
     /// Has the next start quarantine the log, which is open now. That works even on a full disk,
     /// though the reason may then be lost.
     pub(super) fn disown(&self, reason: &str) -> io::Result<()> {
-        fs::write(self.path.join(DISOWNED), reason).ok();
+        private::create(&self.path.join(DISOWNED))
+            .and_then(|mut it| it.write_all(reason.as_bytes()))
+            .ok();
         fs::remove_file(self.path.join("owner"))?;
         sync_dir(&self.path)
     }

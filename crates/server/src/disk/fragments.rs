@@ -5,9 +5,9 @@
 //! reappear after a restart, and the ledger then deletes it again.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, OpenOptions};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
@@ -18,6 +18,7 @@ use tidewater_ledger::BlobId;
 use super::files::{read_past_cache, sync_dir};
 use super::fingerprint::backdate;
 use super::segment::{HEADER_BYTES, Header, Segment};
+use crate::durable::private;
 use crate::os::PacedWriter;
 
 const SEGMENT_BYTES: u64 = 32 << 20;
@@ -75,10 +76,17 @@ impl Tail {
     }
 }
 
+fn create_dir(dir: &Path) -> io::Result<()> {
+    if dir.exists() {
+        return Ok(());
+    }
+    private::create_dir(dir).and_then(|()| dir.parent().map_or(Ok(()), sync_dir))
+}
+
 impl Fragments {
     /// Indexes the segments in `dir`.
     pub(super) fn open(dir: PathBuf) -> io::Result<Fragments> {
-        crate::durable::create_dir_all(&dir)?;
+        create_dir(&dir)?;
         let (index, counter, stored_bytes, segments, is_suspect) = Default::default();
         let fragments = Fragments { dir, index, counter, stored_bytes, segments, is_suspect };
         for entry in fs::read_dir(&fragments.dir)? {
@@ -168,10 +176,8 @@ impl Fragments {
 
     fn create_segment(&self) -> io::Result<Arc<Segment>> {
         let path = self.dir.join(format!("{:016}.segment", self.counter.fetch_add(1, Relaxed)));
-        if !self.dir.exists() {
-            fs::create_dir(&self.dir).and_then(|()| self.dir.parent().map_or(Ok(()), sync_dir))?;
-        }
-        File::create_new(&path)?;
+        create_dir(&self.dir)?;
+        private::create_new(&path)?;
         sync_dir(&self.dir)?;
         Ok(self.watch(path))
     }

@@ -18,6 +18,7 @@ use super::files::{LOG_DRAFT, LOG_FILE, RESERVE_BYTES, is_full, sync_dir};
 use super::folder::Folder;
 use super::log_file::{Changes, Contents, LogFile, Records, apply, is_corruption};
 use super::witness::Witness;
+use crate::durable::private;
 
 /// No write is tried that would leave less room than this, and no smaller file is worth replacing.
 const MARGIN_BYTES: u64 = 1 << 20;
@@ -35,7 +36,7 @@ impl Log {
     pub(super) fn open(folder: Arc<Folder>) -> Result<(Log, Contents)> {
         let path = folder.log().join(LOG_FILE);
         let create = || {
-            fs::create_dir_all(folder.log())?;
+            private::create_dir(&folder.log())?;
             let witness = Witness::create(&folder.log())?;
             Ok((LogFile::create(&path, witness, &Contents::new())?, Contents::new()))
         };

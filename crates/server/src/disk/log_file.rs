@@ -30,6 +30,7 @@ use super::files::{
 use super::fingerprint::{Fingerprint, backdate};
 use super::stamp::{self, Place};
 use super::witness::{Witness, Writes};
+use crate::durable::private;
 use crate::timings::RETRY_READS_FOR;
 
 /// Holds the entry of an epoch with a thousand batches. What a write does not fill is not written.
@@ -253,8 +254,7 @@ impl LogFile {
     ) -> io::Result<LogFile> {
         let draft = path.with_file_name(LOG_DRAFT);
         let write = || {
-            let file =
-                File::options().read(true).write(true).create(true).truncate(true).open(&draft)?;
+            let file = private::create(&draft)?;
             let (path, left_as) = (draft.clone(), Fingerprint::of(&draft));
             let place = Place::of(&draft, &witness)?;
             let stamp = place.stamp(witness.last_write())?;

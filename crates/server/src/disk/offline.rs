@@ -21,6 +21,7 @@ use super::fragments::{Fragments, Tail};
 use super::log::Log;
 use super::log_file::{LogFile, Scan, is_corruption};
 use super::segment::{HEADER_BYTES, Segment};
+use crate::durable::private;
 
 /// Keeps any node from starting on a data folder, until this is dropped.
 fn lock(path: &Path) -> Result<Lock> {
@@ -93,6 +94,7 @@ pub(crate) struct NewFolder {
 
 impl NewFolder {
     pub(crate) fn create(path: &Path, owner: &Owner) -> Result<NewFolder> {
+        private::create_dir(path)?;
         let folder = Arc::new(Folder::open(path, owner)?);
         // First, as a node does: fragments without a log would be a sign of damage.
         drop(Log::open(folder.clone())?);

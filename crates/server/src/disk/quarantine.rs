@@ -8,12 +8,13 @@
 //! are. A segment is never written after the run that made it, so the two names stay alike.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use super::files::{FRAGMENTS, LOG, LOG_DRAFT, LOG_FILE, is_witness, names_in, sync_dir};
+use crate::durable::private;
 
-const QUARANTINE: &str = "quarantine";
+pub(super) const QUARANTINE: &str = "quarantine";
 
 /// How many copies the data folder at `path` holds.
 pub(super) fn count(path: &Path) -> u64 {
@@ -42,9 +43,10 @@ pub(super) fn keep_copy(path: &Path, owner: &str, reason: &str) -> io::Result<()
     let copy = keep_all_but_the_log(path, owner, reason)?;
     let (log, kept) = (path.join(LOG).join(LOG_FILE), copy.join(LOG).join(LOG_FILE));
     let finish = || {
-        fs::create_dir(copy.join(LOG))?;
-        fs::copy(log, &kept)?;
-        File::open(&kept)?.sync_all()?;
+        private::create_dir(&copy.join(LOG))?;
+        let mut kept = private::create(&kept)?;
+        io::copy(&mut File::open(log)?, &mut kept)?;
+        kept.sync_all()?;
         sync_dir(&copy.join(LOG)).and_then(|()| sync_dir(&copy)).and_then(|()| sync_dir(path))
     };
     finish().inspect_err(|_| drop(fs::remove_dir_all(&copy)))
@@ -57,12 +59,14 @@ fn keep_all_but_the_log(path: &Path, owner: &str, reason: &str) -> io::Result<Pa
     let last = taken.iter().filter_map(|name| name.to_str()?.parse::<u64>().ok()).max();
     let copy = path.join(QUARANTINE).join((last.unwrap_or(0) + 1).to_string());
     let begin = || {
-        fs::create_dir_all(copy.join(FRAGMENTS))?;
+        for folder in [&path.join(QUARANTINE), &copy, &copy.join(FRAGMENTS)] {
+            private::create_dir(folder)?;
+        }
         for name in segments {
             fs::hard_link(path.join(FRAGMENTS).join(&name), copy.join(FRAGMENTS).join(&name))?;
         }
-        fs::write(copy.join("reason"), format!("{reason}\n"))?;
-        fs::write(copy.join("owner"), owner)?;
+        writeln!(private::create(&copy.join("reason"))?, "{reason}")?;
+        private::create(&copy.join("owner"))?.write_all(owner.as_bytes())?;
         [FRAGMENTS, "reason", "owner", "", ".."].iter().try_for_each(|it| sync_dir(&copy.join(it)))
     };
     // So far it holds nothing of its own. A full disk must not leave another stub at every start.

@@ -23,6 +23,7 @@ use std::sync::Arc;
 use std::thread;
 
 use super::files::{BLOCK_BYTES, WITNESS, is_bad_block, is_witness, names_in};
+use crate::durable::private;
 use crate::security::random_bytes;
 
 /// The ids of the last write that is known to be durable, and of the last that was begun.
@@ -57,7 +58,7 @@ impl Witness {
     pub(super) fn create(folder: &Path) -> io::Result<Witness> {
         witnesses_in(folder)?.iter().try_for_each(|name| fs::remove_file(folder.join(name)))?;
         let writes = [new_id(); 2];
-        File::create(folder.join(name_for(writes)))?.sync_all()?;
+        private::create(&folder.join(name_for(writes)))?.sync_all()?;
         let witness = Witness::named(folder, writes)?;
         witness.open_folder.sync_all().map(|()| witness)
     }
@@ -82,7 +83,7 @@ impl Witness {
         let others = witnesses_in(&self.folder)?.into_iter().map(|name| self.folder.join(name));
         others.filter(|path| *path != self.path()).try_for_each(fs::remove_file)?;
         if self.is_missing() {
-            File::create(self.path())?.sync_all()?;
+            private::create(&self.path())?.sync_all()?;
         }
         self.file = Witness::named(&self.folder, self.writes)?.file;
         Ok(())

@@ -42,7 +42,8 @@ impl Salvage {
     pub(super) fn run(self, job: &Job) -> Result<()> {
         let config = Config::load(&self.dir.join("cluster.toml"))?;
         let path = self.dir.join("salvage.json");
-        let record = |report: &_| durable::write(&path, &format!("{}\n", as_json(report)));
+        let record =
+            |report: &_| durable::replace_private(&path, &format!("{}\n", as_json(report)));
         let options = SalvageOptions {
             may_lose_checkpoint: self.without_checkpoint,
             keeps_unconfirmed: self.keep_unconfirmed,

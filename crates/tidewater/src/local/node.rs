@@ -1,6 +1,7 @@
 //! One node of a local cluster: a child process, or threads of this one.
 
 use std::fs::{self, File};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
@@ -36,7 +37,7 @@ impl Launcher {
             }
         };
         let log = data.with_extension("log");
-        let output = File::options().create(true).append(true).open(&log);
+        let output = File::options().create(true).append(true).mode(0o600).open(&log);
         let output = output.with_context(|| format!("cannot write {}", log.display()))?;
         let mut command = Command::new(program);
         command.arg("node").arg("--config").arg(config.path());
