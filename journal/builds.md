@@ -24,8 +24,8 @@ noticed that it is also a function of the code.
 | **A hash of the executable** | Chosen. It took about 15 ms for a 41 MB file, in one timing. |
 
 The price is that a rebuild with a new comment is also a new build, and so is the same source for another architecture.
-`--build` overrides the hash for those, and for a lost executable. We read `/proc/self/exe`, so a file that is replaced
-under a running node does not rename it.
+`--build` overrode the hash for those, until it [changed an answer](bugs/upgrade-changes-a-look-up.md). We read
+`/proc/self/exe`, so a file that is replaced under a running node does not rename it.
 
 A node learns that it is refused only once it has caught up, since an old copy of the ledger may lack the handover to
 this very build. It then votes for 5 s more. If all nodes have the wrong build and each left at once, the last would

@@ -95,8 +95,10 @@ pub enum BuildStep {
     Resume = 1,
     /// From a member: its generation cannot go on.
     Failed(Generation, JobFailure) = 2,
-    /// From a member: its generation, on trial, has given every announced digest.
+    /// Only in logs of format 15. Like `TookOver`, but the new build also answers for earlier epochs.
     Passed(Generation) = 3,
+    /// From a member: its generation, on trial, has given every announced digest.
+    TookOver(Generation) = 4,
 }
 
 /// Why the cluster will not hand over to another build.

@@ -14,7 +14,7 @@ use crate::timing::WRONG_BUILD_STOPS_AFTER;
 pub struct BuildStatus {
     /// The only build that may run.
     pub build: Build,
-    /// The first epoch after the last job change.
+    /// The first epoch after the last handover.
     pub job_since: Epoch,
     /// The failure that has halted the job, if one has.
     pub failure: Option<JobFailure>,

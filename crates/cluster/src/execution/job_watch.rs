@@ -66,14 +66,22 @@ impl JobWatch {
                 (None, None) => {
                     let has_passed =
                         builds.is_on_trial() && builds.is_fenced(recorder?.unconfirmed());
-                    return has_passed.then_some(BuildStep::Passed(handle.generation));
+                    return has_passed.then_some(BuildStep::TookOver(handle.generation));
                 }
             };
-        let Failure { operator, epoch, mut message } = failure;
+        let Failure { operator, mut epoch, mut message } = failure;
+        // The ledger excuses a difference in an earlier build's epoch. But a build that has announced
+        // an epoch of its own has matched those before, so it now differs from itself, and must halt.
+        let is_moved = kind == FailureKind::Differing
+            && epoch < builds.job_since
+            && builds.job_since < cx.state().unannounced();
+        if is_moved {
+            epoch = builds.job_since;
+        }
         message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
         // Two runs that differ are proof enough, and a third might agree by chance.
         let is_repeated = Some(epoch) <= self.retries || kind == FailureKind::Differing;
-        let is_known = kind == FailureKind::Computing
+        let is_known = (kind == FailureKind::Computing || is_moved)
             && builds.halting_failure().is_some_and(|known| known.epoch <= epoch);
         let failure = JobFailure { operator, epoch, message, is_repeated, kind };
         let is_news = !is_known && !planted!(cx, IgnoredFailure);

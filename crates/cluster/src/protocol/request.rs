@@ -92,7 +92,7 @@ pub enum Failure {
     #[error("the workers moved in the middle of this look-up; start it again")]
     Superseded,
     /// The look-up names an epoch that was computed by other code.
-    #[error("the job has changed, and this one answers only from epoch {0} on")]
+    #[error("an earlier build announced that epoch, and this one answers only from epoch {0} on")]
     JobChanged(Epoch),
     /// A handover waits for the nodes to show that they can read what the next build will need.
     #[error(

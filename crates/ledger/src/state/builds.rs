@@ -30,10 +30,11 @@ pub(super) struct Context<'a> {
 pub struct Builds {
     /// The only build that may run.
     pub current: Build,
-    /// The first epoch after the last job change. Earlier ones were computed by other code.
+    /// The first epoch after the last handover. Other code announced the earlier ones, so the current
+    /// build works out no answer about them: equal digests do not show that its answers would be equal.
     pub job_since: Epoch,
-    /// The current job's own feed of an earlier epoch may not be the one that was announced, so it is
-    /// not served, and replays of those epochs are not compared. This is at most `job_since`.
+    /// The stored feed of an earlier epoch may not be the one that was announced, so it is not served,
+    /// and replays of those epochs are not compared. This is at most `job_since`.
     pub feed_since: Epoch,
     /// The first epoch that may not be computed, while the job is failing or being replaced. It has
     /// been announced already if the job has failed to compute it a second time.
@@ -82,7 +83,7 @@ impl Builds {
         match step {
             BuildStep::Request { new, .. } => !self.has_granted(*new),
             BuildStep::Resume => self.handover.is_some(),
-            BuildStep::Failed(..) | BuildStep::Passed(_) => false,
+            BuildStep::Failed(..) | BuildStep::Passed(_) | BuildStep::TookOver(_) => false,
         }
     }
 
@@ -106,13 +107,18 @@ impl Builds {
                 self.resume(context);
             }
             BuildStep::Failed(generation, failure) => self.fail(generation, failure, context),
-            BuildStep::Passed(generation) => {
-                if context.generations.is_running(generation) && self.is_on_trial() {
-                    (self.handover, self.fence) = (None, None);
-                }
+            BuildStep::Passed(generation) => self.end_trial(generation, self.job_since, context),
+            BuildStep::TookOver(generation) => {
+                self.end_trial(generation, context.announcements.unannounced(), context)
             }
         }
         Ok(())
+    }
+
+    fn end_trial(&mut self, generation: Generation, job_since: Epoch, context: &Context) {
+        if context.generations.is_running(generation) && self.is_on_trial() {
+            (self.handover, self.fence, self.job_since) = (None, None, job_since);
+        }
     }
 
     fn request_build(

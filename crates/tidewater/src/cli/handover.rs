@@ -8,20 +8,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::json;
-use tidewater_server::{Build, Config, DISK_FORMAT};
+use tidewater_server::{Config, DISK_FORMAT};
 
 use crate::client::Client;
 use crate::timing::HANDOVER_POLL;
 use crate::{Job, Target, TestCluster};
-
-/// Lets a program pass for another build.
-#[derive(clap::Args)]
-pub struct BuildName {
-    /// Count as this build, not as the hash of this executable. Other code halts the job at its
-    /// first different digest, so use it only for a rebuild of the very same source
-    #[arg(long, env = "TIDEWATER_BUILD", value_name = "HEX")]
-    build: Option<Build>,
-}
 
 #[derive(clap::Args)]
 pub struct Handover {
@@ -34,8 +25,6 @@ pub struct Handover {
     /// pinned to that epoch, and come later, are refused
     #[arg(long)]
     close: bool,
-    #[command(flatten)]
-    name: BuildName,
     /// Print JSON lines
     #[arg(long)]
     json: bool,
@@ -55,6 +44,8 @@ struct Builds {
     build: String,
     job_since: u64,
     next_build: Option<String>,
+    fenced_epoch: Option<u64>,
+    job_failure: Option<serde::de::IgnoredAny>,
     fence_reason: Option<String>,
 }
 
@@ -63,23 +54,21 @@ struct Resumes {
     resumes: u64,
 }
 
-impl BuildName {
-    pub(super) fn apply_to(&self, job: &Job) -> Job {
-        self.build.into_iter().fold(job.clone(), Job::with_build)
+impl Builds {
+    /// The first epoch that the current build answers for. During its trial, that is the fence.
+    fn first_epoch(&self) -> u64 {
+        let is_on_trial = self.job_failure.is_none() && self.next_build.is_none();
+        self.fenced_epoch.filter(|_| is_on_trial).unwrap_or(self.job_since)
     }
 }
 
 impl Handover {
     pub(super) async fn run(self, job: &Job, equal_answers: bool) -> Result<()> {
-        ensure!(
-            !(self.close && equal_answers),
-            "an upgrade keeps its look-ups, so it needs no --close"
-        );
         // Once the old build has gone, only nodes of this one can take a request to go back.
         let dataflow = job.dataflow().clone();
         TestCluster::new(move |scope| dataflow(scope), 1, 2, 0)
             .context("this build's dataflow cannot be built")?;
-        let (ours, client) = (self.name.apply_to(job).build()?.to_string(), admin(&self.dir)?);
+        let (ours, client) = (job.build()?.to_string(), admin(&self.dir)?);
         let mut request = json!({
             "build": ours,
             "job": job.name(),
@@ -105,25 +94,23 @@ impl Handover {
             builds = client.get_json("/v1/build").await?;
         }
         // By now it is the new build's, whenever it closes. To do so again is harmless.
-        let first = builds.job_since;
+        let first = builds.first_epoch();
         if self.close {
             client.close(first).await.with_context(|| format!("cannot close epoch {first}"))?;
         }
-        let outcome = match equal_answers {
-            true => {
-                "It must first give the old build's latest digests, or it is refused in its turn"
-                    .into()
-            }
-            false if self.close => format!("Its answers begin with epoch {first}"),
-            false => format!(
-                "Its answers begin with epoch {first}, so look-ups get 503 until that is closed; if \
-                 nothing else will close it, run this again with --close"
-            ),
-        };
-        let words = format!(
+        let mut words = format!(
             "The cluster now runs build {ours}. Nodes of any other build stop by themselves; start \
-             them again with this program. {outcome}."
+             them again with this program."
         );
+        if equal_answers {
+            words +=
+                " It must first give the old build's latest digests, or it is refused in its turn.";
+        }
+        words += &format!(" Its answers begin with epoch {first}.");
+        if !self.close {
+            words += " Look-ups get 503 until that is closed; if nothing else will close it, run this \
+                      again with --close.";
+        }
         tell(self.json, &json!({ "done": true, "build": ours }), &words);
         Ok(())
     }

@@ -11,7 +11,6 @@ use bytesize::ByteSize;
 use tidewater_server::{Config, Options, Server, allow_many_connections, catch_stack_overflows};
 use tracing_subscriber::EnvFilter;
 
-use super::handover::BuildName;
 use crate::memory::FreeMemory;
 use crate::{Job, abort_on_panic};
 
@@ -33,8 +32,6 @@ pub struct Node {
     /// [default: its cgroup's limit, or its share of the machine]
     #[arg(long, value_name = "SIZE", env = "TIDEWATER_MEMORY", value_parser = parse_budget)]
     memory: Option<u64>,
-    #[command(flatten)]
-    name: BuildName,
     /// Allow listening beyond loopback when the configuration has no TLS and tokens
     #[arg(long)]
     insecure: bool,
@@ -48,7 +45,6 @@ pub struct Node {
 
 impl Node {
     pub(super) fn run(self, job: &Job) -> Result<()> {
-        let job = &self.name.apply_to(job);
         let mut config = Config::load(&self.config)?;
         config.insecure |= self.insecure;
         let threads = self.threads.map(usize::from);

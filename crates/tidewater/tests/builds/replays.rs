@@ -174,15 +174,25 @@ fn a_job_whose_runs_differ_halts_contradicts_nothing_and_can_be_replaced() {
 
 #[test]
 fn other_code_under_the_same_name_rewrites_nothing() {
-    let site = Site::new();
+    let mut site = Site::new();
+    // The versions now share the hash of this file, as a job does that reads its settings at start.
+    site.executable = Some(std::env::current_exe().unwrap());
     let nodes = site.form(First);
     site.pay(0, 5);
     site.digests(1);
     drop(nodes);
-    let node = |id| format!("node --config c/cluster.toml --id {id} --data d{id} --build 1");
-    let _nodes = [0, 1, 2].map(|id| site.spawn(Doubled, &node(id)));
+    let _nodes = site.start(Doubled);
     wait_for_failure(&site, "different digests");
     assert_eq!(site.digests(1), digests(&[5]));
+}
+
+#[test]
+fn no_flag_lets_a_program_pass_for_another_build() {
+    let site = Site::new();
+    for command in ["node --config c/cluster.toml --id 0 --data d0", "upgrade c", "change-job c"] {
+        let mut refused = site.spawn(Doubled, &format!("{command} --build 1"));
+        assert!(!refused.succeeds() && refused.output().contains("unexpected argument '--build'"));
+    }
 }
 
 #[test]
@@ -195,19 +205,26 @@ fn an_upgrade_cannot_pass_on_no_epochs() {
     assert!(!upgrade.succeeds() && upgrade.output().contains("no digest to match"));
 }
 
+/// The reply once the node has one that is final.
+fn settled(site: &Site, path: &str) -> (u16, String) {
+    let mut reply = (0, String::new());
+    wait_until(path, || {
+        reply = site.get(0, path);
+        ![0, 503].contains(&reply.0)
+    });
+    reply
+}
+
 #[test]
-fn a_true_upgrade_keeps_the_look_ups_of_earlier_epochs() {
+fn an_upgrade_that_is_undone_leaves_the_old_build_its_look_ups() {
     let site = Site::new();
     let nodes = site.form(First);
     site.pay(0, 5);
-    site.run(Mended, "upgrade c");
+    site.run(Doubled, "upgrade c");
     drop(nodes);
-    let _nodes = site.start(Mended);
-    wait_until("it is answered", || {
-        let reply = site.get(0, "/share/0/1");
-        assert_ne!(reply.0, 410, "{}", reply.1);
-        reply == (200, "60".to_owned())
-    });
+    assert!(!site.start(Doubled).iter_mut().any(Running::succeeds));
+    let _nodes = site.start(First);
+    assert_eq!(settled(&site, "/share/0/1"), (200, "60".to_owned()));
 }
 
 /// The upgrade must wait until the `open` epoch has been saved. Then 9 is paid before it, and 11 after.
@@ -273,27 +290,34 @@ fn nor_does_it_if_all_that_was_deleted_is_batches() {
     assert_eq!(site.digests(4), expected);
 }
 
-/// `journal/bugs/upgrade-changes-a-look-up.md` says why no trial can prevent this.
 #[test]
-#[should_panic(expected = "one epoch has two answers")]
-fn known_bug_a_false_upgrade_that_gives_the_same_digests_changes_a_look_up() {
+fn a_false_upgrade_that_gives_the_same_digests_changes_no_look_up() {
     let site = Site::new();
     let nodes = site.form(First);
     // Twice nothing is nothing.
     site.pay(0, 0);
-    let answer = || {
-        let mut reply = (0, String::new());
-        wait_until("the look-up is answered", || {
-            reply = site.get(0, "/share/0/1");
-            reply.0 == 200
-        });
-        reply.1
-    };
-    let before = answer();
+    assert_eq!(settled(&site, "/share/0/1"), (200, "60".to_owned()));
     site.run(Doubled, "upgrade c");
     drop(nodes);
     let _nodes = site.start(Doubled);
-    assert_eq!(answer(), before, "one epoch has two answers");
+    let (status, answer) = settled(&site, "/share/0/1");
+    assert_eq!(status, 410, "the old build answered 60, and this one {answer}");
+    assert_eq!(settled(&site, "/v1/epochs/0/changes"), (200, "cents,delta\n0,1\n".to_owned()));
+    site.pay(1, 7);
+    assert_eq!(settled(&site, "/share/1/1"), (200, "120".to_owned()));
+}
+
+#[test]
+fn an_upgrade_that_closes_the_open_epoch_leaves_an_idle_cluster_answering_look_ups() {
+    let site = Site::new();
+    let nodes = site.form(First);
+    site.pay(0, 5);
+    site.run(Mended, "upgrade c --close");
+    drop(nodes);
+    let _nodes = site.start(Mended);
+    assert_eq!(settled(&site, "/latest/share"), (200, "60".to_owned()));
+    site.run(Mended, "upgrade c --close");
+    wait_until("no more is closed", || site.status()["open_epoch"] == 2);
 }
 
 #[test]

@@ -42,7 +42,12 @@ fn program() {
         }
     });
     let Cli { command } = Cli::parse_from(["payments"].into_iter().chain(arguments.split(' ')));
-    let code = tidewater::exit(command.run(&Version::named(&version).job()));
+    let version = Version::named(&version);
+    let job = match std::env::var_os("NAMED_BY_VERSION") {
+        Some(_) => version.job().with_build(tidewater::Build(version as u64 + 1)),
+        None => version.job(),
+    };
+    let code = tidewater::exit(command.run(&job));
     std::process::exit((code != ExitCode::SUCCESS).into());
 }
 
@@ -51,7 +56,7 @@ pub struct Site {
     dir: TempDir,
     /// Node 0's.
     pub port: u16,
-    /// The file to run. While there is none, the versions are told apart by `$TIDEWATER_BUILD`.
+    /// The file to run. While there is none, each version names its own build.
     pub executable: Option<PathBuf>,
     /// Whether programs ignore an alarm that they do not handle, as the first in a container does.
     pub ignores_alarms: bool,
@@ -92,7 +97,7 @@ impl Site {
         command.env("VERSION", format!("{version:?}")).env("ARGUMENTS", arguments);
         command.envs(self.memory.map(|budget| ("TIDEWATER_MEMORY", budget)));
         if self.executable.is_none() {
-            command.env("TIDEWATER_BUILD", format!("{:016x}", version as u64 + 1));
+            command.env("NAMED_BY_VERSION", "1");
         }
         command.current_dir(&self.dir).stdout(file.try_clone().unwrap()).stderr(file);
         Running { child: command.spawn().unwrap(), output }

@@ -79,9 +79,11 @@ impl Releases {
         if !release.is_upgrade || self.random.bool() {
             release.salt = self.random.u64(..);
         }
-        if !release.is_upgrade {
-            release.look_up_salt = self.random.u64(..);
-        }
+        // No trial can tell that an upgrade answers look-ups in another way.
+        release.look_up_salt = match release.is_upgrade {
+            true => release.look_up_salt.wrapping_add(2),
+            false => self.random.u64(..),
+        };
         let (build, gives_equal_answers) = (Build(self.all.len() as u64), release.is_upgrade);
         self.all.push(release);
         NewBuild { build, gives_equal_answers, give_up: None }
@@ -166,7 +168,9 @@ impl Releases {
         world
             .coverage
             .add("jobs halted by a run that differs", (has_halted && has_differed).into());
-        let is_early = builds.job_since != before.job_since && builds.job_since > first_epoch;
+        let is_early = builds.job_since != before.job_since
+            && builds.job_since > first_epoch
+            && !before.is_on_trial();
         world.coverage.add("job changes from an earlier checkpoint", is_early.into());
         if builds.rejection.is_some() && before.rejection.is_none() {
             world.coverage.count("upgrades undone");
