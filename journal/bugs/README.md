@@ -221,6 +221,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [test-of-stalled-uploads-is-flaky](test-of-stalled-uploads-is-flaky.md) | The test of unfinished uploads failed one run in 33 |
 | [tests-of-the-disk-find-their-folder-in-use](tests-of-the-disk-find-their-folder-in-use.md) | The disk's tests now and then found their own folder in use |
 | [tests-of-the-server-draw-the-same-port](tests-of-the-server-draw-the-same-port.md) | Two of the server's tests now and then drew the same port |
+| [the-readmes-first-commands-failed](the-readmes-first-commands-failed.md) | The README's first commands failed |
 | [tight-disks-stall-a-bare-majority](tight-disks-stall-a-bare-majority.md) | On tight disks, a bare majority refuses input for good though a checkpoint would fit |
 | [tight-disks-stall-an-epoch-for-good](tight-disks-stall-an-epoch-for-good.md) | On tight disks, input waits for a checkpoint, that for a close, and the close for that input |
 | [timer-epochs-pile-up-during-a-stall](timer-epochs-pile-up-during-a-stall.md) | Timer epochs pile up without bound during a stall |

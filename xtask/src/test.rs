@@ -51,6 +51,8 @@ pub fn run_steps(names: &[String]) -> Outcome {
         let is_wanted = |step: &&Step| names.is_empty() || names.iter().any(|it| it == step.0);
         let steps: Vec<&Step> = stage.iter().filter(is_wanted).collect();
         if steps.len() > 1 && cores() >= CORES_FOR_SIDE_BY_SIDE {
+            // Otherwise the nodes' first syncs would wait for the gigabytes that the compiler wrote.
+            run(command("sync", &["--file-system"]).arg(programs::target_dir()))?;
             side_by_side(&xtask, &steps)?;
         } else {
             steps.into_iter().try_for_each(run_step)?;

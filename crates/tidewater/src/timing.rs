@@ -24,6 +24,9 @@ pub(crate) const LONGEST_PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long `status` and `watch` try to reach a cluster, so that a mistyped address is soon reported.
 pub(crate) const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// How long `status` waits for nodes that are up to form their cluster, or to elect a leader.
+pub(crate) const WAIT_FOR_MAJORITY: Duration = Duration::from_secs(15);
+
 /// How long `add-node` gives the leader's heartbeats to tell every node which members are up.
 pub(crate) const WAIT_FOR_NEWS_OF_MEMBERS: Duration = Duration::from_secs(2);
 

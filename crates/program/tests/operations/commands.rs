@@ -27,6 +27,18 @@ fn up_runs_a_cluster_until_it_is_interrupted_and_finds_its_data_again() {
 }
 
 #[test]
+fn status_waits_for_a_cluster_that_takes_seconds_to_form() {
+    let site = Site::new();
+    site.run("init c --nodes 1 --port PORT");
+    let _node = site.node(0);
+    wait_until("the node is up", || status(site.request(0, Method::GET, "/healthz")) == 200);
+    let mut asking = site.spawn("status --to 127.0.0.1:PORT");
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    site.run("form c");
+    assert!(asking.wait().success(), "{}", asking.output());
+}
+
+#[test]
 fn a_node_that_cannot_start_says_why_in_one_line() {
     let site = Site::new();
     site.run("init c --nodes 2 --port PORT");

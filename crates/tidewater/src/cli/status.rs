@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use serde::Deserialize;
 
 use crate::Target;
-use crate::timing::FIRST_CONTACT_TIMEOUT;
+use crate::timing::{FIRST_CONTACT_TIMEOUT, WAIT_FOR_MAJORITY};
 
 #[derive(clap::Args)]
 pub struct Status {
@@ -79,7 +79,9 @@ struct Checkpoint {
 
 impl Status {
     pub(super) async fn run(self) -> Result<()> {
-        let client = self.target.client()?.with_stall_timeout(FIRST_CONTACT_TIMEOUT);
+        let client = self.target.client()?;
+        client.clone().with_stall_timeout(FIRST_CONTACT_TIMEOUT).get("/healthz").await?;
+        let client = client.with_stall_timeout(WAIT_FOR_MAJORITY);
         let reply: serde_json::Value = client.get_json("/v1/status").await?;
         if self.json {
             return Ok(writeln!(io::stdout(), "{reply}")?);
