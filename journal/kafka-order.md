@@ -38,3 +38,24 @@ must wait for the next fetch.
 | Remember each acknowledgement's epoch in memory | Knows nothing after a restart, or of another copy's batches. |
 | Ask the cluster whether the last batch is applied | The question is a `PUT`, which waits while input is refused, and its answer has no epoch. |
 | **Each round records the epoch of the batch before it** | Chosen. The publisher follows the progress log, and says `null` where that cannot tell. |
+
+## Checks and cost
+
+One producer wrote for 25 s, waiting for each acknowledgement, to partitions chosen unevenly. The connector of edfac79
+ran first, and then two new copies, one of which was killed every 3 s. Epochs closed every 200 ms. Each announcement's
+`offsets` were compared with the cluster's count of changes, and with the order of writing.
+
+| Partitions | Records | Published | Without offsets | Wrong, or not a prefix of what was written |
+|--:|--:|--:|--:|--:|
+| 3 | 9,032 | 226 | 0 | 0 |
+| 24 | 12,644 | 229 | 1 | 0 |
+
+A backlog of 400,000 JSON records was read by edfac79 and by this connector in turn, three times each, on four cores of
+a busy machine. The new build had no LTO. Its time includes the new reading of JSON, which was not measured apart from
+the merge.
+
+| Partitions | Seconds before | After | The connector's CPU seconds before | After |
+|--:|--:|--:|--:|--:|
+| 1 | 0.9 to 1.1 | 1.1 to 1.2 | 0.22 to 0.27 | 0.42 to 0.48 |
+| 12 | 0.7 to 1.1 | 0.8 to 1.1 | 0.23 to 0.41 | 0.44 to 0.64 |
+| 200 | 0.9 to 1.0 | 1.0 to 1.1 | 0.29 to 0.31 | 0.48 to 0.51 |
