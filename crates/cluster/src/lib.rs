@@ -51,6 +51,8 @@ mod leader;
 mod memory;
 mod node;
 mod overlay;
+#[cfg(test)]
+mod pins;
 mod placement;
 mod protocol;
 mod query;

@@ -12,12 +12,16 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use super::wire::{placeholder_voters, raft_id, snapshot_to_raft};
 use super::yielding::Yielded;
 use crate::disk::{Corrupt, LogWriter, key, load};
+use crate::format::{FORMAT, OLDEST_FORMAT, read_header};
 use crate::message::{ReportedCommit, StoredSnapshot};
 use crate::position::{HashedPosition, LogHash, Position};
+use crate::state::Command;
 use crate::{LogKey, NodeId};
 
 pub(crate) struct Log {
     node: NodeId,
+    /// The latest format of anything that it has stored.
+    format: u32,
     hard_state: HardState,
     /// The latest term in which this node has led, and so written every entry.
     led_in: Option<u64>,
@@ -46,6 +50,7 @@ impl Log {
         let hashes = [LogHash::default()].into();
         Self {
             node,
+            format: OLDEST_FORMAT,
             hard_state,
             led_in,
             shared_term: None,
@@ -62,6 +67,7 @@ impl Log {
 
     pub fn load(node: NodeId, stored: &BTreeMap<LogKey, Bytes>) -> Result<Self, Corrupt> {
         let mut log = Self::empty(node);
+        log.format = load(stored, LogKey::FORMAT)?.unwrap_or(OLDEST_FORMAT);
         log.snapshot = load(stored, key::SNAPSHOT)?.unwrap_or_default();
         log.led_in = load(stored, key::LED_IN)?;
         log.shared_term = load(stored, key::SHARED_TERM)?;
@@ -92,6 +98,7 @@ impl Log {
     /// Stores a log that has no entries, and begins with this `state` as committed at `at`.
     pub fn store_starting_at(at: Position, state: &[u8], writer: &mut LogWriter) {
         let end = HashedPosition { at, hash: LogHash::default().then(state) };
+        writer.put(LogKey::FORMAT, &FORMAT);
         writer.put(key::SNAPSHOT, &StoredSnapshot::new(end, state));
         writer.put(key::VOTE, &(at.term, raft::INVALID_ID, at.index));
     }
@@ -240,7 +247,12 @@ impl Log {
         let hard_state = HardState { commit: 0, ..self.hard_state };
         writer.put(key::VOTE, &(hard_state.term, hard_state.vote, hard_state.commit));
         writer.put(key::YIELDED, &Yielded { to: self.yielded_to, is_due: false });
-        Self { hard_state, yielded_to: self.yielded_to, ..Self::empty(self.node) }
+        Self {
+            hard_state,
+            format: self.format,
+            yielded_to: self.yielded_to,
+            ..Self::empty(self.node)
+        }
     }
 
     /// Adds entries, in place of any from the first one's index on.
@@ -251,8 +263,21 @@ impl Log {
         }
         self.hashes.truncate(self.entries.len() + 1);
         for entry in entries {
+            if self.format < FORMAT {
+                for command in Command::all_in(&entry.data).unwrap_or_default() {
+                    self.raise_format(command.format(), writer);
+                }
+            }
             writer.put(key::entry(entry.index), &(entry.term, &entry.data));
             self.push(entry);
+        }
+    }
+
+    /// Must come before whatever is of that format, with which it then reaches the disk.
+    fn raise_format(&mut self, format: u32, writer: &mut LogWriter) {
+        if format > self.format {
+            self.format = format;
+            writer.put_lazily(LogKey::FORMAT, &format);
         }
     }
 
@@ -293,6 +318,9 @@ impl Log {
     fn store_snapshot(&mut self, snapshot: StoredSnapshot, through: u64, writer: &mut LogWriter) {
         for index in self.snapshot.at.index + 1..=through {
             writer.delete(key::entry(index));
+        }
+        if let Ok((format, _)) = read_header(&mut &*snapshot.state()) {
+            self.raise_format(format, writer);
         }
         writer.put(key::SNAPSHOT, &snapshot);
         self.snapshot = snapshot;

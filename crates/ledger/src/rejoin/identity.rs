@@ -6,7 +6,7 @@ use crate::membership::{Folder, FolderId, Formation};
 use crate::state::Start;
 use crate::{ClusterId, Config, Incarnation, NodeId};
 
-/// The version of all that the ledger stores.
+/// The version of an [`Identity`]. All else that is stored goes by [`crate::FORMAT`].
 const FORMAT: u32 = 14;
 
 /// The most unrecorded starts to remember. One that is dropped can only make a disk look old.

@@ -1,4 +1,7 @@
 //! What the log holds. Each entry is a list of commands: those that shared one commit.
+//!
+//! Old logs are replayed by new code. So a released command never changes its tag, its fields or what
+//! it does: add one with the next tag instead. See `docs/formats.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -32,12 +35,27 @@ pub(crate) enum Command {
     Request { origin: Member, serial: u64, floor: u64, action: Action } = 4,
     /// These nodes have synced the log through a committed entry. The leader adds one to each entry.
     Synced { through: Position, nodes: NodeSet } = 5,
+    /// Raises the cluster's [format](crate::format). Builds of earlier ones cannot read on from here.
+    UseFormat(u32) = 6,
 }
 
 impl Command {
     /// Those of one log entry. A new leader begins with an entry that has no data at all.
     pub fn all_in(entry: &[u8]) -> std::io::Result<Vec<Command>> {
         if entry.is_empty() { Ok(Vec::new()) } else { borsh::from_slice(entry) }
+    }
+
+    /// The first [format](crate::format) that has this command.
+    pub fn format(&self) -> u32 {
+        match self {
+            Self::Tick
+            | Self::CloseOpenEpoch
+            | Self::AdvanceMembership { .. }
+            | Self::Start { .. }
+            | Self::Synced { .. } => 15,
+            Self::Request { action, .. } => action.format(),
+            &Self::UseFormat(format) => format.max(16),
+        }
     }
 }
 
@@ -117,6 +135,36 @@ pub(crate) enum Action {
     } = 19,
     /// Gives up a job change's kept checkpoint, since all that it would trim has just been read.
     GiveUpKept(Cut) = 20,
+}
+
+impl Action {
+    /// The first format that has it. A new variant of a type inside an action needs an arm here too.
+    fn format(&self) -> u32 {
+        match self {
+            Self::Build(BuildStep::TookOver(_)) => 16,
+            Self::Nothing
+            | Self::Batches { .. }
+            | Self::Close { .. }
+            | Self::StartGeneration(_)
+            | Self::Record(..)
+            | Self::PlanCheckpoint(_)
+            | Self::CutEarlier(_)
+            | Self::Chunk { .. }
+            | Self::Summarize { .. }
+            | Self::Abandon(_)
+            | Self::Resize(_)
+            | Self::Build(_)
+            | Self::Replace { .. }
+            | Self::ListUnreadable { .. }
+            | Self::Extend(_)
+            | Self::Revoke { .. }
+            | Self::StartSaver(_)
+            | Self::ReadBack { .. }
+            | Self::CutLate(_)
+            | Self::Shorten { .. }
+            | Self::GiveUpKept(_) => 15,
+        }
+    }
 }
 
 /// The claim that a blob's fragments are on disk.

@@ -25,6 +25,8 @@ pub(crate) mod salvaged;
 mod terms;
 mod votes;
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::{Epoch, Generation};
 
@@ -54,18 +56,21 @@ pub(crate) use self::runs::Start;
 use self::terms::Terms;
 pub use self::votes::{After, Part, Vote};
 use crate::code::Coding;
+use crate::format::{FORMAT, OLDEST_FORMAT, read, read_header, write_header};
 use crate::membership::{Membership, Stage};
 use crate::node_set::NodeSet;
 use crate::placement::is_readable_by;
 use crate::position::Position;
 use crate::{
-    BlobId, BuildStep, Computed, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member, NewBatch,
+    BlobId, Build, BuildStep, Computed, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member, NewBatch,
     NewGeneration, NodeId, Reply, Room,
 };
 
 /// All that the cluster has agreed on, as far as one node has applied it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct State {
+    #[borsh(serialize_with = "write_header")]
+    format: u32,
     /// The index of the last entry applied.
     applied: u64,
     terms: Terms,
@@ -83,8 +88,39 @@ pub struct State {
     lifetimes: Lifetimes,
 }
 
+/// Reads a snapshot of any format since the oldest. A part that a later format adds or changes is read as
+/// `if format >= 16 { read(from)? } else { Default::default() }`, or converted from its earlier type.
+impl BorshDeserialize for State {
+    fn deserialize_reader<R: Read>(from: &mut R) -> io::Result<Self> {
+        let (format, applied) = read_header(from)?;
+        Ok(Self {
+            format,
+            applied,
+            terms: read(from)?,
+            clock: read(from)?,
+            settings: read(from)?,
+            members: read(from)?,
+            runs: read(from)?,
+            epochs: read(from)?,
+            announcements: read(from)?,
+            builds: read(from)?,
+            generations: read(from)?,
+            checkpoints: read(from)?,
+            catalog: read(from)?,
+            read_back: read(from)?,
+            lifetimes: read(from)?,
+        })
+    }
+}
+
 /// Reading it.
 impl State {
+    /// The latest [format](crate::FORMAT) that the cluster may store. It is an earlier one than this
+    /// build's until the build has passed its trial.
+    pub fn format(&self) -> u32 {
+        self.format
+    }
+
     /// The cluster's nodes.
     pub fn membership(&self) -> &Membership {
         self.members.membership()
@@ -329,6 +365,25 @@ impl State {
         self.epochs.ids().first_unknown_to(later.epochs.ids())
     }
 
+    /// What a leader that runs `build` may log in place of these `commands`.
+    ///
+    /// It raises the format as soon as the cluster is that build's for good. Until then, it leaves out what
+    /// the earlier build could not read, and the senders repeat that.
+    pub(crate) fn fit_for_log(&self, mut commands: Vec<Command>, build: Build) -> Vec<Command> {
+        if self.format < FORMAT && self.builds.current == build && !self.builds.is_on_trial() {
+            commands.insert(0, Command::UseFormat(FORMAT));
+        } else {
+            commands.retain(|command| command.format() <= self.format || self.ends_trial(command));
+        }
+        commands
+    }
+
+    /// Whether it says that the build on trial has passed, after which there is no going back.
+    fn ends_trial(&self, command: &Command) -> bool {
+        matches!(command, Command::Request { action: Action::Build(BuildStep::TookOver(by)), .. }
+            if self.builds.is_on_trial() && self.generations.is_running(*by))
+    }
+
     /// Whether every node that is being added has caught up, and is there.
     pub(crate) fn joiners_are_ready(&self, reachable: &NodeSet) -> bool {
         self.membership().joiners().all(|node| reachable.contains(node) && self.has_spoken(node))
@@ -388,6 +443,7 @@ impl State {
 impl State {
     pub(crate) fn new(initial_nodes: u32) -> Self {
         Self {
+            format: OLDEST_FORMAT,
             applied: 0,
             terms: Terms::default(),
             clock: 0,
@@ -425,6 +481,7 @@ impl State {
                 self.lifetimes.forget_expired(self.clock);
             }
             Command::Synced { through, nodes } => self.runs.note_synced(through, &nodes),
+            Command::UseFormat(format) => self.format = self.format.max(format),
             Command::CloseOpenEpoch => self.close_open_epoch(changes),
             Command::AdvanceMembership { version } => self.advance_membership(version, at, changes),
             Command::Start { node, nonce, replaces, settings } => {

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, bail, ensure};
-use tidewater_ledger::NodeId;
+use tidewater_ledger::{NodeId, OLDEST_FORMAT};
 
 use super::ballast::{BALLAST, Ballast};
 use super::files::{FRAGMENTS, LOG, LOG_FILE, is_bad_block, names_in, read_patiently, sync_dir};
@@ -17,8 +17,7 @@ use crate::durable::private::{self, GROUP, OTHERS};
 use crate::timings::RETRY_READS_FOR;
 
 /// The latest format of a data folder that this build opens, and the one that it moves a cluster to.
-pub const DISK_FORMAT: u32 = 15;
-const OLDEST_FORMAT: u32 = 15;
+pub const DISK_FORMAT: u32 = tidewater_ledger::FORMAT;
 /// Up to this much of what ext4 calls free is for its own use, and not even root can have it.
 const KEPT_FROM_ROOT_BYTES: u64 = 16 << 20;
 

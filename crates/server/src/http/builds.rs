@@ -32,6 +32,8 @@ pub(super) struct Builds {
     fence_reason: Option<String>,
     /// Why the last upgrade was undone, until another build is asked for.
     upgrade_undone: Option<String>,
+    /// The format in which this node's program stores data. The next build must be able to open it.
+    disk_format: u32,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -48,8 +50,8 @@ struct JobFailure {
 pub(super) struct Handover {
     /// In hex.
     build: String,
-    /// The name of that build's job, and the format of its data folders. If given, they must be the
-    /// cluster's, or that build could not start.
+    /// The name of that build's job, and a format of data folders that it opens. If given, they must be
+    /// the cluster's, or that build could not start.
     job: Option<String>,
     disk_format: Option<u32>,
     /// True for an upgrade, whose digests are compared. False for a job change.
@@ -81,6 +83,7 @@ impl From<BuildStatus> for Builds {
             fenced_epoch: status.fence.map(|epoch| epoch.0),
             fence_reason: status.waiting_for,
             upgrade_undone: status.rejection,
+            disk_format: DISK_FORMAT,
         }
     }
 }

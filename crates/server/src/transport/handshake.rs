@@ -10,8 +10,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::security::Stream;
 
 const MAGIC: [u8; 8] = *b"tidewatr";
-/// Covers the frames and every message inside them. Raise it when any of those changes.
-const WIRE_FORMAT: u32 = 24;
+/// Covers the frames and every message inside them. Raise it when any of those changes, once in a release.
+const WIRE_FORMAT: u32 = 25;
 pub(super) const GREETING_BYTES: usize = 28;
 /// A [`Hello`], padded with zeros, and its checksum.
 pub(super) const HELLO_BYTES: usize = 160;

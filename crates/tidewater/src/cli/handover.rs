@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::json;
-use tidewater_server::{Config, DISK_FORMAT};
+use tidewater_server::{Config, DISK_FORMAT, OLDEST_FORMAT};
 
 use crate::client::Client;
 use crate::timing::HANDOVER_POLL;
@@ -47,6 +47,8 @@ struct Builds {
     fenced_epoch: Option<u64>,
     job_failure: Option<serde::de::IgnoredAny>,
     fence_reason: Option<String>,
+    /// Builds of format 15 do not say.
+    disk_format: Option<u32>,
 }
 
 #[derive(Deserialize)]
@@ -69,10 +71,12 @@ impl Handover {
         TestCluster::new(move |scope| dataflow(scope), 1, 2, 0)
             .context("this build's dataflow cannot be built")?;
         let (ours, client) = (job.build()?.to_string(), admin(&self.dir)?);
+        // The cluster hands over only to a build that names its format, so this names the nearest it opens.
+        let theirs = client.get_json::<Builds>("/v1/build").await?.disk_format.unwrap_or(15);
         let mut request = json!({
             "build": ours,
             "job": job.name(),
-            "disk_format": DISK_FORMAT,
+            "disk_format": theirs.clamp(OLDEST_FORMAT, DISK_FORMAT),
             "equal_answers": equal_answers,
             "give_up": self.give_up,
         });

@@ -1,0 +1,148 @@
+//! Tests that pin the bytes of commands, snapshots and messages to the files in `pins/`.
+//!
+//! The files of a released format are never written again. See `docs/formats.md`.
+
+mod samples;
+
+use self::samples::{assert_pinned, samples};
+use crate::format::write_header;
+use crate::position::Position;
+use crate::state::Command;
+use crate::{FORMAT, Message, OLDEST_FORMAT, State};
+
+/// The latest format that users may have on their disks. A release sets this to `FORMAT`.
+const RELEASED: u32 = 15;
+
+fn released(format: u32, name: &str) -> String {
+    std::fs::read_to_string(format!("{}/pins/{format}/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap()
+}
+
+fn unhex(hex: &str) -> Vec<u8> {
+    (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap()).collect()
+}
+
+#[test]
+fn released_commands_keep_their_bytes() {
+    for format in OLDEST_FORMAT..=RELEASED {
+        for line in released(format, "commands.txt").lines() {
+            let (hex, text) = line.split_once(' ').unwrap();
+            let read = borsh::from_slice::<Command>(&unhex(hex)).ok();
+            assert_eq!(
+                read.map(|it| (format!("{it:?}"), it.format(), borsh::to_vec(&it).unwrap())),
+                Some((text.to_owned(), format, unhex(hex))),
+                "Users' logs hold this command. Put it back, and add another with a new tag. If you \
+                 only renamed something, rename it in pins/{format}/commands.txt too."
+            );
+        }
+    }
+}
+
+#[test]
+fn every_command_is_pinned_under_the_format_that_brought_it() {
+    let (old, new): (Vec<_>, _) =
+        samples::<Command>(&[]).into_iter().partition(|it| it.value.format() <= RELEASED);
+    for sample in old {
+        let format = sample.value.format();
+        assert!(
+            released(format, "commands.txt").contains(&sample.line),
+            "Builds of format {format} cannot read {:?}. Give it an arm in `Command::format` or \
+             `Action::format`, with a format that is not released yet.",
+            sample.value
+        );
+    }
+    assert!(
+        new.iter().all(|it| it.value.format() == FORMAT),
+        "A command's format is beyond `FORMAT`."
+    );
+    if FORMAT > RELEASED {
+        let advice = "This format is not released, so its commands may still change.";
+        assert_pinned(&format!("{FORMAT}/commands.txt"), &new, advice);
+    }
+}
+
+#[test]
+fn released_snapshots_can_be_read() {
+    for format in OLDEST_FORMAT..=RELEASED {
+        for hex in released(format, "snapshots.txt").lines() {
+            assert!(
+                borsh::from_slice::<State>(&unhex(hex)).is_ok(),
+                "A snapshot of format {format} can no longer be read. In `State::deserialize_reader`, \
+                 read your new field only from later formats."
+            );
+        }
+    }
+}
+
+/// Each line has an entry, and the snapshot that the released build took after it. Nodes take their
+/// snapshots at different entries, so to read any of them must come to the same as to replay up to it.
+#[test]
+fn released_commands_do_what_they_did() {
+    let mut replayed = State::new(3);
+    for (index, line) in (1..).zip(released(15, "history.txt").lines()) {
+        let (entry, snapshot) = line.split_once(' ').map(|(a, b)| (unhex(a), unhex(b))).unwrap();
+        let commands = Command::all_in(&entry).unwrap();
+        replayed.apply(Position { term: 1, index }, &entry, commands.clone());
+        assert_eq!(
+            borsh::from_slice(&snapshot).ok().as_ref(),
+            Some(&replayed),
+            "After {commands:?}, a node that reads an old snapshot (left) would differ from one that \
+             replays the old log (right). Leave that command as it was, and add another."
+        );
+        let written = borsh::to_vec(&replayed).unwrap();
+        let mut both =
+            [borsh::from_slice(&written).expect("the decoder mirrors `State`"), replayed.clone()];
+        for state in &mut both {
+            state.apply(
+                Position { term: 1, index: index + 1 },
+                &[],
+                vec![Command::UseFormat(FORMAT)],
+            );
+        }
+        assert_eq!(both[0], both[1], "A snapshot that this build writes loses something.");
+    }
+}
+
+#[test]
+fn this_builds_snapshots_are_pinned() {
+    let mut header = Vec::new();
+    write_header(&FORMAT, &mut header).unwrap();
+    let mut samples = samples::<State>(&header);
+    // Their texts are long and much alike, so one will do.
+    samples[1..].iter_mut().for_each(|it| it.line.truncate(it.line.find(' ').unwrap()));
+    if FORMAT > RELEASED {
+        let advice = "This format is not released, so its snapshots may still change.";
+        assert_pinned(&format!("{FORMAT}/snapshots.txt"), &samples, advice);
+    } else {
+        let pinned = released(FORMAT, "snapshots.txt");
+        assert!(
+            samples.iter().map(|it| &it.line).eq(pinned.lines()),
+            "Format {FORMAT} is released. Raise `FORMAT` before you change the state."
+        );
+    }
+}
+
+#[test]
+fn messages_are_pinned() {
+    let mut samples = samples::<Message>(&[]);
+    // Commands have files of their own, so one will do here.
+    samples.retain(|it| !it.line.contains("Propose") || it.line.contains("Propose([Tick])"));
+    let advice = "Raise `WIRE_FORMAT`, unless that has been done since the last release.";
+    assert_pinned("messages.txt", &samples, advice);
+}
+
+#[test]
+fn a_leader_raises_the_format_only_once_its_build_has_passed_its_trial() {
+    let (raise, mut cases) = (Command::UseFormat(FORMAT), std::collections::BTreeSet::new());
+    for line in released(15, "history.txt").lines() {
+        let state: State = borsh::from_slice(&unhex(line.split_once(' ').unwrap().1)).unwrap();
+        let case = (state.builds().current == crate::Build(12), state.builds().is_on_trial());
+        // The command that raises the format stands here for any that is new in it.
+        let logged = state.fit_for_log(vec![Command::Tick, raise.clone()], crate::Build(12));
+        match case {
+            (true, false) => assert_eq!(logged, [raise.clone(), Command::Tick, raise.clone()]),
+            _ => assert_eq!(logged, [Command::Tick]),
+        }
+        cases.insert(case);
+    }
+    assert_eq!(cases.len(), 4);
+}
