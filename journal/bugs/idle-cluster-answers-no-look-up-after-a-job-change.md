@@ -1,6 +1,6 @@
 # After a job change, an idle cluster answers no look-up of the latest epoch
 
-**Partly fixed.** `change-job --close` prevents it. Without that, there is no right answer to give.
+**Fixed.** With manual epochs, `change-job` and `upgrade` refuse to begin without `--close` or `--keep-open`.
 
 **How it showed.** In a check from outside, `change-job` was run on an idle cluster with manual epochs. For the next 90
 s every node was ready, but a look-up that named no epoch got `503`. No answer was wrong.
@@ -36,4 +36,5 @@ An epoch would also be announced that nobody had asked to close. That is worse t
 undid it. To wait first, or until a reader asks, would only move the harm to slower producers. To spare those that pin
 their batches leaves those that count their closes, whose input would land one epoch late with no error.
 
-The test of what is left is `known_bug_after_a_job_change_an_idle_cluster_answers_no_look_up_of_the_latest_epoch`.
+So the command now requires the choice, and no cluster is left idle by an oversight. The test is
+`with_manual_epochs_no_handover_begins_until_the_operator_says_who_closes_the_open_one`.

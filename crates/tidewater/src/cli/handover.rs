@@ -25,6 +25,10 @@ pub struct Handover {
     /// pinned to that epoch, and come later, are refused
     #[arg(long)]
     close: bool,
+    /// Leave the open epoch for a producer to close. Look-ups get 503 until then. With manual epochs,
+    /// either this or --close is required
+    #[arg(long, conflicts_with = "close")]
+    keep_open: bool,
     /// Print JSON lines
     #[arg(long)]
     json: bool,
@@ -70,7 +74,8 @@ impl Handover {
         let dataflow = job.dataflow().clone();
         TestCluster::new(move |scope| dataflow(scope), 1, 2, 0)
             .context("this build's dataflow cannot be built")?;
-        let (ours, client) = (job.build()?.to_string(), admin(&self.dir)?);
+        let config = load_config(&self.dir)?;
+        let (ours, client) = (job.build()?.to_string(), Target::admin_of_all(&config)?);
         // The cluster hands over only to a build that names its format, so this names the nearest it opens.
         let theirs = client.get_json::<Builds>("/v1/build").await?.disk_format.unwrap_or(15);
         let mut request = json!({
@@ -86,6 +91,11 @@ impl Handover {
             Err(error) if error.code() == Some("wrong-method") => {}
             reply => request["resumes"] = reply?.resumes.into(),
         }
+        ensure!(
+            self.close || self.keep_open || config.epoch_every.0.is_some(),
+            "this cluster's epochs are manual, and the new build answers no look-up until one is \
+             closed; add --close to close the open epoch now, or --keep-open if a producer will"
+        );
         let mut report = reporter(self.json);
         let mut builds = ask(&client, "/v1/build", &request, &mut report).await?;
         while builds.build != ours {
@@ -122,7 +132,8 @@ impl Handover {
 
 impl Resume {
     pub(super) async fn run(self) -> Result<()> {
-        let (client, report) = (admin(&self.dir)?, reporter(self.json));
+        let (client, report) =
+            (Target::admin_of_all(&load_config(&self.dir)?)?, reporter(self.json));
         let Builds { build, .. } = ask(&client, "/v1/build/resume", &json!({}), report).await?;
         let words = format!("No epoch is held back from build {build} any longer.");
         tell(self.json, &json!({ "done": true, "build": build }), &words);
@@ -158,8 +169,8 @@ fn reporter(in_json: bool) -> impl FnMut(String) {
     }
 }
 
-fn admin(dir: &Path) -> Result<Client> {
-    Target::admin_of_all(&Config::load(&dir.join("cluster.toml"))?)
+fn load_config(dir: &Path) -> Result<Config> {
+    Config::load(&dir.join("cluster.toml"))
 }
 
 fn tell(in_json: bool, json: &serde_json::Value, words: &str) {

@@ -32,7 +32,7 @@ fn change_job_without_a_checkpoint(site: &Site) -> Vec<Running> {
     site.digests(1);
     nodes.pop();
     wait_until("the job has halted", || site.status()["job_failure"].is_object());
-    site.run(Latest, "change-job c");
+    site.run(Latest, "change-job c --keep-open");
     drop(nodes);
     site.start(Latest)
 }

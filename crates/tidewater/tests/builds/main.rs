@@ -45,7 +45,7 @@ fn another_executable_is_refused_until_a_job_change_and_then_rewrites_nothing() 
     let nodes = site.start(First);
     site.wait_until_ready();
     site.executable = Some(new);
-    site.run(Doubled, "change-job c");
+    site.run(Doubled, "change-job c --keep-open");
     expect_refusal(nodes, "this cluster runs build");
     let _nodes = site.start(Doubled);
     site.pay(1, 7);
@@ -60,14 +60,14 @@ fn an_upgrade_is_held_to_the_digests_that_were_announced() {
     let site = Site::new();
     let nodes = site.form(First);
     site.pay(0, 5);
-    site.run(Doubled, "upgrade c");
+    site.run(Doubled, "upgrade c --keep-open");
     drop(nodes);
     expect_refusal(site.start(Doubled), "epoch 0 has the digest");
 
     let nodes = site.start(First);
     site.pay(1, 7);
     assert_eq!(site.digests(2), digests(&[5, 7]));
-    site.run(Mended, "upgrade c");
+    site.run(Mended, "upgrade c --keep-open");
     drop(nodes);
     let _nodes = site.start(Mended);
     site.pay(2, POISON);
@@ -98,7 +98,7 @@ fn a_row_that_panics_the_job_leaves_the_nodes_up_and_is_cured_by_a_job_change() 
     let nodes = site.start(First);
     site.wait_until_ready();
     assert_eq!(site.status()["job_failure"], expected);
-    site.run(Doubled, "change-job c");
+    site.run(Doubled, "change-job c --keep-open");
     drop(nodes);
     let _nodes = site.start(Doubled);
     assert_eq!(site.digests(3), digests(&[5, 2 * POISON, 14]));
@@ -152,7 +152,7 @@ fn overflow_and_cure(cents: u64) {
         site.status_command().contains("epoch 1: it overflowed its stack")
     });
 
-    site.run(Mended, "change-job c");
+    site.run(Mended, "change-job c --keep-open");
     drop(nodes);
     let _nodes = site.start(Mended);
     assert_eq!(site.digests(2), digests(&[5, cents]));
@@ -180,7 +180,7 @@ fn the_operator_can_still_act_when_every_node_has_restarted_since_a_failure() {
     assert_eq!(site.digests(1), digests(&[5]), "what was announced is still known");
     site.run(First, "resume c");
     await_advice();
-    site.run(Doubled, "change-job c --give-up 1");
+    site.run(Doubled, "change-job c --give-up 1 --keep-open");
     drop(nodes);
     let _nodes = site.start(Doubled);
     assert_eq!(site.digests(2), digests(&[5, 2 * POISON]));
@@ -192,7 +192,7 @@ fn a_loop_that_never_ends_is_stopped_by_a_job_change() {
     let nodes = site.form(First);
     site.pay(0, 5);
     site.pay(1, ENDLESS);
-    site.run(Mended, "change-job c --give-up 1");
+    site.run(Mended, "change-job c --give-up 1 --keep-open");
     drop(nodes);
     let _nodes = site.start(Mended);
     assert_eq!(site.digests(2), digests(&[5, ENDLESS]));
@@ -207,7 +207,7 @@ fn a_build_that_cannot_load_the_checkpoint_stays_up_to_be_replaced() {
         status["job_failure"]["message"].as_str().is_some_and(|it| it.contains("state `feed`"))
     });
     site.pay(1, 7);
-    site.run(First, "change-job c");
+    site.run(First, "change-job c --keep-open");
     drop(nodes);
     let _nodes = site.start(First);
     assert_eq!(site.digests(2), digests(&[5, 7]));

@@ -63,7 +63,7 @@ fn a_replica_that_sleeps_while_its_epoch_is_given_up_announces_only_the_new_dige
     let paused = old.remove(1);
     paused.signal("-STOP");
     wait_until("node 1 is down", || site.status()["nodes"][1]["state"] == "down");
-    site.run(Doubled, "change-job c --give-up 1");
+    site.run(Doubled, "change-job c --give-up 1 --keep-open");
     drop(old);
     fs::write(site.dir().join(ENOUGH), "").unwrap();
     let _new = [0, 2].map(|id| site.start_node(Doubled, id));
@@ -128,17 +128,17 @@ fn a_job_change_that_closes_the_open_epoch_leaves_an_idle_cluster_answering_look
     wait_until("no more is closed", || site.status()["open_epoch"] == 2);
 }
 
-/// `journal/bugs/idle-cluster-answers-no-look-up-after-a-job-change.md` says why there is none to give.
 #[test]
-#[should_panic(expected = "only a close would end this")]
-fn known_bug_after_a_job_change_an_idle_cluster_answers_no_look_up_of_the_latest_epoch() {
+fn with_manual_epochs_no_handover_begins_until_the_operator_says_who_closes_the_open_one() {
     let site = Site::new();
-    let _nodes = site.change_job_after_one_epoch(First, Doubled);
-    wait_until("it is answered", || {
-        let (status, body) = site.get(0, "/latest/share");
-        assert!(!body.contains("the job has changed"), "only a close would end this: {body}");
-        status == 200
-    });
+    let _nodes = site.form(First);
+    site.pay(0, 5);
+    for command in ["change-job c", "upgrade c"] {
+        let mut refused = site.spawn(Mended, command);
+        assert!(!refused.succeeds() && refused.output().contains("--keep-open"));
+    }
+    assert!(site.status()["next_build"].is_null());
+    assert_eq!(settled(&site, "/share/0/1"), (200, "60".to_owned()));
 }
 
 #[test]
@@ -159,7 +159,7 @@ fn a_job_whose_runs_differ_halts_contradicts_nothing_and_can_be_replaced() {
     wait_for_failure(&site, "different digests");
     assert_eq!((site.digests(1), &site.status()["announced_epoch"]), (first.clone(), &0.into()));
 
-    site.run(Mended, "change-job c");
+    site.run(Mended, "change-job c --keep-open");
     drop(nodes);
     let _nodes = site.start(Mended);
     let second =
@@ -201,7 +201,7 @@ fn an_upgrade_cannot_pass_on_no_epochs() {
     let _nodes = site.change_job_after_one_epoch(Mended, First);
     site.pay(1, POISON);
     wait_for_failure(&site, "unlucky");
-    let mut upgrade = site.spawn(Doubled, "upgrade c");
+    let mut upgrade = site.spawn(Doubled, "upgrade c --keep-open");
     assert!(!upgrade.succeeds() && upgrade.output().contains("no digest to match"));
 }
 
@@ -220,7 +220,7 @@ fn an_upgrade_that_is_undone_leaves_the_old_build_its_look_ups() {
     let site = Site::new();
     let nodes = site.form(First);
     site.pay(0, 5);
-    site.run(Doubled, "upgrade c");
+    site.run(Doubled, "upgrade c --keep-open");
     drop(nodes);
     assert!(!site.start(Doubled).iter_mut().any(Running::succeeds));
     let _nodes = site.start(First);
@@ -237,7 +237,7 @@ fn delete_every_fragment_and_upgrade(site: &Site, nodes: Vec<Running>, open: u64
     let reply = site.send(0, Method::POST, "/v1/build", &upgrade).unwrap().text().unwrap();
     assert!(reply.contains("cannot read") || reply.contains("reading-back"), "{reply}");
 
-    let mut command = site.spawn(Mended, "upgrade c");
+    let mut command = site.spawn(Mended, "upgrade c --keep-open");
     assert!(!command.succeeds());
     assert!(command.output().contains("no handover can begin"), "{}", command.output());
 
@@ -248,7 +248,7 @@ fn delete_every_fragment_and_upgrade(site: &Site, nodes: Vec<Running>, open: u64
         200
     );
     site.pay(open + 1, 9);
-    site.run(Mended, "upgrade c");
+    site.run(Mended, "upgrade c --keep-open");
     drop(nodes);
     let nodes = site.start(Mended);
     site.pay(open + 2, 11);
@@ -297,7 +297,7 @@ fn a_false_upgrade_that_gives_the_same_digests_changes_no_look_up() {
     // Twice nothing is nothing.
     site.pay(0, 0);
     assert_eq!(settled(&site, "/share/0/1"), (200, "60".to_owned()));
-    site.run(Doubled, "upgrade c");
+    site.run(Doubled, "upgrade c --keep-open");
     drop(nodes);
     let _nodes = site.start(Doubled);
     let (status, answer) = settled(&site, "/share/0/1");
@@ -333,7 +333,7 @@ fn a_job_that_cannot_restore_what_it_has_announced_halts_and_can_be_upgraded() {
     amounts.extend([5, 7]);
     expect_rest(&nodes[0], || std::thread::sleep(Duration::from_secs(5)));
 
-    site.run(Keeping, "upgrade c");
+    site.run(Keeping, "upgrade c --keep-open");
     drop(nodes);
     let _nodes = site.start(Keeping);
     assert_eq!(site.digests(amounts.len()), digests(&amounts));
@@ -352,7 +352,7 @@ fn a_job_that_overflows_its_stack_in_a_restore_halts_and_can_be_replaced() {
         site.status()["job_failure"]["message"].as_str().is_some_and(|it| it.contains("its stack"))
     });
 
-    let mut change = site.spawn(Keeping, "change-job c");
+    let mut change = site.spawn(Keeping, "change-job c --keep-open");
     wait_until("the job is changed", || {
         site.revive(Recursive, &mut nodes);
         !change.is_alive()
@@ -372,7 +372,7 @@ fn a_job_that_cannot_be_saved_halts_and_can_be_replaced() {
     let mut amounts = pay_until(&site, |status| !status["job_failure"].is_null());
     wait_for_failure(&site, "a bug in the encoder");
 
-    site.run(Keeping, "change-job c");
+    site.run(Keeping, "change-job c --keep-open");
     drop(nodes);
     let _nodes = site.start(Keeping);
     site.pay(amounts.len() as u64, 5);

@@ -50,11 +50,11 @@ fn a_handover_that_a_node_reads_only_after_a_resume_is_refused_until_it_is_run_a
     site.pay(0, 5);
     let gate = Arc::new(OnceLock::new());
     let is_held = hold_handovers(&site, gate.clone());
-    let mut command = site.spawn(Doubled, "change-job far");
+    let mut command = site.spawn(Doubled, "change-job far --keep-open");
     assert!(is_held.recv_timeout(Duration::from_secs(90)).is_ok(), "{}", command.output());
     site.run(First, "resume c");
     gate.set(()).unwrap();
     assert!(!command.succeeds(), "the handover went on");
     assert!(command.output().contains("a `resume` has overtaken"), "{}", command.output());
-    site.run(Doubled, "change-job c");
+    site.run(Doubled, "change-job c --keep-open");
 }

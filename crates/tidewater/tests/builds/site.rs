@@ -139,7 +139,7 @@ impl Site {
     pub fn change_job_after_one_epoch(&self, old: Version, new: Version) -> Vec<Running> {
         let nodes = self.form(old);
         self.pay(0, 5);
-        self.run(new, "change-job c");
+        self.run(new, "change-job c --keep-open");
         drop(nodes);
         self.start(new)
     }
