@@ -2,7 +2,6 @@
 
 import os
 import random
-import shutil
 import signal
 import socket
 import subprocess
@@ -10,6 +9,7 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
+import disk_image
 import tidewater
 
 PROGRAM = os.environ["TIDEWATER_PROGRAM"]
@@ -81,23 +81,18 @@ class Cluster:
 
     def copy_disks(self):
         """Stops every node, copies its folder, and starts them again."""
-        self._while_stopped(lambda data, copy: shutil.copytree(data, copy))
+        self._while_stopped(disk_image.save)
 
     def restore_disks(self):
-        """Puts back what `copy_disks` took, and vouches for it."""
-
-        def restore(data, copy):
-            shutil.rmtree(data)
-            subprocess.run([PROGRAM, "vouch", copy.rename(data)], check=True)
-
-        self._while_stopped(restore)
+        """Puts back what `copy_disks` took, so that no node can tell."""
+        self._while_stopped(disk_image.restore)
 
     def swap_disks(self):
         """Exchanges each node's folder with what `copy_disks` took."""
 
         def swap(data, copy):
-            spare = data.rename(self.folder / "spare")
-            subprocess.run([PROGRAM, "vouch", copy.rename(data)], check=True)
+            disk_image.save(data, spare := self.folder / "spare")
+            disk_image.restore(data, copy)
             spare.rename(copy)
 
         self._while_stopped(swap)

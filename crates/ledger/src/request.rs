@@ -111,8 +111,8 @@ pub enum Availability {
     /// This node's disk is a copy, and it hears no leader that could bring it up to date.
     #[error(
         "this node's data folder is a copy, and may be old, so it waits for a majority of nodes that \
-         are on their own folders; bring those back; or, if the folder was moved and this node has \
-         run on no other since, stop the node and run `vouch` on the folder"
+         are on their own folders; bring those back; or, if the original still exists, `release` it, \
+         copy it again and `vouch` for the copy; or else make a new cluster with `salvage`"
     )]
     Copied,
     /// This node hears no leader, and it and a peer refuse each other's logs.
@@ -125,9 +125,9 @@ pub enum Availability {
     /// There can be no leader, since the nodes that still have their disks are no majority.
     #[error(
         "{lost} of the {of} nodes have lost their disks or have old ones, so the rest are no majority \
-         and waiting will not help; delete no folder; put the lost disks back if they exist, and \
-         `vouch` for any that were only moved, or else stop every node and make a new cluster from \
-         the surviving folders with `salvage`"
+         and waiting will not help; delete no folder; put the lost disks back if they exist (to move \
+         one, `release` it, copy it and `vouch` for the copy), or else stop every node and make a new \
+         cluster from the surviving folders with `salvage`"
     )]
     DisksLost {
         /// How many nodes say so of themselves.

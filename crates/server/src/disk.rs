@@ -13,6 +13,7 @@ mod log_file;
 mod log_scrub;
 mod offline;
 mod quarantine;
+mod release;
 mod segment;
 mod stamp;
 #[cfg(test)]
@@ -39,8 +40,11 @@ pub(crate) use self::folder::Owner;
 use self::fragments::{Fragments, Tail};
 use self::log::Log;
 use self::log_scrub::{ScrubRequest, ScrubbedLog};
-pub use self::offline::vouch;
 pub(crate) use self::offline::{NewFolder, OldFolder};
+pub(crate) use self::release::released_at;
+pub use self::release::{
+    accept_vote, grant_vote, pass_off_as_original, release, release_for_good, request_vote, vouch,
+};
 use crate::metrics::{SyncTimer, Syncs};
 use crate::os::Priority;
 use crate::threads::{self, ThreadPool};
@@ -117,6 +121,8 @@ impl Disk {
         let fragments = Fragments::open(folder.fragments())
             .with_context(|| format!("cannot open {}", folder.fragments().display()))?;
         let (log, entries) = Log::open(folder.clone())?;
+        release::check_is_not_released(&entries)
+            .with_context(|| format!("cannot use {}", path.display()))?;
         let stored = Stored { log: entries, fragments: fragments.blobs() };
         let copies = quarantine::count(path);
         let store = Arc::new(Store {

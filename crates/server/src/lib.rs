@@ -43,7 +43,10 @@ mod transport;
 pub use config::{
     Address, CONFIG_FORMAT, Committed, Config, EpochEvery, NodeAddresses, Time, Timing, TokenHashes,
 };
-pub use disk::{DISK_FORMAT, vouch};
+pub use disk::{
+    DISK_FORMAT, accept_vote, grant_vote, pass_off_as_original, release, release_for_good,
+    request_vote, vouch,
+};
 pub use http::{Path, Query};
 pub use job::{Job, Snapshot, Workers, compute};
 pub use os::{allow_many_connections, catch_stack_overflows};

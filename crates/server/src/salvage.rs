@@ -7,10 +7,9 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use bytes::Bytes;
-use tidewater_ledger::{LogKey, NodeId, Salvage, SalvageError, SalvageReport};
+use tidewater_ledger::{NodeId, Salvage, SalvageError, SalvageReport};
 
-use crate::disk::{NewFolder, OldFolder, Owner};
+use crate::disk::{NewFolder, OldFolder, Owner, released_at};
 use crate::security::random_bytes;
 use crate::{Config, Job, durable};
 
@@ -118,9 +117,13 @@ fn write(
         "{} batches in this folder are damaged; `salvage` can make a new cluster without them",
         report.missing_batches.len()
     );
-    for (folder, mut log) in new.into_iter().zip(logs) {
+    for ((folder, mut log), draft) in new.into_iter().zip(logs).zip(drafts) {
         // One that is to be copied to its host stays behind, and could not tell that it had grown old.
-        log.extend((!config.is_loopback()).then(|| (LogKey::COPIED, Bytes::new())));
+        if !config.is_loopback() {
+            log.extend([released_at(
+                &config.dir.canonicalize()?.join(draft.strip_prefix(working)?),
+            )?]);
+        }
         folder.finish(log).with_context(cannot_write)?;
     }
     Ok(report)

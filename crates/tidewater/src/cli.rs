@@ -6,6 +6,7 @@ mod handover;
 mod init;
 mod node;
 mod program;
+mod release;
 mod replace_keys;
 mod resize;
 mod salvage;
@@ -72,7 +73,9 @@ pub enum Command {
     Resume(handover::Resume),
     /// Make a new cluster from what is left of one that has lost a majority of its disks
     Salvage(salvage::Salvage),
-    /// Let stopped nodes vote on data folders that were moved by copying, and are not old
+    /// Take the vote away from stopped nodes' data folders, before they are moved by copying
+    Release(release::Release),
+    /// Give a released data folder's vote to one copy of it
     Vouch(vouch::Vouch),
     /// Show the cluster's state, and what holds back its oldest epoch
     Status(status::Status),
@@ -97,6 +100,7 @@ impl Command {
             Command::Upgrade(handover) => block_on(handover.run(job, true)),
             Command::Resume(resume) => block_on(resume.run()),
             Command::Salvage(salvage) => salvage.run(job),
+            Command::Release(release) => release.run(),
             Command::Vouch(vouch) => vouch.run(),
             Command::Status(status) => unless_reader_left(block_on(status.run())),
             Command::Watch(watch) => unless_reader_left(block_on(watch.run())),

@@ -34,6 +34,8 @@ use std::sync::Arc;
 
 pub use divergence::Divergence;
 pub use schedule::Strain;
+#[doc(hidden)]
+pub use tidewater_server::pass_off_as_original;
 
 use self::input::Insertion;
 use self::schedule::{Observed, Schedule};

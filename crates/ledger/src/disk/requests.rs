@@ -19,8 +19,8 @@ pub struct LogKey(pub u64);
 
 impl LogKey {
     /// The one key that a disk sets by itself, to any value: when it finds that its log is a copy,
-    /// and so of any age. The ledger deletes it once it has caught up, and an operator may, who
-    /// knows better.
+    /// and so of any age. The ledger deletes it once it has caught up. `release` sets it too, and
+    /// `vouch` deletes it from one copy.
     pub const COPIED: LogKey = LogKey(4);
 
     /// Comes with the first write of a later format, and its value begins with that

@@ -67,6 +67,7 @@ fn nor_any_of_a_folder_that_was_copied_without_a_sync_once_its_node_is_ready() {
     drop(node);
     let (old, folder) = (site.path("old"), site.path("data-0"));
     fs::rename(&folder, &old).unwrap();
+    site.run("release old");
     assert!(Command::new("cp").arg("-r").args([&old, &folder]).status().unwrap().success());
     site.run("vouch data-0");
     let fragments = folder.join("tidewater-fragments");

@@ -10,6 +10,7 @@ mod hostile;
 mod idle_connections;
 mod memory;
 mod monitoring;
+mod moving;
 mod private_files;
 mod program;
 mod resizing;

@@ -107,7 +107,9 @@ fn a_pair_grows_and_its_first_nodes_alone_with_old_or_empty_disks_serve_nothing(
 
     // If they cannot tell that they are copies, the current configuration still holds them back.
     drop(restored);
-    site.run("vouch old-0 old-1");
+    for folder in ["old-0", "old-1"] {
+        tidewater::testing::pass_off_as_original(&site.path(folder)).unwrap();
+    }
     serves_nothing(&start_pair("c", "old")[0]);
 
     // Without that too, they serve, but not a client that has heard of the growth.

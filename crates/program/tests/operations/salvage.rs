@@ -130,12 +130,8 @@ fn a_salvaged_folder_that_was_made_for_another_host_has_no_vote_where_it_was_lef
     // For all that this folder can tell, its node has long been running on a copy of it.
     let start = || site.spawn("node --config new/cluster.toml --id 0 --data new/node-0");
     let serves = || status(site.request(0, Method::GET, "/servingz")) == 200;
-    let node = start();
-    wait_until("it says what it waits for", || {
-        assert!(!serves(), "it serves without what the copy has taken");
-        get(&site, 0, "/v1/status").to_string().contains("vouch")
-    });
-    drop(node);
+    let mut node = start();
+    assert!(!node.wait().success() && node.output().contains("vouch"), "{}", node.output());
     site.run("vouch new/node-0");
     let _node = start();
     wait_until("it serves", serves);

@@ -38,9 +38,10 @@ fn a_node_that_was_loaded_from_a_snapshot_acknowledges_nothing_and_its_folder_is
     let node = watchful_node(&site, 0);
     wait_until("it says why it waits", || node.output().contains("is a copy"));
 
-    // It was only suspended, as its operator knows.
+    // Nobody can show that it was only suspended, though its folder is whole.
     drop(node);
-    site.run("vouch data-0");
+    site.refuse("vouch data-0", "salvage");
+    tidewater::testing::pass_off_as_original(&site.path("data-0")).unwrap();
     let _node = watchful_node(&site, 0);
     site.wait_until_ready(0);
     assert!(site.run("watch --to 127.0.0.1:PORT --from 0 --count 1").contains(DIGEST));

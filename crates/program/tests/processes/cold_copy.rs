@@ -1,4 +1,4 @@
-//! Every disk is copied while the cluster is stopped, and later put back and vouched for. No node
+//! Every disk is copied while the cluster is stopped, and later put back without a trace. No node
 //! can tell that from a restart, so it is the clients that must notice.
 
 use std::fs;
@@ -33,7 +33,7 @@ fn restore_every_disk(cluster: &mut LocalCluster) {
     while_stopped(cluster, |folder| {
         fs::remove_dir_all(folder).unwrap();
         fs::rename(folder.with_extension("copy"), folder).unwrap();
-        assert!(Command::new(PROGRAM).arg("vouch").arg(folder).output().unwrap().status.success());
+        tidewater::testing::pass_off_as_original(folder).unwrap();
     });
 }
 

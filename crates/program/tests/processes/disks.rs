@@ -57,14 +57,12 @@ pub fn restore(cluster: &LocalCluster, node: u16, copy: &Path) {
     fs::rename(copy, cluster.data_dir(node)).unwrap();
 }
 
-/// Overwrites the folder and vouches for it, so that the node cannot tell, as when a whole disk is put back.
+/// Overwrites the folder so that the node cannot tell, as when a whole disk is put back.
 pub fn restore_in_place(cluster: &LocalCluster, node: u16, copy: &Path) {
     let folder = cluster.data_dir(node);
     fs::remove_dir_all(folder.join("tidewater-fragments")).unwrap();
     assert!(Command::new("cp").arg("-aT").arg(copy).arg(&folder).status().unwrap().success());
-    assert!(
-        Command::new(cluster::PROGRAM).arg("vouch").arg(folder).output().unwrap().status.success()
-    );
+    tidewater::testing::pass_off_as_original(&folder).unwrap();
 }
 
 #[test]

@@ -315,7 +315,7 @@ impl LogFile {
         let place = Place::of(path, &witness).map_err(blame)?;
         let is_unmarked_copy = matches!(standing, Standing::Copy) && !contents.is_empty();
         if is_unmarked_copy {
-            contents.insert(LogKey::COPIED, Bytes::new());
+            contents.entry(LogKey::COPIED).or_default();
         }
         let (path, left_as, repairs) = (path.to_owned(), Fingerprint::of(path), Some(repairs));
         let mut log = LogFile {
@@ -375,6 +375,11 @@ impl LogFile {
             self.repairs.get_or_insert_default();
         }
         result
+    }
+
+    /// Whether it is a copy that has not been written to since it was made.
+    pub(super) fn is_unmarked_copy(&self) -> bool {
+        self.is_unmarked_copy
     }
 
     /// The length of its records.

@@ -1,5 +1,4 @@
-//! Data folders that no node is running on: the ones that a salvage reads, the ones that it writes,
-//! and those that an operator vouches for.
+//! Data folders that no node is running on: the ones that a salvage reads, and the ones that it writes.
 //!
 //! An old folder may be the last copy of something, so **a salvage never writes to one.** A node's own
 //! way of opening a folder would: it quarantines a damaged log, and deletes segments that it has no
@@ -16,15 +15,15 @@ use bytes::Bytes;
 use tidewater_ledger::{BlobId, LogKey};
 
 use super::files::{FRAGMENTS, LOG, LOG_FILE, names_in};
-use super::folder::{Folder, Lock, Owner, check_format_of};
+use super::folder::{Folder, Lock, Owner};
 use super::fragments::{Fragments, Tail};
 use super::log::Log;
-use super::log_file::{LogFile, Scan, is_corruption};
+use super::log_file::{Scan, is_corruption};
 use super::segment::{HEADER_BYTES, Segment};
 use crate::durable::private;
 
 /// Keeps any node from starting on a data folder, until this is dropped.
-fn lock(path: &Path) -> Result<Lock> {
+pub(super) fn lock(path: &Path) -> Result<Lock> {
     let lock = File::open(path)?;
     match lock.try_lock() {
         Err(TryLockError::WouldBlock) => bail!("a node is using it; stop every node first"),
@@ -33,16 +32,6 @@ fn lock(path: &Path) -> Result<Lock> {
     let lock = Lock(lock);
     ensure!(path.join(LOG).exists() || path.join(FRAGMENTS).exists(), "it is no data folder");
     Ok(lock)
-}
-
-/// Has the data folder at `path` count as the one that its node left, though it may be a copy of
-/// that. A copy that is later made of it is a copy again.
-pub fn vouch(path: &Path) -> Result<()> {
-    let _lock = lock(path)?;
-    check_format_of(path)?;
-    let (mut log, _) =
-        LogFile::open(&path.join(LOG).join(LOG_FILE)).context("cannot read its log")?;
-    log.append(vec![(LogKey::COPIED.0, None)]).context("cannot write to its log")
 }
 
 /// A surviving folder, locked so that no node starts on it meanwhile.

@@ -347,7 +347,9 @@ fn a_folder_that_is_in_use_or_is_anothers_is_refused() {
         format!("format 99, not format {}; run the build that wrote it", folder::DISK_FORMAT);
     assert!(refusal(owner()).contains(&advice));
     let before = files(dir.path());
-    assert!(vouch(dir.path()).is_err_and(|error| error.to_string().contains(&advice)));
+    for result in [vouch(dir.path(), None), release(dir.path())] {
+        assert!(result.is_err_and(|error| error.to_string().contains(&advice)));
+    }
     assert_eq!(files(dir.path()), before);
 }
 

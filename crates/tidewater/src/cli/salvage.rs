@@ -158,8 +158,8 @@ pub(super) fn how_to_start(config: &Config) -> String {
     match config.is_loopback() {
         true => format!("Start the new cluster with: {program} up {dir}"),
         false => format!(
-            "Copy {dir}/node-I to host I as its --data, run `{program} vouch` on it there, and start \
-             the nodes. Never vouch for another copy once a node has run on one."
+            "Copy {dir}/node-I to host I as its --data, and run `{program} vouch` on the copy, which says \
+                     how to get its vote from the original. Then start the nodes."
         ),
     }
 }

@@ -95,7 +95,7 @@ fn a_log_that_is_overwritten_in_place_is_a_copy_if_it_has_lost_any_write() {
         write_to(&open(&dir), 1);
         fs::write(log(&dir), &backup).unwrap();
         assert!(is_copy(&dir));
-        vouch(dir.path()).unwrap();
+        pass_off_as_original(dir.path()).unwrap();
         assert!(!is_copy(&dir));
         fs::write(log(&dir), &backup).unwrap();
         assert!(is_copy(&dir));
@@ -273,7 +273,7 @@ fn a_touched_log_that_is_replaced_and_linked_back_with_its_witness_is_a_copy() {
     assert!(is_copy(&dir));
 }
 
-/// What the file then holds may be the last copy of some batches, and `vouch` needs it whole.
+/// What the file then holds may be the last copy of some batches, and `salvage` needs it whole.
 #[test]
 fn a_linked_log_that_is_overwritten_and_cannot_be_replaced_at_a_stop_is_still_a_sound_copy() {
     for (is_new, undone) in [false, true].into_iter().flat_map(|it| [0, 1, 2, 3].map(|n| (it, n))) {
@@ -397,15 +397,19 @@ fn a_backup_made_of_hard_links_is_a_copy() {
 
 #[test]
 fn an_operator_vouches_for_one_copy_only_and_not_under_a_running_node() {
-    let [fresh, started] = [(); 2].map(|()| copy_of(&used()));
-    write(&started, LogKey(1), Some(vec![2]));
-    for copy in [fresh, started] {
-        let running = open(&copy);
-        assert!(vouch(copy.path()).unwrap_err().to_string().contains("a node is using it"));
-        drop(running);
-        vouch(copy.path()).unwrap();
-        assert!(!is_copy(&copy) && is_copy(&copy_of(&copy)));
+    let original = used();
+    let running = open(&original);
+    for result in [release(original.path()), vouch(original.path(), None)] {
+        assert!(result.unwrap_err().to_string().contains("a node is using it"));
     }
+    drop(running);
+    release(original.path()).unwrap();
+    let linked = back_up(&original, |from, to| fs::hard_link(from, to).unwrap());
+    assert!(vouch(linked.path(), None).unwrap_err().to_string().contains("hard link"));
+    let [copy, second] = [(); 2].map(|()| copy_of(&original));
+    vouch(copy.path(), None).unwrap();
+    assert!(vouch(second.path(), None).is_err());
+    assert!(!is_copy(&copy) && is_copy(&copy_of(&copy)));
 }
 
 #[test]
@@ -414,7 +418,7 @@ fn each_delivery_of_a_salvaged_folder_is_a_copy_until_it_is_vouched_for() {
     let log = [(LogKey(0), Bytes::from("identity"))].into();
     NewFolder::create(made.path(), &owner()).unwrap().finish(log).unwrap();
     let delivered = copy_of(&made);
-    crate::disk::vouch(delivered.path()).unwrap();
+    pass_off_as_original(delivered.path()).unwrap();
     write(&delivered, LogKey(1), Some(vec![2]));
     assert!(!is_copy(&delivered) && is_copy(&copy_of(&delivered)));
     assert!(is_copy(&copy_of(&made)), "a second delivery would vote without what the first took");
