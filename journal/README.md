@@ -110,6 +110,12 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [rings-waiting](rings-waiting.md) | Run free, work before the close, and wait twice. |
 | [segments](segments.md) | Solve a small graph of connected groups, so that an epoch's cost follows its changes. It replaced the ranked trees, though ordinary days are slower. |
 
+## Clients and operators
+
+| Entry | In short |
+|---|---|
+| [bookmarks](bookmarks.md) | Record a fingerprint of the input in the ledger before sending it. |
+
 ## Measuring and testing
 
 | Entry | In short |

@@ -36,7 +36,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [one-replica-runs-though-all-nodes-are-ready](one-replica-runs-though-all-nodes-are-ready.md) | Only one replica runs, though every node is ready |
 | [open-epoch-outgrows-tight-disks](open-epoch-outgrows-tight-disks.md) | An open epoch that takes half of the disks, with the last checkpoint, never completes |
 | [repair-never-ends-under-load](repair-never-ends-under-load.md) | A node's repair never ended under load |
-| [replay-hangs-when-one-part-ends-early](replay-hangs-when-one-part-ends-early.md) | `replay --part` hung if one part's rows ended early |
 | [resize-and-checkpoint-stall-on-full-disks](resize-and-checkpoint-stall-on-full-disks.md) | A resize at a bare majority, on nearly full disks, holds up input |
 | [restored-founder-forks-the-cluster](restored-founder-forks-the-cluster.md) | One machine, restored with its old `cluster.toml`, forks the cluster |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
@@ -177,6 +176,9 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [repair-fills-the-room-kept-for-a-checkpoint](repair-fills-the-room-kept-for-a-checkpoint.md) | Repair filled the room that was kept for a checkpoint |
 | [replay-cannot-resend-a-batch-that-a-salvage-lost](replay-cannot-resend-a-batch-that-a-salvage-lost.md) | `replay` could not send again a batch that a salvage had lost |
 | [replay-cannot-restart-after-300-epochs](replay-cannot-restart-after-300-epochs.md) | A `replay --part` producer could not be restarted after epoch 300 |
+| [replay-closes-epochs-of-bad-input](replay-closes-epochs-of-bad-input.md) | `replay` closed epochs of input that was cut off or out of order |
+| [replay-doubles-rows-or-succeeds-on-another-file](replay-doubles-rows-or-succeeds-on-another-file.md) | `replay` doubled rows with other flags, and succeeded on another file |
+| [replay-hangs-when-one-part-ends-early](replay-hangs-when-one-part-ends-early.md) | `replay --part` hung if one part's rows ended early |
 | [requests-time-out-on-slow-disks](requests-time-out-on-slow-disks.md) | Requests timed out on slow disks, once entries had to be final |
 | [resize-drops-or-ignores-the-last-copy](resize-drops-or-ignores-the-last-copy.md) | A resize could not use the last copy of some data, and calling it off deleted that |
 | [restored-minority-halts-the-cluster](restored-minority-halts-the-cluster.md) | A forked minority halted the sound majority with "two digests differ" |

@@ -57,4 +57,5 @@ def _count_rows(command: list[str], epochs: int) -> list[int]:
             first, last = (int(lines[at : lines.index(b",", at)]) for at in (0, lines.rfind(b"\n")))
             for epoch in range(first, last + 1):
                 counts[epoch] += lines.count(b"\n%d," % epoch)
+    counts[-1] -= 1  # The last row only marks the end, and is never sent.
     return counts

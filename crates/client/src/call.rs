@@ -25,7 +25,8 @@ pub(crate) enum Kind<'a> {
     Read,
     /// A read whose reply never ends, and so is handed over unread.
     Subscribe,
-    Close,
+    /// A close or a bookmark: a write with no body, which costs one commit.
+    Commit,
     Post(Batch),
     Put {
         batch: &'a Batch,
@@ -62,7 +63,7 @@ impl Call<'_> {
     }
 
     pub fn is_input(&self) -> bool {
-        matches!(self.kind, Kind::Put { .. } | Kind::Close)
+        matches!(self.kind, Kind::Put { .. } | Kind::Commit)
     }
 
     pub fn is_large_batch(&self) -> bool {
@@ -77,7 +78,7 @@ impl Call<'_> {
         };
         let request = match self.kind {
             Kind::Read | Kind::Subscribe => request(Method::GET),
-            Kind::Close => request(Method::POST),
+            Kind::Commit => request(Method::POST),
             Kind::Post(ref json) => with(Method::POST, json),
             Kind::Put { batch, producer, slot } => {
                 if self.is_large_batch() && (is_retry || slot.is_congested()) {

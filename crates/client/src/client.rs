@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 
 use crate::announcements::Announcements;
 use crate::batch::Batch;
+use crate::bookmark::{Bookmark, Page};
 use crate::call::{Call, Kind};
 use crate::doubts::Doubts;
 use crate::error::{Error, parse};
@@ -34,34 +35,9 @@ pub struct Status {
     pub announced_epoch: Option<u64>,
     /// How often epochs close by themselves, unless they close only on request.
     pub epoch_every_ms: Option<u64>,
-}
-
-/// What came of a vote to close an epoch.
-#[derive(Clone, Copy, Debug, Deserialize)]
-pub struct Closing {
-    /// Whether the epoch has closed.
-    pub closed: bool,
-    /// Whether every part has said that it has nothing more to send.
+    /// How many producers with lasting names have ever sent a batch. Sessions do not count.
     #[serde(default)]
-    pub all_idle: bool,
-    /// Whether that is so but for parts that have not been heard from since they were last idle.
-    #[serde(default)]
-    pub others_absent: bool,
-}
-
-/// What a producer says of an epoch for which it has sent nothing.
-#[derive(Clone, Copy, Debug)]
-pub enum Idle {
-    /// This producer has just started. What was said in an earlier run holds no longer.
-    Starting,
-    /// It may close if another producer asks.
-    Now,
-    /// Confirms that, and asks what has come of it.
-    Still,
-    /// This producer's input may have been cut off, so it stays open. No idle producer need wait.
-    Stopped,
-    /// This producer has left, so it may not close after all.
-    Left,
+    pub producer_names: u64,
 }
 
 impl Client {
@@ -142,33 +118,46 @@ impl Client {
     /// Fixes the contents of `epoch` for good.
     pub async fn close(&self, epoch: u64) -> Result<(), Error> {
         let path = format!("/v1/epochs/{epoch}/close");
-        fetch(&self.nodes, Call { path, kind: Kind::Close }).await.map(drop)
+        fetch(&self.nodes, Call { path, kind: Kind::Commit }).await.map(drop)
     }
 
     /// Says that producer `part` of `parts` has finished with `epoch`. It closes once all have.
     pub async fn close_part(&self, epoch: u64, part: u64, parts: u64) -> Result<(), Error> {
         let path = format!("/v1/epochs/{epoch}/close?part={part}/{parts}");
-        fetch(&self.nodes, Call { path, kind: Kind::Close }).await.map(drop)
+        fetch(&self.nodes, Call { path, kind: Kind::Commit }).await.map(drop)
     }
 
-    /// Says that producer `part` of `parts` has nothing more to send. To hold no other up, say so once
-    /// of each open epoch, and ask until that has closed or all are idle.
-    pub async fn idle_part(
-        &self,
-        epoch: u64,
-        part: u64,
-        parts: u64,
-        idle: Idle,
-    ) -> Result<Closing, Error> {
-        let idle = match idle {
-            Idle::Starting => "starting",
-            Idle::Now => "true",
-            Idle::Still => "still",
-            Idle::Stopped => "stopped",
-            Idle::Left => "left",
-        };
-        let path = format!("/v1/epochs/{epoch}/close?part={part}/{parts}&idle={idle}");
-        parse(&fetch(&self.nodes, Call { path, kind: Kind::Close }).await?)
+    /// The bookmark with this `name`. If there is none, its version is 0 and its value is empty.
+    pub async fn bookmark(&self, name: &str) -> Result<Bookmark, Error> {
+        let found = self.bookmarks(name).await?.into_iter().find(|it| it.name == name);
+        Ok(found.unwrap_or(Bookmark { name: name.to_owned(), version: 0, value: String::new() }))
+    }
+
+    /// The bookmarks whose names begin with `prefix`, in the order of their names.
+    pub async fn bookmarks(&self, prefix: &str) -> Result<Vec<Bookmark>, Error> {
+        let (mut found, mut after) = (Vec::new(), String::new());
+        loop {
+            let path = self.bookmarks_path(&[("prefix", prefix), ("after", &after)]);
+            let Page { bookmarks, next } = self.get_json(&path).await?;
+            found.extend(bookmarks);
+            let Some(next) = next else { return Ok(found) };
+            after = next;
+        }
+    }
+
+    /// Saves the [next](Bookmark::next) version of a bookmark. If someone else has saved that version
+    /// first, the error's code is `conflict`.
+    pub async fn set_bookmark(&self, bookmark: &Bookmark) -> Result<(), Error> {
+        let Bookmark { name, version, value } = bookmark;
+        let version = version.to_string();
+        let path = self.bookmarks_path(&[("name", name), ("version", &version), ("value", value)]);
+        fetch(&self.nodes, Call { path, kind: Kind::Commit }).await.map(drop)
+    }
+
+    fn bookmarks_path(&self, parameters: &[(&str, &str)]) -> String {
+        let mut url = self.nodes.any_url();
+        url.query_pairs_mut().extend_pairs(parameters);
+        format!("/v1/bookmarks?{}", url.query().unwrap_or(""))
     }
 
     /// Every announcement from epoch `from`, or else from the latest. Needs a Tokio runtime.

@@ -278,7 +278,7 @@ impl Failover<'_> {
         let (budget, quiet) = (&self.nodes.budget, self.nodes.quiet);
         let late_after = match self.call.kind {
             Kind::Put { .. } => budget.late_after(),
-            Kind::Close => budget.late_after().or(Some(quiet)),
+            Kind::Commit => budget.late_after().or(Some(quiet)),
             _ => None,
         };
         let Some(late_after) = late_after.filter(|&it| it <= 2 * quiet) else { return false };

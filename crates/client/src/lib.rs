@@ -18,6 +18,7 @@
 
 mod announcements;
 mod batch;
+mod bookmark;
 mod budget;
 mod call;
 mod client;
@@ -32,7 +33,8 @@ mod window;
 
 pub use announcements::{Announcement, Announcements};
 pub use batch::Batch;
-pub use client::{Client, Closing, Idle, Status};
+pub use bookmark::Bookmark;
+pub use client::{Client, Status};
 pub use error::{Error, Problem, SendError};
 pub use history::Position;
 pub use nodes::Options;

@@ -63,7 +63,7 @@ impl Producer {
             .append_pair("after", &format!("{}/{}/{batches}", self.input, self.name));
         let path =
             format!("/v1/epochs/{epoch}/close?part={part}/{parts}&{}", url.query().unwrap_or(""));
-        fetch(&self.nodes, Call { path, kind: Kind::Close }).await.map(drop)
+        fetch(&self.nodes, Call { path, kind: Kind::Commit }).await.map(drop)
     }
 
     /// Sends a batch until it is acknowledged, and returns the epoch that holds it.

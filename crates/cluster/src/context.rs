@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidewater_ledger::{GenerationRecord, Ledger, NodeId, Part, Room, State, Ticket};
+use tidewater_ledger::{GenerationRecord, Ledger, NodeId, Room, State, Ticket};
 use tidewater_progress::{Epoch, Generation};
 
 use crate::config::Config;
@@ -21,7 +21,9 @@ pub(crate) enum Waiter {
     /// A client's batch, with its size, the epoch that it names, and when it came.
     Submit { client: Ticket, bytes: usize, epoch: Option<Epoch>, at: Duration },
     /// A client's close.
-    Close(Ticket, Epoch, Option<Part>),
+    Close(Ticket, Epoch),
+    /// A client's bookmark.
+    Bookmark(Ticket),
     /// An operator's change of nodes.
     Resize(Ticket),
     /// An operator's change of build.

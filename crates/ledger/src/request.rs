@@ -230,6 +230,15 @@ pub enum Failure {
         /// The count that holds.
         of: u32,
     },
+    /// The version that was offered does not follow the bookmark's latest.
+    #[error("this bookmark is at version {latest}; read it again, and offer the next")]
+    BookmarkMoved {
+        /// 0 if there is no such bookmark.
+        latest: u64,
+    },
+    /// There is no room for another bookmark.
+    #[error("the cluster has as many bookmarks as it keeps; delete some that are no longer needed")]
+    TooManyBookmarks,
     /// The generation or checkpoint is not the current one.
     #[error("a newer generation or checkpoint has taken this one's place")]
     Superseded,

@@ -9,9 +9,9 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use serde_json::Value;
-use tidewater::client::{Client, Idle};
+use tidewater::client::{Batch, Client};
 use tidewater::local::{LocalCluster, Plan};
-use tidewater_workload::{Recipe, Shape, Workload, oracle};
+use tidewater_workload::{Part, Recipe, Shape, Workload, oracle};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 const TINY: &str = "--shape identity --scale 0.0001 --epochs 8 --seed 3";
@@ -45,6 +45,25 @@ impl Desk {
         let (reader, writer) = std::io::pipe().unwrap();
         drop(reader);
         self.command(words).stdout(writer).output().unwrap()
+    }
+
+    /// Runs a command that reads `input` from a pipe.
+    fn pipe(&self, words: &str, input: &str) -> Output {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        std::thread::scope(|scope| {
+            // The command may refuse before it has read everything.
+            scope.spawn(move || writer.write_all(input.as_bytes()));
+            self.command(words).stdin(reader).output().unwrap()
+        })
+    }
+
+    fn status(&self) -> Value {
+        succeeded(&self.run("status --to NODES --json")).remove(0)
+    }
+
+    /// The size of account 0's ring.
+    fn size_at(&self, epoch: u64) -> Value {
+        succeeded(&self.run(&format!("ring 0 --epoch {epoch} --to NODES --json")))[0]["size"].take()
     }
 
     fn write(&self, file: &str, contents: impl AsRef<[u8]>) {
@@ -109,10 +128,14 @@ fn generated_parts_replay_to_the_oracles_digests_and_a_second_replay_applies_not
     }
 }
 
-/// A file that links account 0 to one more in each of these epochs.
-fn star(part: u64, epochs: std::ops::Range<u64>) -> String {
-    let rows = epochs.map(|epoch| format!("{epoch},0,{},1\n", 1 + 2 * epoch + part));
+/// A file that links account 0 to one more in each of these epochs, and does not say that it is whole.
+fn cut_star(part: u64, epochs: impl IntoIterator<Item = u64>) -> String {
+    let rows = epochs.into_iter().map(|epoch| format!("{epoch},0,{},1\n", 1 + 2 * epoch + part));
     format!("epoch,from,to,delta\n{}", String::from_iter(rows))
+}
+
+fn star(part: u64, epochs: impl IntoIterator<Item = u64>) -> String {
+    cut_star(part, epochs) + "end\n"
 }
 
 #[test]
@@ -122,182 +145,206 @@ fn a_part_whose_rows_end_early_holds_no_other_up() {
         desk.write("0.csv", star(0, 0..3));
         desk.write("1.csv", star(1, 0..8));
         let replay = format!("replay PART.csv --to NODES --part PART/2 --json{pace}");
-        let printed = desk.run_both(&replay).map(|output| succeeded(&output).len());
-        assert_eq!(printed, [3, 8]);
-        assert_eq!(succeeded(&desk.run("ring 0 --epoch 7 --to NODES --json"))[0]["size"], 12);
-        assert_eq!(succeeded(&desk.run("status --to NODES --json"))[0]["open_epoch"], 8);
+        for _ in 0..2 {
+            assert_eq!(desk.run_both(&replay).map(|output| succeeded(&output).len()), [8, 8]);
+        }
+        assert_eq!(succeeded(&desk.run(&replay.replace("PART", "0"))).len(), 8, "run by itself");
+        assert_eq!((desk.size_at(7), &desk.status()["open_epoch"]), (12.into(), &8.into()));
     }
 }
 
-/// Replays part 1 of 2 from a pipe.
-fn pipe_in(desk: &Desk, rows: &str) -> Output {
-    let (reader, mut writer) = std::io::pipe().unwrap();
-    writer.write_all(rows.as_bytes()).unwrap();
-    drop(writer);
-    desk.command("replay - --to NODES --part 1/2 --json").stdin(reader).output().unwrap()
+const SECOND_PART: &str = "replay - --to NODES --part 1/2 --json";
+
+/// Does `beside` while part 0 of 2 replays eight epochs, and returns the size of the ring at the end.
+fn beside_a_first_part(beside: impl FnOnce(&Desk)) -> Value {
+    let desk = Desk::new();
+    desk.write("0.csv", star(0, 0..8));
+    let mut other = desk.command("replay 0.csv --to NODES --part 0/2");
+    let mut other = other.stdout(Stdio::null()).spawn().unwrap();
+    beside(&desk);
+    assert!(other.wait().unwrap().success());
+    desk.size_at(7)
 }
 
 #[test]
 fn no_epoch_closes_without_a_part_whose_pipe_was_cut_off() {
-    let desk = Desk::new();
-    desk.write("0.csv", star(0, 0..8));
-    let mut other = desk.command("replay 0.csv --to NODES --part 0/2");
-    let mut other = other.stdout(Stdio::null()).spawn().unwrap();
-    succeeded(&pipe_in(&desk, &star(1, 0..3)));
-    assert_eq!(succeeded(&pipe_in(&desk, &star(1, 0..8))).len(), 8);
-    assert!(other.wait().unwrap().success());
-    assert_eq!(succeeded(&desk.run("ring 0 --epoch 7 --to NODES --json"))[0]["size"], 17);
+    let size = beside_a_first_part(|desk| {
+        assert_fails(&desk.pipe(SECOND_PART, &cut_star(1, 0..3)), "epoch 2 stays open");
+        assert_eq!(succeeded(&desk.pipe(SECOND_PART, &star(1, 0..8))).len(), 8);
+    });
+    assert_eq!(size, 17);
 }
 
 #[test]
-fn a_part_whose_framed_pipe_ends_early_holds_no_other_up() {
-    end_a_pipe_early(&format!("begin\n{}end\n", star(1, 0..3)));
+fn a_part_whose_pipe_ends_early_holds_no_other_up() {
+    let words = format!("{SECOND_PART} --complete");
+    let size = beside_a_first_part(|desk| drop(succeeded(&desk.pipe(&words, &cut_star(1, 0..3)))));
+    assert_eq!(size, 12);
 }
 
-/// It is the same input as a pipe that is cut off, which must hold them up.
 #[test]
-#[should_panic(expected = "the other part waits")]
-fn known_bug_a_part_whose_plain_pipe_ends_early_holds_the_others_up() {
-    end_a_pipe_early(&star(1, 0..3));
-}
-
-fn end_a_pipe_early(rows: &str) {
-    let desk = Desk::new();
-    desk.write("0.csv", star(0, 0..8));
-    let mut other = desk.command("replay 0.csv --to NODES --part 0/2");
-    let mut other = other.stdout(Stdio::null()).spawn().unwrap();
-    let piped = pipe_in(&desk, rows);
-    other.kill().and_then(|()| other.wait()).unwrap();
-    succeeded(&piped);
-    let status = succeeded(&desk.run("status --to NODES --json"));
-    assert_eq!(status[0]["open_epoch"], 8, "the other part waits");
-}
-
-/// Replays a generated workload from a pipe that is cut off before the last row of epoch 4.
-fn cut_off_a_pipe(flags: &str) {
-    let desk = Desk::new();
-    let whole = String::from_utf8(run(&format!("generate {TINY}{flags}")).stdout).unwrap();
-    let cut = whole[..whole.find("\n5,").unwrap()].rfind('\n').unwrap() + 1;
-    let replay = |rows: &str| {
-        let mut replay = desk.command("replay - --to NODES --json");
-        replay.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-        let mut replay = replay.spawn().unwrap();
-        replay.stdin.take().unwrap().write_all(rows.as_bytes()).unwrap();
-        replay.wait_with_output().unwrap()
-    };
-    let broken = replay(&whole[..cut]);
-    let status = succeeded(&desk.run("status --to NODES --json"));
-    assert_eq!(status[0]["open_epoch"], 4, "an epoch has closed without all its rows");
-    assert_fails(&broken, "epoch 4 stays open");
+fn a_workload_that_is_cut_between_two_rows_leaves_their_epoch_open() {
     let workload = Workload::new(Recipe::new(Shape::Identity, 0.0001, 3)).unwrap();
-    assert_eq!(digests(&succeeded(&replay(&whole))), oracle::digests(&workload, 0..9).unwrap());
-}
-
-#[test]
-fn a_framed_pipe_that_is_cut_between_two_rows_leaves_their_epoch_open() {
-    cut_off_a_pipe(" --framed");
-}
-
-/// `journal/bugs/replay-hangs-when-one-part-ends-early.md` says why nothing can prevent this.
-#[test]
-#[should_panic(expected = "without all its rows")]
-fn known_bug_a_pipe_that_is_not_framed_is_taken_to_end_where_it_is_cut() {
-    cut_off_a_pipe("");
-}
-
-/// Runs two parts to their end, after epoch 2.
-fn after_a_first_run() -> Desk {
-    let desk = Desk::new();
-    desk.write("0.csv", star(0, 0..3));
-    desk.write("1.csv", star(1, 0..3));
-    desk.run_both("replay PART.csv --to NODES --part PART/2 --json")
-        .iter()
-        .for_each(|it| drop(succeeded(it)));
-    desk
+    for (framing, input) in [("", "-"), ("", "workload.csv"), (" --framed", "- --complete")] {
+        let desk = Desk::new();
+        let whole = String::from_utf8(run(&format!("generate {TINY}{framing}")).stdout).unwrap();
+        let cut = whole[..whole.find("\n5,").unwrap()].rfind('\n').unwrap() + 1;
+        let replay = |rows: &str| {
+            desk.write("workload.csv", rows);
+            desk.pipe(&format!("replay {input} --to NODES --json"), rows)
+        };
+        let broken = replay(&whole[..cut]);
+        assert_eq!(desk.status()["open_epoch"], 4, "an epoch has closed without all its rows");
+        assert_fails(&broken, "epoch 4 stays open");
+        assert_eq!(digests(&succeeded(&replay(&whole))), oracle::digests(&workload, 0..9).unwrap());
+    }
 }
 
 #[test]
 fn a_part_with_no_new_rows_that_comes_first_holds_up_no_second_run() {
-    let desk = after_a_first_run();
-    let client = Client::new(desk.cluster.addresses()).unwrap();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let mut first = desk.command("replay 1.csv --to NODES --part 1/2 --json");
-    let mut first = first.stdout(Stdio::piped()).spawn().unwrap();
-    let printed = BufReader::new(first.stdout.take().unwrap()).lines().take(3).count();
-    std::thread::sleep(Duration::from_secs(1));
-    runtime.block_on(client.close_part(3, 0, 2)).unwrap();
-    while runtime.block_on(client.status()).unwrap().open_epoch == 3 {
-        assert!(first.try_wait().unwrap().is_none(), "the other part waits");
-        std::thread::sleep(Duration::from_millis(20));
+    let desk = Desk::new();
+    desk.write("0.csv", star(0, 0..3));
+    desk.write("1.csv", star(1, 0..3));
+    for output in desk.run_both("replay PART.csv --to NODES --part PART/2 --json") {
+        succeeded(&output);
     }
-    runtime.block_on(client.idle_part(4, 0, 2, Idle::Now)).unwrap();
-    assert!(first.wait().unwrap().success() && printed == 3);
+    desk.write("0.csv", star(0, 0..6));
+    assert_fails(&desk.run("replay 0.csv --to NODES --part 0/2"), "give every part the same");
+
+    let mut first = desk.command("replay 1.csv --to NODES --part 1/2 --last-epoch 5");
+    let mut first = first.stdout(Stdio::piped()).spawn().unwrap();
+    assert_eq!(BufReader::new(first.stdout.take().unwrap()).lines().take(3).count(), 3);
+    succeeded(&desk.run("replay 0.csv --to NODES --part 0/2 --last-epoch 5 --json"));
+    assert!(first.wait().unwrap().success());
+    assert_eq!((desk.size_at(5), &desk.status()["open_epoch"]), (10.into(), &6.into()));
 }
 
 #[test]
-#[should_panic(expected = "the other part waits")]
-fn known_bug_a_part_with_no_new_rows_that_comes_long_before_the_others_holds_them_up() {
-    let desk = after_a_first_run();
-    succeeded(&desk.run("replay 1.csv --to NODES --part 1/2 --json"));
-    let client = Client::new(desk.cluster.addresses()).unwrap();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    runtime.block_on(client.close_part(3, 0, 2)).unwrap();
-    assert_eq!(runtime.block_on(client.status()).unwrap().open_epoch, 4, "the other part waits");
-}
-
-#[test]
-fn no_epoch_closes_by_the_idle_vote_of_a_run_that_was_killed() {
+fn no_epoch_closes_without_a_part_that_had_ended_and_was_killed() {
     let desk = Desk::new();
-    let client = Client::new(desk.cluster.addresses()).unwrap();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    runtime.block_on(client.idle_part(0, 1, 2, Idle::Now)).unwrap();
-    desk.write("0.csv", star(0, 0..1));
+    desk.write("0.csv", star(0, 0..3));
     desk.write("1.csv", star(1, 0..1));
-    let mut first = desk.command("replay 0.csv --to NODES --part 0/2");
-    let mut first = first.stdout(Stdio::null()).spawn().unwrap();
-    std::thread::sleep(Duration::from_secs(1));
-    let second = desk.run("replay 1.csv --to NODES --part 1/2 --json");
-    first.kill().and_then(|()| first.wait()).unwrap();
-    succeeded(&second);
-    assert_eq!(succeeded(&desk.run("ring 0 --epoch 0 --to NODES --json"))[0]["size"], 3);
-}
-
-#[test]
-fn a_part_that_misses_the_end_of_its_run_does_not_stand_by_for_the_next() {
-    let desk = Desk::new();
+    let spawn = |words| desk.command(words).stdout(Stdio::null()).spawn().unwrap();
+    let mut short = spawn("replay 1.csv --to NODES --part 1/2");
+    let cut_off = desk.pipe("replay - --to NODES --part 0/2", &cut_star(0, 0..2));
+    assert_fails(&cut_off, "epoch 1 stays open");
     let client = Client::new(desk.cluster.addresses()).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let idle = |part, idle| runtime.block_on(client.idle_part(0, part, 2, idle)).unwrap();
-    assert!(!idle(1, Idle::Now).all_idle && !idle(1, Idle::Still).all_idle);
-    assert!(idle(0, Idle::Now).all_idle);
-    runtime.block_on(client.close_part(0, 0, 2)).unwrap();
-    let late = idle(1, Idle::Still);
-    assert!(late.all_idle && !late.closed);
+    let await_bookmark = |name, text| {
+        while !runtime.block_on(client.bookmark(name)).unwrap().value.contains(text) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    };
+    await_bookmark("workload-part-1", "\"has_ended\":true");
+    short.kill().and_then(|()| short.wait()).unwrap();
+
+    let mut long = spawn("replay 0.csv --to NODES --part 0/2");
+    await_bookmark("workload-part-0", "\"epochs\":2");
+    succeeded(&desk.pipe(&format!("{SECOND_PART} --last-epoch 2"), &star(1, 0..3)));
+    assert!(long.wait().unwrap().success());
+    assert_eq!(desk.size_at(1), 5);
 }
 
 #[test]
-fn a_replay_carries_on_after_its_first_ids_are_forgotten_but_vouches_for_nothing_that_old() {
+fn a_replay_carries_on_after_its_first_ids_are_forgotten_but_not_with_another_file() {
     let desk = Desk::new();
-    desk.write("first.csv", star(0, 0..340));
-    desk.write("whole.csv", star(0, 0..342));
-    succeeded(&desk.run("replay first.csv --to NODES --json"));
-    // Were the old epochs paced again, this would take over five minutes.
-    let again = desk.run("replay whole.csv --to NODES --epoch-every 1s --json");
-    assert_eq!(succeeded(&again).last().unwrap()["epoch"], 341);
-    assert!(String::from_utf8_lossy(&again.stderr).contains("closed too long ago"));
-    assert_eq!(succeeded(&desk.run("ring 0 --epoch 341 --to NODES --json"))[0]["size"], 343);
+    let replay = |pace: &str, file: String| {
+        desk.write("workload.csv", file);
+        desk.run(&format!("replay workload.csv --to NODES --epoch-every {pace} --json"))
+    };
+    succeeded(&replay("1ms", star(0, 0..340)));
+    let corrected = replay("1ms", star(0, 0..342).replacen("0,0,1,1", "0,0,9999,1", 1));
+    assert_fails(&corrected, "not the workload");
+    assert_eq!((lines(&corrected).len(), &desk.status()["open_epoch"]), (0, &340.into()));
 
-    desk.write("short.csv", star(1, 0..3));
-    assert_fails(&desk.run("replay short.csv --to NODES"), "nothing was applied");
-    desk.write("other.csv", star(1, 0..350));
-    assert_fails(&desk.run("replay other.csv --to NODES"), "HTTP 409");
+    // Were the old epochs paced again, this would take over five minutes.
+    assert_eq!(succeeded(&replay("1s", star(0, 0..342))).last().unwrap()["epoch"], 341);
+    assert_eq!(desk.size_at(341), 343);
+    for other in [star(1, 0..3), star(0, 0..3), star(1, 0..350)] {
+        assert_fails(&replay("1ms", other), "not the workload");
+    }
+}
+
+/// Epoch 0 makes 200,000 links, which take several batches, and epoch 1 takes them away.
+fn made_and_removed() -> String {
+    let links = |(epoch, delta)| {
+        (0..200_000).map(move |it| format!("{epoch},{},{},{delta}\n", 2 * it, 2 * it + 1))
+    };
+    let rows = [(0, 1), (1, -1)].into_iter().flat_map(links);
+    format!("epoch,from,to,delta\n{}end\n", String::from_iter(rows))
+}
+
+#[test]
+fn a_replay_that_broke_off_goes_on_only_with_the_same_flags_and_rows() {
+    let (desk, whole) = (Desk::new(), made_and_removed());
+    let cut = &whole[..whole.find("0,390000,").unwrap()];
+    assert_fails(&desk.pipe("replay - --to NODES", cut), "epoch 0 stays open");
+    for flags in ["--producers 2", "--part 0/2", "--part 1/2", "--epoch-every 10ms"] {
+        let other = desk.pipe(&format!("replay - --to NODES {flags}"), &whole);
+        assert_fails(&other, "was begun with `--part I/1 --producers 1`");
+    }
+    let first_batch = format!("{}end\n", &whole[..whole.find("0,128000,").unwrap()]);
+    for other in [first_batch, whole.replacen("0,300000,", "0,7,", 1)] {
+        assert_fails(&desk.pipe("replay - --to NODES", &other), "not the workload");
+    }
+    let lines = succeeded(&desk.pipe("replay - --to NODES --json", &whole));
+    assert_eq!((&lines[0]["changes"], digests(&lines)[1]), (&200_000.into(), 0));
+}
+
+#[test]
+fn a_replay_that_is_killed_again_and_again_applies_each_row_once() {
+    let desk = Desk::new();
+    desk.write("workload.csv", run(&format!("generate {TINY}")).stdout);
+    let replay = "replay workload.csv --to NODES --producers 3 --epoch-every 40ms --json";
+    for epoch in [0, 2, 4, 6] {
+        let mut victim = desk.command(replay).stdout(Stdio::piped()).spawn().unwrap();
+        BufReader::new(victim.stdout.take().unwrap()).lines().nth(epoch).unwrap().unwrap();
+        std::thread::sleep(Duration::from_millis(5 * epoch as u64));
+        victim.kill().and_then(|()| victim.wait()).unwrap();
+    }
+    let workload = Workload::new(Recipe::new(Shape::Identity, 0.0001, 3)).unwrap();
+    let lines = succeeded(&desk.run(replay));
+    assert_eq!(digests(&lines), oracle::digests(&workload, 0..9).unwrap());
+    for (epoch, line) in (0..).zip(lines) {
+        assert_eq!(line["changes"], workload.changes(epoch, Part::WHOLE).len());
+    }
+}
+
+#[test]
+fn a_replay_that_an_earlier_release_began_is_refused_until_the_user_vouches_for_it() {
+    let desk = Desk::new();
+    let producer = Client::new(desk.cluster.addresses()).unwrap().producer("links", "load-0-of-1");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(producer.send(0, Some(0), &Batch::csv("from,to,delta\n0,1,1"))).unwrap();
+    desk.write("workload.csv", star(0, 0..3));
+    assert_fails(&desk.run("replay workload.csv --to NODES --producers 2"), "rows twice");
+    let lines = succeeded(&desk.run("replay workload.csv --to NODES --beside-other-input --json"));
+    assert_eq!((&lines[0]["changes"], desk.size_at(2)), (&1.into(), 4.into()));
+}
+
+#[test]
+fn replay_sends_nothing_of_a_workload_that_it_will_refuse() {
+    let desk = Desk::new();
+    let sorted_as_text = star(0, [0, 1, 10, 11].into_iter().chain(2..10));
+    for (file, saying) in [
+        (sorted_as_text, "line 6: epoch 2 follows epoch 11"),
+        (star(0, [0, 1, 1_767_225_600]), "is not a time"),
+        (cut_star(0, 0..3) + "2,4,5,7\n", "line 5"),
+    ] {
+        desk.write("bad.csv", &file);
+        assert_fails(&desk.run("replay bad.csv --to NODES"), saying);
+        assert_fails(&desk.pipe("replay - --to NODES", &file), saying);
+        let status = desk.status();
+        assert_eq!([&status["open_epoch"], &status["retained_batch_bytes"]], [0, 0]);
+    }
+    assert_eq!(succeeded(&desk.pipe("replay - --to NODES --json", &star(0, 0..12))).len(), 12);
 }
 
 #[test]
 fn replay_reports_empty_epochs_and_ring_finds_the_members() {
     let desk = Desk::new();
     desk.write("few.csv", "epoch,from,to,delta\r\n2,1,2,+1\r\n2,3,2,1\r\n\r\n2,7,9,1\r\n4,7,7,-1");
-    let announced = digests(&succeeded(&desk.run("replay few.csv --to NODES --json")));
+    let announced = digests(&succeeded(&desk.run("replay few.csv --complete --to NODES --json")));
     let known = 0x8817_682a_ba75_2ef7;
     assert_eq!(announced, [0, 0, known, known, known]);
 
@@ -307,13 +354,20 @@ fn replay_reports_empty_epochs_and_ring_finds_the_members() {
 }
 
 #[test]
-fn replay_stops_at_a_bad_row_and_leaves_its_epoch_open() {
+fn replay_stops_at_a_bad_row_that_comes_late_in_a_pipe_and_leaves_its_epoch_open() {
     let desk = Desk::new();
-    desk.write("bad.csv", "epoch,from,to,delta\n0,1,2,1\n1,2,3,1\n2,3,4,1\n2,4,5,7\n");
-    let output = desk.run("replay bad.csv --to NODES --epoch-every 20ms --json");
-    assert_fails(&output, "line 5: `delta` must be 1 or -1");
-    assert_eq!(lines(&output).len(), 2);
-    assert_eq!(succeeded(&desk.run("status --to NODES --json"))[0]["open_epoch"], 2);
+    let mut replay = desk.command("replay - --to NODES --epoch-every 20ms --json");
+    replay.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut replay = replay.spawn().unwrap();
+    let mut input = replay.stdin.take().unwrap();
+    let mut printed = BufReader::new(replay.stdout.take().unwrap()).lines();
+    input.write_all(b"epoch,from,to,delta\n0,1,2,1\n1,2,3,1\n").unwrap();
+    printed.next().unwrap().unwrap();
+    input.write_all(b"2,3,4,1\n2,4,5,7\nend\n").unwrap();
+    drop(input);
+    assert_eq!(printed.count(), 1);
+    assert_fails(&replay.wait_with_output().unwrap(), "line 5: `delta` must be 1 or -1");
+    assert_eq!(desk.status()["open_epoch"], 2);
 }
 
 /// Returns an address that leads to `node`. Each piece of a request waits there until `inspect` has seen it.
@@ -400,6 +454,8 @@ fn check_verifies_what_bench_left_unchecked_and_catches_a_wrong_or_missing_epoch
 
     desk.write("short.jsonl", text(&record[..4]));
     assert_fails(&desk.run("check short.jsonl"), "stopped early");
+    assert_fails(&desk.run("check short.jsonl 1.jsonl"), "stopped early");
+    assert_fails(&desk.run("check 0.jsonl 0.jsonl"), "the same part");
     assert_fails(&desk.run("bench --to NODES"), "needs a new one");
 }
 
@@ -407,7 +463,7 @@ fn check_verifies_what_bench_left_unchecked_and_catches_a_wrong_or_missing_epoch
 fn a_command_whose_reader_has_left_succeeds_only_once_its_work_is_done() {
     let desk = Desk::new();
     desk.write("few.csv", "epoch,from,to,delta\n0,1,2,1\n3,2,3,1\n");
-    succeeded(&desk.run_unread("replay few.csv --to NODES"));
+    succeeded(&desk.run_unread("replay few.csv --complete --to NODES"));
     assert_eq!(succeeded(&desk.run("ring 3 --epoch 3 --to NODES --json"))[0]["size"], 3);
     for only_prints in
         ["watch --to NODES --count 1", "status --to NODES", &format!("generate {TINY}")]

@@ -400,11 +400,7 @@ impl Control {
         match inspection {
             Inspection::Readings(reply) => drop(reply.send(self.readings())),
             Inspection::Engine(reply) => drop(reply.send(self.runner.engine())),
-            Inspection::Batch((input, producer, sequence), reply) => {
-                // Another build may encode the same rows differently.
-                let state = self.node.serving().ok().map(|()| self.node.ledger().state());
-                _ = reply.send(state.and_then(|it| it.used_id(&input, &producer, sequence)));
-            }
+            Inspection::Read(read) => read(&self.node),
         }
     }
 

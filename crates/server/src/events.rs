@@ -59,8 +59,7 @@ pub(crate) enum Event {
 pub(crate) enum Inspection {
     Readings(oneshot::Sender<Readings>),
     Engine(oneshot::Sender<Option<Arc<Engine>>>),
-    /// By input, producer and sequence.
-    Batch((String, String, u64), oneshot::Sender<Option<UsedId>>),
+    Read(Box<dyn FnOnce(&Node) + Send>),
 }
 
 /// The way to the control thread. Once that has stopped, events are dropped.
@@ -126,10 +125,24 @@ impl Events {
         producer: &str,
         sequence: u64,
     ) -> Option<UsedId> {
-        let (reply, used) = oneshot::channel();
-        let id = (input.to_owned(), producer.to_owned(), sequence);
-        self.send(Event::Inspect(Inspection::Batch(id, reply)));
-        used.await.ok()?
+        let (input, producer) = (input.to_owned(), producer.to_owned());
+        self.read(move |node| {
+            // Another build may encode the same rows differently.
+            node.serving().ok()?;
+            node.ledger().state().used_id(&input, &producer, sequence)
+        })
+        .await?
+    }
+
+    /// Has the control thread `read` the node, which must be quick. `None` if it stops first.
+    pub(crate) async fn read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Node) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (reply, answer) = oneshot::channel();
+        let inspection = Inspection::Read(Box::new(|node| drop(reply.send(read(node)))));
+        self.send(Event::Inspect(inspection));
+        answer.await.ok()
     }
 
     /// The engine that the node is running, if any.

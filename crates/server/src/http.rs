@@ -3,6 +3,7 @@
 mod announcements;
 mod api;
 mod batches;
+mod bookmarks;
 mod builds;
 mod connections;
 mod console;
@@ -48,6 +49,7 @@ fn router(api: &Arc<Api>) -> Router {
     let (router, description) = OpenApiRouter::new()
         .routes(routes!(batches::put))
         .routes(routes!(batches::ask))
+        .routes(routes!(bookmarks::list, bookmarks::set))
         .routes(routes!(epochs::close))
         .routes(routes!(epochs::changes))
         .routes(routes!(announcements::subscribe))

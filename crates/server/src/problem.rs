@@ -196,6 +196,7 @@ impl From<Failure> for Problem {
             Failure::Ledger(Ledger::NoRoom | Ledger::NoRoomAhead { .. }) => Code::Overloaded,
             Failure::TooManyLookUps(_) => Code::Overloaded,
             Failure::TooLarge { .. } | Failure::EpochFull(_) => Code::TooLarge,
+            Failure::Ledger(Ledger::TooManyBookmarks) => Code::TooLarge,
             Failure::Ledger(Ledger::EpochClosed { .. }) => Code::EpochClosed,
             Failure::Ledger(Ledger::TooManyProducers { .. }) => Code::Overloaded,
             Failure::Ledger(Ledger::EpochNotOpen { .. } | Ledger::SessionAhead { .. }) => {
@@ -203,7 +204,10 @@ impl From<Failure> for Problem {
             }
             Failure::Ledger(Ledger::DifferentContents) => Code::BatchConflict,
             Failure::Ledger(
-                Ledger::PartsDisagree { .. } | Ledger::Resize(_) | Ledger::Build(_),
+                Ledger::PartsDisagree { .. }
+                | Ledger::BookmarkMoved { .. }
+                | Ledger::Resize(_)
+                | Ledger::Build(_),
             ) => Code::Conflict,
             Failure::Ledger(Ledger::Forgotten) | Failure::JobChanged(_) => Code::Gone,
             Failure::ReadingBack { .. } => Code::ReadingBack,

@@ -30,13 +30,9 @@ pub enum Reply {
     Acknowledged(Epoch),
     /// Whether the epoch is now closed. If not, the vote was recorded and others are awaited.
     Closed(bool),
-    /// The vote was recorded, and every part's is idle, so the epoch stays open.
-    AllIdle,
-    /// The same, except that some parts have not been heard from since an earlier run.
-    OthersAbsent,
     /// The change of nodes has begun, or was made already. This entry is no earlier than that.
     Resizing(ledger::KnownCommit),
-    /// The ledger has the operator's word about builds.
+    /// The ledger has the operator's word about builds, or the client's bookmark.
     Recorded,
     /// This node knows of all that any client had been told when it was asked. This is the first
     /// epoch that is not announced.

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use tidewater_progress::{Epoch, Generation, WorkerId};
 
 use super::batch_ids::BatchId;
+use super::bookmarks::Bookmark;
 use super::members::Resize;
 use super::votes::Part;
 use crate::code::Coding;
@@ -135,6 +136,7 @@ pub(crate) enum Action {
     } = 19,
     /// Gives up a job change's kept checkpoint, since all that it would trim has just been read.
     GiveUpKept(Cut) = 20,
+    SetBookmark(Bookmark) = 21,
 }
 
 impl Action {
@@ -163,6 +165,7 @@ impl Action {
             | Self::CutLate(_)
             | Self::Shorten { .. }
             | Self::GiveUpKept(_) => 15,
+            Self::SetBookmark(_) => 16,
         }
     }
 }

@@ -8,6 +8,7 @@
 
 mod announcements;
 mod batch_ids;
+mod bookmarks;
 mod builds;
 mod catalog;
 mod changes;
@@ -33,6 +34,7 @@ use tidewater_progress::{Epoch, Generation};
 pub use self::announcements::{Announcement, Announcements};
 pub(crate) use self::batch_ids::BatchId;
 pub use self::batch_ids::{AppliedBatch, UsedId};
+pub use self::bookmarks::{Bookmark, Bookmarks};
 pub use self::builds::Builds;
 use self::catalog::Catalog;
 pub use self::changes::{Batch, GenerationRecord, StateEvent};
@@ -86,6 +88,7 @@ pub struct State {
     catalog: Catalog,
     read_back: ReadBack,
     lifetimes: Lifetimes,
+    bookmarks: Bookmarks,
 }
 
 /// Reads a snapshot of any format since the oldest. A part that a later format adds or changes is read as
@@ -109,6 +112,7 @@ impl BorshDeserialize for State {
             catalog: read(from)?,
             read_back: read(from)?,
             lifetimes: read(from)?,
+            bookmarks: if format >= 16 { read(from)? } else { Bookmarks::default() },
         })
     }
 }
@@ -159,6 +163,11 @@ impl State {
     /// Whether the open epoch has an idle vote from this part. Only the end of its run clears one.
     pub fn is_part_idle(&self, part: Part) -> bool {
         self.epochs.is_part_idle(part)
+    }
+
+    /// What producers have recorded of their progress.
+    pub fn bookmarks(&self) -> &Bookmarks {
+        &self.bookmarks
     }
 
     /// What has been announced, as far back as is retained.
@@ -458,6 +467,7 @@ impl State {
             catalog: Catalog::default(),
             read_back: ReadBack::default(),
             lifetimes: Lifetimes::default(),
+            bookmarks: Bookmarks::default(),
         }
     }
 
@@ -544,6 +554,7 @@ impl State {
                 return Outcome::Each(results);
             }
             Action::Close { epoch, part } => self.close(epoch, part, changes),
+            Action::SetBookmark(bookmark) => self.bookmarks.set(bookmark),
             Action::StartGeneration(new) => self.start_generation(new, changes).map(drop),
             Action::Record(generation, list) => self.record(generation, list),
             Action::PlanCheckpoint(generation) => {

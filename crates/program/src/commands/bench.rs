@@ -7,7 +7,7 @@ use tidewater::local::{LocalCluster, Plan};
 use tidewater_workload::{Part, Workload};
 
 use super::check;
-use super::load::{Feeder, Pace, ProducerFlags, Source};
+use super::feed::{Feeder, Pace, ProducerFlags, Source};
 use super::recipe::RecipeFlags;
 use super::record::{self, EpochLine, Heading, Summary};
 use super::runtime::block_on;

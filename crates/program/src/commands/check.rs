@@ -1,5 +1,6 @@
 //! `tidewater check`: compares recorded digests with the oracle's, on any machine, at any time.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -29,6 +30,9 @@ impl Check {
     pub fn run(self) -> Result<()> {
         let read = |file: &PathBuf| Record::read(file).with_context(|| file.display().to_string());
         let mut records = self.files.iter().map(read).collect::<Result<Vec<_>>>()?;
+        let parts = BTreeSet::from_iter(records.iter().map(|it| it.heading.part));
+        ensure!(parts.len() == records.len(), "two of these records are of the same part");
+        let recorded = records.iter().map(|it| it.lines.len() as u64).min().unwrap_or(0);
         let mut run = records.swap_remove(0);
         if self.files.len() as u64 != run.heading.parts {
             let (given, parts) = (self.files.len(), run.heading.parts);
@@ -42,8 +46,11 @@ impl Check {
             run.lines.iter().try_for_each(|line| record::print(line, true))?;
         }
         conclude(&Workload::new(run.heading.recipe)?, &run.lines, self.json)?;
-        let (recorded, last) = (run.lines.len() as u64, run.heading.last_epoch);
-        ensure!(recorded > last, "the run stopped early: epochs {recorded} to {last} are missing");
+        let last = run.heading.last_epoch;
+        ensure!(
+            recorded > last,
+            "a producer stopped early: its record lacks epochs {recorded} to {last}"
+        );
         Ok(())
     }
 }
@@ -85,8 +92,8 @@ impl Record {
     /// Keeps the worse latency for each epoch, so that skew between producers never flatters a run.
     fn merge(&mut self, other: Self) -> Result<()> {
         ensure!(
-            self.heading.recipe == other.heading.recipe,
-            "these records are of different workloads"
+            self.heading == Heading { part: self.heading.part, ..other.heading },
+            "these records are of different runs"
         );
         for theirs in other.lines {
             let Some(ours) = self.lines.get_mut(theirs.epoch as usize) else {

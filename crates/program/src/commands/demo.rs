@@ -12,7 +12,7 @@ use tidewater::client::Client;
 use tidewater::local::{LocalCluster, Plan};
 use tidewater_workload::{Change, Part, Recipe, Shape, Workload, oracle};
 
-use super::load::{Feeder, Pace, Source, Timing};
+use super::feed::{Feeder, Pace, Source, Timing};
 use super::record::{self, EpochLine};
 use super::ring;
 use super::runtime::block_on;

@@ -6,7 +6,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use tidewater_workload::Part;
 
-use super::load::file;
+use super::feed::file;
 use super::progress_bar::progress_bar;
 use super::recipe::RecipeFlags;
 
@@ -18,7 +18,7 @@ pub struct Generate {
     /// Write only share I of K, counted from 0. The K files together hold the whole workload.
     #[arg(long, value_name = "I/K", default_value_t = Part::WHOLE)]
     part: Part,
-    /// Add a first line `begin` and a last line `end`, by which `replay` can tell if it is cut off.
+    /// Add a first line `begin` and a last line `end`, which still mark the end if the rows are filtered.
     #[arg(long)]
     framed: bool,
     #[command(flatten)]
@@ -44,6 +44,7 @@ impl Generate {
             }
             progress.finish_and_clear();
         }
+        output.write_all(&file::format(self.recipe.epochs, &[file::END_ROW]))?;
         if self.framed {
             writeln!(output, "{}", file::END)?;
         }

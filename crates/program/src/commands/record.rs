@@ -9,10 +9,10 @@ use indicatif::HumanCount;
 use serde::{Deserialize, Serialize};
 use tidewater_workload::{Recipe, Upheaval};
 
-use super::load::Timing;
+use super::feed::Timing;
 
 /// The first line of a benchmark's record: all that `check` needs to know what was sent.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub struct Heading {
     pub recipe: Recipe,
     pub last_epoch: u64,

@@ -115,7 +115,7 @@ fn a_small_node_is_sent_no_batch_that_could_never_fit() {
     site.wait_until_ready(0);
     let file = format!("epoch,from,to,delta\n{}", "0,1,2,1\n".repeat(250_000));
     std::fs::write(site.path("load.csv"), file).unwrap();
-    let mut replay = site.spawn("replay load.csv --to 127.0.0.1:PORT");
+    let mut replay = site.spawn("replay load.csv --complete --to 127.0.0.1:PORT");
     wait_until("the node has judged a batch", || {
         !replay.is_alive() || get(&site, "/v1/status").contains("memory is short")
     });

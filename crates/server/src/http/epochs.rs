@@ -37,11 +37,6 @@ pub(super) struct Vote {
     /// `INPUT/PRODUCER/N`: the request counts only once the epoch holds `N` of that producer's
     /// batches. So it may be sent along with the last of them, not after its acknowledgement.
     after: Option<String>,
-    /// `true`: this part has nothing more to send. The epoch closes if another part asks, but not if
-    /// all are idle. `still` asks what has come of that. `stopped`: its input may have been cut off,
-    /// so it counts as idle, but the epoch stays open. `starting`: it has just started, and may have
-    /// more. `left` takes `true` back.
-    idle: Option<String>,
 }
 
 /// The close, or the vote for it, is saved.
@@ -50,14 +45,6 @@ pub(super) struct Closing {
     epoch: u64,
     /// False while other votes, or the batches named by `after`, are missing.
     closed: bool,
-    /// Present if every part is idle, so that none is waiting for another.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    #[schema(required = false)]
-    all_idle: bool,
-    /// Present if that is so but for parts that have not been heard from since they were last idle.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    #[schema(required = false)]
-    others_absent: bool,
 }
 
 /// Close an epoch
@@ -74,32 +61,16 @@ pub(super) struct Closing {
 pub(super) async fn close(
     State(api): State<Arc<Api>>,
     Path(epoch): Path<u64>,
-    Query(Vote { part, after, idle }): Query<Vote>,
+    Query(Vote { part, after }): Query<Vote>,
 ) -> Result<Json<Closing>, Problem> {
     let part = part.as_deref().map(parse_part).transpose()?;
-    let idle = idle.as_deref().filter(|&it| it != "false");
-    let vote = match (after.as_deref().map(parse_after).transpose()?, idle) {
-        (None, None) => None,
-        (None, Some("true")) => Some(ledger::Vote::Idle),
-        (None, Some("still")) => Some(ledger::Vote::StillIdle),
-        (None, Some("stopped")) => Some(ledger::Vote::Stopped),
-        (None, Some("starting")) => Some(ledger::Vote::Starting),
-        (None, Some("left")) => Some(ledger::Vote::Left),
-        (None, Some(_)) => {
-            return Err(Problem::bad_request("`idle` is starting, true, still, stopped or left"));
-        }
-        (Some(after), None) => Some(ledger::Vote::After(after)),
-        (Some(_), Some(_)) => return Err(Problem::bad_request("give `after` or `idle`, not both")),
-    };
+    let vote = after.as_deref().map(parse_after).transpose()?.map(ledger::Vote::After);
     let part = match vote {
         None => part,
         Some(vote) => Some(Part { vote, ..part.unwrap_or(Part { index: 0, of: 1, vote }) }),
     };
-    let open = Closing { epoch, closed: false, all_idle: false, others_absent: false };
     match api.gateway.request(move |node, now| node.close(Epoch(epoch), part, now)).await? {
-        Reply::Closed(closed) => Ok(Json(Closing { closed, ..open })),
-        Reply::AllIdle => Ok(Json(Closing { all_idle: true, ..open })),
-        Reply::OthersAbsent => Ok(Json(Closing { others_absent: true, ..open })),
+        Reply::Closed(closed) => Ok(Json(Closing { epoch, closed })),
         other => unreachable!("a close was answered with {other:?}"),
     }
 }

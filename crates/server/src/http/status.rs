@@ -71,6 +71,8 @@ pub(super) struct Status {
     backlog_bytes: u64,
     /// Input that no checkpoint covers yet.
     retained_batch_bytes: u64,
+    /// How many producers with lasting names have ever sent a batch. Sessions do not count.
+    producer_names: u64,
     memory: Memory,
 }
 
@@ -150,10 +152,11 @@ struct Checkpoint {
 )]
 pub(super) async fn status(State(api): State<Arc<Api>>) -> Result<Json<Status>, Problem> {
     let refreshed = api.gateway.refresh().await;
-    let Readings { status, next_node_id, .. } =
+    let Readings { status, next_node_id, ledger, .. } =
         api.gateway.events.readings().await.ok_or_else(Problem::stopping)?;
     let Some(doubt) = status.not_serving else {
-        return refreshed.map(|()| Json(describe(&api, status, next_node_id)));
+        return refreshed
+            .map(|()| Json(describe(&api, status, next_node_id, ledger.producer_names)));
     };
     if let Some(why) = unreadable(&status) {
         return Err(Problem::unavailable(format!("{why} (also, {doubt})")));
@@ -179,7 +182,7 @@ fn warning(status: &cluster::Status) -> Option<String> {
     (!warnings.is_empty()).then(|| warnings.join(". Also, "))
 }
 
-fn describe(api: &Api, status: cluster::Status, next_node_id: u32) -> Status {
+fn describe(api: &Api, status: cluster::Status, next_node_id: u32, producer_names: u64) -> Status {
     let warning = warning(&status);
     let refusing_input = unreadable(&status).or(status.backpressure.map(|why| why.to_string()));
     let ids = |nodes: Vec<NodeId>| nodes.into_iter().map(|node| node.0).collect();
@@ -231,6 +234,7 @@ fn describe(api: &Api, status: cluster::Status, next_node_id: u32) -> Status {
         generations: status.generations.into_iter().map(generation).collect(),
         nodes: status.nodes.into_iter().map(node).collect(),
         next_node_id,
+        producer_names,
         resizing: status.resizing,
         holding_back: status.holding_back.map(blocker),
         not_ready: status.unready.map(|why| why.to_string()),

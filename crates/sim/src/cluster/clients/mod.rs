@@ -352,9 +352,7 @@ impl Clients {
             Ok(Reply::Acknowledged(_)) if is_closer => ("batches sent with a vote", millis(1)),
             Ok(Reply::Acknowledged(_)) => ("acknowledgements", self.random.up_to(load.rest)),
             Ok(Reply::Closed(true)) => ("closes", load.epoch_every),
-            Ok(Reply::Closed(false) | Reply::AllIdle | Reply::OthersAbsent) => {
-                ("votes to close", millis(100))
-            }
+            Ok(Reply::Closed(false)) => ("votes to close", millis(100)),
             Ok(Reply::Resizing(_)) => ("resizes begun or repeated", seconds(1)),
             Ok(Reply::Recorded) => ("handovers asked for or called off", seconds(1)),
             Ok(Reply::Refreshed(_)) => ("latest epochs told", self.random.up_to(millis(300))),

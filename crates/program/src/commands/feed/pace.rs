@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::commands::batch::BATCH_ROWS;
+
 /// The size of an epoch's last batch, as a share of the size of the others.
 const LAST_BATCH: f64 = 0.3;
 
@@ -17,15 +19,41 @@ pub struct Pace {
     pub settle: Duration,
 }
 
+/// One of an epoch's batches.
+pub(super) struct Cut {
+    /// How long after the epoch's start it is sent.
+    pub after: Duration,
+    /// Its place among those that are sent then.
+    pub lane: usize,
+    pub rows: Range<usize>,
+}
+
 impl Pace {
+    /// Every row is due as the epoch starts.
+    pub(super) const AT_ONCE: Self =
+        Self { period: Duration::ZERO, batches: 0, settle: Duration::ZERO };
+
     /// Ten batches in each `period`, starting at once.
     pub fn every(period: Duration) -> Self {
         Self { period, batches: 10, settle: Duration::ZERO }
     }
 
+    /// The batches in which so many `producers` send an epoch of so many `rows`.
+    pub(super) fn cuts(self, rows: usize, producers: usize) -> impl Iterator<Item = Cut> {
+        let (pace, shares) = self.shared_by(producers);
+        pace.schedule(rows).flat_map(move |(after, Range { start, end })| {
+            let edge = move |share| start + (end - start) * share / shares;
+            let batches = (0..shares).flat_map(move |share| {
+                let end = edge(share + 1);
+                (edge(share)..end).step_by(BATCH_ROWS).map(move |at| at..end.min(at + BATCH_ROWS))
+            });
+            batches.enumerate().map(move |(lane, rows)| Cut { after, lane, rows })
+        })
+    }
+
     /// The pace that gives each of so many `producers` a batch in every period, and how many of them
     /// send at each of its instants. They take turns, unless all rows wait for the due instant.
-    pub(super) fn shared_by(self, producers: usize) -> (Self, usize) {
+    fn shared_by(self, producers: usize) -> (Self, usize) {
         match self.batches {
             0 => (self, producers),
             batches => (Self { batches: batches.max(producers as u32), ..self }, 1),
@@ -36,7 +64,7 @@ impl Pace {
     ///
     /// Rows arise evenly across the period, and none is sent before it arises. So one batch always
     /// leaves at the due instant. An extra cut just before that keeps it small.
-    pub(super) fn schedule(self, rows: usize) -> impl Iterator<Item = (Duration, Range<usize>)> {
+    fn schedule(self, rows: usize) -> impl Iterator<Item = (Duration, Range<usize>)> {
         let batches = f64::from(self.batches);
         let even = (1..self.batches).map(move |batch| f64::from(batch) / batches);
         let extra = (self.batches > 0).then_some(1.0 - LAST_BATCH / batches);

@@ -2,10 +2,9 @@
 //! nodes, or as many producers that take turns.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use tidewater::client::{Client, Producer, SendError};
 use tidewater_workload::{Change, Part};
 use tokio::task::JoinSet;
@@ -31,15 +30,6 @@ pub(super) struct InFlight {
     pub started: u32,
 }
 
-/// What has become of a run's batches.
-#[derive(Default)]
-pub struct Tally {
-    pub acknowledged: AtomicU64,
-    /// Those of epochs that had closed before the run, so long ago that their ids are forgotten.
-    /// Nothing can be added to such an epoch, and nothing can say whether it holds them.
-    pub forgotten: AtomicU64,
-}
-
 pub(super) struct Lanes {
     /// Each batch holds a clone of its lane's until it is acknowledged.
     producers: Vec<Arc<Producer>>,
@@ -48,14 +38,13 @@ pub(super) struct Lanes {
     next_sequence: u64,
     /// The epoch that was open when the run began.
     pub first_open: u64,
-    pub tally: Arc<Tally>,
 }
 
 impl Lanes {
     /// One producer for each of the `clients`.
     ///
-    /// Names and sequences depend only on the part and its rows. So a second run of the same command
-    /// applies nothing twice, and a different one is told of the conflict.
+    /// Names and sequences depend only on the layout and the rows, so a second run of the same command
+    /// applies nothing twice.
     pub fn new(clients: &[Client], part: Part, first_open: u64) -> Self {
         let producers: Vec<Producer> = match clients {
             [client] => {
@@ -68,8 +57,12 @@ impl Lanes {
             }
         };
         let producers = producers.into_iter().map(Arc::new).collect();
-        let (are_distinct, tally) = (clients.len() > 1, Arc::default());
-        Self { producers, are_distinct, next_sequence: 0, first_open, tally }
+        Self { producers, are_distinct: clients.len() > 1, next_sequence: 0, first_open }
+    }
+
+    /// Passes over the ids of batches of these sizes, which an earlier run has sent.
+    pub fn skip(&mut self, sizes: impl Iterator<Item = usize>) {
+        self.next_sequence += sizes.filter(|&rows| rows > 0).count() as u64;
     }
 
     /// How many producers there are.
@@ -102,28 +95,23 @@ impl Lanes {
         let (producer, sequence) = (self.free_lane(lane).clone(), self.next_sequence);
         self.next_sequence += 1;
         in_flight.started += 1;
-        let (was_closed, tally) = (epoch < self.first_open, self.tally.clone());
         in_flight.unacknowledged.spawn(async move {
             let batch = encode(&changes)?;
             let mut pause = AHEAD_PAUSES[0];
-            let count = loop {
+            loop {
                 match producer.send(sequence, Some(epoch), &batch).await {
                     Err(SendError::Refused(error) | SendError::Unknown(error))
                         if error.code() == Some("epoch-ahead") =>
                     {
                         back_off(&mut pause).await
                     }
-                    Err(SendError::Unknown(error))
-                        if was_closed && error.code() == Some("gone") =>
-                    {
-                        break &tally.forgotten;
-                    }
-                    Err(error) => return Err(error).with_context(|| format!("epoch {epoch}")),
-                    Ok(_) => break &tally.acknowledged,
+                    Err(SendError::Unknown(error)) if error.code() == Some("gone") => bail!(
+                        "epoch {epoch} closed too long ago to tell whether it holds these rows; use \
+                         a new cluster"
+                    ),
+                    outcome => return outcome.map(drop).with_context(|| format!("epoch {epoch}")),
                 }
-            };
-            count.fetch_add(1, Relaxed);
-            Ok(())
+            }
         });
     }
 }

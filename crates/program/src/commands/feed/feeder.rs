@@ -10,22 +10,25 @@
 //! They are counted from the arrival of epoch 0's announcement. That is one event which all
 //! producers see, so they agree on the schedule without comparing clocks.
 //!
-//! A run that is started again sends everything again, so that the cluster can compare it with what
-//! it has. Epochs that had closed by then are not paced.
+//! In a run that is started again, the epochs that had closed by then are not paced.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
 use tidewater::client::{Announcement, Client};
-use tidewater_workload::{Change, Part};
+use tidewater_workload::Part;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
-use super::lanes::{self, InFlight, LANES, Lanes, Tally};
+use super::lanes::{self, InFlight, LANES, Lanes};
+use super::pace::Cut;
+use super::progress::Layout;
+use super::resumable::Resumable;
+use super::source::Piece;
 use super::{Pace, Source};
-use crate::commands::batch::BATCH_ROWS;
 use crate::commands::progress_bar::progress_bar;
 
 /// Epochs that may be sent before an earlier one is closed. The cluster takes up to 20.
@@ -37,6 +40,13 @@ pub struct Feeder {
     pub part: Part,
     /// Without a pace, each epoch is due as soon as the last is announced.
     pub pace: Option<Pace>,
+}
+
+/// A feeder at work.
+struct Run {
+    feeder: Feeder,
+    /// Every batch of the epochs before this one has been acknowledged.
+    acknowledged: Arc<AtomicU64>,
 }
 
 /// How one epoch went. Each duration runs from the instant at which the epoch was due.
@@ -80,7 +90,7 @@ impl Feeder {
         mut self,
         source: Source,
         report: impl AsyncFnMut(Timing) -> Result<()>,
-    ) -> Result<Arc<Tally>> {
+    ) -> Result<()> {
         // Producers that are given the same list of nodes share it out evenly.
         let parts = self.part.split(self.clients.len() as u64);
         for (client, part) in self.clients.iter_mut().zip(parts) {
@@ -92,27 +102,39 @@ impl Feeder {
             status.epoch_every_ms.is_none(),
             "this cluster closes epochs on a timer; make one with `--epoch-every manual`"
         );
-        let arrivals = Arrivals::listen(self.clients[0].clone());
-        let lanes = Lanes::new(&self.clients, self.part, status.open_epoch);
-        let tally = lanes.tally.clone();
-        self.feed(source, lanes, arrivals, report).await.map(|()| tally)
+        let mut lanes = Lanes::new(&self.clients, self.part, status.open_epoch);
+        let (pace, producers) = (self.pace.unwrap_or(Pace::AT_ONCE), self.clients.len());
+        let layout = Layout { parts: self.part.count(), producers, batches: pace.batches };
+        let skip = |piece: &Piece| match piece.epoch {
+            0 => lanes.skip(piece.batches.iter().map(Vec::len)),
+            _ => lanes.skip(pace.cuts(piece.changes().len(), producers).map(|it| it.rows.len())),
+        };
+        let client = self.clients[0].clone();
+        let mut source =
+            Resumable::open(source, client.clone(), (self.part, layout), status.open_epoch, skip)
+                .await?;
+        let run = Run { feeder: self, acknowledged: source.acknowledged() };
+        run.feed(&mut source, lanes, Arrivals::listen(client), report).await?;
+        source.save().await
     }
+}
 
+impl Run {
     async fn feed(
         self,
-        mut source: Source,
+        source: &mut Resumable,
         mut lanes: Lanes,
         mut arrivals: Arrivals,
         mut report: impl AsyncFnMut(Timing) -> Result<()>,
     ) -> Result<()> {
-        let timing = self.load(&mut source, &mut lanes, &mut arrivals).await?;
+        let timing = self.load(source, &mut lanes, &mut arrivals).await?;
         let loaded = timing.as_ref().map_or_else(Instant::now, |it| it.arrived);
         let mut report = async |timing: Option<Timing>| match timing {
             Some(timing) => report(timing).await,
             None => Ok(()),
         };
         report(timing).await?;
-        let Some(pace) = self.pace else {
+        let Some(pace) = self.feeder.pace else {
             return self.take_turns(source, lanes, arrivals, report).await;
         };
 
@@ -139,19 +161,24 @@ impl Feeder {
     /// Sends epoch 0 as fast as the cluster takes it. Returns once it is announced.
     async fn load(
         &self,
-        source: &mut Source,
+        source: &mut Resumable,
         lanes: &mut Lanes,
         arrivals: &mut Arrivals,
     ) -> Result<Option<Timing>> {
-        let progress = progress_bar("loading the initial graph", source.initial_batches);
+        let progress = progress_bar("loading the initial graph", source.initial_batches());
         progress.enable_steady_tick(Duration::from_millis(200));
         let (due, mut in_flight, mut rows) = (Instant::now(), InFlight::default(), 0);
-        while let Some(changes) = source.next().await? {
-            rows += changes.len() as u64;
-            in_flight.drain_to(LANES - 1).await?;
-            lanes.send(progress.position() as usize, 0, changes, &mut in_flight);
-            progress.inc(1);
-            progress.set_message(format!("({} rows)", HumanCount(rows)));
+        while let Some(Piece { batches, ends_epoch, .. }) = source.next().await? {
+            for changes in batches {
+                rows += changes.len() as u64;
+                in_flight.drain_to(LANES - 1).await?;
+                lanes.send(progress.position() as usize, 0, changes, &mut in_flight);
+                progress.inc(1);
+                progress.set_message(format!("({} rows)", HumanCount(rows)));
+            }
+            if ends_epoch {
+                break;
+            }
         }
         let closed = self.close(Sent { epoch: 0, due, in_flight }).await?;
         progress.set_message("(waiting for its rings)");
@@ -162,15 +189,16 @@ impl Feeder {
 
     async fn take_turns(
         self,
-        mut source: Source,
+        source: &mut Resumable,
         mut lanes: Lanes,
         mut arrivals: Arrivals,
         mut report: impl AsyncFnMut(Option<Timing>) -> Result<()>,
     ) -> Result<()> {
-        for epoch in 1.. {
-            let Some(changes) = source.next().await? else { break };
+        while let Some(piece @ Piece { epoch, .. }) = source.next().await? {
             let mut sent = Sent { epoch, due: Instant::now(), in_flight: InFlight::default() };
-            sent.add(&changes, lanes.producers(), &mut lanes);
+            for cut in Pace::AT_ONCE.cuts(piece.changes().len(), lanes.producers()) {
+                sent.add(&piece, cut, &mut lanes);
+            }
             report(arrivals.time(self.close(sent).await?).await?).await?;
         }
         Ok(())
@@ -178,13 +206,19 @@ impl Feeder {
 
     async fn close(&self, mut sent: Sent) -> Result<Closed> {
         let (epoch, batches) = (sent.epoch, sent.in_flight.started);
-        let vote = |after| lanes::close(&self.clients[0], epoch, self.part, after);
+        let Feeder { clients, part, .. } = &self.feeder;
+        let is_finished = epoch < self.acknowledged.load(Relaxed);
+        let vote = async |after| match is_finished {
+            true => Ok(()),
+            false => lanes::close(&clients[0], epoch, *part, after).await,
+        };
         let drain = async { sent.in_flight.drain_to(0).await.map(|()| sent.due.elapsed()) };
         // A vote can wait for one producer's batches, so with more it leaves once all are in.
-        let (acknowledged, ()) = match self.clients.len() {
+        let (acknowledged, ()) = match clients.len() {
             1 => tokio::try_join!(drain, vote(batches))?,
             _ => (drain.await?, vote(0).await?),
         };
+        self.acknowledged.fetch_max(epoch + 1, Relaxed);
         Ok(Closed { epoch, due: sent.due, acknowledged, closed: sent.due.elapsed() })
     }
 }
@@ -193,14 +227,14 @@ impl Feeder {
 async fn send_on_schedule(
     pace: Pace,
     mut start: Instant,
-    mut source: Source,
+    source: &mut Resumable,
     mut lanes: Lanes,
     sending: mpsc::Sender<Result<Sent>>,
 ) {
     let mut upcoming = source.next().await;
     for epoch in 1.. {
-        let changes = match upcoming {
-            Ok(Some(changes)) => changes,
+        let piece = match upcoming {
+            Ok(Some(piece)) => piece,
             Ok(None) => return,
             Err(error) => return drop(sending.send(Err(error)).await),
         };
@@ -212,11 +246,11 @@ async fn send_on_schedule(
         }
         let mut sent = Sent { epoch, due: start + pace.period, in_flight: InFlight::default() };
         let send = async {
-            let (pace, at_once) = pace.shared_by(lanes.producers());
-            for (after, rows) in pace.schedule(changes.len()) {
-                sleep_until(start + after).await;
-                sent.add(&changes[rows], at_once, &mut lanes);
+            for cut in pace.cuts(piece.changes().len(), lanes.producers()) {
+                sleep_until(start + cut.after).await;
+                sent.add(&piece, cut, &mut lanes);
             }
+            sleep_until(sent.due).await;
             sending.send(Ok(sent)).await
         };
         // Taking an epoch sets the source making another. Half way through the period, that work
@@ -231,13 +265,8 @@ async fn send_on_schedule(
 }
 
 impl Sent {
-    /// Sends `changes` in so many equal `shares`.
-    fn add(&mut self, changes: &[Change], shares: usize, lanes: &mut Lanes) {
-        let edge = |share| changes.len() * share / shares;
-        let shares = (0..shares).map(|share| &changes[edge(share)..edge(share + 1)]);
-        for (lane, batch) in shares.flat_map(|share| share.chunks(BATCH_ROWS)).enumerate() {
-            lanes.send(lane, self.epoch, batch.to_vec(), &mut self.in_flight);
-        }
+    fn add(&mut self, piece: &Piece, Cut { lane, rows, .. }: Cut, lanes: &mut Lanes) {
+        lanes.send(lane, self.epoch, piece.changes()[rows].to_vec(), &mut self.in_flight);
     }
 }
 

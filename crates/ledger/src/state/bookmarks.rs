@@ -1,0 +1,105 @@
+//! Bookmarks: short texts in which producers record how far they have come.
+//!
+//! Batch ids are forgotten after a few minutes, and a bookmark is not. It is in the same log as the
+//! batches, so no restart or salvage can leave it newer than they are.
+//!
+//! The invariant is that a bookmark is replaced only by a writer who has seen its latest version.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Failure;
+
+/// One version of a bookmark.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Bookmark {
+    /// What it is kept under.
+    pub name: String,
+    /// How many times it has been set.
+    pub version: u64,
+    /// What it says. Setting an empty value deletes the bookmark.
+    pub value: String,
+}
+
+impl Bookmark {
+    /// The longest name.
+    pub const MAX_NAME_BYTES: usize = 64;
+    /// The longest value.
+    pub const MAX_VALUE_BYTES: usize = 256;
+    /// How many a cluster keeps. With the limits above, they take about 32 MB at most.
+    pub const MAX_COUNT: usize = 100_000;
+}
+
+/// Every bookmark's latest version and value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Bookmarks(BTreeMap<String, (u64, String)>);
+
+impl Bookmarks {
+    /// Those whose names begin with `prefix` and come after `after`, in order.
+    pub fn list(&self, prefix: &str, after: &str) -> impl Iterator<Item = Bookmark> {
+        let first = if after < prefix { Bound::Included(prefix) } else { Bound::Excluded(after) };
+        (self.0.range::<str, _>((first, Bound::Unbounded)))
+            .take_while(move |(name, _)| name.starts_with(prefix))
+            .map(|(name, (version, value))| Bookmark {
+                name: name.clone(),
+                version: *version,
+                value: value.clone(),
+            })
+    }
+
+    /// Takes a bookmark's next version. Repeating the latest changes nothing, and succeeds.
+    pub(super) fn set(
+        &mut self,
+        Bookmark { name, version, value }: Bookmark,
+    ) -> Result<(), Failure> {
+        let (latest, its_value) = self.0.get(&name).map_or((0, ""), |(it, value)| (*it, value));
+        if value == its_value && (version == latest || latest == 0) {
+            return Ok(());
+        }
+        if version != latest + 1 {
+            return Err(Failure::BookmarkMoved { latest });
+        }
+        if latest == 0 && self.0.len() >= Bookmark::MAX_COUNT {
+            return Err(Failure::TooManyBookmarks);
+        }
+        match value.is_empty() {
+            true => self.0.remove(&name),
+            false => self.0.insert(name, (version, value)),
+        };
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn bookmark(name: &str, version: u64, value: &str) -> Bookmark {
+        Bookmark { name: name.into(), version, value: value.into() }
+    }
+
+    #[test]
+    fn only_the_next_version_is_taken_and_a_repeat_is_harmless() {
+        let mut all = Bookmarks::default();
+        let mut set = |version, value| all.set(bookmark("a", version, value));
+        assert_eq!(set(2, "early"), Err(Failure::BookmarkMoved { latest: 0 }));
+        assert_eq!([set(1, "one"), set(1, "one"), set(2, "two")], [Ok(()), Ok(()), Ok(())]);
+        for (version, value) in [(1, "one"), (2, "rival"), (2, ""), (4, "two")] {
+            assert_eq!(set(version, value), Err(Failure::BookmarkMoved { latest: 2 }));
+        }
+        assert_eq!([set(3, ""), set(3, "")], [Ok(()), Ok(())]);
+        assert_eq!(all, Bookmarks::default());
+    }
+
+    #[test]
+    fn a_full_ledger_takes_no_new_name_but_lets_the_others_move() {
+        let mut all = Bookmarks::default();
+        (0..Bookmark::MAX_COUNT).for_each(|it| all.set(bookmark(&it.to_string(), 1, "x")).unwrap());
+        assert_eq!(all.set(bookmark("new", 1, "x")), Err(Failure::TooManyBookmarks));
+        assert_eq!(all.set(bookmark("77779", 2, "y")), Ok(()));
+        assert_eq!(all.list("7777", "").count(), 11);
+        assert_eq!(Vec::from_iter(all.list("7777", "77778")), [bookmark("77779", 2, "y")]);
+    }
+}
