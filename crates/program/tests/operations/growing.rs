@@ -1,6 +1,7 @@
 //! A cluster of one node grows only into a new cluster, by `grow`.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use reqwest::Method;
@@ -27,6 +28,8 @@ fn a_lone_node_takes_no_others_but_grows_into_a_new_cluster_that_has_all_its_dat
     drop(lone);
     site.run(GROW);
     site.refuse(GROW, "has had a cluster already");
+    site.refuse("node --config c/cluster.toml --id 0 --data data-0", "has been released");
+    site.refuse("vouch data-0", "vote");
 
     let up = site.spawn("up new");
     wait_until("up is ready", || up.output().contains("3 nodes are ready"));
@@ -51,6 +54,9 @@ fn grow_refuses_a_folder_that_may_lack_something_and_leaves_its_node_able_to_sta
     let (site, lone) = Site::with_one_node(3);
     site.load();
     drop(lone);
+    let paths = ["data-0", "backup"].map(|it| site.path(it));
+    assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+    site.refuse(&GROW.replace("data-0", "backup"), "copy");
     site.refuse(&format!("{GROW} --workers 4"), "3 workers for good");
     site.refuse("grow c data-0 c --nodes 1", "name a new folder");
     assert!(!site.path("new/node-0").exists());

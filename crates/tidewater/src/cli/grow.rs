@@ -5,7 +5,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tidewater_server::{Config, SalvageOptions};
 
 use super::salvage::{how_to_start, salvage_into};
@@ -51,7 +51,11 @@ impl Grow {
 
         let options =
             SalvageOptions { is_growth: true, may_lose_checkpoint: false, keeps_unconfirmed: true };
-        let report = salvage_into(job, &new, &[self.data], options, |_| Ok(()))?;
+        // Before the new folders get their names, so that the two clusters never both take input.
+        let report = salvage_into(job, &new, std::slice::from_ref(&self.data), options, |_| {
+            tidewater_server::release_for_good(&self.data)
+                .with_context(|| format!("cannot grow from {}", self.data.display()))
+        })?;
         let (cluster, old_cluster) = (report.cluster.to_string(), report.old_cluster.to_string());
         if self.json {
             println!("{}", serde_json::json!({ "cluster": cluster, "old_cluster": old_cluster }));
