@@ -15,7 +15,7 @@ use bytes::Bytes;
 use tidewater_ledger::{DiskError, LogKey};
 
 use super::files::{LOG_DRAFT, LOG_FILE, RESERVE_BYTES, is_full, sync_dir};
-use super::folder::Folder;
+use super::folder::{DISK_FORMAT, Folder};
 use super::log_file::{Changes, Contents, LogFile, Records, apply, is_corruption};
 use super::witness::Witness;
 use crate::durable::private;
@@ -104,8 +104,10 @@ impl Log {
 
     fn write_to_file(&mut self, changes: Changes) -> io::Result<()> {
         let format = changes.iter().find(|(key, _)| *key == LogKey::FORMAT.0);
-        if let Some(format) = format.and_then(|(_, value)| value.as_ref()?.first_chunk()) {
-            self.folder.raise_format(u32::from_le_bytes(*format))?;
+        let format = format.and_then(|(_, value)| value.as_ref()?.first_chunk().copied());
+        // A folder must never name a format that the build which wrote it cannot open.
+        if let Some(format) = format.map(u32::from_le_bytes).filter(|&it| it <= DISK_FORMAT) {
+            self.folder.raise_format(format)?;
         }
         let deletes = changes.iter().any(|(_, value)| value.is_none());
         if self.file.is_damaged || (deletes && self.is_worth_rewriting()) {
