@@ -1,6 +1,6 @@
 # An interrupted `resume` undid a later handover
 
-**Open.**
+**Fixed.** The ledger counts every order of an operator, and refuses one that another has overtaken.
 
 **How it showed,** on real processes. A relay held the request of a `resume`, whose command was then killed. `upgrade`
 exited with 0. The relay let the request go, and the cluster went back to the old build. Nothing is lost, and a job
@@ -11,6 +11,10 @@ the build of a later one that was done. A `resume` between the two prevents that
 tell that a `resume` was asked for before the handover that it finds, or that one handover was before another. A node
 also holds a `resume` back for up to 5 s while the data is read back, unless it sees the command hang up.
 
-**Left to try.** The ledger counts every step of an operator's, each request names the count that its command first
-read, and `resume` asks again if it is refused. That would change the log's format.
-`known_bug_a_resume_whose_command_vanishes_unseen_calls_off_a_later_handover`
+**The fix.** Both kinds of request are now one command, `Order`, which names the count that its command line first read,
+and raises it. A late order that would change nothing succeeds, so a retry after a lost reply is not an error. While an
+upgrade from format 15 is on trial, nodes still use the old commands, which the old program can read, and so lack this
+guard.
+
+The tests are `a_resume_whose_command_vanishes_unseen_calls_off_no_later_handover` and
+`a_late_request_replaces_no_later_handover_and_a_repeated_one_succeeds`.

@@ -8,8 +8,13 @@ no reader had been given `5`. A subscriber that resumed with the chain of epoch 
 it.
 
 The ledger already recorded the epoch, as `feed_since`, to refuse the feeds before it. Nodes now treat it as the start
-of a history, so nothing stored has changed. Streams of announcements end there, and an earlier chain gets
+of a history. Streams of announcements end there, and an earlier chain gets
 `409 history-changed`. So does the feed of that first epoch, because a reader who only applies feeds sends no chain.
+
+Digests used to go on from the last one announced, so they never again stood for the real output. The first run that
+differs now computes all the earlier epochs, and the ledger records the digest that they lead to. The new history's
+digests go on from that. It has to be stored, since a run that restores a later checkpoint cannot work it out. Every
+later replay must reach the same digest, or the job halts.
 
 We weighed two other ways on paper.
 

@@ -15,7 +15,7 @@ not at its start: nothing is answered during a trial, and an upgrade that is und
 
 The ledger excuses a replay that differs before `job_since`, as a job change needs. That would now have covered an
 upgraded build that differs from its own trial. So once a build has announced an epoch, its members report such a
-difference as one in their own first epoch, which halts the job.
+difference with the command `Contradicted`, which halts the job.
 
 We had tried this fix once, and undone it because a true upgrade loses its old look-ups too. That put a convenience
 before a right answer. The costs are real: a reader of the rings feed must catch up before an upgrade, while the

@@ -99,6 +99,19 @@ pub enum BuildStep {
     Passed(Generation) = 3,
     /// From a member: its generation, on trial, has given every announced digest.
     TookOver(Generation) = 4,
+    /// From an operator: a `Request`, or without a build a `Resume`. Unlike those, it is called off by
+    /// any other order that is applied first, so an interrupted command cannot undo a later one.
+    Order {
+        /// What is asked for.
+        new: Option<NewBuild>,
+        /// The [count](crate::Builds::resumes) when the operator asked.
+        resumes: u64,
+    } = 5,
+    /// From a member: its generation has computed the earlier builds' epochs again and got another
+    /// output, which has this digest.
+    NewHistory(Generation, u64) = 6,
+    /// From a member: like `Failed`, but a different digest halts the job even in an earlier build's epoch.
+    Contradicted(Generation, JobFailure) = 7,
 }
 
 /// Why the cluster will not hand over to another build.

@@ -248,10 +248,8 @@ pub enum Failure {
     /// The cluster will not hand over to another build in that way.
     #[error(transparent)]
     Build(BuildObjection),
-    /// The handover was asked for before the latest resume, as far as the node that was asked knew.
-    #[error(
-        "a `resume` has overtaken this request for a handover; ask again if it is still wanted"
-    )]
+    /// It was asked for before the latest handover or resume, as far as the node that was asked knew.
+    #[error("a handover or a `resume` has overtaken this request; ask again if it is still wanted")]
     CalledOff,
     /// The data is behind the sealed checkpoint.
     #[error("the data has been trimmed; start from the latest checkpoint")]

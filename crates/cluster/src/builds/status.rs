@@ -26,7 +26,7 @@ pub struct BuildStatus {
     pub waiting_for: Option<String>,
     /// Why the last upgrade was undone.
     pub rejection: Option<String>,
-    /// How often an operator has resumed.
+    /// How often an operator has resumed or asked for a handover.
     pub resumes: u64,
 }
 

@@ -1,4 +1,5 @@
-//! Tells the ledger that a member's job has failed, or that it has passed an upgrade's trial.
+//! Tells the ledger that a member's job has failed, has passed an upgrade's trial, or must begin a new
+//! history after a job change.
 //!
 //! The ledger acts on the first member to say so, which changes the state that is read here. Until
 //! then each says it again now and then, so a request that was lost costs only time.
@@ -58,33 +59,36 @@ impl JobWatch {
         is_saving: bool,
     ) -> Option<BuildStep> {
         let builds = cx.state().builds();
+        let difference = recorder.and_then(Recorder::difference);
+        // Such a run goes on through the earlier builds' epochs, to find the digest that they lead to.
+        let is_new_history = difference.is_some_and(|it| it.epoch < builds.job_since)
+            && builds.may_begin_history(cx.state().unannounced());
         let (failure, kind) =
-            match (recorder.and_then(Recorder::difference), handle.engine.failure()) {
+            match (difference.filter(|_| !is_new_history), handle.engine.failure()) {
                 (Some(difference), _) => (difference.clone(), FailureKind::Differing),
                 (None, Some(failure)) if is_saving => (failure, FailureKind::Saving),
                 (None, Some(failure)) => (failure, FailureKind::Computing),
+                (None, None) if is_new_history => {
+                    let digest = recorder?.digest_at_handover()?;
+                    return Some(BuildStep::NewHistory(handle.generation, digest));
+                }
                 (None, None) => {
                     let has_passed =
                         builds.is_on_trial() && builds.is_fenced(recorder?.unconfirmed());
                     return has_passed.then_some(BuildStep::TookOver(handle.generation));
                 }
             };
-        let Failure { operator, mut epoch, mut message } = failure;
-        // The ledger excuses a difference in an earlier build's epoch. But a build that has announced
-        // an epoch of its own has matched those before, so it now differs from itself, and must halt.
-        let is_moved = kind == FailureKind::Differing
-            && epoch < builds.job_since
-            && builds.job_since < cx.state().unannounced();
-        if is_moved {
-            epoch = builds.job_since;
-        }
+        let Failure { operator, epoch, mut message } = failure;
         message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
         // Two runs that differ are proof enough, and a third might agree by chance.
         let is_repeated = Some(epoch) <= self.retries || kind == FailureKind::Differing;
-        let is_known = (kind == FailureKind::Computing || is_moved)
+        let is_known = kind == FailureKind::Computing
             && builds.halting_failure().is_some_and(|known| known.epoch <= epoch);
         let failure = JobFailure { operator, epoch, message, is_repeated, kind };
         let is_news = !is_known && !planted!(cx, IgnoredFailure);
-        is_news.then_some(BuildStep::Failed(handle.generation, failure))
+        let would_be_excused =
+            kind == FailureKind::Differing && epoch < builds.job_since && !builds.is_on_trial();
+        let step = if would_be_excused { BuildStep::Contradicted } else { BuildStep::Failed };
+        is_news.then_some(step(handle.generation, failure))
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! An epoch is *confirmed* once the ledger has the very digest and chain that this run gave it,
 //! whichever run was first. Nothing is served or saved from an epoch that is not, and a run that has
-//! differed once confirms no more.
+//! differed once confirms no more. Epochs from before the present history are exempt, but together they
+//! must lead to the digest that the history began with.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -26,6 +27,10 @@ pub(super) struct Recorder {
     /// Those of the last epoch that was completed.
     digest: u64,
     chain: Chain,
+    /// The digest of this run's own output. Only in an exempt epoch is `digest` another.
+    own_digest: u64,
+    /// What that was before the current build's first epoch, once the run has come so far.
+    digest_at_handover: Option<u64>,
     /// The first epoch that is not confirmed.
     unconfirmed: Epoch,
     /// The complete epochs that have not been compared with a record, and when each completed.
@@ -41,11 +46,14 @@ impl Recorder {
         let restored = first.0.checked_sub(1).map(Epoch);
         let (digest, chain) =
             restored.and_then(|it| cx.state().announcements().recorded(it)).unwrap_or_default();
+        let digest = cx.state().builds().digest_before(first).unwrap_or(digest);
         Recorder {
             generation,
             rank,
             digest,
             chain,
+            own_digest: digest,
+            digest_at_handover: None,
             unconfirmed: first,
             waiting: VecDeque::new(),
             difference: None,
@@ -56,6 +64,10 @@ impl Recorder {
 
     pub fn unconfirmed(&self) -> Epoch {
         self.unconfirmed
+    }
+
+    pub fn digest_at_handover(&self) -> Option<u64> {
+        self.digest_at_handover
     }
 
     /// How this run has differed from the record, if it has.
@@ -79,11 +91,24 @@ impl Recorder {
         if is_exempt(cx, epoch)
             && let Some(recorded) = cx.state().announcements().recorded(epoch)
         {
-            // So a digest stays the sum of all the changes that clients have been given.
             (self.digest, self.chain) = recorded;
         }
         let (digest, chain) = (self.digest, self.chain);
         self.waiting.push_back((Computed { epoch, follows, digest, chain, iterations }, cx.now));
+
+        let builds = cx.state().builds();
+        self.own_digest = self.own_digest.wrapping_add(digest_change);
+        if epoch.next() == builds.job_since {
+            self.digest_at_handover = Some(self.own_digest);
+        }
+        if epoch.next() == builds.feed_since
+            && let Some(base) = builds.digest_before(epoch.next())
+        {
+            self.digest = base;
+            if self.own_digest != base {
+                self.difference.get_or_insert(difference(epoch, base, self.own_digest));
+            }
+        }
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
@@ -102,13 +127,7 @@ impl Recorder {
                 // It is past retention, and the chain of a later epoch will speak for it.
                 None => {}
                 Some(recorded) if recorded == (digest, chain) => self.unconfirmed = epoch.next(),
-                Some((recorded, _)) => {
-                    let message = format!(
-                        "two runs gave different digests: epoch {epoch} has the digest \
-                         {recorded:016x}, not {digest:016x}"
-                    );
-                    self.difference = Some(Failure { operator: None, epoch, message });
-                }
+                Some((recorded, _)) => self.difference = Some(difference(epoch, recorded, digest)),
             }
         }
     }
@@ -134,6 +153,13 @@ impl Recorder {
         }
         is_ours
     }
+}
+
+fn difference(epoch: Epoch, recorded: u64, ours: u64) -> Failure {
+    let message = format!(
+        "two runs gave different digests: epoch {epoch} has the digest {recorded:016x}, not {ours:016x}"
+    );
+    Failure { operator: None, epoch, message }
 }
 
 /// Whether this run need not give the digest that `epoch` was announced with.

@@ -169,10 +169,20 @@ fn a_handover_that_a_resume_has_overtaken_is_refused_and_may_be_asked_for_again(
     ask(&mut world, JOB_CHANGE).unwrap();
 }
 
-/// See `journal/bugs/interrupted-resume-undoes-a-later-handover.md`.
 #[test]
-#[should_panic(expected = "the later handover was called off")]
-fn known_bug_a_resume_whose_command_vanishes_unseen_calls_off_a_later_handover() {
+fn a_late_request_replaces_no_later_handover_and_a_repeated_one_succeeds() {
+    let mut world = with_input(3);
+    (0..3).for_each(|node| world.slow_saves(node, seconds(8)));
+    let mut ask_as_of_0 =
+        |new| world.request(0, |node, now| node.change_build_as_of(0, Some(new), now));
+    ask_as_of_0(JOB_CHANGE).unwrap();
+    let other = NewBuild { build: ledger::Build(JOB_CHANGE.build.0 + 1), ..JOB_CHANGE };
+    assert_eq!(ask_as_of_0(other), Err(Failure::Ledger(ledger::Failure::CalledOff)));
+    ask_as_of_0(JOB_CHANGE).unwrap();
+}
+
+#[test]
+fn a_resume_whose_command_vanishes_unseen_calls_off_no_later_handover() {
     let mut world = with_input(3);
     (0..3).for_each(|node| world.slow_saves(node, seconds(8)));
     ask(&mut world, JOB_CHANGE).unwrap();

@@ -4,6 +4,8 @@
 //! the fence is put up or moved, or the build changes, every generation stops in the same command,
 //! so a generation has only ever run one build and has never been fed past the fence.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::{Epoch, Generation};
 
@@ -33,8 +35,9 @@ pub struct Builds {
     /// The first epoch after the last handover. Other code announced the earlier ones, so the current
     /// build works out no answer about them: equal digests do not show that its answers would be equal.
     pub job_since: Epoch,
-    /// The stored feed of an earlier epoch may not be the one that was announced, so it is not served,
-    /// and replays of those epochs are not compared. This is at most `job_since`.
+    /// The first epoch of the present history, which is at most `job_since`. The stored feed of an
+    /// earlier one is not the one that was announced, so it is not served, and its replays are not
+    /// compared with its announcement.
     pub feed_since: Epoch,
     /// The first epoch that may not be computed, while the job is failing or being replaced. It has
     /// been announced already if the job has failed to compute it a second time.
@@ -45,16 +48,68 @@ pub struct Builds {
     pub failure: Option<JobFailure>,
     /// Why the last upgrade was undone, until another handover is asked for.
     pub rejection: Option<String>,
-    /// How often an operator has resumed. That also calls off the requests that are still on their way.
+    /// How often an operator has resumed or, since format 16, asked for a handover. Each calls off the
+    /// requests that are still on their way.
     pub resumes: u64,
     /// How many checkpoints have ended in the job's failure since one was sealed, and the first epoch
     /// after that one.
     failed_saves: (u8, Epoch),
     /// The first epoch that was not announced when the handover began.
     unannounced_at_handover: Epoch,
+    /// Oldest first. Format 15 lacks this field, so only [`Builds::read`] reads it.
+    #[borsh(deserialize_with = "leave_empty")]
+    histories: Vec<History>,
+}
+
+/// A history that a job change has begun, because its replay differed from what was announced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct History {
+    since: Epoch,
+    build: Build,
+    /// The digest of that build's output before its first epoch.
+    digest: u64,
+}
+
+fn leave_empty(_: &mut impl Read) -> io::Result<Vec<History>> {
+    Ok(Vec::new())
 }
 
 impl Builds {
+    pub(super) fn read(format: u32, from: &mut impl Read) -> io::Result<Builds> {
+        let mut builds = Builds::deserialize_reader(from)?;
+        if format >= 16 {
+            builds.histories = Vec::deserialize_reader(from)?;
+        }
+        Ok(builds)
+    }
+
+    /// If a history begins with `epoch`, the digest of the output that it starts from.
+    pub fn digest_before(&self, epoch: Epoch) -> Option<u64> {
+        self.histories.iter().rfind(|it| it.since == epoch).map(|it| it.digest)
+    }
+
+    /// Whether the current build may yet turn out to have another output than the earlier ones. Once it
+    /// has announced an epoch or begun a history, a run that differs contradicts the build itself.
+    pub fn may_begin_history(&self, unannounced: Epoch) -> bool {
+        let has_begun = |it: &History| (it.since, it.build) == (self.job_since, self.current);
+        unannounced == self.job_since
+            && !self.is_on_trial()
+            && !self.histories.last().is_some_and(has_begun)
+    }
+
+    /// Whether an operator's `step` has been overtaken by another, and would change something.
+    pub(super) fn is_called_off(&self, step: &BuildStep) -> bool {
+        match *step {
+            BuildStep::Request { resumes, .. } => resumes < self.resumes,
+            // A repeat of an order that has been carried out finds its own count, and must succeed.
+            BuildStep::Order { new, resumes } => {
+                resumes < self.resumes
+                    && !new.map_or(self.fence.is_none(), |it| self.has_granted(it))
+            }
+            _ => false,
+        }
+    }
+
     /// Whether `epoch` is at or after the fence.
     pub fn is_fenced(&self, epoch: Epoch) -> bool {
         self.fence.is_some_and(|fence| epoch >= fence)
@@ -81,9 +136,15 @@ impl Builds {
     /// job change's do, and a trial's will once it has passed.
     pub fn may_end_last_copy(&self, step: &BuildStep) -> bool {
         match step {
-            BuildStep::Request { new, .. } => !self.has_granted(*new),
-            BuildStep::Resume => self.handover.is_some(),
-            BuildStep::Failed(..) | BuildStep::Passed(_) | BuildStep::TookOver(_) => false,
+            BuildStep::Request { new, .. } | BuildStep::Order { new: Some(new), .. } => {
+                !self.has_granted(*new)
+            }
+            BuildStep::Resume | BuildStep::Order { new: None, .. } => self.handover.is_some(),
+            BuildStep::Failed(..)
+            | BuildStep::Passed(_)
+            | BuildStep::TookOver(_)
+            | BuildStep::NewHistory(..)
+            | BuildStep::Contradicted(..) => false,
         }
     }
 
@@ -106,7 +167,38 @@ impl Builds {
                 self.resumes += 1;
                 self.resume(context);
             }
-            BuildStep::Failed(generation, failure) => self.fail(generation, failure, context),
+            BuildStep::Order { resumes, .. } if resumes < self.resumes => {}
+            BuildStep::Order { new, .. } => {
+                match new {
+                    Some(new) => self.request_build(new, context)?,
+                    None => self.resume(context),
+                }
+                self.resumes += 1;
+            }
+            BuildStep::NewHistory(generation, digest) => {
+                let since = context.announcements.unannounced();
+                if context.generations.is_running(generation) && self.may_begin_history(since) {
+                    self.histories.push(History { since, build: self.current, digest });
+                    self.feed_since = since;
+                    context.announcements.drop_withheld_from(since);
+                    context.generations.stop_all();
+                }
+            }
+            // Builds of format 15 said this where later ones say `NewHistory`.
+            BuildStep::Failed(
+                generation,
+                JobFailure { kind: FailureKind::Differing, epoch, .. },
+            ) if epoch < self.job_since
+                && context.generations.is_running(generation)
+                && !self.is_on_trial() =>
+            {
+                self.feed_since = self.job_since;
+                context.generations.stop_all();
+            }
+            BuildStep::Failed(generation, failure)
+            | BuildStep::Contradicted(generation, failure) => {
+                self.fail(generation, failure, context)
+            }
             BuildStep::Passed(generation) => self.end_trial(generation, self.job_since, context),
             BuildStep::TookOver(generation) => {
                 self.end_trial(generation, context.announcements.unannounced(), context)
@@ -200,11 +292,6 @@ impl Builds {
             return self.resume(context);
         }
         match failure.kind {
-            FailureKind::Differing if failure.epoch < self.job_since => {
-                // It was never to give the answers of the build that it has replaced.
-                self.feed_since = self.job_since;
-                return context.generations.stop_all();
-            }
             // Another replica's checkpoint must not make the difference pass unnoticed.
             FailureKind::Differing => failure.epoch = failure.epoch.max(context.first),
             FailureKind::Saving if !is_fencing => {
@@ -282,6 +369,7 @@ impl Builds {
         let unannounced = context.announcements.unannounced();
         self.job_since = self.job_since.min(unannounced);
         self.feed_since = self.feed_since.min(unannounced);
+        self.histories.retain(|it| it.since <= unannounced);
         if self.is_on_trial() {
             self.fence = Some(unannounced);
             if self.proves_nothing(context.first, unannounced) {

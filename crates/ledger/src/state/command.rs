@@ -143,7 +143,12 @@ impl Action {
     /// The first format that has it. A new variant of a type inside an action needs an arm here too.
     fn format(&self) -> u32 {
         match self {
-            Self::Build(BuildStep::TookOver(_)) => 16,
+            Self::Build(
+                BuildStep::TookOver(_)
+                | BuildStep::Order { .. }
+                | BuildStep::NewHistory(..)
+                | BuildStep::Contradicted(..),
+            ) => 16,
             Self::Nothing
             | Self::Batches { .. }
             | Self::Close { .. }

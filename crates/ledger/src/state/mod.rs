@@ -106,7 +106,7 @@ impl BorshDeserialize for State {
             runs: read(from)?,
             epochs: read(from)?,
             announcements: read(from)?,
-            builds: read(from)?,
+            builds: Builds::read(format, from)?,
             generations: read(from)?,
             checkpoints: read(from)?,
             catalog: read(from)?,
@@ -575,11 +575,10 @@ impl State {
                 self.checkpoints.summarize(cut, (workers, summary), self.open_epoch())
             }
             // Either could drop what may be the last copy, and a failure is reported again.
-            Action::Abandon(_) | Action::Build(BuildStep::Failed(..))
-                if self.checkpoints().kept().is_some() =>
-            {
-                Err(Failure::Unreadable)
-            }
+            Action::Abandon(_)
+            | Action::Build(
+                BuildStep::Failed(..) | BuildStep::Contradicted(..) | BuildStep::NewHistory(..),
+            ) if self.checkpoints().kept().is_some() => Err(Failure::Unreadable),
             Action::Abandon(cut) => {
                 self.change_checkpoints(changes, |it, cx| it.abandon(cut, cx));
                 Ok(())
@@ -589,9 +588,7 @@ impl State {
                 Ok(())
             }
             Action::Resize(resize) => self.resize(resize, at, changes),
-            Action::Build(BuildStep::Request { resumes, .. }) if resumes < self.builds.resumes => {
-                Err(Failure::CalledOff)
-            }
+            Action::Build(step) if self.builds.is_called_off(&step) => Err(Failure::CalledOff),
             Action::Build(step)
                 if self.unreadable_blobs() > 0 && self.builds.may_end_last_copy(&step) =>
             {

@@ -18,9 +18,9 @@ use crate::problem::Problem;
 /// The build that may run, and whatever is stopping it or replacing it.
 #[derive(Serialize, ToSchema)]
 pub(super) struct Builds {
-    /// The only build that may run: by default, a hash of the executable.
+    /// The only build that may run, as a hash of the executable.
     build: String,
-    /// The first epoch after the last job change. Look-ups of earlier ones get `410`.
+    /// The first epoch after the last job change or upgrade. Look-ups of earlier ones get `410`.
     job_since: u64,
     /// Null unless a failure has halted the job.
     job_failure: Option<JobFailure>,
@@ -58,14 +58,17 @@ pub(super) struct Handover {
     equal_answers: bool,
     /// A closed epoch that the old build will never finish.
     give_up: Option<u64>,
-    /// What `GET /v1/build/resume` said before the first attempt. Any later resume then calls this off.
+    /// What `GET /v1/build/resume` said before the first attempt. Any later resume or handover
+    /// then calls this off.
     resumes: Option<u64>,
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub(super) struct Resumes {
-    /// How often an operator has resumed.
-    resumes: u64,
+    /// How often an operator has resumed or asked for a handover. A resume that names an earlier count
+    /// is called off.
+    resumes: Option<u64>,
 }
 
 impl From<BuildStatus> for Builds {
@@ -160,7 +163,7 @@ async fn change_build(
     read(State(api)).await
 }
 
-/// Count the resumes so far
+/// Count the resumes and handovers so far
 ///
 /// Unlike `/v1/status`, this also answers while the job is failing.
 #[utoipa::path(
@@ -173,17 +176,24 @@ async fn change_build(
 pub(super) async fn count_resumes(State(api): State<Arc<Api>>) -> Result<Json<Resumes>, Problem> {
     api.gateway.request(Node::refresh).await?;
     let status = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?.status;
-    Ok(Json(Resumes { resumes: status.builds.resumes }))
+    Ok(Json(Resumes { resumes: Some(status.builds.resumes) }))
 }
 
 /// Call off a handover, and try a failed epoch again
 #[utoipa::path(
-    post, path = "/v1/build/resume", operation_id = "resume_build",
+    post, path = "/v1/build/resume", operation_id = "resume_build", request_body = Option<Resumes>,
     responses(
         (status = 200, body = Builds),
         (status = "default", body = Problem, content_type = "application/problem+json"),
     ),
 )]
-pub(super) async fn resume(State(api): State<Arc<Api>>) -> Result<Json<Builds>, Problem> {
-    change_build(api, None, None).await
+pub(super) async fn resume(
+    State(api): State<Arc<Api>>,
+    body: Bytes,
+) -> Result<Json<Builds>, Problem> {
+    let Resumes { resumes } = serde_json::from_slice(if body.is_empty() { b"{}" } else { &body })
+        .map_err(|error| {
+        Problem::bad_request(format!("this is not a count of resumes: {error}"))
+    })?;
+    change_build(api, None, resumes).await
 }

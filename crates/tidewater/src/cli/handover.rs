@@ -85,7 +85,7 @@ impl Handover {
             "equal_answers": equal_answers,
             "give_up": self.give_up,
         });
-        // A `resume` from now on calls off every attempt, however late a node reads it.
+        // A `resume` or handover from now on calls off every attempt, however late a node reads it.
         match client.get_json::<Resumes>("/v1/build/resume").await {
             // An older Tidewater, which will refuse this disk format, and say so.
             Err(error) if error.code() == Some("wrong-method") => {}
@@ -134,7 +134,9 @@ impl Resume {
     pub(super) async fn run(self) -> Result<()> {
         let (client, report) =
             (Target::admin_of_all(&load_config(&self.dir)?)?, reporter(self.json));
-        let Builds { build, .. } = ask(&client, "/v1/build/resume", &json!({}), report).await?;
+        // If this command is interrupted, the count keeps its request from undoing a later handover.
+        let count: serde_json::Value = client.get_json("/v1/build/resume").await?;
+        let Builds { build, .. } = ask(&client, "/v1/build/resume", &count, report).await?;
         let words = format!("No epoch is held back from build {build} any longer.");
         tell(self.json, &json!({ "done": true, "build": build }), &words);
         Ok(())

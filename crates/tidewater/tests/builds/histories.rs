@@ -6,7 +6,8 @@ use std::io::{BufRead, BufReader};
 use reqwest::Method;
 use reqwest::blocking::Response;
 
-use crate::job::Version::{ClockedLatest, Latest};
+use crate::job::Version::{self, Clocked, ClockedLatest, Doubled, First, Latest, Mended};
+use crate::job::{POISON, digests};
 use crate::site::{Running, Site, wait_until};
 
 fn subscribe(site: &Site, query: &str) -> Response {
@@ -25,22 +26,22 @@ fn resume_after(site: &Site, epoch: u64) -> Response {
     subscribe(site, &format!("from={}&after={}", epoch + 1, id.split_once(':').unwrap().1))
 }
 
-/// Announces an epoch 0 that no run can repeat or save, and hands over to a job without the clock.
-fn change_job_without_a_checkpoint(site: &Site) -> Vec<Running> {
-    let mut nodes = site.form(ClockedLatest);
+/// Announces an epoch 0 that no run can repeat or save, and hands over to the `new` version.
+fn change_job_without_a_checkpoint(site: &Site, old: Version, new: Version) -> Vec<Running> {
+    let mut nodes = site.form(old);
     site.pay(0, 5);
     site.digests(1);
     nodes.pop();
     wait_until("the job has halted", || site.status()["job_failure"].is_object());
-    site.run(Latest, "change-job c --keep-open");
+    site.run(new, "change-job c --keep-open");
     drop(nodes);
-    site.start(Latest)
+    site.start(new)
 }
 
 #[test]
 fn no_feed_takes_back_a_row_that_the_feed_before_it_did_not_give() {
     let site = Site::new();
-    let _nodes = change_job_without_a_checkpoint(&site);
+    let _nodes = change_job_without_a_checkpoint(&site, ClockedLatest, Latest);
     site.pay(1, 7);
     site.pay(2, 9);
     site.digests(3);
@@ -53,7 +54,7 @@ fn no_feed_takes_back_a_row_that_the_feed_before_it_did_not_give() {
 #[test]
 fn a_subscriber_of_the_old_history_is_not_led_into_the_new_one() {
     let site = Site::new();
-    let _nodes = change_job_without_a_checkpoint(&site);
+    let _nodes = change_job_without_a_checkpoint(&site, ClockedLatest, Latest);
     site.pay(1, 7);
     site.digests(2);
     let refusal = resume_after(&site, 0);
@@ -65,4 +66,29 @@ fn a_subscriber_of_the_old_history_is_not_led_into_the_new_one() {
         "a stream ends with its history"
     );
     assert_eq!(resume_after(&site, 1).status(), 200);
+}
+
+#[test]
+fn a_new_historys_digests_stand_for_its_own_output_also_after_a_checkpoint_at_its_start() {
+    let site = Site::new();
+    let nodes = change_job_without_a_checkpoint(&site, Clocked, First);
+    site.pay(1, POISON);
+    wait_until("it halts in its first epoch", || site.status()["job_failure"]["epoch"] == 1);
+    site.run(Doubled, "change-job c --keep-open");
+    drop(nodes);
+    let _nodes = site.start(Doubled);
+    assert_eq!(site.digests_from(1, 1), digests(&[5, 2 * POISON])[1..]);
+    assert!(site.status()["checkpoint"].is_object());
+}
+
+#[test]
+fn a_build_that_cannot_repeat_the_start_of_its_own_history_halts_and_can_be_replaced() {
+    let site = Site::new();
+    let nodes = change_job_without_a_checkpoint(&site, ClockedLatest, Clocked);
+    wait_until("it halts", || site.status()["job_failure"].is_object());
+    site.run(Mended, "change-job c --keep-open");
+    drop(nodes);
+    let _nodes = site.start(Mended);
+    site.pay(1, 7);
+    assert_eq!(site.digests_from(1, 1), digests(&[5, 7])[1..]);
 }

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use reqwest::Method;
 use serde_json::Value;
-use tidewater::digest_of_change;
 
 use crate::job::Version::{
     Clocked, Doubled, First, Keeping, Mended, Recursive, Unreadable, Unsavable,
@@ -162,9 +161,8 @@ fn a_job_whose_runs_differ_halts_contradicts_nothing_and_can_be_replaced() {
     site.run(Mended, "change-job c --keep-open");
     drop(nodes);
     let _nodes = site.start(Mended);
-    let second =
-        u64::from_str_radix(&first[0], 16).unwrap().wrapping_add(digest_of_change(&7u64, 1));
-    assert_eq!((site.digests(1), site.digests_from(1, 1)), (first, vec![format!("{second:016x}")]));
+    assert_eq!(site.digests(1), first);
+    assert_eq!(site.digests_from(1, 1), digests(&[5, 7])[1..], "it stands for the new output");
     assert_eq!(site.get(0, "/v1/epochs/0/changes").0, 410);
     assert_eq!(site.get(0, "/v1/epochs/1/changes").0, 409, "a new history begins here");
     site.pay(2, 9);

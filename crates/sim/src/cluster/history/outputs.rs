@@ -19,6 +19,10 @@ pub fn check_outputs(history: &History, cells: u32) -> Verdict {
     let (mut salts, mut extra_rows) = (0u64, Vec::new());
     for &announced in &history.announcements {
         let release = history.release_of(announced.epoch);
+        if let Some(&digest) = history.new_histories.get(&announced.epoch) {
+            let before = history.announcements[announced.epoch.index() - 1];
+            salts = salts.wrapping_add(digest.wrapping_sub(before.digest));
+        }
         salts = salts.wrapping_add(release.salt);
         let is_here = |sent: &&Sent| sent.due_in() == Some(announced.epoch);
         let acknowledged: Vec<&Sent> = history.batches.iter().filter(is_here).collect();

@@ -176,6 +176,11 @@ impl Releases {
             world.coverage.count("upgrades undone");
             self.request = None;
         }
+        if let Some(digest) = builds.digest_before(builds.feed_since)
+            && history.new_histories.insert(builds.feed_since, digest) != Some(digest)
+        {
+            world.coverage.count("job changes that began a new history");
+        }
         let timeline = &mut history.releases;
         let settled = timeline.last_key_value().map_or(Build(0), |(_, (build, _))| *build);
         if !builds.is_on_trial() && builds.current != settled {
