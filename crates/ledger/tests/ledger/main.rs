@@ -23,5 +23,6 @@ mod second_clusters;
 mod slow_disks;
 mod slow_links;
 mod strangers;
+mod timed_closes;
 mod whole;
 mod world;
