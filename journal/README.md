@@ -129,6 +129,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [checks-of-the-fixes](checks-of-the-fixes.md) | Not a decision: each independent check of the promises since cef0337, with its violations. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Add up what the fixes for lost data and stalls cost in latency, disk and formats. |
 | [finite-resources](finite-resources.md) | Give the simulator links, disks and processors that run out, and check that they are busy with work that is needed. |
+| [latency-guard](latency-guard.md) | The real nodes run the real job on a small graph in virtual time, with each record charged as many. |
 | [measuring-latency](measuring-latency.md) | Fix every due instant in advance, and let skew count against us. |
 | [runs](runs.md) | Not a decision: every measurement of the whole system, with its commit and its command. |
 | [simulating-the-cluster](simulating-the-cluster.md) | Run the shipping node through storms of faults, heal only a bare majority, and judge by what clients were told. |

@@ -11,7 +11,3 @@ mod seeds;
 
 pub use options::Options;
 pub use seeds::{Failure, Outcome, Summary, run_seeds};
-
-/// A run at 1,000 machines would spend a fifth of its time in the system's allocator.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

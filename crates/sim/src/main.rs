@@ -13,12 +13,22 @@ enum Simulator {
     Progress(Options),
     /// Whole nodes, on machines that crash, pause, split and lose their disks.
     Cluster(cluster::Arguments),
+    /// The main job on whole nodes, timed from each close to its announcement.
+    Latency(cluster::Trial),
 }
 
 fn main() -> ExitCode {
     let outcome = match Simulator::parse() {
         Simulator::Progress(options) => progress::simulate(&options),
         Simulator::Cluster(arguments) => cluster::simulate(&arguments),
+        Simulator::Latency(trial) => trial.run().map(|figures| {
+            if trial.trace.is_some() {
+                print!("{figures:#}")
+            } else {
+                print!("{figures}")
+            }
+            true
+        }),
     };
     match outcome {
         Ok(true) => ExitCode::SUCCESS,

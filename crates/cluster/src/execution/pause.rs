@@ -17,6 +17,7 @@ use tidewater_dataflow::Engine;
 use tidewater_ledger::Cut;
 use tidewater_progress::{Epoch, Generation};
 
+use crate::config::planted;
 use crate::context::{Context, Waiter};
 use crate::timing::{
     LONGEST_UNSAVED, OFFER_LAPSES_AFTER, REPEAT_EVERY, WAIT_FOR_CLOSE, WAIT_FOR_SAVE,
@@ -101,7 +102,8 @@ impl Pause {
             let covered =
                 cx.state().checkpoints().closed_cut().filter(|_| has_batch).map(|cut| cut.epoch);
             let unsaved = self.took.iter().filter(|(epoch, _)| Some(**epoch) > covered);
-            let is_much = unsaved.map(|(_, took)| took).sum::<Duration>() > LONGEST_UNSAVED;
+            let is_much = unsaved.map(|(_, took)| took).sum::<Duration>() > LONGEST_UNSAVED
+                || planted!(cx, PauseUntilClose);
             // One lapse after another would keep taking the place of the cuts that closes bring, or
             // hold up input in every epoch.
             let has_lapsed =

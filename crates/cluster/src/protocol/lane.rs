@@ -24,7 +24,8 @@ impl Lane {
     /// All of them, most urgent first.
     pub const ALL: [Lane; 4] = [Lane::Control, Lane::Dataflow, Lane::Payload, Lane::Bulk];
 
-    pub(crate) fn urgency(self) -> Urgency {
+    /// The urgency of what travels in it.
+    pub fn urgency(self) -> Urgency {
         if self == Lane::Bulk { Urgency::Bulk } else { Urgency::Urgent }
     }
 }

@@ -151,6 +151,20 @@ impl Message {
         }
     }
 
+    /// The length of each fragment that it carries.
+    pub fn fragment_lengths(&self) -> Vec<usize> {
+        let lengths = |content: &Content| match content {
+            Content::Ledger(message) => message.fragment_lengths(),
+            Content::Node(..) => Vec::new(),
+        };
+        match &self.0 {
+            Wire::Direct(content) => lengths(content),
+            Wire::Bundle(bundle) => {
+                bundle.envelopes.iter().flat_map(|it| lengths(&it.content)).collect()
+            }
+        }
+    }
+
     /// The lane that it belongs in.
     pub fn lane(&self, urgency: Urgency) -> Lane {
         if let Wire::Bundle(bundle) = &self.0 {

@@ -32,9 +32,17 @@ pub struct Scratch {
     filled: Vec<usize>,
     /// Earlier frames, in buffers that are full.
     full_frames: Vec<(usize, Vec<u8>)>,
+    pub(crate) records_received: u64,
+    records_sent: u64,
 }
 
 impl Scratch {
+    /// How many records this thread's steps have received and sent, since this was last called. A
+    /// simulator prices steps by these.
+    pub fn take_record_counts(&mut self) -> (u64, u64) {
+        (std::mem::take(&mut self.records_received), std::mem::take(&mut self.records_sent))
+    }
+
     pub(super) fn follow(&mut self, routes: &Routes) {
         if !self.routes.is(routes) {
             self.routes = routes.clone();
@@ -76,6 +84,7 @@ impl Scratch {
             recycle(&mut bytes);
             self.records[worker.index()].1 = bytes;
         }
+        self.records_sent += total as u64;
         total
     }
 

@@ -84,7 +84,7 @@ impl Worker {
         scratch: &mut Scratch,
     ) -> Outcome {
         mail.extend(self.held_back.take_if(|held| held.0 <= view.admitted).map(|held| held.1));
-        let unreadable = self.open(&mail, view.admitted).err().map(|Malformed| {
+        let unreadable = self.open(&mail, view.admitted, scratch).err().map(|Malformed| {
             self.failure(view, "a worker was sent records that it cannot read".into())
         });
         self.follow_frontiers(view);
@@ -104,13 +104,19 @@ impl Worker {
         Outcome { report: log.take_report(), again, wants_room, interest, failure }
     }
 
-    fn open(&mut self, mail: &[Vec<u8>], admitted: Epoch) -> Result<(), Malformed> {
+    fn open(
+        &mut self,
+        mail: &[Vec<u8>],
+        admitted: Epoch,
+        scratch: &mut Scratch,
+    ) -> Result<(), Malformed> {
         for mut frames in mail.iter().map(Vec::as_slice) {
             while !frames.is_empty() {
                 let frame = Frame::take(&mut frames)?;
                 let contents = frame.open()?;
                 let epoch = contents.time.epoch();
                 if epoch <= admitted {
+                    scratch.records_received += u64::from(contents.count);
                     self.channels.get_mut(contents.channel).ok_or(Malformed)?.accept(contents)?;
                 } else {
                     let (earliest, held) = self.held_back.get_or_insert((epoch, Vec::new()));

@@ -14,6 +14,7 @@ use super::driver::RaftDriver;
 use super::group_commit::GroupCommit;
 use super::reads::Prober;
 use super::resends::Resends;
+use crate::config::planted;
 use crate::disk::encode;
 use crate::message::{Envelope, Kind, RaftMessage};
 use crate::node_set::NodeSet;
@@ -49,6 +50,7 @@ pub(super) struct Leader {
     /// The same for heartbeats.
     recent_ends: [u64; 2],
     commit_at_tick: Position,
+    commit_at_entry: Position,
     next_close: Option<Duration>,
     awaited_snapshots: NodeSet,
     snapshots_resent: Resends<u64>,
@@ -82,6 +84,7 @@ impl Leader {
             ends: [0; 2],
             recent_ends: [u64::MAX; 2],
             commit_at_tick: Position::default(),
+            commit_at_entry: Position::default(),
             next_close: config.epoch_every.map(|every| now + every),
             awaited_snapshots: NodeSet::default(),
             snapshots_resent: Resends::default(),
@@ -221,11 +224,15 @@ impl Leader {
         out: &mut Outbox,
     ) {
         let audience = mem::take(&mut self.audience);
-        let owes_record = awaited > self.recorded && driver.in_flight() < MOST_IN_FLIGHT;
+        let lags = planted!(config, ExtraCommitRound);
+        let most_in_flight = if lags { 1 } else { MOST_IN_FLIGHT };
+        let owes_record = awaited > self.recorded && driver.in_flight() < most_in_flight;
         let due = self.waiting.take_if_due(driver.in_flight(), now);
         if let Some(mut commands) = due.or(owes_record.then(Vec::new)) {
-            self.recorded = driver.commit().index;
-            commands.push(synced_record(driver.commit(), driver));
+            let earlier = mem::replace(&mut self.commit_at_entry, driver.commit());
+            let through = if lags { earlier } else { driver.commit() };
+            self.recorded = through.index;
+            commands.push(synced_record(through, driver));
             driver.propose(encode(&commands), &self.responsive);
         } else if audience.len() > 0 {
             let followers = audience.iter().filter(|&node| node != config.node);

@@ -56,6 +56,10 @@ pub enum Bug {
     IgnoredFailure,
     /// A fragment that is late is sent again, and its write is given up at a deadline.
     LateIsLost,
+    /// An entry takes three rounds to become final. It breaks no promise, but `sim latency` shows it.
+    ExtraCommitRound,
+    /// Workers leave the open epoch alone until it closes. The same holds for this.
+    PauseUntilClose,
     /// A node whose engine's queues are full reads no more records, so two such wait for each other.
     StopReadingWhenFull,
     /// A new connection opens at once, though the machine may just have been resumed from a snapshot.
@@ -96,6 +100,8 @@ impl Bug {
             Bug::TrustedUpgrade => Some(PlantedBug::TrustedUpgrade),
             Bug::OpenWithoutProof => Some(PlantedBug::OpenWithoutProof),
             Bug::QueueOutlivesOffice => Some(PlantedBug::QueueOutlivesOffice),
+            Bug::ExtraCommitRound => Some(PlantedBug::ExtraCommitRound),
+            Bug::PauseUntilClose => Some(PlantedBug::PauseUntilClose),
             Bug::LateIsLost => Some(PlantedBug::LateIsLost),
             Bug::IgnoredFailure => Some(PlantedBug::IgnoredFailure),
             Bug::StaleGeneration

@@ -10,10 +10,12 @@
 //! | Module | Its job |
 //! |---|---|
 //! | `command`, `run` | Run many seeds, and one |
+//! | `latency` | Times the main job, in a run without faults |
 //! | `phases` | Say what happens in what order, and what must hold after it |
 //! | `simulation` | The event loop, which does for each node what the server does |
 //! | `clients`, `operator`, `nemesis` | Send requests, change the cluster, and inject faults |
 //! | `audit` | Checks the ledgers and the disks |
+//! | `stopwatch` | Notes when things happen in a timed run |
 //! | `world` | Machines, disks, clocks, the network and their speeds |
 //! | `history` | Records and checks what clients were told |
 //! | `scenario` | Everything that a seed fixes before its run begins |
@@ -26,6 +28,7 @@ mod command;
 mod coverage;
 mod history;
 mod job;
+mod latency;
 mod nemesis;
 mod operator;
 mod phases;
@@ -34,12 +37,14 @@ mod random;
 mod run;
 mod scenario;
 mod simulation;
+mod stopwatch;
 mod strangers;
 mod world;
 
 pub use self::bugs::Bug;
 pub use self::command::{Arguments, explore, simulate};
 pub use self::coverage::Coverage;
+pub use self::latency::{Figures, Step, Trial};
 pub use self::promise::{Promise, Violation};
 pub use self::run::{RunResult, measure_traffic, run};
 pub use self::scenario::{Ending, Overrides, Scenario, Trace};

@@ -14,6 +14,7 @@ use super::operator::{Forming, Operator};
 use super::promise::{Promise, Verdict};
 use super::random::{millis, seconds};
 use super::scenario::{Scenario, Trace};
+use super::stopwatch::Stopwatch;
 use super::strangers;
 use super::world::{Event, FOR_GOOD, Input, Packet, World};
 
@@ -30,6 +31,8 @@ pub struct Simulation {
     pub clients: Clients,
     pub history: History,
     pub audit: Audit,
+    /// In a timed run, this takes the place of the clients, the history and the audit.
+    pub stopwatch: Option<Stopwatch>,
 }
 
 impl Simulation {
@@ -40,6 +43,7 @@ impl Simulation {
             clients: Clients::new(&scenario),
             history: History::new(&scenario),
             audit: Audit::default(),
+            stopwatch: scenario.prices.map(|_| Stopwatch::default()),
             world: World::new(scenario),
         }
     }
@@ -173,7 +177,8 @@ impl Simulation {
             return;
         }
         let local = process.clock.read(now);
-        process.has_news |= !matches!(input, Input::Packet(..));
+        let is_for_engine = matches!(input, Input::WorkersFree) && process.is_in_steps;
+        process.has_news |= !is_for_engine && !matches!(input, Input::Packet(..));
         match input {
             Input::Packet(from, packet) => process.receive(from, packet, local),
             Input::Connected(connection, hello) => {
@@ -187,7 +192,7 @@ impl Simulation {
             Input::DiskProgress(urgency) => process.node.disk_progressed(urgency, local),
             Input::LateUpload(bytes) => process.node.upload_is_late(bytes, local),
             Input::BackedUp(peer) => process.node.link_is_backed_up(peer, local),
-            Input::WorkersFree => process.are_workers_busy = false,
+            Input::WorkersFree => process.free_workers(),
             Input::Call(call) => {
                 let (change, workers) =
                     (self.operator.resizing.latest_change(), world.scenario.config.workers);
@@ -245,10 +250,19 @@ impl Simulation {
                 return Ok(());
             }
         }
-        self.inspect(id)
+        match &mut self.stopwatch {
+            Some(stopwatch) => stopwatch.look_at(&self.world, id),
+            None => self.inspect(id)?,
+        }
+        Ok(())
     }
 
     fn carry_out(&mut self, id: NodeId, effect: Effect) -> Verdict {
+        if let Some(stopwatch) = &mut self.stopwatch
+            && matches!(effect, Effect::Answer { .. } | Effect::Announce { .. })
+        {
+            return stopwatch.hear(&mut self.world, id, effect);
+        }
         match effect {
             Effect::Send { to, message, urgency } => {
                 self.world.send(id, to, message.lane(urgency), Packet::Control(message))

@@ -11,11 +11,13 @@
 //! that a checkpoint misses, changes the digest from then on.
 
 mod dataflow;
+mod main_job;
 mod model;
 mod records;
 mod release;
 
 pub use self::dataflow::{INPUT, TOTAL, Variant, dataflow};
+pub use self::main_job::main_job;
 pub use self::model::Model;
 pub use self::records::{Row, Slot, Token};
 pub use self::release::{FLAWED_OPERATOR, Flaw, Release};

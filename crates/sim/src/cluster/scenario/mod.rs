@@ -6,6 +6,7 @@
 
 mod faults;
 mod overload;
+mod prices;
 mod settings;
 
 use std::ops::RangeInclusive;
@@ -17,6 +18,7 @@ use tidewater_dataflow::Pacing;
 
 pub use self::faults::{Damage, Ending, FaultKind, FaultPlan};
 pub use self::overload::{NANOS_PER_RECORD_BYTE, Overload, Overrides, RECORD_BYTES, Speeds};
+pub use self::prices::Prices;
 use super::bugs::Bug;
 use super::job::Variant;
 use super::random::{Random, micros, millis, seconds};
@@ -52,6 +54,8 @@ pub struct Scenario {
     pub(in crate::cluster) faults: FaultPlan,
     /// Present if bandwidth, disk speed and processor time are finite.
     pub(in crate::cluster) overload: Option<Overload>,
+    /// Present in a timed run, whose nodes run the main job.
+    pub(in crate::cluster) prices: Option<Prices>,
 }
 
 /// How much of a run to tell.
@@ -145,6 +149,7 @@ impl Scenario {
             has_strangers: false,
             has_lulls: false,
             overload: None,
+            prices: None,
             has_small_queues: false,
             load,
             hardware: Hardware::draw(&mut random),
@@ -275,8 +280,27 @@ impl Scenario {
             hardware,
             faults,
             overload: None,
+            prices: None,
             has_small_queues: false,
         }
+    }
+
+    /// A timed run. It has the settings that `init` gives so many hosts, with their sizes in bytes
+    /// shrunk as the graph is.
+    pub(in crate::cluster) fn timed(machines: u32, replicas: u32, prices: Prices) -> Scenario {
+        // Each worker's chunk is a fragment for every machine, and millions would take an hour.
+        let workers = (machines * Prices::CORES as u32).min(512);
+        let mut config = Config { replicas, ..Config::new(NodeId(0), machines, workers) };
+        let Config { ledger, checkpoints, .. } = &mut config;
+        // At their real size, the batches would be too large to forward.
+        ledger.forward_from = usize::MAX;
+        checkpoints.every_bytes_per_node /= prices.weight;
+        checkpoints.chunk_bytes /= prices.weight as usize;
+        checkpoints.bytes_per_second /= prices.weight;
+        let plain = Scenario::without_faults(machines, workers);
+        let ((latency, jitter), (_, disk_time)) = (Prices::HOP, Prices::SYNC);
+        let hardware = Hardware { latency, jitter, disk_time, ..plain.hardware };
+        Scenario { config, hardware, prices: Some(prices), ..plain }
     }
 
     /// How many machines the cluster is formed with.

@@ -10,7 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_cluster::ledger::{Hello, NewConnection};
 use tidewater_cluster::{
-    BuildEngine, Config, DiskId, EngineHandle, Message, Node, NodeId, StartError, Task, Ticket,
+    BuildEngine, Config, DiskId, EngineHandle, Lane, Message, Node, NodeId, StartError, Task,
+    Ticket,
 };
 use tidewater_dataflow::{Dataflow, Engine, Epoch, Generation, Rank, Scratch, Wake};
 
@@ -20,7 +21,7 @@ use crate::cluster::bugs::Bug;
 use crate::cluster::history::Call;
 use crate::cluster::job::{self, Release};
 use crate::cluster::random::{Random, seconds};
-use crate::cluster::scenario::Scenario;
+use crate::cluster::scenario::{Prices, Scenario};
 
 /// What one machine sends to another.
 #[derive(Clone)]
@@ -34,6 +35,20 @@ impl Packet {
         match self {
             Packet::Control(message) => message.size(),
             Packet::Dataflow(bytes) => bytes.len(),
+        }
+    }
+
+    /// The size that it stands for in a timed run.
+    pub fn real_size(&self, lane: Lane, prices: &Prices) -> u64 {
+        let size = self.size() as u64;
+        match self {
+            Packet::Control(message) => {
+                let lengths = message.fragment_lengths().into_iter();
+                size + lengths
+                    .map(|it| prices.extra_fragment_bytes(it as u64, lane.urgency()))
+                    .sum::<u64>()
+            }
+            Packet::Dataflow(_) => size,
         }
     }
 }
@@ -106,6 +121,8 @@ pub struct Process {
     pub must_know: Option<Epoch>,
     /// Whether the workers are waiting for the processor to do the work of their last steps.
     pub are_workers_busy: bool,
+    /// The same in a timed run, where what those steps have sent waits too.
+    pub is_in_steps: bool,
     handled_bytes: Arc<AtomicU64>,
     /// The engine's packets that have arrived, and the size of its queues at which they are left
     /// unread. Only [`Bug::StopReadingWhenFull`] sets such a size.
@@ -153,7 +170,11 @@ impl Process {
         let origin = if random.bool() { Duration::ZERO } else { random.up_to(seconds(1_000_000)) };
         let variant = scenario.job();
         let handled_bytes = variant.handled_bytes.clone();
-        let build = engine_builder(job::dataflow(variant, release), scenario, wakeups.clone());
+        let dataflow = match scenario.prices {
+            Some(_) => job::main_job(),
+            None => job::dataflow(variant, release),
+        };
+        let build = engine_builder(dataflow, scenario, wakeups.clone());
         Ok(Process {
             node: Node::new(config, disk.stored(), build, random.u64(..), origin)?,
             clock: Clock::new(now, origin),
@@ -167,6 +188,7 @@ impl Process {
             unannounced: None,
             must_know: None,
             are_workers_busy: false,
+            is_in_steps: false,
             handled_bytes,
             unread: VecDeque::new(),
             stop_reading_at: match scenario.bug {
@@ -236,6 +258,26 @@ impl Process {
         flush.packets.into_iter().map(address).collect()
     }
 
+    /// In a timed run, runs a step on each core, and returns the nanoseconds of them all. The engine
+    /// must then be left alone for that long, or it would send their records too soon.
+    pub fn begin_steps(&mut self, prices: &Prices) -> Option<u64> {
+        let handle = self.engine.as_ref().filter(|_| take(&self.wakeups.work))?;
+        let step = |_| {
+            let has_worked = handle.engine.work(&mut self.scratch);
+            has_worked.then(|| prices.step(self.scratch.take_record_counts()))
+        };
+        let nanos = (0..Prices::CORES).map_while(step).reduce(|sum, it| sum + it)?;
+        self.wakeups.work();
+        self.wakeups.flush();
+        (self.is_in_steps, self.flush_at) = (true, None);
+        Some(nanos)
+    }
+
+    /// The processor has done the work of the workers' last steps.
+    pub fn free_workers(&mut self) {
+        (self.are_workers_busy, self.is_in_steps) = (false, false);
+    }
+
     /// The bytes of records that the workers have handled since this was last called, if any.
     pub fn take_handled_bytes(&mut self) -> Option<u64> {
         Some(self.handled_bytes.swap(0, Ordering::Relaxed)).filter(|&bytes| bytes > 0)
@@ -251,9 +293,9 @@ impl Process {
         let Wakeups { work, flush, completed } = &*self.wakeups;
         let is_set = |flag: &AtomicBool| flag.load(Ordering::Relaxed);
         self.has_news
-            || is_set(flush)
+            || (is_set(flush) && !self.is_in_steps)
             || is_set(completed)
-            || (is_set(work) && !self.are_workers_busy)
+            || (is_set(work) && !self.are_workers_busy && !self.is_in_steps)
     }
 
     /// The true time of its next timer.

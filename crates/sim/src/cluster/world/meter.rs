@@ -62,6 +62,11 @@ impl Meter {
         }
     }
 
+    /// How many messages each machine has sent and received: of progress, of records, and all others.
+    pub fn messages(&self) -> impl Iterator<Item = [u64; 3]> {
+        self.0.iter().map(|tally| [tally.progress.0, tally.data.0, tally.control.0])
+    }
+
     fn ranked(&self, measure: fn(&Tally) -> u64, percent: usize) -> u64 {
         let mut values: Vec<u64> = self.0.iter().map(measure).collect();
         values.sort_unstable();

@@ -7,6 +7,8 @@
 //!  a task, or the workers' steps:                                  processor
 //! ```
 //!
+//! In a timed run a packet takes a shorter way, through the [`network_core`] at each of its ends.
+//!
 //! This module only delays things, and counts them. It never loses or reorders what one lane, or
 //! one thread, was given, unless a machine crashes. Latency and faults are added afterwards, as
 //! they are in a run without finite resources.
@@ -14,6 +16,7 @@
 mod connection;
 mod disk_thread;
 mod fair_queue;
+mod network_core;
 
 use std::time::Duration;
 
@@ -22,6 +25,7 @@ use tidewater_cluster::{DiskId, DiskRequest, Lane, NodeId};
 use self::connection::{Connections, Frame};
 use self::disk_thread::{DiskThread, Role};
 use self::fair_queue::{FairQueue, Flow};
+use self::network_core::{NetworkCore, Transit};
 use crate::cluster::scenario::{NANOS_PER_RECORD_BYTE, Speeds};
 use crate::event_queue::EventQueue;
 
@@ -95,6 +99,8 @@ enum Message<Packet> {
 enum Job<Packet, Input> {
     /// With its sender and its receiver.
     Frame(NodeId, NodeId, Frame<Message<Packet>>),
+    /// A whole message of a timed run.
+    Transit(Transit, Box<Packet>),
     /// With the bytes that are still to be parsed.
     Input(Input, u64),
     /// With the time at which its upload began.
@@ -106,6 +112,7 @@ struct Machine<Packet, Input> {
     /// By [`Device`].
     devices: [FairQueue<Job<Packet, Input>>; 4],
     connections: Connections<Message<Packet>>,
+    network_core: NetworkCore,
     /// By [`Role`].
     disk_threads: [DiskThread; 5],
 }
@@ -136,6 +143,7 @@ impl<Packet, Input> Resources<Packet, Input> {
         let machine = |_| Machine {
             devices: [link, link, disk, processor].map(FairQueue::new),
             connections: Connections::new(count),
+            network_core: NetworkCore::default(),
             disk_threads: Default::default(),
         };
         let (usage, touched, now) = Default::default();
@@ -162,6 +170,16 @@ impl<Packet, Input> Resources<Packet, Input> {
             Message::Packet(packet),
         );
         self.send_frames(from, to);
+    }
+
+    /// Like [`send`](Self::send), in a timed run.
+    pub fn carry(&mut self, from: NodeId, to: NodeId, lane: Lane, bytes: u64, packet: Packet) {
+        self.enter_network_core(from, Transit { from, to, lane, bytes }, Box::new(packet));
+    }
+
+    fn enter_network_core(&mut self, id: NodeId, transit: Transit, packet: Box<Packet>) {
+        let (flow, work) = self.machines[id.index()].network_core.enter(transit);
+        self.push(id, Device::Uplink, flow, work, Job::Transit(transit, packet));
     }
 
     /// A client sends a body of this size on a connection of its own, and the server parses it.
@@ -218,6 +236,14 @@ impl<Packet, Input> Resources<Packet, Input> {
         let SliceEnd(id, device) = end;
         self.touched.push(end);
         match (device, self.machines[id.index()].devices[device as usize].end_slice()?) {
+            (_, Job::Transit(transit @ Transit { from, to, .. }, packet)) => {
+                self.machines[id.index()].network_core.leave(transit);
+                if id == to {
+                    return Some(Served::Frame { from, to, packet: Some(*packet), is_late: false });
+                }
+                self.enter_network_core(to, transit, packet);
+                None
+            }
             (Device::Uplink, Job::Frame(from, to, frame)) => {
                 let flow = Flow::new(from.0);
                 self.push(to, Device::Downlink, flow, frame.bytes, Job::Frame(from, to, frame));
@@ -306,7 +332,8 @@ impl<Packet, Input> Resources<Packet, Input> {
         self.push(id, Device::Disk, flow, bytes + SYNC_OVERHEAD_BYTES, Job::DiskSlice(role));
     }
 
-    fn compute(&mut self, id: NodeId, thread: Thread, nanos: u64, input: Input) {
+    /// Keeps a thread busy for so long at full speed.
+    pub fn compute(&mut self, id: NodeId, thread: Thread, nanos: u64, input: Input) {
         self.push(id, Device::Processor, thread.into(), nanos, Job::Input(input, 0));
     }
 

@@ -1,0 +1,165 @@
+//! What a timed run found.
+
+use std::fmt;
+use std::time::Duration;
+
+use tidewater_cluster::NodeId;
+use tidewater_dataflow::{Epoch, Milestone, Rank};
+
+use crate::cluster::scenario::Prices;
+use crate::cluster::stopwatch::Splits;
+use crate::cluster::world::World;
+
+/// The phase in which the main job solves.
+const SOLVE: u32 = 5;
+
+/// A part of an epoch's way from being due to being announced, in the replica that was first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Until the last batch is on enough disks.
+    Store,
+    /// Until half of the members have closed the epoch in their engines.
+    Close,
+    /// Until all have, which some can only do once they have read the last batches.
+    Read,
+    /// Until the changes are applied.
+    Apply,
+    /// Until the root finds the epoch complete.
+    Solve,
+    /// Until every producer has heard the announcement.
+    Announce,
+}
+
+impl Step {
+    /// All of them, in order.
+    pub const ALL: [Step; 6] =
+        [Step::Store, Step::Close, Step::Read, Step::Apply, Step::Solve, Step::Announce];
+}
+
+/// How one epoch went.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EpochFigures {
+    epoch: Epoch,
+    /// How long each [`Step`] took.
+    steps: [Duration; 6],
+    /// The root of the replica that was first.
+    root: NodeId,
+    /// How many epochs had fallen due since a checkpoint was sealed.
+    checkpoint_age: u64,
+}
+
+impl EpochFigures {
+    /// `None` if the generation that computed it has been replaced.
+    pub(super) fn of(
+        (epoch, due, checkpoint_age): (Epoch, Duration, u64),
+        splits: &Splits,
+        world: &World,
+        listeners: &[NodeId],
+    ) -> Option<EpochFigures> {
+        let engines = world.machines.iter().filter_map(|it| it.process.as_ref()?.engine.as_ref());
+        let roots = engines.filter(|handle| handle.engine.setup().rank == Rank(0));
+        let finishes = roots.filter_map(|handle| {
+            let (closed_at, timeline) =
+                (*splits.fed_at.get(&handle.nodes[0])?, handle.engine.timeline(epoch));
+            let at = |milestone| Some(closed_at + timeline.iter().find(|it| it.0 >= milestone)?.1);
+            Some((at(Milestone::Complete)?, at(Milestone::Reached(SOLVE))?, &handle.nodes))
+        });
+        let (solved_at, applied_at, members) = finishes.min()?;
+        let mut fed =
+            Vec::from_iter(members.iter().filter_map(|it| splits.fed_at.get(it).copied()));
+        fed.sort_unstable();
+        let heard_at = listeners.iter().map(|it| splits.announced_at[it]).max()? + Prices::HOP.0;
+        let ends =
+            [splits.stored_at, fed[fed.len() / 2], *fed.last()?, applied_at, solved_at, heard_at];
+        let mut reached = due;
+        let steps = ends.map(|end| {
+            let took = end.saturating_sub(reached);
+            reached += took;
+            took
+        });
+        Some(EpochFigures { epoch, steps, root: members[0], checkpoint_age })
+    }
+
+    fn took(&self, steps: &[Step]) -> Duration {
+        steps.iter().map(|&step| self.steps[step as usize]).sum()
+    }
+}
+
+/// What a timed run found. Its alternate form, `{:#}`, shows every epoch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Figures {
+    pub(super) epochs: Vec<EpochFigures>,
+    /// The packets that each machine sent and received in a second, the busiest machine last: those of
+    /// progress, of records, and all others.
+    pub(super) packets: Vec<(NodeId, [u64; 3])>,
+    pub(super) leader: Option<NodeId>,
+}
+
+impl Figures {
+    /// How long these steps took together, in the median epoch.
+    pub fn median(&self, steps: &[Step]) -> Duration {
+        self.sorted(steps)[self.epochs.len() / 2]
+    }
+
+    /// The same in the worst epoch.
+    pub fn worst(&self, steps: &[Step]) -> Duration {
+        self.sorted(steps)[self.epochs.len() - 1]
+    }
+
+    /// The most epochs that passed with no checkpoint sealed. A failure replays up to twice as many.
+    pub fn checkpoint_age(&self) -> u64 {
+        self.epochs.iter().map(|it| it.checkpoint_age).max().unwrap_or(0)
+    }
+
+    /// The most packets that any machine sent and received in a second, on average.
+    pub fn busiest_packets(&self) -> u64 {
+        self.packets.last().map_or(0, |(_, counts)| counts.iter().sum())
+    }
+
+    fn sorted(&self, steps: &[Step]) -> Vec<Duration> {
+        let mut times = Vec::from_iter(self.epochs.iter().map(|it| it.took(steps)));
+        times.sort_unstable();
+        times
+    }
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let ms = |time: Duration| time.as_secs_f64() * 1e3;
+        let shown = if f.alternate() { &self.epochs[..] } else { &[] };
+        for it @ EpochFigures { epoch, steps, root, checkpoint_age } in shown {
+            let (all, steps) = (ms(it.took(&Step::ALL)), steps.map(ms));
+            writeln!(
+                f,
+                "epoch {epoch}: {all:.0} ms {steps:.0?}, root {root}, {checkpoint_age} unsaved"
+            )?;
+        }
+        let sum = |steps: &[Step]| ms(self.sorted(steps).into_iter().sum());
+        let mut row = |name: &str, steps: &[Step]| {
+            let (median, worst) = (ms(self.median(steps)), ms(self.worst(steps)));
+            let (mean, share) =
+                (sum(steps) / self.epochs.len() as f64, 100.0 * sum(steps) / sum(&Step::ALL));
+            writeln!(
+                f,
+                "{name:9}{median:7.1} ms median{mean:7.1} mean{worst:7.1} worst{share:5.0}%"
+            )
+        };
+        Step::ALL.into_iter().try_for_each(|step| row(&format!("{step:?}"), &[step]))?;
+        row("In all", &Step::ALL)?;
+        writeln!(
+            f,
+            "The last checkpoint was sealed at most {} epochs before.",
+            self.checkpoint_age()
+        )?;
+        let machines = self.packets.len();
+        for (which, place) in [("busiest", machines - 1), ("median", machines / 2)] {
+            let (node, [progress, records, others]) = self.packets[place];
+            let all = progress + records + others;
+            writeln!(
+                f,
+                "The {which} machine, {node}, had {all} packets a second: {progress} of progress, {records} of records."
+            )?;
+        }
+        self.leader.iter().try_for_each(|leader| writeln!(f, "Node {leader} led the ledger."))
+    }
+}

@@ -1,0 +1,11 @@
+//! Times the main job in virtual time, from each epoch's close to its announcement.
+//!
+//! The nodes, the ledger, the engine, the checkpoints and the job are the ones that ship. What they
+//! cost is in [`Prices`](super::scenario::Prices). `docs/latency.md` says how far to trust the figures.
+
+mod figures;
+mod producers;
+mod trial;
+
+pub use self::figures::{Figures, Step};
+pub use self::trial::Trial;

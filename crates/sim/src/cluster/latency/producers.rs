@@ -1,0 +1,107 @@
+//! Producers that send as `tidewater bench` does: each to a node of its own, ten times a second, with
+//! a small last batch and a vote to close at the instant at which the epoch is due.
+
+use std::time::Duration;
+
+use tidewater_cluster::ledger::{After, Vote, fragments_needed};
+use tidewater_cluster::{NewBatch, NodeId, Part, Urgency};
+use tidewater_dataflow::{Epoch, encode_batch};
+use tidewater_rings::{Change, LINKS};
+use tidewater_workload::{self as workload, Workload};
+
+use crate::cluster::promise::Verdict;
+use crate::cluster::random::{Random, millis, seconds};
+use crate::cluster::scenario::Prices;
+use crate::cluster::simulation::Simulation;
+
+pub const PERIOD: Duration = seconds(1);
+
+/// How far through the period each batch leaves, in thousandths.
+const DEPARTURES: [u32; 11] = [100, 200, 300, 400, 500, 600, 700, 800, 900, 970, 1000];
+
+/// What it takes to upload and parse a byte of a batch.
+const NANOS_PER_UPLOADED_BYTE: u64 = 10;
+
+/// How far apart the producers' clocks and threads may be.
+const SKEW: Duration = millis(2);
+
+enum Request {
+    Batch(NewBatch),
+    Vote(Part),
+}
+
+pub struct Producers {
+    pub workload: Workload,
+    /// The node that each sends to, and hears announcements from.
+    pub nodes: Vec<NodeId>,
+    random: Random,
+}
+
+impl Producers {
+    pub fn new(workload: Workload, nodes: Vec<NodeId>, seed: u64) -> Producers {
+        Producers { workload, nodes, random: Random::new(seed, "producers") }
+    }
+
+    /// Runs the simulation until all of an epoch that is `due` at that time has reached the nodes.
+    pub fn send(&mut self, sim: &mut Simulation, epoch: Epoch, due: Duration) -> Verdict {
+        let weight = sim.world.scenario.prices.expect("this run is timed").weight;
+        let machines = sim.world.scenario.machines();
+        let needed = fragments_needed(machines, machines, Urgency::Urgent).expect("all are up");
+        let mut arrivals = Vec::new();
+        for (producer, &node) in (0..).zip(&self.nodes) {
+            for (thousandths, request) in self.requests(producer, epoch) {
+                let bytes = if let Request::Batch(it) = &request { it.payload.len() } else { 0 };
+                let upload = Duration::from_nanos(bytes as u64 * weight * NANOS_PER_UPLOADED_BYTE);
+                let sent_at = due - PERIOD + PERIOD * thousandths / 1000 + self.random.up_to(SKEW);
+                arrivals.push((sent_at + Prices::HOP.0 + upload, node, request));
+            }
+        }
+        arrivals.sort_by_key(|&(at, ..)| at);
+        for (at, node, request) in arrivals {
+            sim.run_for(at - sim.now())?;
+            if let (Request::Batch(batch), Some(prices)) =
+                (&request, &mut sim.world.scenario.prices)
+            {
+                prices.batch_fragment_bytes =
+                    batch.payload.len() as u64 * weight / u64::from(needed);
+            }
+            let process = sim.world.process(node);
+            let local = process.clock.read(at);
+            match request {
+                Request::Batch(batch) => process.node.submit(batch, local),
+                Request::Vote(part) => process.node.close(epoch, Some(part), local),
+            };
+            process.has_news = true;
+            sim.stopwatch.as_mut().expect("this run is timed").storing.insert(node, epoch);
+            sim.world.schedule_step(node);
+        }
+        Ok(())
+    }
+
+    /// One producer's requests for an epoch, each with its departure.
+    fn requests(&self, index: u32, epoch: Epoch) -> Vec<(u32, Request)> {
+        let (of, name) = (self.nodes.len() as u32, index.to_string());
+        let part = workload::Part::new(index, of).expect("each producer has a node");
+        let changes = self.workload.changes(epoch.0, part).into_iter();
+        let rows =
+            Vec::from_iter(changes.map(|it| Change { from: it.from, to: it.to, delta: it.delta }));
+        let (mut requests, mut sent) = (Vec::new(), 0);
+        for (sequence, departure) in (epoch.0 * DEPARTURES.len() as u64..).zip(DEPARTURES) {
+            let rows = &rows[sent..rows.len() * departure as usize / 1000];
+            sent += rows.len();
+            let batch = NewBatch {
+                input: LINKS.to_owned(),
+                producer: name.clone(),
+                sequence,
+                epoch: Some(epoch),
+                rows: rows.len() as u64,
+                payload: encode_batch(rows),
+                room: None,
+            };
+            requests.push((departure, Request::Batch(batch)));
+        }
+        let vote = Vote::After(After::new(LINKS, &name, DEPARTURES.len() as u32));
+        requests.push((1000, Request::Vote(Part { index, of, vote })));
+        requests
+    }
+}

@@ -1,0 +1,169 @@
+//! One timed run: it forms a cluster, loads a graph, and times steady epochs.
+
+use std::time::Duration;
+
+use clap::{Parser, value_parser};
+use tidewater_cluster::NodeId;
+use tidewater_dataflow::Epoch;
+use tidewater_workload::{Recipe, Shape, Workload, oracle};
+
+use super::figures::{EpochFigures, Figures};
+use super::producers::{PERIOD, Producers};
+use crate::cluster::bugs::Bug;
+use crate::cluster::phases::form;
+use crate::cluster::promise::{Promise, Verdict, Violation};
+use crate::cluster::random::seconds;
+use crate::cluster::scenario::{Prices, Scenario, Trace};
+use crate::cluster::simulation::Simulation;
+use crate::cluster::world::{Meter, World};
+
+/// The machines that carry the main job at scale 1. Fewer get their share of it, and more get no more.
+const MACHINES_AT_FULL_SCALE: u32 = 128;
+
+/// The nodes take so many epochs to learn the rhythm of the closes.
+const UNTIMED_EPOCHS: u64 = 2;
+
+/// The settings of a timed run.
+#[derive(Clone, Debug, Parser)]
+pub struct Trial {
+    /// How many machines, each of 4 cores
+    #[arg(long, default_value_t = 16, value_parser = value_parser!(u32).range(3..))]
+    pub machines: u32,
+    /// How many copies of the job race each other
+    #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(1..=3))]
+    pub replicas: u32,
+    /// How many epochs to time
+    #[arg(long, default_value_t = 20, value_parser = value_parser!(u64).range(1..=500))]
+    pub epochs: u64,
+    /// The most epochs before a checkpoint begins. By default one is always being saved
+    #[arg(long, value_name = "EPOCHS", default_value_t = 1)]
+    pub checkpoint_every: u64,
+    /// The kind of graph
+    #[arg(long, default_value = "identity")]
+    pub shape: Shape,
+    /// The load, where 1 is 2M changes a second [default: 1 for 128 machines or more, and less for fewer]
+    #[arg(long)]
+    pub scale: Option<f64>,
+    /// How many real records each simulated one stands for. Less is truer, and slower [default: 8 a machine, up to 512]
+    #[arg(long, value_parser = value_parser!(u64).range(2..=4096))]
+    pub weight: Option<u64>,
+    /// The node that each producer sends to [default: eight, evenly spread from node 0]
+    #[arg(long, value_name = "A,B,…", value_delimiter = ',')]
+    pub takers: Vec<u32>,
+    /// The machine that runs at half speed, if there is such a machine [default: the first with no special role]
+    #[arg(long, value_name = "NODE")]
+    pub slow: Option<u32>,
+    /// Decides the graph, the leader and all jitter
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// Plant `extra-commit-round` or `pause-until-close`, to see what it costs
+    #[arg(long, value_name = "BUG", value_parser = Bug::named)]
+    pub plant: Option<Bug>,
+    /// Tell this much of the run, and show each epoch's figures
+    #[arg(long)]
+    pub trace: Option<Trace>,
+}
+
+impl Trial {
+    /// The usual run on so many machines.
+    pub fn on(machines: u32) -> Trial {
+        Trial { machines, ..Trial::parse_from(["latency"]) }
+    }
+
+    /// Runs it. It fails if a request is refused, a digest is wrong or an epoch is never announced.
+    pub fn run(&self) -> Result<Figures, String> {
+        let share = f64::from(self.machines) / f64::from(MACHINES_AT_FULL_SCALE);
+        let scale = self.scale.unwrap_or(share.min(1.0)) / self.weight() as f64;
+        let workload = Workload::new(Recipe::new(self.shape, scale, self.seed));
+        let takers = match self.takers.as_slice() {
+            [] => (0..8).map(|producer| NodeId(producer * self.machines / 8)).collect(),
+            named => Vec::from_iter(named.iter().copied().map(NodeId)),
+        };
+        if let Some(node) = takers.iter().find(|node| node.0 >= self.machines) {
+            return Err(format!("--takers names node {node}, and there is no such machine"));
+        }
+        let producers = Producers::new(workload.map_err(|it| it.to_string())?, takers, self.seed);
+        self.play(producers).map_err(|violation| violation.to_string())
+    }
+
+    fn weight(&self) -> u64 {
+        self.weight.unwrap_or((8 * u64::from(self.machines)).min(512))
+    }
+
+    fn play(&self, mut producers: Producers) -> Result<Figures, Violation> {
+        let sim = &mut self.load(&mut producers)?;
+        let (start, last, mut timed) = (sim.now(), UNTIMED_EPOCHS + self.epochs, Vec::new());
+        let (mut first_unsaved, mut checkpoint_age) = (Epoch(0), 0);
+        for epoch in (1..=last).map(Epoch) {
+            let due = start + PERIOD * epoch.0 as u32;
+            producers.send(sim, epoch, due)?;
+            let state = sim.world.node(NodeId(0)).ledger().state();
+            let [sealed, pending] = [state.checkpoint(), state.pending_checkpoint()]
+                .map(|it| it.map_or(0, |it| it.bytes() * self.weight() / 1_000_000));
+            let is_new = std::mem::replace(&mut first_unsaved, state.first_epoch()) < first_unsaved;
+            checkpoint_age = if is_new { 1 } else { checkpoint_age + 1 };
+            sim.world.log(format_args!(
+                "epoch {epoch} is due: {sealed} MB sealed, {pending} MB pending"
+            ));
+            if epoch.0 == UNTIMED_EPOCHS {
+                sim.world.meter = Some(Meter::new(self.machines));
+            } else if epoch.0 > UNTIMED_EPOCHS {
+                timed.push((epoch, due, checkpoint_age));
+            }
+        }
+        let meter = sim.world.meter.take().expect("it was set above");
+        let rates = meter.messages().map(|counts| counts.map(|count| count / self.epochs));
+        let mut packets = Vec::from_iter(sim.world.scenario.nodes().zip(rates));
+        packets.sort_by_key(|(_, counts)| counts.iter().sum::<u64>());
+        wait_for_announcement(sim, Epoch(last))?;
+
+        let splits = &sim.stopwatch.as_ref().expect("this run is timed").epochs;
+        let expected =
+            oracle::digests(&producers.workload, 0..last + 1).expect("the graph is small");
+        for (epoch, digest) in (0..).map(Epoch).zip(expected) {
+            let is_right = splits[&epoch].digest == Some(digest);
+            Promise::Correctness
+                .require(is_right, || format!("epoch {epoch} has a wrong digest"))?;
+        }
+        let of =
+            |it: (Epoch, _, _)| EpochFigures::of(it, &splits[&it.0], &sim.world, &producers.nodes);
+        let epochs = timed.into_iter().map(of).collect::<Option<_>>();
+        let epochs =
+            epochs.ok_or_else(|| Promise::Overload.broken("the workers were moved".to_owned()))?;
+        Ok(Figures { epochs, packets, leader: sim.world.leader() })
+    }
+
+    /// A cluster that has computed and saved the initial graph.
+    fn load(&self, producers: &mut Producers) -> Result<Simulation, Violation> {
+        let prices = Prices { weight: self.weight(), batch_fragment_bytes: 0 };
+        let mut scenario = Scenario::timed(self.machines, self.replicas, prices);
+        scenario.config.checkpoints.every_epochs = self.checkpoint_every;
+        let (seed, bug, trace) = (self.seed, self.plant, self.trace);
+        let mut sim = Simulation::new(Scenario { seed, bug, trace, ..scenario });
+        sim.world.scenario.prices = Some(Prices::WHILE_LOADING);
+        form(&mut sim)?;
+        let leader = sim.world.leader();
+        let is_plain = |node: &NodeId| {
+            node.0 >= self.replicas && Some(*node) != leader && !producers.nodes.contains(node)
+        };
+        let slow = self.slow.map(NodeId).or(sim.world.scenario.nodes().find(is_plain));
+        for node in sim.world.scenario.nodes() {
+            let slowdown = if Some(node) == slow { 2 } else { 1 };
+            sim.world.resources().set_speeds(node, Prices::speeds(slowdown.into()));
+            let sync = Prices::SYNC.0 * slowdown;
+            sim.world.machines[node.index()].disk.slow_syncs = Some((Duration::ZERO, sync));
+        }
+        sim.wait("the workers", |sim| sim.world.all(World::has_engine))?;
+        let due = sim.now() + PERIOD;
+        producers.send(&mut sim, Epoch(0), due)?;
+        wait_for_announcement(&mut sim, Epoch(0))?;
+        sim.run_for(PERIOD)?;
+        sim.world.scenario.prices = Some(prices);
+        Ok(sim)
+    }
+}
+
+fn wait_for_announcement(sim: &mut Simulation, epoch: Epoch) -> Verdict {
+    let knows = |world: &World, node| world.node(node).announcements().unannounced() > epoch;
+    sim.wait_until(sim.now() + seconds(120), &format!("epoch {epoch}"), |sim| sim.world.all(knows))
+}

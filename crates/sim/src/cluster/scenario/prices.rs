@@ -1,0 +1,75 @@
+//! What things cost in a timed run, whose machines resemble those that the main job was measured on.
+//!
+//! The job is too large to simulate. So it runs on a small graph, and each record and each byte of
+//! data is charged as though it were [many](Prices::weight).
+
+use std::time::Duration;
+
+use tidewater_cluster::Urgency;
+
+use super::overload::Speeds;
+use crate::cluster::random::{micros, millis};
+
+const LINK_BYTES_PER_SECOND: u64 = 200_000_000;
+
+/// What a worker's step costs, and what each record adds, in nanoseconds. About half of that stands
+/// for the record's bytes on the network.
+const NANOS_PER_STEP: u64 = 10_000;
+const NANOS_PER_RECORD: u64 = 2500;
+
+/// A fragment's checksum, and its padding on average.
+const FRAGMENT_OVERHEAD: u64 = 40;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Prices {
+    /// How many real records each simulated one stands for.
+    pub weight: u64,
+    /// The real size of a fragment of the latest batches. A simulated one is nearly all padding.
+    pub batch_fragment_bytes: u64,
+}
+
+impl Prices {
+    /// What holds while a cluster forms and loads its graph. That is not timed, and at full price it
+    /// would take minutes. Packets are then free too.
+    pub const WHILE_LOADING: Prices = Prices { weight: 1, batch_fragment_bytes: 0 };
+
+    pub const CORES: u64 = 4;
+
+    /// A packet costs each of its ends 80 µs, which is as long as this many bytes take.
+    pub const PACKET_COST_IN_BYTES: u64 = LINK_BYTES_PER_SECOND * 80 / 1_000_000;
+    pub const LARGEST_PACKET_BYTES: u64 = 64 << 10;
+
+    /// A hop takes this, and up to so much more.
+    pub const HOP: (Duration, Duration) = (micros(1100), micros(200));
+    /// The same for a sync.
+    pub const SYNC: (Duration, Duration) = (micros(2500), millis(1));
+
+    pub fn are_packets_free(&self) -> bool {
+        self.weight == Self::WHILE_LOADING.weight
+    }
+
+    /// The speeds of a machine that takes so many times as long as usual.
+    pub fn speeds(slowdown: u64) -> Speeds {
+        let Speeds { disk, processor, .. } = Speeds::UNCAPPED;
+        Speeds {
+            link: LINK_BYTES_PER_SECOND / slowdown,
+            disk: disk / slowdown,
+            processor: processor * Self::CORES / slowdown,
+        }
+    }
+
+    /// The nanoseconds of a step that received and sent so many simulated records. It is charged for
+    /// those that it passes on. To hear from every worker, or to tell each something, is no more work
+    /// in a larger graph, and so must not be weighted.
+    pub fn step(&self, (received, sent): (u64, u64)) -> u64 {
+        NANOS_PER_STEP + self.weight * received.min(sent) * NANOS_PER_RECORD
+    }
+
+    /// The real bytes that a fragment stands for, beyond its own.
+    pub fn extra_fragment_bytes(&self, bytes: u64, urgency: Urgency) -> u64 {
+        match urgency {
+            Urgency::Urgent => self.batch_fragment_bytes.saturating_sub(bytes),
+            Urgency::Bulk => bytes.saturating_sub(FRAGMENT_OVERHEAD) * (self.weight - 1),
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! The guard on latency at size. `cargo xtask sim latency --machines N` prints the figures of each run.
+//!
+//! The bounds are a little above what several seeds give. Lower them with each gain. A change that
+//! needs them raised is a slowdown, and the journal must say what it buys.
+
+use std::time::Duration;
+
+use tidewater_sim::cluster::{Figures, Step, Trial};
+
+/// The most that a run may take. Times are in milliseconds, and all but the worst are medians.
+struct Bounds {
+    machines: u32,
+    in_all: u64,
+    worst: u64,
+    to_close: u64,
+    to_compute: u64,
+    to_announce: u64,
+    checkpoint_age: u64,
+    busiest_packets: u64,
+}
+
+const ON_16: Bounds = Bounds {
+    machines: 16,
+    in_all: 118,
+    worst: 260,
+    to_close: 41,
+    to_compute: 55,
+    to_announce: 23,
+    checkpoint_age: 19,
+    busiest_packets: 3950,
+};
+
+const ON_128: Bounds = Bounds {
+    machines: 128,
+    in_all: 232,
+    worst: 320,
+    to_close: 80,
+    to_compute: 118,
+    to_announce: 45,
+    checkpoint_age: 18,
+    busiest_packets: 8100,
+};
+
+impl Bounds {
+    /// The names of the bounds that a run has exceeded.
+    fn exceeded_by(&self, figures: &Figures) -> Vec<&'static str> {
+        let millis = |time: Duration| time.as_millis() as u64;
+        let median = |steps: &[Step]| millis(figures.median(steps));
+        let checks = [
+            ("in_all", median(&Step::ALL), self.in_all),
+            ("worst", millis(figures.worst(&Step::ALL)), self.worst),
+            ("to_close", median(&[Step::Store, Step::Close, Step::Read]), self.to_close),
+            ("to_compute", median(&[Step::Apply, Step::Solve]), self.to_compute),
+            ("to_announce", median(&[Step::Announce]), self.to_announce),
+            ("checkpoint_age", figures.checkpoint_age(), self.checkpoint_age),
+            ("busiest_packets", figures.busiest_packets(), self.busiest_packets),
+        ];
+        println!("{figures:#}{checks:?}");
+        checks.into_iter().filter(|(_, found, bound)| found > bound).map(|it| it.0).collect()
+    }
+
+    fn check(&self) {
+        let figures = Trial::on(self.machines).run().unwrap();
+        assert_eq!(self.exceeded_by(&figures), [""; 0]);
+    }
+}
+
+#[test]
+fn announcements_are_as_quick_as_they_were_on_16_machines() {
+    ON_16.check();
+}
+
+#[test]
+fn announcements_are_as_quick_as_they_were_on_128_machines() {
+    ON_128.check();
+}
+
+#[test]
+fn a_timed_run_gives_the_same_figures_every_time() {
+    let trial = Trial { epochs: 5, ..Trial::on(16) };
+    assert_eq!(trial.run().unwrap(), trial.run().unwrap());
+}
+
+#[cfg(feature = "planted-bugs")]
+mod planted {
+    use tidewater_sim::cluster::Bug;
+
+    use super::*;
+
+    fn exceeded_with(bug: Bug) -> Vec<&'static str> {
+        ON_16.exceeded_by(&Trial { plant: Some(bug), ..Trial::on(16) }.run().unwrap())
+    }
+
+    #[test]
+    fn an_extra_commit_round_is_caught() {
+        let exceeded = exceeded_with(Bug::ExtraCommitRound);
+        assert!(exceeded.contains(&"to_announce"), "{exceeded:?}");
+    }
+
+    #[test]
+    fn a_pause_that_holds_each_epoch_until_its_close_is_caught() {
+        let exceeded = exceeded_with(Bug::PauseUntilClose);
+        assert!(exceeded.contains(&"to_compute"), "{exceeded:?}");
+    }
+}
