@@ -270,7 +270,10 @@ fn http_client(options: Options) -> Result<reqwest::Client, Error> {
         headers.insert(AUTHORIZATION, value);
     }
     if let Some(name) = options.name {
-        headers.insert(NAME_HEADER, name.try_into().map_err(|_| unusable("cluster's name"))?);
+        headers.insert(
+            NAME_HEADER,
+            name.as_bytes().try_into().map_err(|_| unusable("cluster's name"))?,
+        );
     }
     builder.default_headers(headers).build().map_err(|_| unusable("certificate authority"))
 }

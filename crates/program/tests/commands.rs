@@ -341,6 +341,20 @@ fn replay_sends_nothing_of_a_workload_that_it_will_refuse() {
 }
 
 #[test]
+fn replay_reads_a_gzipped_workload_that_a_spreadsheet_saved() {
+    let desk = Desk::new();
+    let saved = "begin\n\u{feff}To;Note;From;Delta;Epoch;\r\n2;a;1;1;0;\r\n;;;;;\r\n3;;2;1;0;\r\n9;;7;1;0;\r\nend\n \n";
+    let mut file = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    file.write_all(saved.as_bytes()).unwrap();
+    let file = file.finish().unwrap();
+    desk.write("cut.gz", &file[..file.len() - 4]);
+    assert_fails(&desk.run("replay cut.gz --complete --to NODES"), "cannot be read");
+    desk.write("whole.gz", file);
+    let lines = succeeded(&desk.run("replay whole.gz --to NODES --json"));
+    assert_eq!(digests(&lines), [0x8817_682a_ba75_2ef7]);
+}
+
+#[test]
 fn replay_reports_empty_epochs_and_ring_finds_the_members() {
     let desk = Desk::new();
     desk.write("few.csv", "epoch,from,to,delta\r\n2,1,2,+1\r\n2,3,2,1\r\n\r\n2,7,9,1\r\n4,7,7,-1");
@@ -366,7 +380,7 @@ fn replay_stops_at_a_bad_row_that_comes_late_in_a_pipe_and_leaves_its_epoch_open
     input.write_all(b"2,3,4,1\n2,4,5,7\nend\n").unwrap();
     drop(input);
     assert_eq!(printed.count(), 1);
-    assert_fails(&replay.wait_with_output().unwrap(), "line 5: `delta` must be 1 or -1");
+    assert_fails(&replay.wait_with_output().unwrap(), "line 5, column `delta`: must be 1 or -1");
     assert_eq!(desk.status()["open_epoch"], 2);
 }
 

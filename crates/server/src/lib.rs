@@ -30,7 +30,7 @@ mod metrics;
 mod os;
 mod problem;
 mod queue_room;
-mod rows;
+pub mod rows;
 mod salvage;
 mod saturation;
 mod security;

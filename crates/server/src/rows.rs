@@ -1,18 +1,27 @@
 //! Turns the body of a batch into records. One bad row refuses the whole batch, and is named.
 //!
 //! Whatever a body holds, the time and memory that it takes are at most proportional to its size.
+//! Commands that read files use the same readers, so a file means what the same bytes would in a batch.
 
 mod arrow;
 mod csv;
+mod csv_record;
+mod header;
 mod records;
 mod row;
+mod signature;
 #[cfg(test)]
 mod tests;
 
 use std::sync::atomic::AtomicBool;
 
-pub(crate) use self::records::{Malformed, Records};
+pub use self::csv::{CsvReader, CsvRow, text_of};
+pub use self::csv_record::MAX_ROW_BYTES;
+pub use self::header::{Header, Wanted, WantedColumn};
+pub(crate) use self::records::Records;
+pub use self::records::{Malformed, Value};
 pub use self::row::{Fields, Invalid, Row};
+pub use self::signature::Signature;
 
 /// The encodings of a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -29,9 +29,25 @@ impl Role {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TokenHashes {
-    read: Vec<String>,
-    write: Vec<String>,
-    admin: Vec<String>,
+    read: Vec<Hash>,
+    write: Vec<Hash>,
+    admin: Vec<Hash>,
+}
+
+/// In lower case.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+struct Hash(String);
+
+impl TryFrom<String> for Hash {
+    type Error = &'static str;
+
+    /// `sha256sum` prints a file's name after the hash, and PowerShell prints capitals.
+    fn try_from(text: String) -> Result<Hash, Self::Error> {
+        let digits = text.split_whitespace().next().and_then(|it| hex::decode(it).ok());
+        let hash = digits.filter(|it| it.len() == 32).map(|it| Hash(hex::encode(it)));
+        hash.ok_or("list a token's SHA-256 hash, in 64 hex digits, and not the token")
+    }
 }
 
 impl TokenHashes {
@@ -55,6 +71,23 @@ impl TokenHashes {
     }
 }
 
-fn hash(token: &str) -> String {
-    hex::encode(Sha256::digest(token))
+fn hash(token: &str) -> Hash {
+    Hash(hex::encode(Sha256::digest(token)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hash_works_as_tools_print_it_and_anything_else_is_refused() {
+        let listing = |it: &str| {
+            toml::from_str::<TokenHashes>(&format!("read = ['{it}']\nwrite = []\nadmin = []"))
+        };
+        let Hash(digits) = hash("secret");
+        for printed in [digits.to_uppercase(), format!("{digits}  -")] {
+            assert_eq!(listing(&printed).unwrap().role("secret"), Some(Role::Read));
+        }
+        assert!(["secret", &digits[2..], ""].iter().all(|it| listing(it).is_err()));
+    }
 }

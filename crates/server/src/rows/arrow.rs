@@ -13,8 +13,10 @@ use std::sync::atomic::AtomicBool;
 use arrow_ipc::{Endianness, Field, Message, Precision, RecordBatch, Type};
 use flatbuffers::VerifierOptions;
 
-use super::records::{Malformed, Records, Value, positions};
+use super::header::Wanted;
+use super::records::{Malformed, Records, Value};
 use super::row::Row;
+use super::signature::Signature;
 
 /// The most that a body may decode to, and the most text that its rows may hold between them.
 const MAX_DECODED_BYTES: usize = 96 << 20;
@@ -27,6 +29,9 @@ const METADATA_PER_BYTE: usize = 8;
 const MAX_METADATA_BYTES: usize = 1 << 20;
 
 pub(super) fn parse<T: Row>(mut body: &[u8], cancelled: &AtomicBool) -> Result<Records, Malformed> {
+    if let Some(kind) = Signature::of(body).filter(|&it| it != Signature::ArrowStream) {
+        return Err(broken(&format!("it is {kind}; write a stream, or use the command `load`")));
+    }
     let (text, most_text) = (Cell::new(0), MAX_DECODED_BYTES.min(body.len() * TEXT_PER_BYTE));
     let mut records = Records { rows: 0, bytes: Vec::with_capacity(body.len()) };
     let schema = next_message(&mut body)?.and_then(|(message, _)| message.header_as_schema());
@@ -35,8 +40,9 @@ pub(super) fn parse<T: Row>(mut body: &[u8], cancelled: &AtomicBool) -> Result<R
         return Err(broken("it is big-endian"));
     }
     let fields: Vec<Field> = schema.fields().into_iter().flatten().collect();
-    let names: Vec<&[u8]> = fields.iter().map(|it| it.name().unwrap_or("").as_bytes()).collect();
-    let positions = positions::<T>(&names)?;
+    let names = fields.iter().map(|it| it.name().unwrap_or("").as_bytes());
+    let positions =
+        Vec::from_iter(Wanted::named(T::COLUMNS).find(names)?.positions.into_iter().flatten());
     let kinds = fields.iter().map(Kind::of).collect::<Result<Vec<Kind>, _>>()?;
 
     while let Some((message, data)) = next_message(&mut body)? {

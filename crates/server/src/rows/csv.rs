@@ -1,79 +1,205 @@
-//! Rows from CSV with a header. Text is taken exactly as it is written.
+//! Rows from CSV with a header, as people and their tools save it. Batches and files share this reader.
+//!
+//! The header decides the dialect: the separator is the one under which it names the wanted columns.
+//! A row that could be read in two ways is refused.
 
-use std::io::Read;
+use std::io::{self, BufRead, BufReader, Cursor, Read};
 use std::sync::atomic::AtomicBool;
 
-use csv::{ByteRecord, ReaderBuilder};
+use flate2::bufread::MultiGzDecoder;
 
-use super::records::{Malformed, Records, Value, positions};
+use super::csv_record::{MAX_ROW_BYTES, Record, too_long};
+use super::header::{Header, Wanted};
+use super::records::{Malformed, Records, Value, read_row};
 use super::row::Row;
+use super::signature::Signature;
 
-/// Each field of a row costs the reader a word of memory, so it is given only so much for each row.
-/// Bounding lines would not do, because a quoted field may hold line breaks.
-const MAX_ROW_BYTES: u64 = 1 << 20;
+/// As many as a spreadsheet has.
+const MAX_COLUMNS: usize = 1 << 14;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+const SEPARATORS: &[u8] = b",;\t|";
+const FILE_BUFFER_BYTES: usize = 1 << 18;
 
 pub(super) fn parse<T: Row>(body: &[u8], cancelled: &AtomicBool) -> Result<Records, Malformed> {
-    let body = body.strip_prefix(BYTE_ORDER_MARK).unwrap_or(body);
-    let has_quotes = body.contains(&b'"');
-    let mut reader =
-        ReaderBuilder::new().has_headers(false).flexible(true).from_reader(body.take(0));
-    let mut read = |row: &mut ByteRecord| {
-        reader.get_mut().set_limit(MAX_ROW_BYTES + 1);
-        let found = reader.read_byte_record(row).map_err(|it| Malformed::new(it.to_string()))?;
-        // The reader takes the limit for the end of the body, and would return part of a row.
-        if reader.get_ref().limit() == 0 {
-            let why = format!("a row is longer than {MAX_ROW_BYTES} bytes, or has an open quote");
-            return Err(Malformed::new(why));
-        }
-        let start = row.position().map_or(0, |at| at.byte() as usize);
-        if has_quotes && !are_quotes_closed(&body[start..reader.position().byte() as usize]) {
-            let why = "a quoted field must end with a quote, and any quote inside it be doubled";
-            return Err(Malformed { line: Some(line(body, row)), ..Malformed::new(why) });
-        }
-        Ok(found)
-    };
-    let mut row = ByteRecord::new();
-    read(&mut row)?;
-    let header: Vec<&[u8]> = row.iter().map(<[u8]>::trim_ascii).collect();
-    let positions = positions::<T>(&header).map_err(|it| Malformed { line: Some(1), ..it })?;
-
+    let mut reader = CsvReader::new(body, &Wanted::named(T::COLUMNS), None)?;
     let mut records = Records { rows: 0, bytes: Vec::with_capacity(body.len() / 2) };
-    while read(&mut row)? {
-        let pushed = if row.len() == positions.len() {
-            records.push::<T>(cancelled, |column| Value::Text(&row[positions[column]]))
-        } else {
-            let why = format!("must have {} fields, not {}", positions.len(), row.len());
-            Err(Malformed { row: Some(records.rows + 1), ..Malformed::new(why) })
-        };
-        pushed.map_err(|it| Malformed { line: Some(line(body, &row)), ..it })?;
+    while reader.advance()? {
+        reader.take(|row| records.push::<T>(cancelled, |column| row.value(column)))?;
     }
     Ok(records)
 }
 
-/// The reader never fails: it lets an open quote run on over later rows, to the next quote or to the
-/// end of the body. A quote that does not begin its field is just a character.
-fn are_quotes_closed(row: &[u8]) -> bool {
-    #[derive(PartialEq)]
-    enum Place {
-        FieldStart,
-        Unquoted,
-        Quoted,
-        AfterQuote,
-    }
-    let end = row.iter().try_fold(Place::FieldStart, |place, byte| match (place, byte) {
-        (Place::Quoted, b'"') => Some(Place::AfterQuote),
-        (Place::Quoted, _) | (Place::FieldStart | Place::AfterQuote, b'"') => Some(Place::Quoted),
-        (_, b',' | b'\r' | b'\n') => Some(Place::FieldStart),
-        (Place::AfterQuote, _) => None,
-        _ => Some(Place::Unquoted),
-    });
-    end.is_some_and(|place| place != Place::Quoted)
+/// The text of a CSV file, which may be gzipped.
+pub fn text_of<'a>(mut file: impl Read + 'a) -> io::Result<impl BufRead + 'a> {
+    let mut start = Vec::new();
+    file.by_ref().take(2).read_to_end(&mut start)?;
+    let is_gzipped = Signature::of(&start) == Some(Signature::Gzip);
+    let file = Cursor::new(start).chain(file);
+    let text: Box<dyn Read> = match is_gzipped {
+        true => Box::new(MultiGzDecoder::new(BufReader::with_capacity(FILE_BUFFER_BYTES, file))),
+        false => Box::new(file),
+    };
+    Ok(BufReader::with_capacity(FILE_BUFFER_BYTES, text))
 }
 
-/// The reader's own count stops at the end of the row before, ahead of any blank lines or `\n`.
-fn line(body: &[u8], row: &ByteRecord) -> u64 {
-    let (before, after) = body.split_at(row.position().map_or(0, |at| at.byte() as usize));
-    let skipped = after.iter().take_while(|byte| b"\r\n".contains(byte));
-    before.iter().chain(skipped).filter(|&&byte| byte == b'\n').count() as u64 + 1
+/// Reads one row at a time, and no further than its end.
+pub struct CsvReader<R> {
+    input: R,
+    row: CsvRow,
+    /// How many rows have been taken.
+    rows: u64,
+    /// How many fields every row has, once one has been taken.
+    fields: Option<usize>,
+    /// How many the header has, without any unnamed ones at its end.
+    named: usize,
+}
+
+/// The row that a [`CsvReader`] is at.
+pub struct CsvRow {
+    record: Record,
+    header: Header,
+}
+
+impl<R: BufRead> CsvReader<R> {
+    /// Reads the header. `preamble` is a line that may come before it, and a place to note if it does.
+    pub fn new(
+        mut input: R,
+        wanted: &Wanted,
+        preamble: Option<(&str, &mut bool)>,
+    ) -> Result<Self, Malformed> {
+        let mut line_feeds = 0;
+        let mut text = next_line(&mut input, &mut line_feeds)?;
+        if let Some((line, is_there)) = preamble
+            && text.trim_ascii() == line.as_bytes()
+        {
+            (text, *is_there) = (next_line(&mut input, &mut line_feeds)?, true);
+        }
+        let line = Some(line_feeds + u64::from(!text.ends_with(b"\n")));
+        let mut row = CsvRow::of_header(&text, wanted).map_err(|it| Malformed { line, ..it })?;
+        row.record.set_next_line(line_feeds + 1);
+        let named = row.header.names.iter().rposition(|it| !it.is_empty()).map_or(0, |it| it + 1);
+        Ok(Self { input, row, rows: 0, fields: None, named })
+    }
+
+    /// Moves to the next row. Returns false at the end.
+    #[inline]
+    pub fn advance(&mut self) -> Result<bool, Malformed> {
+        let advanced = self.row.record.read(&mut self.input);
+        advanced.map_err(|it| Malformed { line: Some(self.row.line()), ..it })
+    }
+
+    /// The row that it is at.
+    pub fn row(&self) -> &CsvRow {
+        &self.row
+    }
+
+    /// Has `read` make something of that row. A row of empty cells that it cannot read gives `None`.
+    #[inline]
+    pub fn take<T>(
+        &mut self,
+        read: impl FnOnce(&CsvRow) -> Result<T, Malformed>,
+    ) -> Result<Option<T>, Malformed> {
+        match self.check_fields().and_then(|()| read(&self.row)) {
+            Ok(value) => {
+                (self.rows, self.fields) = (self.rows + 1, Some(self.row.record.len()));
+                Ok(Some(value))
+            }
+            Err(_) if self.row.is_only("") => Ok(None),
+            Err(it) => {
+                Err(Malformed { row: Some(self.rows + 1), line: Some(self.row.line()), ..it })
+            }
+        }
+    }
+
+    /// Separators may end every line, but not just some: `1,000` in one row would shift its fields.
+    #[inline]
+    fn check_fields(&self) -> Result<(), Malformed> {
+        let record = &self.row.record;
+        let is_rest_empty =
+            (self.named..record.len()).all(|at| record.field(at).trim_ascii().is_empty());
+        let expected = match self.fields {
+            _ if !is_rest_empty => self.named,
+            Some(fields) => fields,
+            None => record.len().max(self.named),
+        };
+        match record.len() == expected {
+            true => Ok(()),
+            false => {
+                Err(Malformed::new(format!("must have {expected} fields, not {}", record.len())))
+            }
+        }
+    }
+}
+
+impl CsvRow {
+    fn of_header(text: &[u8], wanted: &Wanted) -> Result<Self, Malformed> {
+        for &separator in SEPARATORS {
+            let mut record = Record::new(separator);
+            record.read(&mut &text[..])?;
+            if record.len() > MAX_COLUMNS {
+                return Err(Malformed::new(format!("the header has over {MAX_COLUMNS} columns")));
+            }
+            let names = Vec::from_iter((0..record.len()).map(|at| record.field(at)));
+            if let Some(header) = wanted.find_if_all(&names)? {
+                let mut later = names.iter().skip(1).filter(|name| !name.is_empty()).peekable();
+                record.is_spaced = later.peek().is_some() && later.all(|name| name[0] == b' ');
+                return Ok(Self { record, header });
+            }
+        }
+        Err(wanted.are_not_in(text.trim_ascii()))
+    }
+
+    /// What the header says.
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// The field of that wanted column, or null if the header lacks it.
+    #[inline]
+    pub fn value(&self, column: usize) -> Value<'_> {
+        self.header.positions[column].map_or(Value::Null, |at| Value::Text(self.record.field(at)))
+    }
+
+    /// The row as a record, whose columns must be the wanted ones.
+    #[inline]
+    pub fn read<T: Row>(&self) -> Result<T, Malformed> {
+        read_row(|column| self.value(column))
+    }
+
+    /// Whether the row is this word, and then only empty cells.
+    #[inline]
+    pub fn is_only(&self, word: &str) -> bool {
+        let field = |at| self.record.field(at).trim_ascii();
+        field(0) == word.as_bytes() && (1..self.record.len()).all(|at| field(at).is_empty())
+    }
+
+    /// The line on which the row begins, counted from 1.
+    pub fn line(&self) -> u64 {
+        self.record.line()
+    }
+}
+
+/// The next line that is not blank, with any later ones that a quoted field runs on into.
+fn next_line(input: &mut impl BufRead, line_feeds: &mut u64) -> Result<Vec<u8>, Malformed> {
+    let (mut text, mut is_quoted) = (Vec::new(), false);
+    let (mut bytes, mut taken) = (input.bytes(), 0);
+    loop {
+        let byte = bytes.next().transpose()?;
+        text.extend(byte);
+        taken += 1;
+        if let Some(kind) = Signature::of(&text) {
+            return Err(Malformed::new(format!("this is {kind}, not plain CSV in UTF-8")));
+        } else if taken > MAX_ROW_BYTES {
+            return Err(too_long());
+        }
+        is_quoted ^= byte == Some(b'"');
+        *line_feeds += u64::from(byte == Some(b'\n'));
+        if byte.is_none_or(|it| b"\r\n".contains(&it) && !is_quoted) {
+            let line = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&text);
+            if byte.is_none() || !line.trim_ascii().is_empty() {
+                return Ok(line.to_vec());
+            }
+            text.clear();
+        }
+    }
 }

@@ -1,8 +1,8 @@
 //! What both formats share: turning fields into a job's records, and saying what is wrong.
 
-use std::fmt;
 use std::marker::PhantomData;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::{fmt, io};
 
 use super::row::{Fields, Invalid, Row};
 
@@ -15,7 +15,7 @@ pub(crate) struct Records {
 
 /// What is wrong with a body, and where.
 #[derive(Debug)]
-pub(crate) struct Malformed {
+pub struct Malformed {
     /// Counted from 1, without the header.
     pub(crate) row: Option<u64>,
     /// Counted from 1, with the header. Only CSV has lines.
@@ -25,8 +25,23 @@ pub(crate) struct Malformed {
 }
 
 impl Malformed {
-    pub(super) fn new(why: impl Into<String>) -> Malformed {
+    /// A fault that has no place yet.
+    pub fn new(why: impl Into<String>) -> Malformed {
         Malformed { row: None, line: None, column: None, why: why.into() }
+    }
+
+    /// The same fault, in this row, counted from 1.
+    #[must_use]
+    pub fn in_row(self, row: u64) -> Malformed {
+        Malformed { row: Some(row), ..self }
+    }
+}
+
+impl std::error::Error for Malformed {}
+
+impl From<io::Error> for Malformed {
+    fn from(error: io::Error) -> Malformed {
+        Malformed::new(format!("cannot be read: {error}"))
     }
 }
 
@@ -42,10 +57,15 @@ impl fmt::Display for Malformed {
 }
 
 /// A field as its format holds it, before the job says what it wants.
-pub(super) enum Value<'a> {
+#[derive(Clone, Copy)]
+pub enum Value<'a> {
+    /// Text, which may yet prove not to be UTF-8.
     Text(&'a [u8]),
+    /// A whole number.
     Integer(i128),
+    /// A float, which is never taken for a whole number, since it may have been rounded.
     Float(f64),
+    /// No value.
     Null,
 }
 
@@ -65,16 +85,22 @@ impl Records {
         if cancelled.load(Ordering::Relaxed) {
             return Err(Malformed::new("the request was cancelled"));
         }
-        let mut cursor = Cursor { value, taken: 0, body: PhantomData };
+        let row = read_row::<T>(value).and_then(|row| {
+            row.serialize(&mut self.bytes).map_err(|it| Malformed::new(it.to_string()))
+        });
+        row.map_err(|it| it.in_row(self.rows + 1))?;
         self.rows += 1;
-        T::read(&mut cursor)
-            .and_then(|row| row.serialize(&mut self.bytes).map_err(|it| Invalid(it.to_string())))
-            .map_err(|Invalid(why)| Malformed {
-                row: Some(self.rows),
-                column: cursor.taken.checked_sub(1).map(|last| T::COLUMNS[last]),
-                ..Malformed::new(why)
-            })
+        Ok(())
     }
+}
+
+#[inline]
+pub(super) fn read_row<'a, T: Row>(value: impl Fn(usize) -> Value<'a>) -> Result<T, Malformed> {
+    let mut cursor = Cursor { value, taken: 0, body: PhantomData };
+    T::read(&mut cursor).map_err(|Invalid(why)| Malformed {
+        column: cursor.taken.checked_sub(1).map(|last| T::COLUMNS[last]),
+        ..Malformed::new(why)
+    })
 }
 
 impl<'a, F: Fn(usize) -> Value<'a>> Cursor<'a, F> {
@@ -148,24 +174,10 @@ impl Value<'_> {
 /// Like `str::parse`, without first checking the bytes for UTF-8.
 #[inline]
 fn whole_number(digits: &[u8]) -> Option<u64> {
-    let add = |sum: u64, byte: &u8| {
-        let digit = byte.is_ascii_digit().then(|| u64::from(byte - b'0'))?;
-        sum.checked_mul(10)?.checked_add(digit)
-    };
-    digits.iter().try_fold(0, add).filter(|_| !digits.is_empty())
+    atoi_simd::parse_pos::<u64, true>(digits).ok()
 }
 
 pub(super) fn excerpt(text: &[u8]) -> String {
     let more = if text.len() > 60 { "…" } else { "" };
     format!("{}{more}", String::from_utf8_lossy(&text[..text.len().min(60)]))
-}
-
-/// For each of the job's columns, its position among those that the client sent.
-pub(super) fn positions<T: Row>(sent: &[&[u8]]) -> Result<Vec<usize>, Malformed> {
-    let position = |name: &&str| sent.iter().position(|it| *it == name.as_bytes());
-    let positions: Option<Vec<usize>> = T::COLUMNS.iter().map(position).collect();
-    positions.filter(|positions| positions.len() == sent.len()).ok_or_else(|| {
-        let (wanted, sent) = (T::COLUMNS.join(","), excerpt(&sent.join(&b',')));
-        Malformed::new(format!("the header must name the columns `{wanted}`, not `{sent}`"))
-    })
 }

@@ -22,7 +22,7 @@ use borsh::BorshSerialize;
 /// }
 /// ```
 pub trait Row: BorshSerialize + Sized + 'static {
-    /// The names of the columns. A batch must have exactly these, in any order.
+    /// The names of the columns. A batch must have these, in any order, and its others are ignored.
     const COLUMNS: &'static [&'static str];
 
     /// Reads the fields in the order of [`Row::COLUMNS`]. An error is blamed on the last one read.

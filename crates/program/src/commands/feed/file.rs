@@ -8,8 +8,9 @@ use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
 use std::mem::take;
 
-use anyhow::{Context, Error, Result, anyhow, bail, ensure};
-use csv::{ByteRecord, ReaderBuilder};
+use anyhow::{Context, Error, Result, ensure};
+use tidewater::rows::{CsvReader, CsvRow, Wanted, text_of};
+use tidewater::{Fields, Invalid, Row};
 use tidewater_workload::Change;
 
 use super::source::{PIECE_BATCHES, Piece, Source, Yield};
@@ -96,24 +97,20 @@ pub async fn read(mut file: File, end: EndFlags) -> Result<Source> {
 
 /// Returns the file's last epoch.
 fn read_pieces(file: impl Read, end: EndFlags, give: Yield) -> Result<u64> {
-    let mut builder = ReaderBuilder::new();
-    let mut reader =
-        builder.buffer_capacity(1 << 20).flexible(true).has_headers(false).from_reader(file);
-    let mut next =
-        |row: &mut _| reader.read_byte_record(row).context("cannot read the workload file");
-    let mut row = ByteRecord::new();
-    let is_framed = next(&mut row)? && row == [BEGIN][..] && next(&mut row)?;
-    ensure!(row == COLUMNS[..], "a workload file starts with the line `{}`", COLUMNS.join(","));
-
+    let (mut is_framed, text) = (false, text_of(file).context("cannot read the workload")?);
+    let mut reader = CsvReader::new(text, &Wanted::named(&COLUMNS), Some((BEGIN, &mut is_framed)))?;
     let mut pieces = Pieces { give, epoch: 0, batches: Vec::new(), changes: Vec::new(), size: 1 };
     let mut is_at_end_row = false;
-    while next(&mut row)? {
-        if row == [END][..] {
-            ensure!(!next(&mut row)?, "the workload goes on after the line `{END}`");
+    while reader.advance()? {
+        if reader.row().is_only(END) {
+            while reader.advance()? {
+                ensure!(reader.row().is_only(""), "the workload goes on after the line `{END}`");
+            }
             return pieces.end_epoch();
         }
-        let line = || format!("line {}", row.position().map_or(0, csv::Position::line));
-        let (epoch, change) = parse(&row).with_context(line)?;
+        let Some(WorkloadRow(epoch, link)) = reader.take(CsvRow::read)? else { continue };
+        let change = Change { from: link.from, to: link.to, delta: link.delta };
+        let line = || format!("line {}", reader.row().line());
         if epoch != pieces.epoch {
             check_step(pieces.epoch, epoch, end).with_context(line)?;
             while pieces.end_epoch()? + 1 < epoch {}
@@ -175,24 +172,14 @@ impl Pieces<'_> {
     }
 }
 
-fn parse(row: &ByteRecord) -> Result<(u64, Change)> {
-    ensure!(row.len() == COLUMNS.len(), "a row has 4 fields, not {}", row.len());
-    let text = |column| String::from_utf8_lossy(&row[column]);
-    let number = |column: usize| {
-        let bad = |_| {
-            anyhow!(
-                "`{}` must be a whole number below 2^64, not `{}`",
-                COLUMNS[column],
-                text(column)
-            )
-        };
-        atoi_simd::parse_pos::<u64, true>(&row[column]).map_err(bad)
-    };
-    let epoch = number(0)?;
-    let delta = match &row[3] {
-        b"1" | b"+1" => 1,
-        b"-1" => -1,
-        _ => bail!("`delta` must be 1 or -1, not `{}`", text(3)),
-    };
-    Ok((epoch, Change { from: number(1)?, to: number(2)?, delta }))
+/// An epoch, and what a batch of that epoch would hold.
+#[derive(borsh::BorshSerialize)]
+struct WorkloadRow(u64, tidewater_rings::Change);
+
+impl Row for WorkloadRow {
+    const COLUMNS: &[&str] = &COLUMNS;
+
+    fn read(row: &mut impl Fields) -> Result<Self, Invalid> {
+        Ok(Self(row.u64()?, Row::read(row)?))
+    }
 }
