@@ -36,7 +36,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [open-epoch-outgrows-tight-disks](open-epoch-outgrows-tight-disks.md) | An open epoch that takes half of the disks, with the last checkpoint, never completes |
 | [repair-never-ends-under-load](repair-never-ends-under-load.md) | A node's repair never ended under load |
 | [resize-and-checkpoint-stall-on-full-disks](resize-and-checkpoint-stall-on-full-disks.md) | A resize at a bare majority, on nearly full disks, holds up input |
-| [restored-founder-forks-the-cluster](restored-founder-forks-the-cluster.md) | One machine, restored with its old `cluster.toml`, forks the cluster |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
 | [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |
 | [slow-counters-leave-no-majority](slow-counters-leave-no-majority.md) | A cluster had no majority while the kernel's counters were slow to read |
@@ -181,6 +180,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [replay-hangs-when-one-part-ends-early](replay-hangs-when-one-part-ends-early.md) | `replay --part` hung if one part's rows ended early |
 | [requests-time-out-on-slow-disks](requests-time-out-on-slow-disks.md) | Requests timed out on slow disks, once entries had to be final |
 | [resize-drops-or-ignores-the-last-copy](resize-drops-or-ignores-the-last-copy.md) | A resize could not use the last copy of some data, and calling it off deleted that |
+| [restored-founder-forks-the-cluster](restored-founder-forks-the-cluster.md) | One machine, restored with its old `cluster.toml`, forks the cluster |
 | [restored-minority-halts-the-cluster](restored-minority-halts-the-cluster.md) | A forked minority halted the sound majority with "two digests differ" |
 | [resume-ends-the-last-copy](resume-ends-the-last-copy.md) | To call off a handover ended the workers that held the last copy |
 | [resumed-node-opens-a-connection-on-demand-without-proof](resumed-node-opens-a-connection-on-demand-without-proof.md) | A resumed node opened a connection on demand without a proof |
