@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_progress::Epoch;
 
-use super::{Keyed, Ownership, Packing, RestoreError};
+use super::{Keyed, Operations, Ownership, Packing, RestoreError};
 use crate::{Record, SecretHasher};
 
 /// The value of the engine's cut while no checkpoint is being saved.
@@ -51,6 +51,14 @@ impl<K: Record + Hash + Eq, V: Record> State<K, V> {
         let ownership = Arc::new(ownership);
         let map = Arc::new(Mutex::new(Keyed::new(hasher, ownership.clone(), packing)));
         Self { map, cut, packing, ownership }
+    }
+
+    /// Makes checkpoints hold the operations of each value that has changed, and not the whole value.
+    /// Call it where the state is made.
+    #[must_use]
+    pub fn with_operations(self, operations: Operations<V>) -> Self {
+        self.map.lock().operations = Some(operations);
+        self
     }
 
     /// The map. Lock it once for a batch, and do not keep it locked from one run to the next.

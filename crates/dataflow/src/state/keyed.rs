@@ -34,6 +34,7 @@ pub struct Keyed<K, V> {
     segments: Vec<Segment<K, V>>,
     len: usize,
     packing: Packing<K, V>,
+    pub(super) operations: Option<crate::Operations<V>>,
     saving: Option<Saving<K, V>>,
 }
 
@@ -81,6 +82,7 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
             segments: (0..SEGMENTS).map(|_| Segment::new()).collect(),
             len: 0,
             packing,
+            operations: None,
             saving: None,
         }
     }

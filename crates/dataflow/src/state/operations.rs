@@ -1,0 +1,108 @@
+//! How a large value says what has happened to it, so that an increment need not hold all of it.
+//!
+//! The invariant: a log that is on has every change to its value since it was turned on.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// How the values of a keyed state log their changes, and make them again; see
+/// [`State::with_operations`](crate::State::with_operations).
+///
+/// If a value became `b` while it kept a log, then a decoded copy of what it was before must encode
+/// as `b` does once it has redone that log. So operations may depend only on what is encoded, and
+/// not on caches or on the layout in memory. Logs are stored, and a later build may have to redo them.
+pub struct Operations<V> {
+    /// The value's log.
+    pub log: fn(&mut V) -> &mut OperationLog,
+    /// Called just before a log is saved. It may record more or give up, but must change nothing that
+    /// is encoded. A log may also be dropped without this call.
+    pub finish: fn(&mut V),
+    /// Makes the changes that one log recorded. It is not called for an empty log.
+    pub redo: fn(&mut V, &[u8]) -> io::Result<()>,
+    /// A quick hash of what is encoded. It is saved with each log, and a restore fails unless the
+    /// value has the same after redoing that log.
+    pub fingerprint: fn(&V) -> u64,
+}
+
+/// A value's changes since the last checkpoint, in an encoding of the value's own.
+///
+/// Make it a field of the value. The keyed state turns it on and off, and it is empty whenever it has
+/// just been turned on. It is no part of the value's content: it encodes to nothing, all logs are
+/// equal, and a new, decoded or cloned one is off.
+#[derive(Debug, Default)]
+pub struct OperationLog(Option<Recording>);
+
+#[derive(Debug)]
+struct Recording {
+    bytes: Vec<u8>,
+}
+
+impl OperationLog {
+    /// Whether changes are to be recorded. A value that changes while this is false is saved whole.
+    #[inline]
+    pub fn is_on(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Lets `write` append to the log, if it is on.
+    #[inline]
+    pub fn record(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+        if let Some(recording) = &mut self.0 {
+            write(&mut recording.bytes);
+        }
+    }
+
+    /// How many bytes have been recorded.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.0.as_ref().map_or(0, |recording| recording.bytes.len())
+    }
+
+    /// Whether none have.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Turns the log off, so that the value is next saved whole. Call it when the log outgrows the
+    /// value, since nothing else limits it, and for any change that it cannot express.
+    #[inline]
+    pub fn give_up(&mut self) {
+        self.0 = None;
+    }
+}
+
+impl Clone for OperationLog {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
+impl PartialEq for OperationLog {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for OperationLog {}
+
+impl BorshSerialize for OperationLog {
+    fn serialize<W: io::Write>(&self, _: &mut W) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl BorshDeserialize for OperationLog {
+    fn deserialize_reader<R: io::Read>(_: &mut R) -> io::Result<Self> {
+        Ok(Self::default())
+    }
+}
+
+impl<V> Clone for Operations<V> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<V> Copy for Operations<V> {}
