@@ -12,7 +12,9 @@ use xxhash_rust::xxh3::Xxh3;
 /// A hash of this process's executable. Any change to the job changes it, with nothing for the
 /// job's author to remember.
 pub(crate) fn build_of_executable() -> Result<Build> {
-    hash_executable().context("cannot read this program's own file; name its build with --build")
+    hash_executable().context(
+        "cannot read this program's own file, whose hash names its build; let this user read it",
+    )
 }
 
 fn hash_executable() -> io::Result<Build> {
