@@ -18,7 +18,7 @@
 //!
 //! | Module | What it holds |
 //! |---|---|
-//! | `id`, [`varint`] | The numbers that name things, and their encoding |
+//! | `id`, `segment_set`, [`varint`] | The numbers that name things, and their encoding |
 //! | `order` | Times and frontiers |
 //! | `reachability` | The graph, and the frontiers that follow from counts of pointstamps |
 //! | [`reliable`] | Delivery in order and exactly once |
@@ -29,6 +29,7 @@ mod order;
 mod protocol;
 mod reachability;
 pub mod reliable;
+mod segment_set;
 pub mod varint;
 
 pub use id::{Epoch, Generation, Rank, WorkerId};
@@ -39,3 +40,4 @@ pub use protocol::{
 pub use reachability::{
     Deltas, Graph, Holds, Location, Paths, Pointstamp, ScopeId, StuckCycle, Tracker, WatchId,
 };
+pub use segment_set::SegmentSet;
