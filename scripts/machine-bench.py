@@ -2,7 +2,7 @@
 """Plays one machine's part in a benchmark on many machines. Each run takes a new cluster, and four steps:
 
     tidewater init cluster --hosts "$HOSTS" --workers 512 --epoch-every manual   # then copy `cluster` to every machine
-    scripts/machine-bench.py cluster --hosts "$HOSTS" --index 0 --data DIR --out DIR --prepare   # on machine 0: prints ID
+    scripts/machine-bench.py cluster --hosts "$HOSTS" --index 0 --data DIR --out DIR --prepare  # machine 0: prints ID
     tidewater ticket cluster ID                                                  # where `init` ran: prints TICKET
     scripts/machine-bench.py cluster --hosts "$HOSTS" --index I --data DIR --out DIR --ticket TICKET \\
         --feeders 2 -- --shape twins --scale 1                                   # on every machine at once
