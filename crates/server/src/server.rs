@@ -48,6 +48,8 @@ pub struct Options {
     /// The most memory that the process may take, in bytes. By default, its cgroup's limit or its
     /// share of the machine.
     pub memory: Option<u64>,
+    /// Whether to upgrade a cluster of another build, once a majority of its nodes runs this one.
+    pub upgrades: bool,
 }
 
 impl Options {
@@ -189,7 +191,7 @@ impl Parts {
         // Some will be waiting for a worker's lock, so even one core gets several.
         let read_threads = threads.clamp(4, 8);
         let control = Control {
-            node: build_node(&job, &config, id, memory, read_threads, stored, &runner)?,
+            node: build_node(&job, &config, options, memory, read_threads, stored, &runner)?,
             started: Instant::now(),
             events: events.clone(),
             transport: transport.clone(),
@@ -276,18 +278,22 @@ fn queue_bytes(memory: u64) -> usize {
 fn build_node(
     job: &Job,
     config: &Config,
-    id: NodeId,
+    options: &Options,
     memory: u64,
     read_threads: usize,
     stored: Stored,
     runner: &EngineRunner,
 ) -> Result<Node> {
-    let mut settings =
-        tidewater_cluster::Config::new(id, config.nodes.len() as u32, config.workers);
+    let mut settings = tidewater_cluster::Config::new(
+        NodeId(options.id),
+        config.nodes.len() as u32,
+        config.workers,
+    );
     settings.ledger.initial_nodes = config.initial_nodes();
     settings.ledger.removed =
         (0..).zip(&config.nodes).filter(|(_, it)| it.removed).map(|(id, _)| NodeId(id)).collect();
     settings.ledger.committed = config.committed.map(|it| it.0);
+    settings.upgrades = options.upgrades;
     settings.replicas = config.replicas;
     config.timing.apply_to(&mut settings);
     settings.memory_budget = memory;

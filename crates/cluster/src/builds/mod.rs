@@ -4,7 +4,9 @@
 
 mod read_back;
 mod status;
+mod takeover;
 
 pub(crate) use self::read_back::ReadBack;
 pub use self::status::BuildStatus;
 pub(crate) use self::status::WrongBuildTimer;
+pub(crate) use self::takeover::Takeover;

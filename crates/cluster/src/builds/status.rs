@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidewater_ledger::{Build, Builds, Handover, JobFailure};
 use tidewater_progress::Epoch;
 
+use super::takeover;
 use crate::context::Context;
 use crate::driver::Effect;
 use crate::timing::WRONG_BUILD_STOPS_AFTER;
@@ -38,7 +39,10 @@ pub(crate) struct WrongBuildTimer {
 
 impl WrongBuildTimer {
     pub fn tick(&mut self, cx: &mut Context) {
-        let Some(wrong) = cx.wrong_build() else { return self.since = None };
+        // A build that has had its turn does not take the cluster back from its successor.
+        cx.config.upgrades &= cx.ledger.incarnation().is_none() || cx.wrong_build().is_some();
+        let wrong = cx.wrong_build().filter(|_| takeover::next_step(cx).is_none());
+        let Some(wrong) = wrong else { return self.since = None };
         if cx.now >= *self.since.get_or_insert(cx.now) + WRONG_BUILD_STOPS_AFTER {
             cx.effects.push(Effect::Stop(match &cx.state().builds().rejection {
                 Some(why) => format!("an upgrade was undone ({why}): {wrong}"),

@@ -131,7 +131,7 @@ impl Monitor {
         let presumed = self.last_leader.filter(|&it| it != cx.node() && is_link_full);
         self.last_leader = cx.ledger.leader().or(presumed);
         if cx.now >= self.next_heartbeat
-            && cx.wrong_build().is_none()
+            && (cx.wrong_build().is_none() || cx.config.upgrades)
             && let (Some(leader), Some(incarnation)) = (self.last_leader, cx.ledger.incarnation())
         {
             self.next_heartbeat = cx.now + cx.config.heartbeat_interval;

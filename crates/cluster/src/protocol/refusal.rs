@@ -66,7 +66,7 @@ impl Backpressure {
 #[error(
     "this program is build {ours}, but this cluster runs build {allowed}; start that one, and if \
      this one is to replace it, run this one's `change-job` (if answers may differ) or `upgrade` \
-     (if they must not)"
+     (if they must not); or stop every node, and start this one with --upgrade"
 )]
 pub struct WrongBuild {
     /// This node's.

@@ -115,8 +115,13 @@ fn bad_bytes_between_nodes_cause_no_crash_and_no_wrong_answer() {
     let job = Job::new("fuzz", |scope| scope.input::<u64>("n").map(|n| (n, 1)).output());
     let job = job.input::<u64>("n").output::<u64>(&["n"]);
     let start = |config: &Config, id: u32| {
-        let options =
-            Options { id, data: dir.path().join(id.to_string()), threads: Some(1), memory: None };
+        let options = Options {
+            id,
+            data: dir.path().join(id.to_string()),
+            threads: Some(1),
+            memory: None,
+            upgrades: false,
+        };
         Server::start(&job, config, &options).unwrap()
     };
     let first = start(&config, 0);

@@ -16,7 +16,13 @@ async fn a_removed_node_cannot_fill_the_memory_with_a_message_that_never_ends() 
     let dir = TempDir::new().unwrap();
     let mut config = Config::for_tests(3, dir.path());
     config.nodes[2].removed = true;
-    let options = Options { id: 0, data: dir.path().join("0"), threads: Some(1), memory: None };
+    let options = Options {
+        id: 0,
+        data: dir.path().join("0"),
+        threads: Some(1),
+        memory: None,
+        upgrades: false,
+    };
     let _server = Server::start(&Job::new("idle", |_| {}), &config, &options).unwrap();
 
     // Far more than the sockets hold.

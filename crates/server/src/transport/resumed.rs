@@ -155,7 +155,7 @@ impl Pair {
 
     fn start(&mut self, id: u32) {
         let data = self.dir.path().join(id.to_string());
-        let options = Options { id, data, threads: Some(1), memory: None };
+        let options = Options { id, data, threads: Some(1), memory: None, upgrades: false };
         let server = Server::start(&Job::new("idle", |_| {}), &self.config, &options);
         self.servers[id as usize] = Some(server.unwrap());
     }

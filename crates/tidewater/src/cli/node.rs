@@ -32,6 +32,9 @@ pub struct Node {
     /// [default: its cgroup's limit, or its share of the machine]
     #[arg(long, value_name = "SIZE", env = "TIDEWATER_MEMORY", value_parser = parse_budget)]
     memory: Option<u64>,
+    /// If the cluster was stopped under another build, upgrade it to this one. Give this for one start only
+    #[arg(long)]
+    upgrade: bool,
     /// Allow listening beyond loopback when the configuration has no TLS and tokens
     #[arg(long)]
     insecure: bool,
@@ -48,8 +51,13 @@ impl Node {
         let mut config = Config::load(&self.config)?;
         config.insecure |= self.insecure;
         let threads = self.threads.map(usize::from);
-        let options =
-            Options { id: self.id, data: self.data.clone(), threads, memory: self.memory };
+        let options = Options {
+            id: self.id,
+            data: self.data.clone(),
+            threads,
+            memory: self.memory,
+            upgrades: self.upgrade,
+        };
         let free_memory = FreeMemory::take_over(options.memory_budget(&config)?);
         self.start_logging()?;
         abort_on_panic();

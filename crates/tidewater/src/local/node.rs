@@ -32,7 +32,8 @@ impl Launcher {
         let program = match self {
             Launcher::Program(program) => program,
             Launcher::Threads(job) => {
-                let options = Options { id: node.into(), data, threads: None, memory: None };
+                let options =
+                    Options { id: node.into(), data, threads: None, memory: None, upgrades: false };
                 return Server::start(job, config, &options).map(LocalNode::Threads);
             }
         };

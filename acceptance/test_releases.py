@@ -1,0 +1,200 @@
+"""The data folders and the Kafka progress of a released program open, whole, in today's.
+
+`make_release.py` wrote the archive, and says what is in it.
+"""
+
+import contextlib
+import json
+import re
+import subprocess
+import urllib.error
+import urllib.request
+from collections import Counter
+from pathlib import Path
+
+import pytest
+from broker import Broker, Topic
+from cluster import PROGRAM, Cluster, eventually, free_ports
+
+ARCHIVE = Path(__file__).parent / "releases" / "edfac79.tar.xz"
+
+
+class ReleasedCluster(Cluster):
+    """Three unpacked folders, on new ports, and the links that they are known to hold."""
+
+    def __init__(self, folder):
+        self.folder, self.secure, self.port, self.processes = folder, False, free_ports(12), {}
+        self.addresses = [f"127.0.0.1:{self.port + 2 * node}" for node in range(3)]
+        ports, settings = iter(range(self.port, self.port + 12)), folder / "cluster.toml"
+        settings.write_text(re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda _: str(next(ports)), settings.read_text()))
+        self.story = json.loads((folder / "story.json").read_text())
+        subprocess.run([Path(PROGRAM).parent / "examples" / "pass_off", *folder.glob("data-*")], check=True)
+
+    def start(self, node, *flags):
+        places = ["--config", self.folder / "cluster.toml", "--data", self.folder / f"data-{node}"]
+        self.processes[node] = subprocess.Popen([PROGRAM, "node", "--id", str(node), *places, *flags])
+
+    def formats(self):
+        return [int((self.folder / f"data-{node}" / "owner").read_text().split()[1]) for node in range(3)]
+
+    def put(self, batch_id, rows):
+        """The epoch that the batch is in, or the code with which it is refused."""
+        body = "from,to,delta\n" + "".join(f"{a},{b},{delta}\n" for a, b, delta in rows)
+        url = f"http://{self.addresses[0]}/v1/inputs/links/batches/{batch_id}"
+        request = urllib.request.Request(url, body.encode(), {"Content-Type": "text/csv"}, method="PUT")
+
+        def attempt():
+            try:
+                return json.load(urllib.request.urlopen(request))
+            except urllib.error.HTTPError as error:
+                return error.code not in (429, 503) and json.load(error)
+
+        reply = eventually(attempt)
+        return reply.get("code") or reply["epoch"]
+
+    def sums(self, epoch):
+        sums = Counter()
+        for batch in self.story["batches"]:
+            for a, b, delta in batch["rows"] if batch["epoch"] <= epoch else []:
+                sums[min(a, b), max(a, b)] += delta
+        return sums
+
+    def finish_epoch(self, rows):
+        """Adds the rows, closes the epoch, and checks its digest."""
+        client = self.client()
+        epoch = client.status()["open_epoch"]
+        assert self.put(f"today/{epoch}", rows) == epoch
+        self.story["batches"].append({"id": f"today/{epoch}", "epoch": epoch, "rows": rows})
+        client.close(epoch)
+        assert client.wait_for(epoch).digest == digest(rings(self.sums(epoch)))
+        return epoch
+
+
+def rings(sums):
+    parents = {}
+
+    def find(account):
+        while parents.setdefault(account, account) != account:
+            parents[account] = account = parents[parents[account]]
+        return account
+
+    for link in (link for link, total in sums.items() if total > 0):
+        low, high = sorted(map(find, link))
+        parents[high] = low
+    return {account: find(account) for account in parents}
+
+
+def digest(rings):
+    def mix(x):
+        x = (x + 0x9E3779B97F4A7C15) % 2**64
+        x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9 % 2**64
+        x = (x ^ x >> 27) * 0x94D049BB133111EB % 2**64
+        return x ^ x >> 31
+
+    return f"{sum(mix(it) * (mix(ring) | 1) for it, ring in rings.items() if it != ring) % 2**64:016x}"
+
+
+@pytest.fixture
+def unpack(tmp_path):
+    subprocess.run(["tar", "-xf", ARCHIVE, "-C", tmp_path], check=True)
+    with contextlib.ExitStack() as stack:
+
+        def unpack(moment):
+            cluster = ReleasedCluster(tmp_path / moment)
+            stack.callback(cluster.stop)
+            return cluster
+
+        yield unpack
+
+
+def check_history(cluster):
+    client, old = cluster.client(), cluster.story["announcements"][-250:]
+    assert client.status()["cluster"] == old[0]["cluster"]
+    for was, now in zip(old[1:], client.announcements(old[1]["epoch"], after=old[0]["chain"]), strict=False):
+        for field in ("epoch", "digest", "chain", "batches", "changes", "iterations"):
+            assert getattr(now, field) == was[field]
+    for batch in (it for it in cluster.story["batches"] if it["id"]):
+        assert cluster.put(batch["id"], batch["rows"]) == (batch["epoch"] or "gone")
+    assert cluster.put("early/0", [(8, 9, 1)]) == "batch-conflict"
+
+
+def check_links(cluster, epoch):
+    client, sums = cluster.client(), cluster.sums(epoch)
+    expected = rings(sums)
+    for account in (1, 2, 4050, 5000, *range(1000, 1020), *range(2**64 - 20, 2**64)):
+        links, after = {}, ""
+        while after is not None:
+            page = client.get(f"/v1/accounts/{account}/links?epoch={epoch}&limit=10000{after}")
+            links |= {int(it["to"]): it["sum"] for it in page["links"]}
+            after = page["next"] and f"&after={page['next']}"
+        assert links == {sum(link) - account: total for link, total in sums.items() if account in link and total > 0}
+        ring = client.ring(account, epoch)
+        members = sorted(it for it in expected if expected[it] == expected.get(account)) or [account]
+        assert (ring.id, list(client.members(ring))) == (members[0], members)
+
+
+@pytest.mark.parametrize("moment", ["saved", "killed", "handed-over"])
+def test_a_stopped_cluster_is_upgraded_with_all_that_it_held(unpack, moment):
+    cluster = unpack(moment)
+    assert cluster.formats() == [15] * 3
+    for node in (0, 1):
+        cluster.start(node, "--upgrade")
+    last_closed = cluster.story["open_epoch"] - 1
+    assert cluster.client().wait_for(last_closed).digest == digest(rings(cluster.sums(last_closed)))
+    check_history(cluster)
+    check_links(cluster, cluster.finish_epoch([(4049, 4050, -1), (2, 100_007, 1)]))
+
+    # The third node has missed the upgrade, and a restart needs no flag.
+    cluster.stop()
+    for node in range(3):
+        cluster.start(node)
+    eventually(lambda: min(cluster.formats()) > 15)
+    # Every sum is brought to 0 and then to 1, so a digest shows any that was off, even below zero.
+    for goal in (0, 1):
+        gaps = {link: goal - total for link, total in cluster.sums(2**64).items()}
+        cluster.finish_epoch([(*link, gap // abs(gap)) for link, gap in gaps.items() for _ in range(abs(gap))])
+    check_history(cluster)
+
+
+def test_folders_keep_their_format_if_the_new_program_is_started_by_mistake(unpack):
+    cluster = unpack("killed")
+    for node in range(3):
+        cluster.start(node)
+    eventually(lambda: [process.poll() for process in cluster.processes.values()].count(1) >= 2)
+    assert cluster.formats() == [15] * 3
+
+
+def test_the_kafka_connector_goes_on_from_where_the_released_one_stopped(unpack, tmp_path):
+    cluster = unpack("killed")
+    (tmp_path / "broker").mkdir()
+    broker = Broker(tmp_path / "broker")
+    (broker.folder / "data").rename(broker.folder / "blank")
+    (tmp_path / "kafka").rename(broker.folder / "data")
+    with contextlib.ExitStack() as stack:
+        stack.callback(broker.kill)
+        broker.start()
+        for node in range(3):
+            cluster.start(node, "--upgrade")
+        for _ in range(3):
+            epoch = cluster.finish_epoch([(7, 8, 1)])
+        topic, client = stack.enter_context(contextlib.closing(Topic(broker, "links"))), cluster.client()
+        old = [row for batch in cluster.story["batches"] if not batch["id"] for row in batch["rows"]]
+        new = [(a, b, -delta) for a, b, delta in old[1:]]
+        for partition in range(3):
+            topic.write([b"%d,%d,%d" % row for row in new[partition::3]], partition=partition)
+        new += cluster.story["unsent"]
+        connector, applied = topic.connect(cluster), []
+
+        def has_applied_all():
+            assert connector.poll() is None
+            client.close(epoch + len(applied) + 1)
+            applied.append(client.wait_for(epoch + len(applied) + 1))
+            return sum(it.changes for it in applied) >= len(new)
+
+        eventually(lambda: topic.read(".announcements")[-1]["epoch"] == epoch)
+        eventually(has_applied_all)
+        assert sum(it.changes for it in applied) == len(new)
+        cluster.story["batches"].append({"epoch": epoch, "rows": new})
+        assert applied[-1].digest == digest(rings(cluster.sums(epoch)))
+        published = sorted({it["epoch"] for it in topic.read(".announcements")})
+        assert published == list(range(published[0], published[-1] + 1))
