@@ -115,6 +115,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | Entry | In short |
 |---|---|
 | [bookmarks](bookmarks.md) | Record a fingerprint of the input in the ledger before sending it. |
+| [load](load.md) | Name batches by the file's rows, and send each producer's in order. |
 
 ## Measuring and testing
 

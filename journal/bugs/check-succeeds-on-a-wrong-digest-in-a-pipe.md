@@ -11,7 +11,7 @@
 to their true verdict.
 
 **Tests.** `a_command_whose_reader_has_left_succeeds_only_once_its_work_is_done`, and a line in the test of `check`, in
-`rings/tests/commands.rs`.
+`program/tests/commands/main.rs`.
 
 **Cost.** `head` no longer cuts those four short. A job's own command that only prints must now call
 `unless_reader_left` itself.

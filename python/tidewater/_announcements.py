@@ -36,6 +36,8 @@ class Announcement:
     iterations: int
     #: A hash of the chain before it and of this epoch's batches and digest, as 16 hex digits.
     chain: str
+    #: Whether a ``load`` was unfinished when the epoch closed, so the output may hold part of it.
+    loading: bool = False
 
 
 class History:
@@ -127,5 +129,6 @@ def _read(response: urllib3.BaseHTTPResponse, until: float) -> Iterator[Announce
         for line in lines:
             if line.startswith(b"data:"):
                 data = json.loads(line.removeprefix(b"data:"))
+                data.setdefault("loading", False)
                 yield Announcement(*(data[field.name] for field in fields(Announcement)))
                 heard = time.monotonic()

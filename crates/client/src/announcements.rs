@@ -35,6 +35,9 @@ pub struct Announcement {
     pub changes: u64,
     /// How many times the job's loop went round.
     pub iterations: u64,
+    /// Whether a `load` was unfinished when the epoch closed, so that the output may hold part of it.
+    #[serde(default)]
+    pub loading: bool,
 }
 
 impl Announcement {

@@ -38,6 +38,9 @@ pub struct Status {
     /// How many producers with lasting names have ever sent a batch. Sessions do not count.
     #[serde(default)]
     pub producer_names: u64,
+    /// How many workers one replica has.
+    #[serde(default)]
+    pub workers: u64,
 }
 
 impl Client {

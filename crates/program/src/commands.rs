@@ -7,7 +7,6 @@ mod demo;
 mod feed;
 mod generate;
 mod kafka;
-mod progress_bar;
 mod recipe;
 mod record;
 mod replay;

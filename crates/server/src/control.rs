@@ -358,7 +358,8 @@ impl Control {
             for effect in effects {
                 if let Effect::Announce { announcement, timing } = effect {
                     let latency = timing.map(|it| it.announced_at.saturating_sub(it.closed_at));
-                    view.announce(*announcement, latency);
+                    let is_loading = ledger.state().bookmarks().was_loading(announcement.epoch);
+                    view.announce(*announcement, latency, is_loading);
                     changed = true;
                 }
             }

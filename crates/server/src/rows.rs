@@ -30,6 +30,36 @@ pub(crate) enum Format {
     Arrow,
 }
 
+pub(crate) type Parse = fn(Format, &[u8], &AtomicBool) -> Result<Records, Malformed>;
+
+/// One of a job's inputs, whatever the type of its rows.
+#[derive(Clone)]
+pub struct Input {
+    pub(crate) columns: &'static [&'static str],
+    pub(crate) parse: Parse,
+    check: fn(&[Value]) -> Result<(), Malformed>,
+}
+
+impl Input {
+    pub(crate) fn of<T: Row>() -> Self {
+        let check = |row: &[Value]| {
+            records::read_row::<T>(|column| row[column])
+                .and_then(|it| records::encode(&it, &mut std::io::sink()))
+        };
+        Self { columns: T::COLUMNS, parse: parse::<T>, check }
+    }
+
+    /// The names of its columns.
+    pub fn columns(&self) -> &'static [&'static str] {
+        self.columns
+    }
+
+    /// Whether a node would take this `row`, which has a value for each column.
+    pub fn check(&self, row: &[Value]) -> Result<(), Malformed> {
+        (self.check)(row)
+    }
+}
+
 /// Checks and encodes every row of `body`. It gives up at the next row once `cancelled` is set.
 pub(crate) fn parse<T: Row>(
     format: Format,

@@ -4,6 +4,7 @@ mod form;
 mod grow;
 mod handover;
 mod init;
+mod load;
 mod node;
 mod program;
 mod release;
@@ -77,6 +78,8 @@ pub enum Command {
     Release(release::Release),
     /// Give a released data folder's vote to one copy of it
     Vouch(vouch::Vouch),
+    /// Load CSV, Parquet or Arrow files into an input. Safe to repeat
+    Load(load::Load),
     /// Show the cluster's state, and what holds back its oldest epoch
     Status(status::Status),
     /// Print each epoch's announcement as it is made
@@ -102,6 +105,7 @@ impl Command {
             Command::Salvage(salvage) => salvage.run(job),
             Command::Release(release) => release.run(),
             Command::Vouch(vouch) => vouch.run(),
+            Command::Load(load) => load.run(job),
             Command::Status(status) => unless_reader_left(block_on(status.run())),
             Command::Watch(watch) => unless_reader_left(block_on(watch.run())),
         }

@@ -4,13 +4,20 @@
 //! batches, so no restart or salvage can leave it newer than they are.
 //!
 //! The invariant is that a bookmark is replaced only by a writer who has seen its latest version.
+//!
+//! The ledger never looks into a value. One kind of name means something to it: while any begins with
+//! [`LOADING`], a load is unfinished, and the epochs that close are said to hold only part of it.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_progress::Epoch;
 
 use crate::Failure;
+
+const LOADING: &str = "loading-";
+const UNENDED: Epoch = Epoch(u64::MAX);
 
 /// One version of a bookmark.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,13 +41,17 @@ impl Bookmark {
 
 /// Every bookmark's latest version and value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Bookmarks(BTreeMap<String, (u64, String)>);
+pub struct Bookmarks {
+    by_name: BTreeMap<String, (u64, String)>,
+    /// The epochs that closed, or will close, during loads. Only the last range can be unended.
+    loading: Vec<Range<Epoch>>,
+}
 
 impl Bookmarks {
     /// Those whose names begin with `prefix` and come after `after`, in order.
     pub fn list(&self, prefix: &str, after: &str) -> impl Iterator<Item = Bookmark> {
         let first = if after < prefix { Bound::Included(prefix) } else { Bound::Excluded(after) };
-        (self.0.range::<str, _>((first, Bound::Unbounded)))
+        (self.by_name.range::<str, _>((first, Bound::Unbounded)))
             .take_while(move |(name, _)| name.starts_with(prefix))
             .map(|(name, (version, value))| Bookmark {
                 name: name.clone(),
@@ -49,24 +60,45 @@ impl Bookmarks {
             })
     }
 
-    /// Takes a bookmark's next version. Repeating the latest changes nothing, and succeeds.
+    /// Whether `epoch`, whose announcement is retained, closed while a load was unfinished.
+    pub fn was_loading(&self, epoch: Epoch) -> bool {
+        self.loading.iter().any(|epochs| epochs.contains(&epoch))
+    }
+
+    /// Takes a bookmark's next version in the `open` epoch. No announcement before `oldest` is retained.
     pub(super) fn set(
         &mut self,
-        Bookmark { name, version, value }: Bookmark,
+        bookmark: Bookmark,
+        oldest: Epoch,
+        open: Epoch,
     ) -> Result<(), Failure> {
-        let (latest, its_value) = self.0.get(&name).map_or((0, ""), |(it, value)| (*it, value));
+        self.replace(bookmark)?;
+        let is_loading = self.list(LOADING, "").next().is_some();
+        match self.loading.last_mut().filter(|epochs| epochs.end == UNENDED) {
+            Some(epochs) if !is_loading => epochs.end = open,
+            None if is_loading => self.loading.push(open..UNENDED),
+            _ => {}
+        }
+        self.loading.retain(|epochs| epochs.end > oldest.max(epochs.start));
+        Ok(())
+    }
+
+    /// Repeating the latest changes nothing, and succeeds.
+    fn replace(&mut self, Bookmark { name, version, value }: Bookmark) -> Result<(), Failure> {
+        let (latest, its_value) =
+            self.by_name.get(&name).map_or((0, ""), |(it, value)| (*it, value));
         if value == its_value && (version == latest || latest == 0) {
             return Ok(());
         }
         if version != latest + 1 {
             return Err(Failure::BookmarkMoved { latest });
         }
-        if latest == 0 && self.0.len() >= Bookmark::MAX_COUNT {
+        if latest == 0 && self.by_name.len() >= Bookmark::MAX_COUNT {
             return Err(Failure::TooManyBookmarks);
         }
         match value.is_empty() {
-            true => self.0.remove(&name),
-            false => self.0.insert(name, (version, value)),
+            true => self.by_name.remove(&name),
+            false => self.by_name.insert(name, (version, value)),
         };
         Ok(())
     }
@@ -83,7 +115,7 @@ mod tests {
     #[test]
     fn only_the_next_version_is_taken_and_a_repeat_is_harmless() {
         let mut all = Bookmarks::default();
-        let mut set = |version, value| all.set(bookmark("a", version, value));
+        let mut set = |version, value| all.replace(bookmark("a", version, value));
         assert_eq!(set(2, "early"), Err(Failure::BookmarkMoved { latest: 0 }));
         assert_eq!([set(1, "one"), set(1, "one"), set(2, "two")], [Ok(()), Ok(()), Ok(())]);
         for (version, value) in [(1, "one"), (2, "rival"), (2, ""), (4, "two")] {
@@ -94,11 +126,32 @@ mod tests {
     }
 
     #[test]
+    fn an_epoch_is_loading_if_any_load_is_unfinished_when_it_closes() {
+        let mut all = Bookmarks::default();
+        for (open, name, version, value) in [
+            (1, "loading-brief", 1, "x"),
+            (1, "loading-brief", 2, ""),
+            (1, "other", 1, "x"),
+            (2, "loading-a", 1, "x"),
+            (3, "loading-b", 1, "x"),
+            (4, "loading-a", 2, ""),
+            (5, "loading-b", 2, ""),
+            (7, "loading-a", 1, "x"),
+        ] {
+            all.set(bookmark(name, version, value), Epoch(0), Epoch(open)).unwrap();
+        }
+        assert!((0..9).filter(|&it| all.was_loading(Epoch(it))).eq([2, 3, 4, 7, 8]));
+        all.set(bookmark("other", 2, ""), Epoch(5), Epoch(9)).unwrap();
+        assert_eq!(all.loading.len(), 1, "ranges go with their announcements");
+    }
+
+    #[test]
     fn a_full_ledger_takes_no_new_name_but_lets_the_others_move() {
         let mut all = Bookmarks::default();
-        (0..Bookmark::MAX_COUNT).for_each(|it| all.set(bookmark(&it.to_string(), 1, "x")).unwrap());
-        assert_eq!(all.set(bookmark("new", 1, "x")), Err(Failure::TooManyBookmarks));
-        assert_eq!(all.set(bookmark("77779", 2, "y")), Ok(()));
+        (0..Bookmark::MAX_COUNT)
+            .for_each(|it| all.replace(bookmark(&it.to_string(), 1, "x")).unwrap());
+        assert_eq!(all.replace(bookmark("new", 1, "x")), Err(Failure::TooManyBookmarks));
+        assert_eq!(all.replace(bookmark("77779", 2, "y")), Ok(()));
         assert_eq!(all.list("7777", "").count(), 11);
         assert_eq!(Vec::from_iter(all.list("7777", "77778")), [bookmark("77779", 2, "y")]);
     }

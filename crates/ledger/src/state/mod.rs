@@ -554,7 +554,10 @@ impl State {
                 return Outcome::Each(results);
             }
             Action::Close { epoch, part } => self.close(epoch, part, changes),
-            Action::SetBookmark(bookmark) => self.bookmarks.set(bookmark),
+            Action::SetBookmark(bookmark) => {
+                let oldest = self.announcements.oldest().map_or(Epoch(0), |it| it.epoch);
+                self.bookmarks.set(bookmark, oldest, self.open_epoch())
+            }
             Action::StartGeneration(new) => self.start_generation(new, changes).map(drop),
             Action::Record(generation, list) => self.record(generation, list),
             Action::PlanCheckpoint(generation) => {

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use tidewater::progress_bar;
 use tidewater_workload::{Workload, oracle};
 
-use super::progress_bar::progress_bar;
 use super::record::{self, EpochLine, Heading, Summary};
 
 #[derive(clap::Args)]

@@ -4,10 +4,10 @@ use std::io::Write;
 
 use anyhow::Result;
 use rayon::prelude::*;
+use tidewater::progress_bar;
 use tidewater_workload::Part;
 
 use super::feed::file;
-use super::progress_bar::progress_bar;
 use super::recipe::RecipeFlags;
 
 /// Rows that one thread makes and formats at a time.

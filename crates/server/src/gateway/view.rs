@@ -1,6 +1,6 @@
 //! What the control thread publishes for HTTP handlers, so that most need not ask it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tidewater_cluster::{
@@ -22,6 +22,8 @@ pub(crate) struct View {
     pub(crate) horizons: Horizons,
     /// Consecutive epochs, each with how long after its close it came, if this node saw both.
     announcements: VecDeque<(Announcement, Option<Duration>)>,
+    /// Those of them that hold only part of a load.
+    loading: BTreeSet<Epoch>,
 }
 
 /// What the node knows, and whether it can serve.
@@ -71,7 +73,12 @@ impl Default for Health {
 }
 
 impl View {
-    pub(crate) fn announce(&mut self, announcement: Announcement, latency: Option<Duration>) {
+    pub(crate) fn announce(
+        &mut self,
+        announcement: Announcement,
+        latency: Option<Duration>,
+        is_loading: bool,
+    ) {
         if self.latest().is_some_and(|latest| latest.0 + 1 != announcement.epoch.0) {
             // The node was away for longer than announcements are retained.
             self.announcements.clear();
@@ -82,6 +89,15 @@ impl View {
             self.announcements.pop_front();
         }
         self.announcements.push_back((announcement, latency));
+        self.loading.extend(is_loading.then_some(announcement.epoch));
+        while self.loading.first().is_some_and(|&epoch| Some(epoch) < self.oldest()) {
+            self.loading.pop_first();
+        }
+    }
+
+    /// Whether an announced epoch holds only part of a load.
+    pub(crate) fn is_loading(&self, epoch: Epoch) -> bool {
+        self.loading.contains(&epoch)
     }
 
     /// The latest `count` announcements, oldest first, with their latencies.

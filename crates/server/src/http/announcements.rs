@@ -53,6 +53,8 @@ pub(super) struct Announcement {
     changes: u64,
     /// How far the loop ran, in the run that was first to finish.
     iterations: u64,
+    /// Whether a `load` was unfinished when the epoch closed, so that the output may hold part of it.
+    loading: bool,
 }
 
 /// Follow announcements
@@ -169,12 +171,17 @@ impl Subscriber {
         let mut view = self.api.gateway.view.clone();
         let arrived = |view: &View| view.has_announced(self.next);
         timeout(KEEP_ALIVE, view.wait_for(arrived)).await.ok();
-        let (arrived, announcement, doubt) = {
+        let (arrived, announcement, loading, doubt) = {
             let view = view.borrow();
             if self.first_heard < self.next && self.next == view.health.history_since {
                 return None;
             }
-            (arrived(&view), view.announcement(self.next), view.health.doubt)
+            (
+                arrived(&view),
+                view.announcement(self.next),
+                view.is_loading(self.next),
+                view.health.doubt,
+            )
         };
         if arrived || doubt.is_none() {
             self.content_at = Instant::now();
@@ -197,7 +204,8 @@ impl Subscriber {
         let (cluster, digest) = (self.api.cluster(), format!("{digest:016x}"));
         let (epoch, chain) = (epoch.0, chain.to_string());
         let event = Event::default().id(format!("{epoch}:{chain}"));
-        let data = Announcement { cluster, epoch, digest, chain, batches, changes, iterations };
+        let data =
+            Announcement { cluster, epoch, digest, chain, batches, changes, iterations, loading };
         event.json_data(data).ok()
     }
 }

@@ -14,9 +14,9 @@ use super::connections::Connection;
 use crate::capacity::{Holder, Lease};
 use crate::events::{Event, Events};
 use crate::gateway::{MAX_BODY_BYTES, overloaded};
-use crate::job::{Parse, compute_in_turn};
+use crate::job::compute_in_turn;
 use crate::problem::{Code, Problem};
-use crate::rows::{Format, Records};
+use crate::rows::{Format, Parse, Records};
 use crate::timings::{CLIENT_IDLE, LATE_UPLOAD};
 
 /// A client that sends a byte at a time does not wake the control thread for each.

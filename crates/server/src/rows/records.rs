@@ -85,13 +85,17 @@ impl Records {
         if cancelled.load(Ordering::Relaxed) {
             return Err(Malformed::new("the request was cancelled"));
         }
-        let row = read_row::<T>(value).and_then(|row| {
-            row.serialize(&mut self.bytes).map_err(|it| Malformed::new(it.to_string()))
-        });
+        let row = read_row::<T>(value).and_then(|row| encode(&row, &mut self.bytes));
         row.map_err(|it| it.in_row(self.rows + 1))?;
         self.rows += 1;
         Ok(())
     }
+}
+
+/// Some values, such as NaN, have no encoding.
+#[inline]
+pub(super) fn encode(row: &impl Row, to: &mut impl io::Write) -> Result<(), Malformed> {
+    row.serialize(to).map_err(|it| Malformed::new(it.to_string()))
 }
 
 #[inline]

@@ -51,10 +51,11 @@ impl Watch {
 }
 
 fn words(
-    Announcement { epoch, digest, chain, batches, changes, iterations, .. }: &Announcement,
+    Announcement { epoch, digest, chain, batches, changes, iterations, loading, .. }: &Announcement,
 ) -> String {
+    let loading = if *loading { "; a load is unfinished" } else { "" };
     format!(
         "epoch {epoch} is final: digest {digest}, {changes} changes in {batches} batches, \
-         {iterations} iterations, chain {chain}"
+         {iterations} iterations, chain {chain}{loading}"
     )
 }

@@ -19,6 +19,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
 use tidewater::client::{Announcement, Client};
+use tidewater::progress_bar;
 use tidewater_workload::Part;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
@@ -29,7 +30,6 @@ use super::progress::Layout;
 use super::resumable::Resumable;
 use super::source::Piece;
 use super::{Pace, Source};
-use crate::commands::progress_bar::progress_bar;
 
 /// Epochs that may be sent before an earlier one is closed. The cluster takes up to 20.
 const EPOCHS_AHEAD: usize = 16;

@@ -9,13 +9,13 @@ use std::io::{Read, Seek, SeekFrom};
 use std::mem::take;
 
 use anyhow::{Context, Error, Result, ensure};
+use tidewater::progress_bar;
 use tidewater::rows::{CsvReader, CsvRow, Wanted, text_of};
 use tidewater::{Fields, Invalid, Row};
 use tidewater_workload::Change;
 
 use super::source::{PIECE_BATCHES, Piece, Source, Yield};
 use crate::commands::batch::BATCH_ROWS;
-use crate::commands::progress_bar::progress_bar;
 
 pub const COLUMNS: [&str; 4] = ["epoch", "from", "to", "delta"];
 /// As the line before the header, this promises that the last line is [`END`].

@@ -1,104 +1,20 @@
 //! The job's own subcommands, run as a user would run them.
 
-use std::fs;
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
-use std::path::Path;
-use std::process::{Command, Output, Stdio};
+mod desk;
+mod load;
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use serde_json::Value;
 use tidewater::client::{Batch, Client};
-use tidewater::local::{LocalCluster, Plan};
 use tidewater_workload::{Part, Recipe, Shape, Workload, oracle};
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
+use crate::desk::{Desk, assert_fails, lines, relay, run, succeeded};
+
 const TINY: &str = "--shape identity --scale 0.0001 --epochs 8 --seed 3";
-
-/// A folder, and a cluster that commands run there talk to.
-struct Desk {
-    folder: tempfile::TempDir,
-    cluster: LocalCluster,
-}
-
-impl Desk {
-    fn new() -> Self {
-        let plan = Plan { workers: Some(4), ..Plan::nodes(2) };
-        let cluster = LocalCluster::processes(Path::new(PROGRAM), &plan).unwrap();
-        Self { folder: tempfile::tempdir().unwrap(), cluster }
-    }
-
-    fn command(&self, words: &str) -> Command {
-        let words = words.replace("NODES", &self.cluster.addresses().join(","));
-        let mut command = Command::new(PROGRAM);
-        command.args(words.split(' ')).current_dir(&self.folder);
-        command
-    }
-
-    fn run(&self, words: &str) -> Output {
-        self.command(words).output().unwrap()
-    }
-
-    /// Runs a command into a pipe whose reader has left.
-    fn run_unread(&self, words: &str) -> Output {
-        let (reader, writer) = std::io::pipe().unwrap();
-        drop(reader);
-        self.command(words).stdout(writer).output().unwrap()
-    }
-
-    /// Runs a command that reads `input` from a pipe.
-    fn pipe(&self, words: &str, input: &str) -> Output {
-        let (reader, mut writer) = std::io::pipe().unwrap();
-        std::thread::scope(|scope| {
-            // The command may refuse before it has read everything.
-            scope.spawn(move || writer.write_all(input.as_bytes()));
-            self.command(words).stdin(reader).output().unwrap()
-        })
-    }
-
-    fn status(&self) -> Value {
-        succeeded(&self.run("status --to NODES --json")).remove(0)
-    }
-
-    /// The size of account 0's ring.
-    fn size_at(&self, epoch: u64) -> Value {
-        succeeded(&self.run(&format!("ring 0 --epoch {epoch} --to NODES --json")))[0]["size"].take()
-    }
-
-    fn write(&self, file: &str, contents: impl AsRef<[u8]>) {
-        fs::write(self.folder.path().join(file), contents).unwrap();
-    }
-
-    /// Runs a command for each of two parts at once, with `PART` replaced by its number.
-    fn run_both(&self, words: &str) -> [Output; 2] {
-        std::thread::scope(|scope| {
-            let runs =
-                ["0", "1"].map(|part| scope.spawn(|| self.run(&words.replace("PART", part))));
-            runs.map(|run| run.join().unwrap())
-        })
-    }
-}
-
-fn run(words: &str) -> Output {
-    Command::new(PROGRAM).args(words.split(' ')).output().unwrap()
-}
-
-fn lines(output: &Output) -> Vec<Value> {
-    serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap).collect()
-}
-
-#[track_caller]
-fn succeeded(output: &Output) -> Vec<Value> {
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    lines(output)
-}
-
-#[track_caller]
-fn assert_fails(output: &Output, saying: &str) {
-    let said = String::from_utf8_lossy(&output.stderr);
-    assert!(!output.status.success() && said.contains(saying), "it said: {said}");
-}
 
 fn digests(lines: &[Value]) -> Vec<u64> {
     lines
@@ -382,32 +298,6 @@ fn replay_stops_at_a_bad_row_that_comes_late_in_a_pipe_and_leaves_its_epoch_open
     assert_eq!(printed.count(), 1);
     assert_fails(&replay.wait_with_output().unwrap(), "line 5, column `delta`: must be 1 or -1");
     assert_eq!(desk.status()["open_epoch"], 2);
-}
-
-/// Returns an address that leads to `node`. Each piece of a request waits there until `inspect` has seen it.
-fn relay(node: String, inspect: impl Fn(&str) + Clone + Send + 'static) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    std::thread::spawn(move || {
-        for mut near in listener.incoming().flatten() {
-            let Ok(mut far) = TcpStream::connect(&node) else { continue };
-            let (mut replies, mut back) = (far.try_clone().unwrap(), near.try_clone().unwrap());
-            std::thread::spawn(move || {
-                _ = std::io::copy(&mut replies, &mut back);
-                back.shutdown(Shutdown::Both)
-            });
-            let inspect = inspect.clone();
-            std::thread::spawn(move || {
-                let mut piece = [0; 1 << 16];
-                while let Ok(len @ 1..) = near.read(&mut piece) {
-                    inspect(&String::from_utf8_lossy(&piece[..len]));
-                    _ = far.write_all(&piece[..len]);
-                }
-                far.shutdown(Shutdown::Both)
-            });
-        }
-    });
-    address
 }
 
 #[test]

@@ -1,0 +1,222 @@
+//! `load`: files of any size into one of the job's inputs.
+
+use std::collections::BTreeSet;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use indicatif::HumanCount;
+use rayon::prelude::*;
+use serde_json::json;
+
+use crate::blocking::block_on;
+use crate::client::{Announcement, Client};
+use crate::load::{CheckedFile, Columns, Mark, Record, Sender};
+use crate::output::unless_reader_left;
+use crate::progress_bar::progress_bar;
+use crate::timing::FIRST_CONTACT_TIMEOUT;
+use crate::{Job, Target};
+
+/// About as many rows as a worker computes in a few seconds.
+const SLICE_ROWS_PER_WORKER: u64 = 500_000;
+
+#[derive(clap::Args)]
+pub struct Load {
+    /// CSV (which may be gzipped), Parquet or Arrow. `-` is standard input
+    #[arg(required_unless_present = "abandon")]
+    files: Vec<PathBuf>,
+    #[command(flatten)]
+    target: Target,
+    /// The input to load into [default: the job's only one, or `links`]
+    #[arg(long, value_name = "NAME")]
+    input: Option<String>,
+    /// What the files call the input's columns, such as from=src,to=dst
+    #[arg(long, value_name = "COLUMN=NAME,…", value_delimiter = ',')]
+    columns: Vec<String>,
+    /// A file's rows are loaded once under each tag. Give a new one to load the same rows again
+    #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
+    tag: String,
+    /// With manual epochs, close one after each so many rows [default: 500,000 for each worker]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    epoch_rows: Option<u64>,
+    /// End the unfinished loads of these files, or of all. The rows that were sent stay applied
+    #[arg(long)]
+    abandon: bool,
+    /// Print JSON lines: one for each file, and then the announcement
+    #[arg(long)]
+    json: bool,
+}
+
+impl Load {
+    pub(super) fn run(self, job: &Job) -> Result<()> {
+        block_on(async {
+            let client = self.target.client()?;
+            // Checking can take minutes, which a mistyped address should not cost.
+            client.clone().with_stall_timeout(FIRST_CONTACT_TIMEOUT).get("/healthz").await?;
+            if self.files.is_empty() {
+                return self.abandon(&client, |_| true).await;
+            }
+            let columns = Arc::new(Columns::new(job, self.input.as_deref(), &self.columns)?);
+            let files = self.check(&columns)?;
+            match self.abandon {
+                true => self.abandon(&client, |mark| files.iter().any(|it| it.id == mark.id)).await,
+                false => self.load(client, columns, &files).await,
+            }
+        })
+    }
+
+    fn check(&self, columns: &Columns) -> Result<Vec<Arc<CheckedFile>>> {
+        let bytes = self.files.iter().filter_map(|it| Some(it.metadata().ok()?.len())).sum();
+        let progress = progress_bar("checking", Some(bytes));
+        let check = |path: &PathBuf| {
+            let path = if path.as_os_str() == "-" { "/dev/stdin".as_ref() } else { path.as_path() };
+            let checked = CheckedFile::check(path, columns, &self.tag, &progress).map(Arc::new);
+            checked.with_context(|| format!("nothing was sent, because of {}", path.display()))
+        };
+        let files = self.files.par_iter().map(check).collect::<Result<Vec<_>>>()?;
+        progress.finish_and_clear();
+        let mut notes = BTreeSet::new();
+        for file in &files {
+            notes.extend(
+                file.ignored
+                    .iter()
+                    .map(|it| format!("the column `{}` is ignored", it.escape_debug())),
+            );
+            notes.extend(
+                file.defaulted
+                    .iter()
+                    .map(|(it, value)| format!("with no column `{it}`, every row has {value}")),
+            );
+        }
+        notes.iter().for_each(|note| eprintln!("note: {note}"));
+        Ok(files)
+    }
+
+    async fn load(
+        &self,
+        client: Client,
+        columns: Arc<Columns>,
+        files: &[Arc<CheckedFile>],
+    ) -> Result<()> {
+        let status = client.status().await?;
+        let is_manual = status.epoch_every_ms.is_none();
+        let marks = begin(&client, files).await?;
+
+        let rows = files.iter().map(|it| it.rows).sum();
+        let slice_rows = self.epoch_rows.unwrap_or(SLICE_ROWS_PER_WORKER * status.workers.max(1));
+        let (slice_rows, progress) =
+            (is_manual.then_some(slice_rows), progress_bar("loading", Some(rows)));
+        let sender = Sender { client: client.clone(), columns, slice_rows, progress };
+        let (mut last_epoch, mut distinct) = (0, BTreeSet::new());
+        for file in files {
+            let mut record = Record::read(&client, &file.id).await?;
+            let was_loaded = record.batches == file.batches();
+            match was_loaded {
+                true => sender.progress.inc(file.rows),
+                false => sender
+                    .send(file, &mut record)
+                    .await
+                    .with_context(|| file.path.display().to_string())?,
+            }
+            last_epoch = last_epoch.max(record.epoch);
+            distinct.insert((&file.id, file.rows));
+            sender.progress.suspend(|| self.report(file, was_loaded && file.rows > 0))?;
+        }
+
+        for mark in &marks {
+            mark.clear(&client).await?;
+        }
+        let open = client.status().await?.open_epoch;
+        // The first epoch that holds all of the load, and does not say `loading` for it.
+        let epoch = if marks.is_empty() { last_epoch } else { open };
+        if is_manual && epoch == open {
+            client.close(open).await?;
+        }
+        sender.progress.set_message("(waiting for the announcement)");
+        let announcement = announcement_from(&client, epoch).await?;
+        sender.progress.finish_and_clear();
+        let rows: u64 = distinct.iter().map(|(_, rows)| rows).sum();
+        let Announcement { epoch, digest, .. } = &announcement;
+        let mut line = json!(announcement);
+        line["rows"] = rows.into();
+        self.print(
+            line,
+            format!("epoch {epoch} is final, with all {} rows: digest {digest}", HumanCount(rows)),
+        )
+    }
+
+    async fn abandon(&self, client: &Client, is_chosen: impl Fn(&Mark) -> bool) -> Result<()> {
+        for mark in Mark::all(client).await? {
+            if is_chosen(&mark) {
+                mark.clear(client).await?;
+                let words = format!(
+                    "{}: abandoned; the rows that were sent stay applied",
+                    mark.path.escape_debug()
+                );
+                self.print(json!({"abandoned": mark.path}), words)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn report(&self, file: &CheckedFile, was_loaded: bool) -> Result<()> {
+        let path = file.path.display().to_string();
+        let missing = Vec::from_iter(file.defaulted.iter().map(|(name, _)| name));
+        let line = json!({
+            "file": path,
+            "rows": file.rows,
+            "already_loaded": was_loaded,
+            "ignored_columns": file.ignored,
+            "missing_columns": missing,
+        });
+        let fate =
+            if was_loaded { "were loaded already, and are not applied again" } else { "are saved" };
+        self.print(line, format!("{path}: {} rows {fate}", HumanCount(file.rows)))
+    }
+
+    fn print(&self, json: serde_json::Value, words: String) -> Result<()> {
+        let line = if self.json { json.to_string() } else { words };
+        unless_reader_left(writeln!(io::stdout(), "{line}").map_err(Into::into))
+    }
+}
+
+/// Marks every file that has rows to send, before any is sent. Returns all the marks of these files.
+async fn begin(client: &Client, files: &[Arc<CheckedFile>]) -> Result<Vec<Mark>> {
+    let is_ours = |mark: &Mark| files.iter().any(|file| file.id == mark.id);
+    let (mut ours, others): (Vec<_>, Vec<_>) =
+        Mark::all(client).await?.into_iter().partition(is_ours);
+    let marked = ours.len();
+    for file in files {
+        let mark = Mark::new(&file.id, &file.path)?;
+        if others.iter().any(|other| other.path == mark.path) {
+            bail!(
+                "a load of {} is unfinished, and had other rows or flags, so this one could apply rows \
+                 twice; finish it with the file as it was, or end it with `load --abandon`",
+                file.path.display()
+            );
+        }
+        if Record::read(client, &file.id).await?.batches < file.batches() {
+            ours.push(mark);
+        }
+    }
+    for other in others {
+        eprintln!(
+            "note: announcements will say `loading` until the load of {} ends too",
+            other.path.escape_debug()
+        );
+    }
+    for mark in &ours[marked..] {
+        mark.set(client).await?;
+    }
+    Ok(ours)
+}
+
+/// That of `epoch`, or the latest if that is no longer kept.
+async fn announcement_from(client: &Client, epoch: u64) -> Result<Announcement> {
+    let announcement = match client.announcements(Some(epoch)).next().await {
+        Err(error) if error.code() == Some("gone") => client.announcements(None).next().await,
+        other => other,
+    };
+    announcement.context("every row is saved, but not yet announced")
+}

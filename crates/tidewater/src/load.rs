@@ -1,0 +1,23 @@
+//! Loading files of any size into an input, so that each row is applied once.
+//!
+//! ```text
+//! file ─▶ table ─▶ batches ─┬─ first pass ──▶ checked: every row is good, and the file has an id
+//!                           └─ second pass ─▶ sender ─▶ cluster
+//!                                               └─▶ record: bookmarks in the ledger
+//! ```
+//!
+//! A file's id is a hash of its rows, and a batch's id is made from that and its number. So any run
+//! gives the same rows the same ids, whatever the file is called and however it is saved.
+
+mod batches;
+mod checked;
+mod columnar;
+mod columns;
+mod record;
+mod sender;
+mod table;
+
+pub(crate) use checked::CheckedFile;
+pub(crate) use columns::Columns;
+pub(crate) use record::{Mark, Record};
+pub(crate) use sender::Sender;

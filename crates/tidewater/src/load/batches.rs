@@ -1,0 +1,163 @@
+//! Checking rows as the job would, and writing them as batches of plain CSV.
+//!
+//! A file's id is a hash of these batches. So **how rows are written, and where batches end, must never
+//! change:** a later release would take a file that is half loaded for a new one.
+
+use std::io::Write;
+
+use anyhow::Result;
+
+use super::columnar::EachRow;
+use super::columns::{DELTA, default_of};
+use crate::rows::{Header, Input, MAX_ROW_BYTES, Malformed, Value};
+
+/// A batch ends at this many rows or bytes. A node with the smallest budget can take it.
+const BATCH: (u64, usize) = (64_000, 2 << 20);
+/// A larger sum is taken for a mistake, since it would be sent as so many rows.
+const MAX_REPEATS: u64 = 1_000_000;
+
+/// Gives each batch to `give`, with its number of rows.
+pub struct Batcher<'a, F> {
+    input: &'a Input,
+    give: F,
+    defaults: Vec<Value<'static>>,
+    /// The place of the column `delta`.
+    delta: Option<usize>,
+    has_taken_any: bool,
+    /// The row that was taken last, and how many times it has yet to be written.
+    row: Vec<u8>,
+    repeats: u64,
+    batch: Vec<u8>,
+    rows: u64,
+}
+
+impl<'a, F: FnMut(Vec<u8>, u64) -> Result<()>> Batcher<'a, F> {
+    pub fn new(input: &'a Input, give: F) -> Self {
+        Self {
+            input,
+            give,
+            defaults: input
+                .columns()
+                .iter()
+                .map(|it| default_of(it).map_or(Value::Null, |it| Value::Text(it.as_bytes())))
+                .collect(),
+            delta: input.columns().iter().position(|it| *it == DELTA),
+            has_taken_any: false,
+            row: Vec::new(),
+            repeats: 0,
+            batch: Vec::new(),
+            rows: 0,
+        }
+    }
+
+    /// Ends the batch, unless it is empty.
+    pub fn end_batch(&mut self) -> Result<()> {
+        match std::mem::take(&mut self.rows) {
+            0 => Ok(()),
+            rows => (self.give)(std::mem::take(&mut self.batch), rows),
+        }
+    }
+
+    /// A column of text would take its default for a word.
+    fn check_defaults(&self, header: &Header, values: &[Value]) -> Result<(), Malformed> {
+        for missing in (0..self.defaults.len()).filter(|&it| header.positions[it].is_none()) {
+            let mut with_text = values.to_vec();
+            with_text[missing] = Value::Text(b"text");
+            if self.input.check(&with_text).is_ok() {
+                return Err(Malformed::new(format!(
+                    "the column `{}` is missing",
+                    self.input.columns()[missing]
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// The place of the delta and its value, if it comes from a column of another name, such as `sum`.
+    fn sum(&self, header: &Header, values: &[Value]) -> Option<(usize, i128)> {
+        let place = self.delta?;
+        let sum = match values[place] {
+            Value::Integer(sum) => sum,
+            Value::Text(text) => str::from_utf8(text.trim_ascii()).ok()?.parse().ok()?,
+            _ => return None,
+        };
+        (!header.names[header.positions[place]?].eq_ignore_ascii_case(DELTA))
+            .then_some((place, sum))
+    }
+
+    fn write(&mut self, values: &[Value], repeats: u64) -> Result<(), Malformed> {
+        self.row.clear();
+        for (column, &value) in values.iter().enumerate() {
+            write_field(&mut self.row, value);
+            self.row.push(if column + 1 < values.len() { b',' } else { b'\n' });
+        }
+        if self.row.len() > MAX_ROW_BYTES {
+            return Err(Malformed::new(format!("a row may have at most {MAX_ROW_BYTES} bytes")));
+        }
+        self.repeats = repeats;
+        Ok(())
+    }
+}
+
+impl<F: FnMut(Vec<u8>, u64) -> Result<()>> EachRow for Batcher<'_, F> {
+    fn take<'v>(
+        &mut self,
+        header: &Header,
+        value: &impl Fn(usize) -> Value<'v>,
+    ) -> Result<(), Malformed> {
+        let values = header.positions.iter().zip(&self.defaults).enumerate();
+        let values = values.map(|(column, (at, &default))| at.map_or(default, |_| value(column)));
+        let mut values = smallvec::SmallVec::<[Value; 8]>::from_iter(values);
+        let mut repeats = 1;
+        if let Err(refusal) = self.input.check(&values) {
+            // A job may take only deltas of 1 and -1. A sum then stands for so many of those.
+            let Some((place, sum)) = self.sum(header, &values) else { return Err(refusal) };
+            values[place] = Value::Integer(if sum < 0 { -1 } else { 1 });
+            self.input.check(&values)?;
+            repeats = (u64::try_from(sum.unsigned_abs()).ok().filter(|&it| it <= MAX_REPEATS))
+                .ok_or_else(|| {
+                    Malformed::new(format!("a sum must be within {MAX_REPEATS} of zero, not {sum}"))
+                })?;
+        }
+        if !std::mem::replace(&mut self.has_taken_any, true) {
+            self.check_defaults(header, &values)?;
+        }
+        self.write(&values, repeats)
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        for _ in 0..std::mem::take(&mut self.repeats) {
+            if self.rows == 0 {
+                self.batch.reserve(BATCH.1 + 1024);
+                writeln!(self.batch, "{}", self.input.columns().join(","))?;
+            }
+            self.batch.extend_from_slice(&self.row);
+            self.rows += 1;
+            if self.rows == BATCH.0 || self.batch.len() >= BATCH.1 {
+                self.end_batch()?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Written here, and not by a library, whose choice of what to quote might change.
+fn write_field(row: &mut Vec<u8>, value: Value) {
+    // With no early exit, the search runs on many bytes at once.
+    let needs_quotes = |text: &[u8]| {
+        text.iter().fold(text.is_empty(), |any, it| any | matches!(it, b',' | b'"' | b'\r' | b'\n'))
+    };
+    match value {
+        Value::Integer(number) => {
+            row.extend_from_slice(itoa::Buffer::new().format(number).as_bytes())
+        }
+        Value::Float(number) => row.extend_from_slice(format!("{number:?}").as_bytes()),
+        Value::Null => row.extend_from_slice(b"\"\""),
+        Value::Text(text) if needs_quotes(text) => {
+            for piece in text.split(|&byte| byte == b'"') {
+                row.extend([b"\"", piece, b"\""].into_iter().flatten());
+            }
+        }
+        Value::Text(text) => row.extend_from_slice(text),
+    }
+}

@@ -1,0 +1,162 @@
+//! A file whose every row the job would take.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use indicatif::ProgressBar;
+use sha2::{Digest, Sha256};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::batches::Batcher;
+use super::columns::{Columns, default_of};
+use super::table;
+use crate::rows::Header;
+
+pub struct CheckedFile {
+    pub path: PathBuf,
+    /// A hash of the input's name, the tag and the rows, in 32 hex digits.
+    pub id: String,
+    pub rows: u64,
+    /// The file's columns that are not read.
+    pub ignored: Vec<String>,
+    /// The input's columns that the file lacks, each with its default.
+    pub defaulted: Vec<(&'static str, &'static str)>,
+    /// The hash of each batch.
+    batches: Vec<u128>,
+    /// A copy, if it is a pipe, which can be read only once.
+    copy: Option<File>,
+}
+
+impl CheckedFile {
+    /// Reads all of the file. `progress` counts its bytes.
+    pub fn check(
+        path: &Path,
+        columns: &Columns,
+        tag: &str,
+        progress: &ProgressBar,
+    ) -> Result<Self> {
+        let (mut file, mut copy) = (File::open(path)?, None);
+        if !file.metadata()?.is_file() {
+            let copy = copy.insert(tempfile::tempfile()?);
+            progress.inc_length(std::io::copy(&mut file, copy)?);
+            file = copy.try_clone()?;
+        }
+        let (mut batches, mut rows) = (Vec::new(), 0);
+        let header = read(file, columns, progress, |batch, its_rows| {
+            batches.push(xxh3_128(&batch));
+            rows += its_rows;
+            Ok(())
+        })?;
+        let hashes = batches.iter().map(|it| it.to_le_bytes());
+        let prefix = format!("{}\0{tag}\0", columns.input_name);
+        let id = hashes.fold(Sha256::new_with_prefix(prefix), Digest::chain_update).finalize();
+        let places = columns.input.columns().iter().zip(&header.positions);
+        Ok(Self {
+            path: path.into(),
+            id: hex::encode(&id[..16]),
+            rows,
+            ignored: header.ignored().map(str::to_owned).collect(),
+            defaulted: places
+                .filter(|(_, at)| at.is_none())
+                .filter_map(|(&name, _)| Some((name, default_of(name)?)))
+                .collect(),
+            batches,
+            copy,
+        })
+    }
+
+    pub fn batches(&self) -> u64 {
+        self.batches.len() as u64
+    }
+
+    /// Reads it again, and gives each batch with its number of rows, as long as they are those checked.
+    pub(super) fn read(
+        &self,
+        columns: &Columns,
+        mut give: impl FnMut(Vec<u8>, u64) -> Result<()>,
+    ) -> Result<()> {
+        const CHANGED: &str =
+            "the file has changed since it was checked; put it back as it was, and run this again";
+        let file = self.copy.as_ref().map_or_else(|| File::open(&self.path), File::try_clone)?;
+        let mut checked = self.batches.iter();
+        read(file, columns, &ProgressBar::hidden(), |batch, rows| {
+            ensure!(checked.next() == Some(&xxh3_128(&batch)), CHANGED);
+            give(batch, rows)
+        })?;
+        ensure!(checked.next().is_none(), CHANGED);
+        Ok(())
+    }
+}
+
+fn read(
+    file: File,
+    columns: &Columns,
+    progress: &ProgressBar,
+    give: impl FnMut(Vec<u8>, u64) -> Result<()>,
+) -> Result<Header> {
+    let mut batcher = Batcher::new(&columns.input, give);
+    let header = table::read(file, &columns.wanted, progress, &mut batcher)?;
+    batcher.end_batch().map(|()| header)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rows::{CsvReader, CsvRow, Wanted};
+    use crate::{self as tidewater, Job, Row};
+
+    crate::row! { struct Note { value: String, score: f64, delta: i64 } }
+
+    fn columns() -> Columns {
+        Columns::new(&Job::new("notes", |_| {}).input::<Note>("notes"), None, &[]).unwrap()
+    }
+
+    fn check(file: &Path, text: &str) -> Result<CheckedFile> {
+        std::fs::write(file, text).unwrap();
+        CheckedFile::check(file, &columns(), "", &ProgressBar::hidden())
+    }
+
+    #[test]
+    fn any_jobs_rows_reach_it_as_they_were_written() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let text = "sum;score;value\n7;1.5;\"a,\"\"b\"\"\r\n\"\n-3;1e300;\n1;0; c\" \n";
+        let mut sent = Vec::new();
+        let parse = |batch: Vec<u8>, _| {
+            let mut reader = CsvReader::new(&batch[..], &Wanted::named(Note::COLUMNS), None)?;
+            while reader.advance()? {
+                sent.extend(reader.take(CsvRow::read::<Note>)?);
+            }
+            Ok(())
+        };
+        check(file.path(), text).unwrap().read(&columns(), parse).unwrap();
+        let expected = [("a,\"b\"\r\n", 1.5, 7), ("", 1e300, -3), (" c\" ", 0.0, 1)];
+        assert_eq!(
+            sent,
+            expected.map(|(value, score, delta)| Note { value: value.into(), score, delta })
+        );
+        let lacking = check(file.path(), "score\n1\n").err().unwrap();
+        assert!(lacking.to_string().contains("the column `value` is missing"), "{lacking}");
+    }
+
+    /// If this fails, a load that an earlier release began would be applied twice.
+    #[test]
+    fn a_files_id_never_changes() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let rows = (0..90_000).map(|it| format!("\"{}\",{it}\n", "a,".repeat(it / 64_000 * 50)));
+        let checked =
+            check(file.path(), &format!("value,score\n{}", String::from_iter(rows))).unwrap();
+        assert_eq!((checked.batches(), &*checked.id), (3, "0376c657c0571c955009958c7bc14f0f"));
+    }
+
+    #[test]
+    fn a_file_that_changes_after_its_check_is_not_sent() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let checked = check(file.path(), "value,score\na,1\n").unwrap();
+        for changed in ["value,score\na,2\n", "value,score\n"] {
+            std::fs::write(file.path(), changed).unwrap();
+            let failure = checked.read(&columns(), |_, _| panic!("it was sent")).unwrap_err();
+            assert!(failure.to_string().contains("has changed"), "{failure}");
+        }
+    }
+}

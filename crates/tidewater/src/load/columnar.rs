@@ -1,0 +1,113 @@
+//! Rows from Arrow's columns, in which Parquet and Arrow files are read.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use arrow_array::cast::AsArray;
+use arrow_array::types::{Float64Type, Int64Type, UInt64Type};
+use arrow_array::{Array, ArrayRef, RecordBatchReader, StringViewArray};
+use arrow_cast::{CastOptions, cast_with_options};
+use arrow_schema::{DataType, Schema};
+
+use crate::rows::{Header, Malformed, Value, Wanted};
+
+pub const ROWS_AT_ONCE: usize = 4096;
+
+/// What is done with the rows of a file.
+pub trait EachRow {
+    /// Takes a row, given as a function from a wanted column to its value.
+    fn take<'a>(
+        &mut self,
+        header: &Header,
+        value: &impl Fn(usize) -> Value<'a>,
+    ) -> Result<(), Malformed>;
+
+    /// Passes on the row that was just taken, if one was. A failure here is not that row's fault.
+    fn flush(&mut self) -> Result<()>;
+}
+
+pub fn header(schema: &Schema, wanted: &Wanted) -> Result<Header, Malformed> {
+    wanted.find(schema.fields().iter().map(|field| field.name().as_bytes()))
+}
+
+pub fn read(
+    reader: impl RecordBatchReader,
+    wanted: &Wanted,
+    each: &mut impl EachRow,
+) -> Result<Header> {
+    let (header, mut rows) = (header(&reader.schema(), wanted)?, 0);
+    for batch in reader {
+        let batch = batch?;
+        for start in (0..batch.num_rows()).step_by(ROWS_AT_ONCE) {
+            let batch = batch.slice(start, ROWS_AT_ONCE.min(batch.num_rows() - start));
+            let column = |at: usize| {
+                plain(batch.column(at)).with_context(|| format!("column `{}`", header.names[at]))
+            };
+            let columns = header.positions.iter().map(|at| at.map(column).transpose());
+            let columns = columns.collect::<Result<Vec<_>>>()?;
+            let values = Vec::from_iter(columns.iter().map(|column| column.as_deref().map(values)));
+            for row in 0..batch.num_rows() {
+                rows += 1;
+                let value =
+                    |column: usize| values[column].as_ref().map_or(Value::Null, |it| it[row]);
+                each.take(&header, &value).map_err(|it| it.in_row(rows))?;
+                each.flush()?;
+            }
+        }
+    }
+    Ok(header)
+}
+
+/// The column in one of the types that [`values`] reads. Times become text in RFC 3339, in UTC.
+fn plain(column: &ArrayRef) -> Result<ArrayRef> {
+    let strict = CastOptions { safe: false, ..CastOptions::default() };
+    let cast = |column: &ArrayRef, to: &DataType| cast_with_options(column, to, &strict);
+    Ok(match column.data_type() {
+        DataType::Dictionary(_, values) => plain(&cast(column, values)?)?,
+        kind if kind.is_unsigned_integer() => cast(column, &DataType::UInt64)?,
+        kind if kind.is_signed_integer() => cast(column, &DataType::Int64)?,
+        kind if kind.is_floating() => cast(column, &DataType::Float64)?,
+        kind if kind.is_numeric() => {
+            let decimals = cast(column, &DataType::Utf8View)?;
+            let decimals = decimals.as_string_view().iter();
+            Arc::new(StringViewArray::from_iter(decimals.map(|it| it.map(without_zero_fraction))))
+        }
+        &DataType::Timestamp(unit, _) => {
+            let in_utc = DataType::Timestamp(unit, Some(Arc::from("+00:00")));
+            cast(&cast(&cast(column, &DataType::Int64)?, &in_utc)?, &DataType::Utf8View)?
+        }
+        DataType::Null
+        | DataType::Boolean
+        | DataType::Date32
+        | DataType::Date64
+        | DataType::Utf8
+        | DataType::LargeUtf8
+        | DataType::Utf8View
+        | DataType::Binary
+        | DataType::LargeBinary
+        | DataType::BinaryView => cast(column, &DataType::Utf8View)?,
+        other => bail!("must hold numbers, text or times, not {other}"),
+    })
+}
+
+/// Unlike a float, a decimal such as 11.00 is exactly a whole number.
+fn without_zero_fraction(decimal: &str) -> &str {
+    decimal.trim_end_matches('0').strip_suffix('.').unwrap_or(decimal)
+}
+
+fn values(column: &dyn Array) -> Vec<Value<'_>> {
+    fn all<'a, T>(
+        cells: impl IntoIterator<Item = Option<T>>,
+        value: impl Fn(T) -> Value<'a>,
+    ) -> Vec<Value<'a>> {
+        cells.into_iter().map(|cell| cell.map_or(Value::Null, &value)).collect()
+    }
+    match column.data_type() {
+        DataType::UInt64 => {
+            all(column.as_primitive::<UInt64Type>(), |it| Value::Integer(it.into()))
+        }
+        DataType::Int64 => all(column.as_primitive::<Int64Type>(), |it| Value::Integer(it.into())),
+        DataType::Float64 => all(column.as_primitive::<Float64Type>(), Value::Float),
+        _ => all(column.as_string_view(), |it| Value::Text(it.as_bytes())),
+    }
+}
