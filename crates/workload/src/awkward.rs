@@ -20,7 +20,9 @@ use crate::{Recipe, Shape};
 
 pub(crate) fn traffic(recipe: Recipe, accounts: Accounts) -> Traffic {
     let build = match recipe.shape {
-        Shape::Payments | Shape::Identity => unreachable!("{} is not awkward", recipe.shape),
+        Shape::Payments | Shape::Identity | Shape::IdentitySkewed => {
+            unreachable!("{} is not awkward", recipe.shape)
+        }
         Shape::Twins => giants::twins,
         Shape::OldBridges => giants::old_bridges,
         Shape::Nested => giants::nested,

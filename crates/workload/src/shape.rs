@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// Declares [`Shape`] from one list, so that no shape lacks a name or a description.
 macro_rules! shapes {
     ($($shape:ident $name:literal $description:literal)*) => {
-        /// The kind of graph. `Payments` and `Identity` are *ordinary*: they model real traffic.
+        /// The kind of graph. Those that model real traffic are [ordinary](Self::is_ordinary).
         /// The rest are *awkward*: each is built to be slow for some way of finding rings.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
         pub enum Shape {
@@ -15,7 +15,7 @@ macro_rules! shapes {
         }
 
         impl Shape {
-            /// Every shape, with the ordinary ones first.
+            /// Every shape. Tests draw their seeds from this order, so a new one goes last.
             pub const ALL: &[Self] = &[$(Self::$shape),*];
 
             /// What `--shape` calls it.
@@ -76,6 +76,8 @@ shapes! {
     OnePair "one-pair" "Two giant trees, and one pair between them that is added 4M times in an epoch and removed as often in the next."
     Negative "negative" "Links that are removed before they are added, so that their sums run -1, 0, 1, 0."
     CollidingIds "colliding-ids" "One giant ring with hubs, whose ids all end in 32 zero bits."
+
+    IdentitySkewed "identity-skewed" "As `identity`, but the hot account holds millions of small groups together, and a quarter of the new chains arrive in an epoch's last rows."
 }
 
 /// Text that does not name a shape.
@@ -86,7 +88,7 @@ pub struct BadShape;
 impl Shape {
     /// Whether this shape models real traffic.
     pub fn is_ordinary(self) -> bool {
-        matches!(self, Self::Payments | Self::Identity)
+        matches!(self, Self::Payments | Self::Identity | Self::IdentitySkewed)
     }
 }
 

@@ -1,4 +1,4 @@
-//! The kinds of traffic that make up the two ordinary shapes. Rates are given at scale 1.
+//! The kinds of traffic that make up the ordinary shapes. Rates are given at scale 1.
 
 mod base;
 mod chains;
@@ -17,12 +17,14 @@ use crate::{Recipe, Shape};
 
 pub(crate) fn ordinary(recipe: Recipe, accounts: Accounts) -> Traffic {
     let rng = Rng::new(recipe.seed);
-    let Base { mut windows, mainland, capital, newcomers } = match recipe.shape {
+    let Base { mut windows, partners, capital, newcomers } = match recipe.shape {
         Shape::Payments => payments::base(recipe, accounts, rng.named("payments")),
-        Shape::Identity => identity::base(recipe, accounts, rng.named("identity")),
+        Shape::Identity | Shape::IdentitySkewed => {
+            identity::base(recipe, accounts, rng.named("identity"))
+        }
         shape => unreachable!("{shape} is not ordinary"),
     };
-    windows.extend(hot::windows(recipe, accounts, mainland, rng.named("hot")));
+    windows.extend(hot::windows(recipe, accounts, partners, rng.named("hot")));
     windows.extend(upheavals::windows(recipe, accounts, capital, rng.named("upheavals")));
     Traffic { windows, newcomers: Box::new(move |epoch| newcomers(recipe, epoch)) }
 }

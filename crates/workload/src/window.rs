@@ -40,6 +40,8 @@ pub(crate) struct Window {
     live: Live,
     links: Links,
     sign: i8,
+    /// Whether the items that an epoch adds are its last rows, and not shuffled among the others.
+    pub adds_last: bool,
 }
 
 impl Window {
@@ -62,7 +64,7 @@ impl Window {
         live: impl Fn(u64) -> Range<i64> + Send + Sync + 'static,
         links: impl Fn(i64, Emit) + Send + Sync + 'static,
     ) -> Self {
-        Self { live: Box::new(live), links: Box::new(links), sign: 1 }
+        Self { live: Box::new(live), links: Box::new(links), sign: 1, adds_last: false }
     }
 
     /// Makes each live item take 1 from its links' sums, instead of adding 1. No other window may

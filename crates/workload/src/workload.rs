@@ -41,12 +41,15 @@ impl Workload {
     /// [`pieces`](Self::pieces).
     ///
     /// Later epochs are shuffled, so that the hardest changes are as likely as any to come last.
+    /// Only `identity-skewed` puts some last on purpose.
     pub fn changes(&self, epoch: u64, part: Part) -> Vec<Change> {
         let mut changes = Vec::with_capacity(self.rough_size(epoch, part) as usize);
-        let mut roundings = Rng::new(epoch);
+        let (mut last, mut roundings) = (Vec::new(), Rng::new(epoch));
         for window in &self.traffic.windows {
             let (added, removed) = window.changed(epoch);
             for (items, delta) in [(added, window.sign()), (removed, -window.sign())] {
+                let is_last = window.adds_last && delta == window.sign();
+                let changes = if is_last { &mut last } else { &mut changes };
                 let mut emit = |from, to| {
                     let (from, to) = (self.accounts.id(from), self.accounts.id(to));
                     changes.push(Change { from, to, delta });
@@ -59,6 +62,7 @@ impl Workload {
             let rng = Rng::new(self.recipe.seed).named("order");
             rng.numbered(epoch as i64).numbered(part.index() as i64).shuffle(&mut changes);
         }
+        changes.append(&mut last);
         changes
     }
 

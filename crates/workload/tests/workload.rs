@@ -1,10 +1,12 @@
 //! The generator makes the graphs that it says it does, and the fast oracle agrees with the plain one.
 
+use std::collections::BTreeSet;
+
 use proptest::prelude::*;
 use tidewater_workload::oracle::{self, Graph};
 use tidewater_workload::{Change, Hot, Part, Recipe, Shape, Upheaval, Workload};
 
-const SHAPES: [Shape; 2] = [Shape::Payments, Shape::Identity];
+const SHAPES: [Shape; 3] = [Shape::Payments, Shape::Identity, Shape::IdentitySkewed];
 
 fn workload(shape: Shape, scale: f64) -> Workload {
     Workload::new(Recipe::new(shape, scale, 11)).unwrap()
@@ -49,7 +51,7 @@ fn the_ordinary_shapes_give_the_rows_that_they_always_have() {
         let words = epochs.flatten().flat_map(|row| [row.from, row.to, row.delta as u64]);
         words.fold(0u64, |hash, word| (hash.rotate_left(5) ^ word).wrapping_mul(0x0100_0000_01B3))
     });
-    assert_eq!(fingerprints, [14912981295667781155, 16945264495527670190]);
+    assert_eq!(fingerprints, [14912981295667781155, 16945264495527670190, 1960295120626837747]);
 }
 
 #[test]
@@ -118,6 +120,29 @@ fn a_larger_hot_account_has_more_links_and_the_same_share_of_the_changes() {
 }
 
 #[test]
+fn the_skewed_hot_account_alone_holds_small_groups_in_its_ring() {
+    let workload = workload(Shape::IdentitySkewed, 0.001);
+    let (mut graph, hot) = (graph_at(&workload, 0), workload.hot_account());
+    let mut links = workload.changes(0, Part::WHOLE);
+    links.retain(|link| link.to == hot);
+    graph.apply(links.iter().map(|&link| Change { delta: -1, ..link }));
+    let rings = graph.rings();
+    let apart = BTreeSet::from_iter(links.iter().map(|link| rings.ring(link.from)));
+    assert_near("rings that it held", apart.len(), 5e3, 0.1);
+}
+
+#[test]
+fn a_skewed_epoch_ends_with_a_whole_chain_of_new_accounts() {
+    let workload = workload(Shape::IdentitySkewed, 0.001);
+    let changes = workload.changes(1, Part::WHOLE);
+    let (mut chain, last) = (Graph::default(), &changes[changes.len() - 39..]);
+    chain.apply(last.iter().copied());
+    assert_eq!(chain.rings().members(last[0].to).len(), 40);
+    let before = graph_at(&workload, 0).rings();
+    assert!(last.iter().all(|link| before.members(link.to).len() == 1));
+}
+
+#[test]
 fn upheavals_rename_the_largest_ring_in_the_stated_epochs() {
     for shape in SHAPES {
         let workload = workload(shape, 0.0001);
@@ -146,7 +171,7 @@ fn the_oldest_links_are_removed_too() {
 fn recipes() -> impl Strategy<Value = Recipe> {
     let hot = prop_oneof![Just(Hot::Varying), Just(Hot::None), (0.0..0.5).prop_map(Hot::Fixed)];
     let rate = prop_oneof![Just(1.0), 0.1..20.0];
-    (0..2usize, 0.000_01..0.000_03, any::<u64>(), rate, hot, any::<bool>()).prop_map(
+    (0..SHAPES.len(), 0.000_01..0.000_03, any::<u64>(), rate, hot, any::<bool>()).prop_map(
         |(shape, scale, seed, rate, hot, upheavals)| Recipe {
             shape: SHAPES[shape],
             scale,
@@ -160,7 +185,7 @@ fn recipes() -> impl Strategy<Value = Recipe> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(16))]
+    #![proptest_config(ProptestConfig::with_cases(24))]
 
     #[test]
     fn the_fast_oracle_agrees_with_the_plain_one(recipe in recipes(), first in 0..40u64, count in 1..300u64) {

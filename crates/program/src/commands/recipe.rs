@@ -22,14 +22,14 @@ pub struct RecipeFlags {
     #[arg(long, default_value_t = 1.0)]
     rate: f64,
     /// The hot account's share of changes: `varying` (1%, at times 10%), `none`, or such as 0.1.
-    /// Only for `payments` and `identity`.
+    /// Only for `payments` and the two `identity` shapes.
     #[arg(long, default_value = "varying")]
     hot: Hot,
     /// Multiplies the hot account's links, which are 5M at scale 1.
     #[arg(long, default_value_t = 1.0)]
     hot_size: f64,
     /// Leave out the changes that rename the largest ring every 20 epochs, in `payments` and
-    /// `identity`.
+    /// the two `identity` shapes.
     #[arg(long)]
     no_upheavals: bool,
 }

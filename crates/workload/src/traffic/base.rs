@@ -1,13 +1,15 @@
-//! The part of the traffic in which the two ordinary shapes differ.
+//! The part of the traffic in which the ordinary shapes differ.
+
+use std::ops::Range;
 
 use crate::Recipe;
 use crate::window::Window;
 
-/// What a shape supplies, and what the traffic common to both ordinary shapes must know about it.
+/// What a shape supplies, and what the traffic common to all ordinary shapes must know about it.
 pub(super) struct Base {
     pub windows: Vec<Window>,
-    /// Residents `0..mainland` are those that may belong to the largest ring.
-    pub mainland: u64,
+    /// The residents that the hot account may link to.
+    pub partners: Range<u64>,
     /// An account that is always in the largest ring.
     pub capital: u64,
     /// A bound on the number of newcomers that have appeared by the end of an epoch.

@@ -12,6 +12,7 @@ use crate::window::{Cohort, Emit, Window};
 const CHAINS_A_SECOND: f64 = 2000.0;
 const FEWEST_HOPS: u64 = 5;
 const MOST_HOPS: u64 = 39;
+const LATE_ONE_IN: u64 = 4;
 
 /// The stage of a chain's decay at which a link goes. The value is its life in epochs.
 #[derive(Clone, Copy, PartialEq)]
@@ -21,17 +22,34 @@ enum Stage {
     Vanish = 60,
 }
 
-pub(super) fn windows(recipe: Recipe, accounts: Accounts, rng: Rng) -> [Window; 3] {
-    let per_epoch = per_epoch(recipe);
-    [Stage::Snap, Stage::Crumble, Stage::Vanish].map(|stage| {
-        let cohort = Cohort { rate: per_epoch as f64, life: f64::from(stage as u8) };
-        Window::new(Clock::Steady { zero: 0 }, cohort, move |item, emit| {
-            let chain = (item + Stage::Vanish as i64 * per_epoch as i64) as u64;
-            // However small the scale, every epoch has a chain of the full depth.
-            let longest = chain.is_multiple_of(per_epoch);
-            links(accounts, chain, longest, stage, rng.numbered(item), emit);
+/// Which of an epoch's chains.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Chains {
+    All,
+    /// One in [`LATE_ONE_IN`], with the longest among them. Their links are an epoch's last rows.
+    Late,
+    /// The others.
+    Spread,
+}
+
+impl Chains {
+    pub fn windows(self, recipe: Recipe, accounts: Accounts, rng: Rng) -> [Window; 3] {
+        let per_epoch = per_epoch(recipe);
+        [Stage::Snap, Stage::Crumble, Stage::Vanish].map(|stage| {
+            let cohort = Cohort { rate: per_epoch as f64, life: f64::from(stage as u8) };
+            let mut window = Window::new(Clock::Steady { zero: 0 }, cohort, move |item, emit| {
+                let chain = (item + Stage::Vanish as i64 * per_epoch as i64) as u64;
+                // However small the scale, every epoch has a chain of the full depth.
+                let longest = chain.is_multiple_of(per_epoch);
+                let is_late = (chain % per_epoch).is_multiple_of(LATE_ONE_IN);
+                if self == Self::All || is_late == (self == Self::Late) {
+                    links(accounts, chain, longest, stage, rng.numbered(item), emit);
+                }
+            });
+            window.adds_last = self == Self::Late;
+            window
         })
-    })
+    }
 }
 
 pub(super) fn newcomers(recipe: Recipe, epoch: u64) -> u64 {

@@ -4,16 +4,19 @@
 //! which cuts the tree, and after a gap a new one is made, usually to another member and now and
 //! then to a stranger. Short-lived *sightings* link two members of a group, repeating a tie or
 //! closing a cycle.
+//!
+//! The hot account links to members of the large group. In the *skewed* variant it links to those of
+//! the smallest groups, so nearly every link that holds its ring together ends at that one account.
 
 use std::sync::Arc;
 
 use super::base::Base;
-use super::chains;
-use crate::Recipe;
+use super::chains::{self, Chains};
 use crate::accounts::Accounts;
 use crate::clock::Clock;
 use crate::rng::Rng;
-use crate::window::{Emit, Window, cohorts};
+use crate::window::{Cohort, Emit, Window, cohorts};
+use crate::{Hot, Recipe, Shape};
 
 /// The share of residents in the one large group.
 const LARGE_SHARE: f64 = 0.05;
@@ -49,13 +52,19 @@ pub(super) fn base(recipe: Recipe, accounts: Accounts, rng: Rng) -> Base {
     let groups = Arc::new(Groups::new(accounts));
     let mut windows = ties(recipe, &groups, rng.named("ties"));
     windows.extend(sightings(recipe, &groups, rng.named("sightings")));
-    windows.extend(chains::windows(recipe, accounts, rng.named("chains")));
-    Base {
-        windows,
-        mainland: groups.bands[0].size,
-        capital: accounts.resident(0),
-        newcomers: chains::newcomers,
+    let is_skewed = recipe.shape == Shape::IdentitySkewed;
+    let (chains, partners) = match is_skewed {
+        true => (&[Chains::Spread, Chains::Late][..], accounts.population / 2..accounts.population),
+        false => (&[Chains::All][..], 0..groups.bands[0].size),
+    };
+    windows.extend(chains.iter().flat_map(|it| it.windows(recipe, accounts, rng.named("chains"))));
+    if is_skewed && recipe.hot != Hot::None {
+        // One link, which is renewed in every epoch, keeps the large group in the hot account's ring.
+        let cohort = Cohort { rate: 1.0, life: 5.0 };
+        let link = move |_, emit: Emit| emit(accounts.resident(0), accounts.hot());
+        windows.push(Window::new(Clock::Steady { zero: 0 }, cohort, link));
     }
+    Base { windows, partners, capital: accounts.resident(0), newcomers: chains::newcomers }
 }
 
 /// Each cohort owns a random set of residents, and gives them new ties in rotation.
