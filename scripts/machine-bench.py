@@ -17,8 +17,10 @@ import argparse
 import contextlib
 import json
 import os
+import random
 import re
 import shutil
+import signal
 import ssl
 import subprocess
 import sys
@@ -89,11 +91,26 @@ def prepare(options: argparse.Namespace) -> None:
         print(await_formation(options, node, "empty_folder"))
 
 
+def lose_largest_minority(options: argparse.Namespace, node: subprocess.Popen[bytes], leader: int) -> bool:
+    """Freezes the leader and other nodes drawn at random, when `--freeze-at` is announced. Is this one of them?"""
+    figures = {"end": usage(node) | counters(options), "timings": get(options, "/v1/timings")}
+    figures["status"] = get(options, "/v1/status")
+    (options.out / f"before-freeze-{options.index}.json").write_text(json.dumps(figures))
+    others = [index for index in range(len(options.hosts)) if index != leader]
+    if options.index not in [leader, *random.Random(0).sample(others, len(others) // 2 - 1)]:
+        return False
+    path = f"/v1/announcements?from={options.freeze_at}"
+    get(options, path, lambda events: any(line.startswith(b"data:") for line in events))
+    node.send_signal(signal.SIGSTOP)
+    time.sleep(options.epochs - options.freeze_at)
+    return True
+
+
 def serve(options, deadline):
     """Runs the node until it has announced the last epoch."""
     if options.index != 0:
         shutil.rmtree(options.data, ignore_errors=True)
-    figures = {}
+    figures, is_freeze_due = {}, options.freeze_at is not None
     with contextlib.ExitStack() as stack:
         stack.callback(shutil.rmtree, options.data, ignore_errors=True)
         node = stack.enter_context(running_node(options))
@@ -103,6 +120,10 @@ def serve(options, deadline):
             if (epoch := status.get("announced_epoch")) is not None:
                 if "loaded" not in figures:
                     figures["loaded"] = usage(node) | counters(options)
+                if is_freeze_due and epoch >= options.freeze_at - 3:
+                    is_freeze_due = False
+                    if lose_largest_minority(options, node, status["leader"]):
+                        return
                 if epoch >= options.epochs:
                     break
             time.sleep(1)
@@ -146,6 +167,7 @@ def main():
     parser.add_argument("--feeders", type=int, default=1)
     parser.add_argument("--parts", type=int, default=2)
     parser.add_argument("--epochs", type=int, default=30)
+    parser.add_argument("--freeze-at", type=int, help="the epoch after which the largest minority is frozen for good")
     parser.add_argument("--timeout", type=float, default=540, help="seconds")
     parser.add_argument("--forming-timeout", type=float, default=60, help="seconds that a node waits for its cluster")
     parser.add_argument("--data", required=True, type=Path, help="the node's folder, which is deleted")
