@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote
 
+from . import _pieces
 from ._announcements import Announcement, History
 from ._doubts import BatchId, Doubt, Doubts, SentId, sent_id
 from ._errors import Error, Refused, Rejected, Unavailable, Unknown
@@ -88,6 +89,9 @@ class Client:
         program has crashed. Raises `Refused` or `Unknown`, or `ValueError` if the rows are plainly
         not those that were first sent under `batch_id`.
 
+        A table of over 32 MiB is checked whole, and then sent as several batches, which may join
+        several epochs. The last of those is returned.
+
         Whatever interrupts the call, such as a `KeyboardInterrupt`, is given a `batch_id` as
         `Unknown` is. That is `None` if the batch had no id yet, and so was not sent.
         """
@@ -95,12 +99,15 @@ class Client:
             content, session = encode(rows, columns), None
             if batch_id:
                 content = self._doubts.recall(input, batch_id, content)
-            else:
+            is_same = isinstance(batch_id, SentId) and batch_id.content is not None
+            if not (batch_id and self._doubts.has(input, batch_id)):
+                _pieces.check(self._nodes, input, content.pieces)
+            if not batch_id:
                 session = self._session(input)
                 batch_id = session.next_batch_id()
             doubt, sent_at = self._doubts.begin(input, batch_id, epoch, content), time.monotonic()
             batch_id = sent_id(input, batch_id, doubt, content)
-            receipt = self._put(batch_id, epoch, content)
+            receipt = self._put(batch_id, epoch, content, is_same)
             if session:
                 session.note_acknowledgement(sent_at, receipt)
             return receipt
@@ -133,27 +140,36 @@ class Client:
             if session.is_old_in(epoch):
                 self._sessions.pop(input, None)
 
-    def _put(self, batch_id: SentId, epoch: int | None, content: Content) -> Receipt:
+    def _put(self, batch_id: SentId, epoch: int | None, content: Content, is_same: bool) -> Receipt:
         input, (producer, sequence) = batch_id.input, batch_id
         path = f"/v1/inputs/{quote(input, safe='')}/batches/{quote(producer, safe='')}/{sequence}"
         try:
             receipt = _receipt(self._nodes.put(path + _at(epoch), producer, epoch, content).data)
         except Error as error:
-            is_closed = isinstance(error, Rejected) and error.code == "epoch-closed"
-            if is_closed and epoch is not None:
-                is_refused = self._doubts.rule_out_epoch(input, batch_id, epoch)
-            else:
-                is_refused = not error.in_doubt and self._doubts.rule_out_call(input, batch_id)
-            if is_refused:
-                raise Refused(str(error)) from error
-            # The session may have ended. These rows still cannot be sent under another's id, since
-            # even a single attempt may have arrived twice, and been applied the first time.
-            if (session := self._sessions.get(input)) and session.name == producer:
-                self._sessions.pop(input, None)
-            raise Unknown(error, batch_id) from error
+            # A table's pieces outlast the id of the empty batch that goes before them.
+            is_gone = isinstance(error, Rejected) and error.code == "gone"
+            if not (is_gone and is_same and content.pieces):
+                raise self._failure(error, batch_id, epoch) from error
+        if content.pieces:
+            receipt = Receipt(_pieces.send(self._nodes, batch_id, epoch, is_same))
         self._doubts.settle(input, batch_id)
         receipt.batch_id = sent_id(input, batch_id, Doubt(content.has_rows), None)
         return receipt
+
+    def _failure(self, error: Error, batch_id: SentId, epoch: int | None) -> Refused | Unknown:
+        input = batch_id.input
+        is_closed = isinstance(error, Rejected) and error.code == "epoch-closed"
+        if is_closed and epoch is not None:
+            is_refused = self._doubts.rule_out_epoch(input, batch_id, epoch)
+        else:
+            is_refused = not error.in_doubt and self._doubts.rule_out_call(input, batch_id)
+        if is_refused:
+            return Refused(str(error))
+        # The session may have ended. These rows still cannot be sent under another's id, since
+        # even a single attempt may have arrived twice, and been applied the first time.
+        if (session := self._sessions.get(input)) and session.name == batch_id[0]:
+            self._sessions.pop(input, None)
+        return Unknown(error, batch_id)
 
     def close(self, epoch: int, *, part: tuple[int, int] | None = None) -> None:
         """Fix an epoch's contents. With ``part=(i, k)``, it closes once all `k` have asked."""

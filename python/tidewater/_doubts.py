@@ -74,6 +74,10 @@ class Doubts:
         with self._lock.get():
             return self._add(input, batch_id, doubt)
 
+    def has(self, input: str, batch_id: BatchId) -> bool:
+        with self._lock.get():
+            return (input, *batch_id) in self._doubts
+
     def settle(self, input: str, batch_id: BatchId) -> None:
         with self._lock.get():
             self._doubts.pop((input, *batch_id), None)

@@ -2,10 +2,11 @@
 
 import csv
 import io
-import sys
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, Protocol
+
+ARROW = "application/vnd.apache.arrow.stream"
 
 
 class Table(Protocol):
@@ -24,12 +25,20 @@ class Content:
     content_type: str
     body: bytes
     has_rows: bool
+    #: The batches of a table that is too large for one. This batch then holds none of the rows.
+    pieces: tuple["Content", ...] = ()
 
 
 def encode(rows: Rows, columns: Sequence[str]) -> Content:
     """A batch that holds the named columns."""
     if hasattr(rows, "__arrow_c_stream__"):
-        return _arrow(rows, list(columns))
+        # Only tables need pyarrow.
+        from ._tables import streams
+
+        pieces = tuple(Content(ARROW, body, True) for body in streams(rows, columns))
+        if len(pieces) == 1:
+            return pieces[0]
+        return replace(encode([], columns), has_rows=bool(pieces), pieces=pieces)
     text = io.StringIO()
     # With any other ending of lines, some versions of Python leave a carriage return unquoted.
     writer = csv.writer(text, lineterminator="\r\n")
@@ -38,19 +47,3 @@ def encode(rows: Rows, columns: Sequence[str]) -> Content:
     for row in rows:
         writer.writerow([row[name] for name in columns] if isinstance(row, Mapping) else row)
     return Content("text/csv", text.getvalue().encode(), text.tell() > header_ends)
-
-
-def _arrow(rows: Any, columns: list[str]) -> Content:
-    try:
-        import pyarrow
-    except ImportError as missing:
-        raise ImportError("sending a table needs pyarrow: pip install pyarrow") from missing
-    # Other columns of a pandas frame may hold objects that Arrow cannot convert.
-    pandas = sys.modules.get("pandas")
-    if pandas is not None and isinstance(rows, pandas.DataFrame):
-        rows = rows[columns]
-    table = pyarrow.table(rows).select(columns).replace_schema_metadata()
-    body = io.BytesIO()
-    with pyarrow.ipc.new_stream(body, table.schema) as writer:
-        writer.write_table(table)
-    return Content("application/vnd.apache.arrow.stream", body.getvalue(), table.num_rows > 0)

@@ -48,6 +48,7 @@ fn router(api: &Arc<Api>) -> Router {
     let job_routes = api.job.routes.clone().layer(middleware::from_fn(panics::catch_in_route));
     let (router, description) = OpenApiRouter::new()
         .routes(routes!(batches::put))
+        .routes(routes!(batches::check))
         .routes(routes!(batches::ask))
         .routes(routes!(bookmarks::list, bookmarks::set))
         .routes(routes!(epochs::close))

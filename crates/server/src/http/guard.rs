@@ -20,10 +20,11 @@ use crate::timings::CLIENT_IDLE;
 
 /// Routes that reveal nothing of the data, and that probes and browsers reach with no token.
 const PUBLIC: [&str; 5] = ["/", "/healthz", "/servingz", "/readyz", "/openapi.json"];
-const WRITES: [&str; 3] = [
+const WRITES: [&str; 4] = [
     "/v1/inputs/{input}/batches/{producer}/{sequence}",
     "/v1/epochs/{epoch}/close",
     "/v1/bookmarks",
+    "/v1/inputs/{input}/check",
 ];
 const CLUSTER_HEADER: &str = "tidewater-cluster";
 const MEMBERSHIP_HEADER: &str = "tidewater-membership";

@@ -40,6 +40,7 @@ fn too_slow() -> Problem {
 pub(super) struct Upload {
     bytes: Vec<u8>,
     room: Lease,
+    rows_before: u64,
 }
 
 impl Upload {
@@ -50,11 +51,17 @@ impl Upload {
     ) -> Result<Upload, Problem> {
         // A holder of its own, so that an eviction gets a reply and does not close the connection.
         let sender = Holder::at(connection.holder.address);
-        let mut upload = Upload { bytes: Vec::new(), room: api.gateway.limits.upload(&sender) };
+        let mut upload =
+            Upload { bytes: Vec::new(), room: api.gateway.limits.upload(&sender), rows_before: 0 };
         let read = sender.unless_evicted(upload.fill(body, &api.gateway.events)).await;
         read.ok_or_else(|| overloaded("batches"))??;
         upload.room.set_waiting(false);
         Ok(upload)
+    }
+
+    /// Has an error count so many rows before this body's first.
+    pub(super) fn after_rows(self, rows_before: u64) -> Upload {
+        Upload { rows_before, ..self }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -89,13 +96,16 @@ impl Upload {
         let cancel_on_drop = CancelOnDrop::default();
         let cancelled = cancel_on_drop.0.clone();
         let parse = move || {
-            let (Upload { bytes, room: _room }, start) = (self, Instant::now());
+            let (Upload { bytes, room: _room, rows_before }, start) = (self, Instant::now());
             let records =
                 catch_job_panic(|| parser(format, &bytes, &cancelled)).map_err(|message| {
                     Problem::bad_request(format!("the job panicked on reading a row: {message}"))
                 })?;
             timer.observe(start.elapsed().as_secs_f64());
-            Ok(records?)
+            records.map_err(|mut malformed| {
+                malformed.row = malformed.row.map(|row| row.saturating_add(rows_before));
+                malformed.into()
+            })
         };
         if small {
             return parse();
