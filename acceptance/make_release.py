@@ -9,6 +9,9 @@ The archive has a Kafka broker's folder, and one cluster at three moments:
 - `saved`: stopped when its checkpoint covered every announced epoch.
 - `killed`: killed later, with announced epochs after the checkpoint and one that was only closed.
 - `handed-over`: started again, and handed over to the build that its `story.json` names.
+
+Commit cef0337's folders need a migration. Its archive has `killed`, and in `salvaged` what that commit's
+`salvage` makes of it.
 """
 
 import json
@@ -95,17 +98,17 @@ class Story:
     def keep(self, name: str) -> None:
         self.cluster.stop()
         kept = shutil.copytree(self.cluster.folder, self.folder / "archive" / name)
-        facts = {"open_epoch": self.open, "build": os.environ["TIDEWATER_BUILD"], "unsent": UNSENT}
+        facts = {"open_epoch": self.open, "build": os.environ.get("TIDEWATER_BUILD"), "unsent": UNSENT}
         record = {"batches": self.batches, "announcements": self.announcements[-300:]}
         (kept / "story.json").write_text(json.dumps(facts | record))
 
 
-def grow_old(story: Story) -> None:
-    """Runs until every node has a snapshot, and the first ids are forgotten."""
+def grow_old(story: Story, epochs: int) -> None:
+    """After 300 epochs the first ids are forgotten, and after 1,300 every node has a snapshot."""
     story.send("first", 0, [(HUB, leaf, 1) for leaf in LEAVES])
     story.send("first", 1, [(2, leaf, 1) for leaf in range(3000, 3500)])
     story.send("first", 2, [(link, link + 1, 1) for link in range(4000, 4100)])
-    for _ in range(1300):
+    for _ in range(epochs):
         story.close()
         story.follow()
 
@@ -144,7 +147,7 @@ def read_from_kafka(story: Story) -> None:
         for node in range(3):
             story.cluster.pause(node)
         topic.write([b'"5000","5999","1"', *(b"%d,%d,%d" % row for row in UNSENT)], partition=0)
-        eventually(lambda: topic.read(".progress")[-1]["spans"][0]["end"] == 15)
+        eventually(lambda: '"end": 15' in json.dumps(topic.read(".progress")[-1]))
         topic.close()
         story.cluster.stop()
         story.start()
@@ -155,7 +158,7 @@ def read_from_kafka(story: Story) -> None:
 
 
 def tell(story: Story) -> None:
-    grow_old(story)
+    grow_old(story, epochs=1300)
     come_and_go(story)
     story.pass_epochs(30)
     read_from_kafka(story)
@@ -182,12 +185,27 @@ def tell(story: Story) -> None:
     story.keep("handed-over")
 
 
+def tell_in_format_11(story: Story) -> None:
+    grow_old(story, epochs=340)
+    story.pass_epochs(30)
+    story.send("early", 0, story.churn())
+    story.send(f"session~{story.open}~x", 0, story.churn())
+    read_from_kafka(story)
+    for ahead in range(3):
+        story.send("late", ahead, story.churn(), ahead)
+    story.keep("killed")
+    archive = story.folder / "archive"
+    salvaged = Cluster(archive / "salvaged", "manual").folder
+    subprocess.run([PROGRAM, "salvage", salvaged, *archive.glob("killed/data-*")], check=True)
+
+
 def main() -> None:
     archive = sys.argv[1]
     with tempfile.TemporaryDirectory() as folder:
         story = Story(Path(folder))
         try:
-            tell(story)
+            is_11 = (story.cluster.folder / "data-0" / "owner").read_text().startswith("format 11\n")
+            (tell_in_format_11 if is_11 else tell)(story)
         finally:
             story.cluster.stop()
         flags = ["--owner=0", "--group=0", "--sort=name", "--exclude=*ballast", "--use-compress-program=xz -9e"]

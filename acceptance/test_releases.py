@@ -1,6 +1,6 @@
-"""The data folders and the Kafka progress of a released program open, whole, in today's.
+"""The data folders and the Kafka progress of released programs open, whole, in today's.
 
-`make_release.py` wrote the archive, and says what is in it.
+`make_release.py` wrote the archives, and says what is in them.
 """
 
 import contextlib
@@ -16,7 +16,8 @@ import pytest
 from broker import Broker, Topic
 from cluster import PROGRAM, Cluster, eventually, free_ports
 
-ARCHIVE = Path(__file__).parent / "releases" / "edfac79.tar.xz"
+RELEASES = Path(__file__).parent / "releases"
+PRODUCERS = [f"--producer=links/{name}" for name in ("first", "steady", "early", "late", "kafka-links")]
 
 
 class ReleasedCluster(Cluster):
@@ -28,7 +29,6 @@ class ReleasedCluster(Cluster):
         ports, settings = iter(range(self.port, self.port + 12)), folder / "cluster.toml"
         settings.write_text(re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda _: str(next(ports)), settings.read_text()))
         self.story = json.loads((folder / "story.json").read_text())
-        subprocess.run([Path(PROGRAM).parent / "examples" / "pass_off", *folder.glob("data-*")], check=True)
 
     def start(self, node, *flags):
         places = ["--config", self.folder / "cluster.toml", "--data", self.folder / f"data-{node}"]
@@ -94,12 +94,33 @@ def digest(rings):
     return f"{sum(mix(it) * (mix(ring) | 1) for it, ring in rings.items() if it != ring) % 2**64:016x}"
 
 
+def extract(release, folder):
+    subprocess.run(["tar", "-xf", RELEASES / f"{release}.tar.xz", "-C", folder], check=True)
+
+
+def migrate(folder, *flags, nodes="node-*"):
+    """Returns the error, if there is one."""
+    folders = ["--from", folder / "killed" / "data-0", *(folder / "salvaged").glob(nodes)]
+    done = subprocess.run([f"{PROGRAM}-migrate", *folders, *flags], stderr=subprocess.PIPE, text=True)
+    assert done.returncode == bool(done.stderr)
+    return done.stderr
+
+
 @pytest.fixture
 def unpack(tmp_path):
-    subprocess.run(["tar", "-xf", ARCHIVE, "-C", tmp_path], check=True)
     with contextlib.ExitStack() as stack:
 
         def unpack(moment):
+            if moment == "salvaged":
+                extract("cef0337", tmp_path)
+                for _ in range(2):
+                    assert migrate(tmp_path, *PRODUCERS) == ""
+                for path in [*tmp_path.glob("salvaged/node-*"), tmp_path / "killed" / "story.json"]:
+                    path.rename(tmp_path / moment / path.name.replace("node", "data"))
+            else:
+                extract("edfac79", tmp_path)
+                pass_off = Path(PROGRAM).parent / "examples" / "pass_off"
+                subprocess.run([pass_off, *tmp_path.glob(f"{moment}/data-*")], check=True)
             cluster = ReleasedCluster(tmp_path / moment)
             stack.callback(cluster.stop)
             return cluster
@@ -107,15 +128,15 @@ def unpack(tmp_path):
         yield unpack
 
 
-def check_history(cluster):
+def check_history(cluster, first_remembered=1):
     client, old = cluster.client(), cluster.story["announcements"][-250:]
     assert client.status()["cluster"] == old[0]["cluster"]
     for was, now in zip(old[1:], client.announcements(old[1]["epoch"], after=old[0]["chain"]), strict=False):
         for field in ("epoch", "digest", "chain", "batches", "changes", "iterations"):
             assert getattr(now, field) == was[field]
     for batch in (it for it in cluster.story["batches"] if it["id"]):
-        assert cluster.put(batch["id"], batch["rows"]) == (batch["epoch"] or "gone")
-    assert cluster.put("early/0", [(8, 9, 1)]) == "batch-conflict"
+        expected = "gone" if batch["epoch"] < first_remembered else batch["epoch"]
+        assert cluster.put(batch["id"], batch["rows"]) == expected
 
 
 def check_links(cluster, epoch):
@@ -133,6 +154,13 @@ def check_links(cluster, epoch):
         assert (ring.id, list(client.members(ring))) == (members[0], members)
 
 
+def check_sums(cluster):
+    """Brings every sum to 0 and then to 1, so that a digest shows any that was off, even below zero."""
+    for goal in (0, 0, 1):  # The first epoch may be before one that has a batch pinned to it.
+        gaps = {link: goal - total for link, total in cluster.sums(2**64).items()}
+        cluster.finish_epoch([(*link, gap // abs(gap)) for link, gap in gaps.items() for _ in range(abs(gap))])
+
+
 @pytest.mark.parametrize("moment", ["saved", "killed", "handed-over"])
 def test_a_stopped_cluster_is_upgraded_with_all_that_it_held(unpack, moment):
     cluster = unpack(moment)
@@ -142,6 +170,7 @@ def test_a_stopped_cluster_is_upgraded_with_all_that_it_held(unpack, moment):
     last_closed = cluster.story["open_epoch"] - 1
     assert cluster.client().wait_for(last_closed).digest == digest(rings(cluster.sums(last_closed)))
     check_history(cluster)
+    assert cluster.put("early/0", [(8, 9, 1)]) == "batch-conflict"
     check_links(cluster, cluster.finish_epoch([(4049, 4050, -1), (2, 100_007, 1)]))
 
     # The third node has missed the upgrade, and a restart needs no flag.
@@ -149,23 +178,51 @@ def test_a_stopped_cluster_is_upgraded_with_all_that_it_held(unpack, moment):
     for node in range(3):
         cluster.start(node)
     eventually(lambda: min(cluster.formats()) > 15)
-    # Every sum is brought to 0 and then to 1, so a digest shows any that was off, even below zero.
-    for goal in (0, 1):
-        gaps = {link: goal - total for link, total in cluster.sums(2**64).items()}
-        cluster.finish_epoch([(*link, gap // abs(gap)) for link, gap in gaps.items() for _ in range(abs(gap))])
+    check_sums(cluster)
     check_history(cluster)
 
 
 def test_folders_keep_their_format_if_the_new_program_is_started_by_mistake(unpack):
     cluster = unpack("killed")
-    for node in range(3):
-        cluster.start(node)
-    eventually(lambda: [process.poll() for process in cluster.processes.values()].count(1) >= 2)
+    cluster.start(0)
+    cluster.start(1)
+    cluster.start(2, "--upgrade")  # A minority cannot ask for it.
+    eventually(lambda: [process.poll() for process in cluster.processes.values()] == [1, 1, None])
     assert cluster.formats() == [15] * 3
 
 
-def test_the_kafka_connector_goes_on_from_where_the_released_one_stopped(unpack, tmp_path):
-    cluster = unpack("killed")
+def test_folders_of_format_11_are_migrated_with_all_that_they_held(unpack):
+    cluster = unpack("salvaged")
+    for node in range(3):
+        cluster.start(node, "--upgrade")
+    check_history(cluster, first_remembered=2**64)
+    rows = [(2, 100_007, 1)]
+    cluster.client().send(rows)  # A new session is not taken for an old one.
+    cluster.story["batches"].append({"epoch": cluster.story["open_epoch"], "rows": rows})
+    check_links(cluster, cluster.finish_epoch([(4049, 4050, -1)]))
+    check_sums(cluster)
+
+
+def test_a_migration_that_is_refused_changes_nothing(tmp_path):
+    def contents():
+        return {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
+
+    extract("cef0337", tmp_path)
+    before, old = contents(), tmp_path / "killed"
+    node = [PROGRAM, "node", "--id", "0", "--config", old / "cluster.toml", "--data", old / "data-0"]
+    assert "knows 5 producers, and 4 are named" in migrate(tmp_path, *PRODUCERS[1:])
+    assert "no batch from `links/erly`" in migrate(tmp_path, *PRODUCERS, "--producer=links/erly")
+    assert "name all 3" in migrate(tmp_path, *PRODUCERS, nodes="node-[01]")
+    assert "not fresh from" in migrate(tmp_path, *PRODUCERS, old / "data-1")
+    assert contents() == before
+    ReleasedCluster(old)
+    assert "docs/migration.md" in subprocess.run(node, stderr=subprocess.PIPE, text=True).stderr
+
+
+@pytest.mark.parametrize("moment", ["killed", "salvaged"])
+def test_the_kafka_connector_goes_on_from_where_the_released_one_stopped(unpack, tmp_path, moment):
+    cluster = unpack(moment)
+    suffix, flags = ("2", ["--name", "links2", "--continue-from", "links"]) if moment == "salvaged" else ("", [])
     (tmp_path / "broker").mkdir()
     broker = Broker(tmp_path / "broker")
     (broker.folder / "data").rename(broker.folder / "blank")
@@ -183,7 +240,10 @@ def test_the_kafka_connector_goes_on_from_where_the_released_one_stopped(unpack,
         for partition in range(3):
             topic.write([b"%d,%d,%d" % row for row in new[partition::3]], partition=partition)
         new += cluster.story["unsent"]
-        connector, applied = topic.connect(cluster), []
+        if moment == "salvaged":
+            # The unsent round is read afresh, so its quoted record is no longer set aside.
+            new.append((5000, 5999, 1))
+        connector, applied = topic.connect(cluster, *flags), []
 
         def has_applied_all():
             assert connector.poll() is None
@@ -191,10 +251,10 @@ def test_the_kafka_connector_goes_on_from_where_the_released_one_stopped(unpack,
             applied.append(client.wait_for(epoch + len(applied) + 1))
             return sum(it.changes for it in applied) >= len(new)
 
-        eventually(lambda: topic.read(".announcements")[-1]["epoch"] == epoch)
         eventually(has_applied_all)
         assert sum(it.changes for it in applied) == len(new)
         cluster.story["batches"].append({"epoch": epoch, "rows": new})
         assert applied[-1].digest == digest(rings(cluster.sums(epoch)))
-        published = sorted({it["epoch"] for it in topic.read(".announcements")})
+        eventually(lambda: any(it["epoch"] == epoch for it in topic.read(f"{suffix}.announcements")))
+        published = sorted({it["epoch"] for it in topic.read(f"{suffix}.announcements")})
         assert published == list(range(published[0], published[-1] + 1))

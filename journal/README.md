@@ -71,6 +71,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [slow-disks](slow-disks.md) | Give an election no deadline, and back off every other wait for the disks. |
 | [slow-recoveries](slow-recoveries.md) | Seal a checkpoint before announcing a bulk load, keep queues short, and let catching up come first. |
 | [smaller-checkpoints](smaller-checkpoints.md) | Let the job pack its own tables, and go on saving them whole. |
+| [stored-formats](stored-formats.md) | A build reads every earlier format, and a command in the log raises the format once the build has passed its trial. |
 | [straggler-rule](straggler-rule.md) | Relieve a node once the lateness that it has caused exceeds the cost of moving, and charge nobody under shared load. |
 | [stragglers](stragglers.md) | Relieve a slow machine by measures that a hot key cannot fake. The next entry replaced its rules. |
 

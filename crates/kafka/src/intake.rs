@@ -12,6 +12,7 @@ use crate::batches::{Batches, Verdict};
 use crate::broker::Brokers;
 use crate::input::Input;
 use crate::offsets::{Offsets, Settled};
+use crate::offsets_only;
 use crate::overrides::Overrides;
 use crate::progress::Progress;
 use crate::round::{Applied, Entry, Round};
@@ -33,6 +34,7 @@ pub struct Intake<'a> {
     sieve: Sieve<'a>,
     settled: watch::Sender<Option<Settled>>,
     refreshed: Instant,
+    continues_from: Option<&'a str>,
     /// Whether the last step failed.
     has_failed: bool,
 }
@@ -62,6 +64,7 @@ impl<'a> Intake<'a> {
             },
             settled: watch::Sender::new(None),
             refreshed: Instant::now(),
+            continues_from: overrides.continue_from.as_deref(),
             has_failed: false,
         };
         intake.recall_membership();
@@ -118,7 +121,11 @@ impl<'a> Intake<'a> {
     }
 
     async fn begin(&mut self) -> Result<()> {
-        let round = self.source.first_round(self.cluster).await?;
+        let mut round = self.source.first_round(self.cluster).await?;
+        if let Some(name) = self.continues_from {
+            let batches = Batches::new(self.client, self.input, name);
+            offsets_only::skip_applied(&mut round, name, self.brokers, &batches).await?;
+        }
         ensure!(
             !self.batches.is_used(&round, 0).await?,
             "the cluster has batches from a connector of this name, but {} has no record of them, so these are other brokers or that topic was lost; if no record now in `{}` was ever applied, give a new --name, and otherwise {START_AFRESH}",

@@ -29,6 +29,7 @@ mod input;
 mod intake;
 mod merge;
 mod offsets;
+mod offsets_only;
 mod overrides;
 mod progress;
 mod publisher;

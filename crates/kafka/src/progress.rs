@@ -216,7 +216,7 @@ impl<'a> Progress<'a> {
         }
         match json.get("position") {
             Some(_) => anyhow!(
-                "{} holds the progress of an earlier version, which cannot prove what it applied; let that version finish the topic, and give this one a new topic and a new --name (see docs/kafka.md)",
+                "{} holds the progress of an earlier version; give a new --name, and the old one as --continue-from (see docs/migration.md)",
                 self.log
             ),
             None => anyhow!("{} was not written by this connector; give another --name", self.log),

@@ -11,6 +11,7 @@ mod fragments;
 mod log;
 mod log_file;
 mod log_scrub;
+mod migration;
 mod offline;
 mod quarantine;
 mod release;
@@ -40,6 +41,7 @@ pub(crate) use self::folder::Owner;
 use self::fragments::{Fragments, Tail};
 use self::log::Log;
 use self::log_scrub::{ScrubRequest, ScrubbedLog};
+pub use self::migration::{read_log, replace_log};
 pub(crate) use self::offline::{NewFolder, OldFolder};
 pub(crate) use self::release::released_at;
 pub use self::release::{

@@ -44,8 +44,8 @@ pub use config::{
     Address, CONFIG_FORMAT, Committed, Config, EpochEvery, NodeAddresses, Time, Timing, TokenHashes,
 };
 pub use disk::{
-    DISK_FORMAT, accept_vote, grant_vote, pass_off_as_original, release, release_for_good,
-    request_vote, vouch,
+    DISK_FORMAT, accept_vote, grant_vote, pass_off_as_original, read_log, release,
+    release_for_good, replace_log, request_vote, vouch,
 };
 pub use http::{Path, Query};
 pub use job::{Job, Snapshot, Workers, compute};

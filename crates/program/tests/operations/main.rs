@@ -13,6 +13,7 @@ mod monitoring;
 mod moving;
 mod private_files;
 mod program;
+mod releases;
 mod resizing;
 mod salvage;
 mod security;

@@ -238,8 +238,19 @@ pub(super) fn check_format_of(path: &Path) -> Result<()> {
     found.map_or(Ok(()), |found| check_format(&found).map(drop))
 }
 
+/// Marks the folder at `path` as having been converted to that format.
+pub(super) fn set_format_of(path: &Path, format: u32) -> Result<()> {
+    let found = unseal(&fs::read(path.join("owner"))?).unwrap_or_default();
+    let (_, rest) = found.split_once('\n').context("its file `owner` is damaged")?;
+    Ok(durable::replace(&path.join("owner"), &seal(&format!("format {format}\n{rest}")))?)
+}
+
 fn check_format(owner: &str) -> Result<u32> {
     let found = owner.lines().next().unwrap_or("nothing");
+    ensure!(
+        found != "format 11",
+        "the data folder has {found}; convert it as docs/migration.md says"
+    );
     (OLDEST_FORMAT..=DISK_FORMAT).find(|format| found == format!("format {format}")).with_context(|| {
         format!("the data folder belongs to {found}, not format {DISK_FORMAT}; run the build that wrote it")
     })
