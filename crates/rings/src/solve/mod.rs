@@ -22,12 +22,12 @@ use self::coordinator::Coordinator;
 use self::forest::Forest;
 pub use self::message::Message;
 use self::message::{Name, Verdict};
-use self::probes::Probes;
+use self::probes::{Probes, Route};
 use self::reporter::Reporter;
 use self::search::{Salts, Search};
 use self::totals::Totals;
 use crate::block::probes_for;
-use crate::ids::{BlockId, SegmentId};
+use crate::ids::{Address, BlockId, SegmentId};
 use crate::phase::{Context, Phase, handle_by_block};
 use crate::settle::Listing;
 
@@ -73,7 +73,11 @@ impl Solve {
             let name = self.forest.add(id, summary.members, totals);
             let count = probes_for(&segment, cx.limits.probes);
             block.far_ends(label, count, cx.random, |far| {
-                self.probes.send(name, far, &mut self.forest, out);
+                match self.probes.route(name, far.account) {
+                    Route::AsItIs => out.push(Message::Find(name, far)),
+                    Route::StandIn => out.push(Message::Find(name, Address { key: 0, ..far })),
+                    Route::CombinedWith(other) => self.forest.probed(name, other.id, out),
+                }
             });
         }
         1 + 4 * labels.len()
@@ -164,8 +168,10 @@ impl Phase for Solve {
         (self.round, self.goes_on) = (round, false);
         if round == 0 {
             self.blocks = cx.blocks.ids().collect();
-            self.forest.begin_epoch(cx.limits.heavy, cx.keys.tables ^ cx.epoch.0 << 32);
-            (self.probes, self.salts, self.coordinator) = Default::default();
+            let salt = cx.keys.tables ^ cx.epoch.0 << 32;
+            self.forest.begin_epoch(cx.limits.heavy, salt);
+            self.probes = Probes::new(salt);
+            (self.salts, self.coordinator) = Default::default();
             self.listing = Listing::new(cx.epoch, &cx.blocks, cx.limits);
         } else if self.is_uniting() {
             // A sketch does not say which end of a link is outside the set, so both are probed.
