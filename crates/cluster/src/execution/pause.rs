@@ -4,6 +4,7 @@
 //! epochs that close during one checkpoint would stay unsaved until a later close, which may never
 //! come. A member therefore *pauses* before the open epoch, and goes on as soon as the last closed one
 //! is complete, unless the unsaved ones **have taken** too long. Then it offers the leader a cut.
+//! Steady input is never held back for that, since its next close brings a cut of its own.
 //!
 //! A pause refuses no input, and a close ends it. The ledger plans no such cut after that close. But a
 //! producer may need its batches computed before it can close, so an offer that keeps them waiting
@@ -71,13 +72,15 @@ impl Pause {
     }
 
     /// `unfinished` is the first epoch that is not complete, and `unclosed` the engine's open one. This
-    /// member `is_cramped` if what waits in it may be why input is refused.
+    /// member `is_cramped` if what waits in it may be why input is refused. Steady closes foretell
+    /// the next, at `close_at`.
     pub fn advance(
         &mut self,
         cx: &Context,
         engine: &Engine,
         (unfinished, unclosed): (Epoch, Epoch),
         is_cramped: bool,
+        close_at: Option<Duration>,
     ) {
         self.measure(cx, unfinished);
         let last = cx.state().checkpoints().last_closed_if_unsaved();
@@ -102,13 +105,17 @@ impl Pause {
             let covered =
                 cx.state().checkpoints().closed_cut().filter(|_| has_batch).map(|cut| cut.epoch);
             let unsaved = self.took.iter().filter(|(epoch, _)| Some(**epoch) > covered);
-            let is_much = unsaved.map(|(_, took)| took).sum::<Duration>() > LONGEST_UNSAVED
-                || planted!(cx, PauseUntilClose);
+            let is_much = unsaved.map(|(_, took)| took).sum::<Duration>() > LONGEST_UNSAVED;
+            // That close would end the pause before any offer, with the whole epoch still to compute.
+            let is_close_near =
+                close_at.is_some_and(|at| (cx.now..cx.now + WAIT_FOR_CLOSE).contains(&at));
+            let must_wait =
+                (is_much && !(has_batch && is_close_near)) || planted!(cx, PauseUntilClose);
             // One lapse after another would keep taking the place of the cuts that closes bring, or
             // hold up input in every epoch.
             let has_lapsed =
                 self.lapsed.is_some_and(|(epoch, _)| epoch >= cx.state().first_epoch());
-            if !is_much || (has_lapsed && (is_cramped || (has_batch && covered.is_none()))) {
+            if !must_wait || (has_lapsed && (is_cramped || (has_batch && covered.is_none()))) {
                 self.end(engine);
             } else if cx.now >= self.busy_at + WAIT_FOR_CLOSE {
                 // Any sooner, a close might have brought a cut of its own, and one save would do.

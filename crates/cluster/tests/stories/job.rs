@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tidewater_cluster::NewBatch;
@@ -83,6 +83,17 @@ pub fn doing_chores() -> Dataflow {
                 let time = Duration::from_secs(1) / 3 * rows.len() as u32 / CHORE_ROWS;
                 OWED.set(OWED.get() + time);
             }
+        });
+    })
+}
+
+/// The same job, which also counts the rows of the input `counted` as soon as a worker gets them.
+pub fn doing_chores_and_counting(arrived: Arc<AtomicUsize>) -> Dataflow {
+    Arc::new(move |scope: &Scope| {
+        doing_chores()(scope);
+        let arrived = arrived.clone();
+        scope.input::<u64>("counted").unary::<()>("count", Watch::Nothing, move |input, _, _| {
+            input.for_each(|(_, rows)| _ = arrived.fetch_add(rows.len(), Ordering::Relaxed));
         });
     })
 }

@@ -1,5 +1,7 @@
 //! However long faults last, a recovery has only so much to do.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tidewater_cluster::ledger::{After, Part, Vote};
@@ -497,6 +499,26 @@ fn nor_if_the_links_are_so_long_that_epochs_overlap() {
         world.run_for(seconds(1) / 10);
     }
     assert!((2..10).contains(&backlog(&world)));
+}
+
+#[test]
+fn steady_input_is_computed_before_its_close_however_long_a_save_takes() {
+    let arrived = Arc::<AtomicUsize>::default();
+    let mut world = World::running(job::doing_chores_and_counting(arrived.clone()), 3, each_second);
+    (0..3).for_each(|node| world.slow_saves(node, seconds(15)));
+    let mut most_unsaved = 0;
+    for sequence in 0..80 {
+        let epoch = open(&world) + 1;
+        world.run_until(|world| open(world) == epoch);
+        let counted = NewBatch { input: "counted".into(), ..job::chore(sequence) };
+        let rows = counted.rows as usize;
+        world.submit_at_once(vec![(0, job::chore(sequence)), (0, counted)]);
+        world.run_for(seconds(3) / 4);
+        assert_eq!((arrived.swap(0, Ordering::Relaxed), open(&world)), (rows, epoch));
+        most_unsaved = most_unsaved.max(epoch - world.node(0).ledger().state().first_epoch().0);
+    }
+    assert!(most_unsaved > 50, "the epochs that are unsaved must have taken well over 10 s");
+    assert!(world.node(0).status().checkpoint.is_some());
 }
 
 #[test]
