@@ -17,3 +17,8 @@ A Debezium delete of a row that has a `delta` could mean a correction, or the cl
 back, because only then does a fresh snapshot of the table give the same links.
 
 **Tests.** `acceptance/test_kafka_records.py`, and `crates/kafka/src/encoding/tests.rs`.
+
+**Ten more encodings.** A check from outside found that the first fix still set aside names in capitals, other
+separators, JSON that was serialized twice, several rows in a record, MessagePack and bare Protobuf. The first three are
+now read, and the others stop the connector. Stopping at every record that cannot be read would be one rule, but it would
+let a single piece of garbage stop all input, which the documents promise that it does not.

@@ -19,6 +19,8 @@ use self::object::Object;
 pub use self::row::Unreadable;
 use crate::input::Rows;
 
+const SEVERAL_ROWS: Unreadable = Unreadable("a list of rows in one record");
+
 /// Adds the rows of one record. If the error is [`Unreadable`], the record probably holds a change.
 /// Any other error means that it is malformed.
 pub fn read(value: &[u8], columns: &[&str], rows: &mut dyn Rows) -> Result<()> {
@@ -30,11 +32,21 @@ fn read_text(text: &str, columns: &[&str], rows: &mut dyn Rows, is_payload: bool
     let text = text.trim();
     ensure!(!text.is_empty(), "it is empty, or a tombstone");
     ensure!(!text.starts_with("Struct{"), Unreadable("a struct from Connect's StringConverter"));
-    ensure!(!text.starts_with('['), "it is a JSON array, and a record holds one object");
+    if text.starts_with("\"{") && let Ok(inner) = serde_json::from_str::<String>(text) {
+        return read_text(&inner, columns, rows, is_payload);
+    }
+    if text.starts_with('[') {
+        ensure!(!text.contains('{'), SEVERAL_ROWS);
+        bail!("it is a JSON array, and a record holds one object");
+    }
     if !text.starts_with('{') {
+        let is_row = |line: &&str| csv::fields(line).is_ok_and(|it| it.len() == columns.len() + 1);
+        ensure!(!text.contains('\n') || text.lines().filter(is_row).count() < 2, SEVERAL_ROWS);
         return row::push(&csv::fields(text)?, columns, rows);
     }
-    let object: Object = serde_json::from_str(text).context("it is not valid JSON")?;
+    let objects = serde_json::Deserializer::from_str(text).into_iter::<Object>().take(2);
+    let objects = objects.collect::<Result<Vec<_>, _>>().context("it is not valid JSON")?;
+    let Ok([object]) = <[Object; 1]>::try_from(objects) else { bail!(SEVERAL_ROWS) };
     let is_row = object.has_all(columns);
     debezium::refuse_flattened(&object)?;
     if !is_row && debezium::is_event(&object) {

@@ -20,6 +20,12 @@ pub fn unwrap(value: &[u8]) -> Result<&[u8], Unreadable> {
         | [0, b' '..=b'~', 0, b'\n'..=b'~', ..] => "UTF-16 text",
         [0x1f, 0x8b, 8, ..] => "a value that its producer compressed with gzip",
         [0x28, 0xb5, 0x2f, 0xfd, ..] => "a value that its producer compressed with zstd",
+        // A small map, and then a short key.
+        [0x81..=0x8f, 0xa1..=0xbf, b'A'..=b'z', ..] => "MessagePack",
+        [0xa1..=0xb7 | 0xbf, 0x61..=0x77, b'A'..=b'z', ..] => "CBOR",
+        // Field 1, as a number, as eight bytes, or as a short string that field 2 follows.
+        [0x08, _, _, _, ..] | [0x09, _, _, _, _, _, _, _, _, 0x11, ..] => "Protobuf",
+        [0x0a, length, rest @ ..] if rest.get(usize::from(*length)) == Some(&0x12) => "Protobuf",
         _ => return Ok(value),
     }))
 }

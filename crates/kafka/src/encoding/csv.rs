@@ -5,10 +5,11 @@ use std::borrow::Cow;
 use anyhow::{Context, Result};
 
 pub fn fields(row: &str) -> Result<Vec<Cow<'_, str>>> {
+    let separator = [',', ';', '\t', '|'].into_iter().find(|&it| row.contains(it));
     let mut is_quoted = false;
     let ends_field = |it| {
         is_quoted ^= it == '"';
-        it == ',' && !is_quoted
+        Some(it) == separator && !is_quoted
     };
     row.split(ends_field).map(|it| unquote(it).context("it has a stray quote")).collect()
 }

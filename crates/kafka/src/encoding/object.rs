@@ -1,5 +1,5 @@
 //! A JSON object whose values are left as text, so that no number is rounded and no repeated field
-//! goes unnoticed.
+//! goes unnoticed. A name matches in any case, unless a field has exactly that name.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -18,12 +18,14 @@ struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 impl<'a> Object<'a> {
     /// Whether it has all these fields, even as nulls.
     pub fn has_all(&self, names: &[&str]) -> bool {
-        names.iter().all(|name| self.0.iter().any(|(key, _)| key.0 == *name))
+        names.iter().all(|name| self.0.iter().any(|(key, _)| key.0.eq_ignore_ascii_case(name)))
     }
 
     /// A string's contents, or any other value as it was written. `None` if it is null or missing.
     pub fn text(&self, name: &str) -> Result<Option<Cow<'a, str>>> {
-        let mut values = self.0.iter().filter(|(key, _)| key.0 == name).map(|it| it.1.get());
+        let has_exact = self.0.iter().any(|(key, _)| key.0 == name);
+        let is_meant = |key: &str| if has_exact { key == name } else { key.eq_ignore_ascii_case(name) };
+        let mut values = self.0.iter().filter(|(key, _)| is_meant(&key.0)).map(|it| it.1.get());
         let value = values.next();
         ensure!(values.next().is_none(), "it has `{name}` twice");
         Ok(match value {
