@@ -20,5 +20,5 @@ back, because only then does a fresh snapshot of the table give the same links.
 
 **Ten more encodings.** A check from outside found that the first fix still set aside names in capitals, other
 separators, JSON that was serialized twice, several rows in a record, MessagePack and bare Protobuf. The first three are
-now read, and the others stop the connector. Stopping at every record that cannot be read would be one rule, but it would
-let a single piece of garbage stop all input, which the documents promise that it does not.
+now read, and the others stop the connector. Stopping at every record that cannot be read would be one rule, but it
+would let a single piece of garbage stop all input, which the documents promise that it does not.

@@ -30,3 +30,8 @@ node that was resumed from a snapshot, and a copy whose original was deleted too
 creates in another user's folder is now given to that user.
 
 Tests: `crates/program/tests/operations/moving.rs`.
+
+**A hole in the first fix.** A check from outside found that `vouch` looked only at the log. A copy that lacked its
+fragments got the vote, the original lost it for good, and the runbook then let the original be deleted. The release now
+carries a checksum of the other files, and `vouch` compares it and syncs the copy before it asks for the vote. The test
+is `a_copy_that_was_cut_short_gets_no_vote_and_a_whole_one_still_does`.

@@ -32,7 +32,9 @@ fn read_text(text: &str, columns: &[&str], rows: &mut dyn Rows, is_payload: bool
     let text = text.trim();
     ensure!(!text.is_empty(), "it is empty, or a tombstone");
     ensure!(!text.starts_with("Struct{"), Unreadable("a struct from Connect's StringConverter"));
-    if text.starts_with("\"{") && let Ok(inner) = serde_json::from_str::<String>(text) {
+    if text.starts_with("\"{")
+        && let Ok(inner) = serde_json::from_str::<String>(text)
+    {
         return read_text(&inner, columns, rows, is_payload);
     }
     if text.starts_with('[') {

@@ -117,10 +117,12 @@ fn write(
         "{} batches in this folder are damaged; `salvage` can make a new cluster without them",
         report.missing_batches.len()
     );
+    new.iter_mut().try_for_each(NewFolder::flush).with_context(cannot_write)?;
     for ((folder, mut log), draft) in new.into_iter().zip(logs).zip(drafts) {
         // One that is to be copied to its host stays behind, and could not tell that it had grown old.
         if !config.is_loopback() {
             log.extend([released_at(
+                draft,
                 &config.dir.canonicalize()?.join(draft.strip_prefix(working)?),
             )?]);
         }

@@ -24,7 +24,8 @@ impl<'a> Object<'a> {
     /// A string's contents, or any other value as it was written. `None` if it is null or missing.
     pub fn text(&self, name: &str) -> Result<Option<Cow<'a, str>>> {
         let has_exact = self.0.iter().any(|(key, _)| key.0 == name);
-        let is_meant = |key: &str| if has_exact { key == name } else { key.eq_ignore_ascii_case(name) };
+        let is_meant =
+            |key: &str| if has_exact { key == name } else { key.eq_ignore_ascii_case(name) };
         let mut values = self.0.iter().filter(|(key, _)| is_meant(&key.0)).map(|it| it.1.get());
         let value = values.next();
         ensure!(values.next().is_none(), "it has `{name}` twice");

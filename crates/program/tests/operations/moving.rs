@@ -42,6 +42,28 @@ fn a_backup_gets_no_vote() {
 }
 
 #[test]
+fn a_copy_that_was_cut_short_gets_no_vote_and_a_whole_one_still_does() {
+    let site = stopped_node();
+    site.run("release data-0");
+    let harms: [fn(&std::path::Path) -> std::io::Result<()>; 3] = [
+        |segment| fs::remove_file(segment),
+        |segment| fs::write(segment, []),
+        |segment| fs::write(segment, vec![0; segment.metadata()?.len() as usize]),
+    ];
+    for harm in harms {
+        copy(&site, "data-0", "new");
+        let mut segments = fs::read_dir(site.path("new/tidewater-fragments")).unwrap();
+        harm(&segments.next().unwrap().unwrap().path()).unwrap();
+        site.refuse("vouch new", "copy it again");
+        site.refuse("vouch new --request", "copy it again");
+        fs::remove_dir_all(site.path("new")).unwrap();
+    }
+    copy(&site, "data-0", "new");
+    site.run("vouch new");
+    assert_serves(&site, "new");
+}
+
+#[test]
 fn of_a_released_folder_and_all_its_copies_only_one_ever_runs() {
     let site = stopped_node();
     site.run("release data-0");

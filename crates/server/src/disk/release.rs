@@ -14,6 +14,7 @@
 //!
 //! The record is the value of [`LogKey::COPIED`], so a build that knows nothing of it gives no vote either.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
@@ -24,7 +25,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_ledger::LogKey;
 
-use super::files::{LOG, LOG_FILE};
+use super::files::{FRAGMENTS, LOG, LOG_FILE, names_in, sync_dir};
 use super::folder::{Lock, check_format_of};
 use super::log_file::{Contents, LogFile, apply};
 use super::offline::lock;
@@ -33,6 +34,9 @@ use crate::security::random_bytes;
 const MAY_BE_OLD: &str = "it is a copy of a folder that had not been released, so it may be old; run \
     `release` on the original and copy that again; if the original is gone, start the node while a \
     majority of others is up, or else make a new cluster with `salvage`";
+
+const NOT_WHOLE: &str = "it differs from its original, as it would if the copying was interrupted or \
+    the disk was full; keep the original, delete this copy, and copy it again";
 
 const VOTE_HAS_GONE: &str = "its vote has gone to another folder; start the node on that one; if that \
     is lost, start the node on an empty folder while a majority of others is up, or else make a new \
@@ -44,6 +48,8 @@ struct Release {
     id: u64,
     /// Where the original was, so that a copy on the same machine can find it.
     path: Vec<u8>,
+    /// The original's [`checksum_of_files`], which a whole copy has too.
+    files: u32,
     role: Role,
 }
 
@@ -150,15 +156,17 @@ pub fn release(path: &Path) -> Result<()> {
         Some(_) => bail!("it is a copy, with no vote to give up; run `vouch` on it first"),
         None => bail!(MAY_BE_OLD),
     };
+    let files = checksum_of_files(path)?;
     let path = path.canonicalize()?.into_os_string().into_vec();
-    folder.record(Some(Release { id, path, role: Role::Original }))
+    folder.record(Some(Release { id, path, files, role: Role::Original }))
 }
 
-/// What makes a new log a released one, for a folder that will be at the absolute `path`.
-pub(crate) fn released_at(path: &Path) -> Result<(LogKey, Bytes)> {
+/// What makes a new log a released one, for the folder `draft`, which will be at the absolute `path`.
+pub(crate) fn released_at(draft: &Path, path: &Path) -> Result<(LogKey, Bytes)> {
     let release = Release {
         id: new_number(),
         path: path.as_os_str().as_bytes().to_vec(),
+        files: checksum_of_files(draft)?,
         role: Role::Original,
     };
     Ok((LogKey::COPIED, borsh::to_vec(&release)?.into()))
@@ -184,6 +192,7 @@ pub fn request_vote(path: &Path) -> Result<String> {
         Role::Copy => new_number(),
         Role::Requested(copy) => copy,
     };
+    ensure!(checksum_of_files(path).context(NOT_WHOLE)? == release.files, NOT_WHOLE);
     let request = release.request(copy);
     folder.record(Some(Release { role: Role::Requested(copy), ..release })).map(|()| request)
 }
@@ -242,6 +251,23 @@ pub fn vouch(path: &Path, original: Option<&Path>) -> Result<()> {
 /// back from a snapshot. That can lose acknowledged batches, so no command does it.
 pub fn pass_off_as_original(path: &Path) -> Result<()> {
     Stopped::open(path)?.record(None)
+}
+
+/// Covers all that a node needs besides its log, whose last record is the release itself. It also syncs
+/// those files, since the operator may delete the original as soon as a copy has the vote.
+fn checksum_of_files(folder: &Path) -> Result<u32> {
+    let segments =
+        names_in(&folder.join(FRAGMENTS))?.into_iter().map(|it| Path::new(FRAGMENTS).join(it));
+    let mut hasher = crc32fast::Hasher::new();
+    for name in BTreeSet::from_iter(segments.chain(["owner".into()])) {
+        let path = folder.join(&name);
+        let bytes = sync_dir(&path).and_then(|()| std::fs::read(&path));
+        hasher.update(name.as_os_str().as_bytes());
+        hasher.update(&bytes.with_context(|| format!("cannot read {}", path.display()))?);
+    }
+    let folders = [FRAGMENTS, LOG, ""].map(|name| folder.join(name));
+    folders.iter().filter(|it| it.exists()).try_for_each(|it| sync_dir(it))?;
+    Ok(hasher.finalize())
 }
 
 /// The number of no copy.
