@@ -15,7 +15,7 @@ mod tests;
 
 use std::sync::atomic::AtomicBool;
 
-pub use self::csv::{CsvReader, CsvRow, text_of};
+pub use self::csv::{CsvReader, CsvRow, END, text_of};
 pub use self::csv_record::MAX_ROW_BYTES;
 pub use self::header::{Header, Wanted, WantedColumn};
 pub(crate) use self::records::Records;

@@ -13,6 +13,7 @@ mod batches;
 mod checked;
 mod columnar;
 mod columns;
+mod opening;
 mod record;
 mod sender;
 mod table;

@@ -46,7 +46,7 @@ impl Generate {
         }
         output.write_all(&file::format(self.recipe.epochs, &[file::END_ROW]))?;
         if self.framed {
-            writeln!(output, "{}", file::END)?;
+            writeln!(output, "{}", tidewater::rows::END)?;
         }
         Ok(output.flush()?)
     }

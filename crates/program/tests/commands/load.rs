@@ -70,7 +70,7 @@ fn the_same_rows_are_loaded_once_however_they_are_saved() {
             (&KNOWN_DIGEST.into(), &false.into())
         );
 
-        let words = format!("load - --tag {tag} --to NODES --json");
+        let words = format!("load - --complete --tag {tag} --to NODES --json");
         let again = succeeded(&desk.pipe(&words, "from,to,delta\n1,2,1\n2,3,1\n7,9,1\n"));
         assert_eq!((&again[0]["already_loaded"], &again[1]), (&true.into(), &lines[1]));
     }
@@ -126,6 +126,39 @@ fn one_bad_file_keeps_every_row_of_every_file_from_being_sent() {
     }
     let status = desk.status();
     assert_eq!([&status["open_epoch"], &status["retained_batch_bytes"]], [0, 0]);
+}
+
+#[test]
+fn input_that_may_have_been_cut_off_is_refused_until_it_says_that_it_is_whole() {
+    let desk = Desk::new();
+    let ones = || -> ArrayRef { Arc::new(Int8Array::from(vec![1])) };
+    write_tables(&desk, "whole", [("from", ones()), ("to", ones())]);
+    let stream = std::fs::read(desk.folder.path().join("whole.arrows")).unwrap();
+    desk.write("cut.arrows", &stream[..stream.len() - 8]);
+    assert_fails(&desk.run("load cut.arrows --to NODES"), "may have been cut off");
+    for cut in ["from,to\n1,2\n", "from,to\n1,2\n2,3"] {
+        assert_fails(&desk.pipe("load - --to NODES", cut), "may have been cut off");
+    }
+    let lines = succeeded(&desk.pipe("load - --to NODES --json", "from,to\n1,2\n2,3\n7,9\nend\n"));
+    assert_eq!((&lines[1]["digest"], &lines[1]["changes"]), (&KNOWN_DIGEST.into(), &3.into()));
+}
+
+#[test]
+fn a_longer_or_shorter_version_of_a_loaded_file_is_refused() {
+    let desk = Desk::new();
+    let whole = format!("from,to\n{}", String::from_iter((100..200).map(|it| format!("1,{it}\n"))));
+    desk.write("whole.csv", &whole);
+    for (tag, bytes) in [14, 17, 26, 300, 302].into_iter().enumerate() {
+        desk.write("cut.csv", &whole[..bytes]);
+        for [first, second] in [["cut", "whole"], ["whole", "cut"]] {
+            let flags = format!("--tag {first}{tag} --to NODES --json");
+            assert_fails(&desk.run(&format!("load cut.csv whole.csv {flags}")), "the same rows");
+            succeeded(&desk.run(&format!("load {first}.csv {flags}")));
+            assert_fails(&desk.run(&format!("load {second}.csv {flags}")), "the same rows");
+        }
+    }
+    desk.write("other.csv", "from,to\n1,100\n1,7\n");
+    assert_eq!(load(&desk, "whole.csv other.csv")[2]["changes"], 102);
 }
 
 /// Writes a file of so many random changes, among few accounts, and returns them.

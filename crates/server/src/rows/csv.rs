@@ -14,6 +14,8 @@ use super::records::{Malformed, Records, Value, read_row};
 use super::row::Row;
 use super::signature::Signature;
 
+/// CSV that is cut off between two rows looks whole. As its last line, this says that a file is whole.
+pub const END: &str = "end";
 /// As many as a spreadsheet has.
 const MAX_COLUMNS: usize = 1 << 14;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
@@ -86,6 +88,19 @@ impl<R: BufRead> CsvReader<R> {
     pub fn advance(&mut self) -> Result<bool, Malformed> {
         let advanced = self.row.record.read(&mut self.input);
         advanced.map_err(|it| Malformed { line: Some(self.row.line()), ..it })
+    }
+
+    /// Whether it is at the line [`END`]. If so, it reads on, and fails if any row follows.
+    #[inline]
+    pub fn take_end(&mut self) -> Result<bool, Malformed> {
+        let is_end = self.row.is_only(END);
+        while is_end && self.advance()? {
+            if !self.row.is_only("") {
+                let why = format!("a row follows the line `{END}`");
+                return Err(Malformed { line: Some(self.row.line()), ..Malformed::new(why) });
+            }
+        }
+        Ok(is_end)
     }
 
     /// The row that it is at.
@@ -168,9 +183,14 @@ impl CsvRow {
 
     /// Whether the row is this word, and then only empty cells.
     #[inline]
-    pub fn is_only(&self, word: &str) -> bool {
+    fn is_only(&self, word: &str) -> bool {
         let field = |at| self.record.field(at).trim_ascii();
         field(0) == word.as_bytes() && (1..self.record.len()).all(|at| field(at).is_empty())
+    }
+
+    /// Whether no line break follows the row, so that it may have been cut off.
+    pub fn is_unended(&self) -> bool {
+        self.record.is_unended
     }
 
     /// The line on which the row begins, counted from 1.

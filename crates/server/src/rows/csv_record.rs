@@ -28,6 +28,8 @@ pub(super) struct Record {
     len: usize,
     /// Whether the splitter has counted the line feed after the row.
     has_ended_line: bool,
+    /// Whether the input ended with no line break after the row.
+    pub is_unended: bool,
     /// How many of the next bytes are known to hold no quote.
     unquoted: usize,
 }
@@ -53,6 +55,7 @@ impl Record {
             ends: vec![0; 16],
             len: 0,
             has_ended_line: false,
+            is_unended: false,
             unquoted: 0,
         }
     }
@@ -94,6 +97,7 @@ impl Record {
             );
             (self.filled, self.len) = (self.filled + filled, self.len + ended);
             let is_whole = result == ReadRecordResult::Record;
+            self.is_unended = bytes.is_empty();
             self.has_ended_line = is_whole && bytes[..read].ends_with(b"\n");
             if self.unquoted < read {
                 self.unquoted = memchr::memchr(b'"', bytes).unwrap_or(bytes.len());

@@ -37,6 +37,9 @@ pub struct Load {
     /// A file's rows are loaded once under each tag. Give a new one to load the same rows again
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     tag: String,
+    /// The input is whole, though it is CSV from a pipe with no last line `end`
+    #[arg(long)]
+    complete: bool,
     /// With manual epochs, close one after each so many rows [default: 500,000 for each worker]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     epoch_rows: Option<u64>,
@@ -71,7 +74,8 @@ impl Load {
         let progress = progress_bar("checking", Some(bytes));
         let check = |path: &PathBuf| {
             let path = if path.as_os_str() == "-" { "/dev/stdin".as_ref() } else { path.as_path() };
-            let checked = CheckedFile::check(path, columns, &self.tag, &progress).map(Arc::new);
+            let checked = CheckedFile::check(path, columns, &self.tag, self.complete, &progress)
+                .map(Arc::new);
             checked.with_context(|| format!("nothing was sent, because of {}", path.display()))
         };
         let files = self.files.par_iter().map(check).collect::<Result<Vec<_>>>()?;
@@ -110,7 +114,7 @@ impl Load {
         let sender = Sender { client: client.clone(), columns, slice_rows, progress };
         let (mut last_epoch, mut distinct) = (0, BTreeSet::new());
         for file in files {
-            let mut record = Record::read(&client, &file.id).await?;
+            let mut record = Record::read(&client, file).await?;
             let was_loaded = record.batches == file.batches();
             match was_loaded {
                 true => sender.progress.inc(file.rows),
@@ -186,7 +190,7 @@ async fn begin(client: &Client, files: &[Arc<CheckedFile>]) -> Result<Vec<Mark>>
     let is_ours = |mark: &Mark| files.iter().any(|file| file.id == mark.id);
     let (mut ours, others): (Vec<_>, Vec<_>) =
         Mark::all(client).await?.into_iter().partition(is_ours);
-    let marked = ours.len();
+    let mut unfinished = Vec::new();
     for file in files {
         let mark = Mark::new(&file.id, &file.path)?;
         if others.iter().any(|other| other.path == mark.path) {
@@ -196,8 +200,27 @@ async fn begin(client: &Client, files: &[Arc<CheckedFile>]) -> Result<Vec<Mark>>
                 file.path.display()
             );
         }
-        if Record::read(client, &file.id).await?.batches < file.batches() {
-            ours.push(mark);
+        let is_version = |other: &&Arc<CheckedFile>| {
+            other.family == file.family
+                && other.id != file.id
+                && other.opening.is_like(&file.opening)
+        };
+        let version = match files.iter().find(is_version) {
+            Some(other) => Some(other.path.display().to_string()),
+            None => Record::of_other_version(client, file)
+                .await?
+                .map(|it| format!("an earlier load of {} rows", it.rows)),
+        };
+        if let Some(version) = version {
+            bail!(
+                "nothing was sent, because {} begins with the same rows as {version}, and would apply \
+                 them twice; load only the rows that are new, or give a new `--tag` to apply them all",
+                file.path.display()
+            );
+        }
+        let record = Record::read(client, file).await?;
+        if record.batches < file.batches() {
+            unfinished.push((mark, record));
         }
     }
     for other in others {
@@ -206,8 +229,10 @@ async fn begin(client: &Client, files: &[Arc<CheckedFile>]) -> Result<Vec<Mark>>
             other.path.escape_debug()
         );
     }
-    for mark in &ours[marked..] {
+    for (mark, record) in unfinished {
         mark.set(client).await?;
+        record.write(client, &mark.id).await?;
+        ours.push(mark);
     }
     Ok(ours)
 }

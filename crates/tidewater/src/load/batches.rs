@@ -9,12 +9,21 @@ use anyhow::Result;
 
 use super::columnar::EachRow;
 use super::columns::{DELTA, default_of};
+use super::opening::Opening;
 use crate::rows::{Header, Input, MAX_ROW_BYTES, Malformed, Value};
 
 /// A batch ends at this many rows or bytes. A node with the smallest budget can take it.
 const BATCH: (u64, usize) = (64_000, 2 << 20);
 /// A larger sum is taken for a mistake, since it would be sent as so many rows.
 const MAX_REPEATS: u64 = 1_000_000;
+
+/// The rows that a file had, before any sum was repeated.
+#[derive(Default)]
+pub struct Taken {
+    pub rows: u64,
+    pub first_row: Vec<u8>,
+    pub opening: Opening,
+}
 
 /// Gives each batch to `give`, with its number of rows.
 pub struct Batcher<'a, F> {
@@ -23,7 +32,7 @@ pub struct Batcher<'a, F> {
     defaults: Vec<Value<'static>>,
     /// The place of the column `delta`.
     delta: Option<usize>,
-    has_taken_any: bool,
+    taken: Taken,
     /// The row that was taken last, and how many times it has yet to be written.
     row: Vec<u8>,
     repeats: u64,
@@ -42,7 +51,7 @@ impl<'a, F: FnMut(Vec<u8>, u64) -> Result<()>> Batcher<'a, F> {
                 .map(|it| default_of(it).map_or(Value::Null, |it| Value::Text(it.as_bytes())))
                 .collect(),
             delta: input.columns().iter().position(|it| *it == DELTA),
-            has_taken_any: false,
+            taken: Taken::default(),
             row: Vec::new(),
             repeats: 0,
             batch: Vec::new(),
@@ -50,8 +59,12 @@ impl<'a, F: FnMut(Vec<u8>, u64) -> Result<()>> Batcher<'a, F> {
         }
     }
 
+    pub fn finish(mut self) -> Result<Taken> {
+        self.end_batch().map(|()| self.taken)
+    }
+
     /// Ends the batch, unless it is empty.
-    pub fn end_batch(&mut self) -> Result<()> {
+    fn end_batch(&mut self) -> Result<()> {
         match std::mem::take(&mut self.rows) {
             0 => Ok(()),
             rows => (self.give)(std::mem::take(&mut self.batch), rows),
@@ -94,7 +107,11 @@ impl<'a, F: FnMut(Vec<u8>, u64) -> Result<()>> Batcher<'a, F> {
         if self.row.len() > MAX_ROW_BYTES {
             return Err(Malformed::new(format!("a row may have at most {MAX_ROW_BYTES} bytes")));
         }
-        self.repeats = repeats;
+        if self.taken.first_row.is_empty() && repeats > 0 {
+            self.taken.first_row.clone_from(&self.row);
+        }
+        self.taken.opening.push(&self.row);
+        (self.taken.rows, self.repeats) = (self.taken.rows + 1, repeats);
         Ok(())
     }
 }
@@ -119,7 +136,7 @@ impl<F: FnMut(Vec<u8>, u64) -> Result<()>> EachRow for Batcher<'_, F> {
                     Malformed::new(format!("a sum must be within {MAX_REPEATS} of zero, not {sum}"))
                 })?;
         }
-        if !std::mem::replace(&mut self.has_taken_any, true) {
+        if self.taken.rows == 0 {
             self.check_defaults(header, &values)?;
         }
         self.write(&values, repeats)

@@ -8,15 +8,19 @@ use indicatif::ProgressBar;
 use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::batches::Batcher;
+use super::batches::{Batcher, Taken};
 use super::columns::{Columns, default_of};
-use super::table;
-use crate::rows::Header;
+use super::opening::Opening;
+use super::table::{self, Ending};
+use crate::rows::{END, Header};
 
 pub struct CheckedFile {
     pub path: PathBuf,
-    /// A hash of the input's name, the tag and the rows, in 32 hex digits.
+    /// A hash of the input's name, the tag and the first row. All versions of a file have the same.
+    pub family: String,
+    /// That, and then a hash of all the rows.
     pub id: String,
+    pub opening: Opening,
     pub rows: u64,
     /// The file's columns that are not read.
     pub ignored: Vec<String>,
@@ -29,11 +33,12 @@ pub struct CheckedFile {
 }
 
 impl CheckedFile {
-    /// Reads all of the file. `progress` counts its bytes.
+    /// Reads all of the file. `is_complete` is the user's word that it has not been cut off.
     pub fn check(
         path: &Path,
         columns: &Columns,
         tag: &str,
+        is_complete: bool,
         progress: &ProgressBar,
     ) -> Result<Self> {
         let (mut file, mut copy) = (File::open(path)?, None);
@@ -43,18 +48,30 @@ impl CheckedFile {
             file = copy.try_clone()?;
         }
         let (mut batches, mut rows) = (Vec::new(), 0);
-        let header = read(file, columns, progress, |batch, its_rows| {
+        let (header, ending, mut taken) = read(file, columns, progress, |batch, its_rows| {
             batches.push(xxh3_128(&batch));
             rows += its_rows;
             Ok(())
         })?;
-        let hashes = batches.iter().map(|it| it.to_le_bytes());
-        let prefix = format!("{}\0{tag}\0", columns.input_name);
-        let id = hashes.fold(Sha256::new_with_prefix(prefix), Digest::chain_update).finalize();
+        let is_doubtful =
+            ending == Ending::MarkMissing || (copy.is_some() && ending != Ending::Marked);
+        ensure!(
+            is_complete || !is_doubtful,
+            "it has no mark at its end, and so may have been cut off; if it is whole, add `--complete`, \
+             or end CSV with a line `{END}`"
+        );
+        taken.opening.truncate(taken.rows - u64::from(ending == Ending::InRow));
+        let family = Sha256::new_with_prefix(format!("{}\0{tag}\0", columns.input_name))
+            .chain_update(taken.first_row);
+        let id =
+            batches.iter().map(|it| it.to_le_bytes()).fold(family.clone(), Digest::chain_update);
+        let family = hex::encode(&family.finalize()[..8]);
         let places = columns.input.columns().iter().zip(&header.positions);
         Ok(Self {
             path: path.into(),
-            id: hex::encode(&id[..16]),
+            id: family.clone() + &hex::encode(&id.finalize()[..16]),
+            family,
+            opening: taken.opening,
             rows,
             ignored: header.ignored().map(str::to_owned).collect(),
             defaulted: places
@@ -94,10 +111,10 @@ fn read(
     columns: &Columns,
     progress: &ProgressBar,
     give: impl FnMut(Vec<u8>, u64) -> Result<()>,
-) -> Result<Header> {
+) -> Result<(Header, Ending, Taken)> {
     let mut batcher = Batcher::new(&columns.input, give);
-    let header = table::read(file, &columns.wanted, progress, &mut batcher)?;
-    batcher.end_batch().map(|()| header)
+    let (header, ending) = table::read(file, &columns.wanted, progress, &mut batcher)?;
+    Ok((header, ending, batcher.finish()?))
 }
 
 #[cfg(test)]
@@ -114,7 +131,7 @@ mod tests {
 
     fn check(file: &Path, text: &str) -> Result<CheckedFile> {
         std::fs::write(file, text).unwrap();
-        CheckedFile::check(file, &columns(), "", &ProgressBar::hidden())
+        CheckedFile::check(file, &columns(), "", false, &ProgressBar::hidden())
     }
 
     #[test]
@@ -146,7 +163,10 @@ mod tests {
         let rows = (0..90_000).map(|it| format!("\"{}\",{it}\n", "a,".repeat(it / 64_000 * 50)));
         let checked =
             check(file.path(), &format!("value,score\n{}", String::from_iter(rows))).unwrap();
-        assert_eq!((checked.batches(), &*checked.id), (3, "0376c657c0571c955009958c7bc14f0f"));
+        assert_eq!(
+            (checked.batches(), &*checked.id),
+            (3, "a9a3afb83392dfae1a961a004ca917805dcee66b2de7e161")
+        );
     }
 
     #[test]

@@ -3,6 +3,8 @@
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+use super::checked::CheckedFile;
+use super::opening::Opening;
 use crate::client::{Bookmark, Client};
 
 /// While any bookmark's name begins with this, announcements say `loading`.
@@ -19,9 +21,11 @@ pub struct Mark {
     pub path: String,
 }
 
-/// How far a file has come. It only saves work: the batches' ids alone keep a row from being applied twice.
-#[derive(Default, Serialize, Deserialize)]
+/// How a file begins, and how far it has come. The second only saves work: the batches' ids alone keep a row from being applied twice.
+#[derive(Serialize, Deserialize)]
 pub struct Record {
+    opening: Opening,
+    pub rows: u64,
     /// The cluster that gave the acknowledgements.
     cluster: String,
     /// Every batch before this one has been acknowledged.
@@ -53,13 +57,31 @@ impl Mark {
 
 impl Record {
     /// A cluster that was salvaged has a new id, and may lack any batch, so there a file starts again.
-    pub async fn read(client: &Client, id: &str) -> Result<Self> {
-        let record = client.bookmark(&format!("{RECORD}{id}")).await?.json::<Self>()?;
-        let cluster = client.cluster().unwrap_or_default().to_owned();
-        Ok(record.filter(|it| it.cluster == cluster).unwrap_or(Self { cluster, ..Self::default() }))
+    pub async fn read(client: &Client, file: &CheckedFile) -> Result<Self> {
+        let record = client.bookmark(&format!("{RECORD}{}", file.id)).await?.json::<Self>()?;
+        let (opening, cluster) =
+            (file.opening.clone(), client.cluster().unwrap_or_default().to_owned());
+        Ok(record.filter(|it| it.cluster == cluster).unwrap_or(Self {
+            opening,
+            rows: file.rows,
+            cluster,
+            batches: 0,
+            epoch: 0,
+        }))
     }
 
-    pub(super) async fn write(&self, client: &Client, id: &str) -> Result<()> {
+    /// That of a file which begins as this one does, but is not the same.
+    pub async fn of_other_version(client: &Client, file: &CheckedFile) -> Result<Option<Self>> {
+        for bookmark in client.bookmarks(&format!("{RECORD}{}", file.family)).await? {
+            let record = bookmark.json::<Self>()?.filter(|it| it.opening.is_like(&file.opening));
+            if record.is_some() && !bookmark.name.ends_with(&file.id) {
+                return Ok(record);
+            }
+        }
+        Ok(None)
+    }
+
+    pub async fn write(&self, client: &Client, id: &str) -> Result<()> {
         overwrite(client, &format!("{RECORD}{id}"), &serde_json::to_string(self)?).await
     }
 }

@@ -10,7 +10,7 @@ use std::mem::take;
 
 use anyhow::{Context, Error, Result, ensure};
 use tidewater::progress_bar;
-use tidewater::rows::{CsvReader, CsvRow, Wanted, text_of};
+use tidewater::rows::{CsvReader, CsvRow, END, Wanted, text_of};
 use tidewater::{Fields, Invalid, Row};
 use tidewater_workload::Change;
 
@@ -20,7 +20,6 @@ use crate::commands::batch::BATCH_ROWS;
 pub const COLUMNS: [&str; 4] = ["epoch", "from", "to", "delta"];
 /// As the line before the header, this promises that the last line is [`END`].
 pub const BEGIN: &str = "begin";
-pub const END: &str = "end";
 /// As the last row, this says that the workload ends with that row's epoch. It links an account to
 /// itself, so a program that knows nothing of it reads plain CSV, and gets the same answers.
 pub const END_ROW: Change = Change { from: END_ACCOUNT, to: END_ACCOUNT, delta: 1 };
@@ -102,10 +101,7 @@ fn read_pieces(file: impl Read, end: EndFlags, give: Yield) -> Result<u64> {
     let mut pieces = Pieces { give, epoch: 0, batches: Vec::new(), changes: Vec::new(), size: 1 };
     let mut is_at_end_row = false;
     while reader.advance()? {
-        if reader.row().is_only(END) {
-            while reader.advance()? {
-                ensure!(reader.row().is_only(""), "the workload goes on after the line `{END}`");
-            }
+        if reader.take_end()? {
             return pieces.end_epoch();
         }
         let Some(WorkloadRow(epoch, link)) = reader.take(CsvRow::read)? else { continue };
