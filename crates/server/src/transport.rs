@@ -15,6 +15,7 @@ mod frame;
 mod fuzz;
 mod handshake;
 mod held;
+mod names;
 mod peer;
 mod peers;
 #[cfg(test)]

@@ -53,7 +53,7 @@ pub(crate) struct Health {
 
 impl Default for Health {
     fn default() -> Health {
-        let doubt = Some(NotServing::Ledger(Availability::Forming));
+        let doubt = Some(NotServing::Ledger(Availability::CatchingUp));
         let unready = doubt.map(Unready::NotServing);
         Health {
             cluster: None,

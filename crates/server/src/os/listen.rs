@@ -16,11 +16,18 @@ pub(crate) fn bind(address: &Address) -> Result<std::net::TcpListener> {
         Ok(ip) if ip.is_loopback() => ip,
         Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
         _ if address.is_loopback() => Ipv4Addr::LOCALHOST.into(),
+        // A name may have addresses of either family.
+        Err(_) if Socket::new(Domain::IPV6, Type::STREAM, None).is_ok() => {
+            Ipv6Addr::UNSPECIFIED.into()
+        }
         _ => Ipv4Addr::UNSPECIFIED.into(),
     };
     let local = SocketAddr::new(ip, address.port);
     let listen = || -> std::io::Result<Socket> {
         let socket = Socket::new(Domain::for_address(local), Type::STREAM, None)?;
+        if local.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
         socket.set_reuse_address(true)?;
         socket.set_nonblocking(true)?;
         socket.bind(&local.into())?;
@@ -35,7 +42,7 @@ pub(crate) fn bind(address: &Address) -> Result<std::net::TcpListener> {
 pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
-            Ok(accepted) => return accepted,
+            Ok((stream, from)) => return (stream, (from.ip().to_canonical(), from.port()).into()),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(ACCEPT_RETRY).await;

@@ -1,7 +1,7 @@
 //! Dialling and accepting one connection.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -12,10 +12,10 @@ use tokio::net::TcpStream;
 use tokio::time::{interval, timeout};
 
 use super::handshake::{Greeting, refusal};
+use super::names::look_up;
 use crate::Address;
 use crate::os::PacketCounter;
 use crate::security::{Stream, Tls};
-use crate::threads::on_spare_thread;
 use crate::timings::CONNECT_TIMEOUT;
 
 /// The two directions of a connection that has passed its handshake.
@@ -39,7 +39,8 @@ impl Identity {
         address: &Address,
         again: Duration,
     ) -> io::Result<Connection> {
-        let socket = timeout(CONNECT_TIMEOUT, reach(address, again)).await??;
+        let found = look_up(address.clone()).await?;
+        let socket = timeout(CONNECT_TIMEOUT, reach(&found, again)).await??;
         tune(&socket)?;
         let handshake = async {
             let packets = PacketCounter::of(&socket);
@@ -89,21 +90,13 @@ impl Identity {
 
 /// While nothing answers, a fresh attempt joins the earlier ones each `again`. Left to itself, TCP
 /// would repeat a lost SYN only after one second, then after longer.
-async fn reach(address: &Address, again: Duration) -> io::Result<TcpStream> {
-    let found = look_up(address.clone()).await?;
+async fn reach(found: &[SocketAddr], again: Duration) -> io::Result<TcpStream> {
     let (mut attempts, mut tick) = (FuturesUnordered::new(), interval(again));
     loop {
         tokio::select! {
-            _ = tick.tick() => attempts.push(TcpStream::connect(&found[..])),
+            _ = tick.tick() => attempts.push(TcpStream::connect(found)),
             Some(outcome) = attempts.next() => return outcome,
         }
-    }
-}
-
-async fn look_up(Address { host, port }: Address) -> io::Result<Vec<SocketAddr>> {
-    match host.parse::<IpAddr>() {
-        Ok(ip) => Ok(vec![SocketAddr::new(ip, port)]),
-        Err(_) => Ok(on_spare_thread(move || (host, port).to_socket_addrs()).await??.collect()),
     }
 }
 
@@ -134,7 +127,7 @@ mod tests {
     #[test]
     fn a_call_by_name_merely_fails_while_no_thread_can_be_started() {
         let address = Address { host: "localhost".into(), port: 1 };
-        let call = reach(&address, CONNECT_TIMEOUT);
+        let call = look_up(address);
         let error = runtime_without_threads().block_on(call).unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::Other);
     }
