@@ -53,3 +53,6 @@ away. `known_bug_a_second_cluster_acknowledges_batches_until_the_first_reaches_i
 can show again. One that expires: it would rest on clocks, and be open to reuse until then. A permit that any copy can
 use, since a folder is most often backed up just after `init`. Giving way to any majority of another cluster, since two
 clusters could then stop each other.
+
+**A hole that a check from outside found.** Copying a backup of the folder over it put the unspent bytes back into the
+permit's own inode. The uses are now repeated in `form.uses`, which such a backup lacks and so leaves alone.

@@ -15,7 +15,7 @@ with NamedCluster() as cluster:
     addresses = [f"192.0.2.{10 + i}" if "--control" in sys.argv else f"fd00::{10 + i}" for i in range(3)]
     for address in addresses:
         run("ip", "address", "add", address, "dev", "lo")
-    cluster.replace("/etc/hosts", "".join(f"{address} {name}\n" for address, name in zip(addresses, cluster.NAMES)))
+    cluster.replace("/etc/hosts", "".join(f"{addresses[i]} {name}\n" for i, name in enumerate(cluster.NAMES)))
     cluster.replace("/etc/nsswitch.conf", "hosts: files\n")
     for node in range(3):
         cluster.start(node)

@@ -37,5 +37,5 @@ with NamedCluster() as cluster:
     serving = sum(map(cluster.is_serving, range(3)))
     verdict(
         took is not None and took < 30,
-        f"{serving} of 3 nodes serve {took or 90:.0f} s after two restarted; Python connects by name in {connected:.1f} s",
+        f"{serving} of 3 nodes serve {took or 90:.0f} s after two restarted; a look-up takes {connected:.1f} s",
     )

@@ -5,7 +5,8 @@
 //! leaves a *permit*, which is spent on one thing: one empty data folder of node 0, or a salvage.
 //! A copy of the file counts for nothing, since the original may have been spent after it was made.
 //!
-//! The first line names the file itself. Each later line ends with a use, and the first use wins.
+//! The first line names the file itself. Each later line ends with a use, and the first use wins. A second
+//! file repeats the uses, since a backup that is copied over the folder would erase them from the first.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
@@ -17,6 +18,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater_server::{Config, durable};
 
 const FILE: &str = "form.permit";
+const USES: &str = "form.uses";
 
 /// The use that is recorded once a cluster is known to exist.
 const FORMED: &str = "formed";
@@ -32,7 +34,7 @@ impl Permit {
     pub(crate) fn issue(config: &Config) -> Result<()> {
         let path = config.dir.join(FILE);
         durable::write(&path, "")?;
-        append(&config.dir, &identity(&File::open(path)?)?)
+        append(&path, &identity(&File::open(&path)?)?)
     }
 
     pub(crate) fn read(config: &Config) -> Permit {
@@ -65,7 +67,7 @@ impl Permit {
     pub(crate) fn spend_on(&mut self, purpose: &str) -> Result<()> {
         self.check(purpose)?;
         if self.uses.as_ref().is_some_and(Vec::is_empty) {
-            append(&self.dir, purpose)?;
+            note_use(&self.dir, purpose)?;
             // Another command may have appended first.
             self.uses = read_uses(&self.dir).map(|uses| uses.into_iter().take(1).collect());
         }
@@ -75,17 +77,25 @@ impl Permit {
     /// After this, not even the command that spent it can be repeated.
     pub(crate) fn use_up(config: &Config) -> Result<()> {
         match read_uses(&config.dir) {
-            Some(uses) if !uses.iter().any(|it| it == FORMED) => append(&config.dir, FORMED),
+            Some(uses) if !uses.iter().any(|it| it == FORMED) => note_use(&config.dir, FORMED),
             _ => Ok(()),
         }
     }
+}
+
+fn note_use(dir: &Path, purpose: &str) -> Result<()> {
+    [FILE, USES].iter().try_for_each(|name| append(&dir.join(name), purpose))
 }
 
 fn read_uses(dir: &Path) -> Option<Vec<String>> {
     let path = dir.join(FILE);
     let text = fs::read_to_string(&path).ok()?;
     let own = File::open(path).and_then(|file| identity(&file)).ok()?;
-    let mut lines = text.lines();
+    let uses = match fs::read_to_string(dir.join(USES)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
+        read => read.ok()?,
+    };
+    let mut lines = text.lines().chain(uses.lines());
     let last_word = |line: &str| line.rsplit(' ').next().map(str::to_owned);
     (lines.next()? == own).then(|| lines.filter_map(last_word).collect())
 }
@@ -98,10 +108,10 @@ fn identity(file: &File) -> io::Result<String> {
 }
 
 /// One write, so that two commands can do it at once.
-fn append(dir: &Path, line: &str) -> Result<()> {
-    let path = dir.join(FILE);
-    let file = OpenOptions::new().append(true).open(&path);
+fn append(path: &Path, line: &str) -> Result<()> {
+    let file = OpenOptions::new().create(true).append(true).open(path);
     file.and_then(|mut it| it.write_all(format!("{line}\n").as_bytes()).and(it.sync_all()))
+        .and_then(|()| File::open(path.with_file_name("."))?.sync_all())
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
@@ -125,6 +135,15 @@ mod tests {
     }
 
     #[test]
+    fn a_backup_that_is_copied_over_a_spent_permit_does_not_renew_it() {
+        let (dir, config) = fresh();
+        let backup = fs::read(dir.path().join(FILE)).unwrap();
+        Permit::read(&config).spend_on("first").unwrap();
+        fs::write(dir.path().join(FILE), backup).unwrap();
+        Permit::read(&config).spend_on("rebuilt").unwrap_err();
+    }
+
+    #[test]
     fn of_two_commands_that_both_found_it_unspent_only_the_first_spends_it() {
         let (_dir, config) = fresh();
         let [mut first, mut second] = [(); 2].map(|()| Permit::read(&config));
@@ -135,7 +154,7 @@ mod tests {
     #[test]
     fn a_use_that_an_earlier_release_recorded_for_some_addresses_counts_for_all() {
         let (dir, config) = fresh();
-        append(dir.path(), "elsewhere:7401, first").unwrap();
+        append(&dir.path().join(FILE), "elsewhere:7401, first").unwrap();
         Permit::read(&config).check("first").unwrap();
         Permit::read(&config).check("rebuilt").unwrap_err();
     }
