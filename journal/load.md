@@ -28,3 +28,35 @@ Batches are CSV and not Arrow because a job's `Row` does not declare its columns
 
 A bookmark whose name begins with `loading-` marks an unfinished load. The ledger keeps the ranges of epochs in which
 there was one, so every node gives the same flag for an epoch, and no stored announcement changed its form.
+
+## Slices cost the rings job memory
+
+[The page on loading](../docs/load.md#speed-and-memory) has the set-up. Each line is one run.
+
+| Epochs | Waits for each announcement | Time | The node's peak |
+|---:|---|---:|---:|
+| 1 | | 36 s | 1,213 MiB |
+| 1, after an earlier epoch | | 28 s | 1,324 MiB |
+| 2 | yes | 44 s | 3,802 MiB |
+| 5 | no | 52 s | 3,991 MiB |
+| 5 | yes | 59 s | 3,955 MiB |
+| 20 | yes | 59 s | 3,943 MiB |
+| 100 | no | 48 s | 3,548 MiB |
+
+The first guess was that later slices piled up while the first was computed. Waiting for each announcement saved
+nothing, so it is not done. The second was that epoch 0 keeps no history, but one later epoch is as cheap. The cause is
+not known. With a budget of 4 GiB, the load in five epochs was refused for memory in its fourth, and the load in one
+succeeded. Slices stay the default, since one epoch of this size already takes over 30 s to repeat.
+
+## One reader of CSV
+
+Batches, `replay` and `load` share a streaming reader on `csv-core`. These are nanoseconds a row, as the median of 101
+alternating runs on batches of 64,000 rows, in one program with thin LTO.
+
+| Ids | The reader before | The shared reader | With unquoted lines split by `memchr` |
+|---|---:|---:|---:|
+| 20 digits | 100 | 89 | 82 |
+| 5 digits | 48 | 49 | 49 |
+| 5 digits, quoted | 61 | 65 | 69 |
+
+The last column was not worth a second way of splitting a row, and was dropped.
