@@ -55,6 +55,11 @@ impl SecretHasher {
         Self { state, key: fold(state ^ ROOTS[1], ROOTS[0]) | 1 | 1 << 63 }
     }
 
+    /// An unrelated hasher for each `salt`.
+    pub(crate) fn salted(&self, salt: &impl BorshSerialize) -> Self {
+        Self::new(self.stable_hash(salt), 0)
+    }
+
     /// A hash of the encoding of `value`, which is the same in every build and on every platform.
     #[inline]
     pub fn stable_hash<T: BorshSerialize + ?Sized>(&self, value: &T) -> u64 {

@@ -3,6 +3,11 @@
 //! The seed decides which worker runs next and which packet arrives next, so different seeds try
 //! different orders and one seed always repeats. A job that keeps its contract, that an epoch's
 //! output does not depend on the order of arrival, gives the same digests under every seed.
+//!
+//! It also saves about half of the epochs that are finished one at a time, mostly as increments. It
+//! panics unless each chain of those restores to the same entries as a full save would.
+
+mod checkpoints;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,9 +15,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::checkpoints::Checkpoints;
 use crate::{
     BuildError, Completion, Dataflow, Engine, Epoch, FEED, Generation, Horizons, Polled, Rank,
-    Record, Router, Saved, Scope, Scratch, Setup, WorkerId, encode_batch,
+    Record, Router, Scope, Scratch, Setup, WorkerId, encode_batch,
 };
 
 /// Runs a dataflow under a shuffled schedule. The [crate's documentation](crate) has an example.
@@ -27,6 +33,7 @@ pub struct TestCluster {
     open: Epoch,
     completed: Vec<Completion>,
     max_steps: u64,
+    checkpoints: Checkpoints,
 }
 
 impl TestCluster {
@@ -57,8 +64,9 @@ impl TestCluster {
             open: Epoch(0),
             completed: Vec::new(),
             max_steps: u64::MAX,
+            checkpoints: Checkpoints::new(seed),
         };
-        cluster.begin_generation(&[])?;
+        cluster.begin_generation()?;
         Ok(cluster)
     }
 
@@ -110,8 +118,14 @@ impl TestCluster {
 
     /// Closes the open epoch and runs until it is complete.
     pub fn finish_epoch(&mut self) -> Completion {
-        let epoch = self.close();
-        self.wait_for(epoch)
+        let is_checkpoint = self.checkpoints.toss();
+        let epoch = self.close_as(is_checkpoint);
+        let completion = self.wait_for(epoch);
+        // Otherwise later epochs change the state before it is saved.
+        if self.checkpoints.toss() {
+            self.save();
+        }
+        completion
     }
 
     /// Finishes the open epoch as a checkpoint, then throws every worker away and restores it on
@@ -119,12 +133,10 @@ impl TestCluster {
     pub fn finish_epoch_and_restart(&mut self) -> Completion {
         let epoch = self.close_as(true);
         let completion = self.wait_for(epoch);
-        let mut chunks: Vec<_> =
-            self.workers().flat_map(|worker| self.save(worker, epoch)).collect();
-        self.random.shuffle(&mut chunks);
+        self.save();
         self.random.shuffle(&mut self.setup.placement);
         (self.setup.generation, self.setup.first_epoch) = (self.setup.generation.next(), self.open);
-        self.begin_generation(&chunks).expect("the dataflow was built before");
+        self.begin_generation().expect("the dataflow was built before");
         completion
     }
 
@@ -166,45 +178,39 @@ impl TestCluster {
         Router::new(self.setup.secret, self.setup.placement.len() as u32)
     }
 
-    fn begin_generation(&mut self, chunks: &[(WorkerId, Bytes)]) -> Result<(), BuildError> {
+    fn begin_generation(&mut self) -> Result<(), BuildError> {
         let setups =
             (0..self.setup.ranks).map(|rank| Setup { rank: Rank(rank), ..self.setup.clone() });
         let engines = setups.map(|setup| Engine::new(&self.dataflow, setup, Arc::new(Polled)));
         self.engines = engines.collect::<Result<_, _>>()?;
-        for (worker, chunk) in chunks {
-            self.engine_of(*worker).restore(*worker, chunk).expect("state must survive saving");
-        }
+        self.checkpoints.restore(&self.engines);
         self.engines.iter().for_each(Engine::start);
         Ok(())
     }
 
     fn close_as(&mut self, checkpoint: bool) -> Epoch {
+        let cut = checkpoint.then(|| {
+            self.save();
+            self.checkpoints.plan(self.open)
+        });
         let mut ranks: Vec<_> = (0..self.engines.len()).collect();
         self.random.shuffle(&mut ranks);
         for rank in ranks {
-            self.engines[rank].close(self.open, checkpoint);
+            self.engines[rank].close_with(self.open, cut);
+            self.checkpoints.watch(&self.engines);
             self.run_a_little();
         }
         let next = self.open.next();
         std::mem::replace(&mut self.open, next)
     }
 
-    fn save(&mut self, worker: WorkerId, epoch: Epoch) -> Vec<(WorkerId, Bytes)> {
-        let mut chunks = Vec::new();
-        loop {
-            match self.engine_of(worker).save(worker, epoch, 4096) {
-                Saved::NotYet => {
-                    assert!(self.turn(), "a node never heard that {epoch} is complete")
-                }
-                Saved::Abandoned => unreachable!("a test cluster saves one checkpoint at a time"),
-                Saved::Chunk { bytes, last } => {
-                    chunks.push((worker, bytes));
-                    if last {
-                        return chunks;
-                    }
-                }
-            }
+    /// Saves the last cut, unless that has been done.
+    fn save(&mut self) {
+        let Some(epoch) = self.checkpoints.pending_epoch() else { return };
+        while !self.engines.iter().all(|engine| engine.is_complete(epoch)) {
+            assert!(self.turn(), "a node never heard that {epoch} is complete");
         }
+        self.checkpoints.save(&self.engines, &self.dataflow);
     }
 
     fn cut_some_off(&mut self) {
@@ -256,6 +262,7 @@ impl TestCluster {
                 _ => self.deliver(),
             }
         });
+        self.checkpoints.watch(&self.engines);
         let completed = self.engines[0].take_completed();
         let acted = acted || !completed.is_empty();
         if let Some(last) = completed.last() {

@@ -61,7 +61,8 @@ fn checkpoint(dataflow: fn(&Scope)) -> Vec<u8> {
     for now in (0..).map(std::time::Duration::from_millis) {
         while engine.work(&mut scratch) {}
         engine.flush(now);
-        if let Saved::Chunk { bytes, last: true } = engine.save(WorkerId(0), Epoch(0), 1 << 20) {
+        if let Saved::Chunk { bytes, last: true, .. } = engine.save(WorkerId(0), Epoch(0), 1 << 20)
+        {
             return bytes.into();
         }
     }
@@ -80,9 +81,10 @@ fn by_pair(scope: &Scope) {
 #[test]
 fn a_restore_refuses_keys_that_belong_to_another_worker() {
     let chunk = checkpoint(by_pair);
-    engine(by_pair, 0).restore(WorkerId(0), &chunk).unwrap();
+    engine(by_pair, 0).restore(WorkerId(0), &chunk, SegmentSet::ALL).unwrap();
     for (secret, worker) in [(0, 1), (1, 0)] {
-        let refusal = engine(by_pair, secret).restore(WorkerId(worker), &chunk).unwrap_err();
+        let refusal =
+            engine(by_pair, secret).restore(WorkerId(worker), &chunk, SegmentSet::ALL).unwrap_err();
         let expected = format!("state `seen` on worker {worker}, but this job places it on worker");
         assert!(refusal.to_string().contains(&expected), "{refusal}");
     }
@@ -94,8 +96,8 @@ fn a_job_that_places_its_keys_otherwise_cannot_take_over_a_checkpoint() {
         let placement = Placement::By(|router, (first, _)| router.worker_for(first));
         remember(scope, scope.keyed_with("seen", placement, Packing::plain()), |pair| pair.0);
     }
-    engine(by_first, 0).restore(WorkerId(0), &checkpoint(by_first)).unwrap();
-    let refusal = engine(by_first, 0).restore(WorkerId(0), &checkpoint(by_pair));
+    engine(by_first, 0).restore(WorkerId(0), &checkpoint(by_first), SegmentSet::ALL).unwrap();
+    let refusal = engine(by_first, 0).restore(WorkerId(0), &checkpoint(by_pair), SegmentSet::ALL);
     assert!(matches!(refusal, Err(RestoreError::Misplaced { .. })));
 }
 
@@ -143,7 +145,7 @@ fn a_cut_that_is_made_after_a_pause_has_nothing_of_the_next_epoch() {
     usual.close(Epoch(0), true);
     run(&usual, 0);
     let [late, usual] = [paused, usual].map(|it| match it.save(WorkerId(0), Epoch(0), 1 << 20) {
-        Saved::Chunk { bytes, last: true } => bytes,
+        Saved::Chunk { bytes, last: true, .. } => bytes,
         other => panic!("{other:?}"),
     });
     assert_eq!(late, usual);

@@ -10,8 +10,7 @@ use std::error::Error;
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
-use borsh::BorshDeserialize;
-use tidewater::{Epoch, Saved, WorkerId};
+use tidewater::{Epoch, Saved, SegmentSet, WorkerId};
 use tidewater_pool::Standalone;
 use tidewater_rings::{Change, LINKS, dataflow};
 use tidewater_workload::{Part, Recipe, Workload};
@@ -41,7 +40,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let (second, started) = (Standalone::start(dataflow, workers, 1)?, Instant::now());
     for (worker, chunk) in (0..).map(WorkerId).zip(&chunks) {
-        second.engine().restore(worker, chunk.as_ref())?;
+        second.engine().restore(worker, chunk.as_ref(), SegmentSet::ALL)?;
     }
     println!("restored in {:.2?}", started.elapsed());
     Ok(())
@@ -61,30 +60,19 @@ fn feed(run: &Standalone, workload: &Workload, epoch: u64) {
 /// One worker's state, as one chunk.
 fn save(run: &Standalone, worker: WorkerId, cut: Epoch) -> impl AsRef<[u8]> + use<> {
     match run.engine().save(worker, cut, usize::MAX) {
-        Saved::Chunk { bytes, last: true } => bytes,
+        Saved::Chunk { bytes, last: true, .. } => bytes,
         other => panic!("a complete epoch is saved whole, but this gave {other:?}"),
     }
 }
 
-/// Prints the bytes of each keyed state, and of its entries that have changed since the cut.
+/// Prints the bytes of each keyed state.
 fn weigh(chunks: &[impl AsRef<[u8]>]) -> std::io::Result<()> {
-    let mut states = BTreeMap::<String, (u64, u64)>::new();
-    for mut chunk in chunks.iter().map(AsRef::as_ref) {
-        let mut earlier = BTreeMap::new();
-        while !chunk.is_empty() {
-            let (name, length) = <(String, u64)>::deserialize(&mut chunk)?;
-            chunk = &chunk[length as usize..];
-            // If a state has two sections, the first has its pre-images.
-            let changed = earlier.insert(name.clone(), length).unwrap_or(0);
-            for sums in [name, "~ in all".into()] {
-                let sums = states.entry(sums).or_default();
-                *sums = (sums.0 + length, sums.1 + changed);
-            }
+    let mut states = BTreeMap::<String, usize>::new();
+    for chunk in chunks {
+        for (name, bytes) in Saved::bytes_by_state(chunk.as_ref(), SegmentSet::ALL)? {
+            *states.entry(name).or_default() += bytes;
         }
     }
-    for (name, (all, changed)) in states.into_iter().filter(|state| state.1.0 >= 100_000) {
-        let [all, changed] = [all, changed].map(|bytes| bytes as f64 / 1e6);
-        println!("{name:>16} {all:8.1} MB, of which {changed:6.1} changed");
-    }
+    states.iter().for_each(|(name, bytes)| println!("{name:>24} {:8.1} MB", *bytes as f64 / 1e6));
     Ok(())
 }

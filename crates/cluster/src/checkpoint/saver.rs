@@ -250,7 +250,7 @@ impl Saver {
         match saved {
             Saved::NotYet => self.not_before = cx.now + cx.timings.tick / 5,
             Saved::Abandoned => self.is_giving_up = true,
-            Saved::Chunk { bytes, last } => {
+            Saved::Chunk { bytes, last, .. } => {
                 let (_, index) = self.unsaved.pop_front().expect("the chunk was asked for");
                 if !last {
                     // Taking turns keeps any one worker's lock from being taken twice running.

@@ -129,5 +129,9 @@ fn or_fail(engine: &Engine, work: impl FnOnce() -> Result<Outcome, String>) -> O
 }
 
 fn restore(handle: &EngineHandle, worker: WorkerId, chunk: &[u8]) -> Result<(), String> {
-    handle.engine.restore(worker, &decompress(chunk)?).map_err(|error| error.to_string())
+    let chunk = decompress(chunk)?;
+    handle
+        .engine
+        .restore(worker, &chunk, tidewater_progress::SegmentSet::ALL)
+        .map_err(|error| error.to_string())
 }

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use parking_lot::Mutex;
 use tidewater_progress::{Epoch, Graph, Location, ScopeId, StuckCycle, WorkerId};
 
 use super::LoopLimit;
-use crate::state::States;
+use crate::state::{Cuts, States};
 use crate::worker::{Arrivals, Operator, SharedLog, Watcher};
 use crate::{Horizons, Router};
 
@@ -79,8 +79,8 @@ pub(crate) struct Exports {
 pub(crate) struct Environment {
     pub router: Router,
     pub secret: u64,
-    /// Identifies the checkpoint being saved; see [`crate::state`].
-    pub cut: Arc<AtomicU64>,
+    /// Tells keyed states what to save and to track.
+    pub cuts: Arc<Cuts>,
     /// The oldest epochs that workers must keep.
     pub horizons: Arc<Mutex<Horizons>>,
     /// See [`Scope::is_short_of_memory`](crate::Scope::is_short_of_memory).

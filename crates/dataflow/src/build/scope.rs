@@ -103,7 +103,9 @@ impl Scope {
         let ownership = Ownership { name: name.into(), placement, router, worker };
         let mut blueprint = self.blueprint();
         let hasher = SecretHasher::new(blueprint.environment.secret, 2);
-        let state = State::new(hasher, ownership, packing, blueprint.environment.cut.clone());
+        // A key that every worker has, such as 0, must not be in the same segment on all of them.
+        let hasher = hasher.salted(&(worker, name));
+        let state = State::new(hasher, ownership, packing, blueprint.environment.cuts.clone());
         let taken = blueprint.exports.states.insert(name, state.clone());
         blueprint.refuse_if(taken, name);
         state

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -18,10 +18,10 @@ use super::slot::{Slot, build_workers};
 use super::{AskError, Blocker, Flush, Milestone, Pacing, Traffic, Wake};
 use crate::build::{Environment, InputPort, Shape};
 use crate::exchange::{Delivered, Exchange, Header};
-use crate::state::NO_CUT;
+use crate::state::{Cut, Cuts, States};
 use crate::{
-    BuildError, Completion, Dataflow, Failure, Horizons, RestoreError, Router, Saved, Scratch,
-    Setup, Wire, catch_generation_panic, encode,
+    BuildError, Completion, Dataflow, Failure, Horizons, Increment, RestoreError, Router, Saved,
+    Scratch, SegmentSet, Setup, Wire, catch_generation_panic, encode,
 };
 
 /// One node's share of one generation of a dataflow. It has no threads, sockets or clock, and any
@@ -56,7 +56,7 @@ impl Engine {
         let environment = Environment {
             router: Router::new(setup.secret, setup.placement.len() as u32),
             secret: setup.secret,
-            cut: Arc::new(AtomicU64::new(NO_CUT)),
+            cuts: Arc::new(Cuts::new(setup.first_epoch)),
             horizons: Arc::default(),
             is_short_of_memory: Arc::default(),
             unread_input: Arc::default(),
@@ -66,10 +66,10 @@ impl Engine {
         let schedule = Schedule::new(slots.len(), &shape.graph, setup.first_epoch);
         let (shape, schedule) = (Arc::new(shape), Arc::new(Mutex::new(schedule)));
         let signals = Arc::new(Signals::new(wake));
-        let (tree, cut) =
-            (Tree::with_max_fan_in(setup.ranks, pacing.fan_in), environment.cut.clone());
+        let (tree, cuts) =
+            (Tree::with_max_fan_in(setup.ranks, pacing.fan_in), environment.cuts.clone());
         let progress =
-            Progress::new(shape.clone(), &setup, tree, schedule.clone(), signals.clone(), cut)?;
+            Progress::new(shape.clone(), &setup, tree, schedule.clone(), signals.clone(), cuts)?;
         let engine = Self {
             core: Core { progress: Mutex::new(progress), schedule, exchange, signals },
             flusher: Mutex::new(Flusher::new(&setup, pacing)),
@@ -99,6 +99,7 @@ impl Engine {
 
     /// Lets the workers run. Until now, whatever was fed or received has only been queued.
     pub fn start(&self) {
+        self.environment.cuts.start();
         let waiting = self.core.schedule.lock().start();
         self.core.signals.work(waiting);
         self.core.signals.flush(Reason::Urgent);
@@ -143,9 +144,19 @@ impl Engine {
     }
 
     /// Says that this rank will feed no more for `epoch`. Every rank must close every epoch, in
-    /// order, and all must agree on whether it is a `checkpoint`, to be saved once it is complete.
+    /// order, and all must agree on whether it is a `checkpoint`, to be saved in full once it is complete.
     pub fn close(&self, epoch: Epoch, checkpoint: bool) {
-        self.core.progress.lock().close(epoch, checkpoint);
+        self.close_with(epoch, checkpoint.then_some(Cut::full(epoch)));
+    }
+
+    /// Closes `epoch` as a checkpoint that extends the one before. That must be the last cut that this
+    /// engine made, or the one that it started from. Otherwise saving gives [`Saved::Abandoned`].
+    pub fn close_as_increment(&self, epoch: Epoch, increment: Increment) {
+        self.close_with(epoch, Some(Cut { epoch, increment: Some(increment) }));
+    }
+
+    pub(crate) fn close_with(&self, epoch: Epoch, cut: Option<Cut>) {
+        self.core.progress.lock().close(epoch, cut);
         for port in self.shape.heard_closes() {
             self.inject(port, epoch, self.core.exchange.local_workers(), &[]);
         }
@@ -281,10 +292,10 @@ impl Engine {
     ///
     /// Calls for one worker must not overlap.
     pub fn save(&self, worker: WorkerId, epoch: Epoch, max_bytes: usize) -> Saved {
-        if self.core.progress.lock().unfinished() <= epoch {
+        if !self.is_complete(epoch) {
             return Saved::NotYet;
         }
-        self.slot(worker).map_or(Saved::Abandoned, |it| it.exports.states.save(epoch, max_bytes))
+        self.states(worker).map_or(Saved::Abandoned, |states| states.save(epoch, max_bytes))
     }
 
     /// Begins no epoch after `epoch` until [`Engine::resume`], so that it may yet be made a checkpoint.
@@ -301,20 +312,44 @@ impl Engine {
         self.core.progress.lock().ignores_pauses = true;
     }
 
+    /// Plants a bug: a restore keeps the keys that increments remove.
+    #[cfg(feature = "planted-bugs")]
+    pub fn lose_removals(&self) {
+        *self.environment.cuts.loses_removals.lock() = true;
+    }
+
+    /// Plants a bug: a restore passes over values' operations, and their fingerprints.
+    #[cfg(feature = "planted-bugs")]
+    pub fn skip_operations(&self) {
+        *self.environment.cuts.skips_operations.lock() = true;
+    }
+
     /// Ends the pause. Its epoch becomes a `checkpoint` if so wished, in place of any earlier one. For
     /// that it must be complete, and must not have been closed as one.
     pub fn resume(&self, checkpoint: bool) {
         self.core.progress.lock().resume(checkpoint);
     }
 
-    /// Stops keeping old values for the checkpoint that is being saved.
+    /// Stops keeping old values for the cut that is being saved. Changes since it are still tracked.
     pub fn abandon_checkpoint(&self) {
-        self.environment.cut.store(NO_CUT, Ordering::Release);
+        self.environment.cuts.abandon();
     }
 
-    /// Loads one chunk into a local worker. All chunks must be loaded before [`Engine::start`].
-    pub fn restore(&self, worker: WorkerId, chunk: &[u8]) -> Result<(), RestoreError> {
-        self.slot(worker).ok_or(RestoreError::Elsewhere(worker))?.exports.states.restore(chunk)
+    /// Stops tracking changes until the next cut, which must therefore be saved in full.
+    pub fn forget_changes(&self) {
+        self.environment.cuts.forget_changes();
+    }
+
+    /// Loads what one chunk has for `segments` into a local worker. Give each segment its last image
+    /// and the changes after that, and nothing older. Chunks of one cut may be loaded in any order or
+    /// at once, but all before any of the next cut, and all before [`Engine::start`].
+    pub fn restore(
+        &self,
+        worker: WorkerId,
+        chunk: &[u8],
+        segments: SegmentSet,
+    ) -> Result<(), RestoreError> {
+        self.states(worker).ok_or(RestoreError::Elsewhere(worker))?.restore(chunk, segments)
     }
 
     /// Says which epochs will still be asked about. Until it is called, the job forgets nothing.
@@ -341,6 +376,15 @@ impl Engine {
             return Err(AskError::NotStarted);
         }
         self.slot(worker).ok_or(AskError::Elsewhere(worker))?.ask(name, epoch, question)
+    }
+
+    /// Whether this rank knows `epoch` to be complete, and so has made any cut at its end.
+    pub(crate) fn is_complete(&self, epoch: Epoch) -> bool {
+        self.core.progress.lock().unfinished() > epoch
+    }
+
+    pub(crate) fn states(&self, worker: WorkerId) -> Option<&States> {
+        self.slot(worker).map(|slot| &slot.exports.states)
     }
 
     fn slot(&self, worker: WorkerId) -> Option<&Slot> {

@@ -7,7 +7,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,6 +18,7 @@ use super::schedule::Schedule;
 use super::signals::{Reason, Signals};
 use super::timeline::{Milestone, Timeline};
 use crate::build::{InputPort, Shape};
+use crate::state::{Cut, Cuts};
 use crate::totals::{Completion, Report, Totals};
 use crate::worker::Interest;
 use crate::{BuildError, Setup};
@@ -30,7 +30,7 @@ pub(super) struct Progress {
     schedule: Arc<Mutex<Schedule>>,
     signals: Arc<Signals>,
     /// Tells the keyed states which checkpoint is being saved.
-    cut: Arc<AtomicU64>,
+    cuts: Arc<Cuts>,
     protocol: Protocol<Totals>,
     /// The first epoch that this rank has not closed.
     open: Epoch,
@@ -43,7 +43,7 @@ pub(super) struct Progress {
     /// The first epoch that this rank does not know to be complete.
     unfinished: Epoch,
     /// Closed epochs that are to be checkpoints and are not complete yet.
-    cuts_ahead: VecDeque<Epoch>,
+    cuts_ahead: VecDeque<Cut>,
     /// See [`Engine::pause_after`](crate::Engine::pause_after).
     paused_after: Option<Epoch>,
     #[cfg(feature = "planted-bugs")]
@@ -61,7 +61,7 @@ impl Progress {
         tree: Tree,
         schedule: Arc<Mutex<Schedule>>,
         signals: Arc<Signals>,
-        cut: Arc<AtomicU64>,
+        cuts: Arc<Cuts>,
     ) -> Result<Self, BuildError> {
         let (paths, first) = (Arc::new(Paths::new(shape.graph.clone())?), setup.first_epoch);
         Ok(Self {
@@ -82,7 +82,7 @@ impl Progress {
             shape,
             schedule,
             signals,
-            cut,
+            cuts,
         })
     }
 
@@ -99,7 +99,7 @@ impl Progress {
         let epoch = self.paused_after.take().expect("the engine is paused");
         if checkpoint {
             assert!(epoch < self.unfinished, "epoch {epoch} is not complete");
-            self.cut.store(epoch.0, Ordering::Release);
+            self.cuts.make(Cut::full(epoch));
         }
         self.tell_workers(BTreeMap::new());
     }
@@ -135,7 +135,7 @@ impl Progress {
     }
 
     /// Ends all input for `epoch`, and counts the record that each local worker is to get for that.
-    pub fn close(&mut self, epoch: Epoch, checkpoint: bool) {
+    pub fn close(&mut self, epoch: Epoch, cut: Option<Cut>) {
         assert_eq!(epoch, self.open, "epochs are closed in order");
         self.cut_off();
         let mut report = move_on(self.shape.inputs.values().chain(&self.shape.closes), epoch);
@@ -144,7 +144,7 @@ impl Progress {
         }
         (self.open, self.is_cut_off) = (epoch.next(), false);
         self.timeline.note(epoch, Milestone::Closed);
-        self.cuts_ahead.extend(checkpoint.then_some(epoch));
+        self.cuts_ahead.extend(cut);
         self.schedule.lock().add_to_sum(report);
         self.follow_protocol();
     }
@@ -227,8 +227,8 @@ impl Progress {
         let Some(&(last, _)) = completions.last() else { return };
         completions.iter().for_each(|(epoch, _)| self.timeline.note(*epoch, Milestone::Complete));
         self.unfinished = last.next();
-        while let Some(cut) = self.cuts_ahead.pop_front_if(|cut| *cut <= last) {
-            self.cut.store(cut.0, Ordering::Release);
+        while let Some(cut) = self.cuts_ahead.pop_front_if(|cut| cut.epoch <= last) {
+            self.cuts.make(cut);
         }
         self.completed.extend(completions.into_iter().map(Completion::from));
         self.signals.completed();
@@ -265,7 +265,7 @@ impl Progress {
     fn admitted(&self) -> Epoch {
         let admitted = match Some(self.unfinished) <= self.singly_through {
             true => self.unfinished,
-            false => self.cuts_ahead.front().copied().unwrap_or(self.open),
+            false => self.cuts_ahead.front().map_or(self.open, |cut| cut.epoch),
         };
         #[cfg(feature = "planted-bugs")]
         if self.ignores_pauses {

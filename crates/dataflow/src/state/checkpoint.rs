@@ -1,37 +1,15 @@
 //! Saving and restoring a worker's keyed states, a chunk at a time.
 //!
-//! A chunk is a list of sections, each the name of a keyed state and some of its entries. No key
-//! is in two chunks, so they can be restored in any order.
+//! No key is in two chunks of one cut, so those can be restored in any order. Images are written a
+//! segment at a time across all the states. Each chunk of a full save therefore has only a few
+//! segments, and can be deleted once those have later images.
 
 use std::collections::BTreeMap;
-use std::io;
 
-use borsh::BorshDeserialize;
-use bytes::Bytes;
-use tidewater_progress::Epoch;
+use tidewater_progress::{Epoch, SegmentSet};
 
-use super::{RestoreError, Saveable};
-use crate::encode;
-
-/// A chunk is given its room at once, since doubling at the very end would copy all of it.
-const MOST_RESERVED: usize = 16 << 20;
-const OVERSHOOT: usize = 256 << 10;
-
-/// The next piece of a worker's checkpoint.
-#[derive(Debug)]
-pub enum Saved {
-    /// This rank does not yet know the epoch to be complete.
-    NotYet,
-    /// Bytes for [`Engine::restore`](crate::Engine::restore).
-    Chunk {
-        /// They may exceed the size asked for, by 64 KiB and a few entries for each keyed state.
-        bytes: Bytes,
-        /// Whether the worker has now been saved in full.
-        last: bool,
-    },
-    /// The checkpoint was given up, or a later one has replaced it.
-    Abandoned,
-}
+use super::chunk::{ChunkWriter, for_each_section};
+use super::{Entries, RestoreError, Saveable, Saved};
 
 /// All the keyed states of one worker, by name.
 #[derive(Default)]
@@ -45,50 +23,31 @@ impl States {
 
     /// The next chunk, of about `max_bytes`, of the cut that was made at the end of `epoch`.
     pub fn save(&self, epoch: Epoch, max_bytes: usize) -> Saved {
-        let mut chunk = Vec::with_capacity(max_bytes.min(MOST_RESERVED) + OVERSHOOT);
-        // Pre-images go first, or they would pile up until their own state's turn came.
-        for (name, state) in &self.0 {
-            let (empty, start) = (chunk.len(), begin_section(name, &mut chunk));
-            while chunk.len() < max_bytes && state.save_pre_images(epoch, &mut chunk) {}
-            end_section(start, &mut chunk);
-            if chunk.len() == start {
-                chunk.truncate(empty);
+        let mut chunk = ChunkWriter::new(max_bytes);
+        let mut turns: Vec<_> = self.0.values().map(|state| (0, state)).collect();
+        while let Some((turn, state)) = turns.iter_mut().min_by_key(|(turn, _)| *turn)
+            && *turn < SegmentSet::COUNT
+        {
+            let Some(next) = state.save_some(epoch, *turn, &mut chunk) else {
+                return Saved::Abandoned;
+            };
+            if next < SegmentSet::COUNT && chunk.room() == 0 {
+                return chunk.finish(false);
             }
+            *turn = next;
         }
-        for (name, state) in &self.0 {
-            let (start, mut done) = (begin_section(name, &mut chunk), false);
-            while !done && chunk.len() < max_bytes.max(start + 1) {
-                let Some(last) = state.save_some(epoch, &mut chunk) else {
-                    return Saved::Abandoned;
-                };
-                done = last;
-            }
-            end_section(start, &mut chunk);
-            if !done {
-                return Saved::Chunk { bytes: chunk.into(), last: false };
-            }
-        }
-        Saved::Chunk { bytes: chunk.into(), last: true }
+        chunk.finish(true)
     }
 
-    pub fn restore(&self, mut chunk: &[u8]) -> Result<(), RestoreError> {
-        while !chunk.is_empty() {
-            let (name, length) = <(String, u64)>::deserialize(&mut chunk)?;
-            let entries = chunk.split_off(..length as usize);
-            let entries = entries.ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))?;
-            self.0.get(&name).ok_or(RestoreError::UnknownState(name))?.restore(entries)?;
-        }
-        Ok(())
+    pub fn restore(&self, chunk: &[u8], segments: SegmentSet) -> Result<(), RestoreError> {
+        for_each_section(chunk, segments, |name, section| {
+            let state = self.0.get(name).ok_or_else(|| RestoreError::UnknownState(name.into()));
+            state?.restore(section)
+        })
     }
-}
 
-/// Returns where the section's entries start.
-fn begin_section(name: &str, chunk: &mut Vec<u8>) -> usize {
-    encode(&(name, 0u64), chunk);
-    chunk.len()
-}
-
-fn end_section(start: usize, chunk: &mut [u8]) {
-    let length = (chunk.len() - start) as u64;
-    chunk[start - 8..start].copy_from_slice(&length.to_le_bytes());
+    /// What `show` makes of each state, by name.
+    pub fn entries(&self, show: fn(&dyn Saveable) -> Entries) -> BTreeMap<String, Entries> {
+        self.0.iter().map(|(name, state)| (name.clone(), show(&**state))).collect()
+    }
 }

@@ -1,19 +1,17 @@
 //! The handle through which a job uses a keyed state, and through which the engine saves it.
 
+use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_progress::Epoch;
 
-use super::{Keyed, Operations, Ownership, Packing, RestoreError};
-use crate::{Record, SecretHasher};
+use super::chunk::{ChunkWriter, Edit, Section};
+use super::{Cuts, Keyed, Operations, Ownership, Packing, RestoreError};
+use crate::{Record, SecretHasher, encode};
 
-/// The value of the engine's cut while no checkpoint is being saved.
-pub(crate) const NO_CUT: u64 = u64::MAX;
-
-/// Several segments' worth of entries, and few enough to stay in the cache.
+/// A large segment's worth of entries, and few enough to stay in the cache.
 const RESTORED_AT_ONCE: usize = 1 << 14;
 
 /// A handle on one worker's part of a map that the engine saves and restores.
@@ -21,7 +19,7 @@ const RESTORED_AT_ONCE: usize = 1 << 14;
 /// Clones share the map, so several operators and answers of one worker can use it.
 pub struct State<K, V> {
     map: Arc<Mutex<Keyed<K, V>>>,
-    cut: Arc<AtomicU64>,
+    cuts: Arc<Cuts>,
     packing: Packing<K, V>,
     ownership: Arc<Ownership<K>>,
 }
@@ -29,16 +27,23 @@ pub struct State<K, V> {
 /// The map of a [`State`], for as long as it is locked.
 pub type Locked<'a, K, V> = MutexGuard<'a, Keyed<K, V>>;
 
+/// By encoded key, each entry as it is packed.
+pub(crate) type Entries = BTreeMap<Vec<u8>, Vec<u8>>;
+
 /// A [`State`] of any type.
 pub(crate) trait Saveable: Send + Sync {
-    /// Appends some of the entries as they were at the end of `epoch`, holding the lock only
-    /// briefly. Says whether that was the last of them, or `None` if that cut has been given up.
-    fn save_some(&self, epoch: Epoch, entries: &mut Vec<u8>) -> Option<bool>;
+    /// Writes some of what the cut at the end of `epoch` needs, holding the lock only briefly, and no
+    /// image of a segment after `turn`. Returns the first segment that has more, or else the number
+    /// of segments. Returns `None` if that cut has been given up, or cannot be saved.
+    fn save_some(&self, epoch: Epoch, turn: usize, chunk: &mut ChunkWriter) -> Option<usize>;
 
-    /// Appends some of the pre-images of entries that have changed, and says whether there were any.
-    fn save_pre_images(&self, epoch: Epoch, entries: &mut Vec<u8>) -> bool;
+    fn restore(&self, section: Section) -> Result<(), RestoreError>;
 
-    fn restore(&self, entries: &[u8]) -> Result<(), RestoreError>;
+    /// For tests: what it holds.
+    fn entries(&self) -> Entries;
+
+    /// For tests: what it would hold if it were saved in full and restored.
+    fn image(&self) -> Entries;
 }
 
 impl<K: Record + Hash + Eq, V: Record> State<K, V> {
@@ -46,35 +51,32 @@ impl<K: Record + Hash + Eq, V: Record> State<K, V> {
         hasher: SecretHasher,
         ownership: Ownership<K>,
         packing: Packing<K, V>,
-        cut: Arc<AtomicU64>,
+        cuts: Arc<Cuts>,
     ) -> Self {
         let ownership = Arc::new(ownership);
         let map = Arc::new(Mutex::new(Keyed::new(hasher, ownership.clone(), packing)));
-        Self { map, cut, packing, ownership }
+        Self { map, cuts, packing, ownership }
     }
 
     /// Makes checkpoints hold the operations of each value that has changed, and not the whole value.
     /// Call it where the state is made.
     #[must_use]
     pub fn with_operations(self, operations: Operations<V>) -> Self {
-        self.map.lock().operations = Some(operations);
+        self.map.lock().set_operations(operations);
         self
     }
 
     /// The map. Lock it once for a batch, and do not keep it locked from one run to the next.
     pub fn lock(&self) -> Locked<'_, K, V> {
         let mut map = self.map.lock();
-        let cut = self.cut.load(Ordering::Acquire);
-        map.follow_cut((cut != NO_CUT).then_some(Epoch(cut)));
+        map.follow(&self.cuts);
         map
     }
 
-    /// Saving comes straight back for the lock, so it is handed to a worker that is waiting.
-    fn briefly<R>(&self, task: impl FnOnce(&mut Keyed<K, V>) -> R) -> R {
-        let mut map = self.lock();
-        let result = task(&mut map);
-        MutexGuard::unlock_fair(map);
-        result
+    fn packed(&self, entry: &(K, V)) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.packing.write_run(&[entry], &mut bytes);
+        bytes
     }
 
     fn check_owners(&self, entries: &[(K, V)]) -> Result<(), RestoreError> {
@@ -89,31 +91,64 @@ impl<K: Record + Hash + Eq, V: Record> State<K, V> {
 }
 
 impl<K: Record + Hash + Eq, V: Record> Saveable for State<K, V> {
-    fn save_some(&self, epoch: Epoch, entries: &mut Vec<u8>) -> Option<bool> {
-        self.briefly(|map| map.save_some(epoch, entries))
+    fn save_some(&self, epoch: Epoch, turn: usize, chunk: &mut ChunkWriter) -> Option<usize> {
+        // Saving comes straight back for the lock, so it is handed to a worker that is waiting.
+        let mut map = self.lock();
+        let next = map.save_some(epoch, turn, chunk);
+        MutexGuard::unlock_fair(map);
+        next
     }
 
-    fn save_pre_images(&self, epoch: Epoch, entries: &mut Vec<u8>) -> bool {
-        self.briefly(|map| map.save_pre_images(epoch, entries))
-    }
-
-    fn restore(&self, mut bytes: &[u8]) -> Result<(), RestoreError> {
+    fn restore(&self, Section { segment, mut items }: Section) -> Result<(), RestoreError> {
         // Most of the work is unpacking, which needs no lock, so several threads can load one map.
         let mut entries = Vec::new();
-        while !bytes.is_empty() {
-            self.packing.read_run(&mut bytes, &mut entries)?;
-            if entries.len() >= RESTORED_AT_ONCE || bytes.is_empty() {
+        while !items.is_empty() {
+            match Edit::read(&mut items)? {
+                #[cfg(feature = "planted-bugs")]
+                Some((_, Edit::Removal)) if *self.cuts.loses_removals.lock() => {}
+                #[cfg(feature = "planted-bugs")]
+                Some((_, Edit::Log { .. })) if *self.cuts.skips_operations.lock() => {}
+                Some((key, edit)) => self.lock().edit(&key, edit)?,
+                None => self.packing.read_run(&mut items, &mut entries)?,
+            }
+            if entries.len() >= RESTORED_AT_ONCE || items.is_empty() {
                 self.check_owners(&entries)?;
-                self.lock().restore(&mut entries);
+                self.lock().restore(segment, &mut entries);
             }
         }
         Ok(())
+    }
+
+    fn entries(&self) -> Entries {
+        let with_key = |entry: &(K, V)| {
+            let mut key = Vec::new();
+            encode(&entry.0, &mut key);
+            (key, self.packed(entry))
+        };
+        // Looking must not make the map follow a cut sooner than it would have.
+        self.map.lock().entries().map(with_key).collect()
+    }
+
+    fn image(&self) -> Entries {
+        let (mut entries, mut unpacked) = (self.entries(), Vec::new());
+        for bytes in entries.values_mut() {
+            self.packing
+                .read_run(&mut &bytes[..], &mut unpacked)
+                .expect("state must survive saving");
+            *bytes = self.packed(&unpacked.remove(0));
+        }
+        entries
     }
 }
 
 impl<K, V> Clone for State<K, V> {
     fn clone(&self) -> Self {
-        let Self { map, cut, packing, ownership } = self;
-        Self { map: map.clone(), cut: cut.clone(), packing: *packing, ownership: ownership.clone() }
+        let Self { map, cuts, packing, ownership } = self;
+        Self {
+            map: map.clone(),
+            cuts: cuts.clone(),
+            packing: *packing,
+            ownership: ownership.clone(),
+        }
     }
 }

@@ -1,64 +1,58 @@
 //! A hash map that never pauses for long, and can be saved while it changes.
 //!
-//! It is split into segments, which grow one at a time and are saved one at a time. While a cut is
-//! being saved, an entry that it still needs is copied before its first change, as a pre-image.
-//! The invariant: every key that existed at the cut is written exactly once, with its value then.
+//! It is split into segments, which grow one at a time and are saved one at a time. The invariant:
+//! no entry changes without the cut that is being saved, and the tracking for the next, being told.
 
 use std::hash::{BuildHasher, Hash};
 use std::hint::black_box;
 use std::sync::Arc;
 
-use tidewater_progress::Epoch;
+use tidewater_progress::{Epoch, SegmentSet};
 
+use super::changes::{Changes, Event, tag};
+use super::chunk::{ChunkWriter, Edit};
+use super::cuts::{Cut, Cuts, Duties};
+use super::operations::Logging;
 use super::placement::Ownership;
+use super::positions::Positions;
+use super::saving::{Encoder, Saving};
 use super::segment::Segment;
-use super::unsaved::Unsaved;
-use crate::{Packing, Record, SecretHasher};
+use crate::{Operations, Packing, Record, RestoreError, SecretHasher};
 
-const SEGMENTS: usize = 128;
+const SEGMENTS: usize = SegmentSet::COUNT;
+
+/// Tracking may put off one event for so many entries.
+const ENTRIES_PER_EVENT: usize = 16;
 
 /// How many keys are fetched side by side.
 const PREFETCHED: usize = 32;
 
-/// About how much one call of `save_some` writes before it lets go of the lock.
-const SAVE_BYTES: usize = 64 << 10;
-
-/// One worker's part of a keyed state. Keep each value small, a few KiB at most: a value is
-/// copied whole when it changes during a checkpoint.
+/// One worker's part of a keyed state. Keep each value small, a few KiB at most, or give it
+/// [`Operations`]: any other value is saved whole whenever it has been borrowed mutably. A change
+/// through a shared reference, as to a `Cell`, is not noticed, and so may not be saved.
 ///
 /// Adding a key panics if the state's [`Placement`](crate::Placement) gives it to another worker.
 pub struct Keyed<K, V> {
-    /// Lays the map out in memory. Nothing that is saved depends on it.
+    /// Lays the map out. It must do so alike in every process of one build, but not across builds.
     hasher: SecretHasher,
     ownership: Arc<Ownership<K>>,
     segments: Vec<Segment<K, V>>,
     len: usize,
     packing: Packing<K, V>,
-    pub(super) operations: Option<crate::Operations<V>>,
+    operations: Option<Operations<V>>,
+    /// The version of the [`Duties`] that it follows.
+    version: u64,
     saving: Option<Saving<K, V>>,
+    tracking: Option<Tracking<K, V>>,
+    /// Whether it was restored from a checkpoint that has keys in other segments than it has.
+    needs_full_save: bool,
 }
 
-struct Saving<K, V> {
-    packing: Packing<K, V>,
-    cut: Epoch,
-    /// By segment, the entries that have been neither saved nor copied. The last segment is
-    /// saved first, and then dropped from this list.
-    unsaved: Vec<Unsaved>,
-    /// Entries as they were at the cut, in blocks, so that no change ever has to copy them all.
-    pre_images: Vec<Vec<u8>>,
-}
-
-impl<K, V> Saving<K, V> {
-    /// Keeps an entry's pre-image, if the checkpoint still needs it.
-    #[inline]
-    fn before_change(&mut self, segment: usize, position: usize, entry: &(K, V)) {
-        if self.unsaved.get_mut(segment).is_some_and(|unsaved| unsaved.take(position)) {
-            match self.pre_images.last_mut().filter(|block| block.len() < SAVE_BYTES) {
-                Some(block) => self.packing.write_run(&[entry], block),
-                None => self.packing.write_run(&[entry], self.pre_images.push_mut(Vec::new())),
-            }
-        }
-    }
+/// What has changed since a cut.
+struct Tracking<K, V> {
+    since: Epoch,
+    changes: Changes<K>,
+    logging: Option<Logging<V>>,
 }
 
 /// Segments get shares of the keys that range over a factor of two. With equal shares they would
@@ -83,7 +77,10 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
             len: 0,
             packing,
             operations: None,
+            version: 0,
             saving: None,
+            tracking: None,
+            needs_full_save: false,
         }
     }
 
@@ -108,13 +105,17 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
     /// Brings the entries of `keys` into the cache, several times faster than looking them up one
     /// by one would. Call it with a few dozen keys just before using them.
     pub fn prefetch(&self, keys: &[K]) {
+        self.prefetch_by(keys, |key| key);
+    }
+
+    fn prefetch_by<T>(&self, keys: &[T], key_of: impl Fn(&T) -> &K) {
         // A look-up is four cache misses, each leading to the next. Every loop here takes one of
         // them for all the keys, and never branches on what it reads, so the misses overlap.
         let segment = |hash| &self.segments[segment_of(hash)];
         for keys in keys.chunks(PREFETCHED) {
             let mut hashes = [0; PREFETCHED];
             for (hash, key) in hashes.iter_mut().zip(keys) {
-                *hash = self.hasher.hash_one(key);
+                *hash = self.hasher.hash_one(key_of(key));
                 _ = black_box(segment(*hash).candidates(*hash));
             }
             let mut positions = [&0; PREFETCHED];
@@ -128,7 +129,7 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
                 *entry = segment(hash).entries().get(at);
             }
             for (key, entry) in keys.iter().zip(black_box(entries)) {
-                black_box(entry.map(|entry| entry.0 == *key));
+                black_box(entry.map(|entry| entry.0 == *key_of(key)));
             }
         }
     }
@@ -150,20 +151,26 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
     #[inline]
     pub fn get_or_insert_with(&mut self, key: K, default: impl FnOnce() -> V) -> &mut V {
         let (hash, hasher) = (self.hasher.hash_one(&key), self.hasher);
-        let segment = &mut self.segments[segment_of(hash)];
-        let position = segment.find(hash, &key).unwrap_or_else(|| {
-            self.ownership.assert_owns(&key);
-            self.len += 1;
-            segment.push(hash, (key, default()), |key| hasher.hash_one(key))
-        });
-        self.value_to_change(segment_of(hash), position)
+        let number = segment_of(hash);
+        if let Some(position) = self.segments[number].find(hash, &key) {
+            return self.value_to_change(number, position);
+        }
+        self.ownership.assert_owns(&key);
+        let segment = &mut self.segments[number];
+        let position = segment.push(hash, (key, default()), |key| hasher.hash_one(key));
+        if let Some(tracking) = &mut self.tracking {
+            tracking.changes.note(number, position, Event::Added { tag: tag(hash) });
+        }
+        self.len += 1;
+        &mut segment.entry_mut(position).1
     }
 
     /// Gives `key` a value, and returns the one that it had.
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
         let mut value = Some(value);
         let slot = self.get_or_insert_with(key, || value.take().expect("taken at most once"));
-        value.map(|value| std::mem::replace(slot, value))
+        let old = std::mem::replace(slot, value?);
+        Some(self.without_log(old))
     }
 
     /// Takes away the value of `key`.
@@ -171,138 +178,152 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
         let (hash, hasher) = (self.hasher.hash_one(key), self.hasher);
         let number = segment_of(hash);
         let segment = &mut self.segments[number];
-        let (position, entry) = segment.remove(hash, key, |key| hasher.hash_one(key))?;
+        let (position, mut entry) = segment.remove(hash, key, |key| hasher.hash_one(key))?;
         if let Some(saving) = &mut self.saving {
-            saving.before_change(number, position, &entry);
-            if let Some(unsaved) = saving.unsaved.get_mut(number) {
-                unsaved.follow(segment.len(), position);
-            }
+            saving.before_change(number, position, &mut entry);
+            saving.follow_removal(number, position, segment.len());
+        }
+        if let Some(tracking) = &mut self.tracking {
+            let event = Event::Removed { key: entry.0, tag: tag(hash), last: segment.len() as u32 };
+            tracking.changes.note(number, position, event);
         }
         self.len -= 1;
-        Some(entry.1)
+        Some(self.without_log(entry.1))
     }
 
     /// Every entry, in an order that means nothing and may differ after a restore.
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
-        self.segments.iter().flat_map(|it| it.entries().iter()).map(|(key, value)| (key, value))
+        self.entries().map(|(key, value)| (key, value))
+    }
+
+    pub(super) fn entries(&self) -> impl Iterator<Item = &(K, V)> {
+        self.segments.iter().flat_map(|segment| segment.entries().iter())
     }
 
     #[inline]
     fn value_to_change(&mut self, segment: usize, position: usize) -> &mut V {
+        let entry = self.segments[segment].entry_mut(position);
         if let Some(saving) = &mut self.saving {
-            saving.before_change(segment, position, &self.segments[segment].entries()[position]);
+            saving.before_change(segment, position, entry);
         }
-        self.segments[segment].value_mut(position)
-    }
-
-    pub(super) fn follow_cut(&mut self, cut: Option<Epoch>) {
-        if cut != self.saving.as_ref().map(|saving| saving.cut) {
-            let unsaved = || self.segments.iter().map(|it| Unsaved::all(it.len())).collect();
-            let packing = self.packing;
-            self.saving =
-                cut.map(|cut| Saving { packing, cut, unsaved: unsaved(), pre_images: Vec::new() });
-        }
-    }
-
-    pub(super) fn save_pre_images(&mut self, cut: Epoch, entries: &mut Vec<u8>) -> bool {
-        let saving = self.saving.as_mut().filter(|saving| saving.cut == cut);
-        let block = saving.and_then(|saving| saving.pre_images.pop());
-        block.map(|block| entries.extend_from_slice(&block)).is_some()
-    }
-
-    pub(super) fn save_some(&mut self, cut: Epoch, entries: &mut Vec<u8>) -> Option<bool> {
-        let enough = entries.len() + SAVE_BYTES;
-        self.save_pre_images(cut, entries);
-        let saving = self.saving.as_mut().filter(|saving| saving.cut == cut)?;
-        let (mut run, longest) = (Vec::new(), self.packing.longest_run);
-        while entries.len() < enough
-            && let Some(last) = saving.unsaved.len().checked_sub(1)
-        {
-            let positions = std::iter::from_fn(|| saving.unsaved[last].pop()).take(longest);
-            run.extend(positions.map(|position| &self.segments[last].entries()[position]));
-            if run.len() < longest {
-                saving.unsaved.truncate(last);
+        if let Some(Tracking { changes, logging, .. }) = &mut self.tracking {
+            if changes.note(segment, position, Event::Changed)
+                && let Some(logging) = logging
+            {
+                logging.begin(entry);
             }
-            if !run.is_empty() {
-                self.packing.write_run(&run, entries);
-            }
-            run.clear();
+        } else if let Some(operations) = &self.operations {
+            (operations.log)(&mut entry.1).give_up();
         }
-        Some(saving.unsaved.is_empty() && saving.pre_images.is_empty())
+        &mut entry.1
     }
 
-    /// Takes in all of `entries`. They were saved a segment at a time, so most segments grow once.
-    pub(super) fn restore(&mut self, entries: &mut Vec<(K, V)>) {
-        let (hasher, mut counts) = (self.hasher, [0; SEGMENTS]);
-        entries.iter().for_each(|entry| counts[segment_of(hasher.hash_one(&entry.0))] += 1);
-        for (segment, count) in self.segments.iter_mut().zip(counts) {
-            segment.reserve(count, |key| hasher.hash_one(key));
+    /// Nobody would ever end the log of a value that has left the map.
+    fn without_log(&self, mut value: V) -> V {
+        if let Some(operations) = &self.operations {
+            (operations.log)(&mut value).give_up();
         }
-        entries.drain(..).for_each(|(key, value)| drop(self.insert(key, value)));
+        value
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeMap;
-
-    use proptest::prelude::*;
-
-    use super::*;
-    use crate::state::{NO_CUT, Saveable, State};
-    use crate::{Placement, Router, WorkerId};
-
-    type Map = Keyed<u16, Vec<u8>>;
-
-    fn ownership() -> Ownership<u16> {
-        let (placement, router) = (Placement::ByKey, Router::new(1, 1));
-        Ownership { name: "map".into(), placement, router, worker: WorkerId(0) }
+/// Saving.
+impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
+    pub(super) fn set_operations(&mut self, operations: Operations<V>) {
+        self.operations = Some(operations);
     }
 
-    /// Values are large enough that saving takes many calls.
-    fn change(map: &mut Map, model: &mut BTreeMap<u16, Vec<u8>>, (kind, key, byte): (u8, u16, u8)) {
-        let value = vec![byte; 4000];
-        match kind {
-            0 => assert_eq!(map.remove(&key), model.remove(&key)),
-            1 => {
-                map.get_mut(&key).into_iter().chain(model.get_mut(&key)).for_each(|v| v.push(byte));
-            }
-            _ => assert_eq!(map.insert(key, value.clone()), model.insert(key, value)),
+    /// Must come first whenever the map is locked. Whatever changed before belongs to the cut.
+    #[inline]
+    pub(super) fn follow(&mut self, cuts: &Cuts) {
+        if let Some(duties) = cuts.news(&mut self.version) {
+            self.take_on(duties);
         }
-        assert_eq!((map.len(), map.get(&key)), (model.len(), model.get(&key)));
     }
 
-    proptest! {
-        #[test]
-        fn a_checkpoint_holds_the_map_as_it_was_at_the_cut_however_it_changes_meanwhile(
-            before in prop::collection::vec((0..5u8, 0..200u16, any::<u8>()), 0..400),
-            during in prop::collection::vec((0..5u8, 0..200u16, any::<u8>()), 0..400),
-        ) {
-            let (hasher, packing, mut model) = (SecretHasher::new(1, 2), Packing::plain(), BTreeMap::new());
-            let mut map = Map::new(hasher, ownership().into(), packing);
-            before.into_iter().for_each(|step| change(&mut map, &mut model, step));
-            let at_cut = model.clone();
-            map.follow_cut(Some(Epoch(3)));
-            let (mut chunks, mut during, mut done) = (Vec::new(), during.into_iter(), false);
-            while !done {
-                during.by_ref().take(30).for_each(|step| change(&mut map, &mut model, step));
-                done = map.save_some(Epoch(3), chunks.push_mut(Vec::new())).unwrap();
-            }
-            let restored = State::new(hasher, ownership(), packing, Arc::new(NO_CUT.into()));
-            chunks.iter().rev().for_each(|chunk| restored.restore(chunk).unwrap());
-            let restored: &Map = &restored.lock();
-            let (mut written, mut runs) = (Vec::new(), 0);
-            for mut bytes in chunks.iter().map(Vec::as_slice) {
-                while !bytes.is_empty() {
-                    packing.read_run(&mut bytes, &mut written).unwrap();
-                    runs += 1;
-                }
-            }
-            prop_assert_eq!(written.len(), at_cut.len());
-            let once: usize = at_cut.values().map(|value| 2 + 4 + value.len()).sum();
-            prop_assert_eq!(chunks.iter().map(Vec::len).sum::<usize>(), once + runs);
-            let restored = restored.iter().map(|(key, value)| (*key, value.clone()));
-            prop_assert_eq!(restored.collect::<BTreeMap<_, _>>(), at_cut);
+    #[cold]
+    fn take_on(&mut self, Duties { saves, tracks_since, .. }: Duties) {
+        let ended = self.tracking.take_if(|tracking| Some(tracking.since) != tracks_since);
+        if saves.map(|cut| cut.epoch) != self.saving.as_ref().map(Saving::epoch) {
+            self.saving = saves.and_then(|cut| self.begin_saving(cut, ended));
         }
+        if self.tracking.is_none() {
+            self.tracking = tracks_since.map(|since| {
+                let stamper = self.hasher.salted(&since);
+                let logging = self.operations.map(|operations| Logging { operations, stamper });
+                // A log must begin with the first change, so that cannot be found out later.
+                let most_waiting = if logging.is_some() { 0 } else { self.len / ENTRIES_PER_EVENT };
+                Tracking { since, changes: Changes::new(most_waiting), logging }
+            });
+        }
+    }
+
+    fn begin_saving(&mut self, cut: Cut, ended: Option<Tracking<K, V>>) -> Option<Saving<K, V>> {
+        self.needs_full_save &= cut.images() != SegmentSet::ALL;
+        if self.needs_full_save {
+            return None;
+        }
+        // A map that never began to track from the cut before has not been locked since.
+        let ended = ended.filter(|ended| cut.increment.is_none_or(|it| it.since == ended.since));
+        let (changes, logging) =
+            ended.map_or((Changes::new(0), None), |it| (it.changes, it.logging));
+        let needs = self.segments.iter().zip(changes.by_segment()).enumerate();
+        let needs = needs.map(|(number, (segment, changes))| match cut.images().contains(number) {
+            true => (Positions::all(segment.len()), Vec::new()),
+            false => changes.finish(|key| self.contains_key(key)),
+        });
+        Some(Saving::new(cut, Encoder { packing: self.packing, logging }, needs))
+    }
+
+    pub(super) fn save_some(
+        &mut self,
+        epoch: Epoch,
+        turn: usize,
+        chunk: &mut ChunkWriter,
+    ) -> Option<usize> {
+        let saving = self.saving.as_mut().filter(|saving| saving.epoch() == epoch)?;
+        Some(saving.save_some(&self.ownership.name, &mut self.segments, turn, chunk))
+    }
+}
+
+/// Restoring, which comes before any tracking.
+impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
+    /// Takes in all of `entries`, which their writer had in the segment `saved_in`.
+    pub(super) fn restore(&mut self, saved_in: Option<usize>, entries: &mut Vec<(K, V)>) {
+        let hasher = self.hasher;
+        if entries.iter().any(|(key, _)| Some(segment_of(hasher.hash_one(key))) != saved_in) {
+            self.needs_full_save = true;
+        } else if let Some(segment) = saved_in.map(|number| &mut self.segments[number]) {
+            let surely_new = entries.len().saturating_sub(segment.len());
+            segment.reserve(surely_new, |key| hasher.hash_one(key));
+            if surely_new == 0 {
+                self.prefetch_by(entries, |(key, _)| key);
+            }
+        }
+        entries.drain(..).for_each(|(key, value)| drop(self.insert(key, value)));
+    }
+
+    pub(super) fn edit(&mut self, key: &K, edit: Edit) -> Result<(), RestoreError> {
+        let Edit::Log { operations: log, fingerprint } = edit else {
+            return self.remove(key).map(drop).ok_or_else(|| self.blame(RestoreError::MissingKey));
+        };
+        let Some(operations) = self.operations else {
+            let lack = format!("state `{}` has no operations in this job", self.ownership.name);
+            return Err(std::io::Error::other(lack).into());
+        };
+        let Some(value) = self.get_mut(key) else {
+            return Err(self.blame(RestoreError::MissingKey));
+        };
+        if !log.is_empty() {
+            (operations.redo)(value, log)?;
+        }
+        match (operations.fingerprint)(value) == fingerprint {
+            true => Ok(()),
+            false => Err(self.blame(RestoreError::Fingerprint)),
+        }
+    }
+
+    fn blame(&self, error: fn(String) -> RestoreError) -> RestoreError {
+        error(self.ownership.name.clone())
     }
 }

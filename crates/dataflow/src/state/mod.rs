@@ -1,26 +1,41 @@
 //! Keyed state: the only memory that lasts from one epoch to the next.
 //!
-//! A checkpoint is a *cut*, made when an epoch is complete and the next has not been let in. The
+//! State is saved at a *cut*, made when an epoch is complete and the next has not been let in. The
 //! engine makes it by changing one number. Each map notices when it is next locked, and from then
 //! on keeps the old value, or *pre-image*, of any key that changes before it has been saved. So the
-//! job never waits. The invariant: a checkpoint holds every entry exactly as it was at the cut.
+//! job never waits.
+//!
+//! A map has 128 *segments*, and an *image* of one is all its entries at a cut. A *full save* has an
+//! image of every segment. An *increment* has images of a few, and for each of the others the
+//! changes since the cut before: new values, removed keys, and the [`Operations`] of large values.
+//!
+//! The invariant: a segment's last image and the changes after it give every entry exactly as it was
+//! at the last cut.
 
 mod blocks;
+mod changes;
 mod checkpoint;
+mod chunk;
+mod cuts;
 mod handle;
 mod keyed;
 mod operations;
 mod packing;
 mod placement;
+mod positions;
 mod restore_error;
 mod retention;
+mod saving;
 mod segment;
-mod unsaved;
+#[cfg(test)]
+mod tests;
 
-pub use checkpoint::Saved;
 pub(crate) use checkpoint::States;
+pub use chunk::Saved;
+pub use cuts::Increment;
+pub(crate) use cuts::{Cut, Cuts};
+pub(crate) use handle::{Entries, Saveable};
 pub use handle::{Locked, State};
-pub(crate) use handle::{NO_CUT, Saveable};
 pub use keyed::Keyed;
 pub use operations::{OperationLog, Operations};
 pub use packing::Packing;

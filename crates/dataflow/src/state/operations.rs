@@ -6,6 +6,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::SecretHasher;
+
 /// How the values of a keyed state log their changes, and make them again; see
 /// [`State::with_operations`](crate::State::with_operations).
 ///
@@ -15,8 +17,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub struct Operations<V> {
     /// The value's log.
     pub log: fn(&mut V) -> &mut OperationLog,
-    /// Called just before a log is saved. It may record more or give up, but must change nothing that
-    /// is encoded. A log may also be dropped without this call.
+    /// Called when a log has just been turned on, with the value still as it was at the cut. Like
+    /// `finish`, it may record or give up, but must change nothing that is encoded.
+    pub begin: fn(&mut V),
+    /// Called just before a log is saved. A log may also be dropped without this call.
     pub finish: fn(&mut V),
     /// Makes the changes that one log recorded. It is not called for an empty log.
     pub redo: fn(&mut V, &[u8]) -> io::Result<()>,
@@ -27,18 +31,29 @@ pub struct Operations<V> {
 
 /// A value's changes since the last checkpoint, in an encoding of the value's own.
 ///
-/// Make it a field of the value. The keyed state turns it on and off, and it is empty whenever it has
-/// just been turned on. It is no part of the value's content: it encodes to nothing, all logs are
-/// equal, and a new, decoded or cloned one is off.
+/// Make it a field of the value. The keyed state turns it on and off. It is no part of the value's
+/// content: it encodes to nothing, all logs are equal, and a new, decoded or cloned one is off.
 #[derive(Debug, Default)]
 pub struct OperationLog(Option<Recording>);
 
 #[derive(Debug)]
 struct Recording {
+    /// Stands for the state, the key and the cut that the log began from.
+    stamp: u64,
     bytes: Vec<u8>,
 }
 
 impl OperationLog {
+    /// A log that is on, for testing a value's operations outside any keyed state.
+    pub fn on() -> Self {
+        Self(Some(Recording { stamp: 0, bytes: Vec::new() }))
+    }
+
+    /// Turns the log off, and returns what it has recorded unless it was off.
+    pub fn take(&mut self) -> Option<Vec<u8>> {
+        self.0.take().map(|recording| recording.bytes)
+    }
+
     /// Whether changes are to be recorded. A value that changes while this is false is saved whole.
     #[inline]
     pub fn is_on(&self) -> bool {
@@ -70,6 +85,41 @@ impl OperationLog {
     #[inline]
     pub fn give_up(&mut self) {
         self.0 = None;
+    }
+}
+
+/// Turns the logs of one map's values on and off, between one cut and the next.
+///
+/// A job may move a value to another key, log and all. That log says nothing of what the key had at
+/// the cut, so each log is stamped.
+pub(super) struct Logging<V> {
+    pub operations: Operations<V>,
+    /// Another for each state and each cut.
+    pub stamper: SecretHasher,
+}
+
+impl<V> Logging<V> {
+    /// The value must be as it was at the cut.
+    pub fn begin(&self, (key, value): &mut (impl BorshSerialize, V)) {
+        let stamp = self.stamper.stable_hash(key);
+        (self.operations.log)(value).0 = Some(Recording { stamp, bytes: Vec::new() });
+        (self.operations.begin)(value);
+    }
+
+    /// Turns the log off. If it `is_wanted` and has all that has happened to the key since the cut,
+    /// returns it with the value's fingerprint.
+    pub fn end(
+        &self,
+        (key, value): &mut (impl BorshSerialize, V),
+        is_wanted: bool,
+    ) -> Option<(Vec<u8>, u64)> {
+        let Operations { log, finish, fingerprint, .. } = self.operations;
+        let stamp = self.stamper.stable_hash(key);
+        log(value).0.take_if(|recording| !is_wanted || recording.stamp != stamp);
+        if log(value).is_on() {
+            finish(value);
+        }
+        Some((log(value).take()?, fingerprint(value)))
     }
 }
 

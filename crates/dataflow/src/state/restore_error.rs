@@ -26,6 +26,15 @@ pub enum RestoreError {
         /// The worker on which this job would look for it.
         owner: WorkerId,
     },
+    /// A value's [`Operations`](crate::Operations) did not give the value that had logged them.
+    #[error(
+        "redoing the operations on a value of state `{0}` gave another value than the one that \
+         logged them: run the build of the job that wrote the checkpoint, or mend its `redo`"
+    )]
+    Fingerprint(String),
+    /// An increment changes or removes a key that the chunks before it do not hold.
+    #[error("the checkpoint changes a key of state `{0}` that it does not hold")]
+    MissingKey(String),
     /// The entries are not of the dataflow's types.
     #[error("the checkpoint cannot be read ({0}): run the build of the job that wrote it")]
     Unreadable(#[from] io::Error),

@@ -37,9 +37,10 @@ impl<K: Eq, V> Segment<K, V> {
         self.positions.iter_hash(hash)
     }
 
+    /// The key must not be changed.
     #[inline]
-    pub fn value_mut(&mut self, position: usize) -> &mut V {
-        &mut self.entries[position].1
+    pub fn entry_mut(&mut self, position: usize) -> &mut (K, V) {
+        &mut self.entries[position]
     }
 
     /// Makes room for so many more entries.

@@ -1,0 +1,157 @@
+//! What one map has yet to write for a cut.
+//!
+//! An entry that the cut still needs is written aside before its first change, as a pre-image. The
+//! invariant: each entry that the cut needs is written exactly once, as it was at the cut.
+
+use tidewater_progress::{Epoch, SegmentSet};
+
+use super::chunk::{ChunkWriter, Edit};
+use super::cuts::Cut;
+use super::operations::Logging;
+use super::positions::Positions;
+use super::segment::Segment;
+use crate::{Packing, Record};
+
+/// About how much is written before the map's lock is let go.
+const SAVE_BYTES: usize = 64 << 10;
+
+pub(super) struct Saving<K, V> {
+    cut: Cut,
+    encoder: Encoder<K, V>,
+    /// By segment.
+    unsaved: Vec<Unsaved<K>>,
+    /// Every segment before this one has been written.
+    next: usize,
+}
+
+pub(super) struct Encoder<K, V> {
+    pub packing: Packing<K, V>,
+    /// As it was before the cut.
+    pub logging: Option<Logging<V>>,
+}
+
+struct Unsaved<K> {
+    positions: Positions,
+    removed: Vec<K>,
+    /// In blocks, so that no change ever has to copy them all.
+    pre_images: Vec<Vec<u8>>,
+}
+
+impl<K: Record + Eq, V> Saving<K, V> {
+    /// `needs` gives each segment's entries to write, and its keys to write as removed.
+    pub fn new(
+        cut: Cut,
+        encoder: Encoder<K, V>,
+        needs: impl IntoIterator<Item = (Positions, Vec<K>)>,
+    ) -> Self {
+        let unsaved = |(positions, removed)| Unsaved { positions, removed, pre_images: Vec::new() };
+        Self { cut, encoder, unsaved: needs.into_iter().map(unsaved).collect(), next: 0 }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.cut.epoch
+    }
+
+    /// Keeps an entry's pre-image, if the cut still needs it.
+    #[inline]
+    pub fn before_change(&mut self, segment: usize, position: usize, entry: &mut (K, V)) {
+        if segment >= self.next && self.unsaved[segment].positions.take(position) {
+            self.keep_pre_image(segment, entry);
+        }
+    }
+
+    /// The entry at `last` has taken the place of one that was removed.
+    pub fn follow_removal(&mut self, segment: usize, position: usize, last: usize) {
+        if segment >= self.next {
+            self.unsaved[segment].positions.swap_remove(position, last);
+        }
+    }
+
+    #[cold]
+    fn keep_pre_image(&mut self, segment: usize, entry: &mut (K, V)) {
+        let is_image = self.cut.images().contains(segment);
+        let blocks = &mut self.unsaved[segment].pre_images;
+        match blocks.last_mut().filter(|block| block.len() < SAVE_BYTES) {
+            Some(block) => self.encoder.write(entry, is_image, block),
+            None => self.encoder.write(entry, is_image, blocks.push_mut(Vec::new())),
+        }
+    }
+
+    /// See [`Saveable::save_some`](super::Saveable::save_some).
+    pub fn save_some(
+        &mut self,
+        name: &str,
+        segments: &mut [Segment<K, V>],
+        turn: usize,
+        chunk: &mut ChunkWriter,
+    ) -> usize {
+        let spared = chunk.room().saturating_sub(SAVE_BYTES);
+        while let Some(unsaved) = self.unsaved.get_mut(self.next) {
+            if unsaved.is_empty() {
+                self.next += 1;
+                continue;
+            }
+            let is_image = self.cut.images().contains(self.next);
+            let room = chunk.room().saturating_sub(spared);
+            if room == 0 || (is_image && self.next > turn) {
+                return self.next;
+            }
+            chunk.add(name, self.next, is_image, |bytes| {
+                let enough = bytes.len() + room;
+                unsaved.write(&self.encoder, &mut segments[self.next], is_image, bytes, enough);
+            });
+        }
+        self.unsaved = Vec::new();
+        SegmentSet::COUNT
+    }
+}
+
+impl<K: Record + Eq> Unsaved<K> {
+    fn is_empty(&self) -> bool {
+        self.pre_images.is_empty() && self.removed.is_empty() && self.positions.is_empty()
+    }
+
+    /// Writes until nothing is left, or `bytes` has `enough`.
+    fn write<V>(
+        &mut self,
+        encoder: &Encoder<K, V>,
+        segment: &mut Segment<K, V>,
+        is_image: bool,
+        bytes: &mut Vec<u8>,
+        enough: usize,
+    ) {
+        while let Some(block) = self.pre_images.pop_if(|_| bytes.len() < enough) {
+            bytes.extend_from_slice(&block);
+        }
+        while let Some(key) = self.removed.pop_if(|_| bytes.len() < enough) {
+            Edit::Removal.write(&key, bytes);
+        }
+        while encoder.logging.is_some()
+            && bytes.len() < enough
+            && let Some(position) = self.positions.pop()
+        {
+            encoder.write(segment.entry_mut(position), is_image, bytes);
+        }
+        let mut run = Vec::new();
+        while bytes.len() < enough && !self.positions.is_empty() {
+            let positions = std::iter::from_fn(|| self.positions.pop());
+            let entries = positions.map(|position| &segment.entries()[position]);
+            run.extend(entries.take(encoder.packing.longest_run.max(1)));
+            encoder.packing.write_run(&run, bytes);
+            run.clear();
+        }
+    }
+}
+
+impl<K: Record, V> Encoder<K, V> {
+    /// Writes one entry: as its log if that will do, and otherwise whole. Either way the log ends.
+    fn write(&self, entry: &mut (K, V), is_image: bool, bytes: &mut Vec<u8>) {
+        let log = self.logging.as_ref().and_then(|logging| logging.end(entry, !is_image));
+        match &log {
+            Some((operations, fingerprint)) => {
+                Edit::Log { operations, fingerprint: *fingerprint }.write(&entry.0, bytes);
+            }
+            None => self.packing.write_run(&[entry], bytes),
+        }
+    }
+}

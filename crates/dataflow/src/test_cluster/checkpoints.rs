@@ -1,0 +1,118 @@
+//! A test cluster's checkpoint: a chain of cuts, each of which is compared with a full image.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::state::{Cut, Entries};
+use crate::{Dataflow, Engine, Epoch, Increment, Polled, Rank, Saved, SegmentSet, Setup, WorkerId};
+
+const CHUNK_BYTES: usize = 4096;
+
+pub(super) struct Checkpoints {
+    random: fastrand::Rng,
+    /// The last cut that was saved.
+    sealed: Option<Epoch>,
+    /// The chunks that a restore needs, oldest cut first, each with the segments that it is needed for.
+    chain: Vec<(WorkerId, Bytes, SegmentSet)>,
+    pending: Option<Pending>,
+}
+
+/// A cut that has been planned, and not saved.
+struct Pending {
+    cut: Cut,
+    /// For each worker whose rank has made the cut, what a full save would restore it to.
+    images: BTreeMap<WorkerId, BTreeMap<String, Entries>>,
+}
+
+impl Checkpoints {
+    pub fn new(seed: u64) -> Self {
+        let random = fastrand::Rng::with_seed(!seed);
+        Self { random, sealed: None, chain: Vec::new(), pending: None }
+    }
+
+    /// A random choice that leaves those of the schedule alone.
+    pub fn toss(&mut self) -> bool {
+        self.random.bool()
+    }
+
+    /// Nearly every cut is an increment, and most have few images, so that chains grow long.
+    pub fn plan(&mut self, epoch: Epoch) -> Cut {
+        let random = &mut self.random;
+        let count = random.usize(..=SegmentSet::COUNT) >> random.u8(..6);
+        let images = SegmentSet::wrapping(random.usize(..SegmentSet::COUNT), count);
+        let since = self.sealed.filter(|_| random.u8(..16) > 0);
+        let cut = Cut { epoch, increment: since.map(|since| Increment { since, images }) };
+        self.pending = Some(Pending { cut, images: BTreeMap::new() });
+        cut
+    }
+
+    pub fn pending_epoch(&self) -> Option<Epoch> {
+        self.pending.as_ref().map(|pending| pending.cut.epoch)
+    }
+
+    /// Takes the images of workers that have just been cut. It must be called after every step.
+    pub fn watch(&mut self, engines: &[Engine]) {
+        let Some(Pending { cut, images }) = &mut self.pending else { return };
+        for (worker, engine) in placed(engines).filter(|(_, it)| it.is_complete(cut.epoch)) {
+            let states = engine.states(worker).expect("it is placed there");
+            images.entry(worker).or_insert_with(|| states.entries(|state| state.image()));
+        }
+    }
+
+    /// Saves the pending cut, which every engine has made, and checks the chain that it ends.
+    pub fn save(&mut self, engines: &[Engine], dataflow: &Dataflow) {
+        self.watch(engines);
+        let Some(Pending { cut, images }) = self.pending.take() else { return };
+        self.chain.iter_mut().for_each(|(.., needed)| *needed = needed.without(cut.images()));
+        let older = self.chain.len();
+        for (worker, engine) in placed(engines) {
+            let mut is_saved = false;
+            while !is_saved {
+                let saved = engine.save(worker, cut.epoch, CHUNK_BYTES);
+                let Saved::Chunk { bytes, last, segments, .. } = saved else {
+                    panic!("a key of worker {worker} has another `Hash` since it was restored");
+                };
+                self.chain.push((worker, bytes, segments));
+                is_saved = last;
+            }
+        }
+        self.random.shuffle(&mut self.chain[older..]);
+        self.chain.retain(|(.., needed)| !needed.is_empty());
+        self.sealed = Some(cut.epoch);
+        engines.iter().for_each(Engine::abandon_checkpoint);
+
+        let placement = vec![Rank(0); images.len()];
+        let setup = Setup { ranks: 1, placement, ..engines[0].setup().clone() };
+        let restored = Engine::new(dataflow, setup, Arc::new(Polled)).expect("it was built before");
+        self.restore(std::slice::from_ref(&restored));
+        for (worker, image) in images {
+            let states = restored.states(worker).expect("it has every worker");
+            for (name, entries) in states.entries(|state| state.entries()) {
+                assert!(
+                    entries == image[&name],
+                    "the increments up to epoch {} restore state `{name}` of worker {worker} to \
+                     other entries than a full save does: look for a change that is made through \
+                     a shared reference, one that its operations leave out or redo wrongly, or an \
+                     encoding that varies",
+                    cut.epoch,
+                );
+            }
+        }
+    }
+
+    pub fn restore(&self, engines: &[Engine]) {
+        let placed: Vec<_> = placed(engines).collect();
+        for (worker, chunk, segments) in &self.chain {
+            let restored = placed[worker.index()].1.restore(*worker, chunk, *segments);
+            restored.unwrap_or_else(|error| panic!("state must survive saving: {error}"));
+        }
+    }
+}
+
+/// Every worker, with its engine.
+fn placed(engines: &[Engine]) -> impl Iterator<Item = (WorkerId, &Engine)> {
+    let homes = engines[0].setup().placement.iter().map(|rank| &engines[rank.index()]);
+    (0..).map(WorkerId).zip(homes)
+}
