@@ -76,11 +76,14 @@ fn count_starts(scope: &Scope) {
 
 fn visit(tokens: &Stream<Token>, variant: Variant, factor: u64) -> Stream<Token> {
     let Variant { cells, saves_loop_state, filler_bytes, handled_bytes, .. } = variant;
-    let by_cell = Placement::By(|router, (cell, _)| router.worker_for(cell));
-    let saved = tokens.scope().keyed_with::<Slot, Totals>("totals", by_cell, Packing::plain());
+    let (scope, by_cell) = (tokens.scope(), || Placement::By(|it, (cell, _)| it.worker_for(cell)));
+    let saved = scope.keyed_with::<Slot, Totals>("totals", by_cell(), Packing::plain());
+    let saved = saved.with_operations(Totals::OPERATIONS);
+    // The slots that have had an odd number of visits. The digest shows a removal that is lost.
+    let odd = scope.keyed_with::<Slot, ()>("odd", by_cell(), Packing::plain());
     let fillers = (filler_bytes > 0).then(|| {
         let by_cell = Placement::By(|router, cell| router.worker_for(cell));
-        tokens.scope().keyed_with::<u32, Filler>("fillers", by_cell, Packing::plain())
+        scope.keyed_with::<u32, Filler>("fillers", by_cell, Packing::plain())
     });
     let mut unsaved = BTreeMap::<Slot, Totals>::new();
     let answers = saved.clone();
@@ -89,7 +92,7 @@ fn visit(tokens: &Stream<Token>, variant: Variant, factor: u64) -> Stream<Token>
     });
 
     let mut waiting = Notificator::<BTreeMap<u32, Vec<Token>>>::default();
-    tokens.unary("visit", Watch::Exact, move |input, output, _| {
+    tokens.unary("visit", Watch::Exact, move |input, output, step| {
         for (capability, tokens) in input.by_ref() {
             for token in tokens.iter().filter(|token| token.padding > 0) {
                 handled_bytes.fetch_add(token.padding.into(), Ordering::Relaxed);
@@ -107,8 +110,13 @@ fn visit(tokens: &Stream<Token>, variant: Variant, factor: u64) -> Stream<Token>
                         Filler { seed: mix(cell.into()), words: (filler_bytes / 8) as u32 };
                     fillers.lock().get_or_insert_with(cell, || filler);
                 }
-                let (slot, mut saved) = ((cell, iteration), saved.lock());
-                let mut total = saved.get_or_insert_with(slot, Totals::default).add(epoch, &tokens);
+                let (slot, mut saved, mut odd) = ((cell, iteration), saved.lock(), odd.lock());
+                let totals = saved.get_or_insert_with(slot, Totals::default);
+                let was_odd = odd.remove(&slot).or_else(|| odd.insert(slot, ())).is_some();
+                if was_odd == totals.visits().is_multiple_of(2) {
+                    step.add_to_digest(&capability, 1);
+                }
+                let mut total = totals.add(epoch, &tokens);
                 if !saves_loop_state {
                     total = unsaved.entry(slot).or_default().add(epoch, &tokens);
                 }

@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_dataflow::Epoch;
+use tidewater_dataflow::{Epoch, OperationLog, Operations};
 
 use crate::cluster::random::mix;
 
@@ -51,19 +51,53 @@ impl Token {
 
 /// A slot's total after each epoch that changed it.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct Totals(Vec<(Epoch, u64)>);
+pub struct Totals {
+    history: Vec<(Epoch, u64)>,
+    log: OperationLog,
+}
 
 impl Totals {
+    /// Each is an epoch and what it added, so that one that is lost or repeated spoils all later totals.
+    pub const OPERATIONS: Operations<Totals> = Operations {
+        log: |totals| &mut totals.log,
+        begin: |_| {},
+        finish: |_| {},
+        redo: |totals, mut log| {
+            while !log.is_empty() {
+                let (epoch, sum) = BorshDeserialize::deserialize(&mut log)?;
+                totals.add_sum(epoch, sum);
+            }
+            Ok(())
+        },
+        fingerprint: |totals| mix(totals.visits() as u64) ^ totals.latest(),
+    };
+
     /// Adds the tokens of the next epoch to have any, and returns the new total.
     pub fn add(&mut self, epoch: Epoch, tokens: &[Token]) -> u64 {
-        let before = self.0.last().map_or(0, |&(_, total)| total);
-        let total = tokens.iter().fold(before, |total, token| total.wrapping_add(token.value));
-        self.0.push((epoch, total));
-        total
+        self.add_sum(epoch, tokens.iter().map(|token| token.value).fold(0, u64::wrapping_add));
+        self.latest()
+    }
+
+    fn add_sum(&mut self, epoch: Epoch, sum: u64) {
+        self.history.push((epoch, self.latest().wrapping_add(sum)));
+        self.log.record(|log| (epoch, sum).serialize(log).expect("memory takes any bytes"));
+        // So a chain also has whole values between their logs.
+        if sum.is_multiple_of(13) {
+            self.log.give_up();
+        }
+    }
+
+    /// How many epochs have changed it.
+    pub fn visits(&self) -> usize {
+        self.history.len()
+    }
+
+    fn latest(&self) -> u64 {
+        self.as_of(Epoch(u64::MAX))
     }
 
     pub fn as_of(&self, epoch: Epoch) -> u64 {
-        self.0.iter().rfind(|(changed, _)| *changed <= epoch).map_or(0, |&(_, total)| total)
+        self.history.iter().rfind(|(changed, _)| *changed <= epoch).map_or(0, |&(_, total)| total)
     }
 }
 
