@@ -66,6 +66,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [client-sends-token-in-the-clear](client-sends-token-in-the-clear.md) | A token without `--ca` was sent in the clear |
 | [cluster-of-one-keeps-a-lost-checkpoint](cluster-of-one-keeps-a-lost-checkpoint.md) | A cluster of one never read the input of the checkpoint that it kept |
 | [configuration-is-never-synced](configuration-is-never-synced.md) | The configuration, keys and `salvage.json` are never synced |
+| [copies-for-a-resize-are-counted-twice](copies-for-a-resize-are-counted-twice.md) | A resize on tight disks never ends, though all its copies would fit |
 | [copies-for-a-resize-fill-the-disks](copies-for-a-resize-fill-the-disks.md) | The copies for a change of nodes fill the disks, and then nothing can free them |
 | [csv-text-swallows-rows-and-loses-spaces](csv-text-swallows-rows-and-loses-spaces.md) | Text in CSV swallowed later rows, and lost its spaces |
 | [cut-off-feed-passes-for-complete](cut-off-feed-passes-for-complete.md) | A feed that was cut off passed for complete |
