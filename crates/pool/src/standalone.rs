@@ -32,6 +32,8 @@ use crate::{Bell, Pool};
 /// ```
 pub struct Standalone {
     engine: Arc<Engine>,
+    dataflow: Dataflow,
+    threads: usize,
     completions: Mutex<(Receiver<()>, BTreeMap<Epoch, Completion>)>,
     _pool: Pool,
 }
@@ -50,9 +52,6 @@ impl Standalone {
         workers: u32,
         threads: usize,
     ) -> Result<Self, BuildError> {
-        let (pool, dataflow): (_, Dataflow) = (Pool::new(threads), Arc::new(dataflow));
-        let ((flush, flushes), (completed, completions)) = (sync_channel(1), sync_channel(1));
-        let signals = Arc::new(Signals { bell: pool.bell(), flush, completed });
         let setup = Setup {
             generation: Generation(0),
             ranks: 1,
@@ -61,12 +60,33 @@ impl Standalone {
             secret: std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0),
             first_epoch: Epoch(0),
         };
+        Self::launch(Arc::new(dataflow), setup, threads, |_| {})
+    }
+
+    /// Starts another like this one from the cut after `epoch`, whose chunks `restore` gives the engine.
+    pub fn successor(&self, epoch: Epoch, restore: impl FnOnce(&Engine)) -> Self {
+        let setup = Setup { first_epoch: epoch.next(), ..self.engine.setup().clone() };
+        Self::launch(self.dataflow.clone(), setup, self.threads, restore)
+            .expect("it was built before")
+    }
+
+    fn launch(
+        dataflow: Dataflow,
+        setup: Setup,
+        threads: usize,
+        restore: impl FnOnce(&Engine),
+    ) -> Result<Self, BuildError> {
+        let pool = Pool::new(threads);
+        let ((flush, flushes), (completed, completions)) = (sync_channel(1), sync_channel(1));
+        let signals = Arc::new(Signals { bell: pool.bell(), flush, completed });
         let engine = Arc::new(Engine::new(&dataflow, setup, signals)?);
+        restore(&engine);
         pool.run(Some(engine.clone()));
         engine.start();
         let flushed = Arc::downgrade(&engine);
         thread::spawn(move || keep_flushing(&flushed, &flushes));
-        Ok(Self { engine, completions: Mutex::new((completions, BTreeMap::new())), _pool: pool })
+        let completions = Mutex::new((completions, BTreeMap::new()));
+        Ok(Self { engine, dataflow, threads, completions, _pool: pool })
     }
 
     /// The engine, for closing epochs, asking and saving.

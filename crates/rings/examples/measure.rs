@@ -5,6 +5,8 @@
 //! Each epoch's batches are spread over `EPOCH_MS`, the last arriving with the close. With 0 they
 //! all arrive with the close. Every digest is checked at the end.
 
+mod cpu;
+
 use std::error::Error;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
@@ -13,6 +15,8 @@ use tidewater::Epoch;
 use tidewater_pool::Standalone;
 use tidewater_rings::{Change, LINKS, dataflow};
 use tidewater_workload::{Part, Recipe, Workload, oracle};
+
+use self::cpu::cpu;
 
 const MOMENTS: u32 = 20;
 /// The first of them whose changes are late.
@@ -96,14 +100,6 @@ fn summarise(what: &str, mut samples: Vec<Duration>) {
     samples.sort();
     let at = |percent: usize| samples[(samples.len() * percent).div_ceil(100) - 1];
     println!("{what}: p50 {:.1?}, p99 {:.1?}, worst {:.1?}", at(50), at(99), at(100));
-}
-
-/// The CPU time of this process's living threads. Linux only.
-fn cpu() -> Duration {
-    let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-    let stats =
-        threads.filter_map(|thread| fs::read_to_string(thread.path().join("schedstat")).ok());
-    Duration::from_nanos(stats.filter_map(|stat| stat.split(' ').next()?.parse::<u64>().ok()).sum())
 }
 
 fn memory() -> String {

@@ -22,6 +22,7 @@ pub struct Blocks<'a> {
 impl SavedBlocks {
     pub fn new(scope: &Scope, settings: Settings) -> Self {
         let blocks = scope.keyed_with("blocks", Placement::Local, Packing::one_by_one());
+        let blocks = blocks.with_operations(Block::OPERATIONS);
         Self { home: scope.worker(), workers: scope.workers(), settings, blocks }
     }
 

@@ -30,6 +30,7 @@ impl Row for Change {
 }
 
 /// SplitMix64's step, from which the digest is made.
+#[inline]
 pub fn mix(x: u64) -> u64 {
     let x = x.wrapping_add(0x9E37_79B9_7F4A_7C15);
     let x = (x ^ x >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);

@@ -35,7 +35,7 @@ pub fn read(seed: u64, bytes: &mut &[u8]) -> io::Result<(Graph, Segments)> {
             continue;
         };
         graph.read((slot, label), |far| far, bytes)?;
-        segments[label].root = slot;
+        segments.set_root(label, slot);
         segments.grow(label, graph.measure(&[slot]));
     }
     Ok((graph, segments))

@@ -7,6 +7,9 @@
 //!
 //! No vertex has many ends. An account with too many is split into parts by ranges of far accounts,
 //! and a *chain link* joins each part to the next, so that to all other code a hub is just a path.
+//!
+//! This is the layout in memory. The invariant is that each method which changes a vertex logs that as
+//! an [`Operation`], and keeps the [`Fingerprint`] up to date.
 
 use std::hint::black_box;
 use std::io;
@@ -15,16 +18,19 @@ use borsh::BorshDeserialize;
 use tidewater::varint;
 
 use super::arena::{Arena, Span};
+use super::fingerprint::{Fact, Fingerprint, hash};
 use super::index::Index;
-use super::sums::{LargeSums, Sum, is_large};
-use super::warm::warm;
+use super::operation::{Operation, Recorder, Short};
+use super::sums::{LargeSums, Sum, clamp, is_large};
+use super::vacancies::Vacancies;
+use super::warm::{prefetch, warm};
 use crate::ids::{Address, Label, Range, Slot, key};
 use crate::link::Link;
 
 /// No account links to itself, so an end that names its own account is of a chain link. Its sum is
 /// one of these, and says which way it leads.
-const TO_PREVIOUS: Sum = 1;
-const TO_NEXT: Sum = 2;
+pub const TO_PREVIOUS: Sum = 1;
+pub const TO_NEXT: Sum = 2;
 
 #[derive(Clone, Copy, PartialEq, Default)]
 enum Kind {
@@ -48,26 +54,13 @@ struct Vertex {
 }
 
 #[derive(Clone, Copy, Default)]
-struct InnerEnd(u32);
+pub struct InnerEnd(u32);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 #[repr(C, packed)]
-struct OuterEnd {
-    far: u64,
-    sum: Sum,
-}
-
-/// What a change did to the live outer ends of its vertex's segment.
-pub enum Effect {
-    Nothing,
-    /// There is one more. It may only be waiting for its twin, if the far account is in the segment.
-    Opened {
-        is_awaiting_twin: bool,
-    },
-    /// There is one fewer: the link has gone, or has become inner.
-    Closed,
-    /// An inner link has gone. Its other end, at this vertex, is outer until it hears of that too.
-    Severed(Slot),
+pub struct OuterEnd {
+    pub far: u64,
+    pub sum: Sum,
 }
 
 /// The weight of some vertices and the number of their live outer ends, or a change in those.
@@ -80,11 +73,13 @@ pub struct Size {
 #[derive(Clone)]
 pub struct Graph {
     vertices: Vec<Vertex>,
-    free: Vec<Slot>,
+    free: Vacancies,
     index: Index,
     inner: Arena<InnerEnd>,
     outer: Arena<OuterEnd>,
     large_sums: LargeSums,
+    fingerprint: Fingerprint,
+    pub recorder: Recorder,
 }
 
 impl Size {
@@ -102,28 +97,55 @@ impl Size {
 
 impl InnerEnd {
     #[inline]
-    fn new(far: Slot, sum: Sum) -> Self {
+    pub fn new(far: Slot, sum: Sum) -> Self {
         Self(far << 8 | u32::from(sum as u8))
     }
 
     #[inline]
-    fn far(self) -> Slot {
+    pub fn far(self) -> Slot {
         self.0 >> 8
     }
 
     #[inline]
-    fn sum(self) -> Sum {
+    pub fn sum(self) -> Sum {
         self.0 as Sum
+    }
+
+    #[inline]
+    fn fact(self, slot: Slot) -> Fact {
+        Fact::Inner { slot, far: self.far(), sum: self.sum() }
+    }
+}
+
+impl OuterEnd {
+    #[inline]
+    fn fact(self, slot: Slot) -> Fact {
+        Fact::Outer { slot, far: self.far, sum: self.sum }
+    }
+}
+
+impl Vertex {
+    #[inline]
+    fn fact(&self, slot: Slot) -> Fact {
+        Fact::Vertex { slot, account: self.account, label: self.label }
     }
 }
 
 impl Graph {
+    /// The most inner ends that a vertex has room for, and the most outer.
+    pub const MOST_ENDS: usize = u8::MAX as usize;
+
     /// A graph with no vertices, and so many slots [reserved](Self::reserve).
     pub fn new(seed: u64, slots: Slot) -> Self {
-        let (free, inner, outer, large_sums) = Default::default();
+        let (free, inner, outer, large_sums, fingerprint, recorder) = Default::default();
         let index = Index::new(seed, slots as usize);
         let vertices = vec![Vertex::default(); slots as usize];
-        Self { vertices, free, index, inner, outer, large_sums }
+        Self { vertices, free, index, inner, outer, large_sums, fingerprint, recorder }
+    }
+
+    pub fn fingerprint(&self) -> u64 {
+        let [slots, len] = [self.vertices.len(), self.len()].map(|count| count as u64);
+        hash([self.fingerprint.0, self.large_sums.fingerprint(), slots, len])
     }
 
     /// How many vertices there are.
@@ -138,7 +160,7 @@ impl Graph {
 
     #[inline]
     pub fn is_used(&self, slot: Slot) -> bool {
-        self.at(slot).kind != Kind::Free
+        self.vertices.get(slot as usize).is_some_and(|vertex| vertex.kind != Kind::Free)
     }
 
     /// The account that this slot stands for, if it is used and is not a later part.
@@ -165,7 +187,10 @@ impl Graph {
 
     #[inline]
     pub fn set_label(&mut self, slot: Slot, label: Label) {
+        self.recorder.record(slot, Operation::SetLabel(Short(label)));
+        self.fingerprint.remove(self.at(slot).fact(slot));
         self.vertices[slot as usize].label = label;
+        self.fingerprint.add(self.at(slot).fact(slot));
     }
 
     #[inline]
@@ -184,15 +209,35 @@ impl Graph {
         self.at(slot).inner.len()
     }
 
+    #[inline]
+    pub fn inner(&self, slot: Slot) -> &[InnerEnd] {
+        self.inner.get(self.at(slot).inner)
+    }
+
+    #[inline]
+    pub fn outer(&self, slot: Slot) -> &[OuterEnd] {
+        self.outer.get(self.at(slot).outer)
+    }
+
+    #[inline]
+    pub fn inner_position(&self, slot: Slot, far: Slot) -> Option<usize> {
+        self.inner(slot).iter().position(|end| end.far() == far)
+    }
+
+    #[inline]
+    pub fn outer_position(&self, slot: Slot, far: u64) -> Option<usize> {
+        self.outer(slot).iter().position(|end| { end.far } == far)
+    }
+
     /// The far end of a vertex's inner link with that number.
     #[inline]
     pub fn neighbour(&self, slot: Slot, number: usize) -> Slot {
-        self.inner.get(self.at(slot).inner)[number].far()
+        self.inner(slot)[number].far()
     }
 
     pub fn measure(&self, slots: &[Slot]) -> Size {
         let weight: u32 = slots.iter().map(|&slot| 1 + self.degree(slot)).sum();
-        let outer_ends = slots.iter().flat_map(|&slot| self.outer.get(self.at(slot).outer));
+        let outer_ends = slots.iter().flat_map(|&slot| self.outer(slot));
         Size {
             weight: weight as i32,
             links_out: outer_ends.filter(|end| end.sum > 0).count() as i32,
@@ -202,7 +247,7 @@ impl Graph {
     /// A vertex's live outer ends: each link, and the vertex at its far end.
     #[inline]
     pub fn links_out(&self, slot: Slot) -> impl Iterator<Item = (Link, Address)> {
-        let live = self.outer.get(self.at(slot).outer).iter().filter(|end| end.sum > 0);
+        let live = self.outer(slot).iter().filter(|end| end.sum > 0);
         live.map(move |end| self.resolve(slot, *end))
     }
 
@@ -240,6 +285,14 @@ impl Graph {
         })
     }
 
+    /// Starts fetching a slot, which need not exist.
+    #[inline]
+    pub fn prefetch_vertex(&self, slot: Slot) {
+        let vertex = self.vertices.as_ptr().wrapping_add(slot as usize);
+        prefetch(vertex);
+        prefetch(vertex.wrapping_byte_add(size_of::<Vertex>() - 1));
+    }
+
     /// Reads all the vertices and their ends into the cache.
     pub fn warm(&self) {
         warm(&self.vertices, |vertex| vertex.mark);
@@ -250,14 +303,16 @@ impl Graph {
 
     /// A slot for a vertex that is about to be [added](Self::add) or [read](Self::read).
     pub fn reserve(&mut self) -> Slot {
-        self.free.pop().unwrap_or_else(|| {
-            assert!(self.vertices.len() < 1 << 24, "a block has room for 2^24 vertices");
-            if self.vertices.len() == self.vertices.capacity() {
-                self.vertices.reserve_exact(self.vertices.len() / 6 + 16);
-            }
-            self.vertices.push(Vertex::default());
-            self.slots() - 1
-        })
+        self.free.pop_first().unwrap_or_else(|| self.new_slot())
+    }
+
+    /// Reserves that very slot, and returns true, if it is free or is the next after them all.
+    pub fn reserve_at(&mut self, slot: Slot) -> bool {
+        if slot == self.slots() {
+            self.new_slot();
+        }
+        self.free.remove(slot);
+        slot < self.slots() && !self.is_used(slot)
     }
 
     /// Makes room for so many more vertices at once, which is cheaper than growing by steps.
@@ -268,91 +323,105 @@ impl Graph {
 
     /// Gives back a reserved slot.
     pub fn release(&mut self, slot: Slot) {
-        self.free.push(slot);
+        self.free.insert(slot);
     }
 
     /// Puts a vertex with no ends in a reserved slot.
     pub fn add(&mut self, slot: Slot, account: u64, range: Range, label: Label) {
+        let operation =
+            Operation::AddVertex { account, range: range.unless_all(), label: Short(label) };
+        self.recorder.record(slot, operation);
         self.vertices[slot as usize] = Vertex { account, label, ..Vertex::default() };
-        self.enter(slot, range);
+        self.fingerprint.add(self.at(slot).fact(slot));
+        self.enter_index(slot, range);
     }
 
     /// Frees a slot. No inner end may lead to it afterwards.
     pub fn remove(&mut self, slot: Slot) {
-        self.index.remove(slot, self.account(slot), self.range(slot));
-        let Vertex { inner, outer, .. } = std::mem::take(&mut self.vertices[slot as usize]);
-        self.inner.free(inner);
-        self.outer.free(outer);
+        self.recorder.record(slot, Operation::RemoveVertex);
+        let range = self.leave_index(slot);
+        let vertex = std::mem::take(&mut self.vertices[slot as usize]);
+        self.fingerprint.remove(vertex.fact(slot));
+        let mut has_large_sums = false;
+        for end in self.inner.get(vertex.inner) {
+            self.fingerprint.remove(end.fact(slot));
+            has_large_sums |= is_large(end.sum());
+        }
+        for end in self.outer.get(vertex.outer) {
+            self.fingerprint.remove(end.fact(slot));
+            has_large_sums |= is_large(end.sum);
+        }
+        if has_large_sums {
+            self.large_sums.forget(vertex.account, range);
+        }
+        self.inner.free(vertex.inner);
+        self.outer.free(vertex.outer);
         self.release(slot);
     }
 
-    /// Frees the slots of a whole segment.
-    pub fn remove_segment(&mut self, slots: &[Slot]) {
-        for &slot in slots {
-            self.large_sums.forget(self.account(slot), self.range(slot));
-            self.remove(slot);
-        }
+    pub fn set_range(&mut self, slot: Slot, range: Range) {
+        self.recorder.record(slot, Operation::SetRange(range));
+        self.leave_index(slot);
+        self.enter_index(slot, range);
     }
 
-    /// Adds `delta`, which is 1 or -1, to the sum at a vertex's end of its link to `far`.
-    pub fn change(&mut self, slot: Slot, far: u64, delta: i8) -> Effect {
-        let Vertex { account, outer, inner, .. } = *self.at(slot);
-        if let Some(position) = self.outer.get(outer).iter().position(|end| { end.far } == far) {
-            let end = &mut self.outer.get_mut(outer)[position];
-            let was_live = end.sum > 0;
-            end.sum = self.large_sums.add((account, far), end.sum, delta);
-            if end.sum != 0 {
-                return Effect::Nothing;
-            }
-            self.take_outer(slot, position);
-            return if was_live { Effect::Closed } else { Effect::Nothing };
-        }
-
-        let twin = self.find(Address::of_end(far, account));
-        let twin = twin.filter(|&twin| self.label(twin) == self.label(slot));
-        let leads_to_twin = |end: &InnerEnd| Some(end.far()) == twin;
-        let position = twin.and_then(|_| self.inner.get(inner).iter().position(leads_to_twin));
-        let Some((twin, position)) = twin.zip(position) else {
-            self.push_outer(slot, OuterEnd { far, sum: delta });
-            return match twin {
-                _ if delta < 0 => Effect::Nothing,
-                Some(twin) if self.pair(slot, outer.len(), twin) => Effect::Closed,
-                _ => Effect::Opened { is_awaiting_twin: twin.is_some() },
-            };
-        };
-        let end = &mut self.inner.get_mut(inner)[position];
-        *end = InnerEnd::new(twin, self.large_sums.add((account, far), end.sum(), delta));
-        if end.sum() > 0 {
-            return Effect::Nothing;
-        }
-        self.take_inner(slot, position);
-        self.make_outer(twin, slot);
-        Effect::Severed(twin)
+    pub fn push_inner(&mut self, slot: Slot, end: InnerEnd) {
+        self.note_inner(slot, end);
+        self.inner.tidy(self.vertices.iter_mut().map(|vertex| &mut vertex.inner));
+        self.inner.push(&mut self.vertices[slot as usize].inner, end);
     }
 
-    /// Makes inner every live link from a vertex to its own segment. Returns how many there were.
-    pub fn pair_ends(&mut self, slot: Slot) -> u32 {
-        let mut paired = 0;
-        for position in (0..self.at(slot).outer.len()).rev() {
-            let end = self.outer.get(self.at(slot).outer)[position];
-            let twin = (end.sum > 0).then(|| self.find(self.resolve(slot, end).1)).flatten();
-            if let Some(twin) = twin.filter(|&twin| self.label(twin) == self.label(slot)) {
-                paired += u32::from(self.pair(slot, position, twin));
-            }
-        }
-        paired
+    pub fn push_outer(&mut self, slot: Slot, end: OuterEnd) {
+        self.note_outer(slot, end);
+        self.outer.tidy(self.vertices.iter_mut().map(|vertex| &mut vertex.outer));
+        self.outer.push(&mut self.vertices[slot as usize].outer, end);
     }
 
-    /// Makes outer a vertex's own ends of its links to other segments. Returns how many there were.
-    pub fn unpair_ends(&mut self, slot: Slot) -> u32 {
-        let before = self.inner_degree(slot);
-        for number in (0..before).rev() {
-            let far = self.neighbour(slot, number);
-            if self.label(far) != self.label(slot) {
-                self.make_outer(slot, far);
-            }
+    /// Takes an end out. No end before it changes its position.
+    pub fn take_inner(&mut self, slot: Slot, position: usize) -> InnerEnd {
+        let end = self.inner.swap_remove(&mut self.vertices[slot as usize].inner, position);
+        self.recorder.record(slot, Operation::RemoveInner { far: Short(end.far()) });
+        self.fingerprint.remove(end.fact(slot));
+        end
+    }
+
+    /// Like [`Self::take_inner`].
+    pub fn take_outer(&mut self, slot: Slot, position: usize) -> OuterEnd {
+        let end = self.outer.swap_remove(&mut self.vertices[slot as usize].outer, position);
+        self.recorder.record(slot, Operation::RemoveOuter { far: end.far, sum: end.sum });
+        self.fingerprint.remove(end.fact(slot));
+        end
+    }
+
+    pub fn set_inner_sum(&mut self, slot: Slot, position: usize, sum: Sum) {
+        let end = &mut self.inner.get_mut(self.vertices[slot as usize].inner)[position];
+        self.recorder.record(slot, Operation::SetInnerSum { far: Short(end.far()), sum });
+        self.fingerprint.remove(end.fact(slot));
+        *end = InnerEnd::new(end.far(), sum);
+        self.fingerprint.add(end.fact(slot));
+    }
+
+    pub fn set_outer_sum(&mut self, slot: Slot, position: usize, sum: Sum) {
+        let end = &mut self.outer.get_mut(self.vertices[slot as usize].outer)[position];
+        self.recorder.record(slot, Operation::SetOuterSum { far: end.far, sum });
+        self.fingerprint.remove(end.fact(slot));
+        end.sum = sum;
+        self.fingerprint.add(end.fact(slot));
+    }
+
+    /// The [`Sum`] that a vertex's end of its link to `far` must be given, now that `delta` is added.
+    #[inline]
+    pub fn add_to_sum(&mut self, (slot, far): (Slot, u64), sum: Sum, delta: i8) -> Sum {
+        let exact = self.large_sums.get((self.account(slot), far), sum) + i64::from(delta);
+        if is_large(sum) || is_large(clamp(exact)) {
+            self.set_large_sum(slot, far, exact);
         }
-        (before - self.inner_degree(slot)) as u32
+        clamp(exact)
+    }
+
+    pub fn set_large_sum(&mut self, slot: Slot, far: u64, exact: i64) {
+        self.recorder.record(slot, Operation::SetLargeSum { far, exact });
+        self.large_sums.set((self.account(slot), far), exact);
     }
 
     /// The key below which a vertex has half of its links.
@@ -360,19 +429,6 @@ impl Graph {
         let mut keys: Vec<u64> = self.sums(slot).map(|(far, _)| key(far)).collect();
         let middle = keys.len() / 2;
         *keys.select_nth_unstable(middle).1
-    }
-
-    /// Gives a vertex's range from `boundary` on to a new part, and chains the two together.
-    pub fn split(&mut self, slot: Slot, boundary: u64) {
-        let (Vertex { account, label, .. }, range) = (*self.at(slot), self.range(slot));
-        let upper = self.reserve();
-        self.set_range(slot, Range { high: boundary - 1, ..range });
-        self.add(upper, account, Range { low: boundary, ..range }, label);
-        let is_upper =
-            |far, sum| if far == account { sum == TO_NEXT } else { key(far) >= boundary };
-        self.move_ends(slot, upper, is_upper);
-        self.push_inner(slot, InnerEnd::new(upper, TO_NEXT));
-        self.push_inner(upper, InnerEnd::new(slot, TO_PREVIOUS));
     }
 
     /// Every vertex that is a part of an account, in order.
@@ -390,19 +446,16 @@ impl Graph {
 
     /// The next part of the same account, if an inner link leads to it.
     pub fn next_part(&self, slot: Slot) -> Option<Slot> {
-        let ends = self.inner.get(self.at(slot).inner).iter().filter(|end| end.sum() == TO_NEXT);
+        let ends = self.inner(slot).iter().filter(|end| end.sum() == TO_NEXT);
         ends.map(|end| end.far()).find(|&far| self.account(far) == self.account(slot))
     }
 
-    /// Undoes a [split](Self::split).
-    pub fn rejoin(&mut self, slot: Slot, next: Slot) {
-        let range = Range { high: self.range(next).high, ..self.range(slot) };
-        for (near, far) in [(slot, next), (next, slot)] {
-            self.take_inner(near, self.position_of(near, far));
-        }
-        self.move_ends(next, slot, |_, _| true);
-        self.remove(next);
-        self.set_range(slot, range);
+    /// Appends all the vertices of one segment, which call each other by their positions in `slots`.
+    pub fn write_segment(&mut self, slots: &[Slot], bytes: &mut Vec<u8>) {
+        let label = self.label(slots[0]);
+        (0..).zip(slots).for_each(|(number, &slot)| self.vertices[slot as usize].label = number);
+        slots.iter().for_each(|&slot| self.write(slot, |far| self.label(far), bytes));
+        slots.iter().for_each(|&slot| self.vertices[slot as usize].label = label);
     }
 
     /// Appends a vertex without its label. `number` says what to call the vertices that it leads to.
@@ -453,17 +506,20 @@ impl Graph {
             let sum = if number % 2 == 1 { Sum::deserialize(bytes)? } else { 1 };
             if is_large(sum) {
                 let (exact, far) = <(i64, u64)>::deserialize(bytes)?;
-                self.large_sums.put((account, far), exact);
+                self.set_large_sum(slot, far, exact);
             }
             let end = InnerEnd::new(slot_of(number / 2), sum);
             self.inner.get_mut(self.vertices[slot as usize].inner)[position] = end;
+            self.note_inner(slot, end);
         }
         self.vertices[slot as usize].outer = self.new_outer_list(outer_len.into());
-        for end in self.outer.get_mut(self.vertices[slot as usize].outer) {
+        for position in 0..outer_len.into() {
             let sum = Sum::deserialize(bytes)?;
-            let exact = if is_large(sum) { i64::deserialize(bytes)? } else { sum.into() };
-            let far = u64::deserialize(bytes)?;
-            *end = OuterEnd { far, sum: self.large_sums.put((account, far), exact) };
+            let exact = is_large(sum).then(|| i64::deserialize(bytes)).transpose()?;
+            let end = OuterEnd { far: u64::deserialize(bytes)?, sum };
+            exact.into_iter().for_each(|exact| self.set_large_sum(slot, end.far, exact));
+            self.outer.get_mut(self.vertices[slot as usize].outer)[position] = end;
+            self.note_outer(slot, end);
         }
         Ok(())
     }
@@ -473,8 +529,9 @@ impl Graph {
         &self.vertices[slot as usize]
     }
 
+    /// The link of a vertex's outer end, and the vertex that it leads to.
     #[inline]
-    fn resolve(&self, slot: Slot, OuterEnd { far, sum }: OuterEnd) -> (Link, Address) {
+    pub fn resolve(&self, slot: Slot, OuterEnd { far, sum }: OuterEnd) -> (Link, Address) {
         let account = self.account(slot);
         if far != account {
             let link = Link::Accounts(account.min(far), account.max(far));
@@ -485,84 +542,46 @@ impl Graph {
         (link, link.ends()[usize::from(is_next)])
     }
 
-    fn enter(&mut self, slot: Slot, range: Range) {
+    fn new_slot(&mut self) -> Slot {
+        assert!(self.vertices.len() < 1 << 24, "a block has room for 2^24 vertices");
+        if self.vertices.len() == self.vertices.capacity() {
+            self.vertices.reserve_exact(self.vertices.len() / 6 + 16);
+        }
+        self.vertices.push(Vertex::default());
+        self.slots() - 1
+    }
+
+    fn enter_index(&mut self, slot: Slot, range: Range) {
         self.vertices[slot as usize].kind = match range {
             Range::ALL => Kind::Whole,
             Range { low: 0, .. } => Kind::FirstPart,
             _ => Kind::LaterPart,
         };
+        if range != Range::ALL {
+            self.fingerprint.add(Fact::Part { slot, range });
+        }
         self.index.insert(slot, range, |slot| self.vertices[slot as usize].account);
     }
 
-    fn set_range(&mut self, slot: Slot, range: Range) {
-        self.index.remove(slot, self.account(slot), self.range(slot));
-        self.enter(slot, range);
-    }
-
-    /// Makes a live outer end inner, with its other end at `twin`, if that is live too.
-    fn pair(&mut self, slot: Slot, position: usize, twin: Slot) -> bool {
-        let (account, own) = (self.account(slot), self.outer.get(self.at(slot).outer)[position]);
-        let leads_back = |end: &OuterEnd| {
-            let is_same_way = { own.far } == account && end.sum == own.sum;
-            ({ end.far } == account) && end.sum > 0 && !is_same_way
-        };
-        let Some(other) = self.outer.get(self.at(twin).outer).iter().position(leads_back) else {
-            return false;
-        };
-        for (near, position, far) in [(slot, position, twin), (twin, other, slot)] {
-            let sum = self.take_outer(near, position).sum;
-            self.push_inner(near, InnerEnd::new(far, sum));
+    fn leave_index(&mut self, slot: Slot) -> Range {
+        let range = self.range(slot);
+        if range != Range::ALL {
+            self.fingerprint.remove(Fact::Part { slot, range });
         }
-        true
+        self.index.remove(slot, self.account(slot), range);
+        range
     }
 
-    fn make_outer(&mut self, slot: Slot, far: Slot) {
-        let sum = self.take_inner(slot, self.position_of(slot, far)).sum();
-        self.push_outer(slot, OuterEnd { far: self.account(far), sum });
+    #[inline]
+    fn note_inner(&mut self, slot: Slot, end: InnerEnd) {
+        self.recorder.record(slot, Operation::AddInner { far: Short(end.far()), sum: end.sum() });
+        self.fingerprint.add(end.fact(slot));
     }
 
-    /// Hands those ends that are `chosen`, by far account and sum, to another part of the account.
-    fn move_ends(&mut self, from: Slot, to: Slot, chosen: impl Fn(u64, Sum) -> bool) {
-        for position in (0..self.at(from).outer.len()).rev() {
-            let end = self.outer.get(self.at(from).outer)[position];
-            if chosen(end.far, end.sum) {
-                self.take_outer(from, position);
-                self.push_outer(to, end);
-            }
-        }
-        for position in (0..self.inner_degree(from)).rev() {
-            let end = self.inner.get(self.at(from).inner)[position];
-            if chosen(self.account(end.far()), end.sum()) {
-                self.take_inner(from, position);
-                self.push_inner(to, end);
-                let (back, list) = (self.position_of(end.far(), from), self.at(end.far()).inner);
-                let back = &mut self.inner.get_mut(list)[back];
-                *back = InnerEnd::new(to, back.sum());
-            }
-        }
-    }
-
-    fn position_of(&self, slot: Slot, far: Slot) -> usize {
-        let position = self.inner.get(self.at(slot).inner).iter().position(|end| end.far() == far);
-        position.expect("an inner link has both its ends")
-    }
-
-    fn take_inner(&mut self, slot: Slot, position: usize) -> InnerEnd {
-        self.inner.swap_remove(&mut self.vertices[slot as usize].inner, position)
-    }
-
-    fn take_outer(&mut self, slot: Slot, position: usize) -> OuterEnd {
-        self.outer.swap_remove(&mut self.vertices[slot as usize].outer, position)
-    }
-
-    fn push_inner(&mut self, slot: Slot, end: InnerEnd) {
-        self.inner.tidy(self.vertices.iter_mut().map(|vertex| &mut vertex.inner));
-        self.inner.push(&mut self.vertices[slot as usize].inner, end);
-    }
-
-    fn push_outer(&mut self, slot: Slot, end: OuterEnd) {
-        self.outer.tidy(self.vertices.iter_mut().map(|vertex| &mut vertex.outer));
-        self.outer.push(&mut self.vertices[slot as usize].outer, end);
+    #[inline]
+    fn note_outer(&mut self, slot: Slot, end: OuterEnd) {
+        self.recorder.record(slot, Operation::AddOuter { far: end.far, sum: end.sum });
+        self.fingerprint.add(end.fact(slot));
     }
 
     fn new_inner_list(&mut self, len: usize) -> Span {

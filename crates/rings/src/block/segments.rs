@@ -1,8 +1,15 @@
 //! The table of a block's segments, and the list of those that this epoch has yet to give a ring.
 
-use super::graph::Size;
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::fingerprint::{Fact, Fingerprint, hash};
+use super::graph::{Graph, Size};
+use super::operation::{Short, append, misfit};
 use super::origin::{Membership, Origin};
-use super::warm::warm;
+use super::vacancies::Vacancies;
+use super::warm::{prefetch, warm};
 use crate::ids::{Label, Slot};
 use crate::map::Map;
 
@@ -18,6 +25,17 @@ pub struct Segment {
     pub is_unverified: bool,
     origin: Tag,
     is_listed: bool,
+    is_changed: bool,
+}
+
+/// A segment as an increment stores it.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Row {
+    label: Short<Label>,
+    root: Short<Slot>,
+    weight: Short<u32>,
+    links_out: Short<u32>,
+    origin: Origin,
 }
 
 /// An [`Origin`] without its membership, which most segments do not need room for.
@@ -32,11 +50,14 @@ enum Tag {
 #[derive(Clone, Default)]
 pub struct Segments {
     table: Vec<Segment>,
-    free: Vec<Label>,
+    free: Vacancies,
     weight: u64,
     memberships: Map<Label, Membership>,
     /// It may also hold labels that have been solved or freed since they were listed.
     unsolved: Vec<Label>,
+    /// While changes are tracked, the labels that have had any.
+    changed: Option<Vec<Label>>,
+    fingerprint: Fingerprint,
 }
 
 impl Segments {
@@ -47,7 +68,7 @@ impl Segments {
             segments.table.push(Segment::default());
             match origin {
                 Some(origin) => segments.set_origin(label, origin),
-                None => segments.free.push(label),
+                None => segments.free.insert(label),
             }
         }
         segments
@@ -61,6 +82,11 @@ impl Segments {
     #[inline]
     pub fn get(&self, label: Label) -> Option<Segment> {
         self.table.get(label as usize).copied()
+    }
+
+    #[inline]
+    pub fn prefetch(&self, label: Label) {
+        prefetch(self.table.as_ptr().wrapping_add(label as usize));
     }
 
     pub fn warm(&self) {
@@ -77,20 +103,27 @@ impl Segments {
     }
 
     pub fn add(&mut self, root: Slot, origin: Origin) -> Label {
-        let label = self.free.pop().unwrap_or_else(|| {
+        let label = self.free.pop_first().unwrap_or_else(|| {
             self.table.push(Segment::default());
             self.labels().end - 1
         });
-        self[label].root = root;
+        self.set_root(label, root);
         self.set_origin(label, origin);
         label
     }
 
     pub fn remove(&mut self, label: Label) {
         self.set_origin(label, Origin::WholeRing);
-        self.weight -= u64::from(self[label].weight);
-        self[label] = Segment { is_listed: self[label].is_listed, ..Segment::default() };
-        self.free.push(label);
+        self.resize(label, Size { weight: 0, links_out: 0 });
+        self.free.insert(label);
+    }
+
+    pub fn set_root(&mut self, label: Label, root: Slot) {
+        self.edit(label).root = root;
+    }
+
+    pub fn set_unverified(&mut self, label: Label, is_unverified: bool) {
+        self.edit(label).is_unverified = is_unverified;
     }
 
     #[inline]
@@ -108,18 +141,25 @@ impl Segments {
             Origin::New => Tag::New,
             Origin::PartOf(_) => Tag::PartOf,
         };
-        if let Origin::PartOf(membership) = origin {
-            self.memberships.insert(label, membership);
-        } else if self[label].origin == Tag::PartOf {
-            self.memberships.remove(&label);
+        let old = match (origin, self[label].origin) {
+            (Origin::PartOf(membership), _) => self.memberships.insert(label, membership),
+            (_, Tag::PartOf) => self.memberships.remove(&label),
+            _ => None,
+        };
+        let old = old.map_or_else(|| self.origin(label), Origin::PartOf);
+        if old != origin {
+            self.fingerprint.remove(fact(label, old));
+            self.fingerprint.add(fact(label, origin));
+            self.edit(label).origin = tag;
         }
-        self[label].origin = tag;
         self.list(label);
     }
 
     #[inline]
     pub fn grow(&mut self, label: Label, Size { weight, links_out }: Size) {
-        let segment = &mut self[label];
+        let times = i64::from(weight).wrapping_add(i64::from(links_out) << 32);
+        self.fingerprint.add_times(Fact::Size { label }, times);
+        let segment = self.edit(label);
         segment.weight = segment.weight.strict_add_signed(weight);
         segment.links_out = segment.links_out.strict_add_signed(links_out);
         self.weight = self.weight.strict_add_signed(weight.into());
@@ -137,12 +177,109 @@ impl Segments {
         self.unsolved.clone()
     }
 
+    pub fn fingerprint(&self) -> u64 {
+        hash([self.fingerprint.0, self.table.len() as u64, self.free.len() as u64])
+    }
+
+    /// Starts afresh to note which segments change.
+    pub fn track_changes(&mut self) {
+        for label in self.changed.replace(Vec::new()).unwrap_or_default() {
+            self.table[label as usize].is_changed = false;
+        }
+    }
+
+    /// Appends each segment that has changed as it is now, and stops tracking changes.
+    pub fn write_changes(&mut self, bytes: &mut Vec<u8>) {
+        let changed = self.changed.take().expect("changes are tracked while the log is on");
+        changed.iter().for_each(|&label| self.prefetch(label));
+        let row = |label: Label| {
+            self.table[label as usize].is_changed = false;
+            let (Segment { root, weight, links_out, .. }, origin) =
+                (self[label], self.origin(label));
+            let [label, root, weight, links_out] = [label, root, weight, links_out].map(Short);
+            Row { label, root, weight, links_out, origin }
+        };
+        append(&changed.into_iter().map(row).collect::<Vec<_>>(), bytes);
+    }
+
+    /// Takes in what [`Self::write_changes`] wrote, once `graph` has had its own changes.
+    pub fn redo(&mut self, bytes: &mut &[u8], graph: &Graph) -> io::Result<()> {
+        let rows = Vec::<Row>::deserialize(bytes)?;
+        for row in &rows {
+            self.prefetch(row.label.0);
+            graph.prefetch_vertex(row.root.0);
+        }
+        rows.into_iter().try_for_each(|row| self.put(row, graph)).ok_or_else(misfit)
+    }
+
+    /// Checks the lists of free and unsolved labels against the table.
+    #[cfg(test)]
+    pub fn audit(&self) {
+        let (mut free, mut unsolved) = (self.free.clone(), self.clone().unsolved());
+        unsolved.sort_unstable();
+        let those =
+            |is_one: fn(&Segment) -> bool| self.labels().filter(move |&it| is_one(&self[it]));
+        assert!(those(|it| it.weight == 0).eq(std::iter::from_fn(|| free.pop_first())));
+        assert!(those(Segment::is_unsolved).eq(unsolved));
+    }
+
+    fn put(&mut self, row: Row, graph: &Graph) -> Option<()> {
+        let Row { label: Short(label), root: Short(root), weight, links_out, origin } = row;
+        let (weight, links_out) = (weight.0.try_into().ok()?, links_out.0.try_into().ok()?);
+        // New labels are given out, and so first changed, in order.
+        if label == self.labels().end {
+            self.table.push(Segment::default());
+        }
+        self.get(label)?;
+        if weight == 0 {
+            self.free.insert(label);
+        } else if graph.is_used(root) && graph.label(root) == label {
+            self.free.remove(label);
+        } else {
+            return None;
+        }
+        self.set_root(label, root);
+        self.set_origin(label, origin);
+        self.resize(label, Size { weight, links_out });
+        Some(())
+    }
+
+    fn resize(&mut self, label: Label, Size { weight, links_out }: Size) {
+        let old = self[label];
+        let (weight, links_out) = (weight - old.weight as i32, links_out - old.links_out as i32);
+        self.grow(label, Size { weight, links_out });
+    }
+
+    /// The only way to change what is saved of a segment.
+    #[inline]
+    fn edit(&mut self, label: Label) -> &mut Segment {
+        let segment = &mut self.table[label as usize];
+        if let Some(changed) = &mut self.changed
+            && !std::mem::replace(&mut segment.is_changed, true)
+        {
+            changed.push(label);
+        }
+        segment
+    }
+
     #[inline]
     fn list(&mut self, label: Label) {
-        if self[label].is_unsolved() && !std::mem::replace(&mut self[label].is_listed, true) {
+        let segment = &mut self.table[label as usize];
+        if segment.is_unsolved() && !std::mem::replace(&mut segment.is_listed, true) {
             self.unsolved.push(label);
         }
     }
+}
+
+fn fact(label: Label, origin: Origin) -> Fact {
+    let origin = match origin {
+        Origin::WholeRing => 0,
+        Origin::New => 1,
+        Origin::PartOf(Membership { ring, is_anchor }) => {
+            hash([ring.id, ring.size, is_anchor.into()])
+        }
+    };
+    Fact::Origin { label, origin }
 }
 
 impl Segment {
@@ -164,12 +301,5 @@ impl std::ops::Index<Label> for Segments {
     #[inline]
     fn index(&self, label: Label) -> &Segment {
         &self.table[label as usize]
-    }
-}
-
-impl std::ops::IndexMut<Label> for Segments {
-    #[inline]
-    fn index_mut(&mut self, label: Label) -> &mut Segment {
-        &mut self.table[label as usize]
     }
 }

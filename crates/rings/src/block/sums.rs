@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::fingerprint::{Fact, Fingerprint};
 use crate::ids::{Range, key};
 
 /// A sum, or if it is at either extreme, only its sign.
@@ -9,47 +10,46 @@ pub type Sum = i8;
 
 /// By account and the far account's key, the sums that a [`Sum`] cannot hold.
 #[derive(Clone, Default)]
-pub struct LargeSums(BTreeMap<(u64, u64), i64>);
+pub struct LargeSums {
+    sums: BTreeMap<(u64, u64), i64>,
+    fingerprint: Fingerprint,
+}
 
 #[inline]
 pub fn is_large(sum: Sum) -> bool {
     sum == Sum::MIN || sum == Sum::MAX
 }
 
-fn by_key((account, far): (u64, u64)) -> (u64, u64) {
-    (account, key(far))
+#[inline]
+pub fn clamp(exact: i64) -> Sum {
+    exact.clamp(Sum::MIN.into(), Sum::MAX.into()) as Sum
 }
 
 impl LargeSums {
-    #[inline]
-    pub fn add(&mut self, end: (u64, u64), sum: Sum, delta: i8) -> Sum {
-        let exact = self.get(end, sum) + i64::from(delta);
-        if is_large(sum) {
-            self.0.remove(&by_key(end));
-        }
-        self.put(end, exact)
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint.0
     }
 
     #[inline]
-    pub fn get(&self, end: (u64, u64), sum: Sum) -> i64 {
-        if is_large(sum) { self.0[&by_key(end)] } else { sum.into() }
+    pub fn get(&self, (account, far): (u64, u64), sum: Sum) -> i64 {
+        if is_large(sum) { self.sums[&(account, key(far))] } else { sum.into() }
+    }
+
+    /// Keeps an end's sum if it is large, and otherwise drops it.
+    pub fn set(&mut self, (account, far): (u64, u64), exact: i64) {
+        let key = key(far);
+        self.forget(account, Range { low: key, high: key });
+        if is_large(clamp(exact)) {
+            self.sums.insert((account, key), exact);
+            self.fingerprint.add(Fact::LargeSum { account, key, exact });
+        }
     }
 
     /// Drops the sums of one vertex.
-    #[inline]
     pub fn forget(&mut self, account: u64, range: Range) {
-        if !self.0.is_empty() {
-            let ends = (account, range.low)..=(account, range.high);
-            self.0.extract_if(ends, |_, _| true).for_each(drop);
+        let ends = (account, range.low)..=(account, range.high);
+        for ((account, key), exact) in self.sums.extract_if(ends, |_, _| true) {
+            self.fingerprint.remove(Fact::LargeSum { account, key, exact });
         }
-    }
-
-    #[inline]
-    pub fn put(&mut self, end: (u64, u64), exact: i64) -> Sum {
-        let sum = exact.clamp(Sum::MIN.into(), Sum::MAX.into()) as Sum;
-        if is_large(sum) {
-            self.0.insert(by_key(end), exact);
-        }
-        sum
     }
 }

@@ -73,6 +73,18 @@ fn old_epochs_are_kept_as_long_as_promised_and_then_forgotten_but_never_wrong() 
 }
 
 #[test]
+fn journals_that_expire_part_by_part_are_restored_from_increments() {
+    let mut trial = Trial::new(1, 2, 3);
+    for epoch in 0..340 {
+        let ending = if epoch % 3 == 0 { Ending::Restart } else { Ending::Finish };
+        trial.epoch(&[add(epoch % 7, 100 + epoch), remove(epoch % 5, 90 + epoch)], ending);
+        trial.look_ups_are_right(epoch.saturating_sub(20)).unwrap();
+        trial.feed_is_right(epoch.saturating_sub(300)).unwrap();
+    }
+    assert!(trial.look_ups_are_right(0).is_err() && trial.feed_is_right(0).is_err());
+}
+
+#[test]
 fn both_shapes_match_the_oracle_through_every_kind_of_upheaval() {
     for (seed, shape) in [(3, Shape::Payments), (4, Shape::Identity)] {
         let workload = Workload::new(Recipe::new(shape, 0.000_02, seed)).unwrap();

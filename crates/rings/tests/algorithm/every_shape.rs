@@ -7,17 +7,34 @@ use tidewater_workload::{Part, Recipe, Shape, Workload};
 use crate::trial::{Ending, Trial};
 
 /// Runs past epoch 15, by which every shape has done all that it does.
-fn check_every_shape(limits: Limits) {
+fn few_restarts(seed: u64) -> Vec<Ending> {
+    let ending = |epoch| match (epoch + seed) % 12 {
+        11 => Ending::Restart,
+        4 | 5 if epoch < 18 => Ending::Overlap,
+        _ => Ending::Finish,
+    };
+    (0..=18).map(ending).collect()
+}
+
+/// Some epochs are logged by live blocks, and some by blocks that have just been decoded or redone. The
+/// test cluster compares the chain with a full image at every cut.
+fn many_restarts(seed: u64) -> Vec<Ending> {
+    let mut endings = [Ending::Restart, Ending::Restart, Ending::Finish, Ending::Overlap].repeat(4);
+    fastrand::Rng::with_seed(seed).shuffle(&mut endings);
+    [&endings[..], &[Ending::Restart, Ending::Finish]].concat()
+}
+
+fn many_blocks() -> Limits {
+    let (degree, cached, heavy, block, bulk, hot) = (12, 16, 128, 1024, 64, 16);
+    Limits { degree, cached, heavy, block, bulk, hot, ..Limits::default() }
+}
+
+fn check_every_shape(limits: Limits, endings: fn(u64) -> Vec<Ending>) {
     Shape::ALL.par_iter().zip(0..u32::MAX).for_each(|(&shape, seed)| {
         let workload = Workload::new(Recipe::new(shape, 0.000_016, seed.into())).unwrap();
         let run = || {
             let mut trial = Trial::within(limits, 1 + seed % 3, 5, seed.into());
-            for epoch in 0..=18 {
-                let ending = match (epoch + u64::from(seed)) % 12 {
-                    11 => Ending::Restart,
-                    4 | 5 if epoch < 18 => Ending::Overlap,
-                    _ => Ending::Finish,
-                };
+            for (epoch, ending) in (0..).zip(endings(seed.into())) {
                 trial.epoch(&workload.changes(epoch, Part::WHOLE), ending);
             }
         };
@@ -29,11 +46,15 @@ fn check_every_shape(limits: Limits) {
 
 #[test]
 fn every_shape_gets_the_right_digests_feed_and_look_ups() {
-    check_every_shape(Limits::default());
+    check_every_shape(Limits::default(), few_restarts);
 }
 
 #[test]
 fn every_shape_is_right_when_it_fills_many_blocks() {
-    let (degree, cached, heavy, block, bulk, hot) = (12, 16, 128, 1024, 64, 16);
-    check_every_shape(Limits { degree, cached, heavy, block, bulk, hot, ..Limits::default() });
+    check_every_shape(many_blocks(), few_restarts);
+}
+
+#[test]
+fn every_shape_is_right_when_it_is_restored_from_increments_again_and_again() {
+    check_every_shape(Limits { block: 4096, ..many_blocks() }, many_restarts);
 }

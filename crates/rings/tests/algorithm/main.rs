@@ -3,4 +3,5 @@
 mod any_graph;
 mod cases;
 mod every_shape;
+mod increments;
 mod trial;

@@ -1,0 +1,178 @@
+use tidewater::OperationLog;
+
+use super::*;
+
+fn block_with_a_hub() -> Block {
+    let settings = Settings { keys: borsh::from_slice(&[7; 24]).unwrap(), degree: 8, cached: 4 };
+    let mut block = Block::new(settings, Epoch(0));
+    block.add_account(0);
+    (1..1000).for_each(|far| block.apply(0, far, 1));
+    block
+}
+
+#[test]
+fn a_part_that_has_just_arrived_is_not_spread_again() {
+    let mut block = block_with_a_hub();
+    let mut shipped = block.ship_account(0, &[Range::ALL], &[]);
+    let ((own, first), (_, second)) = (shipped.remove(0), shipped.remove(0));
+    [first, second].iter().for_each(|shipment| block.receive(shipment, None, |_, _| {}));
+    let shipped = block.ship_account(0, &[own], &[own.high]);
+    assert_eq!((shipped.len(), block.vertices()), (2, 1));
+    assert!(shipped.iter().all(|(range, _)| own.contains(range.low)));
+}
+
+#[test]
+fn a_hub_that_loses_its_links_leaves_nothing_behind() {
+    let mut block = block_with_a_hub();
+    assert!(block.vertices() > 1000 / 8, "it is split into parts");
+    (1..1000).for_each(|far| block.apply(0, far, -1));
+
+    let (label, ring) = (block.unsolved()[0], Ring { id: 0, size: 1 });
+    let Summary { members, boundary } = block.summary(label);
+    assert_eq!((members.count, boundary), (1, 0));
+    block.settle((label, members), Answer { ring, continues: None, is_anchor: true }, |_| true);
+    assert_eq!(block.sweep(), [0]);
+    assert_eq!((block.vertices(), block.weight()), (0, 0));
+}
+
+const ACCOUNTS: u64 = 12;
+
+fn new_block(random: &mut Rng) -> Block {
+    let keys = borsh::from_slice(&[7; 24]).unwrap();
+    let mut block = Block::new(Settings { keys, degree: 4, cached: 4 }, Epoch(0));
+    (0..ACCOUNTS).for_each(|account| block.add_account(account));
+    // Sums just short of needing the table, so that later changes take them in and out of it.
+    for (account, far, delta) in [(1, 2, 1), (2, 1, 1), (1, ACCOUNTS, -1)] {
+        (0..127).for_each(|_| block.apply(account, far, delta));
+    }
+    churn(&mut block, random);
+    block
+}
+
+/// One epoch of changes, some of which lead out of the block, and of a segment that joins another.
+fn churn(block: &mut Block, random: &mut Rng) {
+    block.begin_epoch(block.journal().epoch.next());
+    block.sweep().into_iter().for_each(|account| block.add_account(account));
+    for _ in 0..random.usize(..12) {
+        let from = random.u64(..ACCOUNTS) >> random.u8(..4);
+        let (to, delta) = (random.u64(from + 1..ACCOUNTS + 2), if random.bool() { 1 } else { -1 });
+        block.apply(from, to, delta);
+        if to < ACCOUNTS {
+            block.apply(to, from, delta);
+        }
+    }
+    block.verify();
+    let label = block.segment_at(Address { account: random.u64(..ACCOUNTS), key: 0 }).unwrap();
+    let mut neighbour = None;
+    block.far_ends(label, 1, random, |far| neighbour = Some(far));
+    let shipment = block.ship(label);
+    block.receive(&shipment, neighbour.and_then(|it| block.segment_at(it)), |_, _| {});
+    for label in block.unsolved() {
+        let members = block.summary(label).members;
+        let ring = Ring { id: random.u64(..3), size: members.count };
+        let answer = Answer { ring, continues: Some(random.u64(..3)), is_anchor: random.bool() };
+        block.settle((label, members), answer, |_| random.bool());
+    }
+}
+
+const OPERATIONS: Operations<Block> = Block::OPERATIONS;
+
+/// The log of `change`, unless it gave up.
+fn logged(block: &mut Block, change: impl FnOnce(&mut Block)) -> Option<Vec<u8>> {
+    *(OPERATIONS.log)(block) = OperationLog::on();
+    (OPERATIONS.begin)(block);
+    change(block);
+    (OPERATIONS.finish)(block);
+    (OPERATIONS.log)(block).take()
+}
+
+fn log_of_churn(block: &mut Block, epochs: u8, random: &mut Rng) -> Vec<u8> {
+    let log = logged(block, |block| {
+        block.graph.recorder.most_bytes = usize::MAX;
+        (0..epochs).for_each(|_| churn(block, random));
+    });
+    log.unwrap()
+}
+
+fn image(block: &Block) -> Vec<u8> {
+    borsh::to_vec(block).unwrap()
+}
+
+fn decoded(block: &Block) -> Block {
+    borsh::from_slice(&image(block)).unwrap()
+}
+
+fn fingerprint(block: &Block) -> u64 {
+    (OPERATIONS.fingerprint)(block)
+}
+
+#[test]
+fn live_decoded_and_redone_blocks_redo_each_others_logs() {
+    for seed in 0..100 {
+        let random = &mut Rng::with_seed(seed);
+        let mut copies = vec![new_block(random); 3];
+        for _ in 0..30 {
+            copies[0] = decoded(&copies[1]);
+            random.shuffle(&mut copies);
+            let (writer, readers) = copies.split_first_mut().unwrap();
+            let log = log_of_churn(writer, random.u8(..3), random);
+            for reader in readers {
+                (OPERATIONS.redo)(reader, &log).unwrap();
+                assert_eq!(image(reader), image(writer), "seed {seed}");
+                assert_eq!(fingerprint(reader), fingerprint(writer), "seed {seed}");
+                reader.audit();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_damaged_log_never_gives_other_vertices_or_segments_with_the_right_fingerprint() {
+    let without_journal =
+        |block: &Block| image(&Block { journal: Journal::default(), ..block.clone() });
+    for seed in 0..10 {
+        let random = &mut Rng::with_seed(seed);
+        let before = new_block(random);
+        let mut after = before.clone();
+        let log = log_of_churn(&mut after, 1, random);
+        for position in 0..log.len() {
+            assert!((OPERATIONS.redo)(&mut before.clone(), &log[..position]).is_err());
+            let (mut copy, mut damaged) = (before.clone(), log.clone());
+            damaged[position] ^= 1 << random.u8(..8);
+            let is_redone = (OPERATIONS.redo)(&mut copy, &damaged).is_ok();
+            if is_redone && fingerprint(&copy) == fingerprint(&after) {
+                assert_eq!(without_journal(&copy), without_journal(&after), "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_log_gives_up_when_it_outgrows_its_block_or_the_block_is_repacked() {
+    let mut block = block_with_a_hub();
+    let flap = |times| {
+        move |it: &mut Block| {
+            [1, -1].repeat(times).into_iter().for_each(|delta| it.apply(0, 1, delta))
+        }
+    };
+    assert!(logged(&mut block, flap(10)).is_some_and(|log| log.len() < 400));
+    assert_eq!(logged(&mut block, flap(1000)), None);
+    assert_eq!(logged(&mut block, |it| _ = it.repack(u32::MAX, true)), None);
+}
+
+/// The files are a block of format 15, and the logs of version 1 that followed it, each with the
+/// fingerprint and a hash of the image that it led to. They are stored data, so never write them again.
+#[test]
+fn stored_blocks_and_logs_still_restore_to_what_they_did() {
+    let stored = include_bytes!("../../pins/block-15.bin");
+    let mut block: Block = borsh::from_slice(stored).unwrap();
+    assert_eq!(image(&block), stored);
+    let hashes =
+        |it: &Block| [fingerprint(it), fingerprint::hash(image(it).into_iter().map(u64::from))];
+    let logs = include_bytes!("../../pins/operations-1.bin");
+    for (log, expected) in borsh::from_slice::<Vec<(Vec<u8>, [u64; 2])>>(logs).unwrap() {
+        (OPERATIONS.redo)(&mut block, &log).unwrap();
+        assert_eq!(hashes(&block), expected);
+        block.audit();
+    }
+}

@@ -1,0 +1,33 @@
+//! An increment's size follows its epoch's changes, and not the graph or its history.
+
+use tidewater::{Epoch, Increment, Saved, SegmentSet, WorkerId};
+use tidewater_pool::Standalone;
+use tidewater_rings::{Change, LINKS, dataflow};
+
+const ACCOUNTS: u64 = 20_000;
+
+#[test]
+fn no_increment_repeats_a_block_or_the_first_feed_even_when_parts_of_its_journal_expire() {
+    let run = Standalone::start(dataflow, 1, 1).unwrap();
+    let bytes_of = |epoch: u64, pairs: u64, delta| {
+        let link = |pair| Change { from: 2 * pair, to: 2 * pair + 1, delta };
+        run.feed(LINKS, Epoch(epoch), &Vec::from_iter((0..pairs).map(link)));
+        let increment = |since| Increment { since: Epoch(since), images: SegmentSet::NONE };
+        match epoch.checked_sub(1) {
+            Some(since) => run.engine().close_as_increment(Epoch(epoch), increment(since)),
+            None => run.engine().close(Epoch(epoch), true),
+        }
+        run.wait_for(Epoch(epoch));
+        let saved = run.engine().save(WorkerId(0), Epoch(epoch), usize::MAX);
+        run.engine().abandon_checkpoint();
+        let Saved::Chunk { bytes, last: true, .. } = saved else { panic!("{saved:?}") };
+        bytes.len() as u64
+    };
+    assert!(bytes_of(0, ACCOUNTS / 2, 1) > 20 * ACCOUNTS);
+    // These file the load's journal, and repack what it has left half empty.
+    (1..3).for_each(|epoch| _ = bytes_of(epoch, 0, 1));
+    for epoch in 3..400 {
+        let bytes = bytes_of(epoch, 5, if epoch % 2 == 0 { 1 } else { -1 });
+        assert!(bytes < 3000, "epoch {epoch} saved {bytes} bytes");
+    }
+}
