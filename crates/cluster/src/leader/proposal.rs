@@ -1,15 +1,16 @@
 //! The next thing that the leader asks of the ledger: a generation, a checkpoint, or nothing.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_ledger::{Cut, GenerationRecord, Ledger, NewGeneration, Ticket};
-use tidewater_progress::Generation;
+use tidewater_ledger::{Cut, GenerationRecord, Ledger, NewGeneration, NodeId, State, Ticket};
+use tidewater_progress::{Epoch, Generation};
 
 use super::pending_change::PendingChange;
 use super::situation::Situation;
 use crate::checkpoint::Scheduler;
 use crate::health::shares;
-use crate::placement::{Cause, Change, Plan, Survey};
+use crate::placement::{Burdens, Cause, Change, Plan, Survey, assign_ranks};
 use crate::protocol::HeartbeatReply;
 
 pub(super) enum Proposal {
@@ -126,16 +127,10 @@ fn new_generation(
     if let (Some((_, Cause::Slow)), Some(evidence)) = (blamed.first(), evidence) {
         reason = format!("{reason}: {evidence}");
     }
-    // Rank 0 sums every member's progress, and the leader has enough to do. Rank 1, like rank 0,
-    // is among the last to be dealt an extra worker.
-    if let Some(ours) = members.iter().position(|member| member.node == cx.node()) {
-        let second = 1.min(members.len() - 1);
-        members.swap(ours, second);
-    }
     let signals = Vec::from_iter(detector.heartbeats().map(|(node, it)| (node, it.signals)));
     let slow_nodes = shares::slow_nodes(&signals, &members, cx.config.workers);
-    // The last ranks are leaves of the progress tree.
-    members.sort_by_key(|member| slow_nodes.iter().any(|it| it.node == member.node));
+    let takers = recent_takers(cx.state());
+    assign_ranks(&mut members, &Burdens { leader: cx.node(), takers, slow: &slow_nodes });
     let (live_from, has_too_much_to_replay) = (cx.state().open_epoch(), unsaved.is_too_much());
     NewGeneration {
         replica,
@@ -143,4 +138,11 @@ fn new_generation(
         members,
         plan: Plan { live_from, blamed, reason, slow_nodes, has_too_much_to_replay }.encode(),
     }
+}
+
+/// The nodes that took the batches of the open epoch, and of the one before.
+fn recent_takers(state: &State) -> BTreeSet<NodeId> {
+    let open = state.open_epoch().0;
+    let epochs = (open.saturating_sub(1)..=open).filter_map(|epoch| state.epoch(Epoch(epoch)));
+    epochs.flat_map(|record| &record.batches).map(|batch| batch.blob.node).collect()
 }

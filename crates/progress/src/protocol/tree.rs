@@ -42,6 +42,11 @@ impl Tree {
         self.ranks
     }
 
+    /// How many ranks have children, counting the root in any case. They are the first ones.
+    pub fn parents(&self) -> u32 {
+        (self.ranks - 1).div_ceil(self.fan_in).max(1)
+    }
+
     /// Where `rank` sends its reports, unless it is the root.
     pub fn parent(&self, rank: Rank) -> Option<Rank> {
         rank.0.checked_sub(1).map(|before| Rank(before / self.fan_in))

@@ -1,0 +1,77 @@
+//! Orders a generation's members, so that no node has two heavy roles.
+//!
+//! The first ranks sum the others' progress. The last are dealt any extra workers, and the very last
+//! holds worker 0, which jobs use as a coordinator. So the nodes that have other work go between them.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use tidewater_ledger::{Member, NodeId};
+use tidewater_progress::Tree;
+
+use super::plan::SlowNode;
+
+/// Up to this size the root has little to do, and need only be neither the leader nor slow.
+const SMALL_REPLICA: usize = 16;
+
+/// The nodes that have less time for the job than others.
+pub(crate) struct Burdens<'a> {
+    pub leader: NodeId,
+    /// Those that have lately taken batches from clients.
+    pub takers: BTreeSet<NodeId>,
+    pub slow: &'a [SlowNode],
+}
+
+pub(crate) fn assign_ranks(members: &mut [Member], burdens: &Burdens) {
+    let Burdens { leader, takers, slow } = burdens;
+    let is_slow = |node| slow.iter().any(|it| it.node == node);
+    if members.len() <= SMALL_REPLICA {
+        if let Some(place) = members.iter().position(|member| member.node == *leader) {
+            members.swap(place, 1.min(members.len() - 1));
+        }
+        return members.sort_by_key(|member| is_slow(member.node));
+    }
+    // Clients that list every node tend to send to the first few, once they start.
+    members.sort_by_key(|&Member { node, .. }| {
+        (is_slow(node), node == *leader, takers.contains(&node), Reverse(node))
+    });
+    let parents = Tree::new(members.len() as u32).parents();
+    members[parents as usize..].reverse();
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_ledger::Incarnation;
+
+    use super::*;
+
+    fn ranked(count: u32, leader: u32, takers: &[u32], slow: u32) -> Vec<u32> {
+        let member = |node| Member { node: NodeId(node), incarnation: Incarnation(1) };
+        let mut members = Vec::from_iter((0..count).map(member));
+        let slow = &[SlowNode { node: NodeId(slow), max_workers: 1 }];
+        let takers = takers.iter().copied().map(NodeId).collect();
+        assign_ranks(&mut members, &Burdens { leader: NodeId(leader), takers, slow });
+        members.iter().map(|it| it.node.0).collect()
+    }
+
+    #[test]
+    fn no_burdened_node_sums_progress_or_gets_the_first_workers() {
+        let (nodes, parents) = (ranked(64, 63, &[0, 62, 50], 61), Tree::new(64).parents() as usize);
+        assert_eq!(nodes[parents..][..5], [61, 63, 0, 50, 62]);
+        assert_eq!(nodes[0], 60);
+        assert_eq!(BTreeSet::from_iter(nodes), (0..64).collect());
+    }
+
+    #[test]
+    fn before_any_input_the_first_nodes_are_taken_for_the_takers() {
+        let nodes = ranked(20, 7, &[], 99);
+        assert_eq!((nodes[0], nodes.contains(&0)), (19, true));
+        assert!(nodes[19] > 10);
+    }
+
+    #[test]
+    fn a_small_replica_keeps_only_the_leader_and_the_slow_from_its_root() {
+        assert_eq!(ranked(5, 0, &[1], 2), [1, 0, 3, 4, 2]);
+        assert_eq!([ranked(1, 0, &[0], 0), ranked(0, 0, &[], 0)], [vec![0], vec![]]);
+    }
+}
