@@ -61,13 +61,18 @@ impl Pacing {
             33..=128 => (grid_neighbours(ranks), ranks),
             _ => (0, grid_neighbours(ranks)),
         };
+        // The first was timed on 64 machines. Larger trees have only had their packets counted.
+        let report_gap = match ranks {
+            26..=65 => Duration::from_micros(1500),
+            _ => Duration::from_micros(40) * children,
+        };
         Self {
             most_direct,
-            fan_in: Tree::max_fan_in(ranks),
+            fan_in: Tree::MAX_FAN_IN,
             rest_per_packet: Duration::from_micros(rest_micros),
             longest_rest: Duration::from_millis(longest_millis),
             background_factor: 4,
-            report_gap: Duration::from_micros(40) * children,
+            report_gap,
             advance_gap: Duration::from_micros(if children + 1 < ranks { 40 } else { 0 })
                 * children,
             longest_hold: Duration::from_millis(5),

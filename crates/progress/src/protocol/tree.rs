@@ -16,17 +16,13 @@ pub struct Tree {
 }
 
 impl Tree {
-    /// The most children that a rank has in a generation of this size.
-    ///
-    /// At 64 machines, one level measured faster than two. In a deeper tree each child speaks for
-    /// many ranks, so it costs more, and the pacing that it needs is paid at every level.
-    pub fn max_fan_in(ranks: u32) -> u32 {
-        if ranks <= 65 { 64 } else { 24 }
-    }
+    /// The most children that a rank has. With 63, their reports were more packets than a machine could
+    /// handle, and all else that the root's node did was late.
+    pub const MAX_FAN_IN: u32 = 24;
 
     /// The tree for a generation of `ranks` nodes.
     pub fn new(ranks: u32) -> Self {
-        Self::with_max_fan_in(ranks, Self::max_fan_in(ranks))
+        Self::with_max_fan_in(ranks, Self::MAX_FAN_IN)
     }
 
     /// A tree in which no rank has more than `most` children.
@@ -89,6 +85,6 @@ mod tests {
     #[test]
     fn the_tree_is_as_shallow_as_it_can_be_and_then_as_narrow() {
         let widths = [64, 128, 500, 1000].map(|ranks| Tree::new(ranks).children(Rank(0)).len());
-        assert_eq!(widths, [63, 11, 22, 10]);
+        assert_eq!(widths, [8, 11, 22, 10]);
     }
 }
