@@ -21,6 +21,11 @@ pub struct Limits {
     pub effort: u32,
     /// How many of its links out a segment probes, if it has too many to probe them all.
     pub probes: usize,
+    /// The most probes of the light segments that a worker promotes, for the coordinator to unite.
+    pub promoted: usize,
+    /// How much a worker tells the coordinator of its sets' growth before it waits for the end of the
+    /// round, in units of about five bytes.
+    pub reported: usize,
     /// The most weight that a worker moves before it waits for that to arrive.
     pub in_flight: u64,
     /// How many segments a worker must have moved for another round of compaction to be worthwhile.
@@ -42,6 +47,8 @@ impl Default for Limits {
             hot: 1 << 15,
             effort: 64,
             probes: 3,
+            promoted: 1 << 10,
+            reported: 1 << 12,
             in_flight: 1 << 19,
             bulk: 1 << 15,
             listed_one_in: 64,
@@ -66,6 +73,8 @@ impl Limits {
             listed_one_in: one_of(&[1, 8, 10_000]).into(),
             step: one_of(&[1, 7, 1000]) as usize,
             hot: one_of(&[2, 12, 10_000]),
+            promoted: one_of(&[0, 6, 10_000]) as usize,
+            reported: one_of(&[0, 20, 10_000]) as usize,
         }
     }
 

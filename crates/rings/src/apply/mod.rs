@@ -63,7 +63,7 @@ impl Phase for Apply {
 
     fn begin(&mut self, round: u32, _: &mut Context, _: &mut Vec<Message>) {
         if round == 0 {
-            *self = Self::default();
+            *self = Self { new_accounts: self.new_accounts, ..Self::default() };
         }
         self.round = round;
     }

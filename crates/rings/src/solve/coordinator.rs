@@ -1,153 +1,183 @@
-//! The one worker that unites the heavy sets, by an ordinary union-find, and gives their verdicts.
+//! The one worker that unites the coordinated sets, by an ordinary union-find, and gives their verdicts.
 //!
-//! Every worker reports once after each round of uniting, and the last report sets it to work. Its
-//! input is bounded by the number of heavy sets, whatever the graph's shape. To keep that input small,
-//! a worker adds up the totals of sets that it expects to be in one ring. If the edges do not bear
-//! that out, it is asked to report again, set by set.
+//! It waits for nobody: a ring is told as soon as its totals have a boundary of zero. Only a set that
+//! still has links out when a round of uniting is over, and all reports are in, is told to search.
+//!
+//! To keep its input small, a worker adds up the totals of a group of sets that it expects to be in one
+//! ring. That sum counts only once the edges bear it out. If they never do, the worker is asked to
+//! report the group again, set by set.
 
 use tidewater::WorkerId;
 
-use super::message::{Group, HeavySets, Message, Verdict};
+use super::message::{Group, Message, Report, Verdict};
 use super::search::Salts;
 use super::totals::Totals;
 use crate::block::Answer;
 use crate::ids::SegmentId;
 use crate::map::Map;
+use crate::phase::Context;
+
+/// The default ring is the first heavy one to have this share of all the weight that has been reported.
+const DEFAULT_ONE_IN: u64 = 8;
 
 #[derive(Default)]
 pub struct Coordinator {
-    reports: Vec<HeavySets>,
     numbers: Map<SegmentId, u32>,
+    /// By number.
     sets: Vec<Set>,
-    /// By number, the parent of each set. A root is its own.
-    parents: Vec<u32>,
-    /// The sets that are not yet known to be in a whole ring.
-    unsolved: Vec<u32>,
-    salts: Salts,
+    /// By number, the sum at each root.
+    sums: Vec<Sum>,
+    /// The groups whose sets are not yet known to be linked.
+    doubtful: Vec<(WorkerId, Group)>,
+    /// The roots that have been found to have a whole ring, and have yet to be told.
+    whole: Vec<usize>,
+    /// How many reports must come before any set searches.
+    awaited: usize,
+    /// The weight that has been reported, and how much of it is in whole rings.
+    reported: u64,
+    solved: u64,
     has_default: bool,
+    /// The last round in which sets were told to search.
+    searched_in: u32,
 }
 
 struct Set {
     id: SegmentId,
-    /// At a root, the heaviest of its sets with its weight. That is the anchor, or the collector.
-    heaviest: (u32, SegmentId),
+    /// A root is its own.
+    parent: u32,
+    /// The sets that have been united make a circular list.
+    next: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Sum {
+    /// The heaviest of its sets, after its weight. That is the anchor, or the collector.
+    heaviest: (u64, SegmentId),
+    /// A ring that has been told has none.
     totals: Totals,
 }
 
-/// What came of one round's reports.
-#[derive(Default)]
-pub struct Judgement {
-    pub messages: Vec<Message>,
-    /// What the rings that were found add to the digest.
-    pub digest: u64,
-}
-
 impl Coordinator {
-    pub fn receive(&mut self, mut report: HeavySets, round: u32, workers: u32) -> Judgement {
-        // As much as can be is done while other reports are still on their way.
-        for &(id, weight) in report.groups.iter().flat_map(|group| &group.sets) {
-            let root = self.root_of(id);
-            self.sets[root].heaviest = self.sets[root].heaviest.max((weight, id));
-        }
-        for (own, others) in std::mem::take(&mut report.edges) {
-            others.into_iter().for_each(|other| self.unite(own, other));
-        }
-        self.reports.push(report);
-        if self.reports.len() < workers as usize {
-            return Judgement::default();
-        }
-        let mut reports = std::mem::take(&mut self.reports);
-        let is_wrong = |report: &mut HeavySets| !report.groups.iter().all(|it| self.is_united(it));
-        let wrong = reports.extract_if(.., is_wrong).map(|report| Message::Itemise(report.from));
-        let messages: Vec<_> = wrong.collect();
-        if !messages.is_empty() {
-            self.reports = reports;
-            return Judgement { messages, digest: 0 };
-        }
-        for Group { sets, totals } in reports.iter().flat_map(|report| &report.groups) {
-            let root = self.root_of(sets[0].0);
-            self.sets[root].totals.add(totals);
-        }
-        self.judge(reports.iter().any(|report| report.is_searching), round, workers)
+    /// Keeps the tables' memory, since to fault it in would take longer than to fill it.
+    pub fn begin_epoch(&mut self) {
+        let Self { mut numbers, mut sets, mut sums, .. } = std::mem::take(self);
+        numbers.clear();
+        sets.clear();
+        sums.clear();
+        *self = Self { numbers, sets, sums, ..Self::default() };
     }
 
-    fn unite(&mut self, a: SegmentId, b: SegmentId) {
-        let (a, b) = (self.root_of(a), self.root_of(b));
+    pub fn has_open_sets(&self) -> bool {
+        self.solved < self.reported || self.awaited > 0
+    }
+
+    /// Takes a report. All those that come between two rounds of uniting are awaited.
+    pub fn receive(&mut self, from: WorkerId, report: Report, is_awaited: bool) {
+        self.awaited = self.awaited + usize::from(report.holds_back) - usize::from(is_awaited);
+        for edge in report.edges {
+            let [a, b] = edge.map(|id| self.root_of(id));
+            self.unite(a, b);
+        }
+        for (id, totals) in report.sets {
+            self.reported += totals.weight;
+            let root = self.root_of(id);
+            self.add(root, Sum { heaviest: (totals.weight, id), totals });
+        }
+        for group in report.groups {
+            self.reported += group.totals.weight;
+            self.doubtful.push((from, group));
+        }
+    }
+
+    /// Tells the rings that the reports so far have made whole.
+    pub fn tell_rings(&mut self, cx: &mut Context, out: &mut Vec<Message>) {
+        let mut doubtful = std::mem::take(&mut self.doubtful);
+        doubtful.retain_mut(|(_, group)| !self.add_if_linked(group));
+        self.doubtful = doubtful;
+        while let Some(root) = self.whole.pop() {
+            let (totals, (_, anchor)) = (self.sums[root].totals.take(), self.sums[root].heaviest);
+            let answer = totals.answer().expect("it is whole");
+            cx.digest = cx.digest.wrapping_add(totals.digest_term());
+            self.solved += totals.weight;
+            let enough = (self.reported / DEFAULT_ONE_IN).max(cx.limits.heavy.into());
+            if totals.weight >= enough && !std::mem::replace(&mut self.has_default, true) {
+                let workers = (0..cx.router.workers()).map(WorkerId);
+                out.extend(workers.map(|to| Message::Default(to, answer, anchor)));
+            } else {
+                let ring = |id| Verdict::Ring(Answer { is_anchor: id == anchor, ..answer });
+                out.extend(self.members(root).map(|id| Message::Verdict(id, ring(id))));
+            }
+        }
+    }
+
+    /// Between two rounds of uniting, and once all totals are in: has every set with links out search,
+    /// but for the heaviest, which the others will find.
+    pub fn start_searches(&mut self, round: u32, salts: &mut Salts, out: &mut Vec<Message>) {
+        if self.awaited > 0 || self.searched_in == round {
+            return;
+        }
+        if !self.doubtful.is_empty() {
+            self.awaited = self.doubtful.len();
+            self.reported -= self.doubtful.iter().map(|it| it.1.totals.weight).sum::<u64>();
+            return out
+                .extend(self.doubtful.drain(..).map(|it| Message::Itemise(it.0, it.1.number)));
+        }
+        self.searched_in = round;
+        let weight = |&root: &usize| self.sums[root].totals.weight;
+        let roots = (0..self.sets.len()).filter(|&it| self.sets[it].parent as usize == it);
+        let heaviest = roots.clone().max_by_key(weight);
+        for root in roots.filter(|root| weight(root) > 0 && Some(*root) != heaviest) {
+            let Sum { heaviest: (_, collector), totals } = self.sums[root];
+            let search = Verdict::Search { collector, salt: salts.choose(totals.boundary, round) };
+            out.extend(self.members(root).map(|id| Message::Verdict(id, search)));
+        }
+    }
+
+    /// Sets that are found to be linked are taken off the group's list, so that none is checked twice.
+    fn add_if_linked(&mut self, group: &mut Group) -> bool {
+        let root = self.root_of(group.heaviest.1);
+        while group.others.pop_if(|id| self.root_of(*id) == root).is_some() {}
+        if group.others.is_empty() {
+            self.add(root, Sum { heaviest: group.heaviest, totals: group.totals });
+        }
+        group.others.is_empty()
+    }
+
+    fn add(&mut self, root: usize, more: Sum) {
+        let sum = &mut self.sums[root];
+        sum.heaviest = sum.heaviest.max(more.heaviest);
+        sum.totals.add(&more.totals);
+        if sum.totals.boundary == 0 && sum.totals.weight > 0 {
+            self.whole.push(root);
+        }
+    }
+
+    fn unite(&mut self, a: usize, b: usize) {
         if a != b {
             // Numbers follow the order of reports, so the older root is likely to have the larger tree.
             let (root, child) = (a.min(b), a.max(b));
-            self.parents[child] = root as u32;
-            let Set { heaviest, totals, .. } = self.sets[child];
-            self.sets[root].heaviest = self.sets[root].heaviest.max(heaviest);
-            self.sets[root].totals.add(&totals);
+            self.sets[child].parent = root as u32;
+            (self.sets[a].next, self.sets[b].next) = (self.sets[b].next, self.sets[a].next);
+            self.add(root, self.sums[child]);
         }
     }
 
-    fn is_united(&mut self, group: &Group) -> bool {
-        let first = self.root_of(group.sets[0].0);
-        group.sets.iter().all(|&(id, _)| self.root_of(id) == first)
+    fn members(&self, root: usize) -> impl Iterator<Item = SegmentId> {
+        let next = move |&at: &usize| Some(self.sets[at].next as usize).filter(|&it| it != root);
+        std::iter::successors(Some(root), next).map(|at| self.sets[at].id)
     }
 
     fn root_of(&mut self, id: SegmentId) -> usize {
-        let number = *self.numbers.entry(id).or_insert_with(|| {
+        let mut at = *self.numbers.entry(id).or_insert_with(|| {
             let number = self.sets.len() as u32;
-            self.sets.push(Set { id, heaviest: (0, id), totals: Totals::NONE });
-            self.parents.push(number);
-            self.unsolved.push(number);
+            self.sets.push(Set { id, parent: number, next: number });
+            self.sums.push(Sum { heaviest: (0, id), totals: Totals::NONE });
             number
-        });
-        self.root(number)
-    }
-
-    fn root(&mut self, number: u32) -> usize {
-        let mut at = number as usize;
-        while self.parents[at] as usize != at {
-            self.parents[at] = self.parents[self.parents[at] as usize];
-            at = self.parents[at] as usize;
+        }) as usize;
+        while self.sets[at].parent as usize != at {
+            self.sets[at].parent = self.sets[self.sets[at].parent as usize].parent;
+            at = self.sets[at].parent as usize;
         }
         at
-    }
-
-    /// Every set with links out searches but the heaviest, which the others will find. If the heaviest
-    /// of all is a ring, it is the default, and only its anchor is told so.
-    fn judge(&mut self, is_searching: bool, round: u32, workers: u32) -> Judgement {
-        let unsolved = std::mem::take(&mut self.unsolved);
-        let roots: Vec<usize> = unsolved.iter().map(|&number| self.root(number)).collect();
-        let totals = |root: usize| &self.sets[root].totals;
-        let open = roots.iter().copied().filter(|&root| totals(root).boundary != 0);
-        let heaviest_open = open.max_by_key(|&root| totals(root).weight);
-        let heaviest = roots.iter().copied().max_by_key(|&root| totals(root).weight);
-        let heaviest = heaviest.filter(|_| !self.has_default);
-        let default = heaviest.and_then(|root| totals(root).answer());
-        self.has_default |= default.is_some();
-
-        let (mut verdicts, mut digest) = (vec![Vec::new(); workers as usize], 0u64);
-        for (number, root) in unsolved.into_iter().zip(roots) {
-            let (id, Set { heaviest: (_, collector), totals, .. }) =
-                (self.sets[number as usize].id, &self.sets[root]);
-            let verdict = match totals.answer() {
-                Some(answer) if id == *collector => {
-                    digest = digest.wrapping_add(totals.digest_term());
-                    Verdict::Ring(answer)
-                }
-                Some(_) if Some(root) == heaviest => continue,
-                Some(answer) => Verdict::Ring(answer.for_the_rest()),
-                None => {
-                    self.unsolved.push(number);
-                    if Some(root) == heaviest_open {
-                        continue;
-                    }
-                    let salt = self.salts.choose(totals.boundary, round);
-                    Verdict::Search { collector: *collector, salt }
-                }
-            };
-            verdicts[id.block.home(workers).index()].push((id, verdict));
-        }
-        let (again, default) =
-            (is_searching || !self.unsolved.is_empty(), default.map(Answer::for_the_rest));
-        let replies = (0..).map(WorkerId).zip(verdicts);
-        let replies = replies.filter(|(_, it)| again || default.is_some() || !it.is_empty());
-        let reply = |(to, verdicts)| Message::Verdicts { to, verdicts, default, again };
-        Judgement { messages: replies.map(reply).collect(), digest }
     }
 }

@@ -4,103 +4,152 @@
 //! root only ever takes a parent of higher rank, so no order of messages can make a cycle, and since
 //! ranks are random, trees are of logarithmic depth.
 //!
-//! A root whose set has grown *heavy* outranks all that are light, and takes no parent. That bounds
-//! the messages that meet at any one root. Heavy sets are few, and the coordinator unites them.
+//! A *coordinated* root outranks all others and takes no parent, because the coordinator unites those.
+//! A root becomes one when its set has grown heavy, which bounds the messages that meet at any root.
+//!
+//! The invariant is that each segment's totals are in exactly one place: at a root, in a message, or
+//! with the coordinator. So totals whose boundary is zero are a whole ring's, whatever is still on its way.
 
 use smallvec::SmallVec;
 
-use super::message::{Message, Name};
+use super::message::{Message, Name, Probe};
 use super::totals::Totals;
 use crate::block::Members;
 use crate::ids::SegmentId;
 use crate::map::Map;
 
-pub struct Node {
-    class: u8,
-    parent: Option<Name>,
-    /// At a root, those of its whole set, less what it has reported to the coordinator.
-    pub totals: Totals,
-    /// The segments whose totals came to rest here, and which hear its verdicts.
-    pub children: SmallVec<[SegmentId; 2]>,
-    /// The segment's own accounts.
+/// The most neighbours that a coordinated set reports in a round, besides those of its direct probes. If
+/// one that was dropped was needed, the set will not be a whole ring, and a search will find the link.
+const MOST_ADJACENT: usize = 12;
+
+/// A segment, as it starts.
+#[derive(Clone, Copy)]
+pub struct Open {
+    pub name: Name,
     pub members: Members,
+    /// Whether it sends a direct probe along each of its links out.
+    pub probes_all: bool,
+    /// Whether the sets that join it should hear their verdict from the coordinator, a hop sooner.
+    pub passes_on: bool,
 }
 
-/// The most neighbours that a heavy set reports in a round. If one that was dropped was needed, the set
-/// will not be a whole ring, and a search will find the link.
-const MOST_ADJACENT: usize = 12;
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    Root,
+    Coordinated,
+    Child(Name),
+    /// Its totals have left with its only probe, and it does not know its parent.
+    Leaf,
+    Settled,
+}
+
+struct Node {
+    open: Open,
+    role: Role,
+    /// At a root, those of its whole set, less what it has reported to the coordinator.
+    totals: Totals,
+    children: Children,
+}
+
+/// The segments whose totals came to rest at another, and which hear its verdicts.
+#[derive(Clone, Default)]
+pub struct Children {
+    /// The one that brought the most weight is first.
+    pub ids: SmallVec<[SegmentId; 2]>,
+    pub most_weight: u64,
+}
 
 #[derive(Default)]
 pub struct Forest {
     nodes: Map<SegmentId, Node>,
     heavy: u64,
     salt: u64,
-    /// For each local heavy set, some of the others that it is linked to.
-    adjacent: Map<SegmentId, Vec<SegmentId>>,
-    /// How many nodes the last epoch had.
-    added: usize,
+    /// How many nodes have [`Role::Root`].
+    roots: usize,
+    /// How many more sets may be passed on to the coordinator.
+    passes: usize,
+    /// For each local coordinated set, the neighbours that it has reported in this round.
+    adjacent: Map<SegmentId, SmallVec<[SegmentId; 2]>>,
+    /// The roots that have been found to have a whole ring.
+    whole: Vec<SegmentId>,
+    /// What the coordinator has yet to hear of: roots with new totals, sets passed on, and edges.
+    grown: Vec<SegmentId>,
+    passed: Vec<(SegmentId, Totals)>,
+    edges: Vec<[SegmentId; 2]>,
 }
 
 impl Forest {
-    pub fn begin_epoch(&mut self, heavy: u32, salt: u64) {
+    /// Makes room for so many open segments.
+    pub fn begin_epoch(&mut self, open: usize, heavy: u32, passes: usize, salt: u64) {
         self.nodes.clear();
-        self.nodes.shrink_to(2 * std::mem::take(&mut self.added));
-        (self.heavy, self.salt) = (heavy.into(), salt);
+        self.nodes.shrink_to(2 * open);
+        self.nodes.reserve(open);
+        (self.heavy, self.passes, self.salt) = (heavy.into(), passes, salt);
     }
 
-    pub fn add(&mut self, id: SegmentId, members: Members, totals: Totals) -> Name {
-        let class =
-            if totals.weight >= self.heavy { Name::HEAVY } else { totals.weight.ilog2() as u8 };
-        let node = Node { class, parent: None, totals, children: SmallVec::new(), members };
-        self.nodes.insert(id, node);
-        self.added += 1;
-        Name { id, class }
+    pub fn begin_round(&mut self) {
+        self.adjacent.clear();
     }
 
-    pub fn name(&self, id: SegmentId) -> Name {
-        Name { id, class: self.nodes[&id].class }
+    pub fn add(&mut self, open: Open, totals: Totals, is_leaf: bool) {
+        let role = if is_leaf {
+            Role::Leaf
+        } else if open.name.is_coordinated() {
+            self.grown.push(open.name.id);
+            Role::Coordinated
+        } else {
+            self.roots += 1;
+            Role::Root
+        };
+        self.nodes.insert(open.name.id, Node { open, role, totals, children: Children::default() });
     }
 
-    pub fn node(&mut self, id: SegmentId) -> Option<&mut Node> {
-        self.nodes.get_mut(&id)
+    /// A local segment's totals, if it is a leaf that has no ring yet.
+    pub fn leaf(&self, id: SegmentId) -> Option<Totals> {
+        let node = &self.nodes[&id];
+        (node.role == Role::Leaf).then_some(node.totals)
     }
 
-    pub fn remove(&mut self, id: SegmentId) -> Node {
-        self.nodes.remove(&id).expect("a segment has one answer")
+    /// Whether a first probe from `source` adds nothing to the one that `target` has sent the other way.
+    /// Of the two, the one that reaches the lower rank is kept, since that end can take a parent at once.
+    pub fn is_answered(&self, source: Name, target: SegmentId) -> bool {
+        let Open { name, probes_all, .. } = self.nodes[&target].open;
+        probes_all && name.rank(self.salt) > source.rank(self.salt)
     }
 
-    pub fn roots(&self) -> Vec<Name> {
-        let roots = self.nodes.iter().filter(|(_, node)| node.parent.is_none());
-        roots.map(|(&id, node)| Name { id, class: node.class }).collect()
-    }
-
-    /// A probe from `source` has reached the local segment `target`.
-    pub fn probed(&mut self, source: Name, target: SegmentId, out: &mut Vec<Message>) {
-        let (target, is_local_root) = self.climb(self.name(target));
-        // What a heavy set finds goes back to it, so that one with few neighbours loses none of them.
-        match (source.is_heavy(), target.is_heavy()) {
-            (true, true) if source.id == target.id => {}
-            (true, true) => out.push(Message::Adjacent(source.id, target.id)),
-            (true, false) if !is_local_root => out.push(Message::Climb(source, target.id)),
+    /// A probe has reached the local segment `target`, which is no leaf.
+    pub fn probed(&mut self, probe: Probe, target: SegmentId, out: &mut Vec<Message>) {
+        let source = match probe {
+            Probe::Direct(source) => source,
+            Probe::Returning(id) => Name { id, class: Name::HEAVY },
+            Probe::Leaf(id, totals) => return self.join(target, id, &totals, out),
+        };
+        let Some((target, is_local)) = self.climb(Name { id: target, class: 0 }) else { return };
+        match (source.is_coordinated(), target.is_coordinated(), probe) {
+            (true, true, _) if source.id == target.id => {}
+            (true, true, Probe::Direct(_)) => self.edges.push([source.id, target.id]),
+            (true, true, _) => self.note_adjacent(source.id, target.id, out),
+            // So a coordinated set with few neighbours loses none of them.
+            (true, false, _) if !is_local => out.push(Message::Climb(probe, target.id)),
             _ => self.unite(source, target, out),
         }
     }
 
     pub fn unite(&mut self, a: Name, b: Name, out: &mut Vec<Message>) {
-        let (a, b) = (self.climb(a), self.climb(b));
+        let (Some(a), Some(b)) = (self.climb(a), self.climb(b)) else { return };
         let is_ordered = a.0.rank(self.salt) < b.0.rank(self.salt);
-        let ((low, is_local_root), (high, _)) = if is_ordered { (a, b) } else { (b, a) };
+        let ((low, is_local), (high, _)) = if is_ordered { (a, b) } else { (b, a) };
         if low.id == high.id {
             // They are already one set.
-        } else if low.is_heavy() {
+        } else if low.is_coordinated() {
             // A segment that is heavy by itself has probes of its own to find its neighbours.
-            let grown =
-                [(low, high), (high, low)].into_iter().filter(|it| it.0.class == Name::GROWN);
-            out.extend(grown.map(|(set, other)| Message::Adjacent(set.id, other.id)));
-        } else if is_local_root {
-            let node = self.nodes.get_mut(&low.id).expect("it is local");
-            node.parent = Some(high);
-            let totals = node.totals;
+            for (set, other) in [(low, high), (high, low)] {
+                if set.class == Name::PROMOTED {
+                    self.note_adjacent(set.id, other.id, out);
+                }
+            }
+        } else if is_local {
+            let totals = self.give_role(low.id, Role::Child(high)).totals;
             self.join(high.id, low.id, &totals, out);
         } else {
             out.push(Message::Unite(low, high));
@@ -114,38 +163,131 @@ impl Forest {
         totals: &Totals,
         out: &mut Vec<Message>,
     ) {
-        let (into, _) = self.climb(Name { id: into, class: 0 });
-        let Some(root) = self.nodes.get_mut(&into.id) else {
-            return out.push(Message::Join { into: into.id, child, totals: *totals });
+        let (Name { id: into, .. }, _) =
+            self.climb(Name { id: into, class: 0 }).expect("its ring lacks these totals");
+        let Some(root) = self.nodes.get_mut(&into) else {
+            return out.push(Message::Join { into, child, totals: *totals });
         };
+        if root.open.passes_on && self.passes > 0 {
+            self.passes -= 1;
+            self.edges.push([into, child]);
+            return self.passed.push((child, *totals));
+        }
+        let had_reported_all = root.totals.weight == 0;
         root.totals.add(totals);
-        root.children.push(child);
-        if root.totals.weight >= self.heavy {
-            root.class = root.class.max(Name::GROWN);
+        root.children.add(child, totals.weight);
+        if root.totals.boundary == 0 {
+            self.whole.push(into);
+        } else if had_reported_all || (root.role == Role::Root && root.totals.weight >= self.heavy)
+        {
+            self.give_role(into, Role::Coordinated);
+            self.grown.push(into);
         }
     }
 
-    pub fn note_adjacent(&mut self, own: SegmentId, other: SegmentId) {
+    pub fn note_adjacent(&mut self, own: SegmentId, other: SegmentId, out: &mut Vec<Message>) {
+        if !self.nodes.contains_key(&own) {
+            return out.push(Message::Adjacent(own, other));
+        }
         let adjacent = self.adjacent.entry(own).or_default();
         if adjacent.len() < MOST_ADJACENT && !adjacent.contains(&other) {
             adjacent.push(other);
+            self.edges.push([own, other]);
         }
     }
 
-    /// The links between heavy sets that this round has found.
-    pub fn take_edges(&mut self) -> Vec<(SegmentId, Vec<SegmentId>)> {
-        self.adjacent.drain().collect()
+    /// Whether some set that is not coordinated has its root here, and is not known to be a ring.
+    pub fn has_open_sets(&self) -> bool {
+        self.roots > 0
     }
 
-    /// Follows parents for as long as they are local. Also says whether that ended at a root.
-    #[inline]
-    fn climb(&self, mut name: Name) -> (Name, bool) {
-        while let Some(node) = self.nodes.get(&name.id) {
-            match node.parent {
-                Some(parent) => name = parent,
-                None => return (Name { class: node.class, ..name }, true),
+    /// The root and the boundary of each such set.
+    pub fn open_sets(&self) -> Vec<(SegmentId, u128)> {
+        let roots = self.nodes.iter().filter(|(_, node)| node.role == Role::Root);
+        roots.map(|(&id, node)| (id, node.totals.boundary)).take(self.roots).collect()
+    }
+
+    /// The name under which a search's collector probes. The coordinator may have chosen a segment that
+    /// was passed on to it, which then becomes a root.
+    pub fn collector(&mut self, id: SegmentId) -> Name {
+        if matches!(self.nodes[&id].role, Role::Leaf | Role::Child(_)) {
+            self.give_role(id, Role::Coordinated).totals = Totals::NONE;
+        }
+        self.climb(Name { id, class: 0 }).expect("its set has links out").0
+    }
+
+    pub fn children(&self, id: SegmentId) -> Children {
+        self.nodes[&id].children.clone()
+    }
+
+    /// Notes that a segment has its ring. Messages that still reach it are dropped.
+    pub fn settle(&mut self, id: SegmentId) -> (Members, Children) {
+        let node = self.give_role(id, Role::Settled);
+        (node.open.members, std::mem::take(&mut node.children))
+    }
+
+    /// A root that has come to have the totals of a whole ring.
+    pub fn take_ring(&mut self) -> Option<(SegmentId, Totals)> {
+        let id = self.whole.pop()?;
+        Some((id, self.node(id).totals.take()))
+    }
+
+    /// Tells the totals that the coordinator has yet to hear of, each with its set and whether that is
+    /// coordinated for its weight. Returns the new edges.
+    pub fn take_news(
+        &mut self,
+        mut each: impl FnMut(SegmentId, Totals, bool),
+    ) -> Vec<[SegmentId; 2]> {
+        while let Some(id) = self.grown.pop() {
+            let node = self.node(id);
+            if node.totals.weight > 0 {
+                each(id, node.totals.take(), node.open.name.class != Name::PROMOTED);
             }
         }
-        (name, false)
+        self.passed.drain(..).for_each(|(id, totals)| each(id, totals, false));
+        std::mem::take(&mut self.edges)
+    }
+
+    fn node(&mut self, id: SegmentId) -> &mut Node {
+        self.nodes.get_mut(&id).expect("it is local")
+    }
+
+    fn give_role(&mut self, id: SegmentId, role: Role) -> &mut Node {
+        let node = self.nodes.get_mut(&id).expect("it is local");
+        let old = std::mem::replace(&mut node.role, role);
+        assert!(old != Role::Settled, "a segment has one answer");
+        self.roots -= usize::from(old == Role::Root);
+        node
+    }
+
+    /// Follows parents for as long as they are local, and says whether that ended at a root. Returns
+    /// `None` if the ring is already known.
+    #[inline]
+    fn climb(&self, mut name: Name) -> Option<(Name, bool)> {
+        while let Some(node) = self.nodes.get(&name.id) {
+            let least_class = match node.role {
+                Role::Child(parent) => {
+                    name = parent;
+                    continue;
+                }
+                Role::Root => 0,
+                Role::Coordinated => Name::PROMOTED,
+                Role::Settled => return None,
+                Role::Leaf => unreachable!("nothing is united with a leaf"),
+            };
+            return Some((Name { class: node.open.name.class.max(least_class), ..name }, true));
+        }
+        Some((name, false))
+    }
+}
+
+impl Children {
+    fn add(&mut self, child: SegmentId, weight: u64) {
+        let last = self.ids.len();
+        self.ids.push(child);
+        if weight > self.most_weight {
+            self.most_weight = weight;
+            self.ids.swap(0, last);
+        }
     }
 }

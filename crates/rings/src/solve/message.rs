@@ -1,67 +1,84 @@
 //! The messages of solving.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Router, WorkerId};
+use tidewater::{Router, WorkerId, varint};
 
 use super::totals::Totals;
 use crate::block::Answer;
 use crate::change::mix;
 use crate::ids::{Address, BlockId, SegmentId};
+use crate::look_up::Ring;
 use crate::phase::{Needs, Routed};
 use crate::sketch::{Cell, Salt};
 
-/// The worker that unites the heavy sets.
+/// The worker that unites the coordinated sets.
 const COORDINATOR: WorkerId = WorkerId(0);
 
 /// A segment, with enough to rank it against any other.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Name {
     pub id: SegmentId,
-    /// The logarithm of its weight, or one of the two classes of heavy sets.
+    /// The logarithm of its weight, or one of the two classes of coordinated sets.
     pub class: u8,
+}
+
+/// Tells the segment that it reaches of another in the same ring.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub enum Probe {
+    /// If it links two coordinated sets, the coordinator is told at once.
+    Direct(Name),
+    /// One of a heavy segment's many. The coordinated sets that those find go back to it, and it
+    /// reports a few.
+    Returning(SegmentId),
+    /// The probe of a light segment's only link out, which takes its totals along.
+    Leaf(SegmentId, Totals),
 }
 
 /// What the root of a set tells all its segments.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Verdict {
     /// The set is a whole ring.
-    Ring(Answer),
+    Ring(#[borsh(serialize_with = "write_answer", deserialize_with = "read_answer")] Answer),
     /// It is not, so each segment is to send its sketch to the collector.
     Search { collector: SegmentId, salt: Salt },
 }
 
-/// What one worker tells the coordinator after a round of uniting.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct HeavySets {
-    pub from: WorkerId,
-    /// Its heavy sets that are new, or have grown since the last report.
+/// What one worker has learned of coordinated sets since its last report.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// Sets, each with the totals that have joined it.
+    pub sets: Vec<(SegmentId, Totals)>,
     pub groups: Vec<Group>,
-    /// For some of its heavy sets, others that they are known to be linked to.
-    pub edges: Vec<(SegmentId, Vec<SegmentId>)>,
-    /// Whether any of its light sets has links out.
-    pub is_searching: bool,
+    /// Pairs of sets that are in one ring.
+    pub edges: Vec<[SegmentId; 2]>,
+    /// Whether the worker will send no more in this round, and one in the next.
+    pub holds_back: bool,
 }
 
-/// Heavy sets that are expected to be in one ring.
+/// Sets that are expected to be in one ring, with the sum of the totals that have joined them.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Group {
-    /// Each with its weight. There is at least one.
-    pub sets: Vec<(SegmentId, u32)>,
-    /// All that has joined them since the last report.
+    /// Its number among those that its worker has reported in this epoch.
+    pub number: u32,
+    /// The set that gained the most weight, after that weight.
+    pub heaviest: (u64, SegmentId),
+    pub others: Vec<SegmentId>,
     pub totals: Totals,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// To the owner of a vertex that is in the same ring as this segment.
-    Find(Name, Address),
+    /// To the owner of a vertex that is in the same ring as the probe's source.
+    Find(Probe, Address),
     /// The same, passed on to the vertex's home.
-    Probe(Name, Address, BlockId),
-    /// A heavy set's probe, passed on to the parent of the segment that it reached.
-    Climb(Name, SegmentId),
+    Probe(Probe, Address, BlockId),
+    /// A coordinated set's probe, passed on to the parent of the segment that it reached.
+    Climb(Probe, SegmentId),
     /// Two segments are in one ring. To the home of the first.
     Unite(Name, Name),
-    /// Two heavy sets are linked. To the home of the first.
+    /// Two coordinated sets are linked. To the home of the first.
     Adjacent(SegmentId, SegmentId),
     /// The set with the root `child` has become part of the set with the segment `into`.
     Join {
@@ -69,29 +86,24 @@ pub enum Message {
         child: SegmentId,
         totals: Totals,
     },
-    Sets(Box<HeavySets>),
-    /// The sets in one of this worker's groups are not known to be linked, so it is to report each alone.
-    Itemise(WorkerId),
-    /// The coordinator's reply, and whether there will be another round of uniting.
-    Verdicts {
-        to: WorkerId,
-        verdicts: Vec<(SegmentId, Verdict)>,
-        default: Option<Answer>,
-        again: bool,
-    },
+    Report(WorkerId, Box<Report>),
+    /// The sets in this group of the worker's are not known to be linked, so it is to report each alone.
+    Itemise(WorkerId, u32),
+    /// The default ring, and its anchor.
+    Default(WorkerId, Answer, SegmentId),
     Verdict(SegmentId, Verdict),
     /// Some of the sketch of this collector's set.
     Cells(SegmentId, Salt, Vec<(u8, Cell)>),
 }
 
 impl Name {
-    /// The root of a set of light segments that has become heavy.
-    pub const GROWN: u8 = u8::MAX - 1;
+    /// A light segment that has been promoted, or is the root of a set that has grown heavy.
+    pub const PROMOTED: u8 = u8::MAX - 1;
     /// A segment that is heavy by itself.
     pub const HEAVY: u8 = u8::MAX;
 
-    pub fn is_heavy(self) -> bool {
-        self.class >= Self::GROWN
+    pub fn is_coordinated(self) -> bool {
+        self.class >= Self::PROMOTED
     }
 
     /// A total order. Within a class it is random, and `salt` keeps anyone from arranging it.
@@ -99,6 +111,22 @@ impl Name {
     pub fn rank(self, salt: u64) -> (u8, u64) {
         (self.class, mix(salt ^ (u64::from(self.id.block.0) << 32 | u64::from(self.id.label))))
     }
+}
+
+/// The coordinator sends tens of thousands of these, and most rings are small and keep their names.
+fn write_answer(answer: &Answer, writer: &mut impl io::Write) -> io::Result<()> {
+    let Answer { ring, continues, is_anchor } = *answer;
+    let renamed = continues.filter(|&old| old != ring.id);
+    varint::write(&ring.size, writer)?;
+    (ring.id, is_anchor, continues.is_some(), renamed).serialize(writer)
+}
+
+fn read_answer(reader: &mut impl io::Read) -> io::Result<Answer> {
+    let size = varint::read(reader)?;
+    let (id, is_anchor, continues, renamed) =
+        <(_, _, bool, Option<_>)>::deserialize_reader(reader)?;
+    let continues = continues.then_some(renamed.unwrap_or(id));
+    Ok(Answer { ring: Ring { id, size }, continues, is_anchor })
 }
 
 impl Message {
@@ -117,8 +145,8 @@ impl Routed for Message {
     fn worker(&self, router: &Router) -> WorkerId {
         let block = match *self {
             Self::Find(_, address) => return router.worker_for(&address.account),
-            Self::Sets(_) => return COORDINATOR,
-            Self::Itemise(to) | Self::Verdicts { to, .. } => return to,
+            Self::Report(..) => return COORDINATOR,
+            Self::Itemise(to, _) | Self::Default(to, ..) => return to,
             Self::Probe(_, _, block) => block,
             Self::Unite(Name { id, .. }, _)
             | Self::Climb(_, id)

@@ -1,56 +1,82 @@
 //! Makes a worker's reports to the coordinator.
 //!
+//! A worker reports what it learns at once. But if its sets keep growing, it holds the rest back until
+//! the round is over, so that the coordinator's input does not follow the number of light segments.
+//!
 //! Heavy sets that were in one ring in the last epoch nearly always are again, so their totals are
 //! reported as one sum. They are also kept apart, in case the coordinator finds otherwise.
 
 use std::collections::BTreeMap;
 
-use tidewater::WorkerId;
-
-use super::message::{Group, HeavySets, Message};
+use super::forest::Forest;
+use super::message::{Group, Report};
 use super::totals::Totals;
 use crate::block::Provenance;
+use crate::blocks::Blocks;
 use crate::ids::SegmentId;
 
-/// What one round of judging has found.
+/// Totals take about as many bytes as the ids of so many sets.
+const IDS_FOR_TOTALS: usize = 8;
+
 #[derive(Default)]
 pub struct Reporter {
-    sets: Vec<(SegmentId, Totals, Option<Provenance>)>,
-    pub is_searching: bool,
+    /// By number, what each group was the sum of.
+    groups: Vec<Vec<(SegmentId, Totals)>>,
+    /// The size of this round's reports after its first, counted in ids, once there has been a first.
+    sent: Option<usize>,
+    holds_back: bool,
+    /// Whether the coordinator is waiting for what was held back.
+    is_awaited: bool,
 }
 
 impl Reporter {
-    /// Notes what has joined a heavy set since the last report.
-    pub fn add(&mut self, set: SegmentId, totals: Totals, provenance: Option<Provenance>) {
-        if totals.weight > 0 {
-            self.sets.push((set, totals, provenance));
+    pub fn begin_round(&mut self) {
+        (self.sent, self.is_awaited) = (None, std::mem::take(&mut self.holds_back));
+    }
+
+    pub fn holds_back(&self) -> bool {
+        self.holds_back
+    }
+
+    /// The forest's news, if there is any to send now. See [`Limits::reported`](crate::Limits) for `most`.
+    pub fn report(&mut self, forest: &mut Forest, blocks: &Blocks, most: usize) -> Option<Report> {
+        if self.holds_back {
+            return None;
         }
-    }
-
-    pub fn report(&self, from: WorkerId, edges: Vec<(SegmentId, Vec<SegmentId>)>) -> Message {
-        let (mut by_ring, mut groups) = (BTreeMap::<u64, Group>::new(), Vec::new());
-        for &(set, totals, provenance) in &self.sets {
-            let Some(Provenance::Ring(ring)) = provenance else {
-                groups.push(alone(set, totals));
-                continue;
-            };
-            let group =
-                by_ring.entry(ring).or_insert(Group { sets: Vec::new(), totals: Totals::NONE });
-            group.sets.extend(alone(set, totals).sets);
-            group.totals.add(&totals);
+        let (mut sets, mut groups, mut by_ring) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let edges = forest.take_news(|id, totals, is_heavy| {
+            match is_heavy.then(|| blocks[id.block].provenance(id.label)).flatten() {
+                Some(Provenance::Ring(ring)) => by_ring.entry(ring).or_insert_with(Vec::new),
+                _ => &mut sets,
+            }
+            .push((id, totals));
+        });
+        for alike in by_ring.into_values() {
+            if alike.len() == 1 { sets.extend(alike) } else { groups.push(self.sum(alike)) }
         }
-        groups.extend(by_ring.into_values());
-        Message::Sets(Box::new(HeavySets { from, groups, edges, is_searching: self.is_searching }))
+        let grouped = groups.iter().map(|it| it.others.len()).sum::<usize>();
+        let size = (1 + IDS_FOR_TOTALS) * (sets.len() + groups.len()) + grouped;
+        if !std::mem::take(&mut self.is_awaited) {
+            if size == 0 && edges.is_empty() {
+                return None;
+            }
+            let sent = self.sent.map_or(0, |sent| sent + size);
+            (self.sent, self.holds_back) = (Some(sent), sent >= most);
+        }
+        Some(Report { sets, groups, edges, holds_back: self.holds_back })
     }
 
-    /// The same report with a group for each set, and without the edges, which the coordinator has.
-    pub fn itemised(&self, from: WorkerId) -> Message {
-        let groups = self.sets.iter().map(|&(set, totals, _)| alone(set, totals)).collect();
-        let is_searching = self.is_searching;
-        Message::Sets(Box::new(HeavySets { from, groups, edges: Vec::new(), is_searching }))
+    /// A group again, set by set.
+    pub fn itemise(&mut self, group: u32) -> Report {
+        Report { sets: std::mem::take(&mut self.groups[group as usize]), ..Report::default() }
     }
-}
 
-fn alone(set: SegmentId, totals: Totals) -> Group {
-    Group { sets: vec![(set, totals.weight.try_into().unwrap_or(u32::MAX))], totals }
+    fn sum(&mut self, sets: Vec<(SegmentId, Totals)>) -> Group {
+        let heaviest = sets.iter().map(|(id, it)| (it.weight, *id)).max().expect("there are some");
+        let others = sets.iter().map(|it| it.0).filter(|&id| id != heaviest.1).collect();
+        let (number, mut totals) = (self.groups.len() as u32, Totals::NONE);
+        sets.iter().for_each(|(_, it)| totals.add(it));
+        self.groups.push(sets);
+        Group { number, heaviest, others, totals }
+    }
 }

@@ -51,6 +51,10 @@ impl Search {
         self.collected.entry(collector).or_insert((salt, Vec::new())).1.extend(cells);
     }
 
+    pub fn has_collected(&self) -> bool {
+        !self.collected.is_empty()
+    }
+
     /// Some links out of each set whose sketch was collected here.
     pub fn decode(&mut self, keys: &Keys, mut found: impl FnMut(SegmentId, Link)) {
         for (collector, (salt, cells)) in std::mem::take(&mut self.collected) {
