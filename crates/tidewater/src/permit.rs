@@ -84,7 +84,11 @@ impl Permit {
 }
 
 fn note_use(dir: &Path, purpose: &str) -> Result<()> {
-    [FILE, USES].iter().try_for_each(|name| append(&dir.join(name), purpose))
+    [FILE, USES].iter().try_for_each(|name| append(&dir.join(name), purpose))?;
+    // Only root can give the file to the permit's owner, and only root needs to.
+    let permit = dir.join(FILE).metadata()?;
+    std::os::unix::fs::lchown(dir.join(USES), Some(permit.uid()), Some(permit.gid())).ok();
+    Ok(())
 }
 
 fn read_uses(dir: &Path) -> Option<Vec<String>> {

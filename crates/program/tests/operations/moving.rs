@@ -136,3 +136,13 @@ fn root_leaves_the_folders_to_their_owner() {
         assert_eq!(path.metadata().unwrap().uid(), user, "{path:?}");
     }
 }
+
+#[test]
+fn a_copy_of_a_folder_that_was_salvaged_for_another_host_gets_its_vote() {
+    let site = stopped_node();
+    site.run("init new --hosts a.test --workers 1");
+    site.run("salvage new data-0");
+    copy(&site, "new/node-0", "delivered");
+    site.run("vouch delivered");
+    site.refuse("vouch new/node-0", "vote has gone");
+}

@@ -234,8 +234,12 @@ impl Owner {
 /// Fails if the folder at `path` names a format that this build cannot open.
 /// One that says nothing is given up by its node.
 pub(super) fn check_format_of(path: &Path) -> Result<()> {
-    let found = fs::read(path.join("owner")).ok().and_then(|sealed| unseal(&sealed));
-    found.map_or(Ok(()), |found| check_format(&found).map(drop))
+    owner_of(path).map_or(Ok(()), |found| check_format(&found).map(drop))
+}
+
+/// What the folder's file `owner` says, unless that is missing or damaged.
+pub(super) fn owner_of(path: &Path) -> Option<String> {
+    unseal(&fs::read(path.join("owner")).ok()?)
 }
 
 /// Marks the folder at `path` as having been converted to that format.

@@ -26,7 +26,7 @@ use bytes::Bytes;
 use tidewater_ledger::LogKey;
 
 use super::files::{FRAGMENTS, LOG, LOG_FILE, names_in, sync_dir};
-use super::folder::{Lock, check_format_of};
+use super::folder::{Lock, check_format_of, owner_of};
 use super::log_file::{Contents, LogFile, apply};
 use super::offline::lock;
 use crate::security::random_bytes;
@@ -253,20 +253,19 @@ pub fn pass_off_as_original(path: &Path) -> Result<()> {
     Stopped::open(path)?.record(None)
 }
 
-/// Covers all that a node needs besides its log, whose last record is the release itself. It also syncs
-/// those files, since the operator may delete the original as soon as a copy has the vote.
+/// Covers the fragments. The log's last record is the release itself, and `owner` has a checksum of its
+/// own. This also syncs the files, since the operator may delete the original once a copy has the vote.
 fn checksum_of_files(folder: &Path) -> Result<u32> {
-    let segments =
-        names_in(&folder.join(FRAGMENTS))?.into_iter().map(|it| Path::new(FRAGMENTS).join(it));
+    owner_of(folder).context("its file `owner` is missing or damaged")?;
     let mut hasher = crc32fast::Hasher::new();
-    for name in BTreeSet::from_iter(segments.chain(["owner".into()])) {
-        let path = folder.join(&name);
+    for name in BTreeSet::from_iter(names_in(&folder.join(FRAGMENTS))?) {
+        let path = folder.join(FRAGMENTS).join(&name);
         let bytes = sync_dir(&path).and_then(|()| std::fs::read(&path));
         hasher.update(name.as_os_str().as_bytes());
         hasher.update(&bytes.with_context(|| format!("cannot read {}", path.display()))?);
     }
-    let folders = [FRAGMENTS, LOG, ""].map(|name| folder.join(name));
-    folders.iter().filter(|it| it.exists()).try_for_each(|it| sync_dir(it))?;
+    let others = ["owner", FRAGMENTS, LOG, ""].map(|name| folder.join(name));
+    others.iter().filter(|it| it.exists()).try_for_each(|it| sync_dir(it))?;
     Ok(hasher.finalize())
 }
 
