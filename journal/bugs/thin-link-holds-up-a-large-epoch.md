@@ -11,12 +11,12 @@ not kept. No answer was wrong, and the wait ended by itself.
 be more than the whole epoch, and 30 s of its link carry 75 MB. It keeps its workers meanwhile, since
 [nobody is charged under shared load](../straggler-rule.md#telling-load-from-slowness), and a large epoch is that.
 
-A second replica does not help if the epoch is a bulk load, which is announced only once its checkpoint is sealed. The
-seal trims the ledger, so it waits for up to 60 s for a replica that is still at work on the load.
+A second replica does not help if the epoch is a bulk load, and the slow member is in the replica that saves it. The
+seal used to wait for a slow member of the other replica too, for 33 s in the test. That part is fixed, since sealing no
+longer trims what another replica needs.
 
-**Tests,** in the cluster's `thin_links.rs`: `known_bug_a_member_on_a_thin_link_holds_up_a_large_epoch` takes 38 s, and
-`known_bug_a_sound_replica_waits_with_a_bulk_load_for_one_on_a_thin_link` takes 33 s. The time depends on which member
-is slow and which node takes the input: 6 to 38 s for 70 MB, and 10 to 93 s for 200 MB.
+**Test,** in the cluster's `thin_links.rs`: `known_bug_a_member_on_a_thin_link_holds_up_a_large_epoch` takes 38 s. The
+time depends on which member is slow and which node takes the input: 6 to 38 s for 70 MB, and 10 to 93 s for 200 MB.
 
 **It is not a cost of [holding fed batches](each-replica-lacks-a-lost-batch.md#two-batches-of-one-epoch).** We ran
 196 such stories with the holding on and off: each member of the first replica and one of the second, one replica or

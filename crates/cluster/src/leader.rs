@@ -23,7 +23,7 @@ use self::proposal::Proposal;
 use self::situation::Situation;
 use self::tenure::Tenure;
 use crate::announce::Announcer;
-use crate::checkpoint::{Scheduler, UnsavedWork};
+use crate::checkpoint::{Scheduler, Trimming, UnsavedWork};
 use crate::context::{Context, Waiter};
 use crate::health::{FailureDetector, FlapDamping, Monitor, Stragglers};
 use crate::overlay::Neighbourhood;
@@ -35,6 +35,7 @@ pub(crate) struct Leader {
     pub detector: FailureDetector,
     stragglers: Stragglers,
     scheduler: Scheduler,
+    trimming: Trimming,
     /// Whether a proposal is on its way. The next is decided only once its outcome is known.
     pub is_proposing: bool,
     pending: Option<PendingChange>,
@@ -51,6 +52,7 @@ impl Leader {
             detector: FailureDetector::new(cx, predecessor, &monitor.refusals),
             stragglers: Stragglers::new(cx.now),
             scheduler: Scheduler::default(),
+            trimming: Trimming::default(),
             is_proposing: false,
             pending: None,
             news: HeartbeatReply::default(),
@@ -95,6 +97,8 @@ impl Leader {
         let situation = Situation { cx, announcer, unsaved, detector, space };
         self.scheduler.follow(cx, space, situation.unable_to_read());
         self.news = news::gather(situation, &self.scheduler, &self.news);
+        let input_waits = situation.input_waits_for_room(&self.news);
+        self.trimming.follow(cx, announcer, situation.laggards(), input_waits);
 
         let straggler = self.stragglers.find(cx, announcer, detector, damping);
         let survey = detector.survey(cx, damping, straggler.as_ref().map(|it| it.node));
@@ -118,7 +122,8 @@ impl Leader {
         let change = change.zip(self.pending.as_ref());
         let evidence = straggler.map(|it| it.evidence);
         let proposal =
-            proposal::next(situation, &survey, change, evidence, &self.scheduler, &self.news);
+            proposal::next(situation, &survey, change, evidence, &self.scheduler, &self.news)
+                .or(self.trimming.due_before().map(Proposal::Trim));
         if let Some(Proposal::Withdraw(cut)) = proposal {
             self.scheduler.note_withdrawn(cut);
         }

@@ -185,6 +185,8 @@ pub(crate) const WAIT_FOR_COVER: Duration = seconds(300);
 
 /// When a save is due to end, since the next replay grows meanwhile.
 pub(crate) const SAVE_DEADLINE: Duration = seconds(20);
+/// For how long the speed that one save has measured is trusted by the next.
+pub(crate) const SPEED_REMEMBERED: Duration = seconds(10);
 /// How far a save may fall behind its deadline. Yielding to one epoch costs it under a second.
 pub(crate) const SAVE_SLACK: Duration = seconds(2);
 /// The most lost time that a save makes up. A long delay must not end in a long flood.
@@ -193,17 +195,12 @@ pub(crate) const MADE_UP_AT_MOST: Duration = seconds(4);
 pub(crate) const LONGEST_QUEUE: Duration = millis(750);
 /// The queue that an epoch can bear. Background work aims to end this long before it is in the way.
 pub(crate) const SHORTEST_QUEUE: Duration = millis(40);
-/// A restore this long leaves a recovery no time to spare, so the replay gets its least budget.
-pub(crate) const LONGEST_RESTORE: Duration = seconds(10);
 /// How long a replica waits for an older one to restore. One early is better than both late.
 pub(crate) const HEAD_START: Duration = seconds(20);
-/// How long sealing, which trims the ledger, waits for a replica that is behind and not recovering,
-/// and the longest that a bulk load waits for one.
-pub(crate) const WAIT_FOR_REPLICAS: Duration = seconds(60);
-/// The same while input waits for the room: enough for a replica that is only a moment behind.
-pub(crate) const FULL_DISKS_WAIT_FOR_REPLICAS: Duration = seconds(2);
-/// How long a bulk load, whose announcement waits too, waits for a replica that is not at work on it.
-pub(crate) const BULK_LOAD_WAIT_FOR_REPLICAS: Duration = seconds(10);
+/// How long trimming waits for a replica that is behind and not recovering.
+pub(crate) const WAIT_FOR_REPLICA: Duration = seconds(60);
+/// The same while input waits for that: enough for a replica that is only a moment behind.
+pub(crate) const BRIEF_WAIT_FOR_REPLICA: Duration = seconds(2);
 /// A bulk load is announced unsaved once a member has stored nothing for at least this long.
 pub(crate) const BULK_LOAD_SAVE_TIMEOUT: Duration = seconds(15);
 /// The rest between one checkpoint's failure and the next attempt.
@@ -223,6 +220,8 @@ pub(crate) const FIRST_ASK_RETRY: Duration = millis(250);
 /// For how long after its last bytes an unfinished answer is taken to be on its way. A connection
 /// that is silent for so long is replaced, and a look-up then still has time to ask again.
 pub(crate) const ARRIVAL_BELIEVED: Duration = seconds(2);
+/// The longest that an upgrade waits for epochs to be tried on.
+pub(crate) const WAIT_FOR_TRIAL_EPOCHS: Duration = seconds(25);
 /// How long a node of the wrong build goes on voting. The others may be of its build too, and can
 /// only find that out while a majority is up.
 pub(crate) const WRONG_BUILD_STOPS_AFTER: Duration = seconds(5);

@@ -100,12 +100,12 @@ pub(crate) fn room_to_save(state: &State, up: &NodeSet, free: u64) -> u64 {
     let needed = u64::from(Placement::for_new_data(state.membership(), up, Urgency::Bulk).needed);
     let saved = state.pending_checkpoint().map_or(0, Checkpoint::bytes);
     let share = |bytes: u64| bytes.saturating_sub(saved) / needed;
-    let grown = last.bytes() + state.retained_batch_bytes().min(last.bytes() / 8);
+    let grown = last.image_bytes() + state.retained_batch_bytes().min(last.image_bytes() / 8);
     // If the last is coded more finely, it frees less than the next takes, and yet another must fit.
     let coding = last.blobs().next().and_then(|name| state.catalog().locate(name));
-    let freed = last.bytes() / coding.map_or(needed, |(_, it)| it.needed.into());
-    let never_returned = (last.bytes() / needed).saturating_sub(freed);
-    let extra = [never_returned, 0].into_iter().find(|it| free >= share(last.bytes()) + it);
+    let freed = last.image_bytes() / coding.map_or(needed, |(_, it)| it.needed.into());
+    let never_returned = (last.image_bytes() / needed).saturating_sub(freed);
+    let extra = [never_returned, 0].into_iter().find(|it| free >= share(last.image_bytes()) + it);
     extra.map_or(0, |extra| share(grown) + extra)
 }
 

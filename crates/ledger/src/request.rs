@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_progress::{Epoch, Generation, WorkerId};
+use tidewater_progress::{Epoch, Generation, SegmentSet, WorkerId};
 
 use crate::{BuildObjection, Chain, Member, NodeId, Room};
 
@@ -70,14 +70,16 @@ pub struct Cut {
 /// A piece of one worker's saved state.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NewChunk {
-    /// The checkpoint that it belongs to.
-    pub cut: Cut,
     /// Whose state it is.
     pub worker: WorkerId,
     /// Its place among that worker's chunks, from 0.
     pub index: u32,
     /// Whether the worker has no more.
     pub last: bool,
+    /// The segments that it has data for.
+    pub segments: SegmentSet,
+    /// About how many of its bytes are changes, and not images.
+    pub change_bytes: u64,
     /// The state, which the ledger does not look into.
     pub bytes: Bytes,
 }

@@ -210,7 +210,7 @@ impl From<Failure> for Problem {
                 | Ledger::Build(_),
             ) => Code::Conflict,
             Failure::Ledger(Ledger::Forgotten) | Failure::JobChanged(_) => Code::Gone,
-            Failure::ReadingBack { .. } => Code::ReadingBack,
+            Failure::ReadingBack { .. } | Failure::GatheringEpochs => Code::ReadingBack,
             Failure::NotAnnounced(_) => Code::NotFound,
             Failure::Job(_) => Code::Internal,
             Failure::Ledger(_)

@@ -31,6 +31,7 @@ fn every_promise_holds_through_storms_that_exercise_every_kind_of_recovery() {
     assert_eq!(failures, []);
     for what in [
         "bulk loads saved afresh",
+        "chains extended after a restore",
         "checkpoints dropped",
         "checkpoints sealed",
         "clusters of 128 or more",
@@ -49,6 +50,7 @@ fn every_promise_holds_through_storms_that_exercise_every_kind_of_recovery() {
         "fault wiped disk",
         "fragments repaired",
         "generations beside another replica",
+        "increments sealed",
         "latest epochs told",
         "look-ups",
         "refusals",
@@ -56,6 +58,7 @@ fn every_promise_holds_through_storms_that_exercise_every_kind_of_recovery() {
         "restarts on slow disks",
         "engines after a restart",
         "engines restored",
+        "seals that keep epochs for another replica",
         "slow elections",
         "stops on a failed sync",
         "torn writes",
@@ -543,6 +546,18 @@ mod planted {
     #[test]
     fn acknowledging_before_the_sync_is_caught() {
         assert!(is_caught(Bug::AckBeforeSync, Promise::Durability));
+    }
+
+    #[test]
+    fn a_chain_that_is_restored_wrongly_is_caught() {
+        for bug in [Bug::UnorderedRestore, Bug::RestoresReplacedSegments] {
+            assert!(is_caught(bug, Promise::Correctness), "{bug}");
+        }
+    }
+
+    #[test]
+    fn epochs_that_are_kept_for_another_replica_for_ever_are_caught() {
+        assert!(is_caught(Bug::NeverTrims, Promise::Completion));
     }
 
     #[test]

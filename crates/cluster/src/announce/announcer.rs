@@ -32,7 +32,7 @@ pub(crate) struct Announcer {
     opened: Option<Epoch>,
     /// The first epoch after the checkpoint.
     first: Epoch,
-    /// For each epoch since the checkpoint.
+    /// For each epoch that was not trimmed at the last seal.
     clocks: BTreeMap<Epoch, Clock>,
     /// What each epoch since the checkpoint took, not counting its wait for the one before.
     costs: BTreeMap<Epoch, Duration>,
@@ -96,11 +96,12 @@ impl Announcer {
         let first = cx.state().first_epoch();
         if std::mem::replace(&mut self.first, first) != first {
             self.costs.retain(|&epoch, _| epoch >= first);
-            self.clocks.retain(|&epoch, _| epoch >= first);
+            let untrimmed = cx.state().checkpoints().first_untrimmed();
+            self.clocks.retain(|&epoch, _| epoch >= untrimmed);
         }
     }
 
-    /// When this node learned that `epoch` had closed, unless a checkpoint covers it.
+    /// When this node learned that `epoch` had closed, unless it has been trimmed.
     pub fn closed_at(&self, epoch: Epoch) -> Option<Duration> {
         Some(self.clocks.get(&epoch)?.closed_at)
     }
@@ -170,7 +171,8 @@ impl Announcer {
     /// Whether any replica has yet to complete an epoch with far more input than usual.
     pub fn has_surge(&self, cx: &Context) -> bool {
         let oldest = cx.generations().map(|record| self.unfinished_in(record)).min();
-        let unfinished = cx.state().epochs().filter(|&(epoch, _)| Some(epoch) >= oldest);
+        let epochs = cx.state().checkpoints().untrimmed_epochs().chain(cx.state().epochs());
+        let unfinished = epochs.filter(|&(epoch, _)| Some(epoch) >= oldest);
         unfinished
             .map(|(_, record)| record.bytes)
             .max()

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use tidewater_ledger::Ticket;
 
+use crate::timing::SPEED_REMEMBERED;
+
 /// The smallest chunk, since each is a fragment for every node. Two may always be on their way.
 pub(super) const LEAST_BYTES: usize = 64 << 10;
 /// What a budget starts from while input waits for the room. On slow disks each doubling takes a commit
@@ -20,9 +22,9 @@ const KEPT: f64 = 0.9;
 /// link has let through cannot mislead it by much.
 const GROWTH: f64 = 4.0;
 
-/// One member's transfers for one save or one restore. A link may have changed since the last.
+/// One member's transfers for one restore, or for saves that follow each other closely.
 #[derive(Default)]
-pub(super) struct Budget {
+pub(crate) struct Budget {
     /// The size of each transfer that is under way, and when it began.
     in_flight: BTreeMap<Ticket, (usize, Duration)>,
     /// The bytes that have lately been finished, and the time in which any were under way.
@@ -36,6 +38,14 @@ pub(super) struct Budget {
 }
 
 impl Budget {
+    /// The budget for the next save. It starts afresh after a rest, in which a link may have changed.
+    pub fn carried_over(self, now: Duration) -> Budget {
+        match now < self.counted_until + SPEED_REMEMBERED {
+            true => Budget { in_flight: BTreeMap::new(), ..self },
+            false => Budget::default(),
+        }
+    }
+
     pub fn start(&mut self, ticket: Ticket, bytes: usize, now: Duration) {
         if self.in_flight.is_empty() {
             self.counted_until = now;

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tidewater_ledger::{GenerationRecord, Urgency, fragments_needed};
+use tidewater_ledger::{GenerationRecord, SegmentSet, Urgency, fragments_needed};
 
 use crate::announce::Announcer;
 use crate::context::Context;
@@ -13,6 +13,8 @@ use crate::timing::{LONG_REPLAY, SAVE_DEADLINE};
 const STATE_PER_INPUT_BYTE: u64 = 2;
 /// The most that coding multiplies a chunk by, in a cluster that has all its nodes.
 const USUAL_EXPANSION: f64 = 3.0;
+/// How many times as fast as a full save an increment may go. It is there to keep the replay short.
+const INCREMENT_PACE: f64 = 3.0;
 /// How fast one node is assumed to compute input that has not been timed, because its epoch is open.
 const UNTIMED_BYTES_PER_SECOND: f64 = 10e6;
 
@@ -27,10 +29,21 @@ pub(super) struct SavePlan {
 }
 
 impl SavePlan {
-    /// For a member that holds this `share` of the workers.
+    /// For a member that holds this `share` of the workers, and is to save them in full.
     pub fn of(cx: &Context, share: f64) -> SavePlan {
         let guess = STATE_PER_INPUT_BYTE * cx.state().retained_batch_bytes();
-        let bytes = saved_bytes(cx).max(guess) as f64 * share;
+        SavePlan::for_bytes(cx, state_bytes(cx).max(guess) as f64 * share)
+    }
+
+    /// The same for an increment with these `images`.
+    pub fn of_increment(cx: &Context, share: f64, images: SegmentSet) -> SavePlan {
+        let changes = cx.state().checkpoint().map_or(0, |sealed| sealed.change_bytes());
+        let images = state_bytes(cx) * images.len() as u64 / SegmentSet::COUNT as u64;
+        let plan = SavePlan::for_bytes(cx, (changes + images) as f64 * share);
+        SavePlan { bytes_per_second: INCREMENT_PACE * plan.bytes_per_second, ..plan }
+    }
+
+    fn for_bytes(cx: &Context, bytes: f64) -> SavePlan {
         // With 65 nodes of 128 left, a chunk costs 32 times its size. The network is no faster.
         let slowdown = (expansion(cx) / USUAL_EXPANSION).max(1.0);
         let deadline = SAVE_DEADLINE.mul_f64(slowdown);
@@ -54,6 +67,11 @@ pub(super) fn expansion(cx: &Context) -> f64 {
 /// The size of the last checkpoint.
 pub(super) fn saved_bytes(cx: &Context) -> u64 {
     cx.state().checkpoint().map_or(0, |sealed| sealed.bytes())
+}
+
+/// About what its state would take in a full save.
+pub(super) fn state_bytes(cx: &Context) -> u64 {
+    cx.state().checkpoint().map_or(0, |sealed| sealed.image_bytes())
 }
 
 /// The input that is worth a checkpoint to be rid of.

@@ -7,15 +7,20 @@
 mod attempts;
 mod budget;
 pub(crate) mod cost;
+mod increments;
+mod load_order;
 mod restorer;
 mod saver;
 mod schedule;
 mod space;
 mod speed;
+mod trimming;
 mod unsaved;
 
+pub(crate) use self::budget::Budget;
 pub(crate) use self::restorer::Restorer;
 pub(crate) use self::saver::Saver;
-pub(crate) use self::schedule::Scheduler;
+pub(crate) use self::schedule::{Demand, Save, Scheduler};
 pub(crate) use self::space::DiskSpace;
+pub(crate) use self::trimming::{Laggards, Trimming};
 pub(crate) use self::unsaved::UnsavedWork;

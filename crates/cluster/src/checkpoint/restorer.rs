@@ -3,51 +3,39 @@
 //! Every member does this at once, and whatever they ask for beyond what the network can carry only
 //! waits in its queues. While another replica serves the clients, it reads only between epochs.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_ledger::{BlobId, Ticket};
-use tidewater_progress::WorkerId;
+use tidewater_ledger::{BlobId, Checkpoint, Chunk, Ticket};
+use tidewater_progress::{SegmentSet, WorkerId};
 
 use super::budget::Budget;
+use super::load_order::{LoadOrder, Wanted};
 use crate::announce::Announcer;
+use crate::config::planted;
 use crate::context::{Context, Waiter};
 use crate::driver::{EngineHandle, Work};
 use crate::timing::{HEAD_START, LONGEST_QUEUE};
 
-/// The chunks being read or loaded at once: enough to fill the network and every core.
-const MAX_CHUNKS: usize = 16;
+/// The blobs being read or loaded at once: enough to fill the network and every core.
+const MAX_BLOBS: usize = 16;
 /// The same while another replica is serving clients, on the machines that we read from.
-const MAX_CHUNKS_IF_COVERED: usize = 4;
+const MAX_BLOBS_IF_COVERED: usize = 4;
 
 pub(crate) struct Restorer {
     began_at: Duration,
-    unread: VecDeque<(WorkerId, BlobId)>,
-    reading: BTreeMap<Ticket, WorkerId>,
-    loading: usize,
+    order: LoadOrder,
+    reading: BTreeMap<Ticket, Wanted>,
+    /// The weight of each blob that is being read or loaded, and how many of its chunks are not loaded.
+    held: BTreeMap<BlobId, (usize, usize)>,
     budget: Budget,
-    /// The size of the last chunk, as a guess at the next.
-    chunk_bytes: usize,
 }
 
 impl Restorer {
-    pub fn new(cx: &Context, workers: &[WorkerId]) -> Restorer {
-        let mut chunks = Vec::new();
-        for &worker in workers {
-            let blobs = cx.state().checkpoint().map(|it| it.chunks(worker)).unwrap_or_default();
-            chunks.extend(blobs.into_iter().enumerate().map(|(index, blob)| (index, worker, blob)));
-        }
-        // A worker loads one chunk at a time, so take the workers in turn.
-        chunks.sort();
-        Restorer {
-            began_at: cx.now,
-            unread: chunks.into_iter().map(|(_, worker, blob)| (worker, blob)).collect(),
-            reading: BTreeMap::new(),
-            loading: 0,
-            budget: Budget::default(),
-            chunk_bytes: 0,
-        }
+    pub fn new(cx: &Context, base: Option<&Checkpoint>, workers: &[WorkerId]) -> Restorer {
+        let (reading, held, budget) = Default::default();
+        Restorer { began_at: cx.now, order: LoadOrder::new(base, workers), reading, held, budget }
     }
 
     /// Starts as many reads as the budget has room for.
@@ -59,31 +47,44 @@ impl Restorer {
         });
         let is_second =
             !is_awaited && cx.generations().any(|other| other.generation < handle.generation);
-        let (time, max_chunks) = match announcer.is_covered(cx, handle.generation) {
-            true => (announcer.idle.time_left(cx.now, &cx.timings, false), MAX_CHUNKS_IF_COVERED),
+        let (time, max_blobs) = match announcer.is_covered(cx, handle.generation) {
+            true => (announcer.idle.time_left(cx.now, &cx.timings, false), MAX_BLOBS_IF_COVERED),
             false if is_second && cx.now < self.began_at + HEAD_START => (None, 0),
-            false => (Some(LONGEST_QUEUE), MAX_CHUNKS),
+            false => (Some(LONGEST_QUEUE), MAX_BLOBS),
         };
-        // Until one has come, nothing is known of their size.
-        let max_chunks = if self.chunk_bytes == 0 { max_chunks.min(2) } else { max_chunks };
-        while self.reading.len() + self.loading < max_chunks
-            && time.is_some_and(|time| {
-                self.budget.has_room(self.chunk_bytes, time + cx.ledger.backoff())
+        let Some(time) = time.map(|time| time + cx.ledger.backoff()) else { return };
+        let size = |cx: &Context, blob| cx.state().blob_bytes(blob).unwrap_or(0) as usize;
+        // A blob that is not full counts as part of one, but for at least a quarter.
+        let full = cx.config.checkpoints.chunk_bytes;
+        while self.held.values().map(|it| it.0).sum::<usize>() < max_blobs * full
+            && let Some((blob, wanted)) = self.order.next_read(|blob| {
+                // A budget knows no speed at first, and one read at a time would leave the link idle.
+                (self.reading.len() < 2 && self.budget.bytes_per_second().is_none())
+                    || self.budget.has_room(size(cx, blob), time)
             })
-            && let Some((worker, blob)) = self.unread.pop_front()
         {
-            let waiter = Waiter::Runtime(handle.generation);
+            let (waiter, bytes) = (Waiter::Runtime(handle.generation), size(cx, blob));
             let ticket = cx.request(waiter, |ledger, now| ledger.read_chunk(blob, now));
-            self.budget.start(ticket, self.chunk_bytes, cx.now);
-            self.reading.insert(ticket, worker);
+            self.budget.start(ticket, bytes, cx.now);
+            self.held.insert(blob, (bytes.clamp(full / 4, full), wanted.len()));
+            self.reading.insert(ticket, wanted);
         }
     }
 
-    pub fn read(&mut self, cx: &mut Context, handle: &EngineHandle, ticket: Ticket, chunk: &Bytes) {
-        if let Some(worker) = self.reading.remove(&ticket) {
-            self.budget.finish(ticket, Some(chunk.len()), cx.now);
-            (self.loading, self.chunk_bytes) = (self.loading + 1, chunk.len());
-            cx.run(Work::Restore { handle: handle.clone(), worker, chunk: chunk.clone() });
+    pub fn read(&mut self, cx: &mut Context, handle: &EngineHandle, ticket: Ticket, blob: &Bytes) {
+        if let Some(wanted) = self.reading.remove(&ticket) {
+            self.budget.finish(ticket, Some(blob.len()), cx.now);
+            self.order.arrived(wanted, blob);
+            self.load(cx, handle);
+        }
+    }
+
+    fn load(&mut self, cx: &mut Context, handle: &EngineHandle) {
+        for (worker, mut chunk, bytes) in self.order.take_loadable(planted!(cx, UnorderedRestore)) {
+            if planted!(cx, RestoresReplacedSegments) {
+                chunk.segments = SegmentSet::ALL;
+            }
+            cx.run(Work::Restore { handle: handle.clone(), worker, chunk, bytes });
         }
     }
 
@@ -97,11 +98,24 @@ impl Restorer {
         self.budget.bytes_per_second()
     }
 
-    pub fn loaded(&mut self) {
-        self.loading -= 1;
+    pub fn loaded(
+        &mut self,
+        cx: &mut Context,
+        handle: &EngineHandle,
+        worker: WorkerId,
+        chunk: Chunk,
+    ) {
+        let (weight, unloaded) = self.held.remove(&chunk.blob).expect("its blob was read");
+        self.held.extend((unloaded > 1).then(|| (chunk.blob, (weight, unloaded - 1))));
+        self.order.loaded(worker, chunk);
+        self.load(cx, handle);
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.order.is_done()
     }
 
     pub fn remaining(&self) -> usize {
-        self.unread.len() + self.reading.len() + self.loading
+        self.order.remaining()
     }
 }

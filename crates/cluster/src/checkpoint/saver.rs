@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidewater_dataflow::Saved;
+use tidewater_dataflow::{Increment, Saved};
 use tidewater_ledger::{Availability, Cut, Failure, NewChunk, Ticket};
 use tidewater_progress::WorkerId;
 
@@ -18,13 +18,18 @@ use crate::context::{Context, Waiter};
 use crate::driver::{EngineHandle, Work};
 use crate::protocol::summary;
 use crate::timing::{
-    BULK_LOAD_SAVE_TIMEOUT, BULK_LOAD_WAIT_FOR_REPLICAS, FULL_DISKS_WAIT_FOR_REPLICAS, LONG_REPLAY,
-    LONGEST_QUEUE, MADE_UP_AT_MOST, REPEAT_EVERY, RETRY_CHUNK, SAVE_SLACK, SHORTEST_QUEUE,
-    WAIT_FOR_REPLICAS,
+    BULK_LOAD_SAVE_TIMEOUT, LONG_REPLAY, LONGEST_QUEUE, MADE_UP_AT_MOST, REPEAT_EVERY, RETRY_CHUNK,
+    SAVE_SLACK, SHORTEST_QUEUE,
 };
 
 /// The budget is spent in this many chunks, so that one is packed while the others are sent.
 const CHUNKS_PER_BUDGET: usize = 3;
+/// However small the budget, a chunk may have so many bytes for each node. A blob costs a packet to
+/// every node, so on a busy member smaller chunks would only add to what slows it.
+const LEAST_BYTES_PER_NODE: usize = 8 << 10;
+/// Smaller chunks than this share a blob, to save those packets. Larger ones do not, since a restore
+/// that deals the workers differently must fetch the whole blob for each.
+const SHARED_BLOB_BYTES: usize = 512 << 10;
 /// Bounds on memory: the full chunks' worth of bytes on their way, and the chunks yet to commit.
 const MAX_SENDING: usize = 4;
 const MAX_STORING: usize = 16;
@@ -83,15 +88,16 @@ pub(crate) struct Saver {
     /// free. Whoever holds this saver keeps them up to date.
     pub is_hurried: bool,
     pub frees_room: bool,
-    /// Until when sealing waits for other replicas.
-    waits_until: Duration,
     /// The workers with more to save, and the index of each one's next chunk.
     unsaved: VecDeque<(WorkerId, u32)>,
     /// Whether a task is taking a chunk from the first of them.
     is_taking: bool,
-    storing: BTreeMap<Ticket, NewChunk>,
-    /// Chunks that the ledger failed to store. They are kept, for the engine gives each only once.
-    failed: Vec<NewChunk>,
+    /// Small chunks that wait for others to share their blob, and the size at which they stop waiting.
+    gathered: Vec<NewChunk>,
+    blob_bytes: usize,
+    storing: BTreeMap<Ticket, Vec<NewChunk>>,
+    /// Blobs that the ledger failed to store. They are kept, for the engine gives a chunk only once.
+    failed: Vec<Vec<NewChunk>>,
     not_before: Duration,
     /// The request that carries the summary, unless that has yet to be sent.
     summary: Option<Ticket>,
@@ -104,23 +110,34 @@ pub(crate) struct Saver {
 }
 
 impl Saver {
-    /// The cut's epoch has just been closed in the engine.
-    pub fn new(cx: &Context, cut: Cut, workers: &[WorkerId]) -> Saver {
-        // Behind a fence there is no epoch for it to slow down, nor any for another replica to race
-        // to, and the next build is waiting for it.
+    /// The cut's epoch has just been closed in the engine. `last` is the budget of the last save.
+    pub fn new(
+        cx: &Context,
+        cut: Cut,
+        increment: Option<Increment>,
+        workers: &[WorkerId],
+        last: Budget,
+    ) -> Saver {
+        let share = workers.len() as f64 / f64::from(cx.config.workers);
+        let (plan, budget) = match increment {
+            Some(it) => (SavePlan::of_increment(cx, share, it.images), last.carried_over(cx.now)),
+            None => (SavePlan::of(cx, share), Budget::default()),
+        };
+        // Behind a fence there is no epoch for it to slow down, and the next build is waiting for it.
         let is_last = cx.state().builds().is_fenced(cut.epoch.next());
         Saver {
             cut,
-            plan: SavePlan::of(cx, workers.len() as f64 / f64::from(cx.config.workers)),
-            budget: Budget::default(),
+            plan,
+            budget,
             began_at: cx.now,
             taken_bytes: 0,
             urgent_until: if is_last { Duration::MAX } else { Duration::ZERO },
             is_hurried: false,
             frees_room: false,
-            waits_until: if is_last { cx.now } else { cx.now + WAIT_FOR_REPLICAS },
             unsaved: workers.iter().map(|&worker| (worker, 0)).collect(),
             is_taking: false,
+            gathered: Vec::new(),
+            blob_bytes: 0,
             storing: BTreeMap::new(),
             failed: Vec::new(),
             not_before: cx.now,
@@ -147,16 +164,14 @@ impl Saver {
         let computed_for = cx.now - std::mem::replace(&mut self.began_at, cx.now);
         let coded_bytes = self.plan.bytes as f64 * cost::expansion(cx);
         if cx.state().unsaved_bulk_load() == Some(self.cut.epoch) {
-            (self.urgent_until, self.waits_until) =
-                (Duration::MAX, cx.now + BULK_LOAD_WAIT_FOR_REPLICAS);
+            self.urgent_until = Duration::MAX;
             // The load's own time is the best measure of how slow the cluster is.
             self.timeout = Some(BULK_LOAD_SAVE_TIMEOUT.max(computed_for));
         } else if replayed_for > LONG_REPLAY
             && cost::transfer_time(coded_bytes, bytes_per_second) <= 2 * replayed_for
             && !announcer.is_covered(cx, self.cut.generation)
         {
-            // A replica with the same replay ahead of it does better to start from here.
-            (self.urgent_until, self.waits_until) = (cx.now + 2 * replayed_for, cx.now);
+            self.urgent_until = cx.now + 2 * replayed_for;
         }
     }
 
@@ -227,19 +242,20 @@ impl Saver {
             cx.request(Waiter::Nobody, |ledger, now| ledger.abandon_checkpoint(cut, now));
             return;
         }
-        for chunk in std::mem::take(&mut self.failed) {
-            self.store(cx, chunk);
+        for chunks in std::mem::take(&mut self.failed) {
+            self.store(cx, chunks);
         }
         self.budget.has_head_start = self.frees_room;
+        let least = LEAST_BYTES.max(LEAST_BYTES_PER_NODE * cx.voters() as usize);
         let max_bytes =
-            (self.budget.allowance(time) / CHUNKS_PER_BUDGET).max(LEAST_BYTES).min(full_bytes);
+            (self.budget.allowance(time) / CHUNKS_PER_BUDGET).max(least).min(full_bytes);
         if let Some(&(worker, _)) = self.unsaved.front()
             && !self.is_taking
             && self.budget.has_room(max_bytes, time)
             && self.storing.len() < MAX_STORING
             && cx.ledger.pending_chunk_bytes() < MAX_SENDING * full_bytes
         {
-            self.is_taking = true;
+            (self.is_taking, self.blob_bytes) = (true, max_bytes.min(SHARED_BLOB_BYTES));
             cx.run(Work::Save { handle: handle.clone(), cut, worker, max_bytes });
         }
     }
@@ -250,7 +266,7 @@ impl Saver {
         match saved {
             Saved::NotYet => self.not_before = cx.now + cx.timings.tick / 5,
             Saved::Abandoned => self.is_giving_up = true,
-            Saved::Chunk { bytes, last, .. } => {
+            Saved::Chunk { bytes, last, segments, change_bytes } => {
                 let (_, index) = self.unsaved.pop_front().expect("the chunk was asked for");
                 if !last {
                     // Taking turns keeps any one worker's lock from being taken twice running.
@@ -260,27 +276,41 @@ impl Saver {
                 let paced_bytes = if self.is_paced(cx.now) { bytes.len() } else { 0 };
                 self.not_before = self.not_before.max(cx.now.saturating_sub(MADE_UP_AT_MOST))
                     + Duration::from_secs_f64(paced_bytes as f64 / self.plan.bytes_per_second);
-                self.store(cx, NewChunk { cut: self.cut, worker, index, last, bytes });
+                let change_bytes = change_bytes as u64;
+                self.gather(cx, NewChunk { worker, index, last, segments, change_bytes, bytes });
             }
         }
     }
 
-    fn store(&mut self, cx: &mut Context, chunk: NewChunk) {
+    fn gather(&mut self, cx: &mut Context, chunk: NewChunk) {
+        match chunk.bytes.len() >= self.blob_bytes {
+            true => self.store(cx, vec![chunk]),
+            false => self.gathered.push(chunk),
+        }
+        let is_last = self.unsaved.is_empty() && !self.gathered.is_empty();
+        if is_last || bytes_of(&self.gathered) >= self.blob_bytes {
+            let gathered = std::mem::take(&mut self.gathered);
+            self.store(cx, gathered);
+        }
+    }
+
+    fn store(&mut self, cx: &mut Context, chunks: Vec<NewChunk>) {
         let waiter = Waiter::Runtime(self.cut.generation);
-        let ticket = cx.request(waiter, |ledger, now| ledger.save_chunk(chunk.clone(), now));
-        self.budget.start(ticket, chunk.bytes.len(), cx.now);
-        self.storing.insert(ticket, chunk);
+        let ticket =
+            cx.request(waiter, |ledger, now| ledger.save_chunks(self.cut, chunks.clone(), now));
+        self.budget.start(ticket, bytes_of(&chunks), cx.now);
+        self.storing.insert(ticket, chunks);
     }
 
     /// The ledger has answered a request.
     pub fn answered(&mut self, cx: &Context, ticket: Ticket, failure: Option<Failure>) {
-        let chunk = self.storing.remove(&ticket);
-        let stored = chunk.as_ref().filter(|_| failure.is_none()).map(|chunk| chunk.bytes.len());
+        let chunks = self.storing.remove(&ticket);
+        let stored = chunks.as_deref().filter(|_| failure.is_none()).map(bytes_of);
         self.budget.finish(ticket, stored, cx.now);
         let Some(failure) = failure else { return self.progressed_at = cx.now };
-        if chunk.is_some() || self.summary.take_if(|sent| *sent == ticket).is_some() {
+        if chunks.is_some() || self.summary.take_if(|sent| *sent == ticket).is_some() {
             self.is_giving_up |= failure == Failure::NotStored { disks_full: true };
-            self.failed.extend(chunk);
+            self.failed.extend(chunks);
             self.not_before = self.not_before.max(cx.now + RETRY_CHUNK);
         }
     }
@@ -290,48 +320,25 @@ impl Saver {
         self.budget.bytes_per_second().map(|rate| (rate as f64 * cost::expansion(cx)) as u64)
     }
 
-    /// The root's last duty. Without the summary the checkpoint cannot be sealed, so holding it back
-    /// also keeps the ledger from trimming what a slower replica has yet to read. It waits
-    /// longer if it `is_delayed` by one that is making progress, which on slow links might never finish
-    /// if it had to start again each time. And it waits until its cut `is_confirmed` by the ledger's record.
-    pub fn summarize(
-        &mut self,
-        cx: &mut Context,
-        announcer: &Announcer,
-        is_confirmed: bool,
-        is_delayed: bool,
-    ) {
-        // Of lost data, these workers hold what they have computed, and input is refused until the seal.
-        // But a replica that is behind may hold the last copy of the rest.
-        let own = cx.generation(self.cut.generation).map(|it| announcer.unfinished_in(it));
-        let lost = || cx.state().checkpoints().unreadable_epochs().map(Some);
-        if is_delayed && lost().any(|epoch| epoch >= own) {
-            self.waits_until = cx.now + WAIT_FOR_REPLICAS;
-            // One that has lost a chunk would wait in vain, until it was too late to cut before that batch.
-            let (state, open) = (cx.state(), Some(cx.state().open_epoch()));
-            self.is_giving_up |= state.checkpoints().unreadable_pending().is_some()
-                && state.builds().fence.is_none()
-                && lost().all(|epoch| epoch < own || epoch > open);
-        } else if self.frees_room || lost().any(|epoch| epoch < own) {
-            self.waits_until = self.waits_until.min(cx.now + FULL_DISKS_WAIT_FOR_REPLICAS);
-        } else if is_delayed && self.timeout.is_some() {
-            self.waits_until =
-                (cx.now + BULK_LOAD_WAIT_FOR_REPLICAS).min(self.began_at + WAIT_FOR_REPLICAS);
-        } else if is_delayed && self.urgent_until.is_zero() {
-            self.waits_until = cx.now + WAIT_FOR_REPLICAS;
-        }
-        if self.summary.is_some() || !self.unsaved.is_empty() || cx.now < self.not_before {
-            return;
-        }
-        let (cut, workers) = (self.cut, cx.config.workers);
-        let all_past = cx.generations().all(|record| announcer.unfinished_in(record) > cut.epoch);
-        if (all_past || cx.now > self.waits_until) && is_confirmed {
+    /// The root's last duty, without which the checkpoint cannot be sealed. The ledger's record must
+    /// have confirmed the cut's epoch.
+    pub fn summarize(&mut self, cx: &mut Context) {
+        if self.summary.is_none() && self.unsaved.is_empty() && cx.now >= self.not_before {
+            let (cut, workers) = (self.cut, cx.config.workers);
             let summary = summary(cx.memory.of_one_worker());
             self.summary = Some(cx.request(Waiter::Runtime(cut.generation), |ledger, now| {
                 ledger.summarize_checkpoint(cut, workers, summary, now)
             }));
         }
     }
+
+    pub fn into_budget(self) -> Budget {
+        self.budget
+    }
+}
+
+fn bytes_of(chunks: &[NewChunk]) -> usize {
+    chunks.iter().map(|chunk| chunk.bytes.len()).sum()
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! When to take a checkpoint, and which replica is to save it.
 //!
-//! A checkpoint rewrites the whole state, so it is taken as seldom as recovery allows: when
+//! The generation that owns the chain saves an increment every few epochs. A full save rewrites the
+//! whole state, so it is taken only where no increment will do, and as seldom as recovery allows: when
 //! replaying what came after the last one would take too long, or that input takes too much disk.
 //!
 //! It is planned at the open epoch, which costs no replay. But a producer may not close that epoch
@@ -13,17 +14,37 @@ use tidewater_progress::{Epoch, Generation};
 
 use super::DiskSpace;
 use super::attempts::Attempts;
-use super::cost::{input_worth_trimming, saved_bytes, transfer_time};
+use super::budget::LEAST_BYTES;
+use super::cost::{input_worth_trimming, saved_bytes};
+use super::increments::Increments;
 use crate::announce::Announcer;
 use crate::context::Context;
 use crate::placement::Plan;
-use crate::timing::{LONGEST_RESTORE, WAIT_FOR_CLOSE};
+use crate::timing::{LONG_REPLAY, WAIT_FOR_CLOSE};
 
-const LEAST_LEFT_FOR_REPLAY: f64 = 0.25;
+/// Without input, so many times as many epochs pass between checkpoints. Each is still a record in the ledger.
+const IDLE_FACTOR: u64 = 30;
+
+/// A checkpoint to plan at the open epoch.
+pub(crate) enum Save {
+    Full(Generation),
+    Increment { generation: Generation, segments: u32 },
+}
+
+/// What the rest of the cluster wants of the next checkpoint.
+#[derive(Clone, Copy)]
+pub(crate) struct Demand {
+    /// A new generation waits for it, or much work is unsaved.
+    pub is_wanted: bool,
+    pub is_refused_by_disks: bool,
+    /// An upgrade is about to be tried on the epochs since the last one.
+    pub needs_unsaved_epochs: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct Scheduler {
     attempts: Attempts,
+    increments: Increments,
     /// The checkpoint that input is waiting for, while that waits for a close, and since when.
     blocking: Option<(Cut, Duration)>,
     /// The generations that have waited long for one read.
@@ -34,6 +55,7 @@ impl Scheduler {
     /// Notes how the checkpoints are faring. It comes first in each tick.
     pub fn follow(&mut self, cx: &Context, space: &DiskSpace, unable_to_read: Vec<Generation>) {
         self.attempts.follow(cx, space);
+        self.increments.follow(cx);
         self.unable_to_read = unable_to_read;
     }
 
@@ -97,51 +119,80 @@ impl Scheduler {
         (is_in_doubt && !is_needed && cx.generations().any(could_save)).then_some(cut)
     }
 
-    /// The generation that is to save a checkpoint now, if one is due. It `is_wanted` if a new
-    /// generation waits for it, or much work is unsaved. `bytes_per_second` is how fast members have
-    /// moved chunks.
+    /// The checkpoint to plan now, if one is due.
     pub fn next(
         &self,
         cx: &Context,
         announcer: &Announcer,
         space: &DiskSpace,
-        bytes_per_second: Option<u64>,
-        is_wanted: bool,
-        is_refused_by_disks: bool,
-    ) -> Option<Generation> {
-        let (state, policy) = (cx.state(), &cx.config.checkpoints);
+        demand: Demand,
+    ) -> Option<Save> {
+        let (state, view) = (cx.state(), cx.state().checkpoints());
         let is_pending = state.pending_checkpoint().is_some();
         if is_pending || state.builds().fence.is_some() || self.attempts.is_resting(cx) {
             return None;
         }
-        let input_bytes = state.retained_batch_bytes();
-        let left = left_for_replay(saved_bytes(cx), cx.majority(), bytes_per_second);
-        let is_due = |slack| {
-            is_wanted
-                // What the workers hold in memory may be all that is left of it.
-                || state.unreadable_blobs() > 0
-                || state.open_epoch().next().0 - state.first_epoch().0 >= policy.every_epochs
-                || input_bytes >= input_worth_trimming(cx)
-                || announcer.cost_since_checkpoint().div_f64(left) >= policy.replay_budget
-                // Soon it will not fit, and then nothing could ever be trimmed.
-                || input_bytes > slack
-        };
         // If input waits for it, it is tried however large it is expected to be. That is only a guess.
-        let input_waits = is_refused_by_disks
+        let input_waits = demand.is_refused_by_disks
             || space.has_only_the_reserve(cx)
             || space.waits_on_a_guess(cx, announcer);
-        let holds_back_input = input_bytes > 0 && input_waits;
-        (holds_back_input || space.slack(cx, announcer).is_some_and(is_due))
-            .then(|| choose_saver(cx, announcer, &self.unable_to_read))?
+        let slack = space.slack(cx, announcer);
+        let owner = cx
+            .generations()
+            .filter(|it| view.can_extend(it.generation))
+            .max_by_key(|it| announcer.unfinished_in(it));
+        let segments =
+            slack.filter(|_| !input_waits).and_then(|it| self.increments.segments(cx, it));
+        let increment = owner.zip(segments);
+        // Another replica would have to begin a new chain, so an owner that is behind is given time.
+        let is_behind = |owner: &GenerationRecord| {
+            !announcer.keeps_up(cx, owner) && announcer.is_covered(cx, owner.generation)
+        };
+        let work_worth_saving = match increment {
+            Some((owner, _)) if is_behind(owner) || demand.needs_unsaved_epochs => {
+                patient_budget(cx)
+            }
+            Some(_) => self.increments.work_worth_saving(cx),
+            None => cx.config.checkpoints.replay_budget,
+        };
+        let holds_back_input = input_waits && state.retained_batch_bytes() > 0;
+        let is_due = |slack| demand.is_wanted || is_due(cx, announcer, work_worth_saving, slack);
+        if !holds_back_input && !slack.is_some_and(is_due) {
+            return None;
+        }
+        match increment.filter(|(owner, _)| !is_behind(owner)) {
+            Some((owner, segments)) => {
+                Some(Save::Increment { generation: owner.generation, segments })
+            }
+            // The disks have room for two full saves, and a slower replica may be holding one of them.
+            None if view.first_untrimmed() < view.first_unsaved() => None,
+            None => choose_saver(cx, announcer, &self.unable_to_read).map(Save::Full),
+        }
     }
 }
 
-/// The part of the replay's budget that remains, once a bare majority has fetched so large a
-/// checkpoint from each other.
-fn left_for_replay(saved_bytes: u64, majority: usize, bytes_per_second: Option<u64>) -> f64 {
-    let fetched_by_each = saved_bytes as f64 * (majority - 1) as f64 / majority.pow(2) as f64;
-    let restore = transfer_time(fetched_by_each, bytes_per_second);
-    (1.0 - restore.div_duration_f64(LONGEST_RESTORE)).max(LEAST_LEFT_FOR_REPLAY)
+/// Whether the epochs since the checkpoint call for another. A full one would leave `slack` on the disks.
+fn is_due(cx: &Context, announcer: &Announcer, work_worth_saving: Duration, slack: u64) -> bool {
+    let (state, every_epochs) = (cx.state(), cx.config.checkpoints.every_epochs);
+    // A tiny state costs no more to save than the empty epochs do to keep.
+    let is_needless = saved_bytes(cx) > LEAST_BYTES as u64
+        && state.epochs().all(|(_, record)| record.batches.is_empty());
+    let (epochs, work) = match is_needless {
+        true => (every_epochs.saturating_mul(IDLE_FACTOR), patient_budget(cx)),
+        false => (every_epochs, work_worth_saving),
+    };
+    state.open_epoch().next().0 - state.first_epoch().0 >= epochs
+        || announcer.cost_since_checkpoint() >= work
+        || state.retained_batch_bytes() >= input_worth_trimming(cx)
+        // What the workers hold in memory may be all that is left of it.
+        || state.unreadable_blobs() > 0
+        // Soon it will not fit, and then nothing could ever be trimmed.
+        || state.retained_batch_bytes() > slack
+}
+
+/// The unsaved work that is borne when there is a reason to put the next checkpoint off.
+fn patient_budget(cx: &Context) -> Duration {
+    cx.config.checkpoints.replay_budget.max(LONG_REPLAY)
 }
 
 /// Of the generations that keep up, the one that is seldom first has least to lose. But if data is
@@ -159,21 +210,4 @@ fn choose_saver(
     };
     let loser = keeping_up.min_by_key(|record| announcer.recent_wins(record.generation));
     loser.or_else(furthest).map(|record| record.generation)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_longer_a_restore_would_take_the_sooner_a_checkpoint_is_due() {
-        let percent = |gigabytes: u64, majority| {
-            (100.0 * left_for_replay(gigabytes * 1_000_000_000, majority, Some(200_000_000)))
-                .round()
-        };
-        assert_eq!(percent(21, 1), 100.0, "one node fetches nothing");
-        assert_eq!(percent(21, 65), 84.0);
-        assert_eq!(percent(21, 15), 35.0);
-        assert_eq!(percent(500, 15), 25.0, "an idle job is not saved without end");
-    }
 }

@@ -3,7 +3,7 @@
 use tidewater_ledger::{Urgency, checkpoint_reserve, fragments_needed, holders_required};
 use tidewater_progress::Epoch;
 
-use super::cost::{SavePlan, input_worth_trimming, saved_bytes};
+use super::cost::{SavePlan, input_worth_trimming, saved_bytes, state_bytes};
 use crate::announce::Announcer;
 use crate::context::Context;
 use crate::timing::USUAL_PERIOD;
@@ -52,20 +52,20 @@ impl DiskSpace {
     pub fn waits_on_a_guess(&self, cx: &Context, announcer: &Announcer) -> bool {
         self.slack(cx, announcer).is_none()
             && self.is_last_chance_to_shrink(cx)
-            && self.room(cx) >= (saved_bytes(cx) + saved_bytes(cx) / 8).max(MIN_FREE_DISK)
+            && self.room(cx) >= (state_bytes(cx) + state_bytes(cx) / 8).max(MIN_FREE_DISK)
     }
 
     /// Whether a checkpoint has a fair chance: one like the last would fit, or a small first one.
     pub fn may_fit_a_checkpoint(&self, cx: &Context) -> bool {
         let first = cx.state().retained_batch_bytes().min(MIN_FREE_DISK);
-        self.room(cx) >= cx.state().checkpoint().map_or(first, |sealed| sealed.bytes())
+        self.room(cx) >= cx.state().checkpoint().map_or(first, |sealed| sealed.image_bytes())
     }
 
     /// The room that the next checkpoint would leave, if it would fit.
     pub fn slack(&self, cx: &Context, announcer: &Announcer) -> Option<u64> {
         // A little larger than the last, or more if much input has come since.
         let expected =
-            (saved_bytes(cx) + saved_bytes(cx) / 8).max(cx.state().retained_batch_bytes());
+            (state_bytes(cx) + state_bytes(cx) / 8).max(cx.state().retained_batch_bytes());
         self.room(cx).checked_sub(expected + self.input_while_saving(cx, announcer))
     }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidewater_dataflow::{Engine, Saved, catch_generation_panic, check_size};
-use tidewater_ledger::{self as ledger, Cut, NodeId, Urgency};
+use tidewater_ledger::{self as ledger, Chunk, Cut, NodeId, Urgency};
 use tidewater_progress::{Generation, WorkerId};
 
 use super::EngineHandle;
@@ -23,7 +23,8 @@ pub(crate) enum Work {
     Restore {
         handle: EngineHandle,
         worker: WorkerId,
-        chunk: Bytes,
+        chunk: Chunk,
+        bytes: Bytes,
     },
     Save {
         handle: EngineHandle,
@@ -44,7 +45,11 @@ pub(crate) enum Work {
 #[derive(Debug)]
 pub(crate) enum Outcome {
     Ledger(ledger::TaskDone),
-    Restored(Generation),
+    Restored {
+        generation: Generation,
+        worker: WorkerId,
+        chunk: Chunk,
+    },
     Saved {
         cut: Cut,
         worker: WorkerId,
@@ -63,16 +68,18 @@ impl Task {
     pub fn run(self) -> TaskDone {
         TaskDone(match self.0 {
             Work::Ledger(task) => Outcome::Ledger(task.run()),
-            Work::Restore { handle, worker, chunk } => or_fail(&handle.engine, || {
-                restore(&handle, worker, &chunk)
-                    .map(|()| Outcome::Restored(handle.generation))
+            Work::Restore { handle, worker, chunk, bytes } => or_fail(&handle.engine, || {
+                restore(&handle, worker, chunk, &bytes)
+                    .map(|()| Outcome::Restored { generation: handle.generation, worker, chunk })
                     .map_err(|error| format!("this build cannot load the last checkpoint: {error}"))
             }),
             Work::Save { handle, cut, worker, max_bytes } => or_fail(&handle.engine, || {
                 let mut saved = handle.engine.save(worker, cut.epoch, max_bytes);
-                if let Saved::Chunk { bytes, .. } = &mut saved {
+                if let Saved::Chunk { bytes, change_bytes, .. } = &mut saved {
                     check_size("a value of a saved state", bytes.len())?;
+                    let packed = bytes.len().max(1);
                     *bytes = compress(std::mem::take(bytes));
+                    *change_bytes = *change_bytes * bytes.len() / packed;
                 }
                 // An operator that has panicked may have left this state half changed.
                 let is_sound = handle.engine.failure().is_none();
@@ -113,7 +120,7 @@ impl Task {
         const UNKNOWN: usize = 1 << 20;
         match &self.0 {
             Work::Ledger(task) => task.size(),
-            Work::Restore { chunk, .. } => chunk.len().max(UNKNOWN),
+            Work::Restore { bytes, .. } => bytes.len().max(UNKNOWN),
             Work::Save { max_bytes, .. } => (*max_bytes).max(UNKNOWN),
             Work::Answer { .. } | Work::Free(_) => UNKNOWN,
         }
@@ -128,10 +135,11 @@ fn or_fail(engine: &Engine, work: impl FnOnce() -> Result<Outcome, String>) -> O
     })
 }
 
-fn restore(handle: &EngineHandle, worker: WorkerId, chunk: &[u8]) -> Result<(), String> {
-    let chunk = decompress(chunk)?;
-    handle
-        .engine
-        .restore(worker, &chunk, tidewater_progress::SegmentSet::ALL)
-        .map_err(|error| error.to_string())
+fn restore(
+    handle: &EngineHandle,
+    worker: WorkerId,
+    chunk: Chunk,
+    bytes: &[u8],
+) -> Result<(), String> {
+    handle.engine.restore(worker, &decompress(bytes)?, chunk.segments).map_err(|it| it.to_string())
 }

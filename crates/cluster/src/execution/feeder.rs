@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_dataflow::Engine;
-use tidewater_ledger::{Batch, BlobId, GenerationRecord, Member, State, Ticket};
+use tidewater_dataflow::{Engine, Increment};
+use tidewater_ledger::{Batch, BlobId, Cut, GenerationRecord, Member, State, Ticket};
 use tidewater_progress::{Epoch, Generation, Rank};
 
 use super::held::Held;
@@ -32,6 +32,8 @@ pub(super) struct Closed {
     pub batches_hash: u64,
     /// Whether this generation cuts its state here, so that it can save a checkpoint.
     pub is_cut: bool,
+    /// Present if that cut is not for a full save.
+    pub increment: Option<Increment>,
     /// When this member learned of the close, unless the epoch is being replayed.
     pub live_at: Option<Duration>,
 }
@@ -82,7 +84,7 @@ impl Feeder {
             if cx.state().builds().is_fenced(epoch) {
                 break;
             }
-            let record = cx.state().epoch(epoch).ok_or(Trimmed)?;
+            let record = cx.state().checkpoints().epoch_to_compute(epoch).ok_or(Trimmed)?;
             if let Some(batch) = record.batches.get(index) {
                 self.cursor.index += 1;
                 if rank_of_blob(batch.blob, epoch >= self.live_from, &self.members) == self.rank {
@@ -93,6 +95,7 @@ impl Feeder {
                     epoch,
                     batches_hash: record.batches_hash,
                     is_cut: record.is_bulk_load || record.cut_for == Some(self.generation),
+                    increment: increment_at(cx.state(), Cut { generation: self.generation, epoch }),
                     live_at: (epoch >= self.live_from).then_some(cx.now),
                 }));
                 self.cursor = Place::first(epoch.next());
@@ -187,7 +190,10 @@ impl Feeder {
             match self.queue.front()? {
                 &Step::Close(closed) if closed.epoch < horizon => {
                     self.queue.pop_front();
-                    engine.close(closed.epoch, closed.is_cut);
+                    match closed.increment {
+                        Some(increment) => engine.close_as_increment(closed.epoch, increment),
+                        None => engine.close(closed.epoch, closed.is_cut),
+                    }
                     return Some(closed);
                 }
                 Step::Feed { batch, place, payload: Some(payload), .. }
@@ -220,4 +226,10 @@ impl Feeder {
             }
         }
     }
+}
+
+/// The increment that is pending at `cut`. The kind of a cut that has been dropped does not matter.
+fn increment_at(state: &State, cut: Cut) -> Option<Increment> {
+    let pending = state.pending_checkpoint().filter(|it| it.cut() == cut && it.is_increment())?;
+    Some(Increment { since: state.checkpoint()?.cut().epoch, images: pending.images() })
 }

@@ -45,6 +45,7 @@ pub(crate) struct Monitor {
     /// What the driver has said of the disk. Its room is unlimited until then.
     pub free_disk: Option<u64>,
     pub has_quarantine: bool,
+    pub prepares_upgrade: bool,
     /// What the driver has said is nearly always busy.
     pub saturated: Vec<Resource>,
 }
@@ -160,6 +161,7 @@ impl Monitor {
                 room: cx.room(&self.news).filter(|_| cx.memory.knows()),
                 has_quarantine: self.has_quarantine,
                 saturated: self.saturated.clone(),
+                prepares_upgrade: self.prepares_upgrade,
             };
             self.aggregator.send(cx, leader, heartbeat);
             self.meter.ping(cx);

@@ -36,35 +36,10 @@ pub(super) fn gather(
         smallest_budget: admission::smallest_budget(cx, detector),
         room: admission::least_room(cx, detector),
         cannot_checkpoint: cannot_checkpoint || outgrown.is_some(),
-        // On full disks, it is input that waits for the seal. But the last copy comes first.
-        delays_sealing: (!is_full || cx.state().unreadable_blobs() > 0)
-            && delays_sealing(situation),
         congested,
         read_to: cx.generations().filter_map(|record| detector.read_to(record)).collect(),
         quarantined: quarantined.map(|(node, _)| node).collect(),
         bottlenecks: Bottleneck::among(&Vec::from_iter(saturated)),
         blocker: detector.blocker(cx),
     }
-}
-
-/// Whether sealing should wait for a replica, which would otherwise have to start again. A client
-/// is waiting for a bulk load, so that waits only for one that has nearly done it too. But while data
-/// is unreadable, any that can go on may hold the last copy.
-fn delays_sealing(Situation { cx, announcer, detector, .. }: Situation) -> bool {
-    let Some(cut) = cx.state().pending_checkpoint().map(|pending| pending.cut()) else {
-        return false;
-    };
-    let is_worth_it = |record: &GenerationRecord| {
-        let is_recovering = detector.find_member(record, |it| it.is_recovering).is_some();
-        let is_working = detector.find_member(record, |it| it.is_working).is_some();
-        if cx.state().unreadable_blobs() > 0 {
-            let can_read = detector.find_member(record, |it| it.cannot_read).is_none();
-            is_working && can_read && record.generation != cut.generation
-        } else if cx.state().unsaved_bulk_load().is_some() {
-            is_working && !is_recovering
-        } else {
-            is_recovering
-        }
-    };
-    cx.generations().filter(|it| announcer.unfinished_in(it) <= cut.epoch).any(is_worth_it)
 }

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_ledger::{Cut, GenerationRecord, Ledger, NewGeneration, NodeId, State, Ticket};
-use tidewater_progress::{Epoch, Generation};
+use tidewater_progress::Epoch;
 
 use super::pending_change::PendingChange;
 use super::situation::Situation;
-use crate::checkpoint::Scheduler;
+use crate::checkpoint::{Demand, Save, Scheduler};
 use crate::health::shares;
 use crate::placement::{Burdens, Cause, Change, Plan, Survey, assign_ranks};
 use crate::protocol::HeartbeatReply;
@@ -18,7 +18,8 @@ pub(super) enum Proposal {
     StartSaver(NewGeneration),
     CutEarlier(NewGeneration),
     CutLate(Cut),
-    PlanCheckpoint(Generation),
+    Plan(Save),
+    Trim(Epoch),
     Withdraw(Cut),
 }
 
@@ -29,7 +30,11 @@ impl Proposal {
             Proposal::StartSaver(new) => ledger.start_saver(new, now),
             Proposal::CutEarlier(new) => ledger.cut_earlier(new, now),
             Proposal::CutLate(cut) => ledger.cut_late(cut, now),
-            Proposal::PlanCheckpoint(saver) => ledger.plan_checkpoint(saver, now),
+            Proposal::Plan(Save::Full(generation)) => ledger.plan_checkpoint(generation, now),
+            Proposal::Plan(Save::Increment { generation, segments }) => {
+                ledger.plan_increment(generation, segments, now)
+            }
+            Proposal::Trim(end) => ledger.trim_before(end, now),
             Proposal::Withdraw(cut) => ledger.abandon_checkpoint(cut, now),
         }
     }
@@ -92,10 +97,12 @@ fn next_for_checkpoints(
     if let Some(cut) = offer.filter(|_| situation.has_room_to_save()) {
         return Some(Proposal::CutLate(cut));
     }
-    let (rate, is_wanted) = (detector.bytes_per_second(), is_awaited || unsaved.is_due(cx));
-    let saver =
-        scheduler.next(cx, announcer, space, rate, is_wanted, situation.is_refused_by_disks());
-    saver.map(Proposal::PlanCheckpoint)
+    let demand = Demand {
+        is_wanted: is_awaited || unsaved.is_due(cx),
+        is_refused_by_disks: situation.is_refused_by_disks(),
+        needs_unsaved_epochs: detector.heartbeats().any(|(_, it)| it.prepares_upgrade),
+    };
+    scheduler.next(cx, announcer, space, demand).map(Proposal::Plan)
 }
 
 /// Whether the next generation of `replica` is to save the last closed epoch as soon as it has replayed it.

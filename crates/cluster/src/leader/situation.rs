@@ -4,10 +4,10 @@ use tidewater_progress::Generation;
 
 use crate::admission;
 use crate::announce::Announcer;
-use crate::checkpoint::{DiskSpace, Scheduler, UnsavedWork};
+use crate::checkpoint::{DiskSpace, Laggards, Scheduler, UnsavedWork};
 use crate::context::Context;
 use crate::health::FailureDetector;
-use crate::protocol::HeartbeatReply;
+use crate::protocol::{HeartbeatReply, MemberStatus};
 
 #[derive(Clone, Copy)]
 pub(super) struct Situation<'a> {
@@ -24,6 +24,19 @@ impl Situation<'_> {
         let stuck = (self.cx.generations())
             .filter(|record| self.detector.find_member(record, |it| it.cannot_read).is_some());
         stuck.map(|it| it.generation).collect()
+    }
+
+    pub fn laggards(self) -> Laggards {
+        let Situation { cx, announcer, detector, .. } = self;
+        let behind =
+            || cx.generations().filter(|it| announcer.unfinished_in(it) < cx.state().first_epoch());
+        let has =
+            |record, test: fn(&MemberStatus) -> bool| detector.find_member(record, test).is_some();
+        Laggards {
+            is_recovering: behind().any(|record| has(record, |it| it.is_recovering)),
+            can_go_on: behind()
+                .any(|record| has(record, |it| it.is_working) && !has(record, |it| it.cannot_read)),
+        }
     }
 
     /// Whether the next checkpoint is expected to fit on the disks.

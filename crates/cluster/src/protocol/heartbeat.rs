@@ -47,6 +47,8 @@ pub(crate) struct Heartbeat {
     /// Its data folder has a quarantined copy that no operator has taken away.
     pub has_quarantine: bool,
     pub saturated: Vec<Resource>,
+    /// It has been asked for an upgrade, which needs unsaved epochs to be tried on.
+    pub prepares_upgrade: bool,
 }
 
 impl Heartbeat {
@@ -127,8 +129,6 @@ pub(crate) struct HeartbeatReply {
     pub room: Option<Room>,
     /// The disks have no room for a checkpoint.
     pub cannot_checkpoint: bool,
-    /// A replica is making progress with what the pending checkpoint would trim.
-    pub delays_sealing: bool,
     /// The generations with a congested member, which are to be fed gently.
     pub congested: Vec<Generation>,
     /// How far all its members have read, for each generation with one that holds much.

@@ -99,6 +99,9 @@ pub enum Failure {
         /// How many have yet to be found readable.
         blobs: usize,
     },
+    /// An upgrade waits for more epochs after the checkpoint.
+    #[error("the cluster is gathering epochs to try the new build on; ask this node again at once")]
+    GatheringEpochs,
     /// This node may not run the job.
     #[error("{0}")]
     WrongBuild(WrongBuild),

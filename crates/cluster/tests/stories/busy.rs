@@ -115,7 +115,7 @@ fn a_restore_that_takes_over_a_minute_is_not_overtaken_by_the_other_replicas_che
     world.kill_process((leader + 3) % 12);
     late_epochs(&mut world, leader, 80);
     assert_eq!(world.generations.len(), 3);
-    assert!(world.node(leader).status().checkpointing.is_some_and(|epoch| epoch.0 < 50));
+    assert!(world.node(leader).ledger().state().checkpoints().first_untrimmed().0 < 50);
 
     world.slow_down((leader + 1) % 12, 1, 1);
     late_epochs(&mut world, leader, 30);

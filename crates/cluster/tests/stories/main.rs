@@ -9,6 +9,7 @@ mod half_working;
 mod handovers;
 mod held_batches;
 mod hung_disks;
+mod increments;
 mod job;
 mod long_answers;
 mod lost_chunks;

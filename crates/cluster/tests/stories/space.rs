@@ -852,7 +852,12 @@ fn a_seal_does_not_overtake_a_slow_replica_that_alone_holds_a_lost_batch_after_t
 
 /// A checkpoint waits for the second replica, which has computed one lost batch and alone holds another.
 fn lose_everything_while_a_seal_waits() -> World {
-    lose_everything_with(|config| (config.replicas, config.checkpoints.every_epochs) = (2, 290))
+    lose_everything_with(with_two_replicas_and_a_late_checkpoint)
+}
+
+fn with_two_replicas_and_a_late_checkpoint(config: &mut Config) {
+    (config.replicas, config.checkpoints.every_epochs) = (2, 290);
+    config.checkpoints.replay_budget = seconds(1000);
 }
 
 fn lose_everything_with(tune: fn(&mut Config)) -> World {
@@ -881,6 +886,22 @@ fn nor_does_it_if_an_earlier_batch_is_lost_too() {
     let mut world = lose_everything_while_a_seal_waits();
     world.close_empty_epochs(0, 291);
     world.run_for(seconds(100));
+    expect_the_slow_replica_to_save(&mut world);
+}
+
+#[test]
+fn nor_does_trimming_if_a_checkpoint_that_was_sealed_meanwhile_is_lost_too() {
+    let mut world =
+        World::running(job::counting_starts(Epoch(u64::MAX)), 4, |config| config.replicas = 2);
+    world.run_for(seconds(5));
+    [1, 3].into_iter().for_each(|node| world.slow_down(node, u64::MAX, 1));
+    world.close_empty_epochs(0, 289);
+    assert!(world.node(0).status().checkpoint.is_some_and(|it| it.bytes > 0));
+    world.lose_for_good();
+    lose_a_batch_that_was_sent_ahead(&mut world, 1, 291);
+    (0..4).for_each(|node| world.delete_fragments(node));
+    world.run_for(seconds(100));
+    assert!(world.node(0).status().unreadable_blobs > 1);
     expect_the_slow_replica_to_save(&mut world);
 }
 
@@ -916,7 +937,7 @@ fn a_seal_does_not_wait_for_a_hung_replica_if_the_saver_has_computed_all_that_is
 #[test]
 fn a_checkpoint_that_has_lost_its_chunks_makes_way_for_another_though_its_seal_would_wait() {
     let mut world = lose_everything_with(|config| {
-        (config.replicas, config.checkpoints.every_epochs) = (2, 290);
+        with_two_replicas_and_a_late_checkpoint(config);
         // The batches are more than a node's cache holds.
         config.ledger.max_pending_bytes = 1 << 20;
     });
@@ -1196,7 +1217,7 @@ fn an_idle_cluster_moves_to_new_nodes_whose_disks_have_room_for_little_more_than
 /// The leader has input wait for a checkpoint, which a halted job never saves.
 #[test]
 fn a_halted_job_does_not_hold_up_a_resize_whose_copies_need_the_room_of_its_checkpoint() {
-    for kibibytes in [1200, 2048] {
+    for kibibytes in [1100, 1200, 1300, 2048] {
         let job = job::keeping_cargo_until(Epoch(20));
         let mut world = World::running(job, 5, |config| config.checkpoints.every_epochs = 8);
         (0..4).for_each(|it| insist_with(&mut world, &job::cargo(it)));

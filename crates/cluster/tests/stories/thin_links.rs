@@ -60,7 +60,6 @@ fn known_bug_a_member_on_a_thin_link_holds_up_a_large_epoch() {
 }
 
 #[test]
-#[should_panic(expected = "a sound majority waited")]
-fn known_bug_a_sound_replica_waits_with_a_bulk_load_for_one_on_a_thin_link() {
+fn a_sound_replica_does_not_wait_with_a_bulk_load_for_one_on_a_thin_link() {
     expect_no_late_epoch(None, &SECOND);
 }

@@ -468,6 +468,8 @@ fn steady_input_is_never_refused_however_slow_the_checkpoints() {
     let mut world = with_cargo(|config| {
         each_second(config);
         with_slow_saves(config);
+        // Only full saves are slow enough.
+        config.checkpoints.changes_one_in = u64::MAX;
     });
     let mut producer = Producer::default();
     for _ in 0..3 {

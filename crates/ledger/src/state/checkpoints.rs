@@ -1,7 +1,9 @@
 //! The life of a checkpoint: it is planned, filled with chunks, and then sealed or dropped.
 //!
-//! - Input is trimmed only by the command that seals a checkpoint, so the ledger always holds a whole
-//!   checkpoint and every batch after it.
+//! - Input is trimmed only behind a sealed checkpoint, so the ledger always holds a whole checkpoint and
+//!   every batch after it.
+//! - An increment is planned only for a generation whose state descends from the sealed checkpoint. Two
+//!   runs may have different inner states, so the changes of one mean nothing to the other.
 //! - A pending checkpoint belongs to a running generation, unless it is whole and a job change waits
 //!   until it can be read.
 //! - While a running generation may compute an unsaved bulk load, a checkpoint that covers it is
@@ -14,11 +16,12 @@ use tidewater_progress::{Epoch, Generation};
 use super::builds::Builds;
 use super::catalog::Catalog;
 use super::changes::{Changes, GenerationRecord, StateEvent};
-use super::command::{ChunkHeader, Descriptor};
-use super::epochs::Epochs;
+use super::command::SavedChunk;
+use super::epochs::{EpochRecord, Epochs};
 use super::generations::Generations;
-use super::manifest::Checkpoint;
-use crate::{BlobId, Cut, Failure};
+use super::manifest::{Checkpoint, Checkpoint15};
+use super::untrimmed::Untrimmed;
+use crate::{BlobId, Build, Cut, Failure};
 
 /// What the rules need of the rest of the state.
 pub(super) struct Context<'a> {
@@ -34,6 +37,18 @@ pub(super) struct Context<'a> {
 pub(super) struct Checkpoints {
     sealed: Option<Checkpoint>,
     pending: Option<Checkpoint>,
+    untrimmed: Untrimmed,
+}
+
+/// The sealed checkpoint and the pending one, as format 15 stored them.
+#[derive(BorshDeserialize)]
+pub(super) struct Checkpoints15([Option<Checkpoint15>; 2]);
+
+impl From<Checkpoints15> for Checkpoints {
+    fn from(Checkpoints15(both): Checkpoints15) -> Self {
+        let [sealed, pending] = both.map(|it| it.map(Checkpoint::from));
+        Checkpoints { sealed, pending, untrimmed: Untrimmed::default() }
+    }
 }
 
 /// Planning one.
@@ -56,6 +71,33 @@ impl Checkpoints {
         }
         self.plan(Cut { generation, epoch: context.epochs.open() }, context);
         Ok(())
+    }
+
+    pub fn plan_increment(
+        &mut self,
+        generation: Generation,
+        segments: u32,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        if !self.view(context).can_extend(generation) {
+            return Err(Failure::Superseded);
+        }
+        self.plan_at_open_epoch(generation, context)?;
+        let cut = Cut { generation, epoch: context.epochs.open() };
+        self.pending = self.sealed().map(|sealed| sealed.increment(cut, segments));
+        Ok(())
+    }
+
+    /// Only a full save replaces unreadable chunks, and every generation cuts a bulk load for one. Workers
+    /// learn the kind of a cut after its epoch has closed, so until then it can change.
+    pub fn make_full_if_needed(&mut self, Context { epochs, catalog, .. }: &mut Context) {
+        let Some(pending) = self.pending.as_mut().filter(|it| it.is_increment()) else { return };
+        let epoch = pending.cut().epoch;
+        if epochs.unsaved_bulk_load() == Some(epoch)
+            || (epoch == epochs.open() && !catalog.unreadable().is_empty())
+        {
+            pending.make_full();
+        }
     }
 
     pub fn cut_late(&mut self, cut: Cut, context: &mut Context) -> Result<(), Failure> {
@@ -106,7 +148,7 @@ impl Checkpoints {
     /// There must be none pending.
     fn plan(&mut self, cut: Cut, context: &mut Context) {
         context.epochs.set_cut(cut.epoch, Some(cut.generation));
-        self.pending = Some(Checkpoint::empty(cut));
+        self.pending = Some(Checkpoint::full(cut));
         context.changes.events.push(StateEvent::CheckpointPlanned(cut));
     }
 
@@ -127,24 +169,32 @@ impl Checkpoints {
         }
     }
 
-    /// Returns whether the chunk is new. `open` is the open epoch.
-    pub fn add_chunk(
+    /// Returns how many of the chunks are new. They lie end to end in `blob`, from `offset` on unless one
+    /// is all of it. `open` is the open epoch.
+    pub fn add_chunks(
         &mut self,
-        descriptor: &Descriptor,
-        header: ChunkHeader,
+        cut: Cut,
+        chunks: &[SavedChunk],
+        (blob, mut offset): (BlobId, Option<u64>),
         open: Epoch,
-    ) -> Result<bool, Failure> {
-        Ok(self.unsealed(header.cut, open)?.is_some_and(|it| it.add_chunk(descriptor, header)))
+    ) -> Result<usize, Failure> {
+        let Some(checkpoint) = self.unsealed(cut, open)? else { return Ok(0) };
+        let mut added = 0;
+        for &chunk in chunks {
+            added += usize::from(checkpoint.add_chunk(chunk, (blob, offset)));
+            offset = offset.map(|offset| offset + chunk.len);
+        }
+        Ok(added)
     }
 
     pub fn summarize(
         &mut self,
         cut: Cut,
-        (workers, summary): (u32, Bytes),
+        (workers, summary, build): (u32, Bytes, Option<Build>),
         open: Epoch,
     ) -> Result<(), Failure> {
         if let Some(checkpoint) = self.unsealed(cut, open)? {
-            checkpoint.summarize(workers, summary);
+            checkpoint.summarize(workers, summary, build);
         }
         Ok(())
     }
@@ -162,16 +212,36 @@ impl Checkpoints {
     }
 
     /// Seals the pending checkpoint if it is whole, even if it is listed as unreadable.
-    pub fn seal(&mut self, Context { epochs, catalog, changes, .. }: &mut Context) {
-        let Some(whole) = self.pending.take_if(|pending| pending.is_whole()) else { return };
-        let (cut, previous) = (whole.cut(), self.sealed.replace(whole));
-        for blob in
-            previous.iter().flat_map(Checkpoint::blobs).chain(epochs.trim_through(cut.epoch))
+    pub fn seal(&mut self, context: &mut Context) {
+        let Some(mut whole) = self.pending.take_if(|pending| pending.is_whole()) else { return };
+        let Context { epochs, catalog, generations, changes, .. } = context;
+        let (cut, previous) = (whole.cut(), self.sealed.take());
+        let mut others = generations.running_records().filter(|it| it.generation != cut.generation);
+        if let Some(base) =
+            previous.as_ref().filter(|it| others.any(|by| by.base == Some(it.cut())))
         {
-            catalog.let_go_of(blob, changes);
+            self.untrimmed.pin(base, catalog);
         }
+        whole.succeed(previous).into_iter().for_each(|blob| catalog.let_go_of(blob, changes));
+        self.sealed = Some(whole);
+        self.untrimmed.keep(epochs.take_through(cut.epoch));
         epochs.release_bulk_load(cut.epoch);
         changes.events.push(StateEvent::CheckpointSealed(cut));
+        self.trim_unneeded(context);
+    }
+
+    /// Trims what came before every running generation began, but for the one that has saved it. A seal of
+    /// format 15 kept nothing for the others.
+    pub fn trim_unneeded(&mut self, context: &mut Context) {
+        let Some(sealed) = self.sealed() else { return };
+        let others = (context.generations.running_records())
+            .filter(|it| it.generation != sealed.cut().generation && sealed.build().is_some());
+        let needed = others.map(|it| it.base.map_or(Epoch(0), |base| base.epoch.next())).min();
+        self.trim_before(needed.unwrap_or(sealed.cut().epoch.next()), context);
+    }
+
+    pub fn trim_before(&mut self, end: Epoch, context: &mut Context) {
+        self.untrimmed.trim_before(end, context.catalog, context.changes);
     }
 
     pub fn abandon(&mut self, cut: Cut, context: &mut Context) {
@@ -224,6 +294,48 @@ impl<'a> CheckpointsView<'a> {
     /// The first epoch that no sealed checkpoint covers.
     pub fn first_unsaved(self) -> Epoch {
         self.checkpoints.sealed().map_or(Epoch(0), |sealed| sealed.cut().epoch.next())
+    }
+
+    /// The epochs that the sealed checkpoint covers, and that are kept for a slower replica.
+    pub fn untrimmed_epochs(self) -> impl Iterator<Item = (Epoch, &'a EpochRecord)> {
+        self.checkpoints.untrimmed.epochs().iter().map(|(&epoch, record)| (epoch, record))
+    }
+
+    /// The first epoch that is not trimmed.
+    pub fn first_untrimmed(self) -> Epoch {
+        self.untrimmed_epochs().next().map_or(self.first_unsaved(), |(epoch, _)| epoch)
+    }
+
+    /// The record of any epoch that is not trimmed, whether or not it is saved.
+    pub fn epoch_to_compute(self, epoch: Epoch) -> Option<&'a EpochRecord> {
+        self.epochs
+            .records()
+            .get(&epoch)
+            .or_else(|| self.checkpoints.untrimmed.epochs().get(&epoch))
+    }
+
+    /// The checkpoint that was sealed at `cut`, unless it has been trimmed.
+    pub fn at(self, cut: Cut) -> Option<&'a Checkpoint> {
+        let latest = self.checkpoints.sealed().filter(|it| it.cut() == cut);
+        latest.or_else(|| self.checkpoints.untrimmed.base(cut))
+    }
+
+    /// Whether `generation` saved the sealed checkpoint or started from it, with the same build.
+    pub fn is_owner(self, generation: Generation) -> bool {
+        let base = self.generations.record_of(generation).and_then(|record| record.base);
+        self.checkpoints.sealed().is_some_and(|sealed| {
+            (sealed.cut().generation == generation || base == Some(sealed.cut()))
+                && sealed.build() == Some(self.builds.current)
+        })
+    }
+
+    /// Whether the next save of `generation` can be an increment. Workers know only what has changed
+    /// since their latest cut, so that must be the sealed one.
+    pub fn can_extend(self, generation: Generation) -> bool {
+        let is_cut = |it: &EpochRecord| it.is_bulk_load || it.cut_for == Some(generation);
+        self.is_owner(generation)
+            && !self.epochs.records().values().any(is_cut)
+            && self.catalog.unreadable().is_empty()
     }
 
     /// The last closed epoch, unless it is saved.

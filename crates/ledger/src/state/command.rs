@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_progress::{Epoch, Generation, WorkerId};
+use tidewater_progress::{Epoch, Generation, SegmentSet, WorkerId};
 
 use super::batch_ids::BatchId;
 use super::bookmarks::Bookmark;
@@ -91,10 +91,12 @@ pub(crate) enum Action {
     PlanCheckpoint(Generation) = 5,
     /// Replaces the generation that is to cut at the open epoch with one that cuts at the last closed.
     CutEarlier(NewGeneration) = 6,
+    /// Only in logs of format 15. `Chunks` has replaced it.
     Chunk {
         descriptor: Descriptor,
         header: ChunkHeader,
     } = 7,
+    /// Only in logs of format 15. `Conclude` has replaced it.
     Summarize {
         cut: Cut,
         workers: u32,
@@ -137,6 +139,25 @@ pub(crate) enum Action {
     /// Gives up a job change's kept checkpoint, since all that it would trim has just been read.
     GiveUpKept(Cut) = 20,
     SetBookmark(Bookmark) = 21,
+    /// Plans an increment at the open epoch, with images of so many segments.
+    PlanIncrement {
+        generation: Generation,
+        segments: u32,
+    } = 22,
+    /// Chunks that lie end to end in one blob.
+    Chunks {
+        descriptor: Descriptor,
+        cut: Cut,
+        chunks: Vec<SavedChunk>,
+    } = 23,
+    /// Summarizes a checkpoint, whose seal then trims nothing that another generation may need.
+    Conclude {
+        cut: Cut,
+        workers: u32,
+        summary: Bytes,
+    } = 24,
+    /// Trims the saved epochs before this one, and the checkpoints that they followed.
+    Trim(Epoch) = 25,
 }
 
 impl Action {
@@ -149,6 +170,10 @@ impl Action {
                 | BuildStep::NewHistory(..)
                 | BuildStep::Contradicted(..),
             ) => 16,
+            Self::PlanIncrement { .. }
+            | Self::Chunks { .. }
+            | Self::Conclude { .. }
+            | Self::Trim(_) => 16,
             Self::Nothing
             | Self::Batches { .. }
             | Self::Close { .. }
@@ -203,4 +228,23 @@ pub(crate) struct ChunkHeader {
     pub worker: WorkerId,
     pub index: u32,
     pub last: bool,
+}
+
+impl ChunkHeader {
+    /// The chunk that this describes, which is part of a full save, and has a blob of `len` bytes to itself.
+    pub fn whole_blob(self, len: u64) -> SavedChunk {
+        let Self { worker, index, last, .. } = self;
+        SavedChunk { worker, index, last, len, segments: SegmentSet::ALL, change_bytes: 0 }
+    }
+}
+
+/// What the log holds of a [`NewChunk`](crate::NewChunk).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SavedChunk {
+    pub worker: WorkerId,
+    pub index: u32,
+    pub last: bool,
+    pub len: u64,
+    pub segments: SegmentSet,
+    pub change_bytes: u64,
 }

@@ -63,7 +63,7 @@ pub(super) struct Epochs {
     /// Ids age only once their epoch is announced.
     unannounced: Epoch,
     votes: Option<Votes>,
-    /// From the first that is not trimmed.
+    /// From the first that no checkpoint covers.
     records: BTreeMap<Epoch, EpochRecord>,
     /// The sum of those records' bytes.
     bytes: u64,
@@ -265,12 +265,12 @@ impl Epochs {
         self.records.entry(epoch).or_default().cut_for = generation;
     }
 
-    /// Removes `epoch` and all before it, and returns the blob of each of their batches.
-    pub fn trim_through(&mut self, epoch: Epoch) -> Vec<BlobId> {
+    /// Removes `epoch` and all before it, and returns their records.
+    pub fn take_through(&mut self, epoch: Epoch) -> BTreeMap<Epoch, EpochRecord> {
         let kept = self.records.split_off(&epoch.next());
-        let trimmed = mem::replace(&mut self.records, kept);
-        self.bytes -= trimmed.values().map(|record| record.bytes).sum::<u64>();
-        trimmed.values().flat_map(|record| &record.batches).map(|batch| batch.blob).collect()
+        let taken = mem::replace(&mut self.records, kept);
+        self.bytes -= taken.values().map(|record| record.bytes).sum::<u64>();
+        taken
     }
 
     /// For a salvage: takes out the batches that are lost, and frees their ids to be sent again.
@@ -351,7 +351,7 @@ mod tests {
             epochs.bytes = megabytes * MB;
             epochs.records.entry(epoch).or_default().bytes = megabytes * MB;
             epochs.close(&settings, 1, 0, &mut Changes::default());
-            epochs.trim_through(epoch);
+            epochs.take_through(epoch);
             epochs.unsaved_bulk_load.take().map(|it| it.0)
         };
         megabytes.into_iter().filter_map(close).collect()
@@ -362,7 +362,7 @@ mod tests {
         let mut epochs = Epochs::starting_with(EpochRecord { bytes: 17, ..Default::default() });
         for epoch in (0..100).map(Epoch) {
             epochs.close(&ClusterSettings::default(), 1, 0, &mut Changes::default());
-            epochs.trim_through(epoch);
+            epochs.take_through(epoch);
         }
         assert!(epochs.bytes() == 0 && epochs.has_had_input());
     }

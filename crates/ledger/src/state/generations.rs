@@ -23,7 +23,11 @@ impl Generations {
     }
 
     pub fn running(&self) -> impl Iterator<Item = Generation> {
-        self.0.values().filter(|record| !record.members.is_empty()).map(|record| record.generation)
+        self.running_records().map(|record| record.generation)
+    }
+
+    pub fn running_records(&self) -> impl Iterator<Item = &GenerationRecord> {
+        self.0.values().filter(|record| !record.members.is_empty())
     }
 
     pub fn record_of(&self, generation: Generation) -> Option<&GenerationRecord> {

@@ -24,6 +24,7 @@ mod read_back;
 mod runs;
 pub(crate) mod salvaged;
 mod terms;
+mod untrimmed;
 mod votes;
 
 use std::io::{self, Read};
@@ -39,17 +40,17 @@ pub use self::builds::Builds;
 use self::catalog::Catalog;
 pub use self::changes::{Batch, GenerationRecord, StateEvent};
 pub(crate) use self::changes::{Changes, Outcome};
-use self::checkpoints::Checkpoints;
 pub use self::checkpoints::CheckpointsView;
+use self::checkpoints::{Checkpoints, Checkpoints15};
 pub(crate) use self::command::{
-    Action, BatchHeader, ChunkHeader, ClusterSettings, Command, Descriptor,
+    Action, BatchHeader, ClusterSettings, Command, Descriptor, SavedChunk,
 };
 use self::epochs::Epochs;
 pub use self::epochs::{EpochRecord, MissingBatch};
 use self::generations::Generations;
 pub(crate) use self::lifetimes::LIFETIME_TICKS;
 use self::lifetimes::Lifetimes;
-pub use self::manifest::Checkpoint;
+pub use self::manifest::{Checkpoint, Chunk};
 use self::members::Members;
 pub use self::members::Resize;
 use self::read_back::ReadBack;
@@ -64,8 +65,8 @@ use crate::node_set::NodeSet;
 use crate::placement::is_readable_by;
 use crate::position::Position;
 use crate::{
-    BlobId, Build, BuildStep, Computed, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member, NewBatch,
-    NewGeneration, NodeId, Reply, Room,
+    BlobId, Build, BuildStep, Computed, Cut, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member,
+    NewBatch, NewGeneration, NodeId, Reply, Room,
 };
 
 /// All that the cluster has agreed on, as far as one node has applied it.
@@ -108,7 +109,11 @@ impl BorshDeserialize for State {
             announcements: read(from)?,
             builds: Builds::read(format, from)?,
             generations: read(from)?,
-            checkpoints: read(from)?,
+            checkpoints: if format >= 16 {
+                read(from)?
+            } else {
+                Checkpoints15::deserialize_reader(from)?.into()
+            },
             catalog: read(from)?,
             read_back: read(from)?,
             lifetimes: read(from)?,
@@ -180,7 +185,7 @@ impl State {
         self.announcements.unannounced()
     }
 
-    /// The first epoch that has not been trimmed.
+    /// The first epoch after the sealed checkpoint.
     pub fn first_epoch(&self) -> Epoch {
         self.checkpoints().first_unsaved()
     }
@@ -236,7 +241,7 @@ impl State {
         CheckpointsView { checkpoints, epochs, catalog, generations, builds }
     }
 
-    /// How much input has not been trimmed, before coding.
+    /// How much input there is after the sealed checkpoint, before coding.
     pub fn retained_batch_bytes(&self) -> u64 {
         self.epochs.bytes()
     }
@@ -480,6 +485,7 @@ impl State {
         for command in commands {
             self.apply_command(command, at, &mut changes);
             self.change_checkpoints(&mut changes, Checkpoints::plan_for_bulk_load);
+            self.change_checkpoints(&mut changes, Checkpoints::make_full_if_needed);
         }
         changes
     }
@@ -510,6 +516,7 @@ impl State {
                     let (builds, mut context) = self.builds_mut();
                     builds.follow(has_saver, &mut context);
                     self.change_checkpoints(changes, Checkpoints::drop_if_orphaned);
+                    self.change_checkpoints(changes, Checkpoints::trim_unneeded);
                     changes.outcomes.push((origin, serial, outcome));
                 }
             }
@@ -566,16 +573,30 @@ impl State {
             Action::StartSaver(new) => self.start_saver(new, changes),
             Action::CutEarlier(new) => self.cut_earlier(new, changes),
             Action::CutLate(cut) => self.change_checkpoints(changes, |it, cx| it.cut_late(cut, cx)),
+            Action::PlanIncrement { generation, segments } => self
+                .change_checkpoints(changes, |it, cx| it.plan_increment(generation, segments, cx)),
             Action::Chunk { descriptor, header } => {
-                let result = self.add_chunk(&descriptor, header, changes);
-                self.catalog.release_if_unused(descriptor.blob, changes);
-                result
+                let chunk = header.whole_blob(descriptor.coding.len);
+                self.add_chunks(&descriptor, header.cut, (&[chunk], None), changes)
             }
-            Action::Summarize { cut, .. } if cut.epoch >= self.announcements.unrecorded() => {
+            Action::Chunks { descriptor, cut, chunks } => {
+                self.add_chunks(&descriptor, cut, (&chunks, Some(0)), changes)
+            }
+            Action::Summarize { cut, .. } | Action::Conclude { cut, .. }
+                if cut.epoch >= self.announcements.unrecorded() =>
+            {
                 Err(Failure::Superseded)
             }
             Action::Summarize { cut, workers, summary } => {
-                self.checkpoints.summarize(cut, (workers, summary), self.open_epoch())
+                self.checkpoints.summarize(cut, (workers, summary, None), self.open_epoch())
+            }
+            Action::Conclude { cut, workers, summary } => {
+                let summary = (workers, summary, Some(self.builds.current));
+                self.checkpoints.summarize(cut, summary, self.open_epoch())
+            }
+            Action::Trim(end) => {
+                self.change_checkpoints(changes, |it, cx| it.trim_before(end, cx));
+                Ok(())
             }
             // Either could drop what may be the last copy, and a failure is reported again.
             Action::Abandon(_)
@@ -756,17 +777,19 @@ impl State {
         Ok(())
     }
 
-    fn add_chunk(
+    fn add_chunks(
         &mut self,
         descriptor: &Descriptor,
-        header: ChunkHeader,
+        cut: Cut,
+        (chunks, offset): (&[SavedChunk], Option<u64>),
         changes: &mut Changes,
     ) -> Result<(), Failure> {
-        self.check_descriptor(descriptor)?;
-        if self.checkpoints.add_chunk(descriptor, header, self.open_epoch())? {
-            self.refer_to(descriptor, changes);
-        }
-        Ok(())
+        let added = self.check_descriptor(descriptor).and_then(|()| {
+            self.checkpoints.add_chunks(cut, chunks, (descriptor.blob, offset), self.open_epoch())
+        });
+        let result = added.map(|added| (0..added).for_each(|_| self.refer_to(descriptor, changes)));
+        self.catalog.release_if_unused(descriptor.blob, changes);
+        result
     }
 
     fn change_checkpoints<T>(

@@ -84,6 +84,7 @@ impl SalvagedState {
     pub fn move_to_new_nodes(&mut self, nodes: u32, codings: &BTreeMap<BlobId, Coding>) {
         self.0.generations.stop_all();
         self.0.change_checkpoints(&mut Changes::default(), Checkpoints::drop_pending);
+        self.0.change_checkpoints(&mut Changes::default(), Checkpoints::trim_unneeded);
         // The edits may leave a handover nothing to wait for, and no request expects to find one so.
         self.follow_builds();
         (self.0.members, self.0.runs) = (Members::initial(nodes), Runs::default());

@@ -48,9 +48,13 @@ pub fn almost_checkpoint(world: &mut World, epoch: u64) -> Cut {
 }
 
 pub fn save(world: &mut World, cut: Cut, worker: u32, index: u32, last: bool) -> Answer {
-    let bytes = format!("{worker}/{index}").into();
-    let chunk = NewChunk { cut, worker: WorkerId(worker), index, last, bytes };
-    world.call(0, |ledger, now| ledger.save_chunk(chunk, now))
+    let chunk = chunk(WorkerId(worker), index, last, format!("{worker}/{index}").into());
+    world.call(0, |ledger, now| ledger.save_chunks(cut, vec![chunk], now))
+}
+
+/// A chunk of a full save.
+pub fn chunk(worker: WorkerId, index: u32, last: bool, bytes: Bytes) -> NewChunk {
+    NewChunk { worker, index, last, segments: SegmentSet::ALL, change_bytes: 0, bytes }
 }
 
 #[test]
@@ -102,8 +106,8 @@ fn input_is_trimmed_only_behind_a_whole_checkpoint() {
     assert_eq!(world.ledger(0).state().generation(0).unwrap().base, Some(cut));
     world.kill(0);
     world.kill(2);
-    let chunks = world.ledger(1).state().checkpoint().unwrap().chunks(WorkerId(1));
-    let read = world.call(1, |ledger, now| ledger.read_chunk(chunks[1], now));
+    let chunk = world.ledger(1).state().checkpoint().unwrap().chunks(WorkerId(1))[1];
+    let read = world.call(1, |ledger, now| ledger.read_chunk(chunk.blob, now));
     assert_eq!(read, Ok(Reply::Bytes("1/1".into())));
 }
 

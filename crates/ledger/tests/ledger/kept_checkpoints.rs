@@ -104,7 +104,7 @@ fn expect_it_sealed(world: &mut World) {
     assert_eq!((state(world).builds().current, state(world).unreadable_blobs()), (CHANGE.build, 0));
     assert_eq!((state(world).builds().job_since, state(world).builds().fence), (Epoch(2), None));
     let chunk = state(world).checkpoint().unwrap().chunks(WorkerId(1))[0];
-    let read = world.call(0, |ledger, now| ledger.read_chunk(chunk, now));
+    let read = world.call(0, |ledger, now| ledger.read_chunk(chunk.blob, now));
     assert_eq!(read, Ok(Reply::Bytes("1/0".into())));
 }
 
@@ -224,8 +224,8 @@ fn so_is_the_loss_of_its_input_however_large_it_is() {
     let (mut world, backup) = losing_all_with(1, 2, 1, |world| {
         for index in 0..24 {
             let (worker, bytes) = (WorkerId(0), vec![0; 1 << 20].into());
-            let chunk = NewChunk { cut: CUT, worker, index, last: false, bytes };
-            world.call(0, |ledger, now| ledger.save_chunk(chunk, now)).unwrap();
+            let chunk = crate::checkpoints::chunk(worker, index, false, bytes);
+            world.call(0, |ledger, now| ledger.save_chunks(CUT, vec![chunk], now)).unwrap();
         }
         24
     });
@@ -341,8 +341,8 @@ fn a_cluster_of_one_with_little_memory_gives_it_up_too() {
     start_generation(&mut world, Some(1)).unwrap();
     for index in 0..24 {
         let (worker, bytes) = (WorkerId(0), vec![0; 1 << 20].into());
-        let chunk = NewChunk { cut: CUT, worker, index, last: index == 23, bytes };
-        world.call(0, |ledger, now| ledger.save_chunk(chunk, now)).unwrap();
+        let chunk = crate::checkpoints::chunk(worker, index, index == 23, bytes);
+        world.call(0, |ledger, now| ledger.save_chunks(CUT, vec![chunk], now)).unwrap();
     }
     save(&mut world, CUT, 1, 0, true).unwrap();
     world.machines[0].disk.fragments.retain(|&blob, _| blob == input);

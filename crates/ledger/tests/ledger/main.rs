@@ -2,6 +2,7 @@
 
 mod batches;
 mod catching_up;
+mod chains;
 mod checkpoints;
 mod churn;
 mod copies;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewater_ledger::*;
 use tidewater_progress::{Epoch, Generation, WorkerId};
 
+use crate::chains;
 use crate::checkpoints::{almost_checkpoint, announce, finish, save, start_generation};
 use crate::resizing::{ask, await_nodes, with_batches};
 use crate::world::*;
@@ -132,7 +133,7 @@ fn a_minority_with_enough_fragments_becomes_a_whole_cluster_of_any_size() {
         let state = world.ledger(0).state();
         assert_eq!(state.secret(), old.ledger(0).state().secret(), "keys stay on their workers");
         let chunk = state.checkpoint().unwrap().chunks(WorkerId(1))[1];
-        let read = world.call(0, |ledger, now| ledger.read_chunk(chunk, now));
+        let read = world.call(0, |ledger, now| ledger.read_chunk(chunk.blob, now));
         assert_eq!(read, Ok(Reply::Bytes("1/1".into())));
         for (sequence, epoch) in [(0, 0), (2, 2), (4, 3)] {
             assert_eq!(world.submit(0, batch(sequence, None)), acknowledged(epoch));
@@ -814,10 +815,10 @@ fn a_fragment_from_before_a_resize_never_passes_for_one_of_a_salvaged_cluster() 
     (4..7).for_each(|node| world.start(node));
     world.run_until("it to be whole", |world| world.ledger(4).is_whole());
     (0..3).for_each(|node| world.kill(node));
-    let chunks = world.ledger(4).state().checkpoint().unwrap().chunks(WorkerId(0));
+    let chunks = world.ledger(4).state().checkpoint().unwrap().chunks(WorkerId(0)).to_vec();
     assert_eq!(chunks.len(), 200);
     for (index, chunk) in chunks.into_iter().enumerate() {
-        let read = world.call(4, |ledger, now| ledger.read_chunk(chunk, now));
+        let read = world.call(4, |ledger, now| ledger.read_chunk(chunk.blob, now));
         assert_eq!(read, Ok(Reply::Bytes(format!("0/{index}").into())));
     }
 }
@@ -839,4 +840,12 @@ fn fragments_that_are_the_same_bytes_count_however_many_salvages_came_between() 
         let kept = salvage_as(9, &left, 3, false).map(|(mut it, _)| it.read_everything(0).len());
         assert_eq!(kept, Ok(20), "{sizes:?}");
     }
+}
+
+#[test]
+fn a_chain_of_increments_is_salvaged_whole() {
+    let old = disks_of(&mut chains::with_a_chain(), [2]);
+    let (mut world, report) = salvage(&old, 5, false).unwrap();
+    assert_eq!(report.checkpoint, Some(Epoch(2)));
+    assert_eq!(chains::read(&mut world, 2), chains::CHAIN);
 }

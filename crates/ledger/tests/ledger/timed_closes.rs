@@ -54,8 +54,15 @@ impl Run {
             {
                 self.serial += 1;
                 let (worker, index) = (WorkerId(0), self.serial as u32);
-                let chunk = NewChunk { cut, worker, index, last: false, bytes: Bytes::new() };
-                self.world.ask(node, |ledger, now| ledger.save_chunk(chunk, now));
+                let chunk = NewChunk {
+                    worker,
+                    index,
+                    last: false,
+                    segments: SegmentSet::ALL,
+                    change_bytes: 0,
+                    bytes: Bytes::new(),
+                };
+                self.world.ask(node, |ledger, now| ledger.save_chunks(cut, vec![chunk], now));
             }
         }
         self.world.run_for(millis(1));

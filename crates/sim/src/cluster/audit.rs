@@ -228,6 +228,16 @@ fn count_progress(world: &mut World, id: NodeId, before: Outline, after: Outline
         .add("late cuts", (is_new && is_late && after.unsaved_bulk_load.is_none()).into());
     if after.sealed != before.sealed {
         world.coverage.count("checkpoints sealed");
+        let state = world.node(id).ledger().state();
+        let is_increment = state.checkpoint().is_some_and(|it| it.is_increment());
+        let keeps_epochs = state.checkpoints().untrimmed_epochs().next().is_some();
+        let has_new_saver =
+            before.sealed.map(|it| it.generation) != after.sealed.map(|it| it.generation);
+        world.coverage.add("increments sealed", is_increment.into());
+        world
+            .coverage
+            .add("chains extended after a restore", (is_increment && has_new_saver).into());
+        world.coverage.add("seals that keep epochs for another replica", keeps_epochs.into());
         world.log(format_args!("sealed: {:?}", after.sealed));
     } else if before.pending.is_some() && after.pending != before.pending {
         world.coverage.count("checkpoints dropped");

@@ -66,6 +66,12 @@ pub enum Bug {
     OpenWithoutProof,
     /// What a leader has queued for a held connection is still sent after it has left office.
     QueueOutlivesOffice,
+    /// A worker's chunks are loaded as they arrive, and not in the order of their saves.
+    UnorderedRestore,
+    /// An old chunk is loaded whole, though later images have replaced some of its segments.
+    RestoresReplacedSegments,
+    /// The epochs that a seal keeps for another replica are never trimmed.
+    NeverTrims,
     /// Workers begin the open epoch though they may yet have to cut before it. It takes `--lulls`.
     IgnoredPause,
 }
@@ -102,6 +108,9 @@ impl Bug {
             Bug::QueueOutlivesOffice => Some(PlantedBug::QueueOutlivesOffice),
             Bug::ExtraCommitRound => Some(PlantedBug::ExtraCommitRound),
             Bug::PauseUntilClose => Some(PlantedBug::PauseUntilClose),
+            Bug::UnorderedRestore => Some(PlantedBug::UnorderedRestore),
+            Bug::RestoresReplacedSegments => Some(PlantedBug::RestoresReplacedSegments),
+            Bug::NeverTrims => Some(PlantedBug::NeverTrims),
             Bug::LateIsLost => Some(PlantedBug::LateIsLost),
             Bug::IgnoredFailure => Some(PlantedBug::IgnoredFailure),
             Bug::StaleGeneration

@@ -153,9 +153,9 @@ async fn ask(
     loop {
         match client.post(path, request).await {
             // The node has waited some seconds for that, and goes on only if it is asked again.
-            Err(error) if error.code() == Some("reading-back") => {
-                report("the nodes are reading their data back".into())
-            }
+            Err(error) if error.code() == Some("reading-back") => report(
+                "the nodes are reading their data back, or gathering epochs for a trial".into(),
+            ),
             reply => return Ok(serde_json::from_slice(&reply?)?),
         }
     }

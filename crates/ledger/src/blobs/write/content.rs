@@ -7,8 +7,8 @@ use bytes::Bytes;
 use crate::code::Coding;
 use crate::node_set::NodeSet;
 use crate::placement::Placement;
-use crate::state::{Action, BatchHeader, BatchId, ChunkHeader, Descriptor};
-use crate::{BlobId, Membership, NewBatch, NewChunk, Ticket, Urgency};
+use crate::state::{Action, BatchHeader, BatchId, Descriptor, SavedChunk};
+use crate::{BlobId, Cut, Membership, NewBatch, NewChunk, Ticket, Urgency};
 
 /// With the time at which it came.
 pub(super) type Submitted = (Ticket, NewBatch, Duration);
@@ -16,7 +16,7 @@ pub(super) type Submitted = (Ticket, NewBatch, Duration);
 pub(in crate::blobs) enum Content {
     /// Batches that arrived together share a blob, since each blob costs a packet to every node.
     Batches(Vec<Submitted>),
-    Chunk(Ticket, NewChunk),
+    Chunks(Ticket, Cut, Vec<NewChunk>),
     /// A named blob's payload, for a new set of nodes.
     Replacement(BlobId, Bytes),
 }
@@ -25,7 +25,7 @@ impl Content {
     pub fn urgency(&self) -> Urgency {
         match self {
             Self::Batches(_) => Urgency::Urgent,
-            Self::Chunk(..) | Self::Replacement(..) => Urgency::Bulk,
+            Self::Chunks(..) | Self::Replacement(..) => Urgency::Bulk,
         }
     }
 
@@ -47,7 +47,7 @@ impl Content {
     pub fn parts(&self) -> Vec<Bytes> {
         match self {
             Self::Batches(batches) => batches.iter().map(|(_, it, _)| it.payload.clone()).collect(),
-            Self::Chunk(_, chunk) => vec![chunk.bytes.clone()],
+            Self::Chunks(_, _, chunks) => chunks.iter().map(|it| it.bytes.clone()).collect(),
             Self::Replacement(_, payload) => vec![payload.clone()],
         }
     }
@@ -55,7 +55,7 @@ impl Content {
     pub fn tickets(&self) -> Vec<Ticket> {
         match self {
             Self::Batches(batches) => batches.iter().map(|&(ticket, ..)| ticket).collect(),
-            Self::Chunk(ticket, _) => vec![*ticket],
+            Self::Chunks(ticket, ..) => vec![*ticket],
             Self::Replacement(..) => Vec::new(),
         }
     }
@@ -68,8 +68,8 @@ impl Content {
                 Action::Batches { descriptor, batches }
             }
             Self::Replacement(name, _) => Action::Replace { name, descriptor },
-            Self::Chunk(_, NewChunk { cut, worker, index, last, .. }) => {
-                Action::Chunk { descriptor, header: ChunkHeader { cut, worker, index, last } }
+            Self::Chunks(_, cut, chunks) => {
+                Action::Chunks { descriptor, cut, chunks: chunks.into_iter().map(saved).collect() }
             }
         }
     }
@@ -79,4 +79,9 @@ fn header(batch: NewBatch, content_hash: u64) -> BatchHeader {
     let NewBatch { input, producer, sequence, epoch, rows, payload, room } = batch;
     let id = BatchId::new(&input, &producer, sequence);
     BatchHeader { input, id, epoch, rows, len: payload.len() as u64, content_hash, room }
+}
+
+fn saved(chunk: NewChunk) -> SavedChunk {
+    let NewChunk { worker, index, last, segments, change_bytes, bytes } = chunk;
+    SavedChunk { worker, index, last, len: bytes.len() as u64, segments, change_bytes }
 }

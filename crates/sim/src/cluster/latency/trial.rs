@@ -38,6 +38,9 @@ pub struct Trial {
     /// The most epochs before a checkpoint begins. By default one is always being saved
     #[arg(long, value_name = "EPOCHS", default_value_t = 1)]
     pub checkpoint_every: u64,
+    /// Save the whole state in every checkpoint, as after a bulk load or on tight disks
+    #[arg(long)]
+    pub full_saves: bool,
     /// The kind of graph
     #[arg(long, default_value = "identity")]
     pub shape: Shape,
@@ -138,6 +141,9 @@ impl Trial {
         let prices = Prices { weight: self.weight(), batch_fragment_bytes: 0 };
         let mut scenario = Scenario::timed(self.machines, self.replicas, prices);
         scenario.config.checkpoints.every_epochs = self.checkpoint_every;
+        if self.full_saves {
+            scenario.config.checkpoints.changes_one_in = u64::MAX;
+        }
         let (seed, bug, trace) = (self.seed, self.plant, self.trace);
         let mut sim = Simulation::new(Scenario { seed, bug, trace, ..scenario });
         sim.world.scenario.prices = Some(Prices::WHILE_LOADING);

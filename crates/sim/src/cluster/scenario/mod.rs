@@ -162,6 +162,11 @@ impl Scenario {
         scenario.faults.kinds.extend(has_restores.then_some(FaultKind::Restored));
         let has_hangs = edition >= 10 && Random::new(seed, "hung requests").one_in(4);
         scenario.faults.kinds.extend(has_hangs.then_some(FaultKind::RequestHung));
+        // These states are small beside their input, and would seldom be worth an increment.
+        if edition >= 11 {
+            scenario.config.checkpoints.changes_one_in =
+                Random::new(seed, "increments").pick(&[0, 0, 1, 3]);
+        }
         let mut bulk = Random::new(seed, "bulk loads");
         if edition >= 8 && is_small && bulk.one_in(5) {
             scenario.config.checkpoints.every_bytes_per_node = bulk.u64(1..=30);

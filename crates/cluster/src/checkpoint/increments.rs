@@ -1,0 +1,109 @@
+//! How often to save an increment, and how many segments each is to have images of.
+//!
+//! Both follow what the last increment was measured to cost, so slow links and disks, or a job that
+//! changes much of its state, get fewer and larger increments, and in the end full saves.
+
+use std::time::Duration;
+
+use tidewater_ledger::Cut;
+use tidewater_progress::SegmentSet;
+
+use super::cost::saved_bytes;
+use crate::context::Context;
+
+/// A restore reads a chunk of each increment for each worker, and this keeps them to 64.
+const FEWEST_SEGMENTS: u64 = 2;
+/// Input is worth an increment once the fewest images would be at most so many times its size.
+const IMAGES_PER_INPUT: u64 = 4;
+/// It must also be one part in so many of the input that is worth a full save, since each node sends a blob.
+const LEAST_INPUT_ONE_IN: u64 = 128;
+/// With less input, one part in so many of the replay's budget is the least work that is worth one.
+const LEAST_WORK_ONE_IN: u32 = 6;
+/// A save mostly waits, for commits and for idle moments. One part in so many of its time is its cost.
+const COST_ONE_IN: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Increments {
+    /// The one that is being saved, and when its epoch closed.
+    saving: Option<(Cut, Duration)>,
+    /// How long the last took from then to its seal.
+    took: Duration,
+}
+
+impl Increments {
+    pub fn follow(&mut self, cx: &Context) {
+        let is_increment = cx.state().pending_checkpoint().is_some_and(|it| it.is_increment());
+        let cut = cx.state().checkpoints().closed_cut().filter(|_| is_increment);
+        if let Some((_, since)) = self.saving.take_if(|(saving, _)| Some(*saving) != cut) {
+            self.took = cx.now - since;
+        }
+        self.saving = self.saving.or(cut.map(|cut| (cut, cx.now)));
+    }
+
+    /// What the unsaved epochs must have cost before an increment is worth saving.
+    pub fn work_worth_saving(&self, cx: &Context) -> Duration {
+        // Much of an epoch's work is done before its close, where only the size of its input shows it.
+        let least_images = saved_bytes(cx) * FEWEST_SEGMENTS / SegmentSet::COUNT as u64;
+        let for_each_node = cx.config.checkpoints.every_bytes_per_node / LEAST_INPUT_ONE_IN;
+        let least_input = for_each_node.saturating_mul(cx.voters().into());
+        if cx.state().retained_batch_bytes() >= least_input.max(least_images / IMAGES_PER_INPUT) {
+            return Duration::ZERO;
+        }
+        let most = cx.config.checkpoints.replay_budget;
+        (self.took / COST_ONE_IN).clamp(most / LEAST_WORK_ONE_IN, most)
+    }
+
+    /// How many segments the next increment should have images of, unless a full save is better. A full
+    /// save would leave so much `slack` on the disks.
+    pub fn segments(&self, cx: &Context, slack: u64) -> Option<u32> {
+        let (sealed, policy) = (cx.state().checkpoint()?, &cx.config.checkpoints);
+        let changes = sealed.change_bytes().max(cx.state().retained_batch_bytes());
+        // Increments that fall behind are given fewer images, and the chain grows instead.
+        let is_slow = self.took > policy.replay_budget;
+        let one_in = policy.changes_one_in.saturating_sub(is_slow.into());
+        // A chain is larger than its state, and must never take the room of a full save.
+        let has_room = slack >= sealed.bytes() + changes;
+        segments_for(changes.saturating_mul(one_in), sealed.bytes()).filter(|_| has_room)
+    }
+}
+
+/// The segments that make up so many `bytes` of a chain, unless that is all of them.
+fn segments_for(bytes: u64, chain_bytes: u64) -> Option<u32> {
+    let all = SegmentSet::COUNT as u64;
+    let segments = bytes.saturating_mul(all).div_ceil(chain_bytes.max(1)).max(FEWEST_SEGMENTS);
+    (segments < all).then_some(segments as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// The size that the chain of a state of 1,280 MB settles at, if each increment has these changes.
+    fn settled_megabytes(changes: u64) -> u64 {
+        let mut chain = VecDeque::from([(128, 1280)]);
+        let bytes = |chain: &VecDeque<(u32, u64)>| chain.iter().map(|it| it.1).sum();
+        for _ in 0..1000 {
+            let segments = segments_for(3 * changes, bytes(&chain)).unwrap();
+            chain.push_back((segments, u64::from(segments) * 10 + changes));
+            while chain.iter().skip(1).map(|it| it.0).sum::<u32>() >= 128 {
+                chain.pop_front();
+            }
+        }
+        bytes(&chain)
+    }
+
+    #[test]
+    fn a_chain_settles_at_about_one_and_a_half_times_its_state_or_less() {
+        assert_eq!(settled_megabytes(0), 1280);
+        for changes in [10, 20, 50, 100] {
+            assert!((1700..2100).contains(&settled_megabytes(changes)), "{changes}");
+        }
+    }
+
+    #[test]
+    fn a_state_of_which_a_third_changes_is_saved_in_full() {
+        assert_eq!(segments_for(3 * 100, 300), None);
+    }
+}

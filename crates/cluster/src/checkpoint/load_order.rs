@@ -1,0 +1,70 @@
+//! The order in which a member reads and loads the chunks of a checkpoint.
+//!
+//! A worker's chunks of one save may be loaded side by side, but all of them before any of the next
+//! save. Blobs are read oldest first, so a chunk only ever waits for reads that have already begun.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use tidewater_ledger::{BlobId, Checkpoint, Chunk};
+use tidewater_progress::{Epoch, WorkerId};
+
+/// The chunks of one blob that this member's workers need.
+pub(super) type Wanted = Vec<(WorkerId, Chunk)>;
+
+pub(super) struct LoadOrder {
+    unread: VecDeque<(BlobId, Wanted)>,
+    /// Chunks that have been read, and wait for their turn.
+    waiting: Vec<(WorkerId, Chunk, Bytes)>,
+    /// How many chunks each worker has yet to finish loading, by the epoch of their save.
+    unloaded: BTreeMap<(WorkerId, Epoch), usize>,
+}
+
+impl LoadOrder {
+    pub fn new(checkpoint: Option<&Checkpoint>, workers: &[WorkerId]) -> LoadOrder {
+        let (mut by_blob, mut unloaded) = (BTreeMap::<BlobId, Wanted>::new(), BTreeMap::new());
+        for &worker in workers {
+            for &chunk in checkpoint.into_iter().flat_map(|it| it.chunks(worker)) {
+                by_blob.entry(chunk.blob).or_default().push((worker, chunk));
+                *unloaded.entry((worker, chunk.epoch)).or_default() += 1;
+            }
+        }
+        let mut unread = Vec::from_iter(by_blob);
+        // Within one save the workers take turns, so that each core has one to load.
+        unread.sort_by_key(|(_, wanted)| (wanted[0].1.epoch, wanted[0].1.index, wanted[0].0));
+        LoadOrder { unread: unread.into(), waiting: Vec::new(), unloaded }
+    }
+
+    /// The next blob to read, if it `fits`.
+    pub fn next_read(&mut self, fits: impl FnOnce(BlobId) -> bool) -> Option<(BlobId, Wanted)> {
+        self.unread.pop_front_if(|(blob, _)| fits(*blob))
+    }
+
+    pub fn arrived(&mut self, wanted: Wanted, blob: &Bytes) {
+        let cut_out = |(worker, chunk): (WorkerId, Chunk)| (worker, chunk, chunk.within(blob));
+        self.waiting.extend(wanted.into_iter().map(cut_out));
+    }
+
+    /// The chunks whose turn has come. Only a planted bug `ignores_order`.
+    pub fn take_loadable(&mut self, ignores_order: bool) -> Vec<(WorkerId, Chunk, Bytes)> {
+        let is_next = |&mut (worker, chunk, _): &mut (WorkerId, Chunk, Bytes)| {
+            let mut earlier = self.unloaded.range((worker, Epoch(0))..(worker, chunk.epoch));
+            earlier.next().is_none() || ignores_order
+        };
+        self.waiting.extract_if(.., is_next).collect()
+    }
+
+    pub fn loaded(&mut self, worker: WorkerId, chunk: Chunk) {
+        let key = (worker, chunk.epoch);
+        let left = self.unloaded.remove(&key).expect("each chunk is loaded once") - 1;
+        self.unloaded.extend((left > 0).then_some((key, left)));
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.unloaded.is_empty()
+    }
+
+    pub fn remaining(&self) -> usize {
+        self.unloaded.values().sum()
+    }
+}

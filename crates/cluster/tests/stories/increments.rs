@@ -1,0 +1,168 @@
+//! A large state is saved a little at a time, so a failure repeats only the last few epochs.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewater_cluster::ledger::{Build, Checkpoint, NewBuild, State};
+use tidewater_cluster::{Config, Failure};
+use tidewater_progress::{Epoch, WorkerId};
+
+use crate::world::{WORKERS, World};
+use crate::{job, seconds};
+
+fn state(world: &World) -> &State {
+    world.node(0).ledger().state()
+}
+
+fn sealed(world: &World) -> &Checkpoint {
+    state(world).checkpoint().unwrap()
+}
+
+/// These epochs are quick, so this stands for the usual budget with epochs of the main job.
+fn with_dear_epochs(config: &mut Config) {
+    config.checkpoints.replay_budget = Duration::from_millis(120);
+    config.checkpoints.chunk_bytes = 64 << 10;
+}
+
+fn with_two_replicas(config: &mut Config) {
+    with_dear_epochs(config);
+    (config.replicas, config.failure_timeout) = (2, seconds(60));
+}
+
+/// With 4 MiB of state that never changes, and has been saved in full.
+fn with_cargo(nodes: u32, tune: fn(&mut Config)) -> World {
+    let mut world = World::running(job::keeping_cargo(), nodes, tune);
+    let offers = (0..8).map(|sequence| (0, job::cargo(sequence))).collect();
+    assert!(world.submit_at_once(offers).iter().all(Result::is_ok));
+    while state(&world).checkpoint().is_none() {
+        steady_epochs(&mut world, 1);
+    }
+    world
+}
+
+fn steady_epochs(world: &mut World, count: u32) {
+    for _ in 0..count {
+        world.finish_epochs(0, 1);
+        world.run_for(seconds(1) / 2);
+    }
+}
+
+fn restart(world: &mut World, node: u32) {
+    world.kill(node);
+    world.start(node);
+}
+
+/// A node of the replica that owns the chain, or of the other. It is neither node 0 nor the leader.
+fn follower(world: &World, owns: bool) -> u32 {
+    let mut generations = world.node(0).status().generations.into_iter();
+    let replica = generations.find(|it| (it.generation == sealed(world).cut().generation) == owns);
+    replica
+        .unwrap()
+        .nodes
+        .iter()
+        .map(|it| it.0)
+        .find(|&it| it != 0 && it != world.leader(0))
+        .unwrap()
+}
+
+#[test]
+fn a_failure_at_any_point_of_a_rotation_replays_few_epochs_and_the_chain_goes_on() {
+    let mut world = with_cargo(3, with_dear_epochs);
+    let (full_at, full_bytes) = (sealed(&world).cut().epoch, sealed(&world).bytes());
+    for epoch in 0..220 {
+        steady_epochs(&mut world, 1);
+        assert!(state(&world).pending_checkpoint().is_none_or(Checkpoint::is_increment));
+        assert!(sealed(&world).bytes() < full_bytes * 3 / 2, "the full save is freed gradually");
+        if epoch % 30 == 10 {
+            assert!(state(&world).open_epoch().0 - state(&world).first_epoch().0 <= 4);
+            restart(&mut world, 2);
+        }
+    }
+    let mut chunks = (0..WORKERS).flat_map(|worker| sealed(&world).chunks(WorkerId(worker)));
+    assert!(chunks.all(|chunk| chunk.epoch > full_at), "a rotation has replaced the full save");
+}
+
+#[test]
+fn a_small_increment_is_one_blob_for_each_node() {
+    let mut world = with_cargo(3, with_dear_epochs);
+    steady_epochs(&mut world, 6);
+    let chunks = (0..WORKERS).flat_map(|worker| sealed(&world).chunks(WorkerId(worker)));
+    let latest = chunks.filter(|chunk| chunk.epoch == sealed(&world).cut().epoch);
+    assert_eq!(BTreeSet::from_iter(latest.map(|chunk| chunk.blob)).len(), 3);
+}
+
+#[test]
+fn a_replica_that_lags_neither_holds_up_the_increments_nor_is_overtaken_by_them() {
+    let mut world = with_cargo(6, with_two_replicas);
+    let (slow, generations) = (follower(&world, false), world.generations.len());
+    world.slow_down(slow, u64::MAX, 1);
+    steady_epochs(&mut world, 20);
+    let view = state(&world).checkpoints();
+    assert!(view.first_unsaved().0 >= view.first_untrimmed().0 + 16);
+    world.slow_down(slow, 1, 1);
+    world.run_until(|world| state(world).checkpoints().untrimmed_epochs().next().is_none());
+    steady_epochs(&mut world, 3);
+    assert_eq!(world.generations.len(), generations);
+}
+
+#[test]
+fn whichever_replica_fails_nothing_is_saved_in_full() {
+    for owns in [true, false] {
+        let mut world = with_cargo(6, with_two_replicas);
+        steady_epochs(&mut world, 6);
+        let (victim, generations) = (follower(&world, owns), world.generations.len());
+        restart(&mut world, victim);
+        for _ in 0..12 {
+            steady_epochs(&mut world, 1);
+            assert!(state(&world).pending_checkpoint().is_none_or(Checkpoint::is_increment));
+        }
+        assert!(state(&world).open_epoch().0 - state(&world).first_epoch().0 <= 4);
+        assert_eq!(world.generations.len(), generations + 1);
+    }
+}
+
+#[test]
+fn a_chain_that_has_lost_a_chunk_is_saved_in_full_at_the_next_close() {
+    let mut world = with_cargo(3, |config| config.checkpoints.every_epochs = 1);
+    steady_epochs(&mut world, 4);
+    let open = world.send_rows(0);
+    world.run_for(seconds(1));
+    assert!(state(&world).pending_checkpoint().is_some_and(Checkpoint::is_increment));
+    world.lose_for_good();
+    world.delete_all_fragments_but(&[]);
+    world.run_until(|world| state(world).unreadable_blobs() > 0);
+    world.close(0, open);
+    world.run_until(|world| state(world).unreadable_blobs() == 0);
+    assert_eq!((sealed(&world).cut().epoch, sealed(&world).is_increment()), (open, false));
+}
+
+#[test]
+fn an_idle_cluster_saves_nothing() {
+    let mut world = World::running(job::keeping_cargo(), 3, |config| {
+        config.ledger.epoch_every = Some(Duration::from_millis(100));
+    });
+    world.request(0, |node, now| node.submit(job::cargo(0), now)).unwrap();
+    world.run_until(|world| state(world).checkpoint().is_some());
+    let cut = sealed(&world).cut();
+    world.run_for(seconds(25));
+    assert_eq!((sealed(&world).cut(), state(&world).pending_checkpoint()), (cut, None));
+}
+
+#[test]
+fn an_upgrade_is_tried_on_twenty_epochs_however_often_increments_are_saved() {
+    let mut world = with_cargo(3, with_dear_epochs);
+    steady_epochs(&mut world, 6);
+    let new = NewBuild { build: Build(7), gives_equal_answers: true, give_up: None };
+    loop {
+        let ticket = world.act(1, |node, now| node.change_build(Some(new), now));
+        while world.answer(1, ticket).is_none() {
+            world.send_epoch(0);
+            world.run_for(seconds(1) / 2);
+        }
+        if world.answer(1, ticket) != Some(&Err(Failure::GatheringEpochs)) {
+            break;
+        }
+    }
+    world.run_for(seconds(1));
+    assert!(state(&world).builds().fence >= Some(Epoch(state(&world).first_epoch().0 + 20)));
+}
