@@ -1,6 +1,7 @@
 //! The test kit catches each way of breaking a job's contract, names it, and passes a sound job.
 
 mod from_scratch;
+mod increments;
 
 use std::collections::HashMap;
 
