@@ -36,6 +36,14 @@ fn start_as(plan: Plan) -> (LocalCluster, Client) {
     (cluster, client)
 }
 
+pub fn restart_all(cluster: &mut LocalCluster) {
+    cluster.check_alive().unwrap();
+    let nodes = 0..cluster.addresses().len() as u16;
+    nodes.clone().for_each(|node| cluster.kill(node));
+    nodes.for_each(|node| cluster.start(node).unwrap());
+    cluster.wait_until_ready().unwrap();
+}
+
 pub fn csv(changes: &[Change]) -> Batch {
     let mut text = String::from("from,to,delta\n");
     for Change { from, to, delta } in changes {

@@ -10,7 +10,7 @@ use tidewater::local::LocalCluster;
 use tidewater_workload::Change;
 
 use crate::auditor::Auditor;
-use crate::cluster::{self, block_on, csv};
+use crate::cluster::{self, block_on, csv, restart_all};
 
 const PRODUCERS: u64 = 4;
 const EPOCHS: u64 = 160;
@@ -105,14 +105,6 @@ fn wait_for_a_checkpoint(client: &Client) {
         assert!(Instant::now() < deadline, "there is no checkpoint by epoch {CHECKPOINTED_BY}");
         std::thread::sleep(Duration::from_millis(20));
     }
-}
-
-fn restart_all(cluster: &mut LocalCluster) {
-    cluster.check_alive().unwrap();
-    let nodes = 0..cluster.addresses().len() as u16;
-    nodes.clone().for_each(|node| cluster.kill(node));
-    nodes.for_each(|node| cluster.start(node).unwrap());
-    cluster.wait_until_ready().unwrap();
 }
 
 /// Each batch adds a link of its own and takes back that of the batch before, so one that was lost

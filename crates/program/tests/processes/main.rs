@@ -9,6 +9,7 @@ mod cluster;
 mod cold_copy;
 mod crashes;
 mod disks;
+mod increments;
 mod quarantine;
 mod readiness;
 #[cfg(target_os = "linux")]
