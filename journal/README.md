@@ -75,6 +75,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [stored-formats](stored-formats.md) | A build reads every earlier format, and a command in the log raises the format once the build has passed its trial. |
 | [straggler-rule](straggler-rule.md) | Relieve a node once the lateness that it has caused exceeds the cost of moving, and charge nobody under shared load. |
 | [stragglers](stragglers.md) | Relieve a slow machine by measures that a hot key cannot fake. The next entry replaced its rules. |
+| [tracking-changes](tracking-changes.md) | Append each change to a list, and turn the list into bits at the cut, so that an increment costs what has changed and a change costs no extra cache miss. |
 
 ## The real machine
 

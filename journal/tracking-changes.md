@@ -6,14 +6,14 @@ costs what has changed and a change costs no extra cache miss.
 ## The problem
 
 An increment holds the entries that have changed since the last cut, so every map must know which those are. The hard
-case is the directory of the rings job. At scale 1, each worker has 780,000 entries of 12 bytes in it, and we allowed for
-1% of them to change in an epoch. Each access already costs four cache misses.
+case is the directory of the rings job. At scale 1, each worker has 780,000 entries of 12 bytes in it, and we allowed
+for 1% of them to change in an epoch. Each access already costs four cache misses.
 
 ## The design
 
-- **Two bits for each entry** say whether it has changed, and whether it is new. A removed key is kept only if it was not
-  new. At a cut the first set of bits becomes the set of entries to save, so increments use the same pre-images as full
-  saves do.
+- **Two bits for each entry** say whether it has changed, and whether it is new. A removed key is kept only if it was
+  not new. At a cut the first set of bits becomes the set of entries to save, so increments use the same pre-images as
+  full saves do.
 - **A large value logs its own operations.** The map turns the log on at the value's first change after a cut. The log
   carries a hash of its state, key and cut, so a value that the job has moved to another key is saved whole.
 - **Each section of a chunk is labelled with its segment,** and a restore goes by the label. A build that hashes keys
@@ -33,9 +33,9 @@ and without tracking alternate, and the table gives the differences of their med
 | Removal | 353 to 805 | 150, 202, 171 | **107, 125, 46** |
 | Making the cut, for each change | | 37, 39, 43 | 35, 34, 57 |
 
-We had guessed that setting a bit would be nearly free, since nothing waits for it. It cost a third as much as the update
-itself. With the list, a worker's epoch of 7,840 changes pays 0.6 to 0.7 ms in all, and without it 0.9 to 1.2 ms. We do
-not know why a removal still pays so much more than an update.
+We had guessed that setting a bit would be nearly free, since nothing waits for it. It cost a third as much as the
+update itself. With the list, a worker's epoch of 7,840 changes pays 0.6 to 0.7 ms in all, and without it 0.9 to 1.2 ms.
+We do not know why a removal still pays so much more than an update.
 
 The first version's cut looked up every removed key, to see whether it had been added again. The second keeps seven bits
 of each added key's hash, and looks up only the removed keys that match one. That about pays for setting the bits at the
@@ -70,7 +70,8 @@ epoch of 20,000 changes, with no images. Every digest was right.
 | CPU of an epoch, ms: untracked, and tracked | 148, 165 | 128, 147 |
 | CPU of saving, ms: in full, and an increment | 419, 29 | 493, 45 |
 
-The tracked epochs also include the blocks' logs of operations. The times of saving are noisy, because the example keeps every chunk and so faults in fresh memory: at half the scale, an increment of `identity` took 3 ms.
+The tracked epochs also include the blocks' logs of operations. The times of saving are noisy, because the example keeps
+every chunk and so faults in fresh memory: at half the scale, an increment of `identity` took 3 ms.
 
 ## What went wrong
 

@@ -634,6 +634,16 @@ mod planted {
     }
 
     #[test]
+    fn a_restore_that_loses_an_increments_removals_is_caught() {
+        assert!(is_caught(Bug::LostRemovals, Promise::Correctness));
+    }
+
+    #[test]
+    fn a_restore_that_skips_an_increments_operations_is_caught() {
+        assert!(is_caught(Bug::SkippedOperations, Promise::Correctness));
+    }
+
+    #[test]
     fn a_stale_generation_that_is_accepted_is_caught() {
         assert!(is_caught(Bug::StaleGeneration, Promise::Correctness));
     }

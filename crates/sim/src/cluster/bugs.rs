@@ -74,6 +74,10 @@ pub enum Bug {
     NeverTrims,
     /// Workers begin the open epoch though they may yet have to cut before it. It takes `--lulls`.
     IgnoredPause,
+    /// A restore keeps the keys that increments remove.
+    LostRemovals,
+    /// A restore passes over values' operations, and their fingerprints.
+    SkippedOperations,
 }
 
 impl Bug {
@@ -119,6 +123,8 @@ impl Bug {
             | Bug::TracelessRestore
             | Bug::StopReadingWhenFull
             | Bug::IgnoredPause
+            | Bug::LostRemovals
+            | Bug::SkippedOperations
             | Bug::UnnamedBuild => None,
         };
     }

@@ -313,7 +313,12 @@ fn engine_builder(dataflow: Dataflow, scenario: &Scenario, wakeups: Arc<Wakeups>
         let pacing = pacing(setup.ranks);
         let engine = Engine::with_pacing(&dataflow, setup, pacing, wakeups.clone());
         #[cfg(feature = "planted-bugs")]
-        engine.iter().filter(|_| bug == Some(Bug::IgnoredPause)).for_each(Engine::ignore_pauses);
+        engine.iter().for_each(|engine| match bug {
+            Some(Bug::IgnoredPause) => engine.ignore_pauses(),
+            Some(Bug::LostRemovals) => engine.lose_removals(),
+            Some(Bug::SkippedOperations) => engine.skip_operations(),
+            _ => {}
+        });
         engine.map_err(|error| error.to_string())
     })
 }
