@@ -6,7 +6,8 @@ use tidewater_workload::{BadRecipe, Hot, Recipe, Shape, Workload};
 #[derive(clap::Args)]
 #[command(next_help_heading = "Workload")]
 pub struct RecipeFlags {
-    /// The kind of graph. The first two are ordinary traffic, and the rest are awkward on purpose.
+    /// The kind of graph. `payments` and the two `identity` shapes are ordinary traffic, and the
+    /// rest are awkward on purpose.
     #[arg(long, default_value = "payments", value_parser = shapes())]
     shape: Shape,
     /// 1 is 400M accounts and 2M changes an epoch.

@@ -28,6 +28,10 @@ pub struct Summary {
 impl Members {
     pub const NONE: Self = Self { count: 0, least: u64::MAX, mixed: 0 };
 
+    pub fn one(account: u64) -> Self {
+        Self { count: 1, least: account, mixed: mix(account) }
+    }
+
     pub(super) fn of(graph: &Graph, slots: &[Slot]) -> Self {
         let mut members = Self::NONE;
         for account in slots.iter().filter_map(|&slot| graph.member(slot)) {

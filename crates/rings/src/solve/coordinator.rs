@@ -12,7 +12,6 @@ use tidewater::WorkerId;
 use super::message::{Group, Message, Report, Verdict};
 use super::search::Salts;
 use super::totals::Totals;
-use crate::block::Answer;
 use crate::ids::SegmentId;
 use crate::map::Map;
 use crate::phase::Context;
@@ -31,6 +30,8 @@ pub struct Coordinator {
     doubtful: Vec<(WorkerId, Group)>,
     /// The roots that have been found to have a whole ring, and have yet to be told.
     whole: Vec<usize>,
+    /// The roots whose sets have yet to be sent these verdicts.
+    judged: Vec<(usize, Verdict)>,
     /// How many reports must come before any set searches.
     awaited: usize,
     /// The weight that has been reported, and how much of it is in whole rings.
@@ -89,8 +90,8 @@ impl Coordinator {
         }
     }
 
-    /// Tells the rings that the reports so far have made whole.
-    pub fn tell_rings(&mut self, cx: &mut Context, out: &mut Vec<Message>) {
+    /// Judges the rings that the reports so far have made whole.
+    pub fn judge_rings(&mut self, cx: &mut Context, out: &mut Vec<Message>) {
         let mut doubtful = std::mem::take(&mut self.doubtful);
         doubtful.retain_mut(|(_, group)| !self.add_if_linked(group));
         self.doubtful = doubtful;
@@ -104,8 +105,7 @@ impl Coordinator {
                 let workers = (0..cx.router.workers()).map(WorkerId);
                 out.extend(workers.map(|to| Message::Default(to, answer, anchor)));
             } else {
-                let ring = |id| Verdict::Ring(Answer { is_anchor: id == anchor, ..answer });
-                out.extend(self.members(root).map(|id| Message::Verdict(id, ring(id))));
+                self.judged.push((root, Verdict::Ring(answer)));
             }
         }
     }
@@ -129,8 +129,26 @@ impl Coordinator {
         for root in roots.filter(|root| weight(root) > 0 && Some(*root) != heaviest) {
             let Sum { heaviest: (_, collector), totals } = self.sums[root];
             let search = Verdict::Search { collector, salt: salts.choose(totals.boundary, round) };
-            out.extend(self.members(root).map(|id| Message::Verdict(id, search)));
+            self.judged.push((root, search));
         }
+    }
+
+    /// Sends each worker one message with this step's verdicts for it.
+    pub fn send_verdicts(&mut self, workers: u32, out: &mut Vec<Message>) {
+        if self.judged.is_empty() {
+            return;
+        }
+        let mut by_worker = vec![Vec::new(); workers as usize];
+        for (root, mut verdict) in std::mem::take(&mut self.judged) {
+            for id in self.members(root) {
+                if let Verdict::Ring(answer) = &mut verdict {
+                    answer.is_anchor = id == self.sums[root].heaviest.1;
+                }
+                by_worker[id.block.home(workers).index()].push((id, verdict));
+            }
+        }
+        let replies = (0..).map(WorkerId).zip(by_worker).filter(|(_, it)| !it.is_empty());
+        out.extend(replies.map(|(to, verdicts)| Message::Verdicts(to, verdicts)));
     }
 
     /// Sets that are found to be linked are taken off the group's list, so that none is checked twice.

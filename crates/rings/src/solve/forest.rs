@@ -29,7 +29,7 @@ pub struct Open {
     pub members: Members,
     /// Whether it sends a direct probe along each of its links out.
     pub probes_all: bool,
-    /// Whether the sets that join it should hear their verdict from the coordinator, a hop sooner.
+    /// Whether other workers' sets that join it hear their verdict from the coordinator, a hop sooner.
     pub passes_on: bool,
 }
 
@@ -165,10 +165,11 @@ impl Forest {
     ) {
         let (Name { id: into, .. }, _) =
             self.climb(Name { id: into, class: 0 }).expect("its ring lacks these totals");
+        let may_pass = self.passes > 0 && !self.nodes.contains_key(&child);
         let Some(root) = self.nodes.get_mut(&into) else {
             return out.push(Message::Join { into, child, totals: *totals });
         };
-        if root.open.passes_on && self.passes > 0 {
+        if root.open.passes_on && may_pass {
             self.passes -= 1;
             self.edges.push([into, child]);
             return self.passed.push((child, *totals));

@@ -92,6 +92,8 @@ pub enum Message {
     /// The default ring, and its anchor.
     Default(WorkerId, Answer, SegmentId),
     Verdict(SegmentId, Verdict),
+    /// Several of the coordinator's.
+    Verdicts(WorkerId, Vec<(SegmentId, Verdict)>),
     /// Some of the sketch of this collector's set.
     Cells(SegmentId, Salt, Vec<(u8, Cell)>),
 }
@@ -146,7 +148,7 @@ impl Routed for Message {
         let block = match *self {
             Self::Find(_, address) => return router.worker_for(&address.account),
             Self::Report(..) => return COORDINATOR,
-            Self::Itemise(to, _) | Self::Default(to, ..) => return to,
+            Self::Itemise(to, _) | Self::Default(to, ..) | Self::Verdicts(to, _) => return to,
             Self::Probe(_, _, block) => block,
             Self::Unite(Name { id, .. }, _)
             | Self::Climb(_, id)

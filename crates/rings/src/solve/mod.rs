@@ -151,6 +151,9 @@ impl Solve {
                 cx.default_ring.set(cx.epoch, answer.for_the_rest(), self.listing);
             }
             Message::Verdict(id, verdict) => self.pass_down(id, verdict, cx, out),
+            Message::Verdicts(_, verdicts) => {
+                verdicts.into_iter().for_each(|(id, it)| self.pass_down(id, it, cx, out));
+            }
             Message::Cells(collector, salt, cells) => self.search.collect(collector, salt, cells),
         }
     }
@@ -164,11 +167,12 @@ impl Solve {
         let most = share_of(cx.limits.reported, cx);
         let report = self.reporter.report(&mut self.forest, &cx.blocks, most);
         out.extend(report.map(|it| Message::Report(cx.id, it.into())));
-        self.coordinator.tell_rings(cx, out);
+        self.coordinator.judge_rings(cx, out);
         if !self.is_uniting() {
             self.coordinator.start_searches(self.round, &mut self.salts, out);
             self.search.send_sketches(cx, out);
         }
+        self.coordinator.send_verdicts(cx.router.workers(), out);
     }
 }
 

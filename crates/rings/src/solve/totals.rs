@@ -1,6 +1,6 @@
 //! What is summed over a set of segments to tell whether it is a whole ring, and which.
 
-use std::cmp::Reverse;
+use std::cmp::{Reverse, max_by_key};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,21 +9,24 @@ use tidewater::varint;
 use crate::block::{Answer, Members, Summary};
 use crate::look_up::Ring;
 
+const NO_RING: Ring = Ring { id: 0, size: 0 };
+
 #[derive(Clone, Copy, Debug)]
 pub struct Totals {
     pub members: Members,
     pub weight: u64,
     /// The XOR of the hashes of the links out.
     pub boundary: u128,
-    /// The largest ring of the last epoch whose anchor is here.
-    anchored: Option<Ring>,
+    /// The largest ring of the last epoch whose anchor is here, or [`NO_RING`].
+    anchored: Ring,
 }
 
 impl Totals {
-    pub const NONE: Self = Self { members: Members::NONE, weight: 0, boundary: 0, anchored: None };
+    pub const NONE: Self =
+        Self { members: Members::NONE, weight: 0, boundary: 0, anchored: NO_RING };
 
     pub fn of(Summary { members, boundary }: Summary, weight: u32, anchored: Option<Ring>) -> Self {
-        Self { members, weight: weight.into(), boundary, anchored }
+        Self { members, weight: weight.into(), boundary, anchored: anchored.unwrap_or(NO_RING) }
     }
 
     pub fn take(&mut self) -> Self {
@@ -35,8 +38,7 @@ impl Totals {
         self.weight += other.weight;
         self.boundary ^= other.boundary;
         // Two leaves add each other's totals, and must choose alike.
-        let both = self.anchored.into_iter().chain(other.anchored);
-        self.anchored = both.max_by_key(|it| (it.size, Reverse(it.id)));
+        self.anchored = max_by_key(self.anchored, other.anchored, |it| (it.size, Reverse(it.id)));
     }
 
     /// What a whole ring with these totals adds to the digest.
@@ -46,7 +48,8 @@ impl Totals {
 
     /// If no link leads out, the answer for the segment that is to be the ring's anchor.
     pub fn answer(&self) -> Option<Answer> {
-        let (ring, continues) = (ring_of(self.members), self.anchored.map(|old| old.id));
+        let ring = ring_of(self.members);
+        let continues = (self.anchored != NO_RING).then_some(self.anchored.id);
         (self.boundary == 0).then_some(Answer { ring, continues, is_anchor: true })
     }
 }
@@ -55,20 +58,45 @@ fn ring_of(members: Members) -> Ring {
     Ring { id: members.least, size: members.count }
 }
 
-/// Most open segments were whole rings in the last epoch, and that ring is not written twice.
+/// The flags that totals are sent with. Many open segments are one account, or were a whole ring in the
+/// last epoch, and what follows from that is left out.
+const IS_ONE_ACCOUNT: u8 = 1;
+const ANCHORS_ITSELF: u8 = 2;
+const ANCHORS_ANOTHER: u8 = 4;
+
 impl BorshSerialize for Totals {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let other = self.anchored.filter(|&old| old != ring_of(self.members));
+        let anchors = match self.anchored {
+            NO_RING => 0,
+            old if old == ring_of(self.members) => ANCHORS_ITSELF,
+            _ => ANCHORS_ANOTHER,
+        };
+        match self.members.count {
+            1 => (anchors | IS_ONE_ACCOUNT, self.members.least).serialize(writer)?,
+            _ => (anchors, self.members).serialize(writer)?,
+        }
+        if anchors == ANCHORS_ANOTHER {
+            self.anchored.id.serialize(writer)?;
+            varint::write(&self.anchored.size, writer)?;
+        }
         varint::write(&self.weight, writer)?;
-        (self.members, self.boundary, self.anchored.map(|_| other)).serialize(writer)
+        self.boundary.serialize(writer)
     }
 }
 
 impl BorshDeserialize for Totals {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let weight = varint::read(reader)?;
-        let (members, boundary, old) = <(_, _, Option<Option<_>>)>::deserialize_reader(reader)?;
-        let anchored = old.map(|other| other.unwrap_or(ring_of(members)));
+        let flags = u8::deserialize_reader(reader)?;
+        let members = match flags & IS_ONE_ACCOUNT {
+            0 => Members::deserialize_reader(reader)?,
+            _ => Members::one(u64::deserialize_reader(reader)?),
+        };
+        let anchored = match flags & !IS_ONE_ACCOUNT {
+            0 => NO_RING,
+            ANCHORS_ITSELF => ring_of(members),
+            _ => Ring { id: u64::deserialize_reader(reader)?, size: varint::read(reader)? },
+        };
+        let (weight, boundary) = (varint::read(reader)?, u128::deserialize_reader(reader)?);
         Ok(Self { members, weight, boundary, anchored })
     }
 }
