@@ -73,6 +73,13 @@ epoch of 20,000 changes, with no images. Every digest was right.
 The tracked epochs also include the blocks' logs of operations. The times of saving are noisy, because the example keeps
 every chunk and so faults in fresh memory: at half the scale, an increment of `identity` took 3 ms.
 
+## Whether the tests can fail
+
+The property test runs 256 seeded lives of one worker against a plain model. We broke the code in six ways, one at a
+time, and it caught each: no check of a log's stamp, a key saved as both removed and present, bits that do not follow a
+removal, an increment from the wrong cut, events taken out of order, and a wrong fingerprint. The last also halted the
+test on real processes, so that test does redo operations.
+
 ## What went wrong
 
 - **A map that nothing locked between a restore and the next cut refused its increment,** because it had never begun to
