@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use crate::message::{Body, Envelope, RelayMessage, Topic};
 use crate::node_set::NodeSet;
-use crate::timing::RELAY_GATHER;
+use crate::timing::{RELAY_AWAITS, RELAY_GATHER};
 use crate::{Config, Grid, Membership, NodeId};
 
 /// Messages to send, each with its receiver.
@@ -28,9 +28,31 @@ type Outgoing = Vec<(NodeId, Body)>;
 /// The replies that a relay holds for one origin.
 #[derive(Default)]
 struct Gathering {
-    awaited: Vec<NodeId>,
+    /// Oldest first. An origin often spreads again before the last replies are in.
+    spreads: Vec<Spread>,
     replies: Vec<(NodeId, Envelope)>,
     due: Option<Duration>,
+}
+
+/// Envelopes that a relay has passed on together.
+struct Spread {
+    awaited: Vec<NodeId>,
+    expires_at: Duration,
+}
+
+impl Gathering {
+    /// Holds a reply until its spread has had them all, or the first has waited long enough.
+    fn add(&mut self, from: NodeId, envelope: Envelope, now: Duration) {
+        self.replies.push((from, envelope));
+        self.spreads.retain(|spread| now < spread.expires_at);
+        let mut is_complete = false;
+        if let Some(spread) = self.spreads.iter_mut().find(|it| it.awaited.contains(&from)) {
+            spread.awaited.retain(|&node| node != from);
+            is_complete = spread.awaited.is_empty();
+        }
+        let due = self.due.get_or_insert(now + RELAY_GATHER);
+        *due = if is_complete { now } else { *due };
+    }
 }
 
 pub(crate) struct Relays {
@@ -120,28 +142,31 @@ impl Relays {
         now: Duration,
     ) -> (Outgoing, Vec<(NodeId, Envelope)>) {
         match message {
-            RelayMessage::Spread(envelopes) => (self.pass_on(from, envelopes), Vec::new()),
+            RelayMessage::Spread(envelopes) => (self.pass_on(from, envelopes, now), Vec::new()),
             RelayMessage::Passed { origin, envelope } => {
                 self.routes.insert((origin, envelope.topic()), from);
                 (Vec::new(), vec![(origin, envelope)])
             }
             RelayMessage::Reply { origin, envelope } => {
                 let gathering = self.gatherings.entry((origin, envelope.topic())).or_default();
-                gathering.awaited.retain(|&node| node != from);
-                gathering.replies.push((from, envelope));
-                let due = gathering.due.get_or_insert(now + RELAY_GATHER);
-                *due = if gathering.awaited.is_empty() { now } else { *due };
+                gathering.add(from, envelope, now);
                 Default::default()
             }
             RelayMessage::Gathered(replies) => (Vec::new(), replies),
         }
     }
 
-    fn pass_on(&mut self, origin: NodeId, envelopes: Vec<(Vec<NodeId>, Envelope)>) -> Outgoing {
+    fn pass_on(
+        &mut self,
+        origin: NodeId,
+        envelopes: Vec<(Vec<NodeId>, Envelope)>,
+        now: Duration,
+    ) -> Outgoing {
         if let Some((_, first)) = envelopes.first().filter(|(_, envelope)| envelope.expects_reply())
         {
             let gathering = self.gatherings.entry((origin, first.topic())).or_default();
-            gathering.awaited = envelopes.iter().flat_map(|(nodes, _)| nodes).copied().collect();
+            let awaited = envelopes.iter().flat_map(|(nodes, _)| nodes).copied().collect();
+            gathering.spreads.push(Spread { awaited, expires_at: now + RELAY_AWAITS });
         }
         let mut outgoing = Vec::new();
         for (nodes, envelope) in envelopes {
@@ -159,8 +184,60 @@ impl Relays {
                 let replies = RelayMessage::Gathered(mem::take(&mut gathering.replies));
                 outgoing.push((origin, replies.into()));
             }
-            gathering.due.is_some() || !gathering.awaited.is_empty()
+            gathering.spreads.retain(|it| now < it.expires_at && !it.awaited.is_empty());
+            gathering.due.is_some() || !gathering.spreads.is_empty()
         });
         outgoing
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::State;
+    use crate::message::{Kind, RaftMessage};
+
+    const ORIGIN: NodeId = NodeId(9);
+    const ENVELOPE: Envelope = Envelope::Raft(RaftMessage { term: 1, kind: Kind::HeartbeatReply });
+
+    fn relay() -> Relays {
+        Relays::new(&Config::new(NodeId(0), 10), State::new(10).membership())
+    }
+
+    fn spread(relay: &mut Relays, now: Duration) {
+        let envelopes = vec![([1, 2, 3].map(NodeId).into(), ENVELOPE)];
+        relay.receive(ORIGIN, RelayMessage::Spread(envelopes), now);
+    }
+
+    /// For each reply in turn, whether it makes the relay send the origin a packet.
+    fn replies<const N: usize>(relay: &mut Relays, nodes: [u32; N], now: Duration) -> [bool; N] {
+        nodes.map(|node| {
+            relay.receive(
+                NodeId(node),
+                RelayMessage::Reply { origin: ORIGIN, envelope: ENVELOPE },
+                now,
+            );
+            !relay.due_replies(now).is_empty()
+        })
+    }
+
+    #[test]
+    fn spreads_that_overlap_are_answered_with_one_packet_each() {
+        let (mut relay, now) = (relay(), Duration::ZERO);
+        (0..2).for_each(|_| spread(&mut relay, now));
+        assert_eq!(
+            replies(&mut relay, [1, 2, 3, 1, 2, 3], now),
+            [false, false, true, false, false, true]
+        );
+    }
+
+    #[test]
+    fn a_reply_that_was_lost_is_not_awaited_for_ever() {
+        let mut relay = relay();
+        spread(&mut relay, Duration::ZERO);
+        assert_eq!(replies(&mut relay, [2, 3], Duration::ZERO), [false; 2]);
+        assert_eq!(relay.due_replies(RELAY_GATHER).len(), 1);
+        spread(&mut relay, RELAY_AWAITS);
+        assert_eq!(replies(&mut relay, [1, 2, 3], RELAY_AWAITS), [false, false, true]);
     }
 }

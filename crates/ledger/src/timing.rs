@@ -37,6 +37,10 @@ pub const PROBE_EVERY_PER_NODE: Duration = Duration::from_micros(100);
 /// How long the first reply waits at a relay for the rest of its group: about one sync.
 pub const RELAY_GATHER: Duration = Duration::from_millis(2);
 
+/// After so long a relay takes a reply for lost, or it would mistake each later one for the one before.
+/// It is less than a heartbeat, so that a quiet cluster gets back in step too.
+pub const RELAY_AWAITS: Duration = Duration::from_millis(50);
+
 /// How long a leader that resigned keeps out of elections: long enough for two more to be tried.
 pub const RETIREMENT_TIMEOUTS: u32 = 10;
 
