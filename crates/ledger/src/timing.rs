@@ -27,6 +27,10 @@ pub const TICK: Duration = Duration::from_secs(1);
 pub const LINGER_PER_NODE: Duration = Duration::from_micros(40);
 pub const LINGER_PER_SIDE: Duration = Duration::from_micros(360);
 
+/// The same once every producer has voted, and some last batches are still being stored. That takes
+/// about this long, and an entry that left sooner would be in the way of the one that closes the epoch.
+pub const LINGER_FOR_LAST_BATCHES: Duration = Duration::from_millis(25);
+
 /// The same for a command that no epoch waits for. An entry costs every node a sync.
 pub const BACKGROUND_LINGER_PER_NODE: Duration = Duration::from_millis(2);
 

@@ -257,6 +257,11 @@ impl Leader {
         if changes.events.iter().any(|event| !matches!(event, StateEvent::Batch(_))) {
             self.audience = self.reachable.clone();
         }
+        for event in &changes.events {
+            if let StateEvent::Closed(epoch) = event {
+                self.waiting.closing.open(epoch.next());
+            }
+        }
         changes.outcomes.iter().for_each(|(origin, ..)| self.audience.insert(origin.node));
     }
 
