@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_dataflow::{Engine, Increment};
-use tidewater_ledger::{Batch, BlobId, Cut, GenerationRecord, Member, State, Ticket};
+use tidewater_ledger::{Batch, BlobId, Cut, GenerationRecord, Member, State, Ticket, rank_of_blob};
 use tidewater_progress::{Epoch, Generation, Rank};
 
 use super::held::Held;
 use crate::context::{Context, Waiter};
-use crate::placement::{Plan, rank_of_blob};
+use crate::placement::Plan;
 use crate::protocol::{HeartbeatReply, Place};
 
 /// Bounds on what is read ahead of the engine, and the first also on what waits in it for a thread.

@@ -10,6 +10,6 @@ mod planner;
 mod ranks;
 
 pub use self::plan::fewest_nodes;
-pub(crate) use self::plan::{Cause, Plan, SlowNode, first_epoch, placement, rank_of_blob};
+pub(crate) use self::plan::{Cause, Plan, SlowNode, first_epoch, placement};
 pub(crate) use self::planner::{Change, NodeHealth, Presence, Running, Survey, next_change};
 pub(crate) use self::ranks::{Burdens, assign_ranks};

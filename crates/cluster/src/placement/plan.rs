@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_ledger::{BlobId, GenerationRecord, Member, NodeId};
+use tidewater_ledger::{GenerationRecord, Member, NodeId};
 use tidewater_progress::{Epoch, Rank};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -88,17 +88,6 @@ pub fn fewest_nodes(voters: u32, replicas: u32) -> u32 {
 /// The first epoch after the checkpoint that a generation starts from.
 pub(crate) fn first_epoch(record: &GenerationRecord) -> Epoch {
     record.base.map_or(Epoch(0), |base| base.epoch.next())
-}
-
-/// The one member that feeds the batches of `blob`.
-///
-/// The node that took a live batch still has it in memory. Anything else has to be read from
-/// fragments, and is spread evenly so that a replay uses every member's network.
-pub(crate) fn rank_of_blob(blob: BlobId, is_live: bool, members: &[Member]) -> Rank {
-    let taker = Member { node: blob.node, incarnation: blob.incarnation };
-    let in_memory = is_live.then(|| members.iter().position(|member| *member == taker)).flatten();
-    let spread = blob.turn().wrapping_add(u64::from(blob.node.0) * 7919) % members.len() as u64;
-    Rank(in_memory.unwrap_or(spread as usize) as u32)
 }
 
 #[cfg(test)]

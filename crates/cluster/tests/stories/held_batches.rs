@@ -32,24 +32,46 @@ fn await_announcement(world: &mut World, epoch: u64) {
     world.run_until(|world| world.node(0).status().announced_epoch >= Some(Epoch(epoch)));
 }
 
+/// Every disk loses the first batches of an epoch, which is then announced.
+fn after_losing_batches(takers: [u32; 2], tune: fn(&mut Config)) -> World {
+    let mut world = World::new(4, tune);
+    world.run_for(seconds(5));
+    for taker in takers {
+        world.act(taker, |node, now| node.submit(job::ballast(taker.into()), now));
+    }
+    for _ in 0..6 {
+        (0..4).for_each(|node| world.lose_fragments_unseen(node));
+        world.run_for(Duration::from_millis(1));
+    }
+    load(&mut world, &takers, 1..29, 0);
+    world.close_empty_epochs(0, 1);
+    await_announcement(&mut world, 0);
+    world.run_for(seconds(30));
+    world
+}
+
 #[test]
 fn lost_batches_of_one_epoch_are_saved_though_more_than_a_member_may_hold_comes_after_them() {
     for takers in [[0, 3], [1, 2], [0, 1], [2, 3]] {
-        let mut world = World::new(4, two_replicas);
-        world.run_for(seconds(5));
-        for taker in takers {
-            world.act(taker, |node, now| node.submit(job::ballast(taker.into()), now));
-        }
-        for _ in 0..6 {
-            (0..4).for_each(|node| world.lose_fragments_unseen(node));
-            world.run_for(Duration::from_millis(1));
-        }
-        load(&mut world, &takers, 1..29, 0);
-        world.close_empty_epochs(0, 1);
-        await_announcement(&mut world, 0);
-        world.run_for(seconds(30));
+        let world = after_losing_batches(takers, two_replicas);
         assert_eq!(world.node(0).status().unreadable_blobs, 0);
     }
+}
+
+/// No replica then fetches them, so the loss is found only after their payloads have been dropped.
+#[test]
+fn lost_batches_that_were_pushed_to_every_replica_are_saved_at_the_next_close() {
+    let mut world = after_losing_batches([0, 3], |config| {
+        two_replicas(config);
+        config.ledger.relay_from = 3;
+    });
+    world.close_empty_epochs(0, 2);
+    world.run_until(|world| world.node(0).status().checkpoint.is_some());
+    assert_eq!(world.node(0).status().unreadable_blobs, 0);
+    (0..4).for_each(|node| world.kill(node));
+    (0..4).for_each(|node| world.start(node));
+    world.close_empty_epochs(0, 3);
+    await_announcement(&mut world, 2);
 }
 
 #[test]

@@ -100,6 +100,14 @@ pub(crate) enum FragmentMessage {
         blob: BlobId,
         fragment: Bytes,
     } = 16,
+
+    /// "You will be reading these batches as soon as they commit."
+    Pushed {
+        blob: BlobId,
+        /// That of the blob's coding.
+        digest: u64,
+        payload: Bytes,
+    } = 17,
 }
 
 /// Tells a fetch from an earlier one of the same fragment.
@@ -145,15 +153,17 @@ impl FragmentMessage {
             | Self::FetchedVia { urgency, .. }
             | Self::FetchLost { urgency, .. } => Some(urgency),
             Self::Rescued { .. } => Some(Urgency::Bulk),
+            Self::Pushed { .. } => Some(Urgency::Urgent),
             _ => None,
         }
     }
 
-    /// The fragment that it carries, which is the end of its encoding.
+    /// The fragment or payload that it carries, which is the end of its encoding.
     pub fn fragment(&self) -> Option<&Bytes> {
         match self {
             Self::Store { fragment, .. }
             | Self::FetchedVia { fragment, .. }
+            | Self::Pushed { payload: fragment, .. }
             | Self::Rescued { fragment, .. } => Some(fragment),
             Self::Fetched { fragment, .. } => fragment.as_ref(),
             _ => None,

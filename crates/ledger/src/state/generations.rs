@@ -30,6 +30,10 @@ impl Generations {
         self.0.values().filter(|record| !record.members.is_empty())
     }
 
+    pub fn records(&self) -> impl Iterator<Item = &GenerationRecord> {
+        self.0.values()
+    }
+
     pub fn record_of(&self, generation: Generation) -> Option<&GenerationRecord> {
         self.0.values().find(|record| record.generation == generation)
     }

@@ -215,6 +215,11 @@ impl State {
         self.generations.of(replica)
     }
 
+    /// The members of each generation that is running.
+    pub(crate) fn replicas(&self) -> impl Iterator<Item = &[Member]> {
+        self.generations.records().map(|it| &it.members[..]).filter(|it| !it.is_empty())
+    }
+
     /// A node's latest recorded start.
     pub fn incarnation(&self, node: NodeId) -> Option<Incarnation> {
         self.start_of(node).map(|start| start.incarnation)

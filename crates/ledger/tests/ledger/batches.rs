@@ -38,6 +38,32 @@ fn a_batch_sent_to_any_node_can_be_read_from_every_node() {
 }
 
 #[test]
+fn the_member_that_feeds_a_batch_needs_no_fetch_though_another_node_took_it() {
+    let mut world = World::with(16, 0, |config| config.relay_from = 8);
+    let member = |node| Member {
+        node: NodeId(node),
+        incarnation: world.ledger(node as usize).incarnation().unwrap(),
+    };
+    let members = Vec::from_iter((8..12).map(member));
+    let new = NewGeneration {
+        replica: 0,
+        replaces: None,
+        members: members.clone(),
+        plan: Default::default(),
+    };
+    world.call(0, |ledger, now| ledger.start_generation(new, now)).unwrap();
+    world.submit(0, batch(1, None)).unwrap();
+    world.run_for(seconds(1));
+    let taken = world.ledger(0).state().epoch(Epoch(0)).unwrap().batches[0].clone();
+    let feeder = rank_of_blob(taken.blob, true, &members).index();
+    for (rank, member) in members.iter().enumerate() {
+        let read = world.ask(member.node.index(), |ledger, now| ledger.read_batch(&taken, now));
+        assert_eq!(world.owes(&read), rank != feeder);
+        assert_eq!(world.await_answer(read), Ok(Reply::Bytes(batch(1, None).payload)));
+    }
+}
+
+#[test]
 fn sending_an_id_again_gives_the_same_reply_and_applies_nothing() {
     let mut world = World::new(3);
     assert_eq!(world.submit(0, batch(7, None)), acknowledged(0));

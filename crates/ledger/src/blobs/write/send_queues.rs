@@ -207,6 +207,12 @@ impl SendQueues {
         context.out.spread(relayed, usable);
     }
 
+    /// How many fragments of batches a holder has yet to confirm.
+    pub fn unconfirmed_by(&self, holder: NodeId) -> usize {
+        let queue = self.queues.get(&(holder, Urgency::Urgent));
+        queue.map_or(0, |queue| queue.waiting.len() + queue.in_flight.len())
+    }
+
     /// Fills a holder's windows.
     pub fn send(&mut self, holder: NodeId, peers: &Peers, context: &mut Context) {
         let both = (holder, Urgency::Urgent)..=(holder, Urgency::Bulk);

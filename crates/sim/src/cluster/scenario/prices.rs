@@ -67,9 +67,13 @@ impl Prices {
 
     /// The real bytes that a fragment stands for, beyond its own.
     pub fn extra_fragment_bytes(&self, bytes: u64, urgency: Urgency) -> u64 {
+        let beyond = |overhead| bytes.saturating_sub(overhead) * (self.weight - 1);
         match urgency {
-            Urgency::Urgent => self.batch_fragment_bytes.saturating_sub(bytes),
-            Urgency::Bulk => bytes.saturating_sub(FRAGMENT_OVERHEAD) * (self.weight - 1),
+            // It may be a whole payload.
+            Urgency::Urgent => {
+                self.batch_fragment_bytes.saturating_sub(bytes).max(beyond(2 * FRAGMENT_OVERHEAD))
+            }
+            Urgency::Bulk => beyond(FRAGMENT_OVERHEAD),
         }
     }
 }
