@@ -21,10 +21,10 @@ struct Bounds {
 
 const ON_16: Bounds = Bounds {
     machines: 16,
-    in_all: 118,
-    worst: 260,
-    to_close: 41,
-    to_compute: 55,
+    in_all: 84,
+    worst: 130,
+    to_close: 32,
+    to_compute: 33,
     to_announce: 23,
     checkpoint_age: 19,
     busiest_packets: 3950,
@@ -32,13 +32,13 @@ const ON_16: Bounds = Bounds {
 
 const ON_128: Bounds = Bounds {
     machines: 128,
-    in_all: 232,
-    worst: 320,
-    to_close: 80,
-    to_compute: 118,
-    to_announce: 45,
+    in_all: 192,
+    worst: 240,
+    to_close: 53,
+    to_compute: 112,
+    to_announce: 36,
     checkpoint_age: 18,
-    busiest_packets: 8100,
+    busiest_packets: 4800,
 };
 
 impl Bounds {
