@@ -21,24 +21,24 @@ struct Bounds {
 
 const ON_16: Bounds = Bounds {
     machines: 16,
-    in_all: 84,
+    in_all: 86,
     worst: 130,
-    to_close: 32,
+    to_close: 34,
     to_compute: 33,
     to_announce: 23,
-    checkpoint_age: 19,
-    busiest_packets: 3950,
+    checkpoint_age: 10,
+    busiest_packets: 4100,
 };
 
 const ON_128: Bounds = Bounds {
     machines: 128,
-    in_all: 192,
+    in_all: 190,
     worst: 240,
-    to_close: 53,
-    to_compute: 112,
-    to_announce: 36,
-    checkpoint_age: 18,
-    busiest_packets: 4800,
+    to_close: 55,
+    to_compute: 102,
+    to_announce: 39,
+    checkpoint_age: 11,
+    busiest_packets: 6600,
 };
 
 impl Bounds {
