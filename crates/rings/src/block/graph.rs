@@ -15,15 +15,15 @@ use std::hint::black_box;
 use std::io;
 
 use borsh::BorshDeserialize;
-use tidewater::varint;
+use tidewater::{prefetch, varint};
 
 use super::arena::{Arena, Span};
 use super::fingerprint::{Fact, Fingerprint, hash};
-use super::index::Index;
+use super::index::{Entry, Index};
 use super::operation::{Operation, Recorder, Short};
 use super::sums::{LargeSums, Sum, clamp, is_large};
 use super::vacancies::Vacancies;
-use super::warm::{prefetch, warm};
+use super::warm::warm;
 use crate::ids::{Address, Label, Range, Slot, key};
 use crate::link::Link;
 
@@ -262,8 +262,19 @@ impl Graph {
 
     #[inline]
     pub fn find(&self, address: Address) -> Option<Slot> {
-        let slot = self.index.any_vertex(address.account, |slot| self.account(slot))?;
-        if self.at(slot).kind == Kind::Whole { Some(slot) } else { self.index.part(address) }
+        self.index.find(address, |slot| self.account(slot))
+    }
+
+    /// Whether `range` has any keys, and no vertex of the account has one of them.
+    pub fn is_unclaimed(&self, account: u64, range: Range) -> bool {
+        let entry = self.index.entry(account, |slot| self.account(slot));
+        let is_clear = |entry| matches!(entry, Entry::Hub(hub) if !hub.overlaps(range));
+        range.low <= range.high && entry.is_none_or(is_clear)
+    }
+
+    #[inline]
+    pub fn index(&self) -> &Index {
+        &self.index
     }
 
     /// Reads one level of what a change to `account` will: the table's tags, its slot, the vertex, or
@@ -271,12 +282,11 @@ impl Graph {
     /// The last level returns the vertex's label.
     #[inline]
     pub fn prefetch(&self, account: u64, level: u8) -> Option<Label> {
-        let mut candidates = self.index.candidates(account);
         if level == 0 {
-            _ = black_box(candidates);
+            self.index.prefetch(account);
             return None;
         }
-        let slot = black_box(*candidates.next()?);
+        let Entry::Whole(slot) = self.index.guess(account)? else { return None };
         let vertex = black_box(*(level > 1).then(|| self.at(slot))?);
         (level > 2).then(|| {
             black_box(self.outer.get(vertex.outer).first().copied());
@@ -288,9 +298,7 @@ impl Graph {
     /// Starts fetching a slot, which need not exist.
     #[inline]
     pub fn prefetch_vertex(&self, slot: Slot) {
-        let vertex = self.vertices.as_ptr().wrapping_add(slot as usize);
-        prefetch(vertex);
-        prefetch(vertex.wrapping_byte_add(size_of::<Vertex>() - 1));
+        self.vertices.get(slot as usize).into_iter().for_each(prefetch);
     }
 
     /// Reads all the vertices and their ends into the cache.
@@ -438,9 +446,10 @@ impl Graph {
 
     /// The vertices of one account, in order.
     pub fn vertices_of(&self, account: u64) -> Vec<Slot> {
-        match self.index.any_vertex(account, |slot| self.account(slot)) {
-            Some(slot) if self.at(slot).kind == Kind::Whole => vec![slot],
-            _ => self.index.parts_of(account).collect(),
+        match self.index.entry(account, |slot| self.account(slot)) {
+            Some(Entry::Whole(slot)) => vec![slot],
+            Some(Entry::Hub(hub)) => hub.parts().collect(),
+            None => Vec::new(),
         }
     }
 

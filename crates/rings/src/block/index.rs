@@ -1,102 +1,155 @@
 //! Finds a block's vertices by their addresses.
 //!
-//! Every account that has a vertex in the block has one entry in a hash table. For an account that is
-//! split into *parts*, that entry may be any of them, and a sorted map tells them apart.
+//! Every account that has a vertex in the block has one *entry* in a hash table. That is its slot, or for
+//! an account that is split into parts, the number of its [`Hub`].
 
-use std::collections::BTreeMap;
 use std::hash::BuildHasher;
-use std::hint::black_box;
 
-use foldhash::fast::FixedState;
-use hashbrown::HashTable;
+use foldhash::quality::FixedState;
+use tidewater::PositionTable;
 
+use super::hub::Hub;
+use super::vacancies::Vacancies;
 use crate::ids::{Address, Range, Slot};
 use crate::map::Map;
 
+/// Marks an entry that is the number of a hub.
+const HUB: u32 = 1 << 31;
+
+/// The table holds no accounts, so methods that search it must be told whose each slot is.
 #[derive(Clone)]
 pub struct Index {
     hasher: FixedState,
-    accounts: HashTable<Slot>,
-    /// By account and the low end of the range: its high end, and the vertex.
-    parts: BTreeMap<(u64, u64), (u64, Slot)>,
+    entries: PositionTable,
+    hubs: Vec<Hub>,
+    free_hubs: Vacancies,
     ranges: Map<Slot, Range>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Entry<'a> {
+    Whole(Slot),
+    Hub(&'a Hub),
+}
+
+impl<'a> Entry<'a> {
+    #[inline]
+    fn of(number: u32, hubs: &'a [Hub]) -> Self {
+        if number & HUB == 0 {
+            Self::Whole(number)
+        } else {
+            Self::Hub(&hubs[(number ^ HUB) as usize])
+        }
+    }
+
+    #[inline]
+    fn account(self, account_at: impl Fn(Slot) -> u64) -> u64 {
+        match self {
+            Self::Whole(slot) => account_at(slot),
+            Self::Hub(hub) => hub.account,
+        }
+    }
 }
 
 impl Index {
     pub fn new(seed: u64, vertices: usize) -> Self {
-        Self {
-            hasher: FixedState::with_seed(seed),
-            accounts: HashTable::with_capacity(vertices),
-            parts: BTreeMap::new(),
-            ranges: Map::default(),
+        let (hubs, free_hubs, ranges) = Default::default();
+        let entries = PositionTable::with_capacity(vertices);
+        Self { hasher: FixedState::with_seed(seed), entries, hubs, free_hubs, ranges }
+    }
+
+    #[inline]
+    pub fn entry(&self, account: u64, account_at: impl Fn(Slot) -> u64) -> Option<Entry<'_>> {
+        let is_wanted = |it| Entry::of(it, &self.hubs).account(&account_at) == account;
+        let found = self.entries.find(self.hasher.hash_one(account), is_wanted);
+        found.map(|it| Entry::of(it, &self.hubs))
+    }
+
+    #[inline]
+    pub fn find(&self, address: Address, account_at: impl Fn(Slot) -> u64) -> Option<Slot> {
+        match self.entry(address.account, account_at)? {
+            Entry::Whole(slot) => Some(slot),
+            Entry::Hub(hub) => hub.part(address.key),
         }
     }
 
-    /// Any vertex of `account`. The table holds only slots, so it must be told whose each is.
+    /// Starts to fetch an account's entry, or the place for it.
     #[inline]
-    pub fn any_vertex(&self, account: u64, account_at: impl Fn(Slot) -> u64) -> Option<Slot> {
-        self.accounts.find(self.hasher.hash_one(account), |&it| account_at(it) == account).copied()
+    pub fn prefetch(&self, account: u64) {
+        self.entries.prefetch(self.hasher.hash_one(account));
     }
 
-    /// The slots that [`Self::any_vertex`] would look at. Reading them brings them into the cache.
+    /// What is most likely an account's entry, from no more than was prefetched.
     #[inline]
-    pub fn candidates(&self, account: u64) -> impl Iterator<Item = &Slot> {
-        self.accounts.iter_hash(self.hasher.hash_one(account))
+    pub fn guess(&self, account: u64) -> Option<Entry<'_>> {
+        self.entries.guess(self.hasher.hash_one(account)).map(|it| Entry::of(it, &self.hubs))
     }
 
     pub fn warm(&self) {
-        let buckets = (0..self.accounts.num_buckets()).step_by(16);
-        black_box(
-            buckets.filter_map(|bucket| self.accounts.get_bucket(bucket)).fold(0, |a, b| a ^ b),
-        );
+        self.entries.prefetch_all();
     }
 
-    pub fn part(&self, Address { account, key }: Address) -> Option<Slot> {
-        let (&(found, _), &(high, slot)) = self.parts.range(..=(account, key)).next_back()?;
-        (found == account && key <= high).then_some(slot)
-    }
-
+    /// Each account's are together, and in order.
     pub fn parts(&self) -> impl Iterator<Item = Slot> {
-        self.parts.values().map(|&(_, slot)| slot)
-    }
-
-    pub fn parts_of(&self, account: u64) -> impl Iterator<Item = Slot> {
-        self.parts.range((account, 0)..=(account, u64::MAX)).map(|(_, &(_, slot))| slot)
+        self.hubs.iter().flat_map(Hub::parts)
     }
 
     pub fn range_of_part(&self, slot: Slot) -> Range {
         self.ranges[&slot]
     }
 
+    #[inline]
     pub fn reserve(&mut self, more: usize, account_at: impl Fn(Slot) -> u64) {
-        self.accounts.reserve(more, |&slot| self.hasher.hash_one(account_at(slot)));
+        let hash_of = |it| self.hasher.hash_one(Entry::of(it, &self.hubs).account(&account_at));
+        self.entries.reserve(more, hash_of);
     }
 
+    /// No other vertex of the account may have a key in `range`.
     pub fn insert(&mut self, slot: Slot, range: Range, account_at: impl Fn(Slot) -> u64) {
-        let (account, hasher) = (account_at(slot), &self.hasher);
-        if range != Range::ALL {
-            self.parts.insert((account, range.low), (range.high, slot));
-            self.ranges.insert(slot, range);
-            if self.any_vertex(account, &account_at).is_some() {
-                return;
-            }
+        let account = account_at(slot);
+        if range == Range::ALL {
+            return self.add_entry(account, slot, account_at);
         }
-        let rehash = |&slot: &Slot| hasher.hash_one(account_at(slot));
-        self.accounts.insert_unique(hasher.hash_one(account), slot, rehash);
+        let number = self.hub_of(account).unwrap_or_else(|| self.add_hub(account, account_at));
+        self.hubs[number as usize].insert(range, slot);
+        self.ranges.insert(slot, range);
     }
 
     pub fn remove(&mut self, slot: Slot, account: u64, range: Range) {
-        let mut sibling = None;
+        let mut entry = slot;
         if range != Range::ALL {
-            self.parts.remove(&(account, range.low));
             self.ranges.remove(&slot);
-            sibling = self.parts.range((account, 0)..=(account, u64::MAX)).next();
+            let number = self.hub_of(account).expect("a part has its hub");
+            let hub = &mut self.hubs[number as usize];
+            hub.remove(range.low);
+            if !hub.is_empty() {
+                return;
+            }
+            (*hub, entry) = (Hub::default(), number | HUB);
+            self.free_hubs.insert(number);
         }
-        let entry = self.accounts.find_entry(self.hasher.hash_one(account), |&it| it == slot);
-        match (entry, sibling) {
-            (Ok(entry), Some((_, &(_, sibling)))) => *entry.into_mut() = sibling,
-            (Ok(entry), None) => _ = entry.remove(),
-            (Err(_), _) => {}
-        }
+        self.entries.remove(self.hasher.hash_one(account), |it| it == entry);
+    }
+
+    fn hub_of(&self, account: u64) -> Option<u32> {
+        let is_wanted =
+            |it| matches!(Entry::of(it, &self.hubs), Entry::Hub(hub) if hub.account == account);
+        self.entries.find(self.hasher.hash_one(account), is_wanted).map(|entry| entry ^ HUB)
+    }
+
+    fn add_hub(&mut self, account: u64, account_at: impl Fn(Slot) -> u64) -> u32 {
+        let number = self.free_hubs.pop_first().unwrap_or_else(|| {
+            self.hubs.push(Hub::default());
+            self.hubs.len() as u32 - 1
+        });
+        self.hubs[number as usize].account = account;
+        self.add_entry(account, number | HUB, account_at);
+        number
+    }
+
+    #[inline]
+    fn add_entry(&mut self, account: u64, entry: u32, account_at: impl Fn(Slot) -> u64) {
+        let hash_of = |it| self.hasher.hash_one(Entry::of(it, &self.hubs).account(&account_at));
+        self.entries.insert(self.hasher.hash_one(account), entry, hash_of);
     }
 }

@@ -24,6 +24,7 @@ pub enum Operation {
     /// Its ends go with it.
     RemoveVertex,
     SetLabel(Short<Label>),
+    /// Its low end stays as it is.
     SetRange(Range),
     AddInner {
         far: Short<Slot>,

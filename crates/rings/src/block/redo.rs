@@ -7,6 +7,7 @@
 use std::io;
 
 use smallvec::SmallVec;
+use tidewater::prefetch;
 
 use super::graph::{Graph, InnerEnd, OuterEnd};
 use super::journal::Journal;
@@ -53,7 +54,7 @@ pub fn redo(
             batch.push((slot, operation));
         }
         for &(slot, operation) in batch.iter().filter(|it| it.0 < graph.slots()) {
-            prefetch(graph, slot, operation);
+            prefetch_for(graph, slot, operation);
         }
         batch.iter().try_for_each(|it| perform(graph, it.0, it.1)).ok_or_else(misfit)?;
         if batch.len() < PREFETCHED {
@@ -66,20 +67,22 @@ pub fn redo(
 }
 
 #[inline]
-fn prefetch(graph: &Graph, slot: Slot, operation: Operation) {
+fn prefetch_for(graph: &Graph, slot: Slot, operation: Operation) {
     use Operation::*;
     match operation {
         AddInner { .. } | SetInnerSum { .. } | RemoveInner { .. } => {
-            super::warm::prefetch_all(graph.inner(slot));
+            prefetch(graph.inner(slot));
         }
         AddOuter { .. } | SetOuterSum { .. } | RemoveOuter { .. } => {
-            super::warm::prefetch_all(graph.outer(slot));
+            prefetch(graph.outer(slot));
         }
+        AddVertex { account, .. } => graph.index().prefetch(account),
         RemoveVertex => {
-            super::warm::prefetch_all(graph.inner(slot));
-            super::warm::prefetch_all(graph.outer(slot));
+            graph.index().prefetch(graph.account(slot));
+            prefetch(graph.inner(slot));
+            prefetch(graph.outer(slot));
         }
-        AddVertex { .. } | SetLabel(_) | SetRange(_) | SetLargeSum { .. } => {}
+        SetLabel(_) | SetRange(_) | SetLargeSum { .. } => {}
     }
 }
 
@@ -91,12 +94,19 @@ fn perform(graph: &mut Graph, slot: Slot, operation: Operation) -> Option<()> {
     require(is_new || graph.is_used(slot))?;
     match operation {
         Operation::AddVertex { account, range, label: Short(label) } => {
-            require(graph.reserve_at(slot))?;
-            graph.add(slot, account, range.unwrap_or(Range::ALL), label);
+            let range = range.unwrap_or(Range::ALL);
+            require(graph.is_unclaimed(account, range) && graph.reserve_at(slot))?;
+            graph.add(slot, account, range, label);
         }
         Operation::RemoveVertex => graph.remove(slot),
         Operation::SetLabel(Short(label)) => graph.set_label(slot, label),
-        Operation::SetRange(range) => graph.set_range(slot, range),
+        Operation::SetRange(range) => {
+            let (account, old) = (graph.account(slot), graph.range(slot));
+            let may_grow = || graph.is_unclaimed(account, Range { low: old.high + 1, ..range });
+            require(range.low == old.low && range.contains(old.low))?;
+            require(range.high <= old.high || may_grow())?;
+            graph.set_range(slot, range);
+        }
         Operation::AddInner { far: Short(far), sum } => {
             require(graph.inner(slot).len() < Graph::MOST_ENDS)?;
             graph.push_inner(slot, InnerEnd::new(far, sum));

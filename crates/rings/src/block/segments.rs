@@ -3,13 +3,14 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater::prefetch;
 
 use super::fingerprint::{Fact, Fingerprint, hash};
 use super::graph::{Graph, Size};
 use super::operation::{Short, append, misfit};
 use super::origin::{Membership, Origin};
 use super::vacancies::Vacancies;
-use super::warm::{prefetch, warm};
+use super::warm::warm;
 use crate::ids::{Label, Slot};
 use crate::map::Map;
 
@@ -86,7 +87,7 @@ impl Segments {
 
     #[inline]
     pub fn prefetch(&self, label: Label) {
-        prefetch(self.table.as_ptr().wrapping_add(label as usize));
+        self.table.get(label as usize).into_iter().for_each(prefetch);
     }
 
     pub fn warm(&self) {
