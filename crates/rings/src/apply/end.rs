@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Router, WorkerId};
 
+use crate::block::Want;
 use crate::change::Change;
 use crate::ids::{Address, BlockId};
 use crate::phase::{Needs, Routed};
@@ -39,7 +40,7 @@ impl Message {
     pub fn needs(&self) -> Needs {
         match *self {
             Self::ToOwner(end) => Needs::Owner(end.account),
-            Self::ToHome(block, end) => Needs::Link(block, end.account, end.far),
+            Self::ToHome(block, end) => Needs::Block(block, Want::Change(end.account, end.far)),
         }
     }
 }

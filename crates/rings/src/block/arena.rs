@@ -61,6 +61,10 @@ impl<T: Copy + Default> Arena<T> {
         &self.chunks
     }
 
+    pub fn prefetch(&self) {
+        tidewater::prefetch(&*self.chunks);
+    }
+
     #[inline]
     pub fn get(&self, span: Span) -> &[T] {
         let (chunk, place) = span.place();

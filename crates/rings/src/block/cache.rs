@@ -70,6 +70,11 @@ impl Cache {
         Self { keys, large, entries: Map::default() }
     }
 
+    #[inline]
+    pub fn prefetch(&self, label: Label) {
+        self.entries.get(&label).into_iter().for_each(tidewater::prefetch);
+    }
+
     pub fn remove(&mut self, label: Label) {
         self.entries.remove(&label);
     }

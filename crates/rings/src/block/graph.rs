@@ -11,7 +11,6 @@
 //! This is the layout in memory. The invariant is that each method which changes a vertex logs that as
 //! an [`Operation`], and keeps the [`Fingerprint`] up to date.
 
-use std::hint::black_box;
 use std::io;
 
 use borsh::BorshDeserialize;
@@ -277,25 +276,13 @@ impl Graph {
         &self.index
     }
 
-    /// Reads one level of what a change to `account` will: the table's tags, its slot, the vertex, or
-    /// its ends. A caller that goes level by level for many accounts has their cache misses overlap.
-    /// The last level returns the vertex's label.
-    #[inline]
-    pub fn prefetch(&self, account: u64, level: u8) -> Option<Label> {
-        if level == 0 {
-            self.index.prefetch(account);
-            return None;
-        }
-        let Entry::Whole(slot) = self.index.guess(account)? else { return None };
-        let vertex = black_box(*(level > 1).then(|| self.at(slot))?);
-        (level > 2).then(|| {
-            black_box(self.outer.get(vertex.outer).first().copied());
-            black_box(self.inner.get(vertex.inner).first().copied());
-            vertex.label
-        })
+    /// Starts to fetch what it takes to find any vertex's ends.
+    pub fn prefetch_arenas(&self) {
+        self.inner.prefetch();
+        self.outer.prefetch();
     }
 
-    /// Starts fetching a slot, which need not exist.
+    /// Starts to fetch a slot, which need not exist.
     #[inline]
     pub fn prefetch_vertex(&self, slot: Slot) {
         self.vertices.get(slot as usize).into_iter().for_each(prefetch);

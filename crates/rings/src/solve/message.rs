@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Router, WorkerId, varint};
 
 use super::totals::Totals;
-use crate::block::Answer;
+use crate::block::{Answer, Want};
 use crate::change::mix;
 use crate::ids::{Address, BlockId, SegmentId};
 use crate::look_up::Ring;
@@ -136,7 +136,7 @@ impl Message {
     pub fn needs(&self) -> Needs {
         match *self {
             Self::Find(_, address) => Needs::Owner(address.account),
-            Self::Probe(_, address, block) => Needs::Home(block, Some(address.account)),
+            Self::Probe(_, address, block) => Needs::Block(block, Want::Label(address)),
             _ => Needs::Nothing,
         }
     }
