@@ -5,6 +5,8 @@
 
 use std::ops::{Index, IndexMut};
 
+use crate::prefetch::prefetch;
+
 /// Few enough that an allocator takes a block for small, and so keeps it apart from passing buffers.
 const BLOCK: usize = 128;
 
@@ -23,6 +25,12 @@ impl<T> Blocks<T> {
     #[inline]
     pub fn get(&self, position: usize) -> Option<&T> {
         self.0.get(position / BLOCK)?.get(position % BLOCK)
+    }
+
+    /// Starts to fetch what [`Self::get`] reads.
+    #[inline]
+    pub fn prefetch_place(&self, position: usize) {
+        self.0.get(position / BLOCK).into_iter().for_each(prefetch);
     }
 
     pub fn push(&mut self, item: T) {

@@ -4,7 +4,6 @@
 //! no entry changes without the cut that is being saved, and the tracking for the next, being told.
 
 use std::hash::{BuildHasher, Hash};
-use std::hint::black_box;
 use std::sync::Arc;
 
 use tidewater_progress::{Epoch, SegmentSet};
@@ -17,6 +16,7 @@ use super::placement::Ownership;
 use super::positions::Positions;
 use super::saving::{Encoder, Saving};
 use super::segment::Segment;
+use crate::prefetch::prefetch;
 use crate::{Operations, Packing, Record, RestoreError, SecretHasher};
 
 const SEGMENTS: usize = SegmentSet::COUNT;
@@ -25,7 +25,7 @@ const SEGMENTS: usize = SegmentSet::COUNT;
 const ENTRIES_PER_EVENT: usize = 16;
 
 /// How many keys are fetched side by side.
-const PREFETCHED: usize = 32;
+const PREFETCHED: usize = 64;
 
 /// One worker's part of a keyed state. Keep each value small, a few KiB at most, or give it
 /// [`Operations`]: any other value is saved whole whenever it has been borrowed mutably. A change
@@ -109,28 +109,23 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
     }
 
     fn prefetch_by<T>(&self, keys: &[T], key_of: impl Fn(&T) -> &K) {
-        // A look-up is four cache misses, each leading to the next. Every loop here takes one of
-        // them for all the keys, and never branches on what it reads, so the misses overlap.
-        let segment = |hash| &self.segments[segment_of(hash)];
+        // A look-up is three cache misses, each leading to the next. Every loop here asks for one of
+        // them for all the keys, and waits for none, so the misses overlap.
         for keys in keys.chunks(PREFETCHED) {
-            let mut hashes = [0; PREFETCHED];
-            for (hash, key) in hashes.iter_mut().zip(keys) {
+            let places = &mut [(&self.segments[0], 0, 0); PREFETCHED][..keys.len()];
+            for ((segment, hash, _), key) in places.iter_mut().zip(keys) {
                 *hash = self.hasher.hash_one(key_of(key));
-                _ = black_box(segment(*hash).candidates(*hash));
+                *segment = &self.segments[segment_of(*hash)];
+                segment.positions().prefetch(*hash);
             }
-            let mut positions = [&0; PREFETCHED];
-            for (position, &hash) in positions.iter_mut().zip(&hashes[..keys.len()]) {
-                *position = segment(hash).candidates(hash).next().unwrap_or(&0);
+            for (segment, hash, position) in &mut *places {
+                *position = segment.positions().guess(*hash).unwrap_or(0) as usize;
+                segment.entries().prefetch_place(*position);
             }
-            let positions = black_box(positions.map(|position| *position as usize));
-            let mut entries = [None; PREFETCHED];
-            for ((entry, &hash), at) in entries.iter_mut().zip(&hashes[..keys.len()]).zip(positions)
-            {
-                *entry = segment(hash).entries().get(at);
-            }
-            for (key, entry) in keys.iter().zip(black_box(entries)) {
-                black_box(entry.map(|entry| entry.0 == *key_of(key)));
-            }
+            places
+                .iter()
+                .filter_map(|(segment, _, at)| segment.entries().get(*at))
+                .for_each(prefetch);
         }
     }
 

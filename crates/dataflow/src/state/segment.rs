@@ -3,18 +3,17 @@
 //! A hash table is on average over a third empty. Here what stands empty is four-byte positions
 //! and not whole entries, which at 400 million accounts saves about 8 GB.
 
-use hashbrown::HashTable;
-
 use super::blocks::Blocks;
+use crate::PositionTable;
 
 pub(super) struct Segment<K, V> {
-    positions: HashTable<u32>,
+    positions: PositionTable,
     entries: Blocks<(K, V)>,
 }
 
 impl<K: Eq, V> Segment<K, V> {
     pub fn new() -> Self {
-        Self { positions: HashTable::new(), entries: Blocks::new() }
+        Self { positions: PositionTable::default(), entries: Blocks::new() }
     }
 
     pub fn len(&self) -> usize {
@@ -27,14 +26,13 @@ impl<K: Eq, V> Segment<K, V> {
 
     #[inline]
     pub fn find(&self, hash: u64, key: &K) -> Option<usize> {
-        let position = self.positions.find(hash, |&at| self.entries[at as usize].0 == *key)?;
-        Some(*position as usize)
+        let position = self.positions.find(hash, |at| self.entries[at as usize].0 == *key)?;
+        Some(position as usize)
     }
 
-    /// The positions that `hash` may stand for. Making this reads the table's tags and no more.
     #[inline]
-    pub fn candidates(&self, hash: u64) -> impl Iterator<Item = &u32> {
-        self.positions.iter_hash(hash)
+    pub fn positions(&self) -> &PositionTable {
+        &self.positions
     }
 
     /// The key must not be changed.
@@ -45,7 +43,7 @@ impl<K: Eq, V> Segment<K, V> {
 
     /// Makes room for so many more entries.
     pub fn reserve(&mut self, more: usize, hash_of: impl Fn(&K) -> u64) {
-        self.positions.reserve(more, |&at| hash_of(&self.entries[at as usize].0));
+        self.positions.reserve(more, |at| hash_of(&self.entries[at as usize].0));
     }
 
     /// Adds a key that is not here, and returns its position.
@@ -53,7 +51,7 @@ impl<K: Eq, V> Segment<K, V> {
         let position = self.len();
         self.entries.push(entry);
         let short = u32::try_from(position).expect("a worker holds fewer than 2^40 keys");
-        self.positions.insert_unique(hash, short, |&at| hash_of(&self.entries[at as usize].0));
+        self.positions.insert(hash, short, |at| hash_of(&self.entries[at as usize].0));
         position
     }
 
@@ -64,17 +62,14 @@ impl<K: Eq, V> Segment<K, V> {
         key: &K,
         hash_of: impl Fn(&K) -> u64,
     ) -> Option<(usize, (K, V))> {
-        let found = self.positions.find_entry(hash, |&at| self.entries[at as usize].0 == *key);
-        let (position, _) = found.ok()?.remove();
+        let position = self.positions.remove(hash, |at| self.entries[at as usize].0 == *key)?;
         let entry = self.entries.swap_remove(position as usize);
         let last = self.len();
         if let Some((moved, _)) = self.entries.get(position as usize) {
-            let stale = self.positions.find_mut(hash_of(moved), |&at| at as usize == last);
+            let stale = self.positions.find_mut(hash_of(moved), |at| at as usize == last);
             *stale.expect("every entry has a position") = position;
         }
-        if last * 8 + 16 < self.positions.capacity() {
-            self.positions.shrink_to(last * 2, |&at| hash_of(&self.entries[at as usize].0));
-        }
+        self.positions.shrink(|at| hash_of(&self.entries[at as usize].0));
         Some((position as usize, entry))
     }
 }
