@@ -1,6 +1,7 @@
 //! A list that only grows, and so can say what an increment must hold of it.
 //!
-//! A list that takes another's place has tracked nothing, so it is written whole.
+//! A new list that takes another's place has tracked nothing, so it is written whole. One that has been
+//! tracked must never take another's place: have the other [absorb](Tracked::absorb) it.
 
 use std::io;
 
@@ -33,6 +34,15 @@ impl<T> Tracked<T> {
     #[inline]
     pub fn push(&mut self, item: T) {
         self.items.push(item);
+    }
+
+    pub fn absorb(&mut self, later: Self) {
+        if self.items.is_empty() {
+            self.items = later.items;
+        } else {
+            self.items.reserve_exact(later.items.len());
+            self.items.extend(later.items);
+        }
     }
 }
 
