@@ -7,6 +7,8 @@
 //! ring. That sum counts only once the edges bear it out. If they never do, the worker is asked to
 //! report the group again, set by set.
 
+use std::hint::black_box;
+
 use tidewater::WorkerId;
 
 use super::message::{Group, Message, Report, Verdict};
@@ -75,8 +77,14 @@ impl Coordinator {
     /// Takes a report. All those that come between two rounds of uniting are awaited.
     pub fn receive(&mut self, from: WorkerId, report: Report, is_awaited: bool) {
         self.awaited = self.awaited + usize::from(report.holds_back) - usize::from(is_awaited);
-        for edge in report.edges {
-            let [a, b] = edge.map(|id| self.root_of(id));
+        // Each of these loops waits for memory for many edges at once.
+        let edges = Vec::from_iter(report.edges.into_iter().map(|it| it.map(|id| self.number(id))));
+        for &at in edges.as_flattened() {
+            let Sum { heaviest, totals } = &self.sums[at];
+            black_box((self.sets[at].parent, heaviest.0, totals.boundary));
+        }
+        for edge in edges {
+            let [a, b] = edge.map(|at| self.root(at));
             self.unite(a, b);
         }
         for (id, totals) in report.sets {
@@ -186,12 +194,21 @@ impl Coordinator {
     }
 
     fn root_of(&mut self, id: SegmentId) -> usize {
-        let mut at = *self.numbers.entry(id).or_insert_with(|| {
+        let number = self.number(id);
+        self.root(number)
+    }
+
+    #[inline]
+    fn number(&mut self, id: SegmentId) -> usize {
+        *self.numbers.entry(id).or_insert_with(|| {
             let number = self.sets.len() as u32;
             self.sets.push(Set { id, parent: number, next: number });
             self.sums.push(Sum { heaviest: (0, id), totals: Totals::NONE });
             number
-        }) as usize;
+        }) as usize
+    }
+
+    fn root(&mut self, mut at: usize) -> usize {
         while self.sets[at].parent as usize != at {
             self.sets[at].parent = self.sets[self.sets[at].parent as usize].parent;
             at = self.sets[at].parent as usize;

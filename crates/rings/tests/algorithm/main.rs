@@ -3,5 +3,6 @@
 mod any_graph;
 mod cases;
 mod every_shape;
+mod hops;
 mod increments;
 mod trial;
