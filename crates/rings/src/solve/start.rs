@@ -22,6 +22,10 @@ use crate::settle::Listing;
 /// A heavy segment has at most so many times [`Limits::probes`](crate::Limits) direct probes.
 const DIRECT_FOR_EACH_SAMPLED: usize = 2;
 
+/// Parts of giant rings may use one in this many of the promotions that the others leave. They are seldom
+/// far from a heavy set, so to promote them saves few hops, which many bytes at the coordinator outweigh.
+const FOR_GIANTS_ONE_IN: usize = 4;
+
 /// To start a segment takes about as long as to handle so many messages.
 pub const MESSAGES_FOR_A_SEGMENT: usize = 4;
 
@@ -89,11 +93,12 @@ impl Start {
     }
 
     /// To promote some of a kind of segments would load the coordinator, and leave the forest as deep.
-    /// So it is all or none. Parts of giants are left out first, since they are seldom far from a heavy set.
+    /// So it is all or none.
     fn plan(&mut self, forest: &mut Forest, cx: &Context) {
         let most = share_of(cx.limits.promoted, cx);
         self.promotions = if self.of_others <= most { most } else { 0 };
-        self.promotes_giants = self.of_giants + self.of_others <= most;
+        self.promotes_giants =
+            self.of_giants <= most.saturating_sub(self.of_others) / FOR_GIANTS_ONE_IN;
         let salt = cx.keys.tables ^ cx.epoch.0 << 32;
         (self.blocks, self.probes) = (None, Probes::new(salt));
         forest.begin_epoch(self.open.len(), cx.limits.heavy, self.promotions / 2, salt);
