@@ -13,8 +13,9 @@ use crate::timing::{LONG_REPLAY, SAVE_DEADLINE};
 const STATE_PER_INPUT_BYTE: u64 = 2;
 /// The most that coding multiplies a chunk by, in a cluster that has all its nodes.
 const USUAL_EXPANSION: f64 = 3.0;
-/// How many times as fast as a full save an increment may go. It is there to keep the replay short.
-const INCREMENT_PACE: f64 = 3.0;
+/// How many times as fast as a full save an increment may go. It ends with its slowest member, so
+/// any more would only make epochs late.
+const INCREMENT_PACE: f64 = 1.5;
 /// How fast one node is assumed to compute input that has not been timed, because its epoch is open.
 const UNTIMED_BYTES_PER_SECOND: f64 = 10e6;
 
@@ -62,6 +63,12 @@ pub(super) fn expansion(cx: &Context) -> f64 {
     let holders = cx.ledger.reachable().len() as u32;
     let needed = fragments_needed(cx.voters(), holders, Urgency::Bulk);
     needed.map_or(1.0, |needed| f64::from(holders) / f64::from(needed))
+}
+
+/// How many fragments it takes to decode a chunk that is written now.
+pub(super) fn fragments_per_chunk(cx: &Context) -> usize {
+    let holders = cx.ledger.reachable().len() as u32;
+    fragments_needed(cx.voters(), holders, Urgency::Bulk).unwrap_or(1) as usize
 }
 
 /// The size of the last checkpoint.

@@ -19,6 +19,8 @@ const IMAGES_PER_INPUT: u64 = 4;
 const LEAST_INPUT_ONE_IN: u64 = 128;
 /// With less input, one part in so many of the replay's budget is the least work that is worth one.
 const LEAST_WORK_ONE_IN: u32 = 6;
+/// A chain exceeds its state by at most one part in so many of the spare room on the disks.
+const ROOM_ONE_IN: u64 = 8;
 /// A save mostly waits, for commits and for idle moments. One part in so many of its time is its cost.
 const COST_ONE_IN: u32 = 4;
 
@@ -61,9 +63,14 @@ impl Increments {
         // Increments that fall behind are given fewer images, and the chain grows instead.
         let is_slow = self.took > policy.replay_budget;
         let one_in = policy.changes_one_in.saturating_sub(is_slow.into());
-        // A chain is larger than its state, and must never take the room of a full save.
-        let has_room = slack >= sealed.bytes() + changes;
-        segments_for(changes.saturating_mul(one_in), sealed.bytes()).filter(|_| has_room)
+        // A chain is larger than its state. It must leave room for a full save, and take little from input.
+        let excess = sealed.bytes().saturating_sub(sealed.image_bytes()) + changes;
+        let has_room = slack >= sealed.bytes().max(excess.saturating_mul(ROOM_ONE_IN));
+        let wanted = changes.saturating_mul(one_in);
+        segments_for(wanted, sealed.bytes()).filter(|_| has_room)?;
+        // A young chain is short, and needs no more images than it will once it has settled.
+        let settled = sealed.image_bytes() + sealed.image_bytes() / one_in.saturating_sub(1).max(1);
+        segments_for(wanted, sealed.bytes().max(settled))
     }
 }
 

@@ -24,9 +24,9 @@ use crate::timing::{
 
 /// The budget is spent in this many chunks, so that one is packed while the others are sent.
 const CHUNKS_PER_BUDGET: usize = 3;
-/// However small the budget, a chunk may have so many bytes for each node. A blob costs a packet to
+/// However small the budget, a chunk's fragments may be this large. A blob costs a packet to
 /// every node, so on a busy member smaller chunks would only add to what slows it.
-const LEAST_BYTES_PER_NODE: usize = 8 << 10;
+const LEAST_FRAGMENT_BYTES: usize = 32 << 10;
 /// Smaller chunks than this share a blob, to save those packets. Larger ones do not, since a restore
 /// that deals the workers differently must fetch the whole blob for each.
 const SHARED_BLOB_BYTES: usize = 512 << 10;
@@ -246,7 +246,7 @@ impl Saver {
             self.store(cx, chunks);
         }
         self.budget.has_head_start = self.frees_room;
-        let least = LEAST_BYTES.max(LEAST_BYTES_PER_NODE * cx.voters() as usize);
+        let least = LEAST_BYTES.max(LEAST_FRAGMENT_BYTES * cost::fragments_per_chunk(cx));
         let max_bytes =
             (self.budget.allowance(time) / CHUNKS_PER_BUDGET).max(least).min(full_bytes);
         if let Some(&(worker, _)) = self.unsaved.front()

@@ -124,6 +124,23 @@ fn a_replaced_generation_cannot_finish_its_checkpoint() {
 }
 
 #[test]
+fn a_chunk_of_a_dropped_checkpoint_is_not_coded_again_for_the_nodes_that_remain() {
+    let mut world = World::new(9);
+    start_generation(&mut world, None).unwrap();
+    let cut = almost_checkpoint(&mut world, 0);
+    let lost = world.leader_first().into_iter().skip(1).filter(|&node| node != 0).take(4);
+    lost.for_each(|node| world.machines[node].paused_until = seconds(3600));
+    let chunk = chunk(WorkerId(1), 0, false, vec![7; 40_000].into());
+    world.ask(0, |ledger, now| ledger.save_chunks(cut, vec![chunk], now));
+    start_generation(&mut world, Some(1)).unwrap();
+    for _ in 0..20_000 {
+        world.run_for(millis(1));
+        let mut fragments = world.machines[0].disk.fragments.values();
+        assert!(fragments.all(|it| it.len() < 40_000), "each node is sent a whole copy");
+    }
+}
+
+#[test]
 fn disks_level_off_under_steady_load() {
     let mut world = World::with(3, 0, |config| config.retained_epochs = 10);
     start_generation(&mut world, None).unwrap();
