@@ -556,11 +556,6 @@ mod planted {
     }
 
     #[test]
-    fn epochs_that_are_kept_for_another_replica_for_ever_are_caught() {
-        assert!(is_caught(Bug::NeverTrims, Promise::Completion));
-    }
-
-    #[test]
     fn too_few_fragments_are_caught() {
         assert!(is_caught(Bug::TooFewFragments, Promise::Durability));
     }

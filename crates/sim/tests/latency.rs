@@ -92,6 +92,12 @@ mod planted {
     }
 
     #[test]
+    fn epochs_that_are_kept_for_another_replica_for_ever_are_caught() {
+        let trial = Trial { plant: Some(Bug::NeverTrims), epochs: 4, ..Trial::on(16) };
+        assert!(trial.run().unwrap_err().contains("to be trimmed"));
+    }
+
+    #[test]
     fn an_extra_commit_round_is_caught() {
         let exceeded = exceeded_with(Bug::ExtraCommitRound);
         assert!(exceeded.contains(&"to_announce"), "{exceeded:?}");

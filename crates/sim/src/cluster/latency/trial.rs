@@ -97,6 +97,7 @@ impl Trial {
         let sim = &mut self.load(&mut producers)?;
         let (start, last, mut timed) = (sim.now(), UNTIMED_EPOCHS + self.epochs, Vec::new());
         let (mut first_unsaved, mut checkpoint_age) = (Epoch(0), 0);
+        let mut unsaved_at_half_time = Epoch(0);
         for epoch in (1..=last).map(Epoch) {
             let due = start + PERIOD * epoch.0 as u32;
             producers.send(sim, epoch, due)?;
@@ -104,6 +105,9 @@ impl Trial {
             let [sealed, pending] = [state.checkpoint(), state.pending_checkpoint()]
                 .map(|it| it.map_or(0, |it| it.bytes() * self.weight() / 1_000_000));
             let is_new = std::mem::replace(&mut first_unsaved, state.first_epoch()) < first_unsaved;
+            if 2 * epoch.0 <= last {
+                unsaved_at_half_time = first_unsaved;
+            }
             checkpoint_age = if is_new { 1 } else { checkpoint_age + 1 };
             sim.world.log(format_args!(
                 "epoch {epoch} is due: {sealed} MB sealed, {pending} MB pending"
@@ -119,6 +123,10 @@ impl Trial {
         let mut packets = Vec::from_iter(sim.world.scenario.nodes().zip(rates));
         packets.sort_by_key(|(_, counts)| counts.iter().sum::<u64>());
         wait_for_announcement(sim, Epoch(last))?;
+        sim.wait_until(sim.now() + seconds(120), "the saved epochs to be trimmed", |sim| {
+            sim.world.node(NodeId(0)).ledger().state().checkpoints().first_untrimmed()
+                >= unsaved_at_half_time
+        })?;
 
         let splits = &sim.stopwatch.as_ref().expect("this run is timed").epochs;
         let expected =
