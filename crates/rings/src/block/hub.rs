@@ -58,6 +58,10 @@ impl Hub {
         prefetch(&*self.pages[self.page_for(key)].parts);
     }
 
+    pub fn warm(&self) {
+        self.pages.iter().for_each(|page| prefetch(&*page.parts));
+    }
+
     pub fn insert(&mut self, range: Range, slot: Slot) {
         let number = self.page_for(range.low);
         let Some(page) = self.pages.get_mut(number) else {

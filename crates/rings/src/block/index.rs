@@ -87,6 +87,7 @@ impl Index {
 
     pub fn warm(&self) {
         self.entries.prefetch_all();
+        self.hubs.iter().for_each(Hub::warm);
     }
 
     /// Each account's are together, and in order.
