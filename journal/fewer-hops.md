@@ -113,3 +113,26 @@ and the worst results:
 | `path-storm` | 49.9 | 54.1 |
 | `late-graph`, which fell behind | 2,518 | 2,742 |
 | `caterpillar` | 62 (60 to 101) | 76 (50 to 78) |
+
+We then ran the final code on the doubtful shapes, most of them larger. The host was busy, so the first run of each
+version timed out, and the new code's last run waited longest for CPU. These are both of the other runs. They clear
+`caterpillar` and `late-graph`. They leave `cycles` and `path-storm` about a tenth slower, and do not settle `shuffle`
+or `payments`.
+
+| Shape | Scale | Before | After |
+|---|--:|--:|--:|
+| `identity-skewed` | 0.04 | 64, 60 | 58, 57 |
+| `payments` | 0.02 | 33, 37 | 35, 44 |
+| `caterpillar` | 0.01 | 86, 90 | 68, 65 |
+| `late-graph` | 0.002 | 200, 162 | 171, 177 |
+| `path-storm` | 0.005 | 63, 64 | 71, 67 |
+| `path-storm` | 0.02 | 160, 125 | 167, 153 |
+| `cycles` | 0.02 | 59, 54 | 63, 60 |
+| `shuffle` | 0.02 | 249, 166 | 226, 384 |
+| `ladder-storm` | 0.02 | 135, 127 | 132, 121 |
+| `join` | 0.02 | 101, 94 | 99, 96 |
+| `star` | 0.02 | 43, 45 | 45, 45 |
+| `tree` | 0.02 | 47, 49 | 49, 48 |
+
+[`rotate-limits.patch`](../experiments/solve/rotate-limits.patch) gives each epoch one of four settings in turn, so that
+one run on real machines can compare them.
