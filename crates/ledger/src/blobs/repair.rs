@@ -75,7 +75,7 @@ impl Repair {
         self.all.end(store, reader, context);
         self.lost_chunks.end(store, reader, context);
         self.all.start(store, reader, is_on_its_way, context);
-        if self.all.has_room() {
+        if self.all.has_room(context) {
             while self.lost_chunks.queue.pop_front_if(|(_, blob)| !store.lacks(*blob)).is_some() {}
         } else {
             self.lost_chunks.start(store, reader, is_on_its_way, context);
@@ -110,7 +110,7 @@ impl Lane {
     ) {
         let (now, due) = (context.now, context.now + grace(context));
         while context.incarnation.is_some()
-            && self.has_room()
+            && self.has_room(context)
             && let Some((_, blob)) = self.queue.pop_front_if(|(due, _)| *due <= now)
         {
             let Some(coding) = context.state.coding(blob).filter(|_| store.lacks(blob)) else {
@@ -127,9 +127,12 @@ impl Lane {
         }
     }
 
-    fn has_room(&self) -> bool {
+    /// A holder that has been paused answers all these reads at once, so they keep to its memory's limit.
+    /// With much less than that, though, a disk might never be rebuilt.
+    fn has_room(&self, context: &Context) -> bool {
+        let max_bytes = (context.config.max_pending_bytes as u64).clamp(MAX_BYTES / 2, MAX_BYTES);
         self.under_way.len() < MAX_BLOBS
             && self.under_way.values().map(|rebuild| rebuild.fetches).sum::<u32>() < MAX_FETCHES
-            && self.under_way.values().map(|rebuild| rebuild.len).sum::<u64>() < MAX_BYTES
+            && self.under_way.values().map(|rebuild| rebuild.len).sum::<u64>() < max_bytes
     }
 }
