@@ -56,7 +56,9 @@ impl Trimming {
         // To restore a bulk load is far quicker than to begin computing it again.
         let repeats_load =
             laggards.is_recovering && view.untrimmed_epochs().any(|(_, it)| it.is_bulk_load);
-        let is_in_the_way = input_waits || repeats_load || cx.state().unreadable_blobs() > 0;
+        let is_in_the_way = input_waits
+            || repeats_load
+            || cx.state().unreadable_blobs() + view.unreadable_untrimmed() > 0;
         // On slow links a recovery might never end if it had to start again after each seal.
         if may_hold_last_copy || (laggards.is_recovering && !is_in_the_way) {
             self.seals.iter_mut().for_each(|(_, since)| *since = cx.now);

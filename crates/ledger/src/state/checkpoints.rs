@@ -9,6 +9,8 @@
 //! - While a running generation may compute an unsaved bulk load, a checkpoint that covers it is
 //!   pending. Every generation cuts its state at such an epoch, so any of them can save it.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_progress::{Epoch, Generation};
@@ -392,6 +394,22 @@ impl<'a> CheckpointsView<'a> {
             .take_while(move |_| !self.catalog.unreadable().is_empty())
             .filter(move |&(_, name)| self.is_unreadable(name))
             .map(|(epoch, _)| epoch)
+    }
+
+    /// How many unreadable blobs are kept only for a slower replica. The checkpoint has replaced them.
+    pub fn unreadable_untrimmed(self) -> usize {
+        if self.catalog.unreadable().is_empty() {
+            return 0;
+        }
+        let mut lost = BTreeSet::from_iter(
+            self.checkpoints.untrimmed.blobs().filter(|&it| self.is_unreadable(it)),
+        );
+        if !lost.is_empty() {
+            let batches = self.epochs.records().values().flat_map(|record| &record.batches);
+            let needed = self.all().flat_map(Checkpoint::blobs).chain(batches.map(|it| it.blob));
+            needed.for_each(|blob| _ = lost.remove(&blob));
+        }
+        lost.len()
     }
 
     /// The pending checkpoint, if it is whole: a job change keeps it until it or its input can be read.

@@ -145,9 +145,9 @@ impl State {
         self.catalog.stale().len()
     }
 
-    /// How many blobs are known to be unreadable. While there are any, input is refused.
+    /// How many blobs that a recovery needs are known to be unreadable. While any are, input is refused.
     pub fn unreadable_blobs(&self) -> usize {
-        self.catalog.unreadable().len()
+        self.catalog.unreadable().len() - self.checkpoints().unreadable_untrimmed()
     }
 
     /// The first epoch that has not closed.

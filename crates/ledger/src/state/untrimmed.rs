@@ -13,7 +13,7 @@ use super::catalog::Catalog;
 use super::changes::Changes;
 use super::epochs::EpochRecord;
 use super::manifest::Checkpoint;
-use crate::Cut;
+use crate::{BlobId, Cut};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Untrimmed {
@@ -28,6 +28,11 @@ impl Untrimmed {
 
     pub fn base(&self, cut: Cut) -> Option<&Checkpoint> {
         self.bases.iter().find(|base| base.cut() == cut)
+    }
+
+    pub fn blobs(&self) -> impl Iterator<Item = BlobId> {
+        let batches = self.epochs.values().flat_map(|record| &record.batches);
+        self.bases.iter().flat_map(Checkpoint::blobs).chain(batches.map(|batch| batch.blob))
     }
 
     /// Takes over these epochs, with their batches' references.
