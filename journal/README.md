@@ -47,6 +47,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [builds](builds.md) | Let one build run at a time, named by its file's hash, and hand over behind a fence past which nothing was announced. |
 | [bulk-loads](bulk-loads.md) | Mark a bulk load in the ledger as it closes, so that no restart can cost it its checkpoint. |
 | [chain](chain.md) | Hash each announcement onto the last, and have clients hand it back, since only they can tell a restored cluster from a restarted one. |
+| [chains-of-increments](chains-of-increments.md) | Save what has changed every few epochs, with a rotating slice of the state. |
 | [checkpoint-age](checkpoint-age.md) | Let a node that is behind with a checkpoint stop yielding to epochs, since the slowest node sets the length of the next recovery. |
 | [checkpoints](checkpoints.md) | Save the whole state after every 1.5 s of work, in the quiet part of each second. |
 | [cluster-modules](cluster-modules.md) | Sort the cluster crate by responsibility, and keep three kinds of relay. |

@@ -8,16 +8,16 @@ whole state, so it took 40 to 60 epochs to save. [Tracking changes](tracking-cha
 ## Decisions
 
 - **The manifest is flat.** Each chunk lists the segments for which it is still needed, and a seal takes its images out
-  of the older chunks' lists. A list of whole increments would keep a full save until the first rotation ended. A restore
-  would then fetch up to two and a half states, a minute or two after every load.
+  of the older chunks' lists. A list of whole increments would keep a full save until the first rotation ended. A
+  restore would then fetch up to two and a half states, a minute or two after every load.
 - **Only small chunks share a blob.** One blob for each node would save packets, but a restore deals the workers afresh,
   and must fetch a whole blob to decode any of it. With eight workers a node it would fetch everything eight times.
 - **Trimming is apart from sealing.** A seal used to wait up to a minute for a slower replica, which would have stopped
-  the increments. The ledger now keeps that replica's base and epochs. This alone ended a known bug, in which a bulk load
-  waited 33 s for a replica on a thin link.
+  the increments. The ledger now keeps that replica's base and epochs. This alone ended a known bug, in which a bulk
+  load waited 33 s for a replica on a thin link.
 - **After any dropped cut, the next save is full.** So the engine never merges two sets of changes.
-- **Operations cross builds.** We meant to save in full before every handover. A halted or idle job cannot, so operations
-  are stored data like the values themselves.
+- **Operations cross builds.** We meant to save in full before every handover. A halted or idle job cannot, so
+  operations are stored data like the values themselves.
 - **The other ways to plan a checkpoint remain,** and save in full. They can go only once a cut can be chosen after the
   next epoch has begun.
 
@@ -47,8 +47,8 @@ On 128 machines at scale 1, one run each, with 63 frozen:
 | Latency, median and worst, ms | 394, 618 | 383, 559 |
 
 Of the 34 s, about 4 went on detection and 10 on the replay. That leaves 19 for the slowest member's restore; the
-quickest was 11 s ahead of it. A gigabyte of chain therefore costs about as much as an epoch of replay, so trading one for
-the other gains little. Ten seconds needs survivors that keep their state.
+quickest was 11 s ahead of it. A gigabyte of chain therefore costs about as much as an epoch of replay, so trading one
+for the other gains little. Ten seconds needs survivors that keep their state.
 
 ## Wrong guesses, and what was changed for each
 

@@ -64,9 +64,10 @@ def main() -> None:
     with harness.Cluster(flags.nodes, "--replicas", flags.replicas) as cluster:
         epochs = str(flags.epochs + WAITING_EPOCHS + RECOVERY_EPOCHS)
         recipe = ["--scale", flags.scale, "--shape", flags.shape, "--epochs", epochs]
+        command = [cluster.binary, "bench", "--to", cluster.addresses, "--json", *recipe]
         record = cluster.folder / "bench.jsonl"
         with record.open("w") as out:
-            bench = subprocess.Popen([cluster.binary, "bench", "--to", cluster.addresses, "--json", *recipe], stdout=out)
+            bench = subprocess.Popen(command, stdout=out)
         try:
             fault, leader = follow(cluster, flags.epochs)
             for node in sorted(cluster.processes, key=lambda node: node != leader)[: (flags.nodes - 1) // 2]:

@@ -91,6 +91,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [honest-force-contradicts-an-announcement](honest-force-contradicts-an-announcement.md) | `--force` contradicts an announcement, even when the operator's word is true |
 | [hung-checkpoint-writes-stop-checkpoints-unseen](hung-checkpoint-writes-stop-checkpoints-unseen.md) | Hung checkpoint writes stopped all checkpoints, unseen |
 | [idle-cluster-answers-no-look-up-after-a-job-change](idle-cluster-answers-no-look-up-after-a-job-change.md) | After a job change, an idle cluster answers no look-up of the latest epoch |
+| [idle-cluster-rewrites-its-checkpoint](idle-cluster-rewrites-its-checkpoint.md) | An idle cluster rewrites its checkpoint |
 | [interrupted-handover-outlasts-resume](interrupted-handover-outlasts-resume.md) | An interrupted handover went on after `resume` |
 | [interrupted-resume-undoes-a-later-handover](interrupted-resume-undoes-a-later-handover.md) | An interrupted `resume` undid a later handover |
 | [job-change-ends-the-last-copy](job-change-ends-the-last-copy.md) | A job change ended the workers that held the last copy |
