@@ -61,7 +61,8 @@ impl Prices {
     /// The nanoseconds of a step that received and sent so many simulated records. It is charged for
     /// those that it passes on. To hear from every worker, or to tell each something, is no more work
     /// in a larger graph, and so must not be weighted.
-    pub fn step(&self, (received, sent): (u64, u64)) -> u64 {
+    pub fn step(&self, (received, sent): (u64, u64), workers: u64) -> u64 {
+        let sent = sent.checked_sub(workers).unwrap_or(sent);
         NANOS_PER_STEP + self.weight * received.min(sent) * NANOS_PER_RECORD
     }
 

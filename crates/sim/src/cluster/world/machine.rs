@@ -262,9 +262,10 @@ impl Process {
     /// must then be left alone for that long, or it would send their records too soon.
     pub fn begin_steps(&mut self, prices: &Prices) -> Option<u64> {
         let handle = self.engine.as_ref().filter(|_| take(&self.wakeups.work))?;
+        let workers = handle.engine.setup().placement.len() as u64;
         let step = |_| {
             let has_worked = handle.engine.work(&mut self.scratch);
-            has_worked.then(|| prices.step(self.scratch.take_record_counts()))
+            has_worked.then(|| prices.step(self.scratch.take_record_counts(), workers))
         };
         let nanos = (0..Prices::CORES).map_while(step).reduce(|sum, it| sum + it)?;
         self.wakeups.work();
