@@ -35,8 +35,8 @@ tree had given 336 and 357 ms, against 359 and 404.
 ## What we chose
 
 We took the narrow tree, with reports 1.5 ms apart, and the new order of ranks. Their purpose is to remove the hot spot,
-which the model understates by a factor of two or three. Whether that prevents a bad run can only be seen on real
-machines.
+which the model understates by a factor of two or three. In the next run on 128 real machines, the eight producers' last
+batches took from 97 to 111 ms, so none stood out.
 
 The nodes with nothing else to do are the root, its branches, and the last ranks, which get the coordinator and any
 extra workers. The leader, the takers and the slow nodes are leaves. A new cluster has had no takers, so the highest ids

@@ -65,6 +65,11 @@ their way too much. The job's part is half to two thirds of the real one. The ro
 with 7,100 packets a second against 13,000 to 20,000, and the median machine has 1,600 against 5,000. **The model does
 not fall into the loop of the bad run,** in which the root's checkpoint ran late and the pause then held every epoch.
 
+On 1,000 machines, with no checkpoint and after [the ledger's changes](ledger-rounds.md), four epochs took 199 to 221
+ms. We gave up on a run with a checkpoint, in which one epoch took minutes to simulate. A first attempt, in which
+forming paid 128 µs for each packet, had not formed after three minutes of CPU, while one with free packets forms in
+one. We did not find out whether that is the simulator's slowness or the protocol's.
+
 ## What it catches
 
 On 16 machines, where eight seeds gave 94 to 110 ms in all:

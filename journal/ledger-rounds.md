@@ -44,6 +44,9 @@ On 128 machines, with a checkpoint running, the four took the time until every m
 Checkpoints then became chains of increments. Those are sealed in 8 epochs instead of 15, and raise the leader's packets
 from 4,200 a second to 5,900, and on 16 machines from 3,400 to 3,700.
 
+On 128 real machines, with `payments` at scale 1 and one run each, the last batch's acknowledgement went from 117 ms to
+94, and the whole from 383 to 314. Runs of the same code have differed by a fifth.
+
 ## Pushing has a price
 
 We first pushed in every cluster whose fragments are not whole copies.

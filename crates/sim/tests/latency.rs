@@ -41,6 +41,17 @@ const ON_128: Bounds = Bounds {
     busiest_packets: 6600,
 };
 
+const ON_1000: Bounds = Bounds {
+    machines: 1000,
+    in_all: 215,
+    worst: 270,
+    to_close: 74,
+    to_compute: 85,
+    to_announce: 56,
+    checkpoint_age: 7,
+    busiest_packets: 6800,
+};
+
 impl Bounds {
     /// The names of the bounds that a run has exceeded.
     fn exceeded_by(&self, figures: &Figures) -> Vec<&'static str> {
@@ -73,6 +84,14 @@ fn announcements_are_as_quick_as_they_were_on_16_machines() {
 #[test]
 fn announcements_are_as_quick_as_they_were_on_128_machines() {
     ON_128.check();
+}
+
+/// A checkpoint of this size takes minutes to simulate for each epoch, so none is taken.
+#[test]
+#[ignore = "it takes five minutes and 7 GB"]
+fn announcements_are_as_quick_as_they_were_on_1000_machines() {
+    let trial = Trial { epochs: 5, checkpoint_every: 120, ..Trial::on(ON_1000.machines) };
+    assert_eq!(ON_1000.exceeded_by(&trial.run().unwrap()), [""; 0]);
 }
 
 #[test]
