@@ -44,6 +44,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | Entry | In short |
 |---|---|
 | [background-budget](background-budget.md) | Start only the checkpoint bytes that will be finished before the next close, by measured speed. |
+| [block-operations](block-operations.md) | Each block logs logical operations on its vertices, so an epoch saves about 1% of the state, and redoing it costs a fifth of a replay. |
 | [builds](builds.md) | Let one build run at a time, named by its file's hash, and hand over behind a fence past which nothing was announced. |
 | [bulk-loads](bulk-loads.md) | Mark a bulk load in the ledger as it closes, so that no restart can cost it its checkpoint. |
 | [chain](chain.md) | Hash each announcement onto the last, and have clients hand it back, since only they can tell a restored cluster from a restarted one. |
@@ -107,6 +108,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | Entry | In short |
 |---|---|
 | [fast-rings](fast-rings.md) | Keep small rings whole in one place, and large ones as ranked trees under a handle. |
+| [fewer-cache-misses](fewer-cache-misses.md) | Tables that are searched in one cache line, and true prefetches, took 28% off the job's CPU for `payments` and 12% for `identity`. |
 | [fewer-hops](fewer-hops.md) | Judge a set as soon as its boundary is zero, and send short cuts round the distributed union-find. An ordinary epoch takes 4 to 7 hops and one wait, where it took up to 21 and two. |
 | [first-version](first-version.md) | Start with the smallest id as the label. Renaming the giant ring took seconds. |
 | [hot-account](hot-account.md) | Keep a hot anchor's links on its neighbours' workers. |
