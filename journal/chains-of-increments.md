@@ -76,3 +76,6 @@ That one is not fixed.
 Two seeds that once failed did so again. `--tight-disks --seed 820701` passed after the changes above, and its cause was
 not found. `--overload --edition 8 --seed 10344` exceeded the bound on a machine's queues as two paused holders woke. It
 passes now that rebuilding keeps to the limit on pending bytes.
+
+After these changes, 150 seeds from 730000 ran in each of five modes. `--tight-disks --seed 730135` recovered late, with
+syncs of 5 s and epochs sent ahead. It looks like [a known bug](bugs/recovery-on-slow-and-full-disks-is-late.md).
