@@ -48,12 +48,13 @@ def eventually(condition, seconds=90):
 class Cluster:
     """Three nodes. If `secure`, they use TLS and tokens."""
 
-    def __init__(self, folder, epoch_every, secure=False, port=None):
+    def __init__(self, folder, epoch_every, secure=False, port=None, keep=None):
         self.folder, self.secure, self.port = folder, secure, port or free_ports(12)
         self.addresses = [f"127.0.0.1:{self.port + node}" for node in range(3)]
         self.processes = {}
         where = ["--hosts", ",".join(["127.0.0.1"] * 3)] if secure else ["--nodes", "3"]
         flags = ["--port", str(self.port), "--workers", "6", "--epoch-every", epoch_every]
+        flags += ["--keep", keep] if keep else []
         subprocess.run([PROGRAM, "init", folder, *where, *flags], check=True)
 
     def token(self, role):

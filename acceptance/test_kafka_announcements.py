@@ -17,7 +17,7 @@ def published(topic, last):
 
 
 def test_after_an_absence_every_kept_announcement_is_published_and_the_gap_recorded(start_cluster, topic):
-    tally = Tally(cluster := start_cluster())
+    tally = Tally(cluster := start_cluster(keep="0s"))
     topic.connect(cluster)
     feed_in_rounds(topic, tally, [1])
     wait_for_round(topic, start=1, end=1)

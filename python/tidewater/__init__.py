@@ -10,6 +10,7 @@ from ._announcements import Announcement
 from ._client import Client, Receipt, Ring
 from ._doubts import BatchId
 from ._errors import ClusterChanged, Error, HistoryChanged, Refused, Rejected, Unavailable, Unknown
+from ._outputs import Update
 
 __all__ = [
     "Announcement",
@@ -24,4 +25,5 @@ __all__ = [
     "Ring",
     "Unavailable",
     "Unknown",
+    "Update",
 ]

@@ -9,6 +9,7 @@ import json
 import time
 from collections.abc import Generator, Iterator
 from dataclasses import dataclass, fields
+from datetime import datetime
 
 import urllib3
 
@@ -38,6 +39,12 @@ class Announcement:
     chain: str
     #: Whether a ``load`` was unfinished when the epoch closed, so the output may hold part of it.
     loading: bool = False
+    #: When the epoch closed. One that an earlier release closed has no time.
+    closed_at: datetime | None = None
+
+
+def parse_time(text: str | None) -> datetime | None:
+    return datetime.fromisoformat(text.replace("Z", "+00:00")) if text else None
 
 
 class History:
@@ -130,5 +137,6 @@ def _read(response: urllib3.BaseHTTPResponse, until: float) -> Iterator[Announce
             if line.startswith(b"data:"):
                 data = json.loads(line.removeprefix(b"data:"))
                 data.setdefault("loading", False)
+                data["closed_at"] = parse_time(data.get("closed_at"))
                 yield Announcement(*(data[field.name] for field in fields(Announcement)))
                 heard = time.monotonic()

@@ -5,24 +5,27 @@ import io
 import json
 import os
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing, suppress
-from dataclasses import dataclass
-from typing import Any
+from dataclasses import dataclass, field
+from datetime import datetime
+from typing import TYPE_CHECKING, Any
 from urllib.parse import quote
 
-from . import _pieces
-from ._announcements import Announcement, History
+from . import _lists, _outputs, _pieces
+from ._announcements import Announcement, History, parse_time
 from ._doubts import BatchId, Doubt, Doubts, SentId, sent_id
 from ._errors import Error, Refused, Rejected, Unavailable, Unknown
 from ._failover import Nodes
+from ._lists import LARGEST_PAGE, with_query
 from ._process import PerProcess
 from ._rows import Content, Rows, encode
 from ._session import Session
 
+if TYPE_CHECKING:
+    import pyarrow as pa
+
 FOREVER = float("inf")
-#: Each page costs a pass over its ring, and the last must be read before the epoch is gone.
-LARGEST_PAGE = 10_000
 #: The most that `csv` can be told to allow, on every platform.
 LONGEST_FIELD = 2**31 - 1
 
@@ -42,6 +45,8 @@ class Ring:
     id: int
     size: int
     epoch: int
+    #: When that epoch closed.
+    closed_at: datetime | None = field(default=None, compare=False, repr=False)
 
 
 class Client:
@@ -171,9 +176,17 @@ class Client:
             self._sessions.pop(input, None)
         return Unknown(error, batch_id)
 
-    def close(self, epoch: int, *, part: tuple[int, int] | None = None) -> None:
-        """Fix an epoch's contents. With ``part=(i, k)``, it closes once all `k` have asked."""
+    def close(
+        self, epoch: int, *, part: tuple[int, int] | None = None, at: datetime | str | None = None
+    ) -> None:
+        """Fix an epoch's contents. With ``part=(i, k)``, it closes once all `k` have asked.
+
+        To replay history, give its time as `at`. One with no zone is UTC, and "now" ends a replay.
+        """
         query = f"?part={part[0]}/{part[1]}" if part else ""
+        if at is not None:
+            text = at.isoformat() if isinstance(at, datetime) else at
+            query += f"{'&' if part else '?'}at={quote(text)}"
         self._nodes.request("POST", f"/v1/epochs/{epoch}/close{query}")
         self._leave_old_sessions(epoch)
 
@@ -200,7 +213,8 @@ class Client:
     def ring(self, account: int, epoch: int | None = None) -> Ring:
         """An account's ring as of an announced epoch, by default the latest."""
         found = self.get(f"/v1/accounts/{account}{_at(epoch)}")
-        return Ring(id=int(found["ring"]), size=found["size"], epoch=found["epoch"])
+        closed_at = parse_time(found.get("closed_at"))
+        return Ring(int(found["ring"]), found["size"], found["epoch"], closed_at)
 
     def members(self, ring: Ring) -> Iterator[int]:
         """The accounts in a ring, as of the epoch at which it was looked up."""
@@ -210,6 +224,54 @@ class Client:
         while page.get("next") is not None:
             page = self.get(f"{path}&after={page['next']}")
             yield from map(int, page["members"])
+
+    def lookup(self, accounts: Iterable[int | str], epoch: int | None = None) -> "pa.Table":
+        """``account, ring, size`` for any number of accounts, in their order, as of one epoch."""
+        return _lists.lookup(self._nodes, accounts, epoch)
+
+    def rings(
+        self,
+        epoch: int | None = None,
+        *,
+        min_size: int = 2,
+        max_size: int | None = None,
+        limit: int | None = None,
+    ) -> "pa.Table":
+        """``ring, size`` for the rings of those sizes, or for the first `limit`, largest first."""
+        sizes = {"min_size": min_size, "max_size": max_size}
+        return _lists.pages(self._nodes, "/v1/rings", epoch, limit, **sizes)
+
+    def hubs(self, epoch: int | None = None) -> "pa.Table":
+        """``account, degree, connects`` for the 100 accounts with the most links."""
+        return _lists.table(self._nodes.request("GET", f"/v1/hubs{_at(epoch)}").data, "hubs")
+
+    def links(self, of: int | Ring, epoch: int | None = None) -> "pa.Table":
+        """``from, to, sum`` for an account's links, or for all of a ring's, as of its epoch."""
+        if not isinstance(of, Ring):
+            return _lists.pages(self._nodes, f"/v1/accounts/{of}/links", epoch)
+        if epoch not in (None, of.epoch):
+            raise ValueError(f"this ring is of epoch {of.epoch}; look it up as of epoch {epoch}")
+        return _lists.pages(self._nodes, f"/v1/rings/{of.id}/links", of.epoch)
+
+    def path(self, start: int, end: int, epoch: int | None = None) -> list[int] | None:
+        """A shortest path, with both its ends, or None if they are in different rings."""
+        ends = {"from": start, "to": end}
+        path = self.get(with_query("/v1/paths", epoch=epoch, **ends))["path"]
+        return None if path is None else list(map(int, path))
+
+    def export(self, name: str, epoch: int | None = None) -> "pa.Table":
+        """One whole output, such as ``rings`` or ``links``. It is mapped from a temporary file."""
+        return _outputs.snapshot(self._nodes, name, epoch).rows
+
+    def follow(
+        self, name: str = "rings", *, after: tuple[int, str] | None = None
+    ) -> Iterator[_outputs.Update]:
+        """A snapshot of the output that the feed is about, and then every epoch's changes.
+
+        Another snapshot comes whenever the next changes are no longer kept. To resume in a new
+        process, give the last update's epoch and chain as `after`.
+        """
+        return _outputs.follow(self._nodes, self._history, name, after)
 
     def changes(self, epoch: int) -> Iterator[dict[str, str]]:
         """The rows of an announced epoch's feed."""

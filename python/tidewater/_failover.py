@@ -112,14 +112,18 @@ class Nodes:
         *,
         stream: bool = False,
         until: float = math.inf,
+        json: bytes | None = None,
+        accept: str | None = None,
     ) -> Response:
         """The first successful response, or an `Error` that knows whether it is in doubt."""
         began, in_doubt, failure, attempts = time.monotonic(), False, "no reply", 0
         # The time that went on attempts that then failed, and so was no progress after all.
         wasted = 0.0
+        headers = {"content-type": "application/json"} if json else {}
+        headers |= {"accept": accept} if accept else {}
 
         def time_left() -> float:
-            since = began if method == "GET" else max(began, self._window.progress_at)
+            since = began if method == "GET" or json else max(began, self._window.progress_at)
             return min(until, since + self._stall_timeout) - time.monotonic()
 
         try:
@@ -138,7 +142,7 @@ class Nodes:
                         response = (
                             self._upload(node, path, upload, timeout)
                             if upload
-                            else self._send(node, method, path, timeout, preload_content=not stream)
+                            else self._send(node, method, path, timeout, json, headers, not stream)
                         )
                     if response.status < 300:
                         return response
@@ -193,7 +197,8 @@ class Nodes:
         def send() -> None:
             try:
                 # Even a timeout for connecting would also apply to sending the whole body.
-                reply.set_result(self._send(node, "PUT", path, None, upload))
+                headers = {"content-type": upload.content_type}
+                reply.set_result(self._send(node, "PUT", path, None, upload.body, headers))
             except Exception as error:
                 reply.set_exception(error)
 
@@ -228,14 +233,15 @@ class Nodes:
         method: str,
         path: str,
         timeout: float | None,
-        upload: Upload | None = None,
+        body: bytes | None = None,
+        headers: dict[str, str] | None = None,
         preload_content: bool = True,
     ) -> Response:
         response = self._pool.get().urlopen(
             method,
             self._urls[node] + path,
-            body=upload.body if upload else None,
-            headers=self._headers | ({"content-type": upload.content_type} if upload else {}),
+            body=body,
+            headers=self._headers | (headers or {}),
             timeout=timeout,
             retries=False,
             preload_content=preload_content,

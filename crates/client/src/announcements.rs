@@ -25,6 +25,8 @@ pub struct Announcement {
     pub cluster: String,
     /// The epoch that is final.
     pub epoch: u64,
+    /// When it closed, in RFC 3339. One that an earlier release closed has no time.
+    pub closed_at: Option<String>,
     /// A hash of the epoch's whole output, as 16 hex digits.
     pub digest: String,
     /// A hash of the chain before it and of this epoch's batches and digest, as 16 hex digits.

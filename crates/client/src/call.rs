@@ -4,7 +4,7 @@ use std::error::Error as _;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use reqwest::header::{CONTENT_TYPE, TRANSFER_ENCODING};
+use reqwest::header::{ACCEPT, CONTENT_TYPE, TRANSFER_ENCODING};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 
 use crate::batch::Batch;
@@ -23,8 +23,10 @@ pub(crate) struct Call<'a> {
 
 pub(crate) enum Kind<'a> {
     Read,
-    /// A read whose reply never ends, and so is handed over unread.
-    Subscribe,
+    /// A read whose reply may be of any length, and so is handed over unread.
+    Stream {
+        accept: &'static str,
+    },
     /// A close or a bookmark: a write with no body, which costs one commit.
     Commit,
     Post(Batch),
@@ -77,7 +79,8 @@ impl Call<'_> {
             request(method).header(CONTENT_TYPE, batch.content_type).body(batch.body.clone())
         };
         let request = match self.kind {
-            Kind::Read | Kind::Subscribe => request(Method::GET),
+            Kind::Read => request(Method::GET),
+            Kind::Stream { accept } => request(Method::GET).header(ACCEPT, accept),
             Kind::Commit => request(Method::POST),
             Kind::Post(ref json) => with(Method::POST, json),
             Kind::Put { batch, producer, slot } => {
@@ -172,6 +175,6 @@ impl From<reqwest::Error> for Miss {
     }
 }
 
-fn header<'a>(response: &'a Response, name: &str) -> Option<&'a str> {
+pub(crate) fn header<'a>(response: &'a Response, name: &str) -> Option<&'a str> {
     response.headers().get(name)?.to_str().ok()
 }

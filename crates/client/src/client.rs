@@ -1,5 +1,6 @@
 //! The handle to a cluster.
 
+use std::io::{self, Write};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -13,10 +14,13 @@ use crate::bookmark::{Bookmark, Page};
 use crate::call::{Call, Kind};
 use crate::doubts::Doubts;
 use crate::error::{Error, parse};
+use crate::export::{Exported, Format, export};
 use crate::failover::fetch;
+use crate::follower::Follower;
 use crate::history::{History, Position};
 use crate::nodes::{Nodes, Options};
 use crate::producer::Producer;
+use crate::rings::Rings;
 
 /// A connection to a cluster through any of its nodes. Clones share their connections.
 #[derive(Clone)]
@@ -130,6 +134,19 @@ impl Client {
         fetch(&self.nodes, Call { path, kind: Kind::Commit }).await.map(drop)
     }
 
+    /// Closes `epoch` with a time of the caller's, to replay history, or votes for that as one `part` of
+    /// so many. `at` is RFC 3339, or `now` to end a replay.
+    pub async fn close_at(
+        &self,
+        epoch: u64,
+        part: Option<(u64, u64)>,
+        at: &str,
+    ) -> Result<(), Error> {
+        let part = part.map_or(String::new(), |(part, parts)| format!("&part={part}/{parts}"));
+        let path = self.with_query(&format!("/v1/epochs/{epoch}/close"), &[("at", at)]) + &part;
+        fetch(&self.nodes, Call { path, kind: Kind::Commit }).await.map(drop)
+    }
+
     /// The bookmark with this `name`. If there is none, its version is 0 and its value is empty.
     pub async fn bookmark(&self, name: &str) -> Result<Bookmark, Error> {
         let found = self.bookmarks(name).await?.into_iter().find(|it| it.name == name);
@@ -140,7 +157,7 @@ impl Client {
     pub async fn bookmarks(&self, prefix: &str) -> Result<Vec<Bookmark>, Error> {
         let (mut found, mut after) = (Vec::new(), String::new());
         loop {
-            let path = self.bookmarks_path(&[("prefix", prefix), ("after", &after)]);
+            let path = self.with_query("/v1/bookmarks", &[("prefix", prefix), ("after", &after)]);
             let Page { bookmarks, next } = self.get_json(&path).await?;
             found.extend(bookmarks);
             let Some(next) = next else { return Ok(found) };
@@ -153,14 +170,17 @@ impl Client {
     pub async fn set_bookmark(&self, bookmark: &Bookmark) -> Result<(), Error> {
         let Bookmark { name, version, value } = bookmark;
         let version = version.to_string();
-        let path = self.bookmarks_path(&[("name", name), ("version", &version), ("value", value)]);
+        let path = self.with_query(
+            "/v1/bookmarks",
+            &[("name", name), ("version", &version), ("value", value)],
+        );
         fetch(&self.nodes, Call { path, kind: Kind::Commit }).await.map(drop)
     }
 
-    fn bookmarks_path(&self, parameters: &[(&str, &str)]) -> String {
+    fn with_query(&self, path: &str, parameters: &[(&str, &str)]) -> String {
         let mut url = self.nodes.any_url();
         url.query_pairs_mut().extend_pairs(parameters);
-        format!("/v1/bookmarks?{}", url.query().unwrap_or(""))
+        format!("{path}?{}", url.query().unwrap_or(""))
     }
 
     /// Every announcement from epoch `from`, or else from the latest. Needs a Tokio runtime.
@@ -190,6 +210,30 @@ impl Client {
     /// The feed of an announced epoch, as CSV.
     pub async fn changes(&self, epoch: u64) -> Result<Bytes, Error> {
         self.get(&format!("/v1/epochs/{epoch}/changes")).await
+    }
+
+    /// The rings job's look-ups and lists, as of an announced `epoch`, or each as of the latest.
+    pub fn rings(&self, epoch: Option<u64>) -> Rings {
+        Rings { nodes: self.nodes.clone(), epoch }
+    }
+
+    /// Writes the whole output `name`, as of an announced `epoch` or the latest, to what `create` gives.
+    /// If a fault breaks that off, it calls `create` again and starts over. Writes block this task.
+    pub async fn export<W: Write>(
+        &self,
+        name: &str,
+        epoch: Option<u64>,
+        format: Format,
+        create: impl FnMut() -> io::Result<W>,
+    ) -> Result<Exported<W>, Error> {
+        export(&self.nodes, (name, epoch, format), create).await
+    }
+
+    /// A snapshot of the `output` that the feed is about, such as `rings`, and then every epoch's changes.
+    /// A caller that already has a copy says which epoch it comes `after`.
+    pub fn follow(&self, output: &str, after: Option<Position>) -> Follower {
+        let (nodes, history) = (self.nodes.clone(), self.history.clone());
+        Follower { nodes, history, output: output.to_owned(), position: after, announcements: None }
     }
 
     /// The body at any path, such as `/metrics`.

@@ -62,6 +62,15 @@ pub enum Error {
     /// The client was given something that it cannot use.
     #[error("{0}")]
     BadOptions(String),
+    /// An export could not be written.
+    #[error("cannot write the export: {0}")]
+    Output(String),
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::Output(error.to_string())
+    }
 }
 
 /// A batch that was not acknowledged.

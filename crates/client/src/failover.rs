@@ -167,7 +167,7 @@ impl Failover<'_> {
         let exchange = async move {
             let mut response = self.call.send(self.nodes, node, is_retry).await?;
             let mut body = Vec::new();
-            if !matches!(self.call.kind, Kind::Subscribe) {
+            if !matches!(self.call.kind, Kind::Stream { .. }) {
                 let has_marked_end = has_marked_end(&response);
                 while let Some(chunk) = response.chunk().await? {
                     body.extend_from_slice(&chunk);

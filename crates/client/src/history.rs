@@ -78,7 +78,8 @@ pub(crate) async fn subscribe_after(nodes: &Nodes, last: &Position) -> Result<Re
 }
 
 async fn subscribe(nodes: &Nodes, query: String) -> Result<Response, Error> {
-    let call = Call { path: format!("/v1/announcements{query}"), kind: Kind::Subscribe };
+    let kind = Kind::Stream { accept: "text/event-stream" };
+    let call = Call { path: format!("/v1/announcements{query}"), kind };
     persist(nodes, &call).await.map(|answer| answer.response).map_err(|failure| failure.error)
 }
 

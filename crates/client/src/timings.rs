@@ -38,3 +38,6 @@ pub const SHORTEST_VISIT: Duration = Duration::from_millis(20);
 pub const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(3);
 /// A [survey](crate::Options::surveys) waits so many times as long as a probe, as it must first connect.
 pub const SURVEY_QUIETS: u32 = 10;
+
+/// A node whose export pauses for this long is taken to have failed. Its questions time out sooner.
+pub(crate) const EXPORT_SILENCE: Duration = Duration::from_secs(30);

@@ -3,17 +3,21 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use tidewater_dataflow::Horizons;
 use tidewater_ledger::{GenerationRecord, Ledger, NodeId, Room, State, Ticket};
 use tidewater_progress::{Epoch, Generation};
 
 use crate::config::Config;
 use crate::driver::{Effect, Task, Work};
+use crate::holds::Holds;
 use crate::memory::{Forecast, Memory};
 use crate::placement::fewest_nodes;
 use crate::protocol::{
     Body, Content, Failure, HeartbeatReply, MemoryStatus, Position, Reply, WrongBuild,
 };
 use crate::timing::Timings;
+
+const USUAL_KEEP_BYTES: u64 = 1 << 30;
 
 /// Who is waiting for the answer to a request made of the ledger.
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +53,7 @@ pub(crate) struct Context {
     pub timings: Timings,
     pub ledger: Ledger,
     pub memory: Memory,
+    pub holds: Holds,
     pub now: Duration,
     pub effects: Vec<Effect>,
     pub waiters: BTreeMap<Ticket, Waiter>,
@@ -70,6 +75,7 @@ impl Context {
             config,
             ledger,
             now,
+            holds: Holds::default(),
             effects: Vec::new(),
             waiters: BTreeMap::new(),
             loopback: VecDeque::new(),
@@ -79,6 +85,19 @@ impl Context {
 
     pub fn node(&self) -> NodeId {
         self.config.ledger.node
+    }
+
+    /// The oldest epochs that clients may read.
+    pub fn horizons(&self) -> Horizons {
+        let (state, workers) = (self.state(), u64::from(self.config.workers));
+        let nodes = (self.voters() / self.config.replicas).clamp(1, self.config.workers);
+        let tenth = (self.config.memory_budget / 10).saturating_mul(nodes.into());
+        let bytes = self.config.keep_bytes.unwrap_or(USUAL_KEEP_BYTES.min(tenth));
+        let mut horizons = Horizons::new(|it| state.announcements().horizon(it.promised_epochs()));
+        horizons.wanted = state.kept_from().map(|oldest| (oldest, bytes / workers));
+        horizons.held =
+            self.holds.span(self.now).map(|it| (it, bytes.saturating_add(tenth) / workers));
+        horizons
     }
 
     pub fn state(&self) -> &State {

@@ -47,6 +47,7 @@ mod driver;
 mod execution;
 mod full_epoch;
 mod health;
+mod holds;
 mod leader;
 mod memory;
 mod node;

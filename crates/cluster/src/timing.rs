@@ -248,3 +248,9 @@ pub(crate) const SLACK_PER_LATE_NEIGHBOUR: Duration = millis(150);
 pub(crate) const MOST_SLACK: Duration = seconds(3);
 /// Overload comes in bursts, so a late neighbour is remembered across the gaps between them.
 pub(crate) const LATE_NEIGHBOUR_REMEMBERED: Duration = seconds(8);
+
+/// How long an epoch is held after a page of it, or a part of its export, was read.
+pub(crate) const HOLD: Duration = Duration::from_secs(120);
+
+/// How often every node is told of a hold that is in use. Workers keep more epochs than close in this time.
+pub(crate) const HOLD_RENEWAL: Duration = Duration::from_secs(5);

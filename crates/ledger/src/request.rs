@@ -232,6 +232,9 @@ pub enum Failure {
         /// The count that holds.
         of: u32,
     },
+    /// The epoch will not close at that time.
+    #[error(transparent)]
+    Time(#[from] crate::TimeObjection),
     /// The version that was offered does not follow the bookmark's latest.
     #[error("this bookmark is at version {latest}; read it again, and offer the next")]
     BookmarkMoved {

@@ -158,3 +158,10 @@ pub const SCRUB_PASS: Duration = Duration::from_secs(300);
 /// How often the scrub fits its rate to what the node holds, and how far behind it may fall and
 /// still make up for it.
 pub const SCRUB_ADJUST_EVERY: Duration = Duration::from_secs(1);
+
+/// For how long a reading of a clock is advanced by the time since it was taken. It covers the time between
+/// heartbeats. A leader whose own timer races can advance the agreed time by twice this, and no more.
+pub(crate) const CLOCK_RUNS_ON_FOR: Duration = Duration::from_millis(500);
+
+/// How far ahead of the nodes' clocks a client may close an epoch, since its own clock may be a little fast.
+pub(crate) const MOST_AHEAD_OF_CLOCKS: Duration = Duration::from_secs(60);

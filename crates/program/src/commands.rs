@@ -7,6 +7,7 @@ mod demo;
 mod feed;
 mod generate;
 mod kafka;
+mod reads;
 mod recipe;
 mod record;
 mod replay;
@@ -44,6 +45,8 @@ enum Command {
     Standard(tidewater::Command),
     /// Show an account's ring and its members.
     Ring(ring::Ring),
+    #[command(flatten)]
+    Reads(reads::Reads),
     /// Read changes from a Kafka topic exactly once, and publish announcements to another.
     Kafka(kafka::Kafka),
     /// Write a workload file to standard output.
@@ -62,6 +65,7 @@ impl Command {
             Self::Demo(demo) => demo.run(job),
             Self::Standard(standard) => standard.run(job),
             Self::Ring(ring) => block_on(ring.run()),
+            Self::Reads(reads) => tidewater::unless_reader_left(block_on(reads.run())),
             Self::Kafka(kafka) => block_on(kafka.run()),
             Self::Generate(generate) => tidewater::unless_reader_left(generate.run()),
             Self::Replay(replay) => block_on(replay.run()),

@@ -38,7 +38,9 @@ mod solve;
 
 pub use change::{Change, LINKS, mix};
 pub use dataflow::{dataflow, dataflow_within};
-pub use history::questions::{feed, links_of, members, ring_of};
+pub use history::paths::{Search, shortest_path};
+pub use history::questions::{hubs, largest_rings, links_in, links_of, members, ring_of, rings_of};
+pub use history::whole::{all_links, all_rings, feed};
 pub use limits::Limits;
-pub use look_up::{AsOf, Feed, Ring};
+pub use look_up::{Feed, Ring};
 pub use routes::job;

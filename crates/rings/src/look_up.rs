@@ -1,54 +1,7 @@
-//! What look-ups need and what they give, wherever the workers run.
+//! What look-ups give.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Record, Router, WorkerId, varint};
-
-/// The job's workers as of one complete epoch: on a cluster, or in a test cluster.
-pub trait AsOf: Sync {
-    /// Why a look-up failed.
-    type Error: Send;
-
-    /// Says which worker each account belongs to.
-    fn router(&self) -> Router;
-
-    /// Puts a question to one worker.
-    fn ask<Q: Record + Sync, A: Record>(
-        &self,
-        worker: WorkerId,
-        name: &str,
-        question: &Q,
-    ) -> impl Future<Output = Result<A, Self::Error>> + Send;
-
-    /// Puts a question to every worker.
-    fn ask_all<Q: Record + Sync, A: Record>(
-        &self,
-        name: &str,
-        question: &Q,
-    ) -> impl Future<Output = Result<Vec<A>, Self::Error>> + Send;
-
-    /// The error for an epoch that a worker no longer remembers.
-    fn forgotten(&self) -> Self::Error;
-}
-
-/// Puts a question to one worker, which answers `None` if it no longer has the epoch.
-pub async fn ask_retained<J: AsOf, A: Record>(
-    job: &J,
-    worker: WorkerId,
-    name: &str,
-    question: impl Record + Sync,
-) -> Result<A, J::Error> {
-    job.ask::<_, Option<A>>(worker, name, &question).await?.ok_or_else(|| job.forgotten())
-}
-
-/// Like [`ask_retained`], for every worker.
-pub async fn ask_all_retained<J: AsOf, A: Record>(
-    job: &J,
-    name: &str,
-    question: impl Record + Sync,
-) -> Result<Vec<A>, J::Error> {
-    let answers = job.ask_all::<_, Option<A>>(name, &question).await?;
-    answers.into_iter().collect::<Option<_>>().ok_or_else(|| job.forgotten())
-}
+use tidewater::varint;
 
 /// A ring as of some epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

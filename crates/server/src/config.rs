@@ -3,6 +3,7 @@
 mod address;
 mod committed;
 mod epoch_every;
+mod keep;
 mod timing;
 mod tokens;
 
@@ -17,6 +18,7 @@ use sha2::{Digest, Sha256};
 pub use self::address::Address;
 pub use self::committed::Committed;
 pub use self::epoch_every::EpochEvery;
+pub use self::keep::Keep;
 pub use self::timing::{Time, Timing};
 pub(crate) use self::tokens::Role;
 pub use self::tokens::TokenHashes;
@@ -41,6 +43,12 @@ pub struct Config {
     pub replicas: u32,
     /// When epochs close.
     pub epoch_every: EpochEvery,
+    /// For how long past epochs can be read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keep: Option<Keep>,
+    /// The most memory that one replica spends on that, in bytes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keep_bytes: Option<u64>,
     /// Allows listening beyond loopback without TLS and tokens.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub insecure: bool,
@@ -223,6 +231,8 @@ impl Config {
             tokens: None,
             initial_nodes: None,
             committed: None,
+            keep: None,
+            keep_bytes: None,
             timing: Timing::default(),
             nodes: (0..nodes)
                 .map(|_| NodeAddresses { http: free(), peer: free(), removed: false })

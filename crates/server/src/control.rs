@@ -12,7 +12,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
@@ -103,6 +103,7 @@ impl Control {
                 }
             }
             self.node.set_has_damaged_log(self.disk.has_damaged_log());
+            self.node.set_clock(SystemTime::now().into(), self.now());
             self.report_overflow()?;
             self.step()?;
             inspections.drain(..).for_each(|inspection| self.answer(inspection));
@@ -133,6 +134,7 @@ impl Control {
                     Event::Patrol(reply) => self.patrol(Some(reply)),
                     Event::LateUpload(bytes) => self.node.upload_is_late(bytes, now),
                     Event::Task(done) => self.node.task_done(done, now),
+                    Event::Hold(epoch) => self.node.hold(epoch, now),
                     Event::Completed => {}
                     Event::Request(request, reply) => {
                         self.waiting.insert(request(&mut self.node, now), reply);
@@ -359,7 +361,8 @@ impl Control {
                 if let Effect::Announce { announcement, timing } = effect {
                     let latency = timing.map(|it| it.announced_at.saturating_sub(it.closed_at));
                     let is_loading = ledger.state().bookmarks().was_loading(announcement.epoch);
-                    view.announce(*announcement, latency, is_loading);
+                    let closed_at = ledger.state().closed_at(announcement.epoch);
+                    view.announce(*announcement, latency, is_loading, closed_at);
                     changed = true;
                 }
             }

@@ -19,6 +19,8 @@ type Request = Box<dyn FnOnce(&mut Node, Duration) -> Ticket + Send>;
 
 /// Something that the control thread must hear about.
 pub(crate) enum Event {
+    /// A long read is still using this epoch.
+    Hold(tidewater_progress::Epoch),
     /// With the room that it takes in this queue.
     Message(NodeId, Message, OwnedSemaphorePermit),
     /// A long answer to a look-up is on its way in from that node.

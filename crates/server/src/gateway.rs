@@ -10,8 +10,9 @@ mod view;
 use std::time::Duration;
 
 use tidewater_cluster::{Availability, Failure, Node, Reply, Ticket, ledger};
+use tidewater_dataflow::{Horizons, Reads};
 use tidewater_progress::Epoch;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout_at};
 
 use self::admission::Admission;
@@ -30,11 +31,32 @@ pub(crate) struct Gateway {
     pub(crate) admission: Admission,
     /// How many workers the job has.
     pub(crate) workers: u32,
+    /// The reads for which the job keeps more epochs than are promised.
+    pub(crate) longer_history: Vec<Reads>,
+    /// When the workers were last asked for their oldest epoch, and the answer if one came.
+    pub(crate) oldest_epoch: Mutex<Option<(Instant, Option<Epoch>)>>,
 }
 
 impl Gateway {
     pub(crate) fn new(events: Events, view: watch::Receiver<View>, workers: u32) -> Gateway {
-        Gateway { events, view, limits: Limits::new(), admission: Admission::new(), workers }
+        Gateway {
+            events,
+            view,
+            limits: Limits::new(),
+            admission: Admission::new(),
+            workers,
+            longer_history: Vec::new(),
+            oldest_epoch: Mutex::default(),
+        }
+    }
+
+    /// The oldest epoch that the workers may be asked about.
+    pub(crate) fn oldest(&self, horizons: Horizons, reads: Reads) -> Epoch {
+        if self.longer_history.contains(&reads) {
+            horizons.at_best(reads)
+        } else {
+            horizons.of(reads)
+        }
     }
 
     /// Makes a request of the node, and waits for its answer.

@@ -14,9 +14,12 @@ mod framing;
 mod guard;
 mod metered;
 mod nodes;
+mod oldest_epoch;
 mod other_sites;
+mod outputs;
 mod panics;
 mod parameters;
+mod questions;
 mod status;
 mod upload;
 
@@ -46,6 +49,8 @@ pub(crate) async fn serve(listener: TcpListener, tls: Option<Tls>, api: Arc<Api>
 
 fn router(api: &Arc<Api>) -> Router {
     let job_routes = api.job.routes.clone().layer(middleware::from_fn(panics::catch_in_route));
+    let job_routes =
+        job_routes.layer(middleware::from_fn_with_state(api.clone(), questions::read_body));
     let (router, description) = OpenApiRouter::new()
         .routes(routes!(batches::put))
         .routes(routes!(batches::check))
@@ -53,6 +58,7 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(bookmarks::list, bookmarks::set))
         .routes(routes!(epochs::close))
         .routes(routes!(epochs::changes))
+        .routes(routes!(outputs::export))
         .routes(routes!(announcements::subscribe))
         .routes(routes!(status::status))
         .routes(routes!(formation::read, formation::form))

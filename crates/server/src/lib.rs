@@ -41,14 +41,15 @@ mod timings;
 mod transport;
 
 pub use config::{
-    Address, CONFIG_FORMAT, Committed, Config, EpochEvery, NodeAddresses, Time, Timing, TokenHashes,
+    Address, CONFIG_FORMAT, Committed, Config, EpochEvery, Keep, NodeAddresses, Time, Timing,
+    TokenHashes,
 };
 pub use disk::{
     DISK_FORMAT, accept_vote, grant_vote, pass_off_as_original, read_log, release,
     release_for_good, replace_log, request_vote, vouch,
 };
 pub use http::{Path, Query};
-pub use job::{Job, Snapshot, Workers, compute};
+pub use job::{ExportRow, ExportValue, Job, Moment, Snapshot, Workers, compute};
 pub use os::{allow_many_connections, catch_stack_overflows};
 pub use problem::Problem;
 pub use rows::{Fields, Invalid, Row};

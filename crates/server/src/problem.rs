@@ -62,6 +62,7 @@ pub(crate) enum Code {
     Gone,
     TooLarge,
     UnsupportedType,
+    SearchLimit,
     Overloaded,
     Internal,
     Unavailable,
@@ -94,6 +95,7 @@ impl Code {
             Code::Gone => StatusCode::GONE,
             Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Code::UnsupportedType => StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            Code::SearchLimit => StatusCode::UNPROCESSABLE_ENTITY,
             Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             Code::Internal => StatusCode::INTERNAL_SERVER_ERROR,
             Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
@@ -122,6 +124,11 @@ impl Problem {
     /// `409`: the request does not fit the present state.
     pub fn conflict(detail: impl Into<String>) -> Problem {
         Problem::new(Code::Conflict, detail)
+    }
+
+    /// `422`: a search has done as much work as it may, and has no answer.
+    pub fn search_limit(detail: impl Into<String>) -> Problem {
+        Problem::new(Code::SearchLimit, detail)
     }
 
     /// `410`: the answer is no longer kept.
@@ -190,7 +197,7 @@ impl From<Malformed> for Problem {
 
 impl From<Failure> for Problem {
     fn from(failure: Failure) -> Problem {
-        use ledger::Failure as Ledger;
+        use ledger::{Failure as Ledger, TimeObjection as Time};
         let code = match &failure {
             Failure::Ledger(Ledger::Overloaded) | Failure::Backpressure(_) => Code::Overloaded,
             Failure::Ledger(Ledger::NoRoom | Ledger::NoRoomAhead { .. }) => Code::Overloaded,
@@ -202,6 +209,10 @@ impl From<Failure> for Problem {
             Failure::Ledger(Ledger::EpochNotOpen { .. } | Ledger::SessionAhead { .. }) => {
                 Code::EpochAhead
             }
+            Failure::Ledger(Ledger::Time(Time::BeforeLast(_) | Time::AheadOfClocks(_))) => {
+                Code::BadRequest
+            }
+            Failure::Ledger(Ledger::Time(why)) if *why != Time::NoClock => Code::Conflict,
             Failure::Ledger(Ledger::DifferentContents) => Code::BatchConflict,
             Failure::Ledger(
                 Ledger::PartsDisagree { .. }

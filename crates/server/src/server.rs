@@ -232,7 +232,9 @@ impl Parts {
             strangers_room,
         ));
         let clients = runtime("clients", threads.div_ceil(4).clamp(2, 4))?;
-        let gateway = Arc::new(Gateway::new(events.clone(), view.subscribe(), config.workers));
+        let mut gateway = Gateway::new(events.clone(), view.subscribe(), config.workers);
+        gateway.longer_history.clone_from(&job.longer_history);
+        let gateway = Arc::new(gateway);
         let stopping = stopping.subscribe();
         let (readiness_turn, batches_in_hand) = Default::default();
         let api = Arc::new(Api {
@@ -304,6 +306,8 @@ fn build_node(
     settings.ledger.build = job.build()?;
     settings.ledger.secret = Some(u64::from_le_bytes(random_bytes()));
     settings.ledger.epoch_every = config.epoch_every.0;
+    settings.ledger.keep = config.keep.unwrap_or_default().0;
+    settings.keep_bytes = config.keep_bytes;
     settings.ledger.retained_epochs =
         settings.ledger.retained_epochs.max(Reads::Feeds.promised_epochs() + 1);
     let (dataflow, wake) = (job.dataflow().clone(), runner.wake());

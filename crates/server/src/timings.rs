@@ -100,3 +100,9 @@ pub(crate) const RETRY_READS_EVERY: Duration = Duration::from_millis(100);
 
 /// How long a node waits for a peer's address before it dials the one that it was given last.
 pub(crate) const WAIT_FOR_NAME_SERVER: Duration = Duration::from_millis(300);
+
+/// How long a status waits for the workers to say which epochs they keep. In a fault they may not say.
+pub(crate) const OLDEST_EPOCH_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// How long their answer is given again, so that many requests for the status do not load every node.
+pub(crate) const OLDEST_EPOCH_BELIEVED: Duration = Duration::from_secs(1);

@@ -1,5 +1,6 @@
 //! The commands that every job's program has.
 
+mod export;
 mod form;
 mod grow;
 mod handover;
@@ -80,6 +81,8 @@ pub enum Command {
     Vouch(vouch::Vouch),
     /// Load CSV, Parquet or Arrow files into an input. Safe to repeat
     Load(load::Load),
+    /// Write one whole output, as of one epoch, to a CSV or Parquet file
+    Export(export::Export),
     /// Show the cluster's state, and what holds back its oldest epoch
     Status(status::Status),
     /// Print each epoch's announcement as it is made
@@ -106,6 +109,7 @@ impl Command {
             Command::Release(release) => release.run(),
             Command::Vouch(vouch) => vouch.run(),
             Command::Load(load) => load.run(job),
+            Command::Export(export) => block_on(export.run()),
             Command::Status(status) => unless_reader_left(block_on(status.run())),
             Command::Watch(watch) => unless_reader_left(block_on(watch.run())),
         }

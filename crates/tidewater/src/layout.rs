@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_server::{
-    Address, CONFIG_FORMAT, Config, EpochEvery, NodeAddresses, Timing, durable, random_bytes,
+    Address, CONFIG_FORMAT, Config, EpochEvery, Keep, NodeAddresses, Timing, durable, random_bytes,
 };
 
 use crate::permit::Permit;
@@ -36,6 +36,12 @@ pub(crate) struct Layout {
     /// Close epochs on a timer, or only on request [default: 1s]
     #[arg(long, value_name = "1s|manual")]
     pub(crate) epoch_every: Option<EpochEvery>,
+    /// For how long past epochs can be read [default: 1h]
+    #[arg(long, value_name = "TIME")]
+    pub(crate) keep: Option<Keep>,
+    /// The most memory that one replica spends on that [default: 1GiB, or a tenth of its memory]
+    #[arg(long, value_name = "SIZE")]
+    pub(crate) keep_bytes: Option<bytesize::ByteSize>,
     /// Tells this cluster's nodes and data from another's [default: random]
     #[arg(long)]
     pub(crate) name: Option<String>,
@@ -64,6 +70,8 @@ impl Layout {
             workers: self.workers.unwrap_or(usual_workers),
             replicas,
             epoch_every: self.epoch_every.unwrap_or(EpochEvery::SECOND),
+            keep: self.keep,
+            keep_bytes: self.keep_bytes.map(|it| it.0),
             insecure: self.insecure,
             tokens: None,
             initial_nodes: None,
@@ -132,6 +140,8 @@ impl Layout {
             ("--workers", self.workers.is_some_and(|it| it != config.workers)),
             ("--replicas", self.replicas.is_some_and(|it| it != config.replicas)),
             ("--epoch-every", self.epoch_every.is_some_and(|it| it != config.epoch_every)),
+            ("--keep", self.keep.is_some_and(|it| it != config.keep.unwrap_or_default())),
+            ("--keep-bytes", self.keep_bytes.is_some_and(|it| Some(it.0) != config.keep_bytes)),
             ("--name", self.name.as_ref().is_some_and(|it| *it != config.name)),
         ];
         flags.into_iter().find_map(|(flag, differs)| differs.then_some(flag))

@@ -35,6 +35,8 @@ pub struct Plan {
     pub replicas: u32,
     /// How often epochs close, or `None` if clients close them.
     pub epoch_every: Option<Duration>,
+    /// For how long past epochs can be read, or `None` for the default.
+    pub keep: Option<Duration>,
     /// A folder for the cluster, or `None` for a temporary one that goes when the cluster does.
     pub dir: Option<PathBuf>,
 }
@@ -42,7 +44,15 @@ pub struct Plan {
 impl Plan {
     /// One replica with manual epochs, on free ports and in a temporary folder.
     pub fn nodes(nodes: u16) -> Plan {
-        Plan { nodes, port: None, workers: None, replicas: 1, epoch_every: None, dir: None }
+        Plan {
+            nodes,
+            port: None,
+            workers: None,
+            replicas: 1,
+            epoch_every: None,
+            keep: None,
+            dir: None,
+        }
     }
 }
 
@@ -85,6 +95,7 @@ impl LocalCluster {
             workers: plan.workers,
             replicas: Some(plan.replicas),
             epoch_every: Some(EpochEvery(plan.epoch_every)),
+            keep: plan.keep.map(tidewater_server::Keep),
             ..Layout::default()
         };
         let mut cluster = LocalCluster::launch(launcher, layout.create(&dir)?)?;

@@ -40,7 +40,7 @@ impl Cluster {
     }
 
     fn running(job: &Job, nodes: u16) -> Cluster {
-        let plan = Plan { workers: Some(4), ..Plan::nodes(nodes) };
+        let plan = Plan { workers: Some(4), keep: Some(Duration::ZERO), ..Plan::nodes(nodes) };
         let http = Client::builder().no_proxy().timeout(Duration::from_secs(60)).build().unwrap();
         Cluster { nodes: LocalCluster::in_process(job, &plan).unwrap(), http }
     }
@@ -385,6 +385,6 @@ fn a_long_feed_is_streamed_and_a_broken_one_cannot_pass_for_whole() {
 fn the_description_names_every_route() {
     let (_, description) = Cluster::of(1).get(0, "/openapi.json");
     let paths = Vec::from_iter(description["paths"].as_object().unwrap().keys());
-    assert_eq!(paths.len(), 16, "{paths:?}");
+    assert_eq!(paths.len(), 19, "{paths:?}");
     assert!(description["components"]["schemas"]["Problem"]["properties"]["outcome"].is_object());
 }

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_dataflow::Horizons;
-use tidewater_ledger::{Checkpoint, State};
+use tidewater_ledger::Checkpoint;
 
 /// Where one epoch's time went, on this node's clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,11 +14,6 @@ pub struct Timing {
     pub fed_at: Option<Duration>,
     /// When this node announced it.
     pub announced_at: Duration,
-}
-
-/// The oldest epochs that clients may read.
-pub(crate) fn horizons(state: &State) -> Horizons {
-    Horizons::new(|reads| state.announcements().horizon(reads.promised_epochs()))
 }
 
 /// A checkpoint's summary is the memory that one worker takes, which a node needs to know before it

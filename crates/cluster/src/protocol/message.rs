@@ -78,6 +78,8 @@ pub(crate) enum Body {
         lacking: Option<Vec<BlobId>>,
     } = 13,
     Detour(Detour) = 14,
+    /// A long read is still using this epoch.
+    Hold(Epoch) = 20,
 }
 
 /// How two nodes agree to talk through a third.
@@ -256,7 +258,7 @@ impl Body {
             Body::ReadBackReply { lacking, .. } => 14 + lacking.as_deref().map_or(0, size_of_val),
             Body::HeartbeatToRelay(_) | Body::HeartbeatReply { .. } => 80,
             Body::Heartbeats(heartbeats) => 80 * heartbeats.len(),
-            Body::Completed(_) => 16,
+            Body::Completed(_) | Body::Hold(_) => 16,
             Body::Notice(_) => 18,
             Body::Detour(Detour::Hello { .. }) => 160,
             Body::Detour(_) => 6,

@@ -15,7 +15,7 @@ mod request;
 mod signals;
 
 pub use self::announcements::Timing;
-pub(crate) use self::announcements::{horizons, summary, worker_memory_of};
+pub(crate) use self::announcements::{summary, worker_memory_of};
 pub use self::bottleneck::{Bottleneck, Resource};
 pub use self::heartbeat::Blocker;
 pub(crate) use self::heartbeat::{Heartbeat, HeartbeatReply, MemberStatus, Place, Position};

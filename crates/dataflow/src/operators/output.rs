@@ -10,6 +10,8 @@ pub const FEED: &str = "feed";
 
 /// Rows to a value, so that no value is large.
 const PAGE: usize = 4096;
+/// About what an epoch takes in the tables of keyed state.
+const EMPTY_FEED_BYTES: usize = 128;
 
 impl<Row: Record> Stream<(Row, i64)> {
     /// Makes this stream of changes the job's output.
@@ -20,6 +22,7 @@ impl<Row: Record> Stream<(Row, i64)> {
         let scope = &self.scope;
         let pages = scope.local::<(Epoch, u32), Vec<(Row, i64)>>(FEED);
         let retention = scope.retention("feed retention", Reads::Feeds);
+        let retention = retention.with_longer_history(scope, "feed sizes");
         let kept = pages.clone();
         scope.answer(FEED, move |epoch, (): ()| {
             let kept = kept.lock();
@@ -44,6 +47,10 @@ impl<Row: Record> Stream<(Row, i64)> {
             while let Some((capability, sums)) = waiting.next_passed(&[&changes.frontier()]) {
                 let terms = sums.values().map(|(row, delta)| digest_of_change(row, *delta));
                 step.add_to_digest(&capability, terms.fold(0, u64::wrapping_add));
+
+                // A row's own allocations are taken to be as long as its encoding.
+                let bytes: usize = sums.keys().map(|row| row.len() + size_of::<(Row, i64)>()).sum();
+                retention.count(capability.epoch(), EMPTY_FEED_BYTES + bytes);
 
                 let feed: Vec<_> = sums.into_values().filter(|(_, delta)| *delta != 0).collect();
                 let (epoch, mut pages) = (capability.epoch(), pages.lock());

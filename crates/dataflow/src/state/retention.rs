@@ -5,6 +5,9 @@
 //! distance ahead. So whoever announces tells the engine the [`Horizons`], and a job forgets an epoch
 //! only when its [`Retention`] says so.
 //!
+//! Beyond those promised epochs, a job that counts the bytes of its history keeps as many more as the
+//! operator wants and allows memory for, and those that long reads are still using.
+//!
 //! The invariant is that [`Retention::keeps`] is true exactly for the epochs that the job has not
 //! been told to forget, across checkpoints too.
 
@@ -12,7 +15,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::{Epoch, State};
+use crate::{Epoch, Scope, State};
 
 /// Workers keep this many epochs more than they must, for requests that are on their way and for
 /// nodes that have not yet heard the latest announcement.
@@ -39,12 +42,18 @@ impl Reads {
 
 /// The oldest epoch that clients may ask about, for each kind of read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Horizons([Epoch; 2]);
+pub struct Horizons {
+    promised: [Epoch; 2],
+    /// The oldest epoch that is kept if it fits, and how many bytes one worker's history may then have.
+    pub wanted: Option<(Epoch, u64)>,
+    /// The oldest and the newest epoch that long reads are using, and the same limit for those.
+    pub held: Option<((Epoch, Epoch), u64)>,
+}
 
 impl Horizons {
     /// The horizons that `oldest` gives.
     pub fn new(oldest: impl Fn(Reads) -> Epoch) -> Horizons {
-        Horizons([Reads::LookUps, Reads::Feeds].map(oldest))
+        Horizons { promised: [Reads::LookUps, Reads::Feeds].map(oldest), wanted: None, held: None }
     }
 
     /// The horizons when `latest` has been announced, and no epoch was ever late.
@@ -52,14 +61,30 @@ impl Horizons {
         Horizons::new(|reads| Epoch(latest.0.saturating_sub(reads.promised_epochs())))
     }
 
-    /// The oldest epoch for those reads.
+    /// The oldest epoch that is promised for those reads.
     pub fn of(self, reads: Reads) -> Epoch {
-        self.0[reads as usize]
+        self.promised[reads as usize]
+    }
+
+    /// The oldest epoch for those reads, if the workers have room for all that is wanted or held.
+    pub fn at_best(self, reads: Reads) -> Epoch {
+        let beyond = [self.wanted.map(|it| it.0), self.held.map(|it| it.0.0)];
+        beyond.into_iter().flatten().fold(self.of(reads), Epoch::min)
     }
 
     /// What workers keep. In a replay the announcements are ahead of them, and count for nothing.
     pub(crate) fn for_workers(self, unfinished: Epoch) -> Horizons {
-        Horizons::new(|reads| Epoch(self.of(reads).min(unfinished).0.saturating_sub(MARGIN)))
+        let earlier = |epoch: Epoch| Epoch(epoch.min(unfinished).0.saturating_sub(MARGIN));
+        let wanted = self.wanted.map(|(epoch, bytes)| (earlier(epoch), bytes));
+        Horizons { promised: self.promised.map(earlier), wanted, held: self.held }
+    }
+
+    /// Whether a worker keeps `epoch`, if that takes so many `bytes` of history.
+    fn allow(self, epoch: Epoch, bytes: u64) -> bool {
+        self.wanted.is_some_and(|(oldest, most)| epoch >= oldest && bytes <= most)
+            || self.held.is_some_and(|((oldest, newest), most)| {
+                (oldest..=newest).contains(&epoch) && bytes <= most
+            })
     }
 }
 
@@ -71,15 +96,43 @@ pub struct Retention {
     horizons: Arc<Mutex<Horizons>>,
     /// The first epoch that has not expired. It is keyed state, so it is saved with what it guards.
     oldest: State<(), Epoch>,
+    /// By epoch, the bytes that have been counted, until it expires. Under `None` is their sum.
+    sizes: Option<State<Option<Epoch>, u64>>,
 }
 
 impl Retention {
+    /// The question to which a worker with a longer history of look-ups answers with its oldest epoch.
+    pub const OLDEST: &str = "oldest epoch";
+
     pub(crate) fn new(
         reads: Reads,
         horizons: Arc<Mutex<Horizons>>,
         oldest: State<(), Epoch>,
     ) -> Self {
-        Self { reads, horizons, oldest }
+        Self { reads, horizons, oldest, sizes: None }
+    }
+
+    /// Keeps more than the promised epochs, as far as `--keep` and `--keep-bytes` allow, and those that
+    /// reads hold. The job must then [count](Self::count) its bytes. `name` is that of a new keyed state.
+    #[must_use]
+    pub fn with_longer_history(self, scope: &Scope, name: &str) -> Self {
+        if self.reads == Reads::LookUps {
+            let oldest = self.oldest.clone();
+            scope.answer(Self::OLDEST, move |_, (): ()| {
+                oldest.lock().get(&()).copied().unwrap_or_default()
+            });
+        }
+        Self { sizes: Some(scope.local(name)), ..self }
+    }
+
+    /// Notes that so many more `bytes` will be freed when `epoch` expires.
+    pub fn count(&self, epoch: Epoch, bytes: usize) {
+        if let Some(sizes) = self.sizes.as_ref().filter(|_| self.keeps(epoch)) {
+            let mut sizes = sizes.lock();
+            [Some(epoch), None]
+                .into_iter()
+                .for_each(|key| *sizes.get_or_insert_with(key, || 0) += bytes as u64);
+        }
     }
 
     /// The epochs that have expired since the cut-off, oldest first: often one, but none while
@@ -87,8 +140,33 @@ impl Retention {
     /// a capability to be held.
     #[must_use = "each epoch is returned only once"]
     pub fn expire(&self) -> impl Iterator<Item = Epoch> + use<> {
-        let (horizon, mut oldest) = (self.horizons.lock().of(self.reads), self.oldest.lock());
+        self.expire_before(Epoch(u64::MAX))
+    }
+
+    /// The same, but it also keeps all that `other` does.
+    #[must_use = "each epoch is returned only once"]
+    pub fn expire_after(&self, other: &Retention) -> impl Iterator<Item = Epoch> + use<> {
+        let end = other.oldest.lock().get(&()).copied().unwrap_or_default();
+        self.expire_before(end)
+    }
+
+    fn expire_before(&self, end: Epoch) -> impl Iterator<Item = Epoch> + use<> {
+        let (horizons, mut oldest) = (*self.horizons.lock(), self.oldest.lock());
         let first = oldest.get(&()).copied().unwrap_or_default();
+        let mut horizon = horizons.of(self.reads).min(end);
+        if let Some(sizes) = &self.sizes {
+            let mut sizes = sizes.lock();
+            let unpromised = (first.0..horizon.0).map(Epoch);
+            for epoch in unpromised {
+                let total = sizes.get(&None).copied().unwrap_or(0);
+                if horizons.allow(epoch, total) {
+                    horizon = epoch;
+                    break;
+                }
+                let freed = sizes.remove(&Some(epoch)).unwrap_or(0);
+                sizes.insert(None, total - freed);
+            }
+        }
         if horizon > first {
             oldest.insert((), horizon);
         }

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
+use super::clocks::Clocks;
 use super::congestion::Congestion;
 use super::driver::RaftDriver;
 use super::group_commit::GroupCommit;
@@ -57,6 +58,7 @@ pub(super) struct Leader {
     entries_resent: Resends<u64>,
     pub congestion: Congestion,
     pub prober: Prober,
+    pub clocks: Clocks,
 }
 
 impl Leader {
@@ -91,6 +93,7 @@ impl Leader {
             entries_resent: Resends::default(),
             congestion: Congestion::new(slack),
             prober: Prober::default(),
+            clocks: Clocks::default(),
         }
     }
 
@@ -232,6 +235,9 @@ impl Leader {
             let earlier = mem::replace(&mut self.commit_at_entry, driver.commit());
             let through = if lags { earlier } else { driver.commit() };
             self.recorded = through.index;
+            let keep_seconds = config.keep.as_secs().try_into().unwrap_or(u32::MAX);
+            commands
+                .splice(..0, self.clocks.time(now).map(|now| Command::Clock { now, keep_seconds }));
             commands.push(synced_record(through, driver));
             driver.propose(encode(&commands), &self.responsive);
         } else if audience.len() > 0 {

@@ -129,10 +129,11 @@ impl Announcements {
     }
 
     /// Forgets those that were `retained` epochs old when a checkpoint's were the latest. `first` is
-    /// the epoch after that checkpoint.
-    pub(super) fn trim(&mut self, first: Epoch, retained: u64) {
+    /// the epoch after that checkpoint. Those from `kept_from` on stay in any case.
+    pub(super) fn trim(&mut self, first: Epoch, retained: u64, kept_from: Option<Epoch>) {
         // One more stays, so that a subscriber who starts at the oldest can have its chain compared.
         let horizon = self.horizon_before(first, retained);
+        let horizon = kept_from.map_or(horizon, |kept| kept.min(horizon));
         while self.announced.pop_front_if(|it| it.epoch.next() < horizon).is_some() {}
     }
 
@@ -184,7 +185,7 @@ mod tests {
         assert_eq!(announcements.horizon(20), Epoch(6), "20 have closed since");
         assert_eq!(announcements.horizon(300), Epoch(5));
 
-        announcements.trim(Epoch(1021), 300);
+        announcements.trim(Epoch(1021), 300, None);
         assert_eq!(announcements.oldest().unwrap().epoch, Epoch(4));
 
         announce_through(&mut announcements, 1021);

@@ -14,6 +14,7 @@ use super::votes::Part;
 use crate::code::Coding;
 use crate::node_set::NodeSet;
 use crate::position::Position;
+use crate::time::{CloseAt, Timestamp};
 use crate::{
     BlobId, Build, BuildStep, Computed, Cut, Incarnation, Member, NewGeneration, NodeId, Room,
 };
@@ -38,6 +39,9 @@ pub(crate) enum Command {
     Synced { through: Position, nodes: NodeSet } = 5,
     /// Raises the cluster's [format](crate::format). Builds of earlier ones cannot read on from here.
     UseFormat(u32) = 6,
+    /// A time that a majority's clocks have reached, and how long history is to be kept. The leader begins
+    /// each entry with one.
+    Clock { now: Timestamp, keep_seconds: u32 } = 7,
 }
 
 impl Command {
@@ -55,6 +59,7 @@ impl Command {
             | Self::Start { .. }
             | Self::Synced { .. } => 15,
             Self::Request { action, .. } => action.format(),
+            Self::Clock { .. } => 16,
             &Self::UseFormat(format) => format.max(16),
         }
     }
@@ -158,6 +163,12 @@ pub(crate) enum Action {
     } = 24,
     /// Trims the saved epochs before this one, and the checkpoints that they followed.
     Trim(Epoch) = 25,
+    /// A close, or a vote for one, that gives the epoch's time.
+    CloseAt {
+        epoch: Epoch,
+        part: Option<Part>,
+        at: CloseAt,
+    } = 30,
 }
 
 impl Action {
@@ -174,6 +185,7 @@ impl Action {
             | Self::Chunks { .. }
             | Self::Conclude { .. }
             | Self::Trim(_) => 16,
+            Self::CloseAt { .. } => 16,
             Self::Nothing
             | Self::Batches { .. }
             | Self::Close { .. }

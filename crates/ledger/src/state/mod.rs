@@ -24,6 +24,7 @@ mod read_back;
 mod runs;
 pub(crate) mod salvaged;
 mod terms;
+mod times;
 mod untrimmed;
 mod votes;
 
@@ -57,6 +58,7 @@ use self::read_back::ReadBack;
 use self::runs::Runs;
 pub(crate) use self::runs::Start;
 use self::terms::Terms;
+use self::times::Times;
 pub use self::votes::{After, Part, Vote};
 use crate::code::Coding;
 use crate::format::{FORMAT, OLDEST_FORMAT, read, read_header, write_header};
@@ -64,6 +66,7 @@ use crate::membership::{Membership, Stage};
 use crate::node_set::NodeSet;
 use crate::placement::is_readable_by;
 use crate::position::Position;
+use crate::time::{CloseAt, Timestamp};
 use crate::{
     BlobId, Build, BuildStep, Computed, Cut, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member,
     NewBatch, NewGeneration, NodeId, Reply, Room,
@@ -90,6 +93,7 @@ pub struct State {
     read_back: ReadBack,
     lifetimes: Lifetimes,
     bookmarks: Bookmarks,
+    times: Times,
 }
 
 /// Reads a snapshot of any format since the oldest. A part that a later format adds or changes is read as
@@ -118,6 +122,7 @@ impl BorshDeserialize for State {
             read_back: read(from)?,
             lifetimes: read(from)?,
             bookmarks: if format >= 16 { read(from)? } else { Bookmarks::default() },
+            times: if format >= 16 { read(from)? } else { Times::default() },
         })
     }
 }
@@ -178,6 +183,16 @@ impl State {
     /// What has been announced, as far back as is retained.
     pub fn announcements(&self) -> &Announcements {
         &self.announcements
+    }
+
+    /// When an epoch closed, if that is retained. One that closed in format 15 has no time.
+    pub fn closed_at(&self, epoch: Epoch) -> Option<Timestamp> {
+        self.times.of(epoch).filter(|_| epoch < self.open_epoch())
+    }
+
+    /// The oldest epoch that closed within [`Config::keep`](crate::Config::keep) of the latest announced.
+    pub fn kept_from(&self) -> Option<Epoch> {
+        self.times.kept_from()
     }
 
     /// The first epoch that has not been announced.
@@ -478,6 +493,7 @@ impl State {
             read_back: ReadBack::default(),
             lifetimes: Lifetimes::default(),
             bookmarks: Bookmarks::default(),
+            times: Times::default(),
         }
     }
 
@@ -503,6 +519,7 @@ impl State {
             }
             Command::Synced { through, nodes } => self.runs.note_synced(through, &nodes),
             Command::UseFormat(format) => self.format = self.format.max(format),
+            Command::Clock { now, keep_seconds } => self.times.set_clock(now, keep_seconds),
             Command::CloseOpenEpoch => self.close_open_epoch(changes),
             Command::AdvanceMembership { version } => self.advance_membership(version, at, changes),
             Command::Start { node, nonce, replaces, settings } => {
@@ -565,7 +582,8 @@ impl State {
                 self.catalog.release_if_unused(descriptor.blob, changes);
                 return Outcome::Each(results);
             }
-            Action::Close { epoch, part } => self.close(epoch, part, changes),
+            Action::Close { epoch, part } => self.close(epoch, part, None, changes),
+            Action::CloseAt { epoch, part, at } => self.close(epoch, part, Some(at), changes),
             Action::SetBookmark(bookmark) => {
                 let oldest = self.announcements.oldest().map_or(Epoch(0), |it| it.epoch);
                 self.bookmarks.set(bookmark, oldest, self.open_epoch())
@@ -697,9 +715,15 @@ impl State {
         &mut self,
         epoch: Epoch,
         part: Option<Part>,
+        at: Option<CloseAt>,
         changes: &mut Changes,
     ) -> Result<(), Failure> {
-        if self.epochs.ask_to_close(epoch, part)? {
+        self.times.check(epoch, at, self.open_epoch())?;
+        let closes = self.epochs.ask_to_close(epoch, part)?;
+        if epoch == self.open_epoch() {
+            self.times.ask(epoch, at);
+        }
+        if closes {
             self.close_open_epoch(changes);
         }
         Ok(())
@@ -707,6 +731,7 @@ impl State {
 
     fn close_open_epoch(&mut self, changes: &mut Changes) {
         let saved_bytes = self.checkpoint().map_or(0, Checkpoint::bytes);
+        self.times.close(self.open_epoch());
         self.epochs.close(&self.settings, self.membership().voter_count(), saved_bytes, changes);
     }
 
@@ -751,7 +776,9 @@ impl State {
         let open = self.open_epoch();
         self.announcements.release(self.unsaved_bulk_load().unwrap_or(open), open, changes);
         let retained = self.settings.retained_epochs;
-        self.announcements.trim(self.first_epoch(), retained);
+        self.announcements.latest().into_iter().for_each(|it| self.times.age(it.epoch));
+        self.announcements.trim(self.first_epoch(), retained, self.kept_from());
+        self.announcements.oldest().into_iter().for_each(|it| self.times.forget_before(it.epoch));
         // The latest epoch is one of those whose ids are retained.
         let horizon = self.announcements.horizon(retained.saturating_sub(1));
         self.epochs.age_ids(horizon, self.unannounced());

@@ -161,3 +161,29 @@ fn copies_of_a_dead_leaders_messages_do_not_put_off_the_election() {
     assert!(successor.is_some_and(|it| it != nodes[0]), "the leader is {successor:?}");
     assert_eq!(world.submit(nodes[1], batch(2, None)), acknowledged(0));
 }
+
+#[test]
+fn only_a_majoritys_clocks_advance_the_time_of_a_close_and_none_take_it_back() {
+    const YEAR: Duration = Duration::from_secs(365 * 86_400);
+    let mut world = World::new(5);
+    let nodes = world.leader_first();
+    for (epoch, ahead) in (0..).zip([0, 1, 2, 3, 0]) {
+        for (rank, &node) in nodes.iter().enumerate() {
+            world.machines[node].clock_ahead = Some(YEAR * u32::from(rank < ahead));
+        }
+        world.run_for(Duration::from_secs(2));
+        let asked = world.now - Duration::from_millis(50);
+        world.close(nodes[0], epoch).unwrap();
+        let time = |epoch| {
+            world.ledger(nodes[0]).state().closed_at(tidewater_progress::Epoch(epoch)).unwrap()
+        };
+        let origin = tidewater_ledger::Timestamp(0) + YEAR * u32::from(ahead == 3);
+        match epoch {
+            4 => assert_eq!(time(4), time(3)),
+            _ => assert!(
+                (origin + asked..=origin + world.now).contains(&time(epoch)),
+                "{ahead} ahead"
+            ),
+        }
+    }
+}

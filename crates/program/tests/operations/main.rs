@@ -13,6 +13,7 @@ mod monitoring;
 mod moving;
 mod private_files;
 mod program;
+mod reads;
 mod releases;
 mod resizing;
 mod salvage;

@@ -18,7 +18,7 @@ fn every_epoch_of_a_backlog_can_be_looked_up_once_it_is_announced() {
     let (mut cluster, client) = cluster::start(3);
     let config = cluster.dir().join("cluster.toml");
     let patient = fs::read_to_string(&config).unwrap() + "\n[timing]\nfailure_timeout = \"60s\"\n";
-    fs::write(config, patient).unwrap();
+    fs::write(config, format!("keep = \"0s\"\n{patient}")).unwrap();
     (0..3).for_each(|node| cluster.kill(node));
     (0..3).for_each(|node| cluster.start(node).unwrap());
     cluster.wait_until_ready().unwrap();

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use reqwest::blocking::{Client, Response};
 use serde_json::Value;
-use tidewater::local::LocalCluster;
+use tidewater::local::{LocalCluster, Plan};
 use tidewater_workload::Change;
 
 use crate::auditor::Auditor;
@@ -73,7 +73,9 @@ fn a_bad_batch_is_refused_whole_and_told_where_it_is_wrong() {
 
 #[test]
 fn a_look_up_that_cannot_be_answered_says_why() {
-    let (cluster, client) = cluster::start(1);
+    let plan = Plan { workers: Some(7), keep: Some(Duration::ZERO), ..Plan::nodes(1) };
+    let cluster = LocalCluster::processes(cluster::PROGRAM.as_ref(), &plan).unwrap();
+    let client = tidewater::client::Client::new(cluster.addresses()).unwrap();
     let get = |path| http().get(format!("http://{}{path}", cluster.addresses()[0])).send().unwrap();
     assert_problem(get("/v1/accounts/1"), 404, &["announced"]);
     let mut auditor = Auditor::new(&client);

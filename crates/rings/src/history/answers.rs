@@ -1,56 +1,72 @@
-//! What each worker can be asked about a complete epoch.
-//!
-//! A worker's locks are held for one block at a time, so no question holds the job up for long. An
-//! answer is `None` if the epoch is no longer retained.
+//! What each worker can be asked about a complete epoch. An answer is `None` if the epoch is no longer
+//! retained.
+
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Epoch, Reads, Scope};
+use tidewater::{Epoch, Reads, Record, Scope};
 
-use super::archive::SavedArchive;
-use crate::block::{Journal, View};
-use crate::blocks::SavedBlocks;
-use crate::directory::SavedDirectory;
+use super::past::{Found, Past};
+use crate::block::{End, Ends, Journal};
 use crate::ids::{BlockId, Label};
-use crate::look_up::Ring;
 use crate::map::Map;
-use crate::settle::SavedDefaultRing;
 
-pub(super) const BLOCK_OF: &str = "block of";
-pub(super) const RING_OF: &str = "ring of";
+pub(super) const BLOCKS: &str = "blocks";
+pub(super) const BLOCKS_OF: &str = "blocks of";
+pub(super) const RINGS_OF: &str = "rings of";
 pub(super) const MEMBERS: &str = "members";
 pub(super) const LINKS_OF: &str = "links of";
+pub(super) const LARGEST: &str = "largest rings";
+pub(super) const DEGREES: &str = "degrees";
+pub(super) const ALL_RINGS: &str = "all rings";
+pub(super) const ALL_LINKS: &str = "all links";
 pub(super) const RENAMES: &str = "renames";
 pub(super) const MOVES: &str = "moves";
 
-/// An account's ring, and whether that is one segment.
-pub(super) type Found = (Ring, bool);
+/// Some accounts for each of some blocks.
+pub(super) type ByBlock = Vec<(BlockId, Vec<u64>)>;
+
+/// The complement of a size or a degree, and an id. So ascending order has the largest first.
+pub(super) type Rank = (u64, u64);
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct MembersWanted {
     pub ring: u64,
     /// The block that has the whole ring, if it is one segment.
     pub only_block: Option<BlockId>,
-    /// The smallest `count` members from `first` on are wanted.
-    pub first: u64,
+    /// The smallest `count` members above `after` are wanted.
+    pub after: Option<u64>,
+    pub count: u32,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct LinksWanted {
+    /// Each list is in ascending order.
+    pub in_blocks: ByBlock,
+    /// These are looked for in every block.
+    pub split: Vec<u64>,
+    /// Whether to leave out the links to smaller accounts.
+    pub only_upward: bool,
+    /// The first `count` links above `after` are wanted.
+    pub after: Option<(u64, u64)>,
     pub count: u32,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct LinksWanted {
-    pub account: u64,
-    /// The one block to read. Otherwise all are.
-    pub only_block: Option<BlockId>,
-    /// The links to the smallest `count` accounts from `first` on are wanted.
-    pub first: u64,
+pub(super) struct RingsWanted {
+    pub sizes: (u64, u64),
+    /// The first `count` rings that come `after` are wanted.
+    pub after: Option<Rank>,
     pub count: u32,
 }
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Links {
-    /// Each far account, in ascending order, with the link's sum.
-    pub sums: Vec<(u64, i64)>,
-    /// Whether other blocks may have more.
-    pub is_partial: bool,
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct DegreesWanted {
+    /// How many of the accounts that are whole in one block are wanted, those with most links first.
+    pub whole: u32,
+    /// Of the other accounts, the smallest `count` above `after` are wanted.
+    pub after: Option<u64>,
+    pub count: u32,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -69,149 +85,164 @@ pub(super) struct Moves {
     pub next: Option<u32>,
 }
 
-#[derive(Clone)]
-pub struct Answers {
-    pub blocks: SavedBlocks,
-    pub directory: SavedDirectory,
-    pub default_ring: SavedDefaultRing,
-    pub archive: SavedArchive,
+pub fn register(past: &Past, scope: &Scope) {
+    fn add<Q: Record, A: Record>(
+        (past, scope): (&Past, &Scope),
+        name: &str,
+        answer: fn(&Past, Epoch, Q) -> Option<A>,
+    ) {
+        let past = past.clone();
+        scope.answer(name, move |epoch, question| answer(&past, epoch, question));
+    }
+    let to = (past, scope);
+    add(to, BLOCKS, |past, epoch, (): ()| past.check(Reads::LookUps, epoch).map(|()| past.ids()));
+    add(to, BLOCKS_OF, |past, epoch, accounts: Vec<u64>| past.blocks_of(epoch, &accounts));
+    add(to, RINGS_OF, rings_of);
+    add(to, MEMBERS, members);
+    add(to, LINKS_OF, links_of);
+    add(to, LARGEST, largest);
+    add(to, DEGREES, degrees);
+    add(to, ALL_RINGS, all_rings);
+    add(to, ALL_LINKS, all_links);
+    add(to, RENAMES, renames);
+    add(to, MOVES, moves);
 }
 
-impl Answers {
-    pub fn register(&self, scope: &Scope) {
-        let it = self.clone();
-        scope.answer(BLOCK_OF, move |epoch, account| it.block_of(epoch, account));
-        let it = self.clone();
-        scope.answer(RING_OF, move |epoch, (block, account)| it.ring_of(epoch, block, account));
-        let it = self.clone();
-        scope.answer(MEMBERS, move |epoch, wanted| it.members(epoch, wanted));
-        let it = self.clone();
-        scope.answer(LINKS_OF, move |epoch, wanted| it.links_of(epoch, wanted));
-        let it = self.clone();
-        scope.answer(RENAMES, move |epoch, (): ()| it.renames(epoch));
-        let it = self.clone();
-        scope.answer(MOVES, move |epoch, wanted| it.moves(epoch, wanted));
-    }
+fn rings_of(past: &Past, epoch: Epoch, wanted: ByBlock) -> Option<Vec<Option<Found>>> {
+    let found = wanted.iter().map(|(block, accounts)| past.find(*block, epoch, accounts));
+    Some(found.collect::<Option<Vec<_>>>()?.concat())
+}
 
-    fn block_of(&self, epoch: Epoch, account: u64) -> Option<Option<BlockId>> {
-        let directory = self.directory.lock();
-        self.archive
-            .lock()
-            .keeps(Reads::LookUps, epoch)
-            .then(|| directory.block_as_of(account, epoch))
+fn members(past: &Past, epoch: Epoch, wanted: MembersWanted) -> Option<(Vec<u64>, ())> {
+    let MembersWanted { ring, only_block, after, count } = wanted;
+    let mut found = Smallest::new(count);
+    let has_a_part = |journal: &Journal| journal.rings.iter().any(|it| it.1.id == ring);
+    for block in only_block.map_or_else(|| past.ids(), |block| vec![block]) {
+        if only_block.is_some() || past.journal(block, epoch, Reads::LookUps, has_a_part)? {
+            let members = past.rings(block, epoch)?.filter(|it| it.1.id == ring).map(|it| it.0);
+            found.extend(members.filter(|&account| Some(account) > after));
+        }
     }
+    Some((found.sorted(), ()))
+}
 
-    fn ring_of(&self, epoch: Epoch, block: BlockId, account: u64) -> Option<Option<Found>> {
-        let found = self.read(block, epoch, Reads::LookUps, |journal, view| {
-            let view = view();
-            let (_, label) = view.members().find(|member| member.0 == account)?;
-            if let Some(&(_, ring)) = journal.rings.iter().find(|it| it.0 == label) {
-                return Some((ring, false));
+/// Also says which of the accounts `in_blocks` are split. Their links are left out.
+fn links_of(past: &Past, epoch: Epoch, wanted: LinksWanted) -> Option<(Vec<End>, Vec<u64>)> {
+    let is_wanted = |&(from, to, sum): &End| {
+        sum > 0 && Some((from, to)) > wanted.after && (from < to || !wanted.only_upward)
+    };
+    let (mut links, mut all_split) = (Smallest::new(wanted.count), Vec::new());
+    for (block, accounts) in &wanted.in_blocks {
+        let Ends { ends, split } = past.ends(*block, epoch, Some(accounts))?;
+        let whole = ends.into_iter().filter(|end| split.binary_search(&end.0).is_err());
+        links.extend(whole.filter(is_wanted));
+        all_split.extend(split);
+    }
+    for block in if wanted.split.is_empty() { Vec::new() } else { past.ids() } {
+        let Ends { ends, .. } = past.ends(block, epoch, Some(&wanted.split))?;
+        links.extend(ends.into_iter().filter(is_wanted));
+    }
+    Some((links.sorted(), all_split))
+}
+
+/// Each ring is reported by the block that has the account that it is named for.
+fn largest(past: &Past, epoch: Epoch, wanted: RingsWanted) -> Option<(Vec<Rank>, ())> {
+    let RingsWanted { sizes: (least, most), after, count } = wanted;
+    let mut found = Smallest::new(count);
+    for block in past.ids() {
+        let named = past.rings(block, epoch)?.filter(|(account, ring)| *account == ring.id);
+        let sized = named.filter(|(_, ring)| (least..=most).contains(&ring.size));
+        found.extend(sized.map(|(id, ring)| (!ring.size, id)).filter(|&rank| Some(rank) > after));
+    }
+    Some((found.sorted(), ()))
+}
+
+/// Each split account with the number of its links on this worker, and the ranks of the whole ones.
+pub(super) type Degrees = (Vec<(u64, u64)>, Vec<Rank>);
+
+fn degrees(past: &Past, epoch: Epoch, wanted: DegreesWanted) -> Option<Degrees> {
+    let (mut parts, mut whole) = (BTreeMap::new(), Smallest::new(wanted.whole));
+    for block in past.ids() {
+        let Ends { ends, split } = past.ends(block, epoch, None)?;
+        for ends in ends.chunk_by(|a, b| a.0 == b.0) {
+            let (account, degree) = (ends[0].0, ends.iter().filter(|end| end.2 > 0).count() as u64);
+            match split.binary_search(&account) {
+                _ if degree == 0 => {}
+                Err(_) => whole.extend([(!degree, account)]),
+                Ok(_) if Some(account) <= wanted.after => {}
+                Ok(_) => *parts.entry(account).or_default() += degree,
             }
-            let members = members_of(&view, label);
-            Some((Ring { id: members.clone().min()?, size: members.count() as u64 }, true))
-        });
-        found.map(Option::flatten)
-    }
-
-    /// In ascending order.
-    fn members(&self, epoch: Epoch, wanted: MembersWanted) -> Option<Vec<u64>> {
-        let MembersWanted { ring, only_block, first, count } = wanted;
-        let mut found = Vec::new();
-        for block in only_block.map_or_else(|| self.ids(), |block| vec![block]) {
-            self.read(block, epoch, Reads::LookUps, |journal, view| {
-                let open = journal.rings.iter().filter(|it| it.1.id == ring);
-                let mut labels: Map<Label, ()> = open.map(|it| (it.0, ())).collect();
-                if only_block.is_none() && labels.is_empty() {
-                    return;
-                }
-                let view = view();
-                labels.extend(view.members().filter(|it| it.0 == ring).map(|it| (it.1, ())));
-                let members =
-                    view.members().filter(|it| it.0 >= first && labels.contains_key(&it.1));
-                found.extend(members.map(|(account, _)| account));
-            })?;
-            if found.len() > count as usize {
-                found.select_nth_unstable(count as usize);
-                found.truncate(count as usize);
-            }
         }
-        found.sort_unstable();
-        Some(found)
-    }
-
-    fn links_of(&self, epoch: Epoch, wanted: LinksWanted) -> Option<Links> {
-        let LinksWanted { account, only_block, first, count } = wanted;
-        let mut links = Links::default();
-        for id in only_block.map_or_else(|| self.ids(), |block| vec![block]) {
-            let ends = {
-                let (blocks, archive) = (self.blocks.lock(), self.archive.lock());
-                let is_kept = archive.keeps(Reads::LookUps, epoch);
-                is_kept.then(|| archive.ends_of(account, id, &blocks[id], epoch))?
-            };
-            links.is_partial |= ends.is_partial;
-            links.sums.extend(ends.sums.into_iter().filter(|&(far, sum)| far >= first && sum > 0));
-            links.sums.sort_unstable();
-            links.sums.truncate(count as usize);
+        while parts.len() > wanted.count as usize {
+            parts.pop_last();
         }
-        Some(links)
     }
+    Some((parts.into_iter().collect(), whole.sorted()))
+}
 
-    fn renames(&self, epoch: Epoch) -> Option<Vec<(u64, u64)>> {
-        let mut renames = Vec::new();
-        for block in self.ids() {
-            self.read(block, epoch, Reads::Feeds, |journal, _| {
-                renames.extend(&journal.feed.renames)
-            })?;
-        }
-        self.archive.lock().keeps(Reads::Feeds, epoch).then_some(renames)
+fn all_rings(past: &Past, epoch: Epoch, block: BlockId) -> Option<Vec<(u64, u64)>> {
+    let rows = past.rings(block, epoch)?.map(|(account, ring)| (account, ring.id));
+    Some(rows.filter(|(account, ring)| account != ring).collect())
+}
+
+fn all_links(past: &Past, epoch: Epoch, block: BlockId) -> Option<Vec<End>> {
+    let Ends { mut ends, .. } = past.ends(block, epoch, None)?;
+    ends.retain(|(from, to, _)| from < to);
+    Some(ends)
+}
+
+fn renames(past: &Past, epoch: Epoch, (): ()) -> Option<Vec<(u64, u64)>> {
+    let mut renames = Vec::new();
+    for block in past.ids() {
+        past.journal(block, epoch, Reads::Feeds, |it| renames.extend(&it.feed.renames))?;
     }
+    past.check(Reads::Feeds, epoch).map(|()| renames)
+}
 
-    fn moves(&self, epoch: Epoch, wanted: MovesWanted) -> Option<Moves> {
-        let mut moves = Moves::default();
-        for (number, block) in (0..).zip(self.ids()).skip(wanted.blocks_read as usize) {
-            self.read(block, epoch, Reads::Feeds, |Journal { feed, .. }, view| {
-                let is_first = moves.rows.is_empty() && wanted.at_least_one_block;
-                if moves.rows.len() as u64 + feed.moves > wanted.rows && !is_first {
-                    return moves.next = Some(number);
-                }
+fn moves(past: &Past, epoch: Epoch, wanted: MovesWanted) -> Option<Moves> {
+    let mut moves = Moves::default();
+    for (number, block) in (0..).zip(past.ids()).skip(wanted.blocks_read as usize) {
+        let unlisted = past.journal(block, epoch, Reads::Feeds, |Journal { feed, .. }| {
+            let is_first = moves.rows.is_empty() && wanted.at_least_one_block;
+            (moves.rows.len() as u64 + feed.moves <= wanted.rows || is_first).then(|| {
                 feed.read_listed(&mut moves.rows);
-                if !feed.unlisted.is_empty() {
-                    let (rings, view): (Map<_, _>, _) =
-                        (feed.unlisted.iter().copied().collect(), view());
-                    let with_ring = |(account, label)| Some((account, *rings.get(&label)?));
-                    moves.rows.extend(view.members().filter_map(with_ring));
-                }
-            })?;
-            if moves.next.is_some() {
-                break;
-            }
+                feed.unlisted.iter().copied().collect::<Map<Label, u64>>()
+            })
+        })?;
+        let Some(rings) = unlisted else { return Some(Moves { next: Some(number), ..moves }) };
+        if !rings.is_empty() {
+            let with_ring = |(account, label)| Some((account, *rings.get(&label)?));
+            let members = past.members(block, epoch, Reads::Feeds)?;
+            moves.rows.extend(members.into_iter().filter_map(with_ring));
         }
-        Some(moves)
     }
-
-    fn ids(&self) -> Vec<BlockId> {
-        self.blocks.lock().ids().collect()
-    }
-
-    /// Shows `reader` a block's journal for `epoch`, and a way to get its view. Returns `None` if the
-    /// epoch has expired for those `reads`, and `Some(None)` if the block came later.
-    fn read<R>(
-        &self,
-        id: BlockId,
-        epoch: Epoch,
-        reads: Reads,
-        reader: impl FnOnce(&Journal, &dyn Fn() -> View) -> R,
-    ) -> Option<Option<R>> {
-        let mut blocks = self.blocks.lock();
-        self.default_ring.lock().settle_the_rest(epoch, &mut blocks);
-        let archive = self.archive.lock();
-        let view = || archive.view(id, &blocks[id], epoch);
-        let journal = archive.journal(id, &blocks[id], epoch);
-        archive.keeps(reads, epoch).then(|| journal.map(|it| reader(it, &view)))
-    }
+    Some(moves)
 }
 
-fn members_of(view: &View, label: Label) -> impl Iterator<Item = u64> + Clone {
-    view.members().filter(move |member| member.1 == label).map(|(account, _)| account)
+/// Keeps the smallest so many of the items that it is given.
+struct Smallest<T> {
+    items: std::collections::BinaryHeap<T>,
+    count: usize,
+}
+
+impl<T: Ord> Smallest<T> {
+    fn new(count: u32) -> Self {
+        Self { items: [].into(), count: count as usize }
+    }
+
+    fn extend(&mut self, items: impl IntoIterator<Item = T>) {
+        for item in items {
+            if self.items.len() < self.count {
+                self.items.push(item);
+            } else if let Some(mut largest) = self.items.peek_mut().filter(|it| item < **it) {
+                *largest = item;
+            }
+        }
+    }
+
+    fn sorted(self) -> Vec<T> {
+        let mut items = self.items.into_vec();
+        items.sort_unstable();
+        items
+    }
 }

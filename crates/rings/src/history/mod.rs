@@ -6,6 +6,9 @@
 
 pub mod answers;
 mod archive;
+pub mod past;
+pub mod paths;
 pub mod questions;
+pub mod whole;
 
 pub use archive::SavedArchive;

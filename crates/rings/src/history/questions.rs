@@ -1,23 +1,39 @@
-//! Look-ups and the feed, put together from the workers' answers.
+//! Look-ups and lists, put together from the workers' answers.
 //!
 //! The answers to one look-up must all come from one run of the job, since blocks differ from run to
 //! run. A snapshot sees to that.
 
-use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use tidewater::WorkerId;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
-use super::answers::{self, Found, Links, LinksWanted, MembersWanted, Moves, MovesWanted};
+use tidewater::{AsOf, Record, WorkerId};
+
+use super::answers::{
+    self, ByBlock, Degrees, DegreesWanted, LinksWanted, MembersWanted, Rank, RingsWanted,
+};
+use super::past::Found;
+use crate::block::End;
 use crate::ids::BlockId;
-use crate::look_up::{AsOf, Feed, Ring, ask_all_retained, ask_retained};
+use crate::look_up::Ring;
 
-/// About how many rows all workers together put in the first part of a feed, which is usually all of it.
-const FIRST_ROWS: u64 = 1 << 21;
-/// About how many one worker puts in each later part.
-const LATER_ROWS: u64 = 1 << 18;
+/// About how many parts of hubs are added up at a time. Tests take few, so that they need several turns.
+const PARTS_AT_A_TIME: u32 = if cfg!(debug_assertions) { 1 << 10 } else { 1 << 21 };
 
 /// The ring that `account` is in.
 pub async fn ring_of<J: AsOf>(job: &J, account: u64) -> Result<Ring, J::Error> {
-    Ok(find(job, account).await?.map_or(Ring { id: account, size: 1 }, |(_, (ring, _))| ring))
+    Ok(rings_of(job, &[account]).await?[0])
+}
+
+/// The ring of each account, in the same order.
+pub async fn rings_of<J: AsOf>(job: &J, accounts: &[u64]) -> Result<Vec<Ring>, J::Error> {
+    let mut rings: Vec<Ring> = accounts.iter().map(|&id| Ring { id, size: 1 }).collect();
+    let Located { questions, places } = locate(job, accounts).await?;
+    let found: Vec<Vec<Option<Found>>> =
+        job.ask_many_retained(answers::RINGS_OF, questions).await?;
+    for (place, found) in places.into_iter().zip(found.into_iter().flatten()) {
+        found.into_iter().for_each(|(ring, _)| rings[place] = ring);
+    }
+    Ok(rings)
 }
 
 /// The first `limit` members of `ring` that are above `after`, in ascending order.
@@ -27,30 +43,57 @@ pub async fn members<J: AsOf>(
     after: Option<u64>,
     limit: usize,
 ) -> Result<Vec<u64>, J::Error> {
-    let Some(first) = after.map_or(Some(0), |id| id.checked_add(1)) else { return Ok(Vec::new()) };
-    let Some((block, (_, is_one_segment))) = find(job, ring.id).await? else {
-        return Ok([ring.id].into_iter().filter(|&id| id >= first).take(limit).collect());
+    let Some((home, blocks)) =
+        locate(job, &[ring.id]).await?.questions.pop().filter(|_| ring.size > 1)
+    else {
+        return Ok([ring.id].into_iter().filter(|&id| Some(id) > after).take(limit).collect());
     };
-    let (workers, limit) = (job.router().workers(), limit as u32);
-    let mut wanted = MembersWanted { ring: ring.id, only_block: None, first, count: limit };
-    if is_one_segment {
-        wanted.only_block = Some(block);
-        return ask_retained(job, block.home(workers), answers::MEMBERS, wanted).await;
+    let wanted = |only_block, count| MembersWanted { ring: ring.id, only_block, after, count };
+    let in_one_block = wanted(Some(blocks[0].0), limit as u32);
+    let found: Vec<Option<Found>> = job.ask_retained(home, answers::RINGS_OF, blocks).await?;
+    if let [Some((_, true))] = found[..] {
+        let (members, ()) = job.ask_retained(home, answers::MEMBERS, in_one_block).await?;
+        return Ok(members);
     }
-    // A large ring is usually spread evenly, so each worker is first asked for little over its share.
-    wanted.count = 2 * limit / workers + 16;
+    smallest::<_, _, _, ()>(job, answers::MEMBERS, limit, |count| wanted(None, count)).await
+}
+
+/// The first `limit` rings of those `sizes` that come `after` one. The largest come first, and rings of
+/// one size are in ascending order.
+pub async fn largest_rings<J: AsOf>(
+    job: &J,
+    sizes: RangeInclusive<u64>,
+    after: Option<Ring>,
+    limit: usize,
+) -> Result<Vec<Ring>, J::Error> {
+    // The workers know of only some of the accounts that are alone.
+    let sizes = (2.max(*sizes.start()), *sizes.end());
+    let after = after.map(|ring| (!ring.size, ring.id));
+    let wanted = |count| RingsWanted { sizes, after, count };
+    let ranks = smallest::<_, _, Rank, ()>(job, answers::LARGEST, limit, wanted).await?;
+    Ok(ranks.into_iter().map(|(size, id)| Ring { id, size: !size }).collect())
+}
+
+/// The `limit` accounts with the most links, each with that number. Equals are in ascending order.
+pub async fn hubs<J: AsOf>(job: &J, limit: usize) -> Result<Vec<(u64, u64)>, J::Error> {
+    let count = PARTS_AT_A_TIME.div_ceil(job.router().workers());
+    let mut wanted = DegreesWanted { whole: limit as u32, after: None, count };
+    let mut ranks: Vec<Rank> = Vec::new();
     loop {
-        let shares: Vec<Vec<u64>> = ask_all_retained(job, answers::MEMBERS, wanted).await?;
-        let cut_short = shares.iter().filter(|share| share.len() == wanted.count as usize);
-        let complete_to = cut_short.filter_map(|share| share.last().copied()).min();
-        let mut members = shares.concat();
-        members.retain(|&id| complete_to.is_none_or(|last| id <= last));
-        if complete_to.is_none() || members.len() >= limit as usize {
-            members.sort_unstable();
-            members.truncate(limit as usize);
-            return Ok(members);
+        let shares: Vec<Degrees> = job.ask_all_retained(answers::DEGREES, wanted).await?;
+        let complete_to = complete_to(&shares, count).map(|(account, _)| account);
+        let mut degrees = foldhash::HashMap::<u64, u64>::default();
+        for (parts, whole) in shares {
+            ranks.extend(whole);
+            let parts = parts.into_iter().filter(|it| complete_to.is_none_or(|last| it.0 <= last));
+            parts.for_each(|(account, links)| *degrees.entry(account).or_default() += links);
         }
-        wanted.count = limit.min(8 * wanted.count);
+        ranks.extend(degrees.into_iter().map(|(account, degree)| (!degree, account)));
+        keep_smallest(&mut ranks, limit);
+        if complete_to.is_none() {
+            return Ok(ranks.into_iter().map(|(degree, account)| (account, !degree)).collect());
+        }
+        wanted = DegreesWanted { whole: 0, after: complete_to, count };
     }
 }
 
@@ -62,59 +105,122 @@ pub async fn links_of<J: AsOf>(
     after: Option<u64>,
     limit: usize,
 ) -> Result<Vec<(u64, i64)>, J::Error> {
-    let Some(first) = after.map_or(Some(0), |id| id.checked_add(1)) else { return Ok(Vec::new()) };
-    let Some(block) = block_of(job, account).await? else { return Ok(Vec::new()) };
-    let wanted = LinksWanted { account, only_block: Some(block), first, count: limit as u32 };
-    let home = block.home(job.router().workers());
-    let Links { sums, is_partial } = ask_retained(job, home, answers::LINKS_OF, wanted).await?;
-    if !is_partial {
-        return Ok(sums);
-    }
-    let wanted = LinksWanted { only_block: None, ..wanted };
-    let shares: Vec<Links> = ask_all_retained(job, answers::LINKS_OF, wanted).await?;
-    let mut sums: Vec<_> = shares.into_iter().flat_map(|share| share.sums).collect();
-    sums.sort_unstable();
-    sums.truncate(limit);
-    Ok(sums)
+    let links = links_from(job, &[account], false, after.map(|to| (account, to)), limit).await?;
+    Ok(links.into_iter().map(|(_, to, sum)| (to, sum)).collect())
 }
 
-/// The epoch's changes, in parts of bounded size. The first part has all the renames.
-pub fn feed<J: AsOf + Clone>(job: J) -> impl Stream<Item = Result<Feed, J::Error>> {
-    let parts = async move {
-        let renames: Vec<Vec<_>> = ask_all_retained(&job, answers::RENAMES, ()).await?;
-        let rows = FIRST_ROWS / u64::from(job.router().workers());
-        let wanted = MovesWanted { blocks_read: 0, rows, at_least_one_block: false };
-        let shares: Vec<Moves> = ask_all_retained(&job, answers::MOVES, wanted).await?;
-        let unfinished = (0..).map(WorkerId).zip(&shares);
-        let unfinished = unfinished.filter_map(|(worker, it)| Some((worker, it.next?))).collect();
-        let moves = shares.into_iter().flat_map(|share| share.rows).collect();
-        let first = stream::once(async move { Ok(Feed { renames: renames.concat(), moves }) });
-        Ok(first.chain(stream::try_unfold((job, unfinished), more_moves)))
+/// Up to `limit` of a ring's links that come `after` one, each once, as `(from, to, sum)` in ascending
+/// order. Unless they are the last, it also returns what the rest come after.
+pub async fn links_in<J: AsOf>(
+    job: &J,
+    ring: Ring,
+    after: Option<(u64, u64)>,
+    limit: usize,
+) -> Result<(Vec<(u64, u64, i64)>, Option<(u64, u64)>), J::Error> {
+    let before = after.and_then(|(from, _)| from.checked_sub(1));
+    // One more than a page, since the first may have no links left.
+    let accounts = members(job, ring, before, limit + 1).await?;
+    let mut links = links_from(job, &accounts, true, after, limit + 1).await?;
+    let next = match links.len() > limit {
+        true => Some((links[limit - 1].0, links[limit - 1].1)),
+        false => accounts.get(limit).map(|&last| (last, u64::MAX)),
     };
-    stream::once(parts).try_flatten()
+    links.truncate(limit);
+    Ok((links, next))
 }
 
-/// The job, and each worker that has more moves, with how many of its blocks have been read.
-type Bookmark<J> = (J, Vec<(WorkerId, u32)>);
-
-async fn more_moves<J: AsOf>(
-    (job, mut unfinished): Bookmark<J>,
-) -> Result<Option<(Feed, Bookmark<J>)>, J::Error> {
-    let Some((worker, blocks_read)) = unfinished.pop() else { return Ok(None) };
-    let wanted = MovesWanted { blocks_read, rows: LATER_ROWS, at_least_one_block: true };
-    let Moves { rows, next } = ask_retained(&job, worker, answers::MOVES, wanted).await?;
-    unfinished.extend(next.map(|next| (worker, next)));
-    Ok(Some((Feed { renames: Vec::new(), moves: rows }, (job, unfinished))))
+/// The first `limit` links of some `accounts` that come `after` one. Both are in ascending order.
+pub(super) async fn links_from<J: AsOf>(
+    job: &J,
+    accounts: &[u64],
+    only_upward: bool,
+    after: Option<(u64, u64)>,
+    limit: usize,
+) -> Result<Vec<End>, J::Error> {
+    let wanted =
+        |in_blocks, split, count| LinksWanted { in_blocks, split, only_upward, after, count };
+    let mut questions = Vec::new();
+    for (home, blocks) in locate(job, accounts).await?.questions {
+        questions.push((home, wanted(blocks, Vec::new(), limit as u32)));
+    }
+    let shares: Vec<(Vec<End>, Vec<u64>)> =
+        job.ask_many_retained(answers::LINKS_OF, questions).await?;
+    let (links, split): (Vec<_>, Vec<_>) = shares.into_iter().unzip();
+    let (mut links, mut split) = (links.concat(), split.concat());
+    if !split.is_empty() {
+        split.sort_unstable();
+        let wanted = |count| wanted(Vec::new(), split.clone(), count);
+        links.extend(smallest::<_, _, End, Vec<u64>>(job, answers::LINKS_OF, limit, wanted).await?);
+    }
+    keep_smallest(&mut links, limit);
+    Ok(links)
 }
 
-/// An account's block and ring, unless it was in no block.
-async fn find<J: AsOf>(job: &J, account: u64) -> Result<Option<(BlockId, Found)>, J::Error> {
-    let Some(block) = block_of(job, account).await? else { return Ok(None) };
-    let home = block.home(job.router().workers());
-    let found: Option<Found> = ask_retained(job, home, answers::RING_OF, (block, account)).await?;
-    Ok(found.map(|found| (block, found)))
+/// Those of some accounts that were in a block.
+struct Located {
+    /// By home. Within a block, they keep their order.
+    questions: Vec<(WorkerId, ByBlock)>,
+    /// For each account in those, in turn, its place among the accounts that were given.
+    places: Vec<usize>,
 }
 
-async fn block_of<J: AsOf>(job: &J, account: u64) -> Result<Option<BlockId>, J::Error> {
-    ask_retained(job, job.router().worker_for(&account), answers::BLOCK_OF, account).await
+async fn locate<J: AsOf>(job: &J, accounts: &[u64]) -> Result<Located, J::Error> {
+    let (router, mut by_owner) = (job.router(), BTreeMap::<WorkerId, Vec<usize>>::new());
+    for (place, account) in accounts.iter().enumerate() {
+        by_owner.entry(router.worker_for(account)).or_default().push(place);
+    }
+    let mut questions = Vec::new();
+    for (&owner, places) in &by_owner {
+        questions.push((owner, Vec::from_iter(places.iter().map(|&place| accounts[place]))));
+    }
+    let blocks: Vec<Vec<Option<BlockId>>> =
+        job.ask_many_retained(answers::BLOCKS_OF, questions).await?;
+    let found = blocks.into_iter().flatten().zip(by_owner.into_values().flatten());
+    let mut found: Vec<_> = found.filter_map(|(block, place)| Some((block?, place))).collect();
+    found.sort_unstable();
+    let mut by_home = BTreeMap::<WorkerId, (ByBlock, Vec<usize>)>::new();
+    for run in found.chunk_by(|a, b| a.0 == b.0) {
+        let (blocks, places) = by_home.entry(run[0].0.home(router.workers())).or_default();
+        blocks.push((run[0].0, run.iter().map(|it| accounts[it.1]).collect()));
+        places.extend(run.iter().map(|it| it.1));
+    }
+    let places = by_home.values().flat_map(|it| &it.1).copied().collect();
+    Ok(Located { questions: by_home.into_iter().map(|(home, it)| (home, it.0)).collect(), places })
+}
+
+/// The smallest `limit` items that the workers have between them. Each answers `wanted(count)` with its
+/// smallest `count`, in order, and an `R` that is ignored.
+async fn smallest<J: AsOf, Q: Record + Sync, T: Record + Ord + Copy, R: Record>(
+    job: &J,
+    name: &str,
+    limit: usize,
+    wanted: impl Fn(u32) -> Q,
+) -> Result<Vec<T>, J::Error> {
+    // Items are usually spread evenly, so each worker is first asked for little over its share.
+    let mut count = 2 * limit as u32 / job.router().workers() + 16;
+    loop {
+        let shares: Vec<(Vec<T>, R)> = job.ask_all_retained(name, wanted(count)).await?;
+        let complete_to = complete_to(&shares, count);
+        let items = shares.into_iter().flat_map(|share| share.0);
+        let mut items: Vec<T> =
+            items.filter(|&it| complete_to.is_none_or(|last| it <= last)).collect();
+        if complete_to.is_none() || items.len() >= limit {
+            keep_smallest(&mut items, limit);
+            return Ok(items);
+        }
+        count = (limit as u32).min(8 * count);
+    }
+}
+
+/// The item up to which no worker has left any out, if some may have had more than `count`.
+fn complete_to<T: Ord + Copy, R>(shares: &[(Vec<T>, R)], count: u32) -> Option<T> {
+    shares.iter().filter_map(|(items, _)| items.get(count as usize - 1).copied()).min()
+}
+
+fn keep_smallest<T: Ord>(items: &mut Vec<T>, limit: usize) {
+    if items.len() > limit {
+        items.select_nth_unstable(limit);
+        items.truncate(limit);
+    }
+    items.sort_unstable();
 }

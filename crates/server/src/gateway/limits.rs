@@ -20,6 +20,7 @@ const DOWNLOAD_BYTES: usize = 512 << 20;
 const STREAMS: usize = 8;
 const PARSERS: usize = 8;
 const FEEDS: usize = 8;
+const LONG_READS: usize = 4;
 const ASKS: usize = 1024;
 
 pub(crate) struct Limits {
@@ -28,6 +29,7 @@ pub(crate) struct Limits {
     streams: Capacity,
     parsers: Arc<Semaphore>,
     feeds: Arc<Semaphore>,
+    long_reads: Arc<Semaphore>,
     asks: Arc<Semaphore>,
 }
 
@@ -39,6 +41,7 @@ impl Limits {
             streams: Capacity::new(STREAMS, EVICTION_GRACE),
             parsers: Arc::new(Semaphore::new(PARSERS)),
             feeds: Arc::new(Semaphore::new(FEEDS)),
+            long_reads: Arc::new(Semaphore::new(LONG_READS)),
             asks: Arc::new(Semaphore::new(ASKS)),
         }
     }
@@ -66,6 +69,10 @@ impl Limits {
     /// A turn at gathering a feed, up to the start of its reply.
     pub(crate) async fn feed(&self) -> Result<OwnedSemaphorePermit, Problem> {
         turn(&self.feeds, "requests for the feed").await
+    }
+
+    pub(crate) async fn long_read(&self) -> Result<OwnedSemaphorePermit, Problem> {
+        turn(&self.long_reads, "searches").await
     }
 
     pub(crate) async fn ask(&self) -> Result<OwnedSemaphorePermit, Problem> {

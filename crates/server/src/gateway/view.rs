@@ -1,13 +1,13 @@
 //! What the control thread publishes for HTTP handlers, so that most need not ask it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tidewater_cluster::{
     Announcement, Availability, Backpressure, Bottleneck, ClusterId, NotServing, Unready,
 };
 use tidewater_dataflow::{Horizons, Reads};
-use tidewater_ledger::Folder;
+use tidewater_ledger::{Folder, Timestamp};
 use tidewater_progress::Epoch;
 
 /// More than is promised, so that a burst of announcements does not outrun a subscriber.
@@ -24,6 +24,8 @@ pub(crate) struct View {
     announcements: VecDeque<(Announcement, Option<Duration>)>,
     /// Those of them that hold only part of a load.
     loading: BTreeSet<Epoch>,
+    /// When they closed.
+    times: BTreeMap<Epoch, Timestamp>,
 }
 
 /// What the node knows, and whether it can serve.
@@ -78,13 +80,14 @@ impl View {
         announcement: Announcement,
         latency: Option<Duration>,
         is_loading: bool,
+        closed_at: Option<Timestamp>,
     ) {
         if self.latest().is_some_and(|latest| latest.0 + 1 != announcement.epoch.0) {
             // The node was away for longer than announcements are retained.
             self.announcements.clear();
         }
         while self.announcements.len() >= KEPT_ANNOUNCEMENTS
-            && self.announcements[1].0.epoch < self.horizons.of(Reads::Feeds)
+            && self.announcements[1].0.epoch < self.horizons.at_best(Reads::Feeds)
         {
             self.announcements.pop_front();
         }
@@ -93,6 +96,14 @@ impl View {
         while self.loading.first().is_some_and(|&epoch| Some(epoch) < self.oldest()) {
             self.loading.pop_first();
         }
+        self.times.extend(closed_at.map(|at| (announcement.epoch, at)));
+        let oldest = self.oldest().unwrap_or_default();
+        self.times.extract_if(..oldest, |_, _| true).for_each(drop);
+    }
+
+    /// When an announced epoch closed, in RFC 3339.
+    pub(crate) fn closed_at(&self, epoch: Epoch) -> Option<String> {
+        self.times.get(&epoch).map(Timestamp::to_string)
     }
 
     /// Whether an announced epoch holds only part of a load.

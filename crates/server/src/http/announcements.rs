@@ -43,6 +43,8 @@ pub(super) struct Announcement {
     /// The cluster's id.
     cluster: String,
     epoch: u64,
+    /// When it closed, in RFC 3339. It is null if an earlier release closed it.
+    closed_at: Option<String>,
     /// A hash of the whole output, in 16 hex digits.
     digest: String,
     /// A hash of the chain before it and of this epoch's batches and digest, in 16 hex digits.
@@ -78,7 +80,7 @@ pub(super) async fn subscribe(
         compare(&api, Epoch(epoch.0 - 1), chain).await?;
     }
     let oldest =
-        |view: &View| view.horizons.of(Reads::Feeds).max(view.oldest().unwrap_or_default());
+        |view: &View| view.horizons.at_best(Reads::Feeds).max(view.oldest().unwrap_or_default());
     let latest = |view: &View| view.latest().unwrap_or_default().max(view.health.history_since);
     let (oldest, latest) = api.gateway.settle(from, |view| (oldest(view), latest(view))).await?;
     let next = from.unwrap_or(latest);
@@ -171,7 +173,7 @@ impl Subscriber {
         let mut view = self.api.gateway.view.clone();
         let arrived = |view: &View| view.has_announced(self.next);
         timeout(KEEP_ALIVE, view.wait_for(arrived)).await.ok();
-        let (arrived, announcement, loading, doubt) = {
+        let (arrived, announcement, closed_at, loading, doubt) = {
             let view = view.borrow();
             if self.first_heard < self.next && self.next == view.health.history_since {
                 return None;
@@ -179,6 +181,7 @@ impl Subscriber {
             (
                 arrived(&view),
                 view.announcement(self.next),
+                view.closed_at(self.next),
                 view.is_loading(self.next),
                 view.health.doubt,
             )
@@ -204,8 +207,17 @@ impl Subscriber {
         let (cluster, digest) = (self.api.cluster(), format!("{digest:016x}"));
         let (epoch, chain) = (epoch.0, chain.to_string());
         let event = Event::default().id(format!("{epoch}:{chain}"));
-        let data =
-            Announcement { cluster, epoch, digest, chain, batches, changes, iterations, loading };
+        let data = Announcement {
+            cluster,
+            epoch,
+            closed_at,
+            digest,
+            chain,
+            batches,
+            changes,
+            iterations,
+            loading,
+        };
         event.json_data(data).ok()
     }
 }

@@ -21,7 +21,7 @@ pub(super) struct Builds {
     /// The only build that may run, as a hash of the executable.
     build: String,
     /// The first epoch after the last job change or upgrade. Look-ups of earlier ones get `410`.
-    job_since: u64,
+    pub(super) job_since: u64,
     /// Null unless a failure has halted the job.
     job_failure: Option<JobFailure>,
     /// The build that is about to take over.

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use axum::body::Body;
 use axum::extract::State;
 use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
@@ -10,8 +9,8 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidewater_cluster::ledger::{self, After};
-use tidewater_cluster::{Part, Reply};
+use tidewater_cluster::ledger::{self, After, CloseAt};
+use tidewater_cluster::{Node, Part, Reply};
 use tidewater_dataflow::Reads;
 use tidewater_progress::Epoch;
 use utoipa::{IntoParams, ToSchema};
@@ -37,6 +36,9 @@ pub(super) struct Vote {
     /// `INPUT/PRODUCER/N`: the request counts only once the epoch holds `N` of that producer's
     /// batches. So it may be sent along with the last of them, not after its acknowledgement.
     after: Option<String>,
+    /// The epoch's `closed_at`, in RFC 3339, to replay history. From then on every close needs `at`,
+    /// until one says `now`.
+    at: Option<String>,
 }
 
 /// The close, or the vote for it, is saved.
@@ -61,7 +63,7 @@ pub(super) struct Closing {
 pub(super) async fn close(
     State(api): State<Arc<Api>>,
     Path(epoch): Path<u64>,
-    Query(Vote { part, after }): Query<Vote>,
+    Query(Vote { part, after, at }): Query<Vote>,
 ) -> Result<Json<Closing>, Problem> {
     let part = part.as_deref().map(parse_part).transpose()?;
     let vote = after.as_deref().map(parse_after).transpose()?.map(ledger::Vote::After);
@@ -69,9 +71,25 @@ pub(super) async fn close(
         None => part,
         Some(vote) => Some(Part { vote, ..part.unwrap_or(Part { index: 0, of: 1, vote }) }),
     };
-    match api.gateway.request(move |node, now| node.close(Epoch(epoch), part, now)).await? {
+    let at = at.map(|text| parse_at(&text, &api)).transpose()?;
+    let close = move |node: &mut Node, now| match at {
+        Some(at) => node.close_at(Epoch(epoch), part, at, now),
+        None => node.close(Epoch(epoch), part, now),
+    };
+    match api.gateway.request(close).await? {
         Reply::Closed(closed) => Ok(Json(Closing { epoch, closed })),
         other => unreachable!("a close was answered with {other:?}"),
+    }
+}
+
+fn parse_at(text: &str, api: &Api) -> Result<CloseAt, Problem> {
+    match text.parse() {
+        Err(why) => Err(Problem::bad_request(format!("`at`: {why}; in a URL, write `+` as `%2B`"))),
+        Ok(CloseAt::Time(_)) if api.config.epoch_every.0.is_some() => Err(Problem::conflict(
+            "this cluster closes epochs on a timer, at the time of its clocks; to replay history, \
+             use one with manual epochs",
+        )),
+        Ok(at) => Ok(at),
     }
 }
 
@@ -133,14 +151,7 @@ pub(super) async fn changes(
         pieces = framing::exactly(bytes, begin()?).boxed();
         length = Some([(header::CONTENT_LENGTH, bytes)]);
     }
-    // Too late for a status now: a failure breaks the reply off, so that it cannot pass for whole.
-    let body = stream::poll_fn(move |context| {
-        let piece = pieces.poll_next_unpin(context);
-        // The next piece is asked for once the client has taken this one.
-        lease.set_waiting(piece.is_ready());
-        piece
-    });
-    Ok((content_type, length, Body::from_stream(body)).into_response())
+    Ok((content_type, length, framing::streamed(pieces, lease)).into_response())
 }
 
 /// A reply, and its share of the node's room for them.

@@ -4,14 +4,15 @@
 //! by default, has no chunks: a reply with no length just ends with its connection, as it also does
 //! when the node dies. So over HTTP/1.0 a reply states its length, or is not sent.
 
-use axum::body::HttpBody;
+use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::http::{Version, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::stream::{self, BoxStream};
-use futures_util::{Stream, TryStreamExt};
+use futures_util::{Stream, StreamExt, TryStreamExt};
 
+use crate::capacity::Lease;
 use crate::problem::{Outcome, Problem};
 
 type Pieces = BoxStream<'static, Result<Vec<u8>, Problem>>;
@@ -36,6 +37,16 @@ pub(super) async fn refuse_unframed(request: Request, next: Next) -> Response {
                (in nginx, `proxy_http_version 1.1`)";
     // The route has run.
     Problem::bad_request(why).with_outcome(Outcome::Unknown).into_response()
+}
+
+/// A body of any length. It is too late for a status, so a failure breaks the reply off.
+pub(super) fn streamed(mut pieces: Pieces, lease: Lease) -> Body {
+    Body::from_stream(stream::poll_fn(move |context| {
+        let piece = pieces.poll_next_unpin(context);
+        // The next piece is asked for once the client has taken this one.
+        lease.set_waiting(piece.is_ready());
+        piece
+    }))
 }
 
 /// How many bytes there are in `pieces`, none of which is kept.

@@ -124,6 +124,7 @@ fn authorize(api: &Api, method: &Method, route: &str, headers: &HeaderMap) -> Re
     let needed = match *method {
         Method::GET | Method::HEAD if PUBLIC.contains(&route) => return Ok(()),
         Method::GET | Method::HEAD => Role::Read,
+        Method::POST if api.job.read_paths.contains(route) => Role::Read,
         _ if WRITES.contains(&route) => Role::Write,
         _ => Role::Admin,
     };

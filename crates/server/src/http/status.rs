@@ -13,6 +13,7 @@ use utoipa::ToSchema;
 
 use super::api::Api;
 use super::builds::Builds;
+use super::oldest_epoch::oldest_epoch;
 use crate::metrics::Readings;
 use crate::problem::Problem;
 
@@ -37,6 +38,8 @@ pub(super) struct Status {
     announced_epoch: Option<u64>,
     /// That epoch's chain, for `after` in `/v1/announcements`.
     announced_chain: Option<String>,
+    /// The oldest epoch that can be looked up, as of the last second; null before the first.
+    oldest_epoch: Option<u64>,
     /// Null if clients close the epochs.
     epoch_every_ms: Option<u64>,
     /// The workers of one replica.
@@ -155,8 +158,13 @@ pub(super) async fn status(State(api): State<Arc<Api>>) -> Result<Json<Status>, 
     let Readings { status, next_node_id, ledger, .. } =
         api.gateway.events.readings().await.ok_or_else(Problem::stopping)?;
     let Some(doubt) = status.not_serving else {
-        return refreshed
-            .map(|()| Json(describe(&api, status, next_node_id, ledger.producer_names)));
+        refreshed?;
+        let mut status = describe(&api, status, next_node_id, ledger.producer_names);
+        if let Some(latest) = status.announced_epoch {
+            let oldest = oldest_epoch(&api, tidewater_progress::Epoch(latest)).await;
+            status.oldest_epoch = Some(oldest.0.max(status.builds.job_since));
+        }
+        return Ok(Json(status));
     };
     if let Some(why) = unreadable(&status) {
         return Err(Problem::unavailable(format!("{why} (also, {doubt})")));
@@ -227,6 +235,7 @@ fn describe(api: &Api, status: cluster::Status, next_node_id: u32, producer_name
         open_epoch: status.open_epoch.0,
         announced_epoch: status.announced_epoch.map(|epoch| epoch.0),
         announced_chain: status.announced_chain.map(|chain| chain.to_string()),
+        oldest_epoch: None,
         epoch_every_ms: api.config.epoch_every.0.map(|period| period.as_millis() as u64),
         workers: api.config.workers,
         leader: status.leader.map(|node| node.0),

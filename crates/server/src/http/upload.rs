@@ -36,11 +36,19 @@ fn too_slow() -> Problem {
     Problem::new(Code::TooSlow, "the body stopped arriving; send it again")
 }
 
+type Check = fn(usize) -> Result<(), Problem>;
+
 /// A body in memory, and its share of the node's room for them.
 pub(super) struct Upload {
     bytes: Vec<u8>,
     room: Lease,
     rows_before: u64,
+}
+
+impl AsRef<[u8]> for Upload {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 impl Upload {
@@ -49,11 +57,21 @@ impl Upload {
         connection: &Connection,
         body: Body,
     ) -> Result<Upload, Problem> {
+        Upload::read_within(api, connection, body, check_size).await
+    }
+
+    /// Reads a body for as long as its size passes `check`.
+    pub(super) async fn read_within(
+        api: &Api,
+        connection: &Connection,
+        body: Body,
+        check: Check,
+    ) -> Result<Upload, Problem> {
         // A holder of its own, so that an eviction gets a reply and does not close the connection.
         let sender = Holder::at(connection.holder.address);
         let mut upload =
             Upload { bytes: Vec::new(), room: api.gateway.limits.upload(&sender), rows_before: 0 };
-        let read = sender.unless_evicted(upload.fill(body, &api.gateway.events)).await;
+        let read = sender.unless_evicted(upload.fill(body, check, &api.gateway.events)).await;
         read.ok_or_else(|| overloaded("batches"))??;
         upload.room.set_waiting(false);
         Ok(upload)
@@ -68,12 +86,12 @@ impl Upload {
         self.bytes.len()
     }
 
-    async fn fill(&mut self, body: Body, events: &Events) -> Result<(), Problem> {
+    async fn fill(&mut self, body: Body, check: Check, events: &Events) -> Result<(), Problem> {
         let (mut chunks, began, mut late_bytes) = (body.into_data_stream(), Instant::now(), 0);
         while let Some(chunk) = timeout(CLIENT_IDLE, chunks.next()).await.map_err(|_| too_slow())? {
             let chunk =
                 chunk.map_err(|it| Problem::bad_request(format!("the body broke off: {it}")))?;
-            check_size(self.bytes.len() + chunk.len())?;
+            check(self.bytes.len() + chunk.len())?;
             if !self.room.grow(chunk.len()) {
                 return Err(overloaded("batches"));
             }

@@ -5,12 +5,17 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
+use serde::Serialize;
 use tidewater_cluster::{Ask, Failure, Reply};
 use tidewater_dataflow::{Reads, Router};
 use tidewater_progress::{Epoch, Generation, WorkerId};
+use tokio::time::timeout;
+use utoipa::ToSchema;
 
+use crate::events::Event;
 use crate::gateway::{Gateway, View};
 use crate::problem::Problem;
+use crate::timings::QUEUE_TIMEOUT;
 
 const ASKS_AHEAD: usize = 16;
 
@@ -33,7 +38,23 @@ pub struct Snapshot {
     generation: Arc<OnceLock<Generation>>,
 }
 
+/// The epoch that a reply is true of. Flatten it into the reply.
+#[derive(Serialize, ToSchema)]
+pub struct Moment {
+    /// The epoch that this is true of.
+    pub epoch: u64,
+    /// When that epoch closed, in RFC 3339. It is null if an earlier release closed it.
+    pub closed_at: Option<String>,
+    #[serde(skip)]
+    pub(crate) chain: String,
+}
+
 impl Workers {
+    /// Waits for a turn at a read that holds much memory, such as a search. Keep it until that is done.
+    pub async fn long_read(&self) -> Result<impl Send + use<>, Problem> {
+        self.0.limits.long_read().await
+    }
+
     /// The job as of `epoch`, or as of the latest announcement. Epochs that are too old get `410`.
     pub async fn as_of(&self, epoch: Option<Epoch>) -> Result<Snapshot, Problem> {
         Snapshot::new(&self.0, epoch, Reads::LookUps).await
@@ -46,7 +67,8 @@ impl Snapshot {
         epoch: Option<Epoch>,
         reads: Reads,
     ) -> Result<Snapshot, Problem> {
-        let read = |view: &View| (view.horizons.of(reads), view.latest(), view.health.secret);
+        let read =
+            |view: &View| (gateway.oldest(view.horizons, reads), view.latest(), view.health.secret);
         let (oldest, latest, secret) = gateway.settle(epoch, read).await?;
         let secret = secret.ok_or_else(|| Problem::unavailable("this node is still starting"))?;
         let (is_named, epoch) = (epoch.is_some(), epoch.or(latest));
@@ -66,6 +88,22 @@ impl Snapshot {
     /// The epoch that every answer is about.
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// That epoch, with its time. Call this once a worker has answered, which shows that it is announced.
+    pub async fn moment(&self) -> Result<Moment, Problem> {
+        let (mut view, epoch) = (self.gateway.view.clone(), self.epoch);
+        // The worker's node may have heard the announcement before this one.
+        let heard = timeout(QUEUE_TIMEOUT, view.wait_for(|it| it.has_announced(epoch))).await;
+        let Ok(Ok(view)) = heard else { return Err(Failure::Recovering.into()) };
+        let chain = view.announcement(epoch).ok_or_else(|| self.forgotten())?.chain.to_string();
+        Ok(Moment { epoch: epoch.0, closed_at: view.closed_at(epoch), chain })
+    }
+
+    /// Has the workers keep this epoch for two more minutes, as far as their memory allows. Call it with
+    /// each page of a list but the last.
+    pub fn hold(&self) {
+        self.gateway.events.send(Event::Hold(self.epoch));
     }
 
     /// What to reply if the workers have forgotten this epoch. That is final for a client that named

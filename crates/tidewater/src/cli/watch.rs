@@ -50,12 +50,14 @@ impl Watch {
     }
 }
 
-fn words(
-    Announcement { epoch, digest, chain, batches, changes, iterations, loading, .. }: &Announcement,
-) -> String {
+fn words(announcement: &Announcement) -> String {
+    let Announcement { epoch, digest, chain, batches, changes, iterations, loading, .. } =
+        announcement;
+    let closed =
+        announcement.closed_at.as_ref().map_or(String::new(), |at| format!(", closed at {at}"));
     let loading = if *loading { "; a load is unfinished" } else { "" };
     format!(
         "epoch {epoch} is final: digest {digest}, {changes} changes in {batches} batches, \
-         {iterations} iterations, chain {chain}{loading}"
+         {iterations} iterations{closed}, chain {chain}{loading}"
     )
 }

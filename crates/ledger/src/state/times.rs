@@ -1,0 +1,109 @@
+//! When each epoch closed. The time is fixed by the entry that closes the epoch, and never decreases.
+//!
+//! A leader begins each entry with a time that a majority's clocks have reached, and an epoch closes at
+//! that time. A client that replays history gives the times itself. The cluster is then *replaying*, and
+//! refuses a close without a time, which would jump to the present by mistake.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_progress::Epoch;
+
+use crate::time::{CloseAt, TimeObjection, Timestamp};
+use crate::timing::MOST_AHEAD_OF_CLOCKS;
+
+/// The most epochs that are kept for their times, however quickly they close. Each is in every snapshot.
+const MOST_KEPT: u64 = 100_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Times {
+    /// The latest time that a leader has logged. Logs of format 15 have none.
+    clock: Option<Timestamp>,
+    keep_seconds: u32,
+    /// The oldest epoch that closed within that time of the latest announced.
+    kept_from: Option<Epoch>,
+    is_replaying: bool,
+    /// What the votes so far have asked for, and for which epoch.
+    asked: Option<(Epoch, CloseAt)>,
+    /// After a salvage it may have epochs that are open again. Those count for nothing.
+    closed: BTreeMap<Epoch, Timestamp>,
+}
+
+impl Times {
+    pub fn set_clock(&mut self, now: Timestamp, keep_seconds: u32) {
+        (self.clock, self.keep_seconds) = (Some(now), keep_seconds);
+    }
+
+    pub fn of(&self, closed: Epoch) -> Option<Timestamp> {
+        self.closed.get(&closed).copied()
+    }
+
+    /// Whether a client may ask for `epoch` to close `at` that time.
+    pub fn check(
+        &self,
+        epoch: Epoch,
+        at: Option<CloseAt>,
+        open: Epoch,
+    ) -> Result<(), TimeObjection> {
+        let objection = match at {
+            Some(CloseAt::Time(at)) if epoch < open => {
+                self.of(epoch).filter(|&closed| closed != at).map(TimeObjection::ClosedAtAnother)
+            }
+            _ if epoch != open => None,
+            None if self.is_replaying => Some(TimeObjection::Replaying),
+            None | Some(CloseAt::Now) => self.disagreement(epoch, CloseAt::Now),
+            Some(CloseAt::Time(at)) => match (self.last_before(epoch), self.clock) {
+                (Some(last), _) if at < last => Some(TimeObjection::BeforeLast(last)),
+                (_, None) => Some(TimeObjection::NoClock),
+                (_, Some(now)) if at > now + MOST_AHEAD_OF_CLOCKS => {
+                    Some(TimeObjection::AheadOfClocks(now))
+                }
+                _ => self.disagreement(epoch, CloseAt::Time(at)),
+            },
+        };
+        objection.map_or(Ok(()), Err)
+    }
+
+    /// Notes the time of a request that has passed [`Self::check`], and has counted for the open epoch.
+    pub fn ask(&mut self, open: Epoch, at: Option<CloseAt>) {
+        self.asked = self.clock.map(|_| (open, at.unwrap_or(CloseAt::Now)));
+    }
+
+    pub fn close(&mut self, epoch: Epoch) {
+        let given = match self.asked.take() {
+            Some((asked, CloseAt::Time(at))) if asked == epoch => Some(at),
+            _ => None,
+        };
+        self.is_replaying = given.is_some();
+        let at = given.or(self.clock).max(self.last_before(epoch));
+        self.closed.extend(at.map(|at| (epoch, at)));
+    }
+
+    pub fn kept_from(&self) -> Option<Epoch> {
+        self.kept_from
+    }
+
+    /// Lets go of the epochs that closed too long before the `latest` announced.
+    pub fn age(&mut self, latest: Epoch) {
+        let Some(now) = self.of(latest) else { return };
+        let keep = Duration::from_secs(self.keep_seconds.into());
+        let first =
+            self.kept_from.unwrap_or_default().max(Epoch(latest.0.saturating_sub(MOST_KEPT)));
+        let kept = self.closed.range(first.min(latest)..latest).find(|&(_, &at)| at + keep > now);
+        self.kept_from = Some(kept.map_or(latest, |(&epoch, _)| epoch));
+    }
+
+    pub fn forget_before(&mut self, oldest: Epoch) {
+        self.closed.extract_if(..oldest, |_, _| true).for_each(drop);
+    }
+
+    fn last_before(&self, epoch: Epoch) -> Option<Timestamp> {
+        self.closed.range(..epoch).next_back().map(|(_, &at)| at)
+    }
+
+    fn disagreement(&self, epoch: Epoch, at: CloseAt) -> Option<TimeObjection> {
+        let (_, asked) = self.asked.filter(|&(of, asked)| of == epoch && asked != at)?;
+        Some(TimeObjection::PartsDisagree(asked))
+    }
+}

@@ -1,0 +1,96 @@
+//! Times of day. Only the times at which epochs close depend on them, and no timeout does.
+
+use std::fmt;
+use std::ops::Add;
+use std::str::FromStr;
+use std::time::{Duration, SystemTime};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chrono::{DateTime, SecondsFormat, Utc};
+
+/// Milliseconds since 1970 began, in UTC. As text it is RFC 3339.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Timestamp(pub i64);
+
+/// The time that a request to close an epoch asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub enum CloseAt {
+    /// That of the nodes' clocks. This ends a replay of history.
+    Now = 0,
+    /// This one, to replay history.
+    Time(Timestamp) = 1,
+}
+
+/// Why an epoch will not close at the time that was asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TimeObjection {
+    /// The epoch before closed at this later time.
+    #[error("`at` is before {0}, when the last epoch closed; times cannot go back")]
+    BeforeLast(Timestamp),
+    /// The nodes' clocks have reached only this time.
+    #[error("`at` is over a minute ahead of the cluster's clocks, which read {0}")]
+    AheadOfClocks(Timestamp),
+    /// The epoch has closed already, at this time.
+    #[error("this epoch has already closed, at {0}")]
+    ClosedAtAnother(Timestamp),
+    /// An earlier vote has asked for this.
+    #[error("this epoch is to close with `at={0}`; give every part the same time")]
+    PartsDisagree(CloseAt),
+    /// The last epoch was given a time, and this one was not.
+    #[error(
+        "the last epoch was closed with `at`, so the cluster is replaying history; give this one a \
+         time too, or close it with `at=now` to go on in the present"
+    )]
+    Replaying,
+    /// No leader has logged a time yet.
+    #[error("the nodes have yet to compare their clocks; send it again")]
+    NoClock,
+}
+
+impl Add<Duration> for Timestamp {
+    type Output = Self;
+
+    fn add(self, span: Duration) -> Self {
+        Self(self.0.saturating_add_unsigned(span.as_millis() as u64))
+    }
+}
+
+impl From<SystemTime> for Timestamp {
+    fn from(time: SystemTime) -> Self {
+        Self(DateTime::<Utc>::from(time).timestamp_millis())
+    }
+}
+
+impl fmt::Display for Timestamp {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let time = DateTime::from_timestamp_millis(self.0).unwrap_or(DateTime::<Utc>::MAX_UTC);
+        formatter.write_str(&time.to_rfc3339_opts(SecondsFormat::Millis, true))
+    }
+}
+
+impl fmt::Display for CloseAt {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Now => formatter.write_str("now"),
+            Self::Time(time) => time.fmt(formatter),
+        }
+    }
+}
+
+/// Reads `now`, or RFC 3339 with a `T` or a space. A time with no zone is in UTC.
+impl FromStr for CloseAt {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse = DateTime::parse_from_rfc3339;
+        match parse(text).or_else(|_| parse(&format!("{text}Z"))) {
+            Ok(time) => Ok(Self::Time(Timestamp(time.timestamp_millis()))),
+            Err(_) if text == "now" => Ok(Self::Now),
+            Err(_) => {
+                Err(format!("`{text}` is neither `now` nor a time like 2026-03-01T12:00:00Z"))
+            }
+        }
+    }
+}

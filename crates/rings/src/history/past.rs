@@ -1,0 +1,161 @@
+//! One worker's state, read as of a complete epoch.
+//!
+//! The worker's locks are held for one block at a time, and for a few of its journals, so no read holds
+//! the job up for long. Each method returns `None` if the epoch is no longer retained.
+
+use tidewater::{Epoch, Reads};
+
+use super::archive::{Archive, SavedArchive};
+use crate::block::{Block, Ends, Journal, PastEnds, PastMembers, with_rings};
+use crate::blocks::SavedBlocks;
+use crate::directory::SavedDirectory;
+use crate::ids::{Address, BlockId, Label};
+use crate::look_up::Ring;
+use crate::settle::SavedDefaultRing;
+
+/// How many entries of logs are read before the locks are given up. It is about a millisecond's work, or
+/// in tests so little that every read takes several steps.
+const STEP: usize = if cfg!(debug_assertions) { 64 } else { 16_384 };
+/// Finding an epoch's log costs about as much as reading so many entries.
+const FINDING: usize = 8;
+
+/// An account's ring, and whether that is one segment.
+pub type Found = (Ring, bool);
+
+#[derive(Clone)]
+pub struct Past {
+    pub blocks: SavedBlocks,
+    pub directory: SavedDirectory,
+    pub default_ring: SavedDefaultRing,
+    pub archive: SavedArchive,
+}
+
+impl Past {
+    pub fn ids(&self) -> Vec<BlockId> {
+        self.blocks.lock().ids().collect()
+    }
+
+    pub fn check(&self, reads: Reads, epoch: Epoch) -> Option<()> {
+        self.archive.lock().keeps(reads, epoch).then_some(())
+    }
+
+    /// The block that had each account's first vertex. For one that had none, this may still name a
+    /// block that it has been in since.
+    pub fn blocks_of(&self, epoch: Epoch, accounts: &[u64]) -> Option<Vec<Option<BlockId>>> {
+        // By account, the first block that it has left. The hash has a random seed.
+        let mut left: foldhash::HashMap<_, _> = accounts.iter().map(|&it| (it, None)).collect();
+        let mut next = epoch.next();
+        loop {
+            let directory = self.directory.lock();
+            self.check(Reads::LookUps, epoch)?;
+            let read = |epoch| {
+                let note = |(account, block)| {
+                    left.get_mut(&account).map(|first| first.get_or_insert(block));
+                    1
+                };
+                directory.departures(epoch).map(note).sum()
+            };
+            if take_step(&mut next, directory.last_departures(), read) {
+                let now = |account| directory.block_of(Address { account, key: 0 });
+                let some = accounts.chunks(32).inspect(|some| directory.prefetch(some));
+                return Some(some.flatten().map(|it| left[it].or_else(|| now(*it))).collect());
+            }
+            drop(directory);
+            std::thread::yield_now();
+        }
+    }
+
+    /// The ring of each of these accounts that was in the block.
+    pub fn find(&self, id: BlockId, epoch: Epoch, accounts: &[u64]) -> Option<Vec<Option<Found>>> {
+        let find = |past: PastMembers, block: &_, then: &_| past.find(block, then, accounts);
+        let past = (PastMembers::default(), PastMembers::undo);
+        let found = self.rewind(id, (epoch, Reads::LookUps), past, find)?;
+        Some(found.unwrap_or_else(|| vec![None; accounts.len()]))
+    }
+
+    /// Each account that was in a block, with its segment.
+    pub fn members(&self, id: BlockId, epoch: Epoch, reads: Reads) -> Option<Vec<(u64, Label)>> {
+        let past = (PastMembers::default(), PastMembers::undo);
+        let members =
+            self.rewind(id, (epoch, reads), past, |past, block, _| past.members(block))?;
+        Some(members.unwrap_or_default())
+    }
+
+    /// Each account that was in a block, with its ring.
+    pub fn rings(&self, id: BlockId, epoch: Epoch) -> Option<impl Iterator<Item = (u64, Ring)>> {
+        let open = self.journal(id, epoch, Reads::LookUps, |journal| journal.rings.to_vec())?;
+        Some(with_rings(self.members(id, epoch, Reads::LookUps)?, &open))
+    }
+
+    /// The link ends that were in a block: those of some `accounts`, in ascending order, or else all.
+    pub fn ends(&self, id: BlockId, epoch: Epoch, accounts: Option<&[u64]>) -> Option<Ends> {
+        let past = (PastEnds::of(accounts), PastEnds::undo);
+        let past = self.rewind(id, (epoch, Reads::LookUps), past, PastEnds::read_present)?;
+        Some(past.map(PastEnds::finish).unwrap_or_default())
+    }
+
+    /// Shows `read` what the epoch did to a block, which is nothing if the block came later.
+    pub fn journal<R>(
+        &self,
+        id: BlockId,
+        epoch: Epoch,
+        reads: Reads,
+        read: impl FnOnce(&Journal) -> R,
+    ) -> Option<R> {
+        self.locked(id, (epoch, reads), |block, archive| {
+            read(archive.journal(id, block, epoch).unwrap_or(&Journal::default()))
+        })
+    }
+
+    /// Has `past` undo every journal since the epoch, and then shows it to `read`, with the block and
+    /// that epoch's own journal. Returns `Some(None)` if the block came later.
+    fn rewind<P, R>(
+        &self,
+        id: BlockId,
+        (epoch, reads): (Epoch, Reads),
+        (past, undo): (P, impl Fn(&mut P, &Journal) -> usize),
+        read: impl Fn(P, &Block, &Journal) -> R,
+    ) -> Option<Option<R>> {
+        let (mut next, mut unfinished) = (epoch.next(), past);
+        loop {
+            let mut past = unfinished;
+            let step = self.locked(id, (epoch, reads), |block, archive| {
+                let Some(then) = archive.journal(id, block, epoch) else { return Ok(None) };
+                let undo =
+                    |epoch| archive.logs(id, block, epoch).map(|it| undo(&mut past, it)).sum();
+                match take_step(&mut next, block.journal().epoch, undo) {
+                    true => Ok(Some(read(past, block, then))),
+                    false => Err(past),
+                }
+            });
+            match step? {
+                Ok(answer) => return Some(answer),
+                Err(past) => unfinished = past,
+            }
+            std::thread::yield_now();
+        }
+    }
+
+    fn locked<R>(
+        &self,
+        id: BlockId,
+        (epoch, reads): (Epoch, Reads),
+        read: impl FnOnce(&Block, &Archive) -> R,
+    ) -> Option<R> {
+        let mut blocks = self.blocks.lock();
+        self.default_ring.lock().settle_the_rest(epoch, &mut blocks);
+        let archive = self.archive.lock();
+        archive.keeps(reads, epoch).then(|| read(&blocks[id], &archive))
+    }
+}
+
+/// Reads some of the logs from `next` on, and returns whether it has read them through `last`. That one
+/// may still grow, so it is read only in the step that ends. `read` returns the number of entries.
+fn take_step(next: &mut Epoch, last: Epoch, mut read: impl FnMut(Epoch) -> usize) -> bool {
+    let mut work = 0;
+    while *next <= last && work < STEP {
+        work += FINDING + read(*next);
+        *next = next.next();
+    }
+    *next > last
+}

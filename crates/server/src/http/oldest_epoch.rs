@@ -1,0 +1,32 @@
+//! The oldest epoch that can be looked up, for the status.
+//!
+//! Each worker keeps as many epochs as fit in its share of the bytes, so the workers are asked. The status
+//! must be quick, cheap, and given in a fault too. So they are asked seldom, and are not waited for long.
+
+use tidewater_dataflow::{Reads, Retention};
+use tidewater_progress::Epoch;
+use tokio::time::{Instant, timeout};
+
+use super::api::Api;
+use crate::job::Snapshot;
+use crate::timings::{OLDEST_EPOCH_BELIEVED, OLDEST_EPOCH_TIMEOUT};
+
+/// Without an answer from every worker, it is the oldest epoch that is promised whatever its size.
+pub(super) async fn oldest_epoch(api: &Api, latest: Epoch) -> Epoch {
+    let horizons = api.gateway.view.borrow().horizons;
+    let (promised, wanted) =
+        (horizons.of(Reads::LookUps), api.gateway.oldest(horizons, Reads::LookUps));
+    if wanted == promised {
+        return promised;
+    }
+    let mut heard = api.gateway.oldest_epoch.lock().await;
+    if heard.is_none_or(|(at, _)| at.elapsed() >= OLDEST_EPOCH_BELIEVED) {
+        let ask = async {
+            let snapshot = Snapshot::new(&api.gateway, Some(latest), Reads::LookUps).await.ok()?;
+            snapshot.ask_all::<(), Epoch>(Retention::OLDEST, &()).await.ok()?.into_iter().max()
+        };
+        let oldest = timeout(OLDEST_EPOCH_TIMEOUT, ask).await.ok().flatten();
+        *heard = Some((Instant::now(), oldest));
+    }
+    heard.and_then(|(_, oldest)| oldest).map_or(promised, |oldest| oldest.clamp(wanted, promised))
+}

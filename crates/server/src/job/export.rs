@@ -1,0 +1,105 @@
+//! A job's whole outputs: their rows, and how those are written as CSV or Arrow.
+
+use std::sync::Arc;
+
+use arrow_array::{ArrayRef, RecordBatch};
+use arrow_ipc::writer::StreamWriter;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{Stream, StreamExt, TryStreamExt};
+use serde::Serialize;
+
+use super::compute::compute;
+use super::snapshot::Snapshot;
+use crate::problem::Problem;
+use crate::rows::Format;
+
+/// How many parts of one export are encoded at a time.
+const PARTS_AHEAD: usize = 2;
+
+pub(crate) type Export =
+    Arc<dyn Fn(Snapshot, Format) -> BoxStream<'static, Result<Vec<u8>, Problem>> + Send + Sync>;
+
+/// One value in a row of an export: an integer, `f64`, `bool` or `String`.
+pub trait ExportValue: Serialize + Send + Sized + 'static {
+    /// One column of an Arrow table.
+    fn column(values: Vec<Self>) -> ArrayRef;
+}
+
+/// A row of an export: a tuple of `N` values, up to eight.
+pub trait ExportRow<const N: usize>: Serialize + Send + Sized + 'static {
+    /// The columns of an Arrow table.
+    fn columns(rows: Vec<Self>) -> [ArrayRef; N];
+}
+
+macro_rules! values {
+    ($($value:ty: $array:ident),*) => {$(
+        impl ExportValue for $value {
+            fn column(values: Vec<Self>) -> ArrayRef {
+                Arc::new(arrow_array::$array::from(values))
+            }
+        }
+    )*};
+}
+values!(u8: UInt8Array, u16: UInt16Array, u32: UInt32Array, u64: UInt64Array);
+values!(i8: Int8Array, i16: Int16Array, i32: Int32Array, i64: Int64Array);
+values!(f64: Float64Array, bool: BooleanArray, String: StringArray);
+
+macro_rules! row {
+    ($width:literal: $($value:ident $index:tt),*) => {
+        impl<$($value: ExportValue),*> ExportRow<$width> for ($($value,)*) {
+            fn columns(rows: Vec<Self>) -> [ArrayRef; $width] {
+                let columns: ($(Vec<$value>,)*) = rows.into_iter().collect();
+                [$($value::column(columns.$index)),*]
+            }
+        }
+    };
+}
+row!(1: A 0);
+row!(2: A 0, B 1);
+row!(3: A 0, B 1, C 2);
+row!(4: A 0, B 1, C 2, D 3);
+row!(5: A 0, B 1, C 2, D 3, E 4);
+row!(6: A 0, B 1, C 2, D 3, E 4, F 5);
+row!(7: A 0, B 1, C 2, D 3, E 4, F 5, G 6);
+row!(8: A 0, B 1, C 2, D 3, E 4, F 5, G 6, H 7);
+
+/// Encodes the parts that `rows` yields, and holds their epoch for as long as they are being read.
+pub(super) fn encoding<R: ExportRow<N>, F, const N: usize>(
+    names: [&'static str; N],
+    rows: impl Fn(Snapshot) -> F + Send + Sync + 'static,
+) -> Export
+where
+    F: Stream<Item = Result<Vec<R>, Problem>> + Send + 'static,
+{
+    Arc::new(move |snapshot, format| {
+        let encode = move |rows: Vec<R>| match format {
+            Format::Csv => Ok([csv([&names[..]])?, csv(rows)?, Vec::new()]),
+            Format::Arrow => arrow(names, rows).map_err(Problem::bug),
+        };
+        let [start, end] = [0, 2].map(|piece| Ok(std::mem::take(&mut encode(Vec::new())?[piece])));
+        let parts = rows(snapshot.clone()).map_ok(move |rows| {
+            snapshot.hold();
+            compute(move || encode(rows).map(|[_, rows, _]| rows))
+        });
+        let parts = parts.try_buffered(PARTS_AHEAD);
+        stream::iter([start]).chain(parts).chain(stream::iter([end])).boxed()
+    })
+}
+
+pub(super) fn csv(rows: impl IntoIterator<Item: Serialize>) -> Result<Vec<u8>, Problem> {
+    let mut csv = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
+    rows.into_iter().try_for_each(|row| csv.serialize(row)).map_err(Problem::bug)?;
+    csv.into_inner().map_err(Problem::bug)
+}
+
+/// An IPC stream in three pieces: its start, the rows, and its end.
+fn arrow<R: ExportRow<N>, const N: usize>(
+    names: [&str; N],
+    rows: Vec<R>,
+) -> anyhow::Result<[Vec<u8>; 3]> {
+    let table = RecordBatch::try_from_iter(names.into_iter().zip(R::columns(rows)))?;
+    let mut writer = StreamWriter::try_new(Vec::new(), &table.schema())?;
+    let start = std::mem::take(writer.get_mut());
+    writer.write(&table)?;
+    Ok([start, std::mem::take(writer.get_mut()), writer.into_inner()?])
+}
