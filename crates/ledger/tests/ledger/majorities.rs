@@ -1,5 +1,7 @@
 //! Carrying on with any majority of a cluster.
 
+use std::time::Duration;
+
 use rand::seq::SliceRandom;
 use tidewater_ledger::*;
 use tidewater_progress::Epoch;
