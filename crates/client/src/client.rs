@@ -147,6 +147,12 @@ impl Client {
         fetch(&self.nodes, Call { path, kind: Kind::Commit }).await.map(drop)
     }
 
+    /// Fails as closing the open epoch would, `at` that time or with none. It closes nothing.
+    pub async fn check_close_at(&self, at: Option<&str>) -> Result<(), Error> {
+        let path = self.with_query("/v1/closing", at.map(|at| ("at", at)).as_slice());
+        self.get(&path).await.map(drop)
+    }
+
     /// The bookmark with this `name`. If there is none, its version is 0 and its value is empty.
     pub async fn bookmark(&self, name: &str) -> Result<Bookmark, Error> {
         let found = self.bookmarks(name).await?.into_iter().find(|it| it.name == name);

@@ -57,6 +57,7 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(batches::ask))
         .routes(routes!(bookmarks::list, bookmarks::set))
         .routes(routes!(epochs::close))
+        .routes(routes!(epochs::ask))
         .routes(routes!(epochs::changes))
         .routes(routes!(outputs::export))
         .routes(routes!(announcements::subscribe))

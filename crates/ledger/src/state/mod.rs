@@ -175,6 +175,11 @@ impl State {
         self.epochs.is_part_idle(part)
     }
 
+    /// Whether the open epoch could close `at` that time, or with none given.
+    pub fn check_close_at(&self, at: Option<crate::CloseAt>) -> Result<(), Failure> {
+        self.times.check(self.open_epoch(), at, self.open_epoch()).map_err(Failure::Time)
+    }
+
     /// What producers have recorded of their progress.
     pub fn bookmarks(&self) -> &Bookmarks {
         &self.bookmarks

@@ -161,6 +161,25 @@ fn a_longer_or_shorter_version_of_a_loaded_file_is_refused() {
     assert_eq!(load(&desk, "whole.csv other.csv")[2]["changes"], 102);
 }
 
+#[test]
+fn history_is_loaded_at_its_own_times_and_a_bad_time_sends_nothing() {
+    let desk = Desk::new();
+    for (name, link) in [("a.csv", "1,2"), ("b.csv", "2,3"), ("c.csv", "7,9")] {
+        desk.write(name, format!("from,to\n{link}\n"));
+    }
+    let first = "a.csv b.csv --epoch-rows 1 --at 2020-03-01T13:00:00+01:00";
+    load(&desk, first);
+    for slice in succeeded(&desk.run("watch --from 0 --count 2 --to NODES --json")) {
+        assert_eq!(slice["closed_at"], "2020-03-01T12:00:00.000Z");
+    }
+    for at in ["", " --at 2020-02-01T00:00:00Z", " --at 2999-01-01T00:00:00Z", " --at March"] {
+        assert_fails(&desk.run(&format!("load c.csv --to NODES{at}")), "nothing was sent");
+    }
+    let lines = load(&desk, "c.csv --at now");
+    assert_eq!((&lines[0]["already_loaded"], &lines[1]["digest"]), (&false.into(), &KNOWN_DIGEST.into()));
+    assert_eq!(load(&desk, first)[2]["epoch"], 1);
+}
+
 /// Writes a file of so many random changes, among few accounts, and returns them.
 fn write_changes(desk: &Desk, name: &str, rows: usize, random: &mut fastrand::Rng) -> Vec<Change> {
     let changes = Vec::from_iter((0..rows).map(|_| {

@@ -82,6 +82,43 @@ pub(super) async fn close(
     }
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Time {
+    /// As in the request to close.
+    at: Option<String>,
+}
+
+/// The open epoch, which could close at that time.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Closable {
+    epoch: u64,
+}
+
+/// Ask whether the open epoch could close at a time
+///
+/// Answers as a close would, and closes nothing. Ask before sending rows that are meant for that time.
+#[utoipa::path(
+    get, path = "/v1/closing", operation_id = "ask_closing", params(Time),
+    responses(
+        (status = 200, body = Closable),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
+)]
+pub(super) async fn ask(
+    State(api): State<Arc<Api>>,
+    Query(Time { at }): Query<Time>,
+) -> Result<Json<Closable>, Problem> {
+    let at = at.map(|text| parse_at(&text, &api)).transpose()?;
+    api.gateway.refresh().await?;
+    let answer = api.gateway.events.read(move |node| {
+ let state = node.ledger().state();
+ state.check_close_at(at).map(|()| state.open_epoch().0)
+});
+    let epoch = answer.await.ok_or_else(Problem::stopping)?.map_err(tidewater_cluster::Failure::Ledger)?;
+    Ok(Json(Closable { epoch }))
+}
+
 fn parse_at(text: &str, api: &Api) -> Result<CloseAt, Problem> {
     match text.parse() {
         Err(why) => Err(Problem::bad_request(format!("`at`: {why}; in a URL, write `+` as `%2B`"))),

@@ -43,6 +43,9 @@ pub struct Load {
     /// With manual epochs, close one after each so many rows [default: 500,000 for each worker]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     epoch_rows: Option<u64>,
+    /// With manual epochs, close them at this time, in RFC 3339, to replay history. `now` ends the replay
+    #[arg(long, value_name = "TIME")]
+    at: Option<String>,
     /// End the unfinished loads of these files, or of all. The rows that were sent stay applied
     #[arg(long)]
     abandon: bool,
@@ -105,13 +108,13 @@ impl Load {
     ) -> Result<()> {
         let status = client.status().await?;
         let is_manual = status.epoch_every_ms.is_none();
-        let marks = begin(&client, files).await?;
+        let marks = begin(&client, files, self.at.as_deref()).await?;
 
         let rows = files.iter().map(|it| it.rows).sum();
         let slice_rows = self.epoch_rows.unwrap_or(SLICE_ROWS_PER_WORKER * status.workers.max(1));
         let (slice_rows, progress) =
             (is_manual.then_some(slice_rows), progress_bar("loading", Some(rows)));
-        let sender = Sender { client: client.clone(), columns, slice_rows, progress };
+        let sender = Sender { client: client.clone(), columns, slice_rows, at: self.at.clone(), progress };
         let (mut last_epoch, mut distinct) = (0, BTreeSet::new());
         for file in files {
             let mut record = Record::read(&client, file).await?;
@@ -135,7 +138,7 @@ impl Load {
         // The first epoch that holds all of the load, and does not say `loading` for it.
         let epoch = if marks.is_empty() { last_epoch } else { open };
         if is_manual && epoch == open {
-            client.close(open).await?;
+            sender.close(open).await?;
         }
         sender.progress.set_message("(waiting for the announcement)");
         let announcement = announcement_from(&client, epoch).await?;
@@ -186,7 +189,7 @@ impl Load {
 }
 
 /// Marks every file that has rows to send, before any is sent. Returns all the marks of these files.
-async fn begin(client: &Client, files: &[Arc<CheckedFile>]) -> Result<Vec<Mark>> {
+async fn begin(client: &Client, files: &[Arc<CheckedFile>], at: Option<&str>) -> Result<Vec<Mark>> {
     let is_ours = |mark: &Mark| files.iter().any(|file| file.id == mark.id);
     let (mut ours, others): (Vec<_>, Vec<_>) =
         Mark::all(client).await?.into_iter().partition(is_ours);
@@ -222,6 +225,10 @@ async fn begin(client: &Client, files: &[Arc<CheckedFile>]) -> Result<Vec<Mark>>
         if record.batches < file.batches() {
             unfinished.push((mark, record));
         }
+    }
+    // A load that has finished may be run again with a time that has long passed.
+    if !unfinished.is_empty() {
+        client.check_close_at(at).await.context("nothing was sent, because of `--at`")?;
     }
     for other in others {
         eprintln!(

@@ -29,6 +29,8 @@ pub struct Sender {
     /// With manual epochs, one is closed after each so many rows. Only a closed epoch can be saved in a
     /// checkpoint, so a node's failure would otherwise have the whole load computed again.
     pub slice_rows: Option<u64>,
+    /// The time at which they close.
+    pub at: Option<String>,
     /// Counts rows.
     pub progress: ProgressBar,
 }
@@ -58,7 +60,7 @@ impl Sender {
                     self.settle_oldest(&mut in_flight, file, record).await?;
                 }
                 if begins_slice {
-                    self.client.close(self.client.status().await?.open_epoch).await?;
+                    self.close(self.client.status().await?.open_epoch).await?;
                 }
                 let producer = lanes[number as usize % LANES].clone();
                 in_flight.push_back(tokio::spawn(send(producer, number, Batch::csv(batch))));
@@ -69,6 +71,14 @@ impl Sender {
             self.settle_oldest(&mut in_flight, file, record).await?;
         }
         reading.await?
+    }
+
+    pub async fn close(&self, epoch: u64) -> Result<()> {
+        let closed = match &self.at {
+            Some(at) => self.client.close_at(epoch, None, at).await,
+            None => self.client.close(epoch).await,
+        };
+        closed.with_context(|| format!("cannot close epoch {epoch}"))
     }
 
     async fn settle_oldest(
