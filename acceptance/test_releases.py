@@ -128,12 +128,14 @@ def unpack(tmp_path):
         yield unpack
 
 
-def check_history(cluster, first_remembered=1):
+def check_history(cluster, first_remembered=1, is_recomputed=False):
     client, old = cluster.client(), cluster.story["announcements"][-250:]
     assert client.status()["cluster"] == old[0]["cluster"]
     for was, now in zip(old[1:], client.announcements(old[1]["epoch"], after=old[0]["chain"]), strict=False):
-        for field in ("epoch", "digest", "chain", "batches", "changes", "iterations"):
+        for field in ("epoch", "digest", "chain", "batches", "changes"):
             assert getattr(now, field) == was[field]
+        # The count of iterations may differ from one run of an epoch to the next.
+        assert is_recomputed or now.iterations == was["iterations"]
     for batch in (it for it in cluster.story["batches"] if it["id"]):
         expected = "gone" if batch["epoch"] < first_remembered else batch["epoch"]
         assert cluster.put(batch["id"], batch["rows"]) == expected
@@ -195,7 +197,7 @@ def test_folders_of_format_11_are_migrated_with_all_that_they_held(unpack):
     cluster = unpack("salvaged")
     for node in range(3):
         cluster.start(node, "--upgrade")
-    check_history(cluster, first_remembered=2**64)
+    check_history(cluster, first_remembered=2**64, is_recomputed=True)
     rows = [(2, 100_007, 1)]
     cluster.client().send(rows)  # A new session is not taken for an old one.
     cluster.story["batches"].append({"epoch": cluster.story["open_epoch"], "rows": rows})

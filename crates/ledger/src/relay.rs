@@ -198,7 +198,8 @@ mod tests {
     use crate::message::{Kind, RaftMessage};
 
     const ORIGIN: NodeId = NodeId(9);
-    const ENVELOPE: Envelope = Envelope::Raft(RaftMessage { term: 1, kind: Kind::HeartbeatReply(None) });
+    const ENVELOPE: Envelope =
+        Envelope::Raft(RaftMessage { term: 1, kind: Kind::HeartbeatReply(None) });
 
     fn relay() -> Relays {
         Relays::new(&Config::new(NodeId(0), 10), State::new(10).membership())

@@ -176,7 +176,10 @@ fn history_is_loaded_at_its_own_times_and_a_bad_time_sends_nothing() {
         assert_fails(&desk.run(&format!("load c.csv --to NODES{at}")), "nothing was sent");
     }
     let lines = load(&desk, "c.csv --at now");
-    assert_eq!((&lines[0]["already_loaded"], &lines[1]["digest"]), (&false.into(), &KNOWN_DIGEST.into()));
+    assert_eq!(
+        (&lines[0]["already_loaded"], &lines[1]["digest"]),
+        (&false.into(), &KNOWN_DIGEST.into())
+    );
     assert_eq!(load(&desk, first)[2]["epoch"], 1);
 }
 

@@ -112,10 +112,11 @@ pub(super) async fn ask(
     let at = at.map(|text| parse_at(&text, &api)).transpose()?;
     api.gateway.refresh().await?;
     let answer = api.gateway.events.read(move |node| {
- let state = node.ledger().state();
- state.check_close_at(at).map(|()| state.open_epoch().0)
-});
-    let epoch = answer.await.ok_or_else(Problem::stopping)?.map_err(tidewater_cluster::Failure::Ledger)?;
+        let state = node.ledger().state();
+        state.check_close_at(at).map(|()| state.open_epoch().0)
+    });
+    let epoch =
+        answer.await.ok_or_else(Problem::stopping)?.map_err(tidewater_cluster::Failure::Ledger)?;
     Ok(Json(Closable { epoch }))
 }
 

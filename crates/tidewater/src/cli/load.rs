@@ -114,7 +114,8 @@ impl Load {
         let slice_rows = self.epoch_rows.unwrap_or(SLICE_ROWS_PER_WORKER * status.workers.max(1));
         let (slice_rows, progress) =
             (is_manual.then_some(slice_rows), progress_bar("loading", Some(rows)));
-        let sender = Sender { client: client.clone(), columns, slice_rows, at: self.at.clone(), progress };
+        let sender =
+            Sender { client: client.clone(), columns, slice_rows, at: self.at.clone(), progress };
         let (mut last_epoch, mut distinct) = (0, BTreeSet::new());
         for file in files {
             let mut record = Record::read(&client, file).await?;
