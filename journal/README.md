@@ -114,6 +114,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [hot-account](hot-account.md) | Keep a hot anchor's links on its neighbours' workers. |
 | [large-pieces](large-pieces.md) | Let the larger piece stay put, drop a remembered branch in one hop, and talk to a solver in lists. |
 | [ranks](ranks.md) | Note neighbours' ranks on links, give hubs slack, and lower a rank only for an orphan. |
+| [reads-and-history](reads-and-history.md) | Reads undo only what has changed since their epoch, and each worker keeps the history that fits in its share of the bytes. |
 | [rings-state](rings-state.md) | Pack the state, page the hubs, and fetch for many messages at once. |
 | [rings-tail](rings-tail.md) | Dissolve a ring in three hops, send a loss straight to one piece, and hurry deep losses after the close. |
 | [rings-waiting](rings-waiting.md) | Run free, work before the close, and wait twice. |
@@ -125,6 +126,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 |---|---|
 | [bookmarks](bookmarks.md) | Record a fingerprint of the input in the ledger before sending it. |
 | [load](load.md) | Name batches by the file's rows, and send each producer's in order. |
+| [time-of-a-close](time-of-a-close.md) | The leader begins each entry with the latest time that a majority's clocks have reached. |
 
 ## Measuring and testing
 

@@ -1,7 +1,7 @@
 # Reads for analysts, and how much history to keep
 
-**The rings job.** Reads undo only what has changed since their epoch, and each worker keeps the history that fits in its
-share of the bytes.
+**The rings job.** Reads undo only what has changed since their epoch, and each worker keeps the history that fits in
+its share of the bytes.
 
 ## Look-ups
 
@@ -20,10 +20,10 @@ differ between runs, and each page would then scan every block. So a broken expo
 
 ## History
 
-The ledger could have chosen the oldest epoch from the size of the input. But moves between blocks can make a journal many
-times larger than its input, so that would be no bound. Each worker counts its own journals instead. At full size its
-share of the default 1 GiB is 2 MiB, which by arithmetic is less than the promised epochs take, so nothing more is kept or
-saved there.
+The ledger could have chosen the oldest epoch from the size of the input. But moves between blocks can make a journal
+many times larger than its input, so that would be no bound. Each worker counts its own journals instead. At full size
+its share of the default 1 GiB is 2 MiB, which by arithmetic is less than the promised epochs take, so nothing more is
+kept or saved there.
 
 No node then knows the oldest epoch. The leader answers heartbeats only when it has news, so sending it that way would
 double those packets. The status asks the workers instead, at most once a second.

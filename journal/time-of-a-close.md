@@ -2,8 +2,8 @@
 
 **Clients and operators.** The leader begins each entry with the latest time that a majority's clocks have reached.
 
-Links are to lapse by `closed_at`, so one machine whose clock is a year ahead must not be able to lapse them all. A close
-is on the critical path, so it may not take another round.
+Links are to lapse by `closed_at`, so one machine whose clock is a year ahead must not be able to lapse them all. A
+close is on the critical path, so it may not take another round.
 
 | Option | Verdict, by argument |
 |---|---|

@@ -135,6 +135,18 @@ impl Scope {
         Retention::new(reads, horizons, self.local(name))
     }
 
+    /// Has `retention` keep more than the promised epochs, as far as `--keep` and `--keep-bytes` allow, and
+    /// those that reads hold. The job must then [count](Retention::count) its bytes. `name` is that of a
+    /// new keyed state.
+    pub fn with_longer_history(&self, mut retention: Retention, name: &str) -> Retention {
+        if let Some(oldest) = retention.count_in(self.local(name)) {
+            self.answer(Retention::OLDEST, move |_, (): ()| {
+                oldest.lock().get(&()).copied().unwrap_or_default()
+            });
+        }
+        retention
+    }
+
     /// Returns a way to ask whether this node has reached its memory limit. Input is then refused, and
     /// the job should put off any tidying that makes it grow. No output may depend on the answer.
     pub fn is_short_of_memory(&self) -> impl Fn() -> bool + Send + Sync + use<> {

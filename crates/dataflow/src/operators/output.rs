@@ -22,7 +22,7 @@ impl<Row: Record> Stream<(Row, i64)> {
         let scope = &self.scope;
         let pages = scope.local::<(Epoch, u32), Vec<(Row, i64)>>(FEED);
         let retention = scope.retention("feed retention", Reads::Feeds);
-        let retention = retention.with_longer_history(scope, "feed sizes");
+        let retention = scope.with_longer_history(retention, "feed sizes");
         let kept = pages.clone();
         scope.answer(FEED, move |epoch, (): ()| {
             let kept = kept.lock();

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::{Epoch, Scope, State};
+use crate::{Epoch, State};
 
 /// Workers keep this many epochs more than they must, for requests that are on their way and for
 /// nodes that have not yet heard the latest announcement.
@@ -112,17 +112,13 @@ impl Retention {
         Self { reads, horizons, oldest, sizes: None }
     }
 
-    /// Keeps more than the promised epochs, as far as `--keep` and `--keep-bytes` allow, and those that
-    /// reads hold. The job must then [count](Self::count) its bytes. `name` is that of a new keyed state.
-    #[must_use]
-    pub fn with_longer_history(self, scope: &Scope, name: &str) -> Self {
-        if self.reads == Reads::LookUps {
-            let oldest = self.oldest.clone();
-            scope.answer(Self::OLDEST, move |_, (): ()| {
-                oldest.lock().get(&()).copied().unwrap_or_default()
-            });
-        }
-        Self { sizes: Some(scope.local(name)), ..self }
+    /// Has it count its bytes in `sizes`. If it is of look-ups, this also returns their oldest epoch.
+    pub(crate) fn count_in(
+        &mut self,
+        sizes: State<Option<Epoch>, u64>,
+    ) -> Option<State<(), Epoch>> {
+        self.sizes = Some(sizes);
+        (self.reads == Reads::LookUps).then(|| self.oldest.clone())
     }
 
     /// Notes that so many more `bytes` will be freed when `epoch` expires.
