@@ -1,7 +1,7 @@
 # Solving in fewer hops
 
 **The rings job.** Judge a set as soon as its boundary is zero, and send short cuts round the distributed union-find. An
-ordinary epoch takes 4 to 7 hops and one wait, where it took up to 21 and two.
+ordinary epoch takes 4 to 7 hops and one wait, where it took up to 21 and two, but real machines show no gain yet.
 
 ## The problem
 
@@ -54,8 +54,26 @@ saves only three hops:
 | Nothing promoted | 7 | 1 | 52k | 62 |
 | Everything promoted | 4 | 1 | 34k | 257 |
 
-So parts of giants now get a quarter of the limit, which leaves them to the forest at scale 1. That choice is reasoned,
-and was not measured on real machines.
+So parts of giants now get a quarter of the limit, which leaves them to the forest at scale 1.
+
+One run of each graph, at scale 1 on 128 machines, then
+[gave each epoch one of four settings in turn](../experiments/solve/rotate-limits.patch). These are the median ms to
+solve in each of the two replicas:
+
+| Setting | `payments` | `identity-skewed` |
+|---|--:|--:|
+| The defaults | 141, 249 | 203, 325 |
+| With the middle wait (`reported: 0`) | 143, 150 | 225, 284 |
+| No promotion | 145, 179 | 230, 207 |
+| Everything promoted | 223, 377 | 214, 302 |
+
+**Our guess that hops are the cost was wrong at this size.** To promote everything gave the fewest hops and, for
+`payments`, the worst time, so the coordinator's load outweighs the hops that it saves. Neither promotion nor dropping
+the middle wait shows a gain, and the defaults are not the best row. The aim was 60 ms.
+
+**Many epochs take more iterations than they do at a small scale.** With the defaults, about two thirds of those of
+`identity-skewed` reported 15 or more, where four to seven hops make 9 to 12. So did a tenth to a quarter of those of
+`payments` in other runs. We suspect a search, and have not traced it. That is the first thing to look at next.
 
 ## The coordinator
 
@@ -133,6 +151,3 @@ or `payments`.
 | `join` | 0.02 | 101, 94 | 99, 96 |
 | `star` | 0.02 | 43, 45 | 45, 45 |
 | `tree` | 0.02 | 47, 49 | 49, 48 |
-
-[`rotate-limits.patch`](../experiments/solve/rotate-limits.patch) gives each epoch one of four settings in turn, so that
-one run on real machines can compare them.

@@ -9,7 +9,7 @@
 //!    [`search`] finds in the next round.
 //!
 //! A worker asks for another round only while it has totals that are not a whole ring's. So an ordinary
-//! epoch has just one round, of four hops:
+//! epoch has just one round, of four hops and a few more for the sets that are left to the forest:
 //!
 //! ```text
 //!  segment ─ probe ─▶ owner ─ probe ─▶ home ─ report ─▶ coordinator ─ verdict ─▶ segment
