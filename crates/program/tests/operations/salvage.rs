@@ -90,7 +90,11 @@ fn two_disks_of_three_are_lost_and_the_third_becomes_a_new_cluster() {
     );
     for (account, epoch, size) in [(3, open - 1, 3), (9, open, 5)] {
         let found = get(&site, 0, &format!("/v1/accounts/{account}?epoch={epoch}"));
-        assert_eq!(found, json!({ "epoch": epoch, "ring": "1", "size": size }));
+        let closed_at = found["closed_at"].as_str().unwrap();
+        assert_eq!(
+            found,
+            json!({ "epoch": epoch, "closed_at": closed_at, "ring": "1", "size": size })
+        );
     }
 }
 

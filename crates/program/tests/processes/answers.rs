@@ -115,7 +115,10 @@ fn an_account_s_links_are_listed_in_pages_as_of_any_retained_epoch() {
     let links = |query: &str| -> Value {
         let url = format!("http://{}/v1/accounts/1/links?{query}", run.cluster.addresses()[0]);
         let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
-        serde_json::from_slice(&http.get(url).send().unwrap().bytes().unwrap()).unwrap()
+        let mut page: Value =
+            serde_json::from_slice(&http.get(url).send().unwrap().bytes().unwrap()).unwrap();
+        assert!(page.as_object_mut().unwrap().remove("closed_at").unwrap().is_string());
+        page
     };
     let to = |to: &str, sum: u8| json!({"from": "1", "to": to, "sum": sum});
     let page = |epoch: u8, links: &[Value], next: Option<&str>| json!({"epoch": epoch, "links": links, "next": next});

@@ -14,6 +14,8 @@ pub struct Auditor {
     client: Client,
     announcements: Announcements,
     epoch: u64,
+    /// As the last announcement gave it.
+    closed_at: Option<String>,
     graph: Graph,
     rings: Rings,
     /// The feed so far, folded. Like the oracle, it leaves out accounts that are their own ring.
@@ -29,7 +31,16 @@ impl Auditor {
         let seed = std::env::var("FUZZ_SEED").map_or(fastrand::u64(..), |it| it.parse().unwrap());
         println!("the auditor's seed is {seed}");
         let random = fastrand::Rng::with_seed(seed).into();
-        Self { client: client.clone(), announcements, epoch: 0, graph, rings, folded, random }
+        Self {
+            client: client.clone(),
+            announcements,
+            epoch: 0,
+            closed_at: None,
+            graph,
+            rings,
+            folded,
+            random,
+        }
     }
 
     /// Checks the announcement and the feed of the next epoch, which should hold `changes`.
@@ -45,6 +56,7 @@ impl Auditor {
         self.fold(str::from_utf8(&feed).unwrap());
         assert!(self.folded == self.rings.iter().collect(), "the feed of epoch {epoch} is wrong");
         self.epoch += 1;
+        self.closed_at.clone_from(&heard.closed_at);
         heard
     }
 
@@ -53,7 +65,9 @@ impl Auditor {
         let (epoch, members) = (self.epoch - 1, self.rings.members(account));
         let (ring, size) = (members[0].to_string(), members.len());
         let found = self.get(&format!("/v1/accounts/{account}?epoch={epoch}"));
-        assert_eq!(found, json!({"epoch": epoch, "ring": ring, "size": size}), "of {account}");
+        let expected =
+            json!({"epoch": epoch, "closed_at": self.closed_at, "ring": ring, "size": size});
+        assert_eq!(found, expected, "of {account}");
 
         let path = format!("/v1/rings/{ring}/members?epoch={epoch}&limit={}", size / 3 + 1);
         let (mut page, mut listed) = (self.get(&path), Vec::<u64>::new());

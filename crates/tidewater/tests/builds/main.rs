@@ -204,7 +204,7 @@ fn a_build_that_cannot_load_the_checkpoint_stays_up_to_be_replaced() {
     let nodes = site.change_job_after_one_epoch(First, Mute);
     wait_until("the failure is reported", || {
         let status = site.status();
-        status["job_failure"]["message"].as_str().is_some_and(|it| it.contains("state `feed`"))
+        status["job_failure"]["message"].as_str().is_some_and(|it| it.contains("state `feed"))
     });
     site.pay(1, 7);
     site.run(First, "change-job c --keep-open");
