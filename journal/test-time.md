@@ -34,3 +34,16 @@ The whole now takes 31 minutes of CPU, and 21 in all on two cores: 3 to lint, 8 
 
 Tests of real processes mostly wait, so running them beside the simulators would save a few minutes more. We did not try
 it: on two cores it would starve fault tests that have deadlines. Optimising the server less would do the same.
+
+## Side by side
+
+The command had grown to 25 minutes on 32 cores, nearly all of it waiting for one test at a time. It now runs in stages, with `cargo-nextest` and `pytest-xdist`. These times are from a fresh clone, while other builds kept the load average near 40:
+
+| Stage | Its steps, in seconds |
+|---|---|
+| Compile and install | tests 279, release 184, lints 142, nextest 123, Python 118 |
+| Test | reproductions 349, core tests 313, acceptance 252, other Rust tests 215, checker 177 |
+
+That run took 645 s in all. Tests are now separate processes, so each claims its block of ports with a UDP socket.
+
+**It was wrong to run the checker beside the reproductions.** In two later runs it reported recoveries of 32 to 49 s, and the documents' commands took 165 and 236 s, though the demo runs for ten. In the second, processes were waiting for the disk 40% of the time. Beside everything but the reproductions and the documents it passed in 88 s. It now has a stage of its own again, with its limits unchanged.

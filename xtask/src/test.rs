@@ -12,8 +12,9 @@ use crate::programs;
 type Step = (&'static str, fn() -> Outcome);
 
 /// A stage's steps need nothing of each other. All compiling is in the first stage, so that it does
-/// not take the cores from tests that have deadlines.
-const STAGES: [&[Step]; 2] = [
+/// not take the cores from tests that have deadlines. The last has the disk to itself, since the
+/// checker times recoveries, and the reproductions' loads make every sync slow.
+const STAGES: [&[Step]; 3] = [
     &[
         ("format", format),
         ("cycles", || crate::cycles::check(&[])),
@@ -29,12 +30,11 @@ const STAGES: [&[Step]; 2] = [
         ("tests", crate::nextest::other_tests),
         ("doctests", doctests),
         ("prometheus", crate::prometheus::check),
-        ("documents", crate::documents::check),
         ("acceptance", acceptance),
         ("dependencies", crate::dependencies::check),
-        ("black-box", black_box),
         ("reproductions", reproductions),
     ],
+    &[("documents", crate::documents::check), ("black-box", black_box)],
 ];
 
 /// With fewer cores, real clusters that ran side by side would starve each other.
