@@ -37,7 +37,9 @@ it: on two cores it would starve fault tests that have deadlines. Optimising the
 
 ## Side by side
 
-The command had grown to 25 minutes on 32 cores, nearly all of it waiting for one test at a time. It now runs in stages, with `cargo-nextest` and `pytest-xdist`. These times are from a fresh clone, while other builds kept the load average near 40:
+The command had grown to 25 minutes on 32 cores, nearly all of it waiting for one test at a time. It now runs in stages,
+with `cargo-nextest` and `pytest-xdist`. These times are from a fresh clone, while other builds kept the load average
+near 40:
 
 | Stage | Its steps, in seconds |
 |---|---|
@@ -46,4 +48,7 @@ The command had grown to 25 minutes on 32 cores, nearly all of it waiting for on
 
 That run took 645 s in all. Tests are now separate processes, so each claims its block of ports with a UDP socket.
 
-**It was wrong to run the checker beside the reproductions.** In two later runs it reported recoveries of 32 to 49 s, and the documents' commands took 165 and 236 s, though the demo runs for ten. In the second, processes were waiting for the disk 40% of the time. Beside everything but the reproductions and the documents it passed in 88 s. It now has a stage of its own again, with its limits unchanged.
+**It was wrong to run the checker beside the reproductions.** In two later runs it reported recoveries of 32 to 49 s,
+and the documents' commands took 165 and 236 s, though the demo runs for ten. In the second, processes were waiting for
+the disk 40% of the time. Beside everything but the reproductions and the documents it passed in 88 s. It now has a
+stage of its own again, with its limits unchanged.
