@@ -535,7 +535,8 @@ fn stalls_while_flapping(places: &[u32], (down, up): (usize, usize)) -> usize {
         stalls += usize::from(world.now > next);
         world.run_until(|world| world.now >= next);
     }
-    assert!(world.node(leader).ledger().state().first_epoch().0 > 9 * (down + up) as u64);
+    let first_untrimmed = world.node(leader).ledger().state().checkpoints().first_untrimmed();
+    assert!(first_untrimmed.0 > 9 * (down + up) as u64);
     stalls
 }
 

@@ -24,6 +24,7 @@ struct Outline {
     batch_bytes: u64,
     generation: Option<Generation>,
     sealed: Option<Cut>,
+    first_untrimmed: Epoch,
     pending: Option<Cut>,
     unsaved_bulk_load: Option<Epoch>,
 }
@@ -52,7 +53,7 @@ impl Audit {
 
     /// The first epoch that is not trimmed.
     pub fn first_epoch(&self) -> Epoch {
-        self.latest().sealed.map_or(Epoch(0), |cut| cut.epoch.next())
+        self.latest().first_untrimmed
     }
 
     /// Checks what a node that has just been polled says of itself.
@@ -161,6 +162,7 @@ impl Outline {
             batch_bytes: state.retained_batch_bytes(),
             generation: generations.map(|record| record.generation).max(),
             sealed: state.checkpoint().map(|sealed| sealed.cut()),
+            first_untrimmed: state.checkpoints().first_untrimmed(),
             pending: state.pending_checkpoint().map(|pending| pending.cut()),
             unsaved_bulk_load: state.unsaved_bulk_load(),
         }
