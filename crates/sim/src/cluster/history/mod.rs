@@ -59,8 +59,8 @@ pub struct History {
     pub cluster: Option<ClusterId>,
     /// The releases that the operator was told would compute the epochs, by the first epoch of each.
     pub releases: BTreeMap<Epoch, (Build, Release)>,
-    /// The digest that each new history starts from, by its first epoch.
-    pub new_histories: BTreeMap<Epoch, u64>,
+    /// The digest that each new history starts from, and the release that began it, by its first epoch.
+    pub new_histories: BTreeMap<Epoch, (u64, Release)>,
     pub retained_epochs: u64,
 }
 

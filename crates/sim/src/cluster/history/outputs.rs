@@ -4,11 +4,13 @@
 //! A batch whose outcome stayed unknown may be in any one epoch, or in none. The checker tries each
 //! possibility, and an announcement passes only if one of them explains it exactly.
 
+use std::collections::BTreeSet;
+
 use tidewater_cluster::Announcement;
-use tidewater_dataflow::digest_of_change;
+use tidewater_dataflow::{Epoch, digest_of_change};
 
 use super::{History, Lookup, Sent};
-use crate::cluster::job::Model;
+use crate::cluster::job::{Model, Release};
 use crate::cluster::promise::Promise::{Atomicity, Correctness, Finality};
 use crate::cluster::promise::{Verdict, Violation};
 
@@ -16,13 +18,22 @@ pub fn check_outputs(history: &History, cells: u32) -> Verdict {
     let mut model = Model::new(cells);
     let mut in_doubt: Vec<&Sent> =
         history.batches.iter().filter(|it| it.due_in().is_none()).collect();
-    let (mut salts, mut extra_rows) = (0u64, Vec::new());
+    let (mut salts, mut salts_before, mut extra_rows) = (0u64, Vec::new(), Vec::new());
     for &announced in &history.announcements {
         let release = history.release_of(announced.epoch);
-        if let Some(&digest) = history.new_histories.get(&announced.epoch) {
+        if let Some((digest, release)) = history.new_histories.get(&announced.epoch) {
             let before = history.announcements[announced.epoch.index() - 1];
             salts = salts.wrapping_add(digest.wrapping_sub(before.digest));
+            Correctness.require(
+                salts_after_a_replay(release, &salts_before).contains(&salts),
+                || {
+                    format!(
+                        "no replay gives the digest that the history of {announced:?} starts from"
+                    )
+                },
+            )?;
         }
+        salts_before.push(salts);
         salts = salts.wrapping_add(release.salt);
         let is_here = |sent: &&Sent| sent.due_in() == Some(announced.epoch);
         let acknowledged: Vec<&Sent> = history.batches.iter().filter(is_here).collect();
@@ -59,6 +70,20 @@ pub fn check_outputs(history: &History, cells: u32) -> Verdict {
         })?;
     }
     Ok(())
+}
+
+/// What the salts may add up to once `release` has replayed the epochs so far, from any checkpoint.
+fn salts_after_a_replay(release: &Release, salts_before: &[u64]) -> BTreeSet<u64> {
+    let mut sums = BTreeSet::new();
+    for (epoch, &restored) in (0..).map(Epoch).zip(salts_before) {
+        sums.insert(restored);
+        let rows = release.extra_rows(epoch).into_iter();
+        sums = rows
+            .map(|row| release.salt.wrapping_add(row.map_or(0, |row| digest_of_change(&row, 1))))
+            .flat_map(|added| sums.iter().map(move |sum| sum.wrapping_add(added)))
+            .collect();
+    }
+    sums
 }
 
 /// Runs the model through the announced epoch, and returns the batches in doubt that it held.

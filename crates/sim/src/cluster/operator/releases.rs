@@ -177,8 +177,10 @@ impl Releases {
             self.request = None;
         }
         if let Some(digest) = builds.digest_before(builds.feed_since)
-            && history.new_histories.insert(builds.feed_since, digest) != Some(digest)
+            && history.new_histories.get(&builds.feed_since).is_none_or(|it| it.0 != digest)
         {
+            let release = self.get(builds.current).clone();
+            history.new_histories.insert(builds.feed_since, (digest, release));
             world.coverage.count("job changes that began a new history");
         }
         let timeline = &mut history.releases;
