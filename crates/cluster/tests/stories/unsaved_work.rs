@@ -480,6 +480,17 @@ fn steady_input_is_never_refused_however_slow_the_checkpoints() {
 }
 
 #[test]
+fn nor_is_it_with_the_default_share_of_images() {
+    let mut world = with_cargo(|config| {
+        each_second(config);
+        with_slow_saves(config);
+    });
+    let mut producer = Producer::default();
+    producer.run(&mut world, 360, |_| false);
+    assert_eq!(producer.refused, 0);
+}
+
+#[test]
 fn nor_is_it_if_each_epoch_takes_longer_than_a_replay_should() {
     let mut world = with_chores(|config| config.ledger.epoch_every = Some(seconds(25)));
     let mut producer = Producer::default();

@@ -110,7 +110,7 @@ pub(in crate::cluster) struct Hardware {
 
 impl Scenario {
     /// The edition with every fault that there is.
-    pub const LATEST_EDITION: u32 = 11;
+    pub const LATEST_EDITION: u32 = 12;
 
     pub(in crate::cluster) const SPARES: u32 = 6;
 
@@ -163,7 +163,7 @@ impl Scenario {
         let has_hangs = edition >= 10 && Random::new(seed, "hung requests").one_in(4);
         scenario.faults.kinds.extend(has_hangs.then_some(FaultKind::RequestHung));
         // These states are small beside their input, and would seldom be worth an increment.
-        if edition >= 11 {
+        if edition >= 12 {
             scenario.config.checkpoints.changes_one_in =
                 Random::new(seed, "increments").pick(&[0, 0, 1, 3]);
         }
