@@ -50,3 +50,10 @@ Loading `payments` took 109 to 142 s, and 118 at edfac79.
   workers had 0.6.
 
 Nothing yet says which node ends each step. That trace should come before any further change to the solver.
+
+## On one machine
+
+Three nodes on 32 cores ran `payments` at scale 0.05 for 20 epochs, alternately, with every answer right. The median was
+27.9, 32.1 and 31.2 ms at edfac79, and 27.5, 53.4 and 28.1 ms at 6845488a. The slow run lost much CPU to its host. The
+other two took 7% more CPU than edfac79, the load included. That build and run 7 both
+[wrote the log without a pause](bugs/records-with-a-time-never-end.md), so they should be measured again.

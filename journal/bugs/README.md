@@ -171,6 +171,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [quota-stops-a-large-log](quota-stops-a-large-log.md) | At a quota, a large log could not take its next snapshot |
 | [read-ahead-keeps-whole-blobs](read-ahead-keeps-whole-blobs.md) | Small batches that were read ahead kept large blobs in memory |
 | [read-tries-every-dead-node-first](read-tries-every-dead-node-first.md) | After one lost fragment, a read tried every dead node before it asked again |
+| [records-with-a-time-never-end](records-with-a-time-never-end.md) | Each record of a commit had a time, and so needed another record |
 | [refused-addition-leaves-a-key-that-is-believed](refused-addition-leaves-a-key-that-is-believed.md) | An `add-node` that was refused left a key which the cluster believed |
 | [refused-batches-hold-their-room](refused-batches-hold-their-room.md) | The fragments of refused batches keep a tight disk full for a minute |
 | [removal-stalls-under-a-leader-that-is-cut-off](removal-stalls-under-a-leader-that-is-cut-off.md) | A removal did not end while its leader was cut off from a node that stays |

@@ -236,8 +236,9 @@ impl Leader {
             let through = if lags { earlier } else { driver.commit() };
             self.recorded = through.index;
             let keep_seconds = config.keep.as_secs().try_into().unwrap_or(u32::MAX);
-            commands
-                .splice(..0, self.clocks.time(now).map(|now| Command::Clock { now, keep_seconds }));
+            // A bare record gets no time, or it would need a record of its own, and so on for ever.
+            let time = self.clocks.time(now).filter(|_| !commands.is_empty());
+            commands.splice(..0, time.map(|now| Command::Clock { now, keep_seconds }));
             commands.push(synced_record(through, driver));
             driver.propose(encode(&commands), &self.responsive);
         } else if audience.len() > 0 {
