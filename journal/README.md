@@ -149,6 +149,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [simulating-the-cluster](simulating-the-cluster.md) | Run the shipping node through storms of faults, heal only a bare majority, and judge by what clients were told. |
 | [suspicions](suspicions.md) | Not a decision: what was only suspected, or seen once, at cef0337, and what came of it. |
 | [test-time](test-time.md) | Compile the product once for all the tests. A cold run on two cores still takes 21 minutes. |
+| [traced-runs](traced-runs.md) | Find which machines, queues and waits make an epoch late on the target's cluster. |
 | [unseen-workloads](unseen-workloads.md) | Try 31 workloads that the job was not tuned on. Chains were fixed; a lost anchor is still slow. |
 | [workload](workload.md) | Make every epoch a pure function of the seed, and check it by halving time. |
 | [worst-recovery](worst-recovery.md) | Time two faults at their worst moments. |

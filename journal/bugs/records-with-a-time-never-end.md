@@ -11,5 +11,6 @@ was always in flight and waiting commands never left. The simulator gives nodes 
 
 **Fix.** An entry with no commands gets no time.
 
-**Test.** None shows it every time yet. Run 7 [on 128 machines](../quick-gains-on-128-machines.md) had this bug, and so
-did the comparison on one machine there.
+**Test.** `an_idle_log_with_times_gains_only_a_tick_and_its_record_each_second` counts 10 entries in 5 s, and 3,169
+without the fix. Run 7 [on 128 machines](../quick-gains-on-128-machines.md) had this bug, and so did the comparison on
+one machine there.

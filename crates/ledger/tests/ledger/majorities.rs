@@ -189,3 +189,18 @@ fn only_a_majoritys_clocks_advance_the_time_of_a_close_and_none_take_it_back() {
         }
     }
 }
+
+#[test]
+fn an_idle_log_with_times_gains_only_a_tick_and_its_record_each_second() {
+    let mut world = World::new(3);
+    world.machines.iter_mut().for_each(|machine| machine.clock_ahead = Some(Duration::ZERO));
+    let leader = world.leader_first()[0];
+    world.run_for(Duration::from_secs(2));
+    world.close(leader, 0).unwrap();
+    assert!(world.ledger(leader).state().closed_at(tidewater_progress::Epoch(0)).is_some());
+
+    world.run_for(Duration::from_secs(5));
+    let applied = world.ledger(leader).statistics().applied;
+    world.run_for(Duration::from_secs(5));
+    assert!(world.ledger(leader).statistics().applied <= applied + 2 * 5);
+}
