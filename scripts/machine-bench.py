@@ -9,12 +9,13 @@
 
 The first machines are the nodes, in the order of `--hosts`. The next `--feeders` generate the load, in `--parts`
 producers each. A node leaves its log, its timings and its use of memory and CPU in `--out`, and a producer its record.
-Gather those, and run `tidewater check part-*.jsonl` on any machine. If the cluster does not form, every machine stops
-with an error. Linux only.
+Gather those, and run `tidewater check part-*.jsonl` and `tidewater trace *.trace` on any machine. If the cluster does
+not form, every machine stops with an error. Linux only.
 """
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -32,10 +33,10 @@ from pathlib import Path
 PORT = 7400
 
 
-def get(options, path, parse=json.load):
-    """One of this machine's node's replies, or None while it has none to give."""
+def get(options, path, parse=json.load, index=None):
+    """A reply from this machine's node or the one at `index`, or None while it has none to give."""
     token = (options.cluster / "read.token").read_text().strip()
-    url = f"https://{options.hosts[options.index]}:{PORT}{path}"
+    url = f"https://{options.hosts[options.index if index is None else index]}:{PORT}{path}"
     request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
     try:
         context = ssl.create_default_context(cafile=options.cluster / "ca.pem")
@@ -91,11 +92,28 @@ def prepare(options: argparse.Namespace) -> None:
         print(await_formation(options, node, "empty_folder"))
 
 
+def save_traces(options: argparse.Namespace, last: int) -> None:
+    """Saves this node's traces of some epochs up to `last`. Every node chooses the same ones, by node 0's timings."""
+    timings = get(options, "/v1/timings", index=0) or []
+    recent = range(last, max(last - 100, 2), -1)
+    slowest = [it["epoch"] for it in sorted(timings, key=lambda it: -it["latency_ms"]) if it["epoch"] in recent]
+    others = random.Random(0).sample(recent, len(recent))
+    mixed = itertools.chain.from_iterable(itertools.zip_longest(slowest, others))
+    epochs = [epoch for epoch in dict.fromkeys(mixed) if epoch is not None]
+    lots = [(options.out, epochs[: options.traces]), (options.more_traces, epochs[options.traces : 32])]
+    for number, (folder, lot) in enumerate(lots):
+        if folder and lot:
+            folder.mkdir(parents=True, exist_ok=True)
+            traces = (get(options, f"/v1/epochs/{epoch}/trace", lambda reply: reply.read()) for epoch in lot)
+            (folder / f"node-{options.index}-{number}.trace").write_bytes(b"".join(filter(None, traces)))
+
+
 def lose_largest_minority(options: argparse.Namespace, node: subprocess.Popen[bytes], leader: int) -> bool:
     """Freezes the leader and other nodes drawn at random, when `--freeze-at` is announced. Is this one of them?"""
     figures = {"end": usage(node) | counters(options), "timings": get(options, "/v1/timings")}
     figures["status"] = get(options, "/v1/status")
     (options.out / f"before-freeze-{options.index}.json").write_text(json.dumps(figures))
+    save_traces(options, options.freeze_at - 5)
     others = [index for index in range(len(options.hosts)) if index != leader]
     if options.index not in [leader, *random.Random(0).sample(others, len(others) // 2 - 1)]:
         return False
@@ -130,6 +148,10 @@ def serve(options, deadline):
         figures |= {"end": usage(node) | counters(options), "status": status}
         figures["timings"] = get(options, "/v1/timings")
         (options.out / f"node-{options.index}.json").write_text(json.dumps(figures))
+        if options.freeze_at is None:
+            # By then every node has the last epoch, so packing traces delays none.
+            time.sleep(1)
+            save_traces(options, options.epochs)
         # The others need a majority until they have heard of the last epoch too.
         time.sleep(3)
 
@@ -172,6 +194,8 @@ def main():
     parser.add_argument("--forming-timeout", type=float, default=60, help="seconds that a node waits for its cluster")
     parser.add_argument("--data", required=True, type=Path, help="the node's folder, which is deleted")
     parser.add_argument("--out", required=True, type=Path)
+    parser.add_argument("--traces", type=int, default=6, help="epochs to trace: half the slowest, half at random")
+    parser.add_argument("--more-traces", type=Path, help="a folder for the traces of further epochs, up to 32 in all")
     parser.add_argument("--program", default="target/release/tidewater")
     parser.add_argument("--driver", help="another program to feed with")
     options = parser.parse_intermixed_args()

@@ -21,17 +21,19 @@ use tidewater_cluster::{
     NotServing, Resource, Task, Ticket, Unready, Urgency,
 };
 use tidewater_progress::Generation;
+use tidewater_trace::{self as trace, Kind};
 use tokio::sync::{oneshot, watch};
 use tracing::{debug, error, info, warn};
 
 use crate::build::BuildLog;
+use crate::control_trace::ControlTrace;
 use crate::cpu_watch::CpuWatch;
 use crate::disk::Disk;
 use crate::engine_runner::EngineRunner;
 use crate::events::{Answer, Event, Events, Inspection};
 use crate::gateway::{Health, View};
 use crate::metrics::{Metrics, Readings};
-use crate::os::{MemoryGauge, SnapshotWatch, overflowed_generation};
+use crate::os::{MemoryGauge, SnapshotWatch, overflowed_generation, thread_cpu_micros};
 use crate::saturation::Saturation;
 use crate::threads::ThreadPool;
 use crate::timings::{COUNT_PACKETS_EVERY, MEASURE_MACHINE_EVERY, MEASURE_MEMORY_EVERY};
@@ -68,6 +70,7 @@ pub(crate) struct Control {
     pub(crate) held: HeldConnections,
     pub(crate) build_log: BuildLog,
     pub(crate) logged_generation: Option<Generation>,
+    pub(crate) trace: ControlTrace,
 }
 
 impl Control {
@@ -75,15 +78,22 @@ impl Control {
     pub(crate) fn run(&mut self, events: &Receiver<(Instant, Event)>) -> Result<()> {
         let (mut inspections, mut measure_machine_at) = (Vec::<Inspection>::new(), Duration::ZERO);
         let (mut measure_memory_at, mut count_packets_at) = (Duration::ZERO, Duration::ZERO);
+        let recorder = self.trace.recorder.clone();
+        let mut turn = recorder.begin(Kind::Turn, "turn");
         loop {
             if self.now() >= count_packets_at {
                 count_packets_at = self.now() + COUNT_PACKETS_EVERY;
                 for (peer, (sent, lost)) in self.transport.take_packets() {
                     self.node.count_packets(peer, sent, lost);
+                    if lost > 0 {
+                        let event = recorder.begin(Kind::Machine, "packets lost");
+                        recorder.add(trace::Event { peer: peer.0.into(), count: lost, ..event });
+                    }
                 }
             }
             if self.now() >= measure_memory_at {
                 measure_memory_at = self.now() + MEASURE_MEMORY_EVERY;
+                self.trace.measure_machine();
                 if let Some(bytes) = self.gauge.used_bytes() {
                     self.node.set_used_memory(bytes);
                 }
@@ -107,14 +117,18 @@ impl Control {
             self.report_overflow()?;
             self.step()?;
             inspections.drain(..).for_each(|inspection| self.answer(inspection));
+            recorder.end(turn);
 
             let timeout = self.node.wake_at().saturating_sub(self.now());
             let first = events.recv_timeout(timeout.min(MEASURE_MACHINE_EVERY)).ok();
+            turn = recorder.begin(Kind::Turn, "turn");
             if let Some((sent_at, _)) = &first {
+                turn.waited = turn.at.saturating_sub(recorder.time_of(*sent_at));
                 self.metrics.control_delay.observe(sent_at.elapsed().as_secs_f64());
             }
             let mut has_hang_ups = false;
             for (_, event) in first.into_iter().chain(events.try_iter().take(MAX_BURST)) {
+                turn.count += 1;
                 let now = self.now();
                 match event {
                     Event::Message(from, message, _room) => self.node.receive(from, message, now),
@@ -129,7 +143,10 @@ impl Control {
                         let connection = self.held.add(peer, follows_a_failure, open);
                         self.node.connected(connection, &hello, now);
                     }
-                    Event::Disk(id, result) => self.node.disk_done(id, result, now),
+                    Event::Disk(id, result) => {
+                        self.trace.disk_answered(id);
+                        self.node.disk_done(id, result, now);
+                    }
                     Event::DiskAltered => self.node.suspect_disk(),
                     Event::Patrol(reply) => self.patrol(Some(reply)),
                     Event::LateUpload(bytes) => self.node.upload_is_late(bytes, now),
@@ -226,6 +243,7 @@ impl Control {
                  will rejoin as one whose data folder was copied"
             );
         }
+        self.trace.follow(self.node.ledger());
         self.publish(&effects);
         if self.node.ledger().incarnation().is_some() {
             self.build_log.follow(self.node.ledger().state().builds());
@@ -239,7 +257,10 @@ impl Control {
                 }
                 Effect::Open(connection) => self.held.open(connection),
                 Effect::DropQueued => self.transport.drop_queued(),
-                Effect::Disk { id, request } => self.disk.submit(id, request),
+                Effect::Disk { id, request } => {
+                    self.trace.disk_asked(id, &request);
+                    self.disk.submit(id, request);
+                }
                 Effect::Run(task) => self.start(task),
                 Effect::Answer { ticket, result } => {
                     // The client may have hung up.
@@ -270,14 +291,14 @@ impl Control {
                 let parts = message.encode();
                 // A leader's entries are urgent, and must not outlast its time in office.
                 if lane == Lane::Bulk || transport.times_deposed() == times_deposed {
-                    transport.queue_parts(to, lane, parts);
+                    transport.queue_parts(to, lane, parts, message.label());
                     transport.flush(to);
                 }
             });
             return None;
         }
         // Fragments are queued from this thread, so that the probes behind them stay behind them.
-        transport.queue_parts(to, lane, message.encode());
+        transport.queue_parts(to, lane, message.encode(), message.label());
         if lane != Lane::Bulk && bytes <= SMALL_MESSAGE_BYTES {
             return Some(to);
         }
@@ -294,7 +315,14 @@ impl Control {
         } else {
             self.pool(task.urgency())
         };
-        pool.add(move || events.send(Event::Task(task.run())));
+        let (recorder, queued_at) = (self.trace.recorder.clone(), self.trace.recorder.now());
+        pool.add(move || {
+            let (event, before) = (recorder.begin(Kind::Task, task.label()), thread_cpu_micros());
+            let done = task.run();
+            let (waited, cpu) = (event.at - queued_at, thread_cpu_micros() - before);
+            recorder.end(trace::Event { waited, cpu, ..event });
+            events.send(Event::Task(done));
+        });
     }
 
     fn pool(&self, urgency: Urgency) -> &ThreadPool {

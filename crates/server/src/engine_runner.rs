@@ -11,11 +11,13 @@ use std::time::Instant;
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, RwLock};
 use tidewater_cluster::{ArrivingAnswer, EngineHandle, NodeId};
-use tidewater_dataflow::{Engine, Wake};
+use tidewater_dataflow::{Engine, Note, Wake, Wire};
 use tidewater_ledger::Hello;
 use tidewater_pool::{Bell, Pool};
+use tidewater_trace::{self as trace, Kind};
 use tokio::sync::oneshot;
 
+use crate::engine_trace::EngineTrace;
 use crate::events::{Event, Events};
 use crate::metrics::Traffic;
 use crate::os::Priority;
@@ -44,11 +46,13 @@ struct Signals {
     events: Events,
     flags: Mutex<Flags>,
     raised: Condvar,
+    trace: EngineTrace,
 }
 
 #[derive(Default)]
 struct Flags {
-    flush: bool,
+    /// Since when a flush has been wanted.
+    flush: Option<Instant>,
     stop: bool,
 }
 
@@ -61,7 +65,8 @@ impl EngineRunner {
     ) -> EngineRunner {
         let pool = threads::spawn("pool", Priority::Normal, move || Pool::new(threads)).join();
         let (pool, (flags, raised)) = (pool.expect("a pool starts"), Default::default());
-        let signals = Arc::new(Signals { bell: pool.bell(), events, flags, raised });
+        let trace = EngineTrace::new(transport.recorder.clone());
+        let signals = Arc::new(Signals { bell: pool.bell(), events, flags, raised, trace });
         let current = Arc::new(Current {
             handle: RwLock::default(),
             signals,
@@ -110,17 +115,25 @@ impl Current {
     /// Has a thread to itself because its waits are far shorter than an async timer's millisecond.
     fn flush_all(&self, transport: &Transport) {
         let (started, mut deadline) = (Instant::now(), None);
-        while self.signals.wait_for_flush(deadline) {
+        while let Some(due) = self.signals.wait_for_flush(deadline) {
+            let recorder = &transport.recorder;
+            let event =
+                recorder.begin(Kind::Flush, if Some(due) == deadline { "timer" } else { "call" });
             deadline = self.handle().and_then(|handle| {
                 let flush = handle.engine.flush(started.elapsed());
                 let trailer = handle.trailer();
-                let queue = |(rank, packet)| {
+                let queue = |(rank, packet): (_, Bytes)| {
+                    let label = (Wire::label(&packet), 0);
                     let parts = [packet, trailer.clone()];
-                    transport.queue_parts(handle.node_of(rank), Lane::Dataflow, parts);
+                    transport.queue_parts(handle.node_of(rank), Lane::Dataflow, parts, label);
                     handle.node_of(rank)
                 };
                 let peers: Vec<NodeId> = flush.packets.into_iter().map(queue).collect();
-                peers.into_iter().for_each(|peer| transport.flush(peer));
+                peers.iter().for_each(|&peer| transport.flush(peer));
+                if !peers.is_empty() {
+                    let waited = event.at.saturating_sub(recorder.time_of(due));
+                    recorder.end(trace::Event { waited, count: peers.len() as u64, ..event });
+                }
                 flush.again.map(|at| started + at)
             });
         }
@@ -186,29 +199,33 @@ impl Signals {
         self.raised.notify_one();
     }
 
-    /// Returns false when it is time to stop.
-    fn wait_for_flush(&self, deadline: Option<Instant>) -> bool {
+    /// Returns since when the flush has been due, or `None` when it is time to stop.
+    fn wait_for_flush(&self, deadline: Option<Instant>) -> Option<Instant> {
         let (mut flags, idle) =
-            (self.flags.lock(), |flags: &mut Flags| !flags.flush && !flags.stop);
+            (self.flags.lock(), |flags: &mut Flags| flags.flush.is_none() && !flags.stop);
         match deadline {
             Some(deadline) => _ = self.raised.wait_while_until(&mut flags, idle, deadline),
             None => self.raised.wait_while(&mut flags, idle),
         }
-        flags.flush = false;
-        !flags.stop
+        flags.flush.take().into_iter().chain(deadline).min().filter(|_| !flags.stop)
     }
 }
 
 impl Wake for Signals {
     fn work(&self) {
+        self.trace.thread_called();
         self.bell.ring();
     }
 
     fn flush(&self) {
-        self.raise(|flags| flags.flush = true);
+        self.raise(|flags| _ = flags.flush.get_or_insert_with(Instant::now));
     }
 
     fn completed(&self) {
         self.events.send(Event::Completed);
+    }
+
+    fn note(&self, note: Note) {
+        self.trace.note(note);
     }
 }

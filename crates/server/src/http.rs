@@ -21,6 +21,7 @@ mod panics;
 mod parameters;
 mod questions;
 mod status;
+mod trace;
 mod upload;
 
 use std::sync::Arc;
@@ -68,6 +69,7 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(builds::count_resumes, builds::resume))
         .routes(routes!(console::timings))
         .routes(routes!(console::dataflow))
+        .routes(routes!(trace::read))
         .routes(routes!(status::metrics))
         .routes(routes!(status::healthz))
         .routes(routes!(status::servingz))

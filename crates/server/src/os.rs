@@ -12,7 +12,7 @@ mod snapshots;
 mod steal;
 mod writeback;
 
-pub(crate) use self::cpu::cpu_demand;
+pub(crate) use self::cpu::{cpu_demand, take_wait_for_core, thread_cpu_micros};
 pub(crate) use self::descriptors::ConnectionLimits;
 pub use self::descriptors::allow_many_connections;
 pub(crate) use self::listen::{accept, bind};
@@ -22,5 +22,5 @@ pub(crate) use self::overflow::overflowed_generation;
 pub(crate) use self::packets::PacketCounter;
 pub(crate) use self::priority::Priority;
 pub(crate) use self::snapshots::SnapshotWatch;
-pub(crate) use self::steal::Steal;
+pub(crate) use self::steal::{Steal, Ticks};
 pub(crate) use self::writeback::PacedWriter;

@@ -11,11 +11,13 @@ use tidewater_cluster::{Node, NodeId, Stored};
 use tidewater_dataflow::Engine;
 use tidewater_dataflow::Reads;
 use tidewater_pool::chore;
+use tidewater_trace::{Kind, Recorder};
 use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::watch;
 
 use crate::control::Control;
+use crate::control_trace::ControlTrace;
 use crate::cpu_watch::CpuWatch;
 use crate::disk::{Disk, Owner};
 use crate::engine_runner::EngineRunner;
@@ -29,6 +31,7 @@ use crate::os::Priority;
 use crate::security::{Tls, random_bytes};
 use crate::strangers::StrangersRoom;
 use crate::threads::{self, ThreadPool};
+use crate::timings::SHORTEST_TRACED_WAIT;
 use crate::transport::{self, Identity, Transport};
 use crate::{Config, Job, NodeAddresses, os};
 
@@ -184,7 +187,9 @@ impl Parts {
             tls: tls.clone(),
         };
         let peer_addresses = config.nodes.iter().map(|node| node.peer.clone()).collect();
-        let transport = Transport::new(identity, peer_addresses, metrics.traffic.clone());
+        let recorder = Recorder::new(trace_bytes(memory));
+        let transport = Transport::new(identity, peer_addresses, metrics.traffic.clone())
+            .with_recorder(recorder.clone());
         let transport = Arc::new(transport.with_initial_nodes(config.initial_nodes()));
         let runner =
             EngineRunner::spawn(threads, queue_bytes(memory), transport.clone(), events.clone());
@@ -212,6 +217,7 @@ impl Parts {
             held: Default::default(),
             build_log: Default::default(),
             logged_generation: None,
+            trace: ControlTrace::new(recorder.clone()),
         };
 
         let vmclock = control.snapshots.is_watching();
@@ -224,19 +230,19 @@ impl Parts {
             );
         }
         let strangers_room = StrangersRoom::within(memory);
-        let peers = runtime("peers", threads.div_ceil(8))?;
+        let peers = runtime("peers", threads.div_ceil(8), &recorder)?;
         peers.spawn(transport::run(
             transport,
             register(for_peers, &peers)?,
             control.runner.inbox(),
             strangers_room,
         ));
-        let clients = runtime("clients", threads.div_ceil(4).clamp(2, 4))?;
+        let clients = runtime("clients", threads.div_ceil(4).clamp(2, 4), &recorder)?;
         let mut gateway = Gateway::new(events.clone(), view.subscribe(), config.workers);
         gateway.longer_history.clone_from(&job.longer_history);
         let gateway = Arc::new(gateway);
         let stopping = stopping.subscribe();
-        let (readiness_turn, batches_in_hand) = Default::default();
+        let (readiness_turn, trace_turn, batches_in_hand) = Default::default();
         let api = Arc::new(Api {
             job,
             config,
@@ -246,6 +252,8 @@ impl Parts {
             metrics,
             strangers_room,
             readiness_turn,
+            trace_turn,
+            recorder,
             batches_in_hand,
         });
         let listener = register(for_clients, &clients)?;
@@ -275,6 +283,11 @@ fn credentials(config: &Config, id: NodeId) -> Result<Option<Tls>> {
 /// cache, which are parts of it, they fit in the quarter of the budget that the job may not use.
 fn queue_bytes(memory: u64) -> usize {
     (memory / 16).clamp(16 << 20, 256 << 20) as usize
+}
+
+/// What a node keeps of its trace. The most is a few minutes' worth, in a busy cluster of 128.
+fn trace_bytes(memory: u64) -> usize {
+    (memory / 512).min(32 << 20) as usize
 }
 
 fn build_node(
@@ -318,12 +331,21 @@ fn build_node(
         .map_err(|it| anyhow!("{it}"))
 }
 
-fn runtime(name: &str, threads: usize) -> Result<Runtime> {
+fn runtime(name: &'static str, threads: usize, recorder: &Recorder) -> Result<Runtime> {
+    let recorder = recorder.clone();
+    // Without this, a trace could not tell a message that is read late from one that arrives late.
+    let note_wait = move || {
+        if let Some(wait) = os::take_wait_for_core().filter(|&it| it >= SHORTEST_TRACED_WAIT) {
+            let waited = wait.as_micros() as u64;
+            recorder.add(tidewater_trace::Event { waited, ..recorder.begin(Kind::Machine, name) });
+        }
+    };
     let mut builder = runtime::Builder::new_multi_thread();
     builder
         .thread_name(name)
         .worker_threads(threads)
         .on_thread_park(chore::do_if_asked)
+        .on_thread_unpark(note_wait)
         .enable_all();
     builder.build().context("cannot start the network's threads")
 }

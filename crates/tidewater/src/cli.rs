@@ -15,6 +15,7 @@ mod salvage;
 mod signals;
 mod status;
 mod ticket;
+mod trace;
 mod up;
 mod vouch;
 mod watch;
@@ -87,6 +88,8 @@ pub enum Command {
     Status(status::Status),
     /// Print each epoch's announcement as it is made
     Watch(watch::Watch),
+    /// Show where recent epochs' time went, from the last batch to the announcement
+    Trace(trace::Trace),
 }
 
 impl Command {
@@ -111,6 +114,7 @@ impl Command {
             Command::Load(load) => load.run(job),
             Command::Export(export) => block_on(export.run()),
             Command::Status(status) => unless_reader_left(block_on(status.run())),
+            Command::Trace(trace) => unless_reader_left(trace.run()),
             Command::Watch(watch) => unless_reader_left(block_on(watch.run())),
         }
     }

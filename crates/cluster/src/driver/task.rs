@@ -95,6 +95,17 @@ impl Task {
         })
     }
 
+    /// What a trace calls it.
+    pub fn label(&self) -> &'static str {
+        match &self.0 {
+            Work::Ledger(task) if task.urgency() == Urgency::Urgent => "coding",
+            Work::Ledger(_) => "bulk coding",
+            Work::Save { .. } => "save",
+            Work::Answer { .. } => "answer",
+            _ => "state",
+        }
+    }
+
     /// Bulk tasks should not keep urgent ones waiting.
     pub fn urgency(&self) -> Urgency {
         match &self.0 {

@@ -153,6 +153,14 @@ impl Message {
         }
     }
 
+    /// What a trace calls it. A bundle is named for the last message in it.
+    pub fn label(&self) -> ledger::Label {
+        match &self.0 {
+            Wire::Direct(content) => content.label(),
+            Wire::Bundle(it) => it.envelopes.last().map_or(("receipt", 0), |it| it.content.label()),
+        }
+    }
+
     /// The length of each fragment that it carries.
     pub fn fragment_lengths(&self) -> Vec<usize> {
         let lengths = |content: &Content| match content {
@@ -224,6 +232,19 @@ impl From<Content> for Message {
 }
 
 impl Content {
+    fn label(&self) -> ledger::Label {
+        match self {
+            Content::Ledger(message) => message.label(),
+            Content::Node(_, body) => match **body {
+                Body::Ping { .. } | Body::Pong { .. } => ("ping", 0),
+                Body::Probe { .. } | Body::ProbeReply { .. } => ("link probe", 0),
+                Body::Question(_) | Body::Answer(_) | Body::Notice(_) => ("look-up", 0),
+                Body::Completed(_) => ("completed", 0),
+                _ => ("health", 0),
+            },
+        }
+    }
+
     /// Whether it is there to test a link, and so takes no relay even if that link is broken.
     pub(crate) fn tests_a_link(&self) -> bool {
         use Body::{Detour, Ping, Pong, Probe, ProbeReply};

@@ -33,7 +33,7 @@ pub struct Scratch {
     /// Earlier frames, in buffers that are full.
     full_frames: Vec<(usize, Vec<u8>)>,
     pub(crate) records_received: u64,
-    records_sent: u64,
+    pub(crate) records_sent: u64,
 }
 
 impl Scratch {

@@ -17,6 +17,19 @@ pub enum Wire {
     Frames(Generation, Packet<Payload>),
 }
 
+impl Wire {
+    /// What a trace calls the packet that has this encoding.
+    pub fn label(mut packet: &[u8]) -> &'static str {
+        // The tags are those of `Wire`, of its packet's content, and of a progress message's body.
+        match <(u8, Generation, u64, u8, u64, u8)>::deserialize(&mut packet) {
+            Ok((0, _, _, 3, _, 0)) => "report",
+            Ok((0, _, _, 3, _, _)) => "advance",
+            Ok((_, _, _, 3, _, _)) => "records",
+            _ => "acknowledgement",
+        }
+    }
+}
+
 /// Frames, credit, or both. It is delivered exactly once, so no credit is ever lost.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Payload {

@@ -15,7 +15,7 @@ use super::progress::Progress;
 use super::schedule::Schedule;
 use super::signals::{Reason, Signals};
 use super::slot::{Slot, build_workers};
-use super::{AskError, Blocker, Flush, Milestone, Pacing, Traffic, Wake};
+use super::{AskError, Blocker, Flush, Milestone, Note, Pacing, Traffic, Wake};
 use crate::build::{Environment, InputPort, Shape};
 use crate::exchange::{Delivered, Exchange, Header};
 use crate::state::{Cut, Cuts, States};
@@ -119,6 +119,7 @@ impl Engine {
             let message = format!("this job has no input called `{input}`");
             return self.record(Failure { operator: None, epoch, message });
         };
+        self.core.signals.note(Note::Fed(epoch, batch.len()));
         let turn = self.batches_fed.fetch_add(1, Ordering::Relaxed);
         let worker = match self.core.exchange.local_workers() {
             [] => WorkerId((turn % self.setup.placement.len()) as u32),
@@ -189,6 +190,8 @@ impl Engine {
     /// Runs one step of one waiting worker. Returns false if none was waiting.
     pub fn work(&self, scratch: &mut Scratch) -> bool {
         let Some((index, view)) = self.core.schedule.lock().begin() else { return false };
+        self.core.signals.note(Note::StepBegan);
+        let before = (scratch.records_received, scratch.records_sent);
         let (slot, exchange) = (&self.slots[index], &self.core.exchange);
         let mut mail = exchange.begin_step(index, scratch);
         let (bundles, mut worker) = (std::mem::take(&mut mail.bundles), slot.worker.lock());
@@ -212,6 +215,12 @@ impl Engine {
         outcome.again |= mail.has_more;
         outcome.failure.take().into_iter().for_each(|failure| self.record(failure));
         let delivered = exchange.end_step(mail, scratch);
+        self.core.signals.note(Note::StepEnded {
+            worker: exchange.local_workers()[index],
+            time: outcome.report.deltas.iter().map(|(it, _)| &it.time).min().cloned(),
+            received: scratch.records_received - before.0,
+            sent: scratch.records_sent - before.1,
+        });
         let is_idle = self.act_on(delivered, |schedule| schedule.finish(index, &view, outcome));
         self.sum_grew(is_idle);
         true

@@ -18,6 +18,7 @@
 mod blocker;
 mod engine;
 mod flush;
+mod note;
 mod pacing;
 mod progress;
 mod schedule;
@@ -28,6 +29,7 @@ mod timeline;
 pub use blocker::Blocker;
 pub use engine::Engine;
 pub use flush::{Flush, Traffic};
+pub use note::Note;
 pub use pacing::Pacing;
 pub use signals::{Polled, Wake};
 pub use slot::AskError;

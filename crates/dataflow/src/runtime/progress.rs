@@ -14,6 +14,7 @@ use tidewater_progress::{
     Antichain, Epoch, Malformed, Message, Paths, Protocol, Rank, Time, Tracker, Tree, WatchId,
 };
 
+use super::note::Note;
 use super::schedule::Schedule;
 use super::signals::{Reason, Signals};
 use super::timeline::{Milestone, Timeline};
@@ -130,6 +131,7 @@ impl Progress {
     /// Ends the early part of the open epoch's input, unless it has ended.
     pub fn cut_off(&mut self) {
         if !std::mem::replace(&mut self.is_cut_off, true) {
+            self.signals.note(Note::CutOff(self.open));
             self.schedule.lock().add_to_sum(move_on(self.shape.early_inputs.values(), self.open));
         }
     }
@@ -143,7 +145,7 @@ impl Progress {
             report.deltas.add(port.channel_location, epoch.into(), self.workers);
         }
         (self.open, self.is_cut_off) = (epoch.next(), false);
-        self.timeline.note(epoch, Milestone::Closed);
+        self.reach(epoch, Milestone::Closed);
         self.cuts_ahead.extend(cut);
         self.schedule.lock().add_to_sum(report);
         self.follow_protocol();
@@ -213,8 +215,12 @@ impl Progress {
     fn follow_protocol(&mut self) {
         let advance = self.protocol.take_advance();
         let earliest = advance.frontiers.values().filter_map(|frontier| frontier.times().first());
-        for time in earliest.filter(|time| time.epoch() < self.open) {
-            self.timeline.note_frontier(time);
+        for time in earliest {
+            if let Some(&iteration @ 1..) = time.iterations().first()
+                && time.epoch() < self.open
+            {
+                self.reach(time.epoch(), Milestone::Reached(iteration));
+            }
         }
         self.complete(advance.completions);
         if self.protocol.has_messages() || self.timeline.needs_dating() {
@@ -223,9 +229,15 @@ impl Progress {
         self.tell_workers(advance.frontiers);
     }
 
+    fn reach(&mut self, epoch: Epoch, milestone: Milestone) {
+        if self.timeline.note(epoch, milestone) {
+            self.signals.note(Note::Reached(epoch, milestone));
+        }
+    }
+
     fn complete(&mut self, completions: Vec<(Epoch, Totals)>) {
         let Some(&(last, _)) = completions.last() else { return };
-        completions.iter().for_each(|(epoch, _)| self.timeline.note(*epoch, Milestone::Complete));
+        completions.iter().for_each(|(epoch, _)| self.reach(*epoch, Milestone::Complete));
         self.unfinished = last.next();
         while let Some(cut) = self.cuts_ahead.pop_front_if(|cut| cut.epoch <= last) {
             self.cuts.make(cut);

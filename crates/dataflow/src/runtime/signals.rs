@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 
+use super::note::Note;
+
 /// How an engine asks to be driven. These are called from inside the engine, so they must return
 /// at once, without calling it.
 pub trait Wake: Send + Sync {
@@ -12,6 +14,8 @@ pub trait Wake: Send + Sync {
     fn flush(&self);
     /// Call [`Engine::take_completed`](super::Engine::take_completed).
     fn completed(&self);
+    /// For a driver that keeps a trace. Nothing need be done.
+    fn note(&self, _note: Note) {}
 }
 
 /// For a driver that tries everything in turn, and so needs no waking.
@@ -54,6 +58,10 @@ impl Signals {
 
     pub fn work(&self, threads: usize) {
         (0..threads).for_each(|_| self.wake.work());
+    }
+
+    pub fn note(&self, note: Note) {
+        self.wake.note(note);
     }
 
     pub fn completed(&self) {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidewater_progress::{Epoch, Time};
+use tidewater_progress::Epoch;
 
 const KEPT_EPOCHS: usize = 512;
 const MOST_PER_EPOCH: usize = 32;
@@ -28,23 +28,19 @@ pub(super) struct Timeline {
 }
 
 impl Timeline {
-    pub fn note(&mut self, epoch: Epoch, milestone: Milestone) {
+    /// Returns whether the milestone is a new one.
+    pub fn note(&mut self, epoch: Epoch, milestone: Milestone) -> bool {
         let noted = self.epochs.entry(epoch).or_default();
         let has_room = noted.len() < MOST_PER_EPOCH || milestone == Milestone::Complete;
-        if has_room && noted.last().is_none_or(|last| last.0 < milestone) {
+        let is_new = has_room && noted.last().is_none_or(|last| last.0 < milestone);
+        if is_new {
             self.undated.push_back((epoch, noted.len()));
             noted.push((milestone, Duration::ZERO));
         }
         if self.epochs.len() > KEPT_EPOCHS {
             self.epochs.pop_first();
         }
-    }
-
-    /// Notes the earliest time of a frontier.
-    pub fn note_frontier(&mut self, earliest: &Time) {
-        if let Some(&iteration @ 1..) = earliest.iterations().first() {
-            self.note(earliest.epoch(), Milestone::Reached(iteration));
-        }
+        is_new
     }
 
     pub fn needs_dating(&self) -> bool {

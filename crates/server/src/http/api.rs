@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_cluster::NodeId;
+use tidewater_trace::Recorder;
 use tokio::sync::watch;
 
 use crate::config::Config;
@@ -23,6 +24,9 @@ pub(crate) struct Api {
     pub(crate) strangers_room: StrangersRoom,
     /// Held while `/readyz` is being answered.
     pub(crate) readiness_turn: Arc<tokio::sync::Mutex<()>>,
+    /// Held while a trace is being packed.
+    pub(crate) trace_turn: Arc<tokio::sync::Mutex<()>>,
+    pub(crate) recorder: Recorder,
     /// Every batch in hand holds a clone of this.
     pub(crate) batches_in_hand: Arc<()>,
 }

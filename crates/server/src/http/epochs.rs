@@ -13,6 +13,7 @@ use tidewater_cluster::ledger::{self, After, CloseAt};
 use tidewater_cluster::{Node, Part, Reply};
 use tidewater_dataflow::Reads;
 use tidewater_progress::Epoch;
+use tidewater_trace::{Event, Kind};
 use utoipa::{IntoParams, ToSchema};
 
 use super::api::Api;
@@ -76,6 +77,7 @@ pub(super) async fn close(
         Some(at) => node.close_at(Epoch(epoch), part, at, now),
         None => node.close(Epoch(epoch), part, now),
     };
+    api.recorder.add(Event { epoch, ..api.recorder.begin(Kind::Request, "close") });
     match api.gateway.request(close).await? {
         Reply::Closed(closed) => Ok(Json(Closing { epoch, closed })),
         other => unreachable!("a close was answered with {other:?}"),

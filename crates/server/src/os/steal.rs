@@ -13,10 +13,11 @@ pub(crate) struct Steal {
     stolen: f64,
 }
 
+/// What all of the machine's cores have done since it started.
 #[derive(Clone, Copy)]
-struct Ticks {
-    busy: u64,
-    stolen: u64,
+pub(crate) struct Ticks {
+    pub(crate) busy: u64,
+    pub(crate) stolen: u64,
 }
 
 impl Steal {
@@ -35,6 +36,13 @@ impl Steal {
 }
 
 impl Ticks {
+    /// The length of a tick, which Linux fixes for all programs.
+    pub(crate) const MICROS: u64 = 10_000;
+
+    pub(crate) fn read() -> Option<Ticks> {
+        Ticks::parse(&std::fs::read_to_string("/proc/stat").ok()?)
+    }
+
     fn parse(stat: &str) -> Option<Ticks> {
         let fields = stat.lines().next()?.split_whitespace().skip(1);
         let fields: Vec<u64> = fields.map(|field| field.parse().ok()).collect::<Option<_>>()?;

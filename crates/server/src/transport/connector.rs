@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
+use tidewater_cluster::Lane;
 use tidewater_ledger::NodeId;
+use tidewater_trace::{Event, Kind};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -167,9 +169,22 @@ impl Connector {
         let (traffic, upkeep) = (&self.transport.traffic, self.transport.upkeep_for(self.id));
         let peer = self.peer();
         peer.open(connection.writer, connection.packets).await;
-        let deliver = |lane, message: Bytes| -> io::Result<()> {
+        let (recorder, mut serials) = (&self.transport.recorder, [0; Lane::ALL.len()]);
+        let deliver = |lane: Lane, message: Bytes| -> io::Result<()> {
             traffic.received(lane, message.len());
-            self.inbox.receive(self.id, lane, message)
+            serials[lane as usize] += 1;
+            let (event, serial) = (recorder.begin(Kind::Received, ""), serials[lane as usize]);
+            self.inbox.receive(self.id, lane, message)?;
+            // Any other message is only queued for the control thread.
+            let took = if lane == Lane::Dataflow { recorder.now() - event.at } else { 0 };
+            recorder.add(Event {
+                took,
+                peer: self.id.0.into(),
+                lane: lane as u64,
+                serial,
+                ..event
+            });
+            Ok(())
         };
         let arriving = |start: &[u8]| self.inbox.arriving(self.id, start);
         let backed_up = || self.inbox.backed_up(self.id);

@@ -19,6 +19,7 @@ use bytes::buf::Chain;
 use bytes::{Buf, Bytes};
 
 use super::window::{Senders, Window};
+use crate::timings::SHORTEST_TRACED_WAIT;
 use tidewater_cluster::Lane;
 
 /// The longest that one message can hold up a more urgent one: 0.16 ms at 200 MB/s.
@@ -43,6 +44,8 @@ pub(super) struct Framer {
     echoes_due: Vec<Lane>,
     /// For how long some lane has had a message and a full window, and since when one has now.
     held_back: (Duration, Option<Instant>),
+    /// The messages that the last `fill` finished after a wait: their lanes, serials and waits.
+    pub(super) delayed: Vec<(Lane, u64, Duration)>,
 }
 
 struct Queue {
@@ -50,6 +53,8 @@ struct Queue {
     /// What is left of the messages, apart from the extra one.
     bytes: usize,
     has_extra: bool,
+    /// How many messages it has taken.
+    serial: u64,
     window: Window,
 }
 
@@ -57,6 +62,7 @@ struct Queued {
     message: Chain<Bytes, Bytes>,
     /// Whether it is the one that did not fit.
     is_extra: bool,
+    at: Instant,
 }
 
 /// A frame that is about a lane, and not in it.
@@ -71,6 +77,7 @@ impl Default for Framer {
             messages: VecDeque::new(),
             bytes: 0,
             has_extra: false,
+            serial: 0,
             window: Window::of(lane),
         };
         Framer {
@@ -78,6 +85,7 @@ impl Default for Framer {
             ping: false,
             echoes_due: Vec::new(),
             held_back: Default::default(),
+            delayed: Vec::new(),
         }
     }
 }
@@ -93,8 +101,14 @@ impl Framer {
             return false;
         }
         queue.window.join(senders);
-        queue.messages.push_back(Queued { message, is_extra });
+        queue.messages.push_back(Queued { message, is_extra, at: Instant::now() });
+        queue.serial += 1;
         true
+    }
+
+    /// The number of the lane's latest message, from 1. The receiver can count to the same.
+    pub(super) fn serial(&self, lane: Lane) -> u64 {
+        self.lanes[lane as usize].serial
     }
 
     pub(super) fn ping(&mut self) {
@@ -118,6 +132,7 @@ impl Framer {
 
     /// Appends the most urgent frames to `out`, until it holds `enough` or no more may be sent.
     pub(super) fn fill(&mut self, out: &mut Vec<u8>, enough: usize) {
+        self.delayed.clear();
         if std::mem::take(&mut self.ping) {
             write_frame(out, PING, &[]);
         }
@@ -127,7 +142,7 @@ impl Framer {
         for (lane, queue) in (0u8..).zip(&mut self.lanes) {
             while out.len() < enough
                 && queue.window.is_open()
-                && let Some(Queued { message, is_extra }) = queue.messages.front_mut()
+                && let Some(Queued { message, is_extra, at }) = queue.messages.front_mut()
             {
                 let body = message.chunk();
                 let len = body.len().min(queue.window.frame_bytes()).min(FRAME_BYTES);
@@ -139,7 +154,12 @@ impl Framer {
                 queue.bytes -= if *is_extra { 0 } else { len };
                 if !message.has_remaining() {
                     queue.has_extra &= !*is_extra;
+                    let waited = at.elapsed();
                     queue.messages.pop_front();
+                    if waited >= SHORTEST_TRACED_WAIT {
+                        let serial = queue.serial - queue.messages.len() as u64;
+                        self.delayed.push((Lane::ALL[usize::from(lane)], serial, waited));
+                    }
                 }
             }
             if queue.messages.is_empty() {

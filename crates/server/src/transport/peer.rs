@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidewater_trace::{Event, Kind, Recorder};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -39,6 +40,8 @@ pub(super) struct Peer {
     /// Set by every message in either direction.
     used: AtomicBool,
     pub(super) has_left: AtomicBool,
+    /// The peer's id, and the trace that is told of messages to it that were written late.
+    pub(super) traced_as: Option<(u64, Recorder)>,
 }
 
 enum State {
@@ -77,13 +80,14 @@ struct SendHalf {
 }
 
 impl Peer {
-    /// Returns false, dropping the message, if the peer is down or the lane is full.
-    pub(super) fn queue(&self, lane: Lane, message: [Bytes; 2], senders: &Senders) -> bool {
+    /// Returns the message's serial, or drops it if the peer is down or the lane is full.
+    pub(super) fn queue(&self, lane: Lane, message: [Bytes; 2], senders: &Senders) -> Option<u64> {
         self.used.store(true, Relaxed);
+        let push = |it: &mut Framer| it.push(lane, message, senders).then(|| it.serial(lane));
         let queued = match &mut *self.state.lock() {
-            State::Up(half) => return half.framer.push(lane, message, senders),
-            State::Connecting(framer) => framer.push(lane, message, senders),
-            State::Down => false,
+            State::Up(half) => return push(&mut half.framer),
+            State::Connecting(framer) => push(framer),
+            State::Down => None,
         };
         self.wanted.notify_one();
         queued
@@ -94,7 +98,7 @@ impl Peer {
         let mut state = self.state.lock();
         let Some(half) = state.half().filter(|half| !half.delegated) else { return };
         let waker = half.waker.clone();
-        match half.poll_write(&mut Context::from_waker(&waker)) {
+        match half.poll_write(&mut Context::from_waker(&waker), self) {
             Poll::Ready(Ok(true)) => return,
             Poll::Ready(Ok(false)) => waker.wake(),
             Poll::Ready(Err(error)) => {
@@ -201,6 +205,14 @@ impl Peer {
         }
     }
 
+    fn trace_delays(&self, framer: &Framer) {
+        let Some((peer, recorder)) = &self.traced_as else { return };
+        for &(lane, serial, waited) in &framer.delayed {
+            let (peer, lane, waited) = (*peer, lane as u64, waited.as_micros() as u64);
+            recorder.add(Event { peer, lane, serial, waited, ..recorder.begin(Kind::Written, "") });
+        }
+    }
+
     /// Returns whether any was a late echo.
     fn handle(&self, signals: Vec<Signal>) -> bool {
         let mut is_late = false;
@@ -219,7 +231,7 @@ impl Peer {
             return Poll::Ready(error);
         }
         if half.delegated {
-            match ready!(half.poll_write(context)) {
+            match ready!(half.poll_write(context, self)) {
                 Ok(true) => half.delegated = false,
                 Ok(false) => context.waker().wake_by_ref(),
                 Err(error) => return Poll::Ready(error),
@@ -246,11 +258,12 @@ impl Peer {
 
 impl SendHalf {
     /// Makes one write, and returns whether everything has now been sent.
-    fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<bool>> {
+    fn poll_write(&mut self, context: &mut Context<'_>, peer: &Peer) -> Poll<io::Result<bool>> {
         if self.written == self.gathered.len() {
             self.gathered.clear();
             self.written = 0;
             self.framer.fill(&mut self.gathered, WRITE_BYTES);
+            peer.trace_delays(&self.framer);
         }
         let unwritten = &self.gathered[self.written..];
         if !unwritten.is_empty() {

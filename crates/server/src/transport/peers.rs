@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_ledger::{Hello, NodeId};
+use tidewater_ledger::{Hello, Label, NodeId};
+use tidewater_trace::{Event, Kind, Recorder};
 use tokio::sync::{Notify, oneshot};
 
 use super::connect::Identity;
@@ -59,6 +60,7 @@ pub(crate) struct Transport {
     pub(super) senders: [Senders; Lane::ALL.len()],
     pub(super) silence: Silence,
     pub(crate) traffic: Traffic,
+    pub(crate) recorder: Recorder,
     pub(super) upkeep: Upkeep,
     /// Raised when a peer is reached after failures.
     pub(super) peer_returned: Notify,
@@ -81,6 +83,7 @@ impl Transport {
             senders: Default::default(),
             silence: Silence::new(upkeep.ping_every),
             traffic,
+            recorder: Recorder::default(),
             upkeep,
             peer_returned,
         }
@@ -89,6 +92,14 @@ impl Transport {
     /// Says that the nodes from this id on were added later.
     pub(crate) fn with_initial_nodes(self, initial_nodes: u32) -> Transport {
         Transport { initial_nodes, ..self }
+    }
+
+    /// Has every message added to this trace.
+    pub(crate) fn with_recorder(mut self, recorder: Recorder) -> Transport {
+        for (id, peer) in (0..).zip(&mut self.peers) {
+            peer.traced_as = Some((id, recorder.clone()));
+        }
+        Transport { recorder, ..self }
     }
 
     /// A node that was added later stays connected to all, since they may be unable to call it.
@@ -102,17 +113,19 @@ impl Transport {
 
     #[cfg(test)]
     pub(super) fn queue(&self, to: NodeId, lane: Lane, message: Bytes) {
-        self.queue_parts(to, lane, [message, Bytes::new()]);
+        self.queue_parts(to, lane, [message, Bytes::new()], ("test", 0));
     }
 
     /// Queues a message that is in two parts, so that it can share a packet with others. Call
     /// [`Transport::flush`] next.
-    pub(crate) fn queue_parts(&self, to: NodeId, lane: Lane, message: [Bytes; 2]) {
+    pub(crate) fn queue_parts(&self, to: NodeId, lane: Lane, message: [Bytes; 2], label: Label) {
         let (len, senders) = (message[0].len() + message[1].len(), &self.senders[lane as usize]);
-        match self.peers.get(to.0 as usize).is_some_and(|peer| peer.queue(lane, message, senders)) {
-            true => self.traffic.sent(lane, len),
-            false => self.traffic.dropped(lane),
-        }
+        let event = Event { index: label.1, ..self.recorder.begin(Kind::Sent, label.0) };
+        let queued = self.peers.get(to.index()).and_then(|peer| peer.queue(lane, message, senders));
+        let Some(serial) = queued else { return self.traffic.dropped(lane) };
+        self.traffic.sent(lane, len);
+        let (peer, lane, bytes) = (to.0.into(), lane as u64, len as u64);
+        self.recorder.add(Event { peer, lane, serial, bytes, ..event });
     }
 
     /// Sends what is queued for a peer.

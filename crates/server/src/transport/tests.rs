@@ -373,7 +373,7 @@ fn but_until_it_calls_no_message_waits_for_it() {
         let message = ["ping".into(), Bytes::new()];
         transport.peers[peer].queue(Lane::Control, message, &Default::default())
     };
-    assert_eq!([1, 2].map(waits), [true, false]);
+    assert_eq!([1, 2].map(waits), [Some(1), None]);
 }
 
 #[tokio::test]
