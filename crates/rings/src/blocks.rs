@@ -1,9 +1,13 @@
 //! The blocks that one worker is home to.
 
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
 use tidewater::{Epoch, Locked, Packing, Placement, Scope, State, WorkerId};
 
 use crate::block::{Block, Settings};
-use crate::ids::BlockId;
+use crate::ids::{BlockId, SegmentId};
+use crate::look_up::Ring;
 
 #[derive(Clone)]
 pub struct SavedBlocks {
@@ -12,22 +16,41 @@ pub struct SavedBlocks {
     settings: Settings,
     /// By index. A block may be empty, but is never removed.
     blocks: State<u32, Block>,
+    settled: Arc<Mutex<Option<Vec<Settled>>>>,
 }
 
 pub struct Blocks<'a> {
     saved: &'a SavedBlocks,
     blocks: Locked<'a, u32, Block>,
+    /// The segments that this epoch has settled, if a stage is to read them.
+    pub settled: MutexGuard<'a, Option<Vec<Settled>>>,
+}
+
+/// Some connected accounts on one worker, which an epoch has given their ring.
+#[derive(Clone, Copy)]
+pub struct Settled {
+    /// Where they are.
+    pub segment: SegmentId,
+    /// How many they are, which is at least one.
+    pub accounts: u64,
+    /// The smallest of them.
+    pub least: u64,
+    /// The ring that they were in when the last epoch ended. Without one, each was alone.
+    pub old: Option<Ring>,
+    /// The ring that they are in now.
+    pub ring: Ring,
 }
 
 impl SavedBlocks {
     pub fn new(scope: &Scope, settings: Settings) -> Self {
         let blocks = scope.keyed_with("blocks", Placement::Local, Packing::one_by_one());
         let blocks = blocks.with_operations(Block::OPERATIONS);
-        Self { home: scope.worker(), workers: scope.workers(), settings, blocks }
+        let settled = Arc::default();
+        Self { home: scope.worker(), workers: scope.workers(), settings, blocks, settled }
     }
 
     pub fn lock(&self) -> Blocks<'_> {
-        Blocks { saved: self, blocks: self.blocks.lock() }
+        Blocks { saved: self, blocks: self.blocks.lock(), settled: self.settled.lock() }
     }
 }
 

@@ -56,14 +56,15 @@ impl Range {
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub struct BlockId(
-    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")] pub u32,
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")] pub(crate) u32,
 );
 
 impl BlockId {
-    pub fn new(home: WorkerId, index: u32, workers: u32) -> Self {
+    pub(crate) fn new(home: WorkerId, index: u32, workers: u32) -> Self {
         Self(index * workers + home.0)
     }
 
+    /// The worker that has it, in a cluster of so many.
     #[inline]
     pub fn home(self, workers: u32) -> WorkerId {
         WorkerId(self.0 % workers)
@@ -87,7 +88,7 @@ pub type Label = u32;
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub struct SegmentId {
-    pub block: BlockId,
+    pub(crate) block: BlockId,
     #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
-    pub label: Label,
+    pub(crate) label: Label,
 }

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Epoch, Locked, Scope, State};
 
 use crate::block::{Answer, Members};
-use crate::blocks::Blocks;
+use crate::blocks::{Blocks, Settled};
 use crate::ids::SegmentId;
 use crate::limits::Limits;
 
@@ -40,6 +40,12 @@ impl Listing {
     }
 
     pub fn settle(&mut self, id: SegmentId, members: Members, answer: Answer, blocks: &mut Blocks) {
+        if blocks.settled.is_some() && members.count > 0 {
+            let old = blocks[id.block].old_membership(id.label, members).map(|it| it.ring);
+            let (accounts, least, ring) = (members.count, members.least, answer.ring);
+            let settled = Settled { segment: id, accounts, least, old, ring };
+            blocks.settled.iter_mut().for_each(|all| all.push(settled));
+        }
         let block = &mut blocks[id.block];
         let is_light = block.segment(id.label).weight < self.too_heavy;
         block.settle((id.label, members), answer, |accounts| {

@@ -1,0 +1,49 @@
+//! Reading a block's links as they are now, in the middle of an epoch.
+
+use super::journal::Journal;
+use super::link_log::Event;
+use super::past_ends::End;
+use super::{Block, search};
+use crate::ids::{Address, Slot};
+
+#[derive(Clone, Copy)]
+pub struct Reader<'a>(pub &'a Block);
+
+impl<'a> Reader<'a> {
+    pub fn sum(self, account: u64, far: u64) -> i64 {
+        let graph = &self.0.graph;
+        let slot = graph.find(Address::of_end(account, far)).expect("the directory is right");
+        graph.sums(slot).find(|end| end.0 == far).map_or(0, |end| end.1)
+    }
+
+    pub fn ends(self, only: Option<u64>) -> impl Iterator<Item = End> + 'a {
+        let slots = only.map_or_else(|| self.slots().collect(), |it| self.0.graph.vertices_of(it));
+        slots.into_iter().flat_map(move |slot| self.ends_of(slot))
+    }
+
+    fn slots(self) -> impl Iterator<Item = Slot> + 'a {
+        (0..self.0.graph.slots()).filter(|&slot| self.0.graph.is_used(slot))
+    }
+
+    fn ends_of(self, slot: Slot) -> impl Iterator<Item = End> + 'a {
+        let account = self.0.graph.account(slot);
+        self.0.graph.sums(slot).map(move |(far, sum)| (account, far, sum))
+    }
+}
+
+/// The changes that a journal has logged, each with its delta. It leaves out those of new accounts.
+pub fn logged_changes(journal: &Journal) -> impl Iterator<Item = End> {
+    journal.links.events().filter_map(|event| match event {
+        Event::Changed { account, far, delta } => Some((account, far, delta.into())),
+        _ => None,
+    })
+}
+
+/// The ends of the accounts that are new in this epoch, whose sums are therefore their changes.
+pub fn new_ends(block: &mut Block) -> impl Iterator<Item = End> {
+    block.verify();
+    let segments = block.unsolved().into_iter().map(|label| block.segments[label]);
+    let roots = Vec::from_iter(segments.filter(|it| it.is_new()).map(|it| it.root));
+    let slots = search::reach(&mut block.graph, &roots);
+    slots.into_iter().flat_map(|slot| Reader(block).ends_of(slot))
+}

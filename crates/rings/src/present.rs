@@ -1,0 +1,142 @@
+//! One worker's part of the graph, as a [stage](crate::Stage) reads it in the middle of an epoch.
+//!
+//! An account's *owner* is the worker that its id hashes to. It knows which *blocks* have the account's
+//! links, and each of those can be read on its own *home*.
+
+use tidewater::{Epoch, WorkerId};
+
+use crate::block::{Reader, SmallestMembers, logged_changes, members_of, new_ends};
+use crate::blocks::Settled;
+use crate::change::Change;
+use crate::history::SavedArchive;
+use crate::ids::{Address, BlockId, SegmentId};
+use crate::look_up::Ring;
+use crate::map::Map;
+use crate::phase::Context;
+
+/// One worker's part of the graph, in the middle of an epoch.
+pub struct Present<'a, 'c> {
+    cx: &'a mut Context<'c>,
+    archive: &'a SavedArchive,
+    memory: &'a mut Memory,
+}
+
+/// What lasts from one step of a stage to the next.
+#[derive(Default)]
+pub struct Memory {
+    pub changes: Vec<Change>,
+    smallest: Map<BlockId, SmallestMembers>,
+}
+
+impl<'a, 'c> Present<'a, 'c> {
+    pub(crate) fn new(
+        cx: &'a mut Context<'c>,
+        archive: &'a SavedArchive,
+        memory: &'a mut Memory,
+    ) -> Self {
+        Self { cx, archive, memory }
+    }
+
+    /// The epoch that is at work.
+    pub fn epoch(&self) -> Epoch {
+        self.cx.epoch
+    }
+
+    /// This worker.
+    pub fn worker(&self) -> WorkerId {
+        self.cx.id
+    }
+
+    /// The blocks that this worker is home to.
+    pub fn blocks(&self) -> Vec<BlockId> {
+        self.cx.blocks.ids().collect()
+    }
+
+    /// On its owner: the block in which an account counts as a member. Without one it has no links.
+    pub fn block_of(&self, account: u64) -> Option<BlockId> {
+        self.cx.directory.block_of(Address { account, key: 0 })
+    }
+
+    /// On its owner: the block that has `account`'s end of any link to `far`.
+    pub fn block_of_end(&self, account: u64, far: u64) -> Option<BlockId> {
+        self.cx.directory.block_of(Address::of_end(account, far))
+    }
+
+    /// On its owner: every block that has some of an account's links, once.
+    pub fn blocks_of(&self, account: u64) -> Vec<BlockId> {
+        self.cx.directory.blocks_of(account)
+    }
+
+    /// On the home of [its block](Self::block_of_end): the sum of a link.
+    pub fn sum(&self, block: BlockId, account: u64, far: u64) -> i64 {
+        Reader(&self.cx.blocks[block]).sum(account, far)
+    }
+
+    /// `(account, far, sum)` for each link end in a block whose sum is not zero, or for `only` one
+    /// account's. Those of a vertex are next to each other.
+    pub fn ends(&self, block: BlockId, only: Option<u64>) -> impl Iterator<Item = (u64, u64, i64)> {
+        Reader(&self.cx.blocks[block]).ends(only)
+    }
+
+    /// Tells `(account, far, delta)` for some of this epoch's changes. Over all blocks, the deltas of each
+    /// link end add up to all that the epoch has done to it. It must be called before solving.
+    pub fn changes_in(&mut self, id: BlockId, mut each: impl FnMut((u64, u64, i64))) {
+        new_ends(&mut self.cx.blocks[id]).for_each(&mut each);
+        let (block, archive) = (&self.cx.blocks[id], self.archive.lock());
+        archive.logs(id, block, self.cx.epoch).flat_map(logged_changes).for_each(each);
+    }
+
+    /// Has a change applied once this stage has ended. Only the stage before solving may do that.
+    pub fn change(&mut self, change: Change) {
+        self.memory.changes.push(change);
+    }
+
+    /// After solving, once: this worker's segments, except those that are a whole ring and were so before.
+    pub fn take_settled(&mut self) -> Vec<Settled> {
+        let epoch = self.cx.epoch;
+        self.memory.smallest.retain(|_, it| it.can_serve(epoch));
+        self.cx.default_ring.settle_the_rest(epoch, &mut self.cx.blocks);
+        self.cx.blocks.settled.take().expect("it is called once, after solving")
+    }
+
+    /// On the home of [its block](Self::block_of): an account's segment.
+    pub fn segment_of(&self, block: BlockId, account: u64) -> SegmentId {
+        let label = self.cx.blocks[block].segment_at(Address { account, key: 0 });
+        SegmentId { block, label: label.expect("the directory is right") }
+    }
+
+    /// The ring of a segment that is all of it.
+    pub fn whole_ring(&mut self, id: SegmentId) -> Ring {
+        let members = members_of(&mut self.cx.blocks[id.block], id.label);
+        let least = members.iter().map(|it| it.0).min().expect("a ring has an account");
+        Ring { id: least, size: members.len() as u64 }
+    }
+
+    /// After solving: the smallest `count` accounts in some segments, in ascending order.
+    pub fn smallest(&mut self, segments: &mut [Settled], count: usize) -> Vec<u64> {
+        segments.sort_unstable_by_key(|it| it.least);
+        let (mut found, mut most) = (Vec::new(), u64::MAX);
+        for &Settled { segment: SegmentId { block: id, label }, least, accounts, .. } in &*segments
+        {
+            if least > most {
+                break;
+            } else if accounts == 1 {
+                found.push(least);
+            } else {
+                let (block, epoch) = (&mut self.cx.blocks[id], self.cx.epoch);
+                let known = self.memory.smallest.entry(id).or_default();
+                if known.is_behind(epoch) {
+                    known.follow(block, epoch, self.archive.lock().logs(id, block, epoch));
+                }
+                known.read(block, label, (count, most), &mut found);
+            }
+            if found.len() >= 2 * count {
+                most = *found.select_nth_unstable(count - 1).1;
+                found.truncate(count);
+            }
+        }
+        found.sort_unstable();
+        found.truncate(count);
+        found
+    }
+}

@@ -1,0 +1,118 @@
+//! How other code runs within an epoch of the job, before its rings are solved or after.
+//!
+//! A *stage* is a phase that is written outside this crate. While it runs, no change is on its way and no
+//! vertex moves, so it can read the graph. An epoch has the stage only if some worker has rows for it or
+//! asks for it. Then every worker takes part, and otherwise it costs no message and no round.
+
+use tidewater::{Epoch, Scope, Stream, WorkerId};
+
+use crate::history::SavedArchive;
+use crate::phase::{Context, Phase, Routed};
+use crate::present::{Memory, Present};
+
+/// The most rounds that a stage may take.
+pub const ROUNDS: u32 = 7;
+
+/// One worker's part of a stage. It runs in rounds, at most seven. Messages run free within a round, and
+/// a worker begins a round only when every earlier one is over on all workers.
+pub trait Stage: Send + 'static {
+    /// Its input.
+    type Row: Clone + Send + 'static;
+    /// What its workers send each other.
+    type Message: Routed;
+
+    /// Its input, on the workers that are to have it.
+    fn rows(&self, scope: &Scope) -> Option<Stream<Self::Row>>;
+
+    /// Called on every worker once the epoch before is complete. Returns whether the stage must run in
+    /// this one, even without rows.
+    fn begin_epoch(&mut self, epoch: Epoch) -> bool;
+
+    /// Begins round 0, on every worker, with all of that worker's rows for the epoch, which has closed.
+    fn start(&mut self, rows: Vec<Self::Row>, graph: &mut Present, out: &mut Vec<Self::Message>);
+
+    /// Begins a later round, if this worker has asked for it or has been sent a message in it.
+    fn begin(&mut self, round: u32, graph: &mut Present, out: &mut Vec<Self::Message>);
+
+    /// Does a little of the work that the round begins with, and returns how many messages' worth that
+    /// was. Once there is none it returns `None`, and only then are messages handled.
+    fn work(&mut self, graph: &mut Present, out: &mut Vec<Self::Message>) -> Option<usize>;
+
+    /// Acts on one message.
+    fn handle(&mut self, message: Self::Message, graph: &mut Present, out: &mut Vec<Self::Message>);
+
+    /// Whether this worker must take part in the next round. Only the last answer in a round counts.
+    fn needs_next_round(&self) -> bool;
+}
+
+/// A stage that never runs.
+pub struct NoStage;
+
+/// A stage, as a phase.
+pub struct AsPhase<S: Stage> {
+    pub stage: S,
+    /// Those of the epoch that is about to start.
+    pub rows: Vec<S::Row>,
+    pub archive: SavedArchive,
+    pub memory: Memory,
+}
+
+impl<S: Stage> Phase for AsPhase<S> {
+    type Message = S::Message;
+
+    fn begin(&mut self, round: u32, cx: &mut Context, out: &mut Vec<S::Message>) {
+        let graph = &mut Present::new(cx, &self.archive, &mut self.memory);
+        match round {
+            0 => self.stage.start(std::mem::take(&mut self.rows), graph, out),
+            ROUNDS.. => panic!("a stage may take at most {ROUNDS} rounds"),
+            _ => self.stage.begin(round, graph, out),
+        }
+    }
+
+    fn work(&mut self, cx: &mut Context, out: &mut Vec<S::Message>) -> Option<usize> {
+        self.stage.work(&mut Present::new(cx, &self.archive, &mut self.memory), out)
+    }
+
+    fn handle(&mut self, messages: Vec<S::Message>, cx: &mut Context, out: &mut Vec<S::Message>) {
+        let graph = &mut Present::new(cx, &self.archive, &mut self.memory);
+        messages.into_iter().for_each(|message| self.stage.handle(message, graph, out));
+    }
+
+    fn needs_next_round(&self) -> bool {
+        self.stage.needs_next_round()
+    }
+}
+
+/// Tells that worker that the epoch has a stage.
+impl Routed for WorkerId {
+    fn worker(&self, _: &tidewater::Router) -> WorkerId {
+        *self
+    }
+}
+
+impl Stage for NoStage {
+    type Row = ();
+    type Message = WorkerId;
+
+    fn rows(&self, _: &Scope) -> Option<Stream<()>> {
+        None
+    }
+
+    fn begin_epoch(&mut self, _: Epoch) -> bool {
+        false
+    }
+
+    fn start(&mut self, _: Vec<()>, _: &mut Present, _: &mut Vec<WorkerId>) {}
+
+    fn begin(&mut self, _: u32, _: &mut Present, _: &mut Vec<WorkerId>) {}
+
+    fn work(&mut self, _: &mut Present, _: &mut Vec<WorkerId>) -> Option<usize> {
+        None
+    }
+
+    fn handle(&mut self, _: WorkerId, _: &mut Present, _: &mut Vec<WorkerId>) {}
+
+    fn needs_next_round(&self) -> bool {
+        false
+    }
+}
