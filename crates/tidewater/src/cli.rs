@@ -114,7 +114,7 @@ impl Command {
             Command::Load(load) => load.run(job),
             Command::Export(export) => block_on(export.run()),
             Command::Status(status) => unless_reader_left(block_on(status.run())),
-            Command::Trace(trace) => unless_reader_left(trace.run()),
+            Command::Trace(trace) => unless_reader_left(block_on(trace.run())),
             Command::Watch(watch) => unless_reader_left(block_on(watch.run())),
         }
     }

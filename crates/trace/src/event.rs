@@ -108,6 +108,9 @@ event! {
 }
 
 impl<'a> Event<'a> {
+    /// The lane of checkpoints and repairs, for which no epoch waits.
+    pub(crate) const BULK_LANE: u64 = 3;
+
     /// An event with no details yet.
     pub fn new(kind: Kind, label: &'a str, at: u64) -> Self {
         Event { at, kind, label, ..Event::default() }

@@ -1,12 +1,22 @@
 //! Records what a node does, and finds where an epoch's time went.
 //!
 //! Every node keeps its recent [`Event`]s in a [`Recorder`]. Those around one epoch are that node's
-//! [`Trace`] of it. Nothing is ever decided by a trace. `docs/latency.md` says how to read one.
+//! [`Trace`] of it. All nodes' traces are [`Merged`], and a [`Report`] follows the critical path through
+//! them. Nothing is ever decided by a trace. `docs/latency.md` says how to read one.
 
+mod causes;
+mod clocks;
 mod event;
+mod merged;
+mod path;
 mod recorder;
+mod report;
+mod summary;
 mod trace;
 
 pub use event::{Event, Kind};
+pub use merged::Merged;
 pub use recorder::Recorder;
+pub use report::Report;
+pub use summary::Summary;
 pub use trace::Trace;

@@ -1,0 +1,96 @@
+//! Infers what each event was waiting for.
+//!
+//! Only a message's two ends are linked in a trace. Within a node, the cause of an event is taken to be the
+//! last thing to end of those that could have caused it. That is exact when a node waits for one thing at
+//! a time, as in the ledger. In a flood of records it may follow one that arrived later than the one that
+//! mattered, and so show more hops, and shorter waits, than there were.
+
+use crate::event::{Event, Kind};
+use crate::merged::Merged;
+
+/// A thread that has been woken goes on taking its inputs for about so many microseconds.
+const INTAKE_MICROS: u64 = 20;
+
+/// The turn or the flush in which a node did this, if it was in one.
+pub(crate) fn occasion<'a>(merged: &Merged<'a>, node: u64, event: &Event) -> Option<Event<'a>> {
+    let kind = match (event.kind, event.label) {
+        (Kind::Sent, "records" | "report" | "advance") => Kind::Flush,
+        (Kind::Mark, "complete") | (Kind::Step | Kind::Request, _) => return None,
+        _ => Kind::Turn,
+    };
+    let at = asked_at(event);
+    merged.before(node, at).find(|it| it.kind == kind).filter(|it| it.end() >= at).copied()
+}
+
+/// When the control thread asked for a task, or else when the event began.
+pub(crate) fn asked_at(event: &Event) -> u64 {
+    if event.kind == Kind::Task { event.at.saturating_sub(event.waited) } else { event.at }
+}
+
+/// From when others could act on an event. A message wakes them before it has been passed on.
+pub(crate) fn ready_at(event: &Event) -> u64 {
+    if event.kind == Kind::Received { event.at } else { event.end() }
+}
+
+/// The event on the same node that this one was waiting for.
+pub(crate) fn cause<'a>(merged: &Merged<'a>, node: u64, event: &Event) -> Option<Event<'a>> {
+    let began = occasion(merged, node, event).map_or(event.at, |it| it.at + INTAKE_MICROS);
+    // The control thread dates a disk's answer itself, in the course of its turn.
+    let is_in_time =
+        |it: &Event| ready_at(it) <= if it.kind == Kind::Disk { event.at } else { began };
+    let last = |may_cause: &dyn Fn(&Event) -> bool| {
+        let earlier = merged.before(node, asked_at(event).checked_sub(1)?);
+        earlier.filter(|it| is_in_time(it) && may_cause(it)).max_by_key(|it| ready_at(it)).copied()
+    };
+    last(&|it| is_passed_on(it, event)).or_else(|| last(&|it| may_cause(it, event, merged.epoch)))
+}
+
+/// Whether a relay sent one because it had received the other.
+fn is_passed_on(received: &Event, sent: &Event) -> bool {
+    (received.kind, sent.kind) == (Kind::Received, Kind::Sent)
+        && (received.label, received.index) == (sent.label, sent.index)
+        && ["append", "commit", "heartbeat", "store"].contains(&sent.label)
+}
+
+fn may_cause(cause: &Event, event: &Event, epoch: u64) -> bool {
+    let is = |kind, labels: &[&str]| cause.kind == kind && labels.contains(&cause.label);
+    let heard = |labels| is(Kind::Received, labels) && cause.lane != Event::BULK_LANE;
+    let marked = |labels| is(Kind::Mark, labels) && cause.epoch <= epoch;
+    let is_input = marked(&["fed", "cut off", "batch fed"]);
+    let is_step = cause.kind == Kind::Step && cause.epoch <= epoch;
+    let is_stored = heard(&["stored"]) || is(Kind::Disk, &["fragment"]);
+    let is_alike = is(Kind::Received, &[event.label]) && cause.index == event.index;
+    let is_news = heard(&["append", "commit", "heartbeat", "appended"]) || is(Kind::Disk, &["log"]);
+    let is_proposal = heard(&["propose digest", "propose batch", "propose close"])
+        || is(Kind::Request, &["close"])
+        || marked(&["complete"])
+        || is_stored;
+    match (event.kind, event.label) {
+        (Kind::Step, _) => cause.kind == Kind::Step || is_input || heard(&["records", "advance"]),
+        (Kind::Sent, "records") => (is_step && cause.sent > 0) || heard(&["records"]),
+        (Kind::Sent, "report") => is_step || is_input || heard(&["report"]),
+        (_, "advance" | "complete") => is_step || is_input || heard(&["report", "advance"]),
+        (Kind::Mark, "announced") => is_news,
+        (Kind::Mark, "fed" | "batch fed") => {
+            is_news || heard(&["pushed"]) || is(Kind::Task, &["coding"])
+        }
+        (Kind::Sent, "append" | "commit" | "heartbeat") | (Kind::Disk, "log") => {
+            is_news || is_proposal
+        }
+        (Kind::Sent, "appended") => is_alike || is(Kind::Disk, &["log"]),
+        (Kind::Sent, "propose digest") => is_alike || marked(&["complete"]),
+        (Kind::Sent, "propose close") => is_alike || is(Kind::Request, &["close"]),
+        (Kind::Sent, "propose batch") => is_alike || is_stored,
+        (Kind::Sent, "stored") => is_alike || is(Kind::Disk, &["fragment"]),
+        (Kind::Disk, "fragment") => heard(&["store"]) || is(Kind::Task, &["coding"]),
+        (Kind::Sent, "store" | "pushed") => is(Kind::Task, &["coding"]),
+        (Kind::Sent, "fetched") => heard(&["fetch"]),
+        (Kind::Sent, "fetch") => is_news,
+        (Kind::Task, _) | (Kind::Sent, "forward") => {
+            is(Kind::Request, &["parse"]) || heard(&["forward", "fetched", "pushed"])
+        }
+        (Kind::Request, "parse") => is(Kind::Request, &["upload"]),
+        (Kind::Request, "upload") => is(Kind::Request, &["admit"]),
+        _ => false,
+    }
+}
