@@ -56,6 +56,10 @@ def test_it_shows_live_latency_frontiers_nodes_and_a_ring(start_cluster, page):
     expect(page.locator(".operator.waits .frontier").first).to_contain_text("(41")
     expect(page.locator(".edge.feedback").first).to_be_attached()
 
+    page.locator("#latency [data-epoch='39']").click()
+    expect(page.locator("#traced")).to_contain_text(re.compile(r"Epoch 39.*workers.*announced at \d+ ms", re.S))
+    expect(page.locator("#timeline .busy").first).to_be_attached()
+
     expect(search(page, "1017")).to_contain_text("is in ring 1000, of 40 accounts")
     expect(page.locator(".member")).to_have_count(40)
     page.screenshot(path=TOOLS / "console.png", full_page=True)

@@ -22,9 +22,10 @@ function showLatency(timings) {
     const [x, height] = [left + index * pitch, Math.max(1, bottom - y(ms))];
     const kind = ms > TARGET_MS ? "bar late" : "bar";
     const tip = svg("title", {}, `epoch ${epoch}: ${ms.toFixed(1)} ms`);
-    const shape = svg("rect", { class: kind, x, y: bottom - height, width: pitch * 0.8, height }, tip);
-    if (epoch % (pitch < 6 ? 30 : 10) !== 0) return [shape];
-    return [shape, svg("text", { class: "middle", x: x + pitch * 0.4, y: bottom + 15 }, epoch)];
+    const shape = svg("rect", { class: kind, x, y: bottom - height, width: pitch * 0.8, height });
+    const choice = svg("rect", { class: "choice", "data-epoch": epoch, x, y: top, width: pitch, height: bottom - top }, tip);
+    if (epoch % (pitch < 6 ? 30 : 10) !== 0) return [shape, choice];
+    return [shape, choice, svg("text", { class: "middle", x: x + pitch * 0.4, y: bottom + 15 }, epoch)];
   };
   const levels = highest > TARGET_MS * 1.5 ? [highest] : [0, 100, 200];
   chart.replaceChildren(

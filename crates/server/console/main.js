@@ -45,6 +45,14 @@ byId("sign-in").onsubmit = (event) => {
   event.target.reset();
 };
 
+byId("latency").onpointerdown = async ({ target: { dataset: { epoch } } }) => {
+  if (!epoch) return;
+  const draw = (timeline) => drawTimeline(timeline, byId("latency").clientWidth);
+  byId("timeline").replaceChildren(await get(`/v1/epochs/${epoch}/trace?timeline=true`).then(draw, note));
+  byId("traced-epoch").textContent = `Epoch ${epoch}`;
+  byId("traced").hidden = false;
+};
+
 byId("search").onsubmit = async (event) => {
   event.preventDefault();
   const found = await findRing(byId("account").value.trim(), get).catch((error) => [note(error)]);

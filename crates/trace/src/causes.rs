@@ -42,7 +42,28 @@ pub(crate) fn cause<'a>(merged: &Merged<'a>, node: u64, event: &Event) -> Option
         let earlier = merged.before(node, asked_at(event).checked_sub(1)?);
         earlier.filter(|it| is_in_time(it) && may_cause(it)).max_by_key(|it| ready_at(it)).copied()
     };
-    last(&|it| is_passed_on(it, event)).or_else(|| last(&|it| may_cause(it, event, merged.epoch)))
+    last(&|it| is_passed_on(it, event))
+        .or_else(|| digest_logged_by(merged, node, event))
+        .or_else(|| last(&|it| may_cause(it, event, merged.epoch)))
+}
+
+/// The arrival of the epoch's digest at the leader, if this event is the logging of that. The entry may
+/// also have waited for the one before it, but that one's history is no part of the epoch's.
+fn digest_logged_by<'a>(merged: &Merged<'a>, node: u64, event: &Event) -> Option<Event<'a>> {
+    if !["append", "log"].contains(&event.label) {
+        return None;
+    }
+    let mut logged = merged.before(node, event.at).filter(|it| it.label == "logged");
+    let (entry, previous) = (logged.next()?, logged.next()?);
+    let events = || merged.events[&node].iter();
+    let leads = !events().any(|it| (it.kind, it.label) == (Kind::Received, "append"));
+    let is_mark =
+        |it: &Event, label| (it.kind, it.label, it.epoch) == (Kind::Mark, label, merged.epoch);
+    let digest = events().skip_while(|it| !is_mark(it, "closed")).find(|it| {
+        (it.kind, it.label) == (Kind::Received, "propose digest")
+            || (is_mark(it, "complete") && merged.roots.get(&node) == Some(&node))
+    })?;
+    (leads && (previous.at..entry.at).contains(&digest.at)).then_some(*digest)
 }
 
 /// Whether a relay sent one because it had received the other.

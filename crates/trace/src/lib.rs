@@ -12,6 +12,7 @@ mod path;
 mod recorder;
 mod report;
 mod summary;
+mod timeline;
 mod trace;
 
 pub use event::{Event, Kind};
@@ -19,4 +20,5 @@ pub use merged::Merged;
 pub use recorder::Recorder;
 pub use report::Report;
 pub use summary::Summary;
+pub use timeline::Timeline;
 pub use trace::Trace;

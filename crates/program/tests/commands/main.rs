@@ -2,6 +2,7 @@
 
 mod desk;
 mod load;
+mod trace;
 
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};

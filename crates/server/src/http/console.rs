@@ -25,6 +25,7 @@ const PAGE: &str = concat!(
     "</style><script type=\"module\">",
     include_str!("../../console/elements.js"),
     include_str!("../../console/latency.js"),
+    include_str!("../../console/timeline.js"),
     include_str!("../../console/dataflow.js"),
     include_str!("../../console/health.js"),
     include_str!("../../console/history.js"),
