@@ -23,7 +23,7 @@ fn messages_are_pinned() {
 fn released_plans_can_be_read() {
     for cause in 0..6u8 {
         let format_15 = (7u64, vec![(1u32, cause)], "why", vec![(2u32, 3u32)], true);
-        let plan = borsh::from_slice::<Plan>(&borsh::to_vec(&format_15).unwrap());
+        let plan = Plan::decode(&borsh::to_vec(&format_15).unwrap());
         let plan = plan.expect("users' logs hold such plans, so a new field must be optional");
         assert_eq!((plan.live_from.0, plan.blamed[0].1 as u8, &*plan.reason), (7, cause, "why"));
     }

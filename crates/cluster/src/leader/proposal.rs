@@ -10,7 +10,10 @@ use super::pending_change::PendingChange;
 use super::situation::Situation;
 use crate::checkpoint::{Demand, Save, Scheduler};
 use crate::health::shares;
-use crate::placement::{Burdens, Cause, Change, Plan, Survey, assign_ranks};
+use crate::placement::{
+    Burdens, Cause, Change, Plan, Survey, assign_ranks, holders_in, holders_of_checkpoint,
+    place_workers,
+};
 use crate::protocol::HeartbeatReply;
 
 pub(super) enum Proposal {
@@ -137,13 +140,25 @@ fn new_generation(
     let signals = Vec::from_iter(detector.heartbeats().map(|(node, it)| (node, it.signals)));
     let slow_nodes = shares::slow_nodes(&signals, &members, cx.config.workers);
     let takers = recent_takers(cx.state());
-    assign_ranks(&mut members, &Burdens { leader: cx.node(), takers, slow: &slow_nodes });
+    let mut held = holders_of_checkpoint(cx.state(), &cx.config);
+    assign_ranks(
+        &mut members,
+        &Burdens { leader: cx.node(), takers, slow: &slow_nodes },
+        &mut held[0],
+    );
+    let holders = match cx.state().format() {
+        // The last release must be able to read the plans of an upgrade that is undone.
+        ..16 => Vec::new(),
+        _ if members.is_empty() => holders_in(cx.state(), replica, cx.config.workers),
+        _ => place_workers(&members, &slow_nodes, &held),
+    };
     let (live_from, has_too_much_to_replay) = (cx.state().open_epoch(), unsaved.is_too_much());
     NewGeneration {
         replica,
         replaces: cx.state().generation(replica).map(|record| record.generation),
         members,
-        plan: Plan { live_from, blamed, reason, slow_nodes, has_too_much_to_replay }.encode(),
+        plan: Plan { live_from, blamed, reason, slow_nodes, has_too_much_to_replay, holders }
+            .encode(),
     }
 }
 

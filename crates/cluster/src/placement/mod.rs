@@ -5,11 +5,14 @@
 //! share, so that all members agree without a word.
 
 mod cover;
+mod dealing;
 mod plan;
 mod planner;
 mod ranks;
 
 pub use self::plan::fewest_nodes;
-pub(crate) use self::plan::{Cause, Plan, SlowNode, first_epoch, placement};
+pub(crate) use self::plan::{
+    Cause, Plan, SlowNode, first_epoch, holders_in, holders_of_checkpoint, place_workers, placement,
+};
 pub(crate) use self::planner::{Change, NodeHealth, Presence, Running, Survey, next_change};
 pub(crate) use self::ranks::{Burdens, assign_ranks};

@@ -1,9 +1,14 @@
 //! What the leader writes into a generation's record, and who does what as a result.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_ledger::{GenerationRecord, Member, NodeId};
+use tidewater_ledger::{GenerationRecord, Member, NodeId, State};
 use tidewater_progress::{Epoch, Rank};
+
+use super::dealing::{deal, deal_around};
+use crate::config::Config;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Plan {
@@ -17,6 +22,10 @@ pub(crate) struct Plan {
     pub slow_nodes: Vec<SlowNode>,
     /// Whether input is to wait for the next checkpoint. A node that has restarted could not tell.
     pub has_too_much_to_replay: bool,
+    /// The node that holds each worker. For a replica that is being stopped, it is the node that held it.
+    /// It follows the rest unless it is empty, as in format 15, whose workers are dealt in rounds.
+    #[borsh(skip)]
+    pub holders: Vec<NodeId>,
 }
 
 /// A slow node, of which little is to be asked.
@@ -45,32 +54,81 @@ pub(crate) enum Cause {
 
 impl Plan {
     pub fn of(record: &GenerationRecord) -> Plan {
-        borsh::from_slice(&record.plan).expect("the ledger keeps a plan as the leader wrote it")
+        Plan::decode(&record.plan).expect("the ledger keeps a plan as the leader wrote it")
+    }
+
+    pub fn decode(mut bytes: &[u8]) -> std::io::Result<Plan> {
+        let plan = Plan::deserialize(&mut bytes)?;
+        let holders = if bytes.is_empty() { Vec::new() } else { borsh::from_slice(bytes)? };
+        Ok(Plan { holders, ..plan })
     }
 
     pub fn encode(&self) -> Bytes {
-        borsh::to_vec(self).expect("writing to memory cannot fail").into()
+        let bytes = match self.holders.is_empty() {
+            true => borsh::to_vec(self),
+            false => borsh::to_vec(&(self, &self.holders)),
+        };
+        bytes.expect("writing to memory cannot fail").into()
     }
 }
 
 /// The rank that holds each worker.
 pub(crate) fn placement(record: &GenerationRecord, workers: u32) -> Vec<Rank> {
-    let slow_nodes = Plan::of(record).slow_nodes;
+    let (plan, ranks) = (Plan::of(record), ranks(&record.members));
+    match plan.holders.is_empty() {
+        true => deal(&limits(&record.members, &plan.slow_nodes, workers), workers),
+        false => plan.holders.iter().map(|node| ranks[node]).collect(),
+    }
+}
+
+/// For each worker, the nodes whose state of it descends from the sealed checkpoint.
+pub(crate) fn holders_of_checkpoint(state: &State, config: &Config) -> Vec<Vec<NodeId>> {
+    let mut holders = vec![Vec::new(); config.workers as usize];
+    for replica in 0..config.replicas {
+        holders
+            .iter_mut()
+            .zip(holders_in(state, replica, config.workers))
+            .for_each(|(all, node)| all.push(node));
+    }
+    holders
+}
+
+/// The same within one replica's latest generation, which has one for each worker or none at all.
+pub(crate) fn holders_in(state: &State, replica: u32, workers: u32) -> Vec<NodeId> {
+    let is_owner = |it: &&GenerationRecord| state.checkpoints().is_owner(it.generation);
+    match state.generation(replica).filter(is_owner) {
+        None => Vec::new(),
+        Some(stopped) if stopped.members.is_empty() => Plan::of(stopped).holders,
+        Some(record) => nodes_of(placement(record, workers), &record.members),
+    }
+}
+
+/// The member that is to hold each worker, given the nodes that hold it now.
+pub(crate) fn place_workers(
+    members: &[Member],
+    slow_nodes: &[SlowNode],
+    holders: &[Vec<NodeId>],
+) -> Vec<NodeId> {
+    let (ranks, limits) = (ranks(members), limits(members, slow_nodes, holders.len() as u32));
+    let as_ranks =
+        |nodes: &Vec<NodeId>| nodes.iter().filter_map(|it| ranks.get(it)).copied().collect();
+    nodes_of(deal_around(&limits, &Vec::from_iter(holders.iter().map(as_ranks))), members)
+}
+
+fn ranks(members: &[Member]) -> BTreeMap<NodeId, Rank> {
+    members.iter().map(|member| member.node).zip((0..).map(Rank)).collect()
+}
+
+fn nodes_of(ranks: Vec<Rank>, members: &[Member]) -> Vec<NodeId> {
+    ranks.into_iter().map(|rank| members[rank.index()].node).collect()
+}
+
+/// The most workers that each member should have.
+fn limits(members: &[Member], slow_nodes: &[SlowNode], workers: u32) -> Vec<u32> {
     let limit = |member: &Member| {
         slow_nodes.iter().find(|it| it.node == member.node).map_or(workers, |it| it.max_workers)
     };
-    deal(&record.members.iter().map(limit).collect::<Vec<_>>(), workers)
-}
-
-/// Deals in rounds, passing over each member once it has reached its limit, unless all have. Rounds
-/// go from the last member down, so the root of the progress tree never has extra.
-fn deal(limits: &[u32], workers: u32) -> Vec<Rank> {
-    let highest = limits.iter().copied().max().expect("a generation with workers has members");
-    let round = |round: u32| {
-        let has_room = move |&rank: &usize| round < limits[rank] || round >= highest;
-        (0..limits.len()).rev().filter(has_room).map(|rank| Rank(rank as u32))
-    };
-    (0..).flat_map(round).take(workers as usize).collect()
+    members.iter().map(limit).collect()
 }
 
 /// The fewest nodes that a replica runs on, of the cluster's `voters`, before it stops.
@@ -88,30 +146,4 @@ pub fn fewest_nodes(voters: u32, replicas: u32) -> u32 {
 /// The first epoch after the checkpoint that a generation starts from.
 pub(crate) fn first_epoch(record: &GenerationRecord) -> Epoch {
     record.base.map_or(Epoch(0), |base| base.epoch.next())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn counts(limits: &[u32], workers: u32) -> Vec<usize> {
-        let placement = deal(limits, workers);
-        let held = |rank| placement.iter().filter(|it| it.index() == rank).count();
-        (0..limits.len()).map(held).collect()
-    }
-
-    #[test]
-    fn every_worker_has_one_rank_and_the_root_has_the_fewest() {
-        for members in 1..20 {
-            let counts = counts(&vec![13; members], 13);
-            assert_eq!(counts.iter().sum::<usize>(), 13);
-            assert!(counts.is_sorted() && counts[members - 1] - counts[0] <= 1, "{counts:?}");
-        }
-    }
-
-    #[test]
-    fn a_limit_holds_unless_no_rank_has_room() {
-        assert_eq!(counts(&[13, 13, 13, 1], 13), [4, 4, 4, 1]);
-        assert_eq!(counts(&[1, 2], 5), [2, 3]);
-    }
 }

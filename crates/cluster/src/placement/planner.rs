@@ -1,9 +1,9 @@
 //! Decides which nodes should be members. A pure function, from a survey of the cluster to one change.
 //!
-//! Replica `r` of `R` is at home on the nodes whose id is `r` modulo `R`, if those are about even.
-//! A replica that has lost too much of its home stops, and the others carry on undisturbed. If none
-//! is left, a single replica runs on every node that remains. With one replica, only that applies.
-//! While every home needs a damped node, the nodes are regrouped so that the first replica needs none.
+//! Each replica has a *home*: its share of the nodes. At first, that of replica `r` of `R` is the nodes
+//! whose id is `r` modulo `R`. A replica that has lost too much of its home stops, and the others carry on
+//! undisturbed. If none is left, a single replica runs on every node that remains. With one replica, only
+//! that applies. When it is split up again, it keeps as many of its members as it can.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -84,7 +84,7 @@ struct Fault {
 pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
     let partitioned = survey.partitioned();
     let faults: Vec<_> = survey.replicas.iter().map(|it| survey.fault(it, &partitioned)).collect();
-    let layout = survey.layout(&partitioned, faults[0].is_none())?;
+    let layout = survey.layout(&partitioned)?;
     let is_divided = layout.iter().filter(|wanted| !wanted.is_empty()).count() > 1;
     let (mut changes, mut stops) = (Vec::new(), Vec::new());
     for (replica, (wanted, fault)) in layout.into_iter().zip(faults).enumerate() {
@@ -316,11 +316,7 @@ impl Survey {
     }
 
     /// The nodes that each replica should have, or `None` if too few are fit for any.
-    fn layout(
-        &self,
-        partitioned: &BTreeSet<NodeId>,
-        first_is_sound: bool,
-    ) -> Option<Vec<BTreeSet<NodeId>>> {
+    fn layout(&self, partitioned: &BTreeSet<NodeId>) -> Option<Vec<BTreeSet<NodeId>>> {
         let relieved = self.relieved(partitioned);
         let is_fit = |&node: &NodeId| {
             self.is_fit(node, partitioned)
@@ -330,10 +326,7 @@ impl Survey {
         let (mut trusted, mut suppressed): (Vec<_>, Vec<_>) = (self.ids().filter(is_fit))
             .partition(|&node| !self.health(node).is_suppressed || self.is_member(node));
         suppressed.sort_by_key(|&node| self.health(node).penalty);
-        let homes = |keys: &[usize]| self.homes(keys, &trusted, &suppressed, first_is_sound);
-        let keys = self.home_keys();
-        let regrouped = self.regrouped_keys(&keys, &trusted).and_then(|keys| homes(&keys));
-        if let Some(homes) = regrouped.filter(|it| self.is_worth_it(it)).or_else(|| homes(&keys)) {
+        if let Some(homes) = self.homes(&trusted, &suppressed) {
             return Some(homes);
         }
         // The state is only promised to fit on a majority, so flap damping gives way to reach one. If a
@@ -350,72 +343,61 @@ impl Survey {
         Some(layout)
     }
 
-    /// What decides each node's home. Its id will do, and moves nobody when others come and go,
-    /// unless removals have left one replica too few: then the voters are dealt out afresh.
-    fn home_keys(&self) -> Vec<usize> {
-        let replicas = self.replicas.len();
-        let voters: Vec<usize> =
-            self.ids().filter(|&it| self.health(it).is_voter).map(NodeId::index).collect();
-        let size = |home| voters.iter().filter(|&id| id % replicas == home).count();
-        let is_even = (0..replicas).all(|home| 4 * size(home) >= 3 * (voters.len() / replicas));
-        let key = |id| if is_even { id } else { voters.partition_point(|&other| other < id) };
-        (0..self.nodes.len()).map(key).collect()
+    /// Whether the first replica runs alone, on more than its share of the nodes.
+    fn is_merged(&self) -> bool {
+        let (first, others) = self.replicas.split_first().expect("a cluster has a replica");
+        let voters = first.members.iter().filter(|it| self.health(it.node).is_voter).count();
+        voters > self.voters().div_ceil(self.replicas.len())
+            && others.iter().all(|it| it.members.is_empty())
+            && !self.has_homes_by_id()
     }
 
-    /// Other homes, for as long as each of the usual ones needs a damped node, and a replica has had to
-    /// leave its own. The first keeps the steadiest of its nodes, so the damped ones share the others.
-    fn regrouped_keys(&self, usual: &[usize], trusted: &[NodeId]) -> Option<Vec<usize>> {
+    /// Whether ids can decide the homes, which moves nobody when others come and go. They cannot once a
+    /// node runs in another replica, or removals have left one too few.
+    fn has_homes_by_id(&self) -> bool {
         let replicas = self.replicas.len();
-        let (home_of, mut steady) =
-            (|node: NodeId| usual[node.index()] % replicas, vec![0; replicas]);
-        for &node in trusted.iter().filter(|&&node| !self.health(node).is_suppressed) {
-            steady[home_of(node)] += 1;
+        self.replicas.iter().enumerate().all(|(home, running)| {
+            let size = self.ids().filter(|it| it.index() % replicas == home).count();
+            4 * size >= 3 * (self.voters() / replicas)
+                && running.members.iter().all(|it| it.node.index() % replicas == home)
+        })
+    }
+
+    /// Each voter's home, by id. Members stay where they are as far as there is room. The first replica
+    /// keeps the steadiest nodes, so that the damped ones share the others.
+    fn home_of_each(&self) -> Vec<usize> {
+        let replicas = self.replicas.len();
+        let mut homes = Vec::from_iter((0..self.nodes.len()).map(|id| id % replicas));
+        if self.has_homes_by_id() {
+            return homes;
         }
         let mut running_in = vec![None; self.nodes.len()];
         for (replica, running) in self.replicas.iter().enumerate() {
             running.members.iter().for_each(|it| running_in[it.node.index()] = Some(replica));
         }
-        let is_away = |node: NodeId| running_in[node.index()].is_some_and(|it| it != home_of(node));
-        let fewest = fewest_in_home(self.voters() as u32, replicas as u32);
-        if !self.ids().any(is_away) || steady.iter().any(|&count| count >= fewest) {
-            return None;
-        }
-        let mut nodes = Vec::from_iter(self.ids());
+        let is_merged = self.is_merged();
+        let mut nodes = Vec::from_iter(self.ids().filter(|&it| !is_merged || self.is_there(it)));
+        // The others' members come first, so that to start one of them moves nobody else's home.
         nodes.sort_by_key(|&node| {
             let NodeHealth { is_suppressed, penalty, .. } = *self.health(node);
-            let place = running_in[node.index()];
-            (Reverse(place), !self.is_there(node), is_suppressed, penalty)
+            (Reverse(running_in[node.index()]), !self.is_there(node), is_suppressed, penalty)
         });
-        // The others' members count first, so that to start one of them moves nobody else's home.
-        let (mut keys, mut sizes) = (vec![replicas - 1; self.nodes.len()], vec![0; replicas]);
-        for node in &nodes {
-            let with_room = || sizes.iter().position(|&size| size < nodes.len() / replicas);
-            let home = running_in[node.index()].filter(|&it| it > 0).or_else(with_room);
-            keys[node.index()] = home.unwrap_or(replicas - 1);
-            sizes[keys[node.index()]] += 1;
+        let share = |home| nodes.len().saturating_sub(home).div_ceil(replicas);
+        let mut room = Vec::from_iter((0..replicas).map(share));
+        for node in nodes {
+            let emptiest = || (0..replicas).min_by_key(|&it| Reverse(room[it])).unwrap_or(0);
+            let home = running_in[node.index()].filter(|&it| room[it] > 0).unwrap_or_else(emptiest);
+            homes[node.index()] = home;
+            room[home] -= 1;
         }
-        Some(keys)
+        homes
     }
 
-    /// Whether regrouped `homes` give every replica one, or leave one running as it is.
-    fn is_worth_it(&self, homes: &[BTreeSet<NodeId>]) -> bool {
-        let is_kept = |(home, running): (&BTreeSet<_>, &Running)| {
-            !home.is_empty() && *home == running.members.iter().map(|it| it.node).collect()
-        };
-        homes.iter().all(|home| !home.is_empty()) || homes.iter().zip(&self.replicas).any(is_kept)
-    }
-
-    /// Each replica on its own home, if at least one has three quarters of it. A sound single
-    /// replica on all nodes is split up again only when all of them have.
-    fn homes(
-        &self,
-        keys: &[usize],
-        trusted: &[NodeId],
-        suppressed: &[NodeId],
-        first_is_sound: bool,
-    ) -> Option<Vec<BTreeSet<NodeId>>> {
-        let replicas = self.replicas.len();
-        let home_of = |node: NodeId| keys[node.index()] % replicas;
+    /// Each replica on its own home, if at least one has three quarters of it. A single replica on all
+    /// nodes is split up again only when all of them have.
+    fn homes(&self, trusted: &[NodeId], suppressed: &[NodeId]) -> Option<Vec<BTreeSet<NodeId>>> {
+        let (replicas, home_of_each) = (self.replicas.len(), self.home_of_each());
+        let home_of = |node: NodeId| home_of_each[node.index()];
         let mut homes = vec![BTreeSet::new(); replicas];
         for &node in trusted {
             homes[home_of(node)].insert(node);
@@ -431,8 +413,7 @@ impl Survey {
             }
         }
         homes.iter_mut().filter(|home| home.len() < fewest).for_each(BTreeSet::clear);
-        let is_merged = self.replicas[0].members.iter().any(|member| home_of(member.node) != 0);
-        let needed = if is_merged && first_is_sound { replicas } else { 1 };
+        let needed = if self.is_merged() { replicas } else { 1 };
         let viable = homes.iter().filter(|home| !home.is_empty()).count();
         (replicas > 1 && viable >= needed).then_some(homes)
     }

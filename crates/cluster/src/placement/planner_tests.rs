@@ -223,13 +223,13 @@ fn or_a_replica_needs_it_while_another_runs_without_any_such_node() {
     assert_eq!(settle(&mut survey), []);
     let mut at_home = survey.clone();
     [2, 3, 4].into_iter().for_each(|node| at_home.nodes[node].is_suppressed = false);
-    assert_eq!(settle(&mut at_home), [(0, vec![0, 2, 4]), (1, vec![1, 3, 5])]);
+    assert_eq!(settle(&mut at_home), [(0, vec![0, 1, 2]), (1, vec![3, 4, 5])]);
 
     // Each home needs one of the last two, but the first four can spare a node.
     (2..4).for_each(|node| survey.nodes[node].is_suppressed = false);
     assert_eq!(settle(&mut survey), [(0, vec![0, 1, 2]), (1, vec![3, 4, 5])]);
     survey.nodes[4].is_suppressed = false;
-    assert_eq!(settle(&mut survey), [(0, vec![]), (1, vec![1, 3, 5]), (0, vec![0, 2, 4])]);
+    assert_eq!(settle(&mut survey), []);
 }
 
 #[test]
@@ -295,7 +295,19 @@ fn replicas_merge_when_none_can_run_and_split_when_all_can() {
     set(&mut survey, &[4, 5], Presence::Gone);
     assert_eq!(settle(&mut survey), [(1, vec![]), (0, vec![0, 1, 2, 3])]);
     set(&mut survey, &[4, 5], Presence::Present);
-    assert_eq!(settle(&mut survey), [(0, vec![0, 2, 4]), (1, vec![1, 3, 5])]);
+    assert_eq!(settle(&mut survey), [(0, vec![0, 1, 2]), (1, vec![3, 4, 5])]);
+}
+
+#[test]
+fn a_replica_that_is_left_on_a_bare_majority_gives_up_one_node_when_the_rest_return() {
+    let lost = Vec::from_iter((1..127).filter(|node| node % 4 < 2));
+    for still_away in [0, 20] {
+        let mut survey = just_back(settled(128, 2), &lost);
+        set(&mut survey, &lost[..still_away], Presence::Gone);
+        let [(0, first), (1, second)] = &settle(&mut survey)[..] else { panic!("{survey:?}") };
+        assert_eq!([first.len(), second.len()], [64 - still_away / 2; 2]);
+        assert!(first.iter().all(|&node| !lost.contains(&(node as usize))));
+    }
 }
 
 #[test]

@@ -22,7 +22,12 @@ pub(crate) struct Burdens<'a> {
     pub slow: &'a [SlowNode],
 }
 
-pub(crate) fn assign_ranks(members: &mut [Member], burdens: &Burdens) {
+/// `coordinators` hold worker 0 now. In a large replica, only one that can be the last rank is left there.
+pub(crate) fn assign_ranks(
+    members: &mut [Member],
+    burdens: &Burdens,
+    coordinators: &mut Vec<NodeId>,
+) {
     let Burdens { leader, takers, slow } = burdens;
     let is_slow = |node| slow.iter().any(|it| it.node == node);
     if members.len() <= SMALL_REPLICA {
@@ -37,6 +42,10 @@ pub(crate) fn assign_ranks(members: &mut [Member], burdens: &Burdens) {
     });
     let parents = Tree::new(members.len() as u32).parents();
     members[parents as usize..].reverse();
+    coordinators.retain(|node| !is_slow(*node) && node != leader && !takers.contains(node));
+    if let Some(place) = members.iter().position(|it| coordinators.contains(&it.node)) {
+        members.swap(place, members.len() - 1);
+    }
 }
 
 #[cfg(test)]
@@ -50,7 +59,11 @@ mod tests {
         let mut members = Vec::from_iter((0..count).map(member));
         let slow = &[SlowNode { node: NodeId(slow), max_workers: 1 }];
         let takers = takers.iter().copied().map(NodeId).collect();
-        assign_ranks(&mut members, &Burdens { leader: NodeId(leader), takers, slow });
+        assign_ranks(
+            &mut members,
+            &Burdens { leader: NodeId(leader), takers, slow },
+            &mut Vec::new(),
+        );
         members.iter().map(|it| it.node.0).collect()
     }
 

@@ -14,6 +14,7 @@ mod job;
 mod long_answers;
 mod lost_chunks;
 mod memory;
+mod placement;
 mod poor_links;
 mod readers;
 mod saving;
@@ -502,7 +503,7 @@ fn after_nodes_of_both_replicas_have_flapped_together_both_replicas_run() {
 }
 
 #[test]
-fn regrouped_replicas_bear_the_loss_of_any_follower_and_go_home_in_the_end() {
+fn regrouped_replicas_bear_the_loss_of_any_follower_and_both_run_in_the_end() {
     for lost in 1..6 {
         let (mut world, leader) = lose_a_follower_after_others_have_flapped(&[1, 4], lost);
         for paused in [true, false] {
@@ -516,7 +517,7 @@ fn regrouped_replicas_bear_the_loss_of_any_follower_and_go_home_in_the_end() {
         }
         for replica in 0..2 {
             let members = &world.node(leader).ledger().state().generation(replica).unwrap().members;
-            assert!(members.iter().all(|it| it.node.0 % 2 == replica), "{members:?}");
+            assert_eq!(members.len(), 3, "{members:?}");
         }
     }
 }

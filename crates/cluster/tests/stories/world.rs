@@ -471,6 +471,14 @@ impl World {
         nodes.iter().filter(|it| it.replica.is_some()).map(|it| it.node.0).collect()
     }
 
+    /// The workers that a node holds.
+    pub fn workers_of(&self, node: u32) -> BTreeSet<usize> {
+        let setups = self.machines[node as usize].handle.iter().map(|it| it.engine.setup());
+        setups
+            .flat_map(|it| (0..it.placement.len()).filter(|&i| it.placement[i] == it.rank))
+            .collect()
+    }
+
     /// Makes a request, and waits for its answer.
     pub fn request(
         &mut self,

@@ -1,0 +1,47 @@
+//! Workers stay on the nodes that hold their state.
+
+use crate::world::World;
+use crate::{frequent_checkpoints, seconds, two_replicas};
+
+#[test]
+fn survivors_keep_their_workers_and_a_node_that_returns_takes_no_more_than_its_share() {
+    let mut world = World::new(5, frequent_checkpoints);
+    world.finish_epochs(0, 5);
+    let held = |world: &World| [0, 1, 3, 4].map(|node| world.workers_of(node));
+    let before = held(&world);
+    world.kill(2);
+    world.finish_epochs(0, 2);
+    let without = held(&world);
+    assert!(before.iter().zip(&without).all(|(before, now)| before.is_subset(now)));
+    world.start(2);
+    world.run_until(|world| !world.workers_of(2).is_empty());
+    world.finish_epochs(0, 1);
+    assert!(held(&world).iter().zip(&without).all(|(now, it)| now.len() == 2 && now.is_subset(it)));
+}
+
+#[test]
+fn when_replicas_merge_the_one_that_owns_the_chain_keeps_its_workers() {
+    for owner in [0, 1] {
+        let mut world = World::new(6, |config| {
+            two_replicas(config);
+            config.checkpoints.changes_one_in = 0;
+        });
+        world.kill(5 - owner);
+        world.run_for(seconds(5));
+        world.finish_epochs(0, 8);
+        world.start(5 - owner);
+        world.run_until(|world| world.members(0).len() == 6);
+        world.finish_epochs(0, 8);
+        world.run_for(seconds(1));
+        let state = world.node(0).ledger().state();
+        let saver = state.checkpoint().unwrap().cut().generation;
+        assert_eq!(saver, state.generation(owner).unwrap().generation);
+        let held = |world: &World| [owner, owner + 2].map(|node| world.workers_of(node));
+        let before = held(&world);
+        [4, 5].into_iter().for_each(|node| world.kill(node));
+        world.finish_epochs(0, 1);
+        assert!(
+            held(&world).iter().zip(&before).all(|(now, it)| now.len() > 1 && now.is_subset(it))
+        );
+    }
+}
