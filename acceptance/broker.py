@@ -23,6 +23,8 @@ num.partitions=3
 offsets.topic.replication.factor=1
 transaction.state.log.replication.factor=1
 transaction.state.log.min.isr=1
+offsets.topic.num.partitions=1
+transaction.state.log.num.partitions=1
 """
 SECOND_SETTINGS = """
 process.roles=broker
@@ -161,9 +163,10 @@ class Topic:
         """The file in which the broker keeps partition 0."""
         return self.broker.folder / "data" / f"{self.name}{suffix}-0" / f"{0:020}.log"
 
-    def connect(self, cluster, *flags, through=None, **options):
+    def connect(self, cluster, *flags, through=None, properties=None, **options):
         brokers, nodes = (through or self.broker).address, ",".join(cluster.addresses)
-        command = [PROGRAM, "kafka", "--brokers", brokers, "--topic", self.name, "--to", nodes, *flags]
+        source = ["--properties", properties] if properties else ["--brokers", brokers]
+        command = [PROGRAM, "kafka", *source, "--topic", self.name, "--to", nodes, *flags]
         self.connectors.append(subprocess.Popen(command, **options))
         return self.connectors[-1]
 

@@ -139,26 +139,6 @@ def test_a_cluster_restored_from_a_copy_stops_the_connector_at_every_start(start
     assert client.ring(4, client.wait_for(client.status()["open_epoch"]).epoch).size == 1
 
 
-@pytest.mark.parametrize("links", [10, 100_000])
-def test_nothing_of_an_aborted_transaction_is_applied(start_cluster, topic, links):
-    cluster = start_cluster()
-    writer = kafka.KafkaProducer(bootstrap_servers=topic.broker.address, transactional_id=topic.name)
-    writer.init_transactions()
-    writer.begin_transaction()
-    for value in star(1, links):
-        writer.send(topic.name, value, partition=0)
-    writer.flush()
-    writer.abort_transaction()
-    writer.close()
-
-    connector = topic.connect(cluster, stderr=subprocess.PIPE, text=True)
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        connector.wait(30)
-    cluster.client().close(0)
-    assert cluster.client().wait_for(0).changes == 0
-    assert connector.returncode == 1 and "transactional" in connector.stderr.read()
-
-
 def test_a_batch_that_was_forgotten_before_its_reply_came_is_not_repeated(start_cluster, topic):
     tally = Tally(cluster := start_cluster())
     leave_a_round_unsent(topic, cluster, star(1, 1))
@@ -387,6 +367,9 @@ FRAMINGS = {
     "gzip-with-an-unknown-flag": lambda data: gzip_with(0x20, b"", data),
     "gzip-with-every-field": lambda data: gzip_with(0x1F, b"\2\0\0\0name\0comment\0", data),
     "gzip-in-two-members": lambda data: gzip.compress(data[:99]) + gzip.compress(data[99:]),
+    "gzip-with-a-member-for-the-first-record": lambda data: (
+        gzip.compress(data[: (end := 1 + data[0] // 2)]) + gzip.compress(data[end:])
+    ),
     "gzip-with-padding": lambda data: gzip.compress(data) + bytes(32),
     "snappy-unframed": snappy,
     "snappy-in-two-streams": lambda data: framed_snappy(data[:99]) + framed_snappy(data[99:]),
@@ -394,8 +377,7 @@ FRAMINGS = {
 }
 
 
-@pytest.mark.parametrize("framing", FRAMINGS)
-def test_whatever_framing_a_broker_takes_is_read(start_cluster, topic, monkeypatch, framing):
+def write_framed(topic, monkeypatch, framing):
     codec = framing.split("-")[0]
     monkeypatch.setattr(default_records, f"{codec}_encode", FRAMINGS[framing])
     monkeypatch.setattr(kafka.codec, "snappy", "is not needed")
@@ -405,9 +387,23 @@ def test_whatever_framing_a_broker_takes_is_read(start_cluster, topic, monkeypat
     topic.write(star(1, 200), partition=0)
     assert topic.segment().stat().st_size < sum(map(len, star(1, 200))), "it is not compressed"
 
+
+@pytest.mark.parametrize("framing", FRAMINGS)
+def test_whatever_framing_a_broker_takes_is_read(start_cluster, topic, monkeypatch, framing, request):
+    if framing == "snappy-in-two-streams":
+        request.applymarker(pytest.mark.xfail(reason="librdkafka cannot read it", strict=True))
+    write_framed(topic, monkeypatch, framing)
     tally, connector = Tally(cluster := start_cluster()), topic.connect(cluster)
     eventually(lambda: tally.count() >= 200 or connector.poll())
     assert (tally.count(), connector.poll()) == (200, None)
+
+
+def test_records_that_cannot_be_decompressed_are_never_skipped(start_cluster, topic, monkeypatch):
+    write_framed(topic, monkeypatch, "snappy-in-two-streams")
+    topic.open()
+    topic.write(star(201, 1), partition=0)
+    assert "from offset 0: BadCompression" in refusal(topic, cluster := start_cluster())
+    assert Tally(cluster).count() == 0
 
 
 def test_a_backlog_that_compresses_well_is_not_held_in_memory_all_at_once(start_cluster, topic):

@@ -4,11 +4,12 @@ import contextlib
 import re
 import signal
 import subprocess
+import time
 
 import kafka
 from broker import Topic
 from cluster import eventually
-from connector import Tally, expire, feed_in_rounds, refusal, star, wait_for_round, why_it_stops
+from connector import Tally, expire, feed_in_rounds, refusal, star, wait_for_round, wait_until_applied, why_it_stops
 
 
 def test_rounds_list_only_the_partitions_that_changed_and_a_restart_reads_them(start_cluster, broker):
@@ -27,6 +28,21 @@ def test_rounds_list_only_the_partitions_that_changed_and_a_restart_reads_them(s
         # A whole round has over 3,000 bytes.
         assert topic.segment(".progress").stat().st_size < 1000 * len(topic.read(".progress"))
         eventually(lambda: sum(topic.read(".announcements")[-1]["offsets"] or []) == tally.count())
+
+
+def test_a_trickle_over_many_partitions_takes_under_two_gigabytes_of_progress_a_day(start_cluster, broker):
+    cluster = start_cluster(epoch_every="1s")
+    with broker.admin() as admin:
+        admin.create_topics([kafka.admin.NewTopic("trickle", 50, 1)])
+    with contextlib.closing(Topic(broker, "trickle")) as topic:
+        topic.connect(cluster)
+        began = time.monotonic()
+        for sent, value in enumerate(star(1, 1000)):
+            time.sleep(max(0, began + sent / 100 - time.monotonic()))
+            topic.producer.send(topic.name, value, partition=sent % 50)
+        size, seconds = topic.segment(".progress").stat().st_size, time.monotonic() - began
+        wait_until_applied(cluster, 1001)
+        assert 0 < size / seconds * 86_400 < 2e9
 
 
 def test_a_topic_may_have_the_longest_name_that_kafka_allows(start_cluster, broker):

@@ -1,6 +1,8 @@
 """Records as producers really write them. The crate's own tests have every encoding."""
 
 import json
+import subprocess
+import time
 
 from connector import Tally, leave_a_round_unsent, put, refusal, star
 
@@ -68,3 +70,14 @@ def test_a_burst_of_malformed_records_is_reported_in_a_few_writes(start_cluster,
     while log:
         log, writes = log[12 + int.from_bytes(log[8:12]) :], writes + 1
     assert writes < 10
+
+
+def test_a_burst_of_malformed_records_holds_up_a_valid_one_for_only_seconds(start_cluster, topic):
+    tally = Tally(cluster := start_cluster())
+    topic.write([None] * 30_000, key=b"5,6")
+    topic.write(star(1, 1))
+    began = time.monotonic()
+    topic.connect(cluster, stderr=subprocess.DEVNULL)
+    tally.reaches(1)
+    # A write for each took 94 s.
+    assert time.monotonic() - began < 20

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use crate::advice::START_AFRESH;
 use crate::batches::{Batches, Verdict};
-use crate::broker::Brokers;
+use crate::broker::{Brokers, Partition};
 use crate::input::Input;
 use crate::offsets::{Offsets, Settled};
 use crate::offsets_only;
@@ -54,12 +54,13 @@ impl<'a> Intake<'a> {
             cluster: client.cluster().context("the cluster did not give its id")?,
             brokers,
             source: Source::open(brokers, topic, &overrides.nothing_lost_before).await?,
-            progress: Progress::open(brokers.own_topic(&format!("{name}.progress")).await?).await?,
+            progress: Progress::open(Partition::own(brokers, &format!("{name}.progress")).await?)
+                .await?,
             batches: Batches::new(client, input, name),
             sieve: Sieve {
                 input,
                 topic,
-                rejected: brokers.own_topic(&format!("{name}.rejected")).await?,
+                rejected: Partition::own(brokers, &format!("{name}.rejected")).await?,
                 set_aside_before: &overrides.set_aside_before,
             },
             settled: watch::Sender::new(None),

@@ -14,7 +14,7 @@
 //!
 //! | Modules | Their job |
 //! |---|---|
-//! | `broker`, `connection`, `record` | The Kafka client. No other module knows the wire protocol. |
+//! | `broker`, `record` | Ask Kafka, through librdkafka, which no other module knows. |
 //! | `source`, `reader`, `merge` | Read the partitions in step, and notice records that Kafka has lost. |
 //! | `encoding`, `sieve`, `input` | Turn records into a batch, and report the malformed ones. |
 //! | `round`, `progress`, `batches`, `intake` | Apply each batch exactly once. |
@@ -23,7 +23,6 @@
 mod advice;
 mod batches;
 mod broker;
-mod connection;
 mod encoding;
 mod input;
 mod intake;
@@ -40,10 +39,12 @@ mod sieve;
 mod source;
 mod timings;
 
+use std::path::PathBuf;
+
 use anyhow::{Context, Result, ensure};
 use tidewater_client::Client;
 
-use self::broker::Brokers;
+use self::broker::{Brokers, Partition, Properties};
 pub use self::input::{Input, Rows};
 use self::intake::Intake;
 use self::overrides::Overrides;
@@ -55,8 +56,16 @@ const LONGEST_NAME: usize = 249 - ".announcements".len();
 #[derive(clap::Args)]
 pub struct Connector {
     /// Some of the Kafka cluster's brokers.
-    #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',', required = true)]
+    #[arg(
+        long,
+        value_name = "HOST:PORT,…",
+        value_delimiter = ',',
+        required_unless_present = "properties"
+    )]
     brokers: Vec<String>,
+    /// A Kafka client's properties file, with the settings and passwords for TLS and SASL.
+    #[arg(long, value_name = "FILE", env = "TIDEWATER_KAFKA_PROPERTIES")]
+    properties: Option<PathBuf>,
     /// The topic of changes. A record is `{"from": "7", "to": "9", "delta": 1}`, or `7,9,1`.
     #[arg(long)]
     topic: String,
@@ -75,11 +84,12 @@ impl Connector {
             name.len() <= LONGEST_NAME,
             "`{name}.announcements` is too long for the name of a topic; give a --name of at most {LONGEST_NAME} characters"
         );
+        let properties = Properties::read(self.properties.as_deref(), &self.brokers)?;
         client.status().await.context("cannot reach the Tidewater cluster")?;
-        let brokers = Brokers::connect(self.brokers).await?;
+        let brokers = Brokers::connect(properties, &self.topic).await?;
         let mut intake =
             Intake::open(&brokers, client, input, &self.topic, name, &self.overrides).await?;
-        let announcements = brokers.own_topic(&format!("{name}.announcements")).await?;
+        let announcements = Partition::own(&brokers, &format!("{name}.announcements")).await?;
         // Before any record is sent: the cluster may have taken back what was published.
         let next = publisher::resume(client, &announcements).await?;
         intake.claim_cluster().await?;

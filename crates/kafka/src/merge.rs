@@ -29,7 +29,8 @@ const TIED_POLLS: u32 = 4;
 pub struct Queue {
     waiting: VecDeque<(Record, Moment)>,
     bytes: usize,
-    /// The offset after the last record that was fetched.
+    /// The offsets that these records cover, with any gaps between them.
+    first: i64,
     next: i64,
     /// The partition's recent ends, ascending, each with the first poll that found it.
     ends: VecDeque<(i64, u64)>,
@@ -86,29 +87,39 @@ impl Queue {
     pub fn extend(&mut self, records: Vec<Record>, poll: u64) {
         for record in records {
             let time = self.latest_time().max(record.time);
-            let moment = Moment { poll: self.next_found_in().unwrap_or(poll), time };
-            (self.next, self.bytes) = (self.next + 1, self.bytes + record.bytes);
+            // A gap stands for all its offsets, so it is as early as the first.
+            let found_in = self.found_in(if record.is_gap { self.next } else { record.offset });
+            let moment = Moment { poll: found_in.unwrap_or(poll), time };
+            (self.next, self.bytes) = (record.offset + 1, self.bytes + record.bytes);
             self.waiting.push_back((record, moment));
         }
     }
 
     /// Forgets every record, so that they are fetched again from `offset`.
     pub fn restart_at(&mut self, offset: i64) {
-        (self.waiting, self.bytes, self.next) = (VecDeque::new(), 0, offset);
+        (self.waiting, self.bytes, self.first, self.next) = (VecDeque::new(), 0, offset, offset);
     }
 
-    /// Makes `offset` the first, and returns the record before it if that was waiting.
+    /// Makes `offset` the first, and returns the last record before it if that was waiting.
     pub fn skip_to(&mut self, offset: i64) -> Option<Record> {
         self.ends.drain(..self.ends.partition_point(|it| it.0 <= offset));
-        let first = self.next - self.waiting.len() as i64;
-        if !(first..=self.next).contains(&offset) {
+        if !(self.first..=self.next).contains(&offset) {
             self.restart_at(offset);
             return None;
         }
-        let mut last = None;
-        for (record, _) in self.waiting.drain(..(offset - first) as usize) {
-            self.bytes -= record.bytes;
-            last = Some(record);
+        let (mut skipped, _) = self.take(self.waiting.partition_point(|it| it.0.offset < offset));
+        self.first = offset;
+        skipped.pop()
+    }
+
+    /// Removes the first `count`. Returns those that are not gaps, and the offset after them all.
+    pub fn take(&mut self, count: usize) -> (Vec<Record>, i64) {
+        let mut taken = Vec::with_capacity(count);
+        for (record, _) in self.waiting.drain(..count) {
+            (self.first, self.bytes) = (record.offset + 1, self.bytes - record.bytes);
+            if !record.is_gap {
+                taken.push(record);
+            }
         }
         // A timestamp in the future must not outlast its record.
         let mut time = i64::MIN;
@@ -118,20 +129,21 @@ impl Queue {
                 break;
             }
         }
-        last
+        (taken, self.first)
     }
 
     fn latest_time(&self) -> i64 {
         self.waiting.back().map_or(i64::MIN, |it| it.1.time)
     }
 
-    fn next_found_in(&self) -> Option<u64> {
-        Some(self.ends.get(self.ends.partition_point(|it| it.0 <= self.next))?.1)
+    fn found_in(&self, offset: i64) -> Option<u64> {
+        Some(self.ends.get(self.ends.partition_point(|it| it.0 <= offset))?.1)
     }
 
     /// The earliest that the record after the first `count` can be, if a poll has found one.
     fn after(&self, count: usize) -> Option<Moment> {
-        let unfetched = || Some(Moment { poll: self.next_found_in()?, time: self.latest_time() });
+        let unfetched =
+            || Some(Moment { poll: self.found_in(self.next)?, time: self.latest_time() });
         self.waiting.get(count).map(|it| it.1).or_else(unfetched)
     }
 }

@@ -32,7 +32,7 @@ pub async fn skip_applied(
 ) -> Result<()> {
     let log = format!("{name}.progress");
     brokers.topic(&log).await?;
-    let last = last_round(&brokers.partition(&log, 0)).await?;
+    let last = last_round(&Partition::new(brokers, &log, 0)).await?;
     ensure!(
         (&last.cluster, &last.topic) == (&first.cluster, &first.topic)
             && last.offsets.len() <= first.spans.len(),
@@ -62,7 +62,7 @@ pub async fn skip_applied(
     for (index, (span, read)) in first.spans.iter_mut().zip(last.offsets).enumerate() {
         let next = if is_applied { read.end } else { read.start };
         if next != span.offsets.end {
-            let seen_in = Some(brokers.partition(&last.topic, index).leader_epoch().await?);
+            let seen_in = Some(Partition::new(brokers, &last.topic, index).leader_epoch().await?);
             *span = Span { offsets: next..next, seen_in, ..Span::default() };
         }
     }

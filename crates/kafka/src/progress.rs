@@ -110,16 +110,22 @@ impl<'a> Progress<'a> {
             return Ok(Reached::Nothing);
         }
         while next < end {
-            let fetched = self.log.fetch(next).await?.filter(|it| !it.is_empty());
+            let fetched = self.log.fetch(next..end).await?.filter(|it| !it.is_empty());
             let Some(records) = fetched else { return Ok(Reached::Nothing) };
             for record in records {
-                let (written, head) = (self.parse(&record)?, self.head().map(|it| it.link));
-                let link = Link { offset: record.offset, fingerprint: record.fingerprint() };
-                if head.is_some_and(|it| it.offset == link.offset && it != link) {
-                    return Ok(Reached::Nothing);
+                let (written, link) = (self.parse(&record)?, Link::to(&record));
+                if let Some(head) = self.head.as_mut().filter(|it| it.link.offset == link.offset) {
+                    if !head.link.names(link) {
+                        return Ok(Reached::Nothing);
+                    }
+                    head.link = link;
                 }
                 let (after, _, applied) = written.summary();
-                if after == head {
+                let follows_head = match (after, self.head()) {
+                    (Some(after), Some(head)) => after.names(head.link),
+                    (after, head) => after.is_none() && head.is_none(),
+                };
+                if follows_head {
                     if wanted(applied) {
                         return Ok(Reached::Round);
                     }
@@ -196,10 +202,7 @@ impl<'a> Progress<'a> {
 
     async fn written(&self, link: Link) -> Result<Option<Written>> {
         let record = self.log.record_at(link.offset).await?;
-        record
-            .filter(|it| it.fingerprint() == link.fingerprint)
-            .map(|it| self.parse(&it))
-            .transpose()
+        record.filter(|it| link.names(Link::to(it))).map(|it| self.parse(&it)).transpose()
     }
 
     fn parse(&self, record: &Record) -> Result<Written> {

@@ -4,8 +4,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::record::{self, Record};
+
 /// Covers what a round holds, and how its records are read.
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
 /// The format of a round that names none.
 pub const FIRST_FORMAT: u32 = 1;
 /// A round is written whole if that repeats no more spans than this.
@@ -52,8 +54,11 @@ pub enum Applied {
 pub struct Span {
     #[serde(flatten)]
     pub offsets: Range<i64>,
-    /// The fingerprint of the record just before the end, if any round has held that record.
+    /// The fingerprint of the last record before the end, if any round has held that record.
     pub last: Option<u64>,
+    /// How many offsets lie between that record and the end. Transactions leave such gaps.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub gap: i64,
     /// The partition's latest leader epoch in which that record was seen, until it is seen to expire.
     pub seen_in: Option<i32>,
     /// From then on, the latest in which the partition is known to have lost nothing before the end.
@@ -91,9 +96,20 @@ pub struct Difference {
     changed: Vec<ChangedSpan>,
 }
 
-/// A partition, and its span's end, `last`, `seen_in` and `expired_in`.
+/// A partition, and its span's end, `last`, `seen_in`, `expired_in` and `gap`.
 #[derive(Serialize, Deserialize)]
-struct ChangedSpan(usize, i64, Option<u64>, Option<i32>, Option<i32>);
+struct ChangedSpan(
+    usize,
+    i64,
+    Option<u64>,
+    Option<i32>,
+    Option<i32>,
+    #[serde(default, skip_serializing_if = "is_zero")] i64,
+);
+
+fn is_zero(gap: &i64) -> bool {
+    *gap == 0
+}
 
 fn first_format() -> u32 {
     FIRST_FORMAT
@@ -112,9 +128,35 @@ impl Span {
         Self { offsets: self.offsets.end..self.offsets.end, ..*self }
     }
 
+    /// The offset of the last record before the end, or -1 if there has been none.
+    pub fn last_offset(&self) -> i64 {
+        self.offsets.end - 1 - self.gap
+    }
+
+    /// Whether `record` is that one. If there is no fingerprint to compare, as when it had expired before
+    /// the connector began, it will do if it was written before the partition was last checked.
+    pub fn ends_with(&self, record: &Record) -> bool {
+        let found = record.fingerprint();
+        record.offset == self.last_offset()
+            && (self.last == Some(found)
+                || self.last.is_none_or(|it| record::may_match(it, found))
+                    && record.leader_epoch <= self.checked_in())
+    }
+
     /// A later leader epoch than this may have given the offsets before the end to other records.
     pub fn checked_in(&self) -> i32 {
         self.seen_in.or(self.expired_in).unwrap_or(0)
+    }
+}
+
+impl Link {
+    pub fn to(record: &Record) -> Self {
+        Self { offset: record.offset, fingerprint: record.fingerprint() }
+    }
+
+    /// Whether this link, which a round holds, names the record that was `found`.
+    pub fn names(self, found: Link) -> bool {
+        self.offset == found.offset && record::may_match(self.fingerprint, found.fingerprint)
     }
 }
 
@@ -163,7 +205,7 @@ impl Written {
         let spans = round.spans.iter().zip(&before.round.spans).enumerate();
         let changed = Vec::from_iter(spans.filter(|(_, (new, old))| **new != old.emptied()).map(
             |(index, (it, _))| {
-                ChangedSpan(index, it.offsets.end, it.last, it.seen_in, it.expired_in)
+                ChangedSpan(index, it.offsets.end, it.last, it.seen_in, it.expired_in, it.gap)
             },
         ));
         let is_shorter = round.spans.len() - changed.len() > FEW_SPANS;
@@ -193,9 +235,9 @@ impl Written {
 impl Difference {
     fn apply(&self, before: &Round) -> Option<Round> {
         let mut spans = Vec::from_iter(before.spans.iter().map(Span::emptied));
-        for &ChangedSpan(index, end, last, seen_in, expired_in) in &self.changed {
+        for &ChangedSpan(index, end, last, seen_in, expired_in, gap) in &self.changed {
             let span = spans.get_mut(index)?;
-            *span = Span { offsets: span.offsets.start..end, last, seen_in, expired_in };
+            *span = Span { offsets: span.offsets.start..end, last, gap, seen_in, expired_in };
         }
         let Self { after, sequence, applied, .. } = *self;
         Some(Round { after: Some(after), sequence, applied, spans, ..before.clone() })

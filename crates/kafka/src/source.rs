@@ -1,11 +1,13 @@
 //! The topic of changes: all its partitions, read in step.
 
-use anyhow::{Result, ensure};
+use std::cell::Cell;
+
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep_until};
 
 use crate::advice::START_AFRESH;
-use crate::broker::Brokers;
+use crate::broker::{Brokers, Partition};
 use crate::merge;
 use crate::overrides::Election;
 use crate::reader::Reader;
@@ -13,7 +15,7 @@ use crate::record::Records;
 use crate::round::{Applied, FORMAT, Round, Span};
 use crate::timings::POLL_EVERY;
 
-/// Each takes a connection.
+/// Each takes a thread.
 const FETCHES_AT_ONCE: usize = 16;
 
 pub struct Source<'a> {
@@ -26,6 +28,8 @@ pub struct Source<'a> {
     polls: u64,
     /// When to poll again, unless there is a backlog.
     next_poll: Option<Instant>,
+    /// Whether the topic has been found not to be compacted, since the last refresh.
+    keeps_every_record: Cell<bool>,
 }
 
 impl<'a> Source<'a> {
@@ -34,8 +38,9 @@ impl<'a> Source<'a> {
         topic: &'a str,
         vouched: &'a [Election],
     ) -> Result<Self> {
-        let (id, readers, polls, next_poll) = Default::default();
-        let mut source = Self { brokers, topic, id, vouched, readers, polls, next_poll };
+        let (id, readers, polls, next_poll, keeps_every_record) = Default::default();
+        let mut source =
+            Self { brokers, topic, id, vouched, readers, polls, next_poll, keeps_every_record };
         source.refresh().await?;
         Ok(source)
     }
@@ -44,14 +49,15 @@ impl<'a> Source<'a> {
     pub async fn refresh(&mut self) -> Result<()> {
         let topic = self.brokers.topic(self.topic).await?;
         self.id = topic.id;
-        self.find_partitions(topic.partitions);
+        self.keeps_every_record.set(false);
+        self.find_partitions(topic.partitions.len());
         self.readers.iter_mut().for_each(Reader::doubt);
         Ok(())
     }
 
     fn find_partitions(&mut self, count: usize) {
         for index in self.readers.len()..count {
-            let partition = self.brokers.partition(self.topic, index);
+            let partition = Partition::new(self.brokers, self.topic, index);
             self.readers.push(Reader::new(partition, index, self.vouched));
         }
     }
@@ -61,7 +67,7 @@ impl<'a> Source<'a> {
     pub async fn first_round(&self, cluster: &str) -> Result<Round> {
         let mut spans = Vec::new();
         for index in 0..self.readers.len() {
-            let partition = self.brokers.partition(self.topic, index);
+            let partition = Partition::new(self.brokers, self.topic, index);
             let leader_epoch = partition.leader_epoch().await?;
             let earliest = partition.offsets().await?.start;
             let expired_in = (earliest > 0).then_some(leader_epoch);
@@ -100,7 +106,25 @@ impl<'a> Source<'a> {
     /// The very records that `round` was written for.
     pub async fn reread(&self, round: &Round) -> Result<Records> {
         let reads = self.readers.iter().zip(&round.spans).map(|(reader, span)| reader.reread(span));
-        stream::iter(reads).buffered(FETCHES_AT_ONCE).try_collect().await
+        let records = stream::iter(reads).buffered(FETCHES_AT_ONCE).try_collect().await?;
+        self.explain_gaps(&round.spans, &records).await.map(|()| records)
+    }
+
+    /// Fails unless offsets without a record are due to transactions. Compaction drops changes, and makes
+    /// the same offsets read differently later.
+    async fn explain_gaps(&self, spans: &[Span], records: &Records) -> Result<()> {
+        let is_full =
+            |(span, records): (&Span, &Vec<_>)| span.offsets.clone().count() == records.len();
+        if self.keeps_every_record.get() || spans.iter().zip(records).all(is_full) {
+            return Ok(());
+        }
+        let topic = self.topic;
+        let is_compacted = self.brokers.is_compacted(topic).await.with_context(|| {
+            format!("`{topic}` skips offsets, so the connector needs DescribeConfigs on it, to see that it is not compacted")
+        })?;
+        ensure!(!is_compacted, "`{topic}` skips offsets, and compacted topics cannot be read");
+        self.keeps_every_record.set(true);
+        Ok(())
     }
 
     /// Polls the topic, and gives up to `most` records that may follow `round`, and their spans.
@@ -126,10 +150,12 @@ impl<'a> Source<'a> {
         let mut queues = Vec::from_iter(self.readers.iter_mut().map(Reader::queue));
         let counts = merge::cut(&mut queues, poll, most);
         let taken: usize = counts.iter().sum();
-        let has_unfetched = queues.iter().zip(ends).any(|(queue, end)| queue.next() < end);
+        let has_unfetched = queues.iter().zip(ends).any(|(queue, end)| queue.next() < end.offset);
         let has_backlog = taken > most / 2 || taken > 0 && has_unfetched;
         (self.polls, self.next_poll) = (poll, (!has_backlog).then_some(began + POLL_EVERY));
-        let parts = self.readers.iter().zip(spans).zip(counts);
-        Ok(parts.map(|((reader, span), count)| reader.peek(span, count)).collect())
+        let parts = self.readers.iter_mut().zip(spans).zip(counts);
+        let (spans, records): (Vec<_>, _) =
+            parts.map(|((reader, span), count)| reader.take(span, count)).collect();
+        self.explain_gaps(&spans, &records).await.map(|()| (spans, records))
     }
 }

@@ -4,13 +4,15 @@ use std::time::Duration;
 
 /// At the start, a broker that cannot be reached for this long is probably a wrong address.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
-/// A connection that moves no byte for this long is given up for a new one. Each further attempt
-/// at the same request waits twice as long, so a broker that is merely slow gets its turn.
+/// A request that gets no answer for this long is made again on new connections. Later attempts wait
+/// half as long as all before them, if that is longer, so a broker that is merely slow gets its turn.
 pub const FIRST_SILENCE: Duration = Duration::from_secs(10);
-/// Where that doubling ends.
-pub const LONGEST_SILENCE: Duration = Duration::from_secs(160);
-/// How long a broker may wait for its replicas or its controller before it must reply.
-pub const BROKER_TIMEOUT: Duration = Duration::from_secs(8);
+/// Where that growth ends.
+pub const LONGEST_SILENCE: Duration = Duration::from_secs(60);
+/// A replica that takes longer to answer is no witness. The intake waits meanwhile.
+pub const WITNESS_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often librdkafka reports on the witnesses' connections. An election waits for two reports.
+pub const STATISTICS_EVERY: Duration = Duration::from_millis(200);
 /// The pause before a request is tried again. It doubles.
 pub const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 /// Where that doubling ends.
