@@ -4,7 +4,7 @@
 //! vertex moves, so it can read the graph. An epoch has the stage only if some worker has rows for it or
 //! asks for it. Then every worker takes part, and otherwise it costs no message and no round.
 
-use tidewater::{Epoch, Scope, Stream, WorkerId};
+use tidewater::{Epoch, Stream, WorkerId};
 
 use crate::history::SavedArchive;
 use crate::phase::{Context, Phase, Routed};
@@ -20,9 +20,6 @@ pub trait Stage: Send + 'static {
     type Row: Clone + Send + 'static;
     /// What its workers send each other.
     type Message: Routed;
-
-    /// Its input, on the workers that are to have it.
-    fn rows(&self, scope: &Scope) -> Option<Stream<Self::Row>>;
 
     /// Called on every worker once the epoch before is complete. Returns whether the stage must run in
     /// this one, even without rows.
@@ -44,6 +41,9 @@ pub trait Stage: Send + 'static {
     /// Whether this worker must take part in the next round. Only the last answer in a round counts.
     fn needs_next_round(&self) -> bool;
 }
+
+/// A stage, and its input on the workers that are to have it.
+pub type WithRows<S> = (S, Option<Stream<<S as Stage>::Row>>);
 
 /// A stage that never runs.
 pub struct NoStage;
@@ -93,10 +93,6 @@ impl Routed for WorkerId {
 impl Stage for NoStage {
     type Row = ();
     type Message = WorkerId;
-
-    fn rows(&self, _: &Scope) -> Option<Stream<()>> {
-        None
-    }
 
     fn begin_epoch(&mut self, _: Epoch) -> bool {
         false
