@@ -197,6 +197,8 @@ pub(crate) const LONGEST_QUEUE: Duration = millis(750);
 pub(crate) const SHORTEST_QUEUE: Duration = millis(40);
 /// How long a replica waits for an older one to restore. One early is better than both late.
 pub(crate) const HEAD_START: Duration = seconds(20);
+/// How long a worker of an ended generation may take over its last step, before it is fetched instead.
+pub(crate) const LAST_STEP: Duration = seconds(1);
 /// How long trimming waits for a replica that is behind and not recovering.
 pub(crate) const WAIT_FOR_REPLICA: Duration = seconds(60);
 /// The same while input waits for that: enough for a replica that is only a moment behind.

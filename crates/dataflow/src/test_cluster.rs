@@ -5,7 +5,8 @@
 //! output does not depend on the order of arrival, gives the same digests under every seed.
 //!
 //! It also saves about half of the epochs that are finished one at a time, mostly as increments. It
-//! panics unless each chain of those restores to the same entries as a full save would.
+//! panics unless each chain of those restores to the same entries as a full save would, and unless
+//! a rollback gives those entries too.
 
 mod checkpoints;
 
@@ -18,7 +19,7 @@ use bytes::Bytes;
 use self::checkpoints::Checkpoints;
 use crate::{
     BuildError, Completion, Dataflow, Engine, Epoch, FEED, Generation, Horizons, Polled, Rank,
-    Record, Router, Scope, Scratch, Setup, WorkerId, encode_batch,
+    Record, Retired, Router, Scope, Scratch, Setup, WorkerId, encode_batch,
 };
 
 /// Runs a dataflow under a shuffled schedule. The [crate's documentation](crate) has an example.
@@ -31,6 +32,8 @@ pub struct TestCluster {
     in_flight: Vec<(Rank, Rank, Bytes)>,
     now: Duration,
     open: Epoch,
+    /// The batches that a failure would have to replay, each with its epoch and its input.
+    unsaved: Vec<(Epoch, String, Bytes)>,
     completed: Vec<Completion>,
     max_steps: u64,
     checkpoints: Checkpoints,
@@ -62,11 +65,12 @@ impl TestCluster {
             in_flight: Vec::new(),
             now: Duration::ZERO,
             open: Epoch(0),
+            unsaved: Vec::new(),
             completed: Vec::new(),
             max_steps: u64::MAX,
             checkpoints: Checkpoints::new(seed),
         };
-        cluster.begin_generation()?;
+        cluster.begin_generation(Vec::new())?;
         Ok(cluster)
     }
 
@@ -81,7 +85,8 @@ impl TestCluster {
     pub fn feed<T: Record>(&mut self, input: &str, mut records: &[T]) {
         while let Some(batch) = records.split_off(..self.random.usize(1..=records.len().max(1))) {
             let rank = self.random.usize(..self.engines.len());
-            self.engines[rank].feed(input, self.open, encode_batch(batch));
+            let (.., batch) = self.unsaved.push_mut((self.open, input.into(), encode_batch(batch)));
+            self.engines[rank].feed(input, self.open, batch.clone());
             self.run_a_little();
             if self.engines[rank].has_early_inputs() && self.random.u8(..3) == 0 {
                 self.cut_some_off();
@@ -134,10 +139,39 @@ impl TestCluster {
         let epoch = self.close_as(true);
         let completion = self.wait_for(epoch);
         self.save();
+        self.checkpoints.check_rollback_through_last_cut(&self.engines);
         self.random.shuffle(&mut self.setup.placement);
         (self.setup.generation, self.setup.first_epoch) = (self.setup.generation.next(), self.open);
-        self.begin_generation().expect("the dataflow was built before");
+        self.begin_generation(Vec::new()).expect("the dataflow was built before");
         completion
+    }
+
+    /// Runs for a random number of steps, and then recovers as from a failure. Most workers are rolled
+    /// back to the last saved cut, and the rest are restored. The input since then is replayed, until as
+    /// many epochs are complete as were.
+    ///
+    /// If there was such a cut, it returns how many workers could have been rolled back.
+    pub fn fail(&mut self) -> Option<usize> {
+        let steps = self.random.usize(..2000) >> self.random.u8(..10);
+        (0..steps).all(|_| self.turn());
+        let (first, mut survivors) = self.checkpoints.roll_back(&self.engines);
+        let (could, completed) = (survivors.len(), self.completed.len());
+        survivors.retain(|_| self.random.u8(..4) > 0);
+        (self.setup.generation, self.setup.first_epoch) = (self.setup.generation.next(), first);
+        self.begin_generation(survivors).expect("the dataflow was built before");
+        self.completed.truncate(first.index());
+        for (epoch, input, batch) in &self.unsaved {
+            self.engines[self.random.usize(..self.engines.len())].feed(
+                input,
+                *epoch,
+                batch.clone(),
+            );
+        }
+        for epoch in (first.0..self.open.0).map(Epoch) {
+            self.engines.iter().for_each(|engine| engine.close(epoch, false));
+        }
+        (completed as u64).checked_sub(1).map(|last| self.wait_for(Epoch(last)));
+        (first > Epoch(0)).then_some(could)
     }
 
     /// The digest of the output at a complete epoch.
@@ -178,12 +212,12 @@ impl TestCluster {
         Router::new(self.setup.secret, self.setup.placement.len() as u32)
     }
 
-    fn begin_generation(&mut self) -> Result<(), BuildError> {
+    fn begin_generation(&mut self, survivors: Vec<Retired>) -> Result<(), BuildError> {
         let setups =
             (0..self.setup.ranks).map(|rank| Setup { rank: Rank(rank), ..self.setup.clone() });
         let engines = setups.map(|setup| Engine::new(&self.dataflow, setup, Arc::new(Polled)));
         self.engines = engines.collect::<Result<_, _>>()?;
-        self.checkpoints.restore(&self.engines);
+        self.checkpoints.restore(&self.engines, survivors);
         self.engines.iter().for_each(Engine::start);
         Ok(())
     }
@@ -211,6 +245,7 @@ impl TestCluster {
             assert!(self.turn(), "a node never heard that {epoch} is complete");
         }
         self.checkpoints.save(&self.engines, &self.dataflow);
+        self.unsaved.retain(|(batch_epoch, ..)| *batch_epoch > epoch);
     }
 
     fn cut_some_off(&mut self) {

@@ -2,9 +2,10 @@
 //!
 //! `cargo run --release --example checkpoint -- SHAPE SCALE WORKERS BEFORE AFTER [SEED]`
 //!
-//! The full save is made after `BEFORE` epochs, and restored into two engines. Those take turns to run
-//! `AFTER` more epochs: one replays them, and one also saves each as an increment with no images. The
-//! whole chain is then restored into a third, which runs one more epoch. Every digest is checked.
+//! The full save is made after `BEFORE` epochs, and restored into three engines. Those take turns to run
+//! `AFTER` more epochs: one replays them, one also saves each as an increment with no images, and one
+//! keeps undo logs as well. That one is then rolled back, and runs its first epoch again. The whole chain
+//! is restored into another engine, which runs one more epoch. Every digest is checked.
 
 mod cpu;
 
@@ -45,23 +46,32 @@ fn main() -> Result<(), Box<dyn Error>> {
         digest_changes.push(first.wait_for(Epoch(epoch)).digest_change);
     }
     let mut chain = vec![costs.of("save in full", || save(&first, cut))];
-    let [replaying, logging] = [(); 2].map(|()| restore(&first, cut, &chain, &mut costs));
+    let [replaying, logging, undoing] = [(); 3].map(|()| restore(&first, cut, &chain, &mut costs));
     replaying.engine().forget_changes();
+    logging.engine().keep_undo(Epoch(0), 0);
     drop(first);
 
     for epoch in cut + 1..=last {
         let changes = changes(&workload, epoch);
         let increment = Increment { since: Epoch(epoch - 1), images: SegmentSet::NONE };
-        let done = costs.of("replay an epoch, logging", || {
-            feed(&logging, epoch, &changes);
-            logging.engine().close_as_increment(Epoch(epoch), increment);
-            logging.wait_for(Epoch(epoch)).digest_change
-        });
+        let replay_and_cut = |run: &Standalone| {
+            feed(run, epoch, &changes);
+            run.engine().close_as_increment(Epoch(epoch), increment);
+            run.wait_for(Epoch(epoch)).digest_change
+        };
+        let done = costs.of("replay an epoch, logging", || replay_and_cut(&logging));
+        assert_eq!(done, costs.of("replay an epoch, with undo", || replay_and_cut(&undoing)));
+        save(&undoing, epoch);
         chain.push(costs.of("save an increment", || save(&logging, epoch)));
         assert_eq!(done, costs.of("replay an epoch", || replay(&replaying, epoch, &changes)));
         digest_changes.push(done);
     }
     drop(replaying);
+
+    println!("the undo logs are {:.2} MB", undoing.engine().undo_bytes() as f64 / 1e6);
+    let (rolled_back, again) = (roll_back(undoing, cut, &mut costs), changes(&workload, cut + 1));
+    assert_eq!(replay(&rolled_back, cut + 1, &again), digest_changes[cut as usize + 1]);
+    drop(rolled_back);
 
     let (restored, changes) =
         (restore(&logging, last, &chain, &mut costs), changes(&workload, last + 1));
@@ -119,6 +129,7 @@ fn restore(
     costs: &mut Costs,
 ) -> Standalone {
     run.successor(Epoch(cut), |engine| {
+        engine.keep_undo(Epoch(0), usize::MAX);
         for (number, chunks) in chain.iter().enumerate() {
             costs.of(
                 if number == 0 { "restore the full save" } else { "redo an increment" },
@@ -131,6 +142,17 @@ fn restore(
                 },
             );
         }
+    })
+}
+
+fn roll_back(run: Standalone, cut: u64, costs: &mut Costs) -> Standalone {
+    run.successor(Epoch(cut), |engine| {
+        costs.of("roll all epochs back", || {
+            for worker in (0..engine.setup().placement.len() as u32).map(WorkerId) {
+                let state = run.engine().retire(worker).expect("the engine is idle");
+                engine.adopt(state.roll_back(Epoch(cut)).expect("undo logs were kept"));
+            }
+        });
     })
 }
 

@@ -549,6 +549,13 @@ mod planted {
     }
 
     #[test]
+    fn a_survivor_that_is_kept_wrongly_is_caught() {
+        for bug in [Bug::WrongCut, Bug::KeepsHalfRestored, Bug::KeptAddedKeys] {
+            assert!(is_caught(bug, Promise::Correctness), "{bug}");
+        }
+    }
+
+    #[test]
     fn a_chain_that_is_restored_wrongly_is_caught() {
         for bug in [Bug::UnorderedRestore, Bug::RestoresReplacedSegments] {
             assert!(is_caught(bug, Promise::Correctness), "{bug}");

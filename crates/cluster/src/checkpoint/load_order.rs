@@ -6,12 +6,13 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use tidewater_ledger::{BlobId, Checkpoint, Chunk};
+use tidewater_ledger::{BlobId, Chunk};
 use tidewater_progress::{Epoch, WorkerId};
 
 /// The chunks of one blob that this member's workers need.
 pub(super) type Wanted = Vec<(WorkerId, Chunk)>;
 
+#[derive(Default)]
 pub(super) struct LoadOrder {
     unread: VecDeque<(BlobId, Wanted)>,
     /// Chunks that have been read, and wait for their turn.
@@ -21,18 +22,17 @@ pub(super) struct LoadOrder {
 }
 
 impl LoadOrder {
-    pub fn new(checkpoint: Option<&Checkpoint>, workers: &[WorkerId]) -> LoadOrder {
-        let (mut by_blob, mut unloaded) = (BTreeMap::<BlobId, Wanted>::new(), BTreeMap::new());
-        for &worker in workers {
-            for &chunk in checkpoint.into_iter().flat_map(|it| it.chunks(worker)) {
-                by_blob.entry(chunk.blob).or_default().push((worker, chunk));
-                *unloaded.entry((worker, chunk.epoch)).or_default() += 1;
-            }
+    /// Adds all that some workers need. None of them may have chunks here already.
+    pub fn add(&mut self, chunks: Wanted) {
+        let mut by_blob = BTreeMap::from_iter(self.unread.drain(..));
+        for (worker, chunk) in chunks {
+            by_blob.entry(chunk.blob).or_default().push((worker, chunk));
+            *self.unloaded.entry((worker, chunk.epoch)).or_default() += 1;
         }
         let mut unread = Vec::from_iter(by_blob);
         // Within one save the workers take turns, so that each core has one to load.
         unread.sort_by_key(|(_, wanted)| (wanted[0].1.epoch, wanted[0].1.index, wanted[0].0));
-        LoadOrder { unread: unread.into(), waiting: Vec::new(), unloaded }
+        self.unread = unread.into();
     }
 
     /// The next blob to read, if it `fits`.
@@ -58,6 +58,10 @@ impl LoadOrder {
         let key = (worker, chunk.epoch);
         let left = self.unloaded.remove(&key).expect("each chunk is loaded once") - 1;
         self.unloaded.extend((left > 0).then_some((key, left)));
+    }
+
+    pub fn awaits(&self, worker: WorkerId) -> bool {
+        self.unloaded.range((worker, Epoch(0))..).next().is_some_and(|(key, _)| key.0 == worker)
     }
 
     pub fn is_done(&self) -> bool {

@@ -14,6 +14,7 @@ mod saver;
 mod schedule;
 mod space;
 mod speed;
+mod survivors;
 mod trimming;
 mod unsaved;
 
@@ -22,5 +23,6 @@ pub(crate) use self::restorer::Restorer;
 pub(crate) use self::saver::Saver;
 pub(crate) use self::schedule::{Demand, Save, Scheduler};
 pub(crate) use self::space::DiskSpace;
+pub(crate) use self::survivors::Survivors;
 pub(crate) use self::trimming::{Laggards, Trimming};
 pub(crate) use self::unsaved::UnsavedWork;

@@ -1,4 +1,5 @@
-//! Loads a member's workers from the last checkpoint, several chunks at a time.
+//! Brings a member's workers to the last checkpoint. Those that have survived on this node are rolled
+//! back, and the others are loaded, several chunks at a time.
 //!
 //! Every member does this at once, and whatever they ask for beyond what the network can carry only
 //! waits in its queues. While another replica serves the clients, it reads only between epochs.
@@ -7,11 +8,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_ledger::{BlobId, Checkpoint, Chunk, Ticket};
+use tidewater_ledger::{BlobId, Chunk, Cut, Ticket};
 use tidewater_progress::{SegmentSet, WorkerId};
 
 use super::budget::Budget;
 use super::load_order::{LoadOrder, Wanted};
+use super::survivors::{Source, Survivors};
 use crate::announce::Announcer;
 use crate::config::planted;
 use crate::context::{Context, Waiter};
@@ -25,6 +27,8 @@ const MAX_BLOBS_IF_COVERED: usize = 4;
 
 pub(crate) struct Restorer {
     began_at: Duration,
+    /// The workers that may yet turn out to have survived.
+    undecided: Vec<WorkerId>,
     order: LoadOrder,
     reading: BTreeMap<Ticket, Wanted>,
     /// The weight of each blob that is being read or loaded, and how many of its chunks are not loaded.
@@ -33,9 +37,42 @@ pub(crate) struct Restorer {
 }
 
 impl Restorer {
-    pub fn new(cx: &Context, base: Option<&Checkpoint>, workers: &[WorkerId]) -> Restorer {
-        let (reading, held, budget) = Default::default();
-        Restorer { began_at: cx.now, order: LoadOrder::new(base, workers), reading, held, budget }
+    pub fn new(cx: &Context, workers: &[WorkerId]) -> Restorer {
+        let (order, reading, held, budget) = Default::default();
+        Restorer { began_at: cx.now, undecided: workers.into(), order, reading, held, budget }
+    }
+
+    /// Takes what `survivors` have of the state at `base`, and plans to load the rest.
+    pub fn inherit(
+        &mut self,
+        cx: &mut Context,
+        (handle, base): (&EngineHandle, Option<Cut>),
+        survivors: &mut Survivors,
+    ) {
+        let Some(base) = base else { return self.undecided.clear() };
+        // With its base trimmed, the generation is overtaken, and no worker may pass for whole.
+        if cx.state().checkpoints().at(base).is_none() {
+            return;
+        }
+        let mut wanted = Wanted::new();
+        for worker in std::mem::take(&mut self.undecided) {
+            match survivors.claim(cx, worker, base) {
+                None => self.undecided.push(worker),
+                Some(Source::Memory(state)) => handle.engine.adopt(state),
+                Some(Source::Checkpoint) => {
+                    let checkpoint = cx.state().checkpoints().at(base).expect("it is not trimmed");
+                    wanted.extend(checkpoint.chunks(worker).iter().map(|&chunk| (worker, chunk)));
+                }
+            }
+        }
+        if !wanted.is_empty() {
+            self.order.add(wanted);
+        }
+    }
+
+    /// Whether `worker` has all its state.
+    pub fn is_whole(&self, worker: WorkerId) -> bool {
+        !self.undecided.contains(&worker) && !self.order.awaits(worker)
     }
 
     /// Starts as many reads as the budget has room for.
@@ -66,7 +103,7 @@ impl Restorer {
             let (waiter, bytes) = (Waiter::Runtime(handle.generation), size(cx, blob));
             let ticket = cx.request(waiter, |ledger, now| ledger.read_chunk(blob, now));
             self.budget.start(ticket, bytes, cx.now);
-            self.held.insert(blob, (bytes.clamp(full / 4, full), wanted.len()));
+            self.held.entry(blob).or_insert((bytes.clamp(full / 4, full), 0)).1 += wanted.len();
             self.reading.insert(ticket, wanted);
         }
     }
@@ -112,7 +149,7 @@ impl Restorer {
     }
 
     pub fn is_done(&self) -> bool {
-        self.order.is_done()
+        self.undecided.is_empty() && self.order.is_done()
     }
 
     pub fn remaining(&self) -> usize {

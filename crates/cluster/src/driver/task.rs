@@ -1,9 +1,13 @@
 //! Work that grows with the size of the data, and so must stay off the control thread.
 
+use std::fmt::Debug;
+
 use bytes::Bytes;
-use tidewater_dataflow::{Engine, Saved, catch_generation_panic, check_size};
+use tidewater_dataflow::{
+    Engine, Retired, Saved, catch_generation_panic, catch_job_panic, check_size,
+};
 use tidewater_ledger::{self as ledger, Chunk, Cut, NodeId, Urgency};
-use tidewater_progress::{Generation, WorkerId};
+use tidewater_progress::{Epoch, Generation, WorkerId};
 
 use super::EngineHandle;
 use super::compression::{compress, decompress};
@@ -26,6 +30,12 @@ pub(crate) enum Work {
         chunk: Chunk,
         bytes: Bytes,
     },
+    RollBack {
+        /// The one that the state is from.
+        generation: Generation,
+        state: Retired,
+        epoch: Epoch,
+    },
     Save {
         handle: EngineHandle,
         cut: Cut,
@@ -39,7 +49,7 @@ pub(crate) enum Work {
         workers: Vec<WorkerId>,
     },
     /// Freeing gigabytes of state takes a while.
-    Free(EngineHandle),
+    Free(Box<dyn Debug + Send>),
 }
 
 #[derive(Debug)]
@@ -49,6 +59,12 @@ pub(crate) enum Outcome {
         generation: Generation,
         worker: WorkerId,
         chunk: Chunk,
+    },
+    RolledBack {
+        generation: Generation,
+        worker: WorkerId,
+        /// `None` if the worker must be restored after all.
+        state: Option<Retired>,
     },
     Saved {
         cut: Cut,
@@ -73,6 +89,11 @@ impl Task {
                     .map(|()| Outcome::Restored { generation: handle.generation, worker, chunk })
                     .map_err(|error| format!("this build cannot load the last checkpoint: {error}"))
             }),
+            Work::RollBack { generation, state, epoch } => {
+                let worker = state.worker();
+                let state = catch_job_panic(|| state.roll_back(epoch).ok()).ok().flatten();
+                Outcome::RolledBack { generation, worker, state }
+            }
             Work::Save { handle, cut, worker, max_bytes } => or_fail(&handle.engine, || {
                 let mut saved = handle.engine.save(worker, cut.epoch, max_bytes);
                 if let Saved::Chunk { bytes, change_bytes, .. } = &mut saved {
@@ -88,8 +109,8 @@ impl Task {
             Work::Answer { handle, asker, question, workers } => {
                 Outcome::Answered { asker, answer: question.put_to(&handle.engine, &workers) }
             }
-            Work::Free(handle) => {
-                drop(handle);
+            Work::Free(state) => {
+                drop(state);
                 Outcome::Ended
             }
         })
@@ -111,7 +132,9 @@ impl Task {
         match &self.0 {
             Work::Ledger(task) => task.urgency(),
             Work::Answer { .. } => Urgency::Urgent,
-            Work::Restore { .. } | Work::Save { .. } | Work::Free(_) => Urgency::Bulk,
+            Work::Restore { .. } | Work::RollBack { .. } | Work::Save { .. } | Work::Free(_) => {
+                Urgency::Bulk
+            }
         }
     }
 
@@ -123,7 +146,7 @@ impl Task {
     /// Whether it runs the job's code on its state. That may never give its thread back, so the
     /// ledger's work must not need that thread.
     pub fn handles_state(&self) -> bool {
-        matches!(self.0, Work::Restore { .. } | Work::Save { .. } | Work::Free(_))
+        !matches!(self.0, Work::Ledger(_) | Work::Answer { .. })
     }
 
     /// About how many bytes it will touch. Only ledger tasks are sure never to wait for a lock.
@@ -133,7 +156,7 @@ impl Task {
             Work::Ledger(task) => task.size(),
             Work::Restore { bytes, .. } => bytes.len().max(UNKNOWN),
             Work::Save { max_bytes, .. } => (*max_bytes).max(UNKNOWN),
-            Work::Answer { .. } | Work::Free(_) => UNKNOWN,
+            Work::RollBack { .. } | Work::Answer { .. } | Work::Free(_) => UNKNOWN,
         }
     }
 }

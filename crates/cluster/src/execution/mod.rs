@@ -10,5 +10,7 @@ mod job_watch;
 mod pause;
 mod recorder;
 mod runtime;
+mod succession;
 
 pub(crate) use self::runtime::Runtime;
+pub(crate) use self::succession::Succession;

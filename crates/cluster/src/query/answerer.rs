@@ -140,7 +140,10 @@ impl Answerer {
 
     pub fn answered(&mut self, cx: &mut Context, asker: NodeId, answer: Answer) {
         let key = Key { asker, id: answer.id, generation: answer.generation };
-        if let Some(Running { name, is_wanted: true, .. }) = self.running.remove(&key) {
+        if let Some(Running { name, is_wanted: true, .. }) = self.running.remove(&key)
+            // The next generation may have taken the workers. The asker then turns to that one.
+            && (answer.result.is_ok() || cx.generation(key.generation).is_some())
+        {
             if answer.is_large() {
                 self.unreceived.push(Sent { key, name, bytes: answer.size(), at: cx.now });
             }

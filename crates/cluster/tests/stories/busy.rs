@@ -106,6 +106,7 @@ fn checkpoints_on_slow_links_make_no_epoch_late() {
 fn a_restore_that_takes_over_a_minute_is_not_overtaken_by_the_other_replicas_checkpoints() {
     let mut world = World::running(job::keeping_cargo(), 12, |config| {
         (config.replicas, config.checkpoints.every_epochs) = (2, 10);
+        config.checkpoints.keeps_undo = false;
     });
     let leader = world.leader(0);
     load(&mut world, leader, 256);

@@ -20,8 +20,8 @@ use crate::build::{Environment, InputPort, Shape};
 use crate::exchange::{Delivered, Exchange, Header};
 use crate::state::{Cut, Cuts, States};
 use crate::{
-    BuildError, Completion, Dataflow, Failure, Horizons, Increment, RestoreError, Router, Saved,
-    Scratch, SegmentSet, Setup, Wire, catch_generation_panic, encode,
+    BuildError, Completion, Dataflow, Failure, Horizons, Increment, RestoreError, Retired, Router,
+    Saved, Scratch, SegmentSet, Setup, Wire, catch_generation_panic, encode,
 };
 
 /// One node's share of one generation of a dataflow. It has no threads, sockets or clock, and any
@@ -193,6 +193,7 @@ impl Engine {
         self.core.signals.note(Note::StepBegan);
         let before = (scratch.records_received, scratch.records_sent);
         let (slot, exchange) = (&self.slots[index], &self.core.exchange);
+        let Some(_entered) = slot.exports.states.enter() else { return true };
         let mut mail = exchange.begin_step(index, scratch);
         let (bundles, mut worker) = (std::mem::take(&mut mail.bundles), slot.worker.lock());
         let step = || worker.step(bundles, &view, exchange.has_room(), scratch);
@@ -333,6 +334,12 @@ impl Engine {
         *self.environment.cuts.skips_operations.lock() = true;
     }
 
+    /// Plants a bug: a rollback keeps the keys that were added since the cut.
+    #[cfg(feature = "planted-bugs")]
+    pub fn keep_added_keys(&self) {
+        *self.environment.cuts.keeps_added_keys.lock() = true;
+    }
+
     /// Ends the pause. Its epoch becomes a `checkpoint` if so wished, in place of any earlier one. For
     /// that it must be complete, and must not have been closed as one.
     pub fn resume(&self, checkpoint: bool) {
@@ -359,6 +366,35 @@ impl Engine {
         segments: SegmentSet,
     ) -> Result<(), RestoreError> {
         self.states(worker).ok_or(RestoreError::Elsewhere(worker))?.restore(chunk, segments)
+    }
+
+    /// Has workers keep undo logs back to each cut from `oldest` on, while they track changes. Logs begin
+    /// at [`Engine::start`] or a cut, and are all dropped when they exceed `most_bytes`. That is 0 at first,
+    /// and while [memory is short](Engine::set_short_of_memory).
+    pub fn keep_undo(&self, oldest: Epoch, most_bytes: usize) {
+        let is_short = self.environment.is_short_of_memory.load(Ordering::Relaxed);
+        self.environment.cuts.keep_undo(oldest, if is_short { 0 } else { most_bytes });
+    }
+
+    /// About how much memory those logs take.
+    pub fn undo_bytes(&self) -> usize {
+        self.environment.cuts.undo_bytes()
+    }
+
+    /// Stops a local worker for good, and returns its state for the next engine. It never blocks: while
+    /// the worker is in a step, an answer or a save, it returns `None`, and may be called again. The state
+    /// is sound only if it was wholly restored, and if there is no [failure](Engine::failure) afterwards.
+    pub fn retire(&self, worker: WorkerId) -> Option<Retired> {
+        Some(Retired::new(worker, self.states(worker)?.retire()?, &self.environment.cuts))
+    }
+
+    /// Gives a local worker the state that it had in an earlier engine, before any chunk is restored.
+    ///
+    /// # Panics
+    /// If that has not been [rolled back](Retired::roll_back), or the worker is on another rank.
+    pub fn adopt(&self, retired: Retired) {
+        assert!(retired.cut().is_some(), "{retired:?} has not been rolled back");
+        self.states(retired.worker).expect("the worker is on this rank").swap(&retired.states);
     }
 
     /// Says which epochs will still be asked about. Until it is called, the job forgets nothing.

@@ -18,6 +18,9 @@ pub enum AskError {
     /// The engine has not been started, so its state may be only partly restored.
     #[error("this node is still restoring its workers: try again shortly")]
     NotStarted,
+    /// The worker's state has been [taken](crate::Engine::retire) for a later engine.
+    #[error("this generation has ended: try again shortly")]
+    Retired,
     /// The dataflow gives no such answer.
     #[error("this job has no answer called `{0}`")]
     Unknown(String),
@@ -36,6 +39,7 @@ pub(super) struct Slot {
 
 impl Slot {
     pub fn ask(&self, name: &str, epoch: Epoch, question: &[u8]) -> Result<Vec<u8>, AskError> {
+        let _entered = self.exports.states.enter().ok_or(AskError::Retired)?;
         let answer =
             self.exports.answers.get(name).ok_or_else(|| AskError::Unknown(name.into()))?;
         Ok(answer(epoch, question)?)

@@ -48,18 +48,24 @@ impl<K> Changes<K> {
         Self { waiting: Vec::new(), most_waiting, segments: Vec::new() }
     }
 
-    /// Returns whether this is the first change to an entry that existed at the cut. That is known only
-    /// if no event may wait.
+    /// Returns whether this may be the entry's first event since the cut. That is exact if no event may
+    /// wait.
     #[inline]
     pub fn note(&mut self, segment: usize, position: usize, event: Event<K>) -> bool {
         if self.waiting.len() < self.most_waiting {
             self.waiting.push((segment as u8, position as u32, event));
-            return false;
+            return true;
         }
         if !self.waiting.is_empty() || self.segments.is_empty() {
             self.catch_up();
         }
         self.segments[segment].note(position, event)
+    }
+
+    /// Lets no more events wait.
+    #[inline]
+    pub fn be_exact(&mut self) {
+        self.most_waiting = 0;
     }
 
     /// The changes of each segment in turn.
@@ -84,20 +90,20 @@ impl<K> SegmentChanges<K> {
     #[inline]
     fn note(&mut self, position: usize, event: Event<K>) -> bool {
         match event {
-            Event::Changed => return self.changed.insert(position),
+            Event::Changed => self.changed.insert(position),
             Event::Added { tag } => {
                 self.added.insert(position);
                 self.changed.insert(position);
                 self.added_tags |= 1 << tag;
+                true
             }
             Event::Removed { key, tag, last } => {
-                self.changed.swap_remove(position, last as usize);
                 if !self.added.swap_remove(position, last as usize) {
                     self.removed.push((key, tag));
                 }
+                !self.changed.swap_remove(position, last as usize)
             }
         }
-        false
     }
 
     /// The entries to save, and the keys to save as removed. No key is in both.

@@ -5,26 +5,60 @@
 //! segments, and can be deleted once those have later images.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use parking_lot::{RwLock, RwLockReadGuard};
 use tidewater_progress::{Epoch, SegmentSet};
 
 use super::chunk::{ChunkWriter, for_each_section};
-use super::{Entries, RestoreError, Saveable, Saved};
+use super::{Entries, RestoreError, RollbackError, Saveable, Saved};
 
 /// All the keyed states of one worker, by name.
 #[derive(Default)]
-pub(crate) struct States(BTreeMap<String, Box<dyn Saveable>>);
+pub(crate) struct States {
+    by_name: BTreeMap<String, Arc<dyn Saveable>>,
+    /// Shared by whoever is using them.
+    users: RwLock<()>,
+    is_retired: AtomicBool,
+}
 
 impl States {
     /// Returns whether the name was taken already.
     pub fn insert(&mut self, name: &str, state: impl Saveable + 'static) -> bool {
-        self.0.insert(name.into(), Box::new(state)).is_some()
+        self.by_name.insert(name.into(), Arc::new(state)).is_some()
+    }
+
+    /// Must be held by whoever runs the job's code on them. There is none once they are retired.
+    #[inline]
+    pub fn enter(&self) -> Option<RwLockReadGuard<'_, ()>> {
+        self.users.try_read().filter(|_| !self.is_retired.load(Ordering::Acquire))
+    }
+
+    /// Lets nobody else [enter](Self::enter). Returns the states, unless somebody has yet to leave.
+    pub fn retire(&self) -> Option<States> {
+        self.is_retired.store(true, Ordering::Release);
+        self.users.try_write().map(|_| States { by_name: self.by_name.clone(), ..Self::default() })
+    }
+
+    pub fn roll_back(&self, cut: Epoch) -> Result<(), RollbackError> {
+        self.by_name.values().try_for_each(|state| state.roll_back(cut))
+    }
+
+    pub fn clear(&self, segments: SegmentSet) -> Result<(), RollbackError> {
+        self.by_name.values().try_for_each(|state| state.clear(segments))
+    }
+
+    pub fn swap(&self, other: &States) {
+        assert!(self.by_name.keys().eq(other.by_name.keys()), "both are of one dataflow");
+        self.by_name.values().zip(other.by_name.values()).for_each(|(own, it)| own.swap(&**it));
     }
 
     /// The next chunk, of about `max_bytes`, of the cut that was made at the end of `epoch`.
     pub fn save(&self, epoch: Epoch, max_bytes: usize) -> Saved {
+        let Some(_entered) = self.enter() else { return Saved::Abandoned };
         let mut chunk = ChunkWriter::new(max_bytes);
-        let mut turns: Vec<_> = self.0.values().map(|state| (0, state)).collect();
+        let mut turns: Vec<_> = self.by_name.values().map(|state| (0, state)).collect();
         while let Some((turn, state)) = turns.iter_mut().min_by_key(|(turn, _)| *turn)
             && *turn < SegmentSet::COUNT
         {
@@ -41,13 +75,14 @@ impl States {
 
     pub fn restore(&self, chunk: &[u8], segments: SegmentSet) -> Result<(), RestoreError> {
         for_each_section(chunk, segments, |name, section| {
-            let state = self.0.get(name).ok_or_else(|| RestoreError::UnknownState(name.into()));
+            let state =
+                self.by_name.get(name).ok_or_else(|| RestoreError::UnknownState(name.into()));
             state?.restore(section)
         })
     }
 
     /// What `show` makes of each state, by name.
     pub fn entries(&self, show: fn(&dyn Saveable) -> Entries) -> BTreeMap<String, Entries> {
-        self.0.iter().map(|(name, state)| (name.clone(), show(&**state))).collect()
+        self.by_name.iter().map(|(name, state)| (name.clone(), show(&**state))).collect()
     }
 }

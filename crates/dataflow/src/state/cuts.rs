@@ -1,9 +1,10 @@
-//! What the engine tells its keyed states: which cut is being saved, and since which to track changes.
+//! What the engine tells its keyed states: which cut is being saved, since which to track changes, and
+//! back to which to keep undo logs.
 //!
 //! Telling takes the same short time however much state there is. Each map compares one number when
 //! it is next locked.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use tidewater_progress::{Epoch, SegmentSet};
@@ -41,18 +42,26 @@ impl Cut {
 pub(super) struct Duties {
     pub saves: Option<Cut>,
     pub tracks_since: Option<Epoch>,
+    /// The oldest cut that undo logs must lead back to. They are kept only while changes are tracked.
+    pub undoes_to: Option<Epoch>,
     /// The cut that is being restored. Tracking starts from it once it is all there.
     base: Option<Epoch>,
 }
 
 pub(crate) struct Cuts {
-    duties: Mutex<Duties>,
+    /// With the cuts that undo logs lead back to, oldest first.
+    duties: Mutex<(Duties, Vec<Epoch>)>,
+    /// What the undo logs of all maps hold, and the most that they may.
+    undo_bytes: AtomicUsize,
+    most_undo_bytes: AtomicUsize,
     /// Rises whenever the duties change.
     version: AtomicU64,
     #[cfg(feature = "planted-bugs")]
     pub loses_removals: Mutex<bool>,
     #[cfg(feature = "planted-bugs")]
     pub skips_operations: Mutex<bool>,
+    #[cfg(feature = "planted-bugs")]
+    pub keeps_added_keys: Mutex<bool>,
 }
 
 impl Cuts {
@@ -60,47 +69,89 @@ impl Cuts {
     pub fn new(first_epoch: Epoch) -> Self {
         let base = first_epoch.0.checked_sub(1).map(Epoch);
         Self {
-            duties: Mutex::new(Duties { base, ..Duties::default() }),
+            duties: Mutex::new((Duties { base, ..Duties::default() }, Vec::new())),
+            undo_bytes: AtomicUsize::new(0),
+            most_undo_bytes: AtomicUsize::new(0),
             version: AtomicU64::new(0),
             #[cfg(feature = "planted-bugs")]
             loses_removals: false.into(),
             #[cfg(feature = "planted-bugs")]
             skips_operations: false.into(),
+            #[cfg(feature = "planted-bugs")]
+            keeps_added_keys: false.into(),
         }
     }
 
     pub fn start(&self) {
-        self.change(|duties| duties.tracks_since = duties.tracks_since.or(duties.base.take()));
+        self.change(|duties, reach| {
+            if let Some(base) = duties.base.take() {
+                duties.tracks_since = Some(base);
+                reach.push(base);
+            }
+        });
     }
 
     /// An increment is saved only if changes have been tracked since the very cut that it extends.
     pub fn make(&self, cut: Cut) {
-        self.change(|duties| {
+        self.change(|duties, reach| {
             let is_tracked = cut.increment.is_none_or(|it| Some(it.since) == duties.tracks_since);
             let saves = is_tracked.then_some(cut);
-            *duties = Duties { saves, tracks_since: Some(cut.epoch), base: None };
+            *duties = Duties { saves, tracks_since: Some(cut.epoch), base: None, ..*duties };
+            reach.push(cut.epoch);
         });
     }
 
     pub fn abandon(&self) {
-        self.change(|duties| duties.saves = None);
+        self.change(|duties, _| duties.saves = None);
     }
 
     pub fn forget_changes(&self) {
-        self.change(|duties| (duties.tracks_since, duties.base) = (None, None));
+        self.change(|duties, reach| {
+            (duties.tracks_since, duties.base) = (None, None);
+            reach.clear();
+        });
+    }
+
+    /// See [`Engine::keep_undo`](crate::Engine::keep_undo).
+    pub fn keep_undo(&self, oldest: Epoch, most_bytes: usize) {
+        self.most_undo_bytes.store(most_bytes, Ordering::Relaxed);
+        self.change(|_, reach| reach.retain(|&cut| cut >= oldest));
+    }
+
+    /// The cuts that a worker can be rolled back to. Until the engine starts, it is at its base.
+    pub fn within_reach(&self) -> Vec<Epoch> {
+        let (duties, reach) = &*self.duties.lock();
+        reach.iter().copied().chain(duties.base).collect()
+    }
+
+    pub fn undo_bytes(&self) -> usize {
+        self.undo_bytes.load(Ordering::Relaxed)
+    }
+
+    /// One map's undo log has gone from `old` bytes to `new`. If that takes them all over the limit, they
+    /// are dropped, and begin again at the next cut.
+    pub(super) fn count_undo(&self, old: usize, new: usize) {
+        let total = self.undo_bytes.fetch_add(new.wrapping_sub(old), Ordering::Relaxed) - old + new;
+        if new > old && total > self.most_undo_bytes.load(Ordering::Relaxed) {
+            self.change(|_, reach| reach.clear());
+        }
     }
 
     /// The duties, if they have changed since the version that was last `seen`.
     #[inline]
     pub(super) fn news(&self, seen: &mut u64) -> Option<Duties> {
         let version = self.version.load(Ordering::Acquire);
-        (std::mem::replace(seen, version) != version).then(|| *self.duties.lock())
+        (std::mem::replace(seen, version) != version).then(|| self.duties.lock().0)
     }
 
-    fn change(&self, change: impl FnOnce(&mut Duties)) {
-        let mut duties = self.duties.lock();
+    fn change(&self, change: impl FnOnce(&mut Duties, &mut Vec<Epoch>)) {
+        let (duties, reach) = &mut *self.duties.lock();
         let before = *duties;
-        change(&mut duties);
+        change(duties, reach);
+        if self.most_undo_bytes.load(Ordering::Relaxed) == 0 {
+            reach.clear();
+        }
+        duties.undoes_to = reach.first().copied();
         if *duties != before {
             self.version.fetch_add(1, Ordering::Release);
         }

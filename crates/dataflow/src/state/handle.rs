@@ -1,14 +1,15 @@
 //! The handle through which a job uses a keyed state, and through which the engine saves it.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_progress::Epoch;
+use tidewater_progress::{Epoch, SegmentSet};
 
 use super::chunk::{ChunkWriter, Edit, Section};
-use super::{Cuts, Keyed, Operations, Ownership, Packing, RestoreError};
+use super::{Cuts, Keyed, Operations, Ownership, Packing, RestoreError, RollbackError};
 use crate::{Record, SecretHasher, encode};
 
 /// A large segment's worth of entries, and few enough to stay in the cache.
@@ -31,13 +32,20 @@ pub type Locked<'a, K, V> = MutexGuard<'a, Keyed<K, V>>;
 pub(crate) type Entries = BTreeMap<Vec<u8>, Vec<u8>>;
 
 /// A [`State`] of any type.
-pub(crate) trait Saveable: Send + Sync {
+pub(crate) trait Saveable: Any + Send + Sync {
     /// Writes some of what the cut at the end of `epoch` needs, holding the lock only briefly, and no
     /// image of a segment after `turn`. Returns the first segment that has more, or else the number
     /// of segments. Returns `None` if that cut has been given up, or cannot be saved.
     fn save_some(&self, epoch: Epoch, turn: usize, chunk: &mut ChunkWriter) -> Option<usize>;
 
     fn restore(&self, section: Section) -> Result<(), RestoreError>;
+
+    fn roll_back(&self, cut: Epoch) -> Result<(), RollbackError>;
+
+    fn clear(&self, segments: SegmentSet) -> Result<(), RollbackError>;
+
+    /// Trades entries with the same state of the same worker in another engine.
+    fn swap(&self, other: &dyn Saveable);
 
     /// For tests: what it holds.
     fn entries(&self) -> Entries;
@@ -63,6 +71,18 @@ impl<K: Record + Hash + Eq, V: Record> State<K, V> {
     #[must_use]
     pub fn with_operations(self, operations: Operations<V>) -> Self {
         self.map.lock().set_operations(operations);
+        self
+    }
+
+    /// Lets a large value log its own way back, for when its worker is rolled back after a failure.
+    /// Otherwise it is copied at its first change after each cut. Call it where the state is made.
+    ///
+    /// These operations need a log of their own. Their `redo` is given the value as it was when that log
+    /// ended, and must make it encode as it did when the log began. If a log gives up, or its value is
+    /// replaced through a reference, the worker is restored from its checkpoint instead.
+    #[must_use]
+    pub fn with_undo(self, undoing: Operations<V>) -> Self {
+        self.map.lock().set_undoing(undoing);
         self
     }
 
@@ -117,6 +137,23 @@ impl<K: Record + Hash + Eq, V: Record> Saveable for State<K, V> {
             }
         }
         Ok(())
+    }
+
+    fn roll_back(&self, cut: Epoch) -> Result<(), RollbackError> {
+        #[cfg(feature = "planted-bugs")]
+        if *self.cuts.keeps_added_keys.lock() {
+            return self.map.lock().roll_back(cut, true);
+        }
+        self.map.lock().roll_back(cut, false)
+    }
+
+    fn clear(&self, segments: SegmentSet) -> Result<(), RollbackError> {
+        self.map.lock().clear(segments)
+    }
+
+    fn swap(&self, other: &dyn Saveable) {
+        let other = (other as &dyn Any).downcast_ref::<Self>().expect("both are of one dataflow");
+        std::mem::swap(&mut *self.map.lock(), &mut *other.map.lock());
     }
 
     fn entries(&self) -> Entries {

@@ -40,13 +40,22 @@ pub struct OperationLog(Option<Recording>);
 struct Recording {
     /// Stands for the state, the key and the cut that the log began from.
     stamp: u64,
+    /// The value's fingerprint then.
+    before: u64,
     bytes: Vec<u8>,
+}
+
+/// A log that has ended, with its value's fingerprints from when it began and ended.
+pub(super) struct Log {
+    pub operations: Vec<u8>,
+    pub before: u64,
+    pub after: u64,
 }
 
 impl OperationLog {
     /// A log that is on, for testing a value's operations outside any keyed state.
     pub fn on() -> Self {
-        Self(Some(Recording { stamp: 0, bytes: Vec::new() }))
+        Self(Some(Recording { stamp: 0, before: 0, bytes: Vec::new() }))
     }
 
     /// Turns the log off, and returns what it has recorded unless it was off.
@@ -101,25 +110,22 @@ pub(super) struct Logging<V> {
 impl<V> Logging<V> {
     /// The value must be as it was at the cut.
     pub fn begin(&self, (key, value): &mut (impl BorshSerialize, V)) {
-        let stamp = self.stamper.stable_hash(key);
-        (self.operations.log)(value).0 = Some(Recording { stamp, bytes: Vec::new() });
+        let (stamp, before) = (self.stamper.stable_hash(key), (self.operations.fingerprint)(value));
+        (self.operations.log)(value).0 = Some(Recording { stamp, before, bytes: Vec::new() });
         (self.operations.begin)(value);
     }
 
     /// Turns the log off. If it `is_wanted` and has all that has happened to the key since the cut,
-    /// returns it with the value's fingerprint.
-    pub fn end(
-        &self,
-        (key, value): &mut (impl BorshSerialize, V),
-        is_wanted: bool,
-    ) -> Option<(Vec<u8>, u64)> {
+    /// returns it.
+    pub fn end(&self, (key, value): &mut (impl BorshSerialize, V), is_wanted: bool) -> Option<Log> {
         let Operations { log, finish, fingerprint, .. } = self.operations;
         let stamp = self.stamper.stable_hash(key);
         log(value).0.take_if(|recording| !is_wanted || recording.stamp != stamp);
         if log(value).is_on() {
             finish(value);
         }
-        Some((log(value).take()?, fingerprint(value)))
+        let Recording { before, bytes, .. } = log(value).0.take()?;
+        Some(Log { operations: bytes, before, after: fingerprint(value) })
     }
 }
 

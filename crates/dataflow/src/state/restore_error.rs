@@ -1,8 +1,8 @@
-//! The reasons for which a checkpoint is refused.
+//! The reasons for which a checkpoint is refused, or a worker cannot be rolled back to one.
 
 use std::io;
 
-use tidewater_progress::WorkerId;
+use tidewater_progress::{Epoch, WorkerId};
 
 /// Why a chunk cannot be restored.
 #[derive(Debug, thiserror::Error)]
@@ -38,4 +38,21 @@ pub enum RestoreError {
     /// The entries are not of the dataflow's types.
     #[error("the checkpoint cannot be read ({0}): run the build of the job that wrote it")]
     Unreadable(#[from] io::Error),
+}
+
+/// Why a worker's state is of no use to the next engine, which must then restore it.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RollbackError {
+    /// The worker made no such cut, or its undo logs have been dropped.
+    #[error("no undo log leads back to the end of epoch {0}")]
+    OutOfReach(Epoch),
+    /// A value gave up its undo log, or was replaced through a reference.
+    #[error("a value of state `{0}` has lost its undo log")]
+    LostLog(String),
+    /// Its checkpoint divides keys into other segments than this build does.
+    #[error("state `{0}` was saved by a build that hashes keys differently")]
+    OtherSegments(String),
+    /// The operations given to [`State::with_undo`](crate::State::with_undo) are wrong.
+    #[error("undoing the operations on a value of state `{0}` did not give back what it had been")]
+    Fingerprint(String),
 }

@@ -7,7 +7,7 @@ use tidewater_progress::{Epoch, SegmentSet};
 
 use super::chunk::{ChunkWriter, Edit};
 use super::cuts::Cut;
-use super::operations::Logging;
+use super::operations::{Log, Logging};
 use super::positions::Positions;
 use super::segment::Segment;
 use crate::{Packing, Record};
@@ -148,8 +148,8 @@ impl<K: Record, V> Encoder<K, V> {
     fn write(&self, entry: &mut (K, V), is_image: bool, bytes: &mut Vec<u8>) {
         let log = self.logging.as_ref().and_then(|logging| logging.end(entry, !is_image));
         match &log {
-            Some((operations, fingerprint)) => {
-                Edit::Log { operations, fingerprint: *fingerprint }.write(&entry.0, bytes);
+            Some(Log { operations, after, .. }) => {
+                Edit::Log { operations, fingerprint: *after }.write(&entry.0, bytes);
             }
             None => self.packing.write_run(&[entry], bytes),
         }

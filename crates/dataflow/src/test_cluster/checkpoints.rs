@@ -6,21 +6,25 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::state::{Cut, Entries};
-use crate::{Dataflow, Engine, Epoch, Increment, Polled, Rank, Saved, SegmentSet, Setup, WorkerId};
+use crate::{
+    Dataflow, Engine, Epoch, Increment, Polled, Rank, Retired, RollbackError, Saved, SegmentSet,
+    Setup, WorkerId,
+};
 
 const CHUNK_BYTES: usize = 4096;
 
 pub(super) struct Checkpoints {
     random: fastrand::Rng,
-    /// The last cut that was saved.
-    sealed: Option<Epoch>,
+    /// The last cut that was saved, and the one before it.
+    sealed: [Option<Images>; 2],
     /// The chunks that a restore needs, oldest cut first, each with the segments that it is needed for.
     chain: Vec<(WorkerId, Bytes, SegmentSet)>,
-    pending: Option<Pending>,
+    /// A cut that has been planned, and not saved.
+    pending: Option<Images>,
 }
 
-/// A cut that has been planned, and not saved.
-struct Pending {
+/// A cut, and the state at it.
+struct Images {
     cut: Cut,
     /// For each worker whose rank has made the cut, what a full save would restore it to.
     images: BTreeMap<WorkerId, BTreeMap<String, Entries>>,
@@ -29,7 +33,7 @@ struct Pending {
 impl Checkpoints {
     pub fn new(seed: u64) -> Self {
         let random = fastrand::Rng::with_seed(!seed);
-        Self { random, sealed: None, chain: Vec::new(), pending: None }
+        Self { random, sealed: [None, None], chain: Vec::new(), pending: None }
     }
 
     /// A random choice that leaves those of the schedule alone.
@@ -42,9 +46,9 @@ impl Checkpoints {
         let random = &mut self.random;
         let count = random.usize(..=SegmentSet::COUNT) >> random.u8(..6);
         let images = SegmentSet::wrapping(random.usize(..SegmentSet::COUNT), count);
-        let since = self.sealed.filter(|_| random.u8(..16) > 0);
+        let since = self.sealed[0].as_ref().map(|it| it.cut.epoch).filter(|_| random.u8(..16) > 0);
         let cut = Cut { epoch, increment: since.map(|since| Increment { since, images }) };
-        self.pending = Some(Pending { cut, images: BTreeMap::new() });
+        self.pending = Some(Images { cut, images: BTreeMap::new() });
         cut
     }
 
@@ -54,7 +58,7 @@ impl Checkpoints {
 
     /// Takes the images of workers that have just been cut. It must be called after every step.
     pub fn watch(&mut self, engines: &[Engine]) {
-        let Some(Pending { cut, images }) = &mut self.pending else { return };
+        let Some(Images { cut, images }) = &mut self.pending else { return };
         for (worker, engine) in placed(engines).filter(|(_, it)| it.is_complete(cut.epoch)) {
             let states = engine.states(worker).expect("it is placed there");
             images.entry(worker).or_insert_with(|| states.entries(|state| state.image()));
@@ -64,7 +68,7 @@ impl Checkpoints {
     /// Saves the pending cut, which every engine has made, and checks the chain that it ends.
     pub fn save(&mut self, engines: &[Engine], dataflow: &Dataflow) {
         self.watch(engines);
-        let Some(Pending { cut, images }) = self.pending.take() else { return };
+        let Some(Images { cut, images }) = self.pending.take() else { return };
         self.chain.iter_mut().for_each(|(.., needed)| *needed = needed.without(cut.images()));
         let older = self.chain.len();
         for (worker, engine) in placed(engines) {
@@ -80,14 +84,17 @@ impl Checkpoints {
         }
         self.random.shuffle(&mut self.chain[older..]);
         self.chain.retain(|(.., needed)| !needed.is_empty());
-        self.sealed = Some(cut.epoch);
-        engines.iter().for_each(Engine::abandon_checkpoint);
+        let previous = self.sealed[0].take();
+        for engine in engines {
+            engine.abandon_checkpoint();
+            engine.keep_undo(previous.as_ref().map_or(Epoch(0), |it| it.cut.epoch), usize::MAX);
+        }
 
         let placement = vec![Rank(0); images.len()];
         let setup = Setup { ranks: 1, placement, ..engines[0].setup().clone() };
         let restored = Engine::new(dataflow, setup, Arc::new(Polled)).expect("it was built before");
-        self.restore(std::slice::from_ref(&restored));
-        for (worker, image) in images {
+        self.restore(std::slice::from_ref(&restored), Vec::new());
+        for (&worker, image) in &images {
             let states = restored.states(worker).expect("it has every worker");
             for (name, entries) in states.entries(|state| state.entries()) {
                 assert!(
@@ -100,14 +107,54 @@ impl Checkpoints {
                 );
             }
         }
+        self.sealed = [Some(Images { cut, images }), previous];
     }
 
-    pub fn restore(&self, engines: &[Engine]) {
+    /// Ends the engines. Returns the first unsaved epoch, and the workers that could be taken back to it.
+    pub fn roll_back(&mut self, engines: &[Engine]) -> (Epoch, Vec<Retired>) {
+        (self.pending, self.sealed[1]) = (None, None);
+        let sealed = self.sealed[0].as_ref();
+        sealed.map(|it| (it.cut.epoch.next(), it.roll_back(engines))).unwrap_or_default()
+    }
+
+    /// Ends the engines, and checks what they would have gone back to if the last cut had not been saved.
+    pub fn check_rollback_through_last_cut(&mut self, engines: &[Engine]) {
+        self.sealed[1].take().map(|earlier| earlier.roll_back(engines));
+    }
+
+    /// Gives engines that have not started their `survivors`, and restores the other workers.
+    pub fn restore(&self, engines: &[Engine], survivors: Vec<Retired>) {
         let placed: Vec<_> = placed(engines).collect();
-        for (worker, chunk, segments) in &self.chain {
+        let kept: Vec<_> = survivors.iter().map(Retired::worker).collect();
+        survivors.into_iter().for_each(|state| placed[state.worker().index()].1.adopt(state));
+        engines.iter().for_each(|engine| engine.keep_undo(Epoch(0), usize::MAX));
+        for (worker, chunk, segments) in self.chain.iter().filter(|it| !kept.contains(&it.0)) {
             let restored = placed[worker.index()].1.restore(*worker, chunk, *segments);
             restored.unwrap_or_else(|error| panic!("state must survive saving: {error}"));
         }
+    }
+}
+
+impl Images {
+    /// The workers that can be rolled back to this cut, each of which is compared with its image.
+    fn roll_back(&self, engines: &[Engine]) -> Vec<Retired> {
+        let (epoch, mut survivors) = (self.cut.epoch, Vec::new());
+        for (worker, engine) in placed(engines) {
+            let state = match engine.retire(worker).expect("no step is running").roll_back(epoch) {
+                Ok(state) => survivors.push_mut(state),
+                Err(RollbackError::LostLog(_)) => continue,
+                Err(error) => panic!("state must survive a rollback: {error}"),
+            };
+            for (name, entries) in state.states.entries(|state| state.image()) {
+                assert!(
+                    entries == self.images[&worker][&name],
+                    "a rollback to epoch {epoch} leaves state `{name}` of worker {worker} with other \
+                     entries than it had: look for a change that is made through a shared reference, \
+                     or one that its undo log leaves out or undoes wrongly",
+                );
+            }
+        }
+        survivors
     }
 }
 

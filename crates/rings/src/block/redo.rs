@@ -25,8 +25,12 @@ const SPARE_BYTES: usize = 1024;
 /// How many operations have their vertices fetched from memory side by side.
 const PREFETCHED: usize = 64;
 
+pub fn most_bytes(segments: &Segments) -> usize {
+    BYTES_A_WEIGHT * segments.weight() as usize + SPARE_BYTES
+}
+
 pub fn begin(graph: &mut Graph, segments: &mut Segments, journal: &mut Journal) {
-    graph.recorder.most_bytes = BYTES_A_WEIGHT * segments.weight() as usize + SPARE_BYTES;
+    graph.recorder.most_bytes = most_bytes(segments);
     graph.recorder.log.record(|bytes| bytes.push(VERSION));
     segments.track_changes();
     journal.track_changes();

@@ -35,21 +35,23 @@ impl LargeSums {
         if is_large(sum) { self.sums[&(account, key(far))] } else { sum.into() }
     }
 
-    /// Keeps an end's sum if it is large, and otherwise drops it.
-    pub fn set(&mut self, (account, far): (u64, u64), exact: i64) {
-        let key = key(far);
-        self.forget(account, Range { low: key, high: key });
+    /// Keeps an end's sum if it is large, and otherwise drops it. Returns the one that it kept before, or 0.
+    pub fn set(&mut self, (account, key): (u64, u64), exact: i64) -> i64 {
+        let mut old = 0;
+        self.forget(account, Range { low: key, high: key }, |_, exact| old = exact);
         if is_large(clamp(exact)) {
             self.sums.insert((account, key), exact);
             self.fingerprint.add(Fact::LargeSum { account, key, exact });
         }
+        old
     }
 
-    /// Drops the sums of one vertex.
-    pub fn forget(&mut self, account: u64, range: Range) {
+    /// Drops the sums of one vertex, and tells `each` of them with its key.
+    pub fn forget(&mut self, account: u64, range: Range, mut each: impl FnMut(u64, i64)) {
         let ends = (account, range.low)..=(account, range.high);
         for ((account, key), exact) in self.sums.extract_if(ends, |_, _| true) {
             self.fingerprint.remove(Fact::LargeSum { account, key, exact });
+            each(key, exact);
         }
     }
 }

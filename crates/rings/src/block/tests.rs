@@ -127,6 +127,38 @@ fn live_decoded_and_redone_blocks_redo_each_others_logs() {
 }
 
 #[test]
+fn a_block_that_undoes_its_logs_is_what_it_was_and_can_extend_the_chain_from_there() {
+    let undoing = Block::UNDOING;
+    for seed in 0..300 {
+        let random = &mut Rng::with_seed(seed);
+        let (mut block, mut spans) = (new_block(random), Vec::new());
+        for _ in 0..random.u8(1..4) {
+            let before = decoded(&block);
+            *(undoing.log)(&mut block) = OperationLog::on();
+            (undoing.begin)(&mut block);
+            for _ in 0..random.u8(..20) >> random.u8(..4) {
+                churn(&mut block, random);
+                if random.u8(..20) == 0 {
+                    block.repack(u32::MAX, true);
+                }
+            }
+            (undoing.finish)(&mut block);
+            let log = (undoing.log)(&mut block).take().unwrap();
+            assert!(log.len() < 8 * image(&before).len() + 2048, "seed {seed}");
+            spans.push((before, log));
+        }
+        for (before, log) in spans.iter().rev() {
+            (undoing.redo)(&mut block, log).unwrap();
+            assert_eq!((image(&block), fingerprint(&block)), (image(before), fingerprint(before)));
+            block.audit();
+        }
+        let (restored, log) = (&mut spans[0].0, log_of_churn(&mut block, 2, random));
+        (OPERATIONS.redo)(restored, &log).unwrap();
+        assert_eq!(image(restored), image(&block), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_damaged_log_never_gives_other_vertices_or_segments_with_the_right_fingerprint() {
     let without_journal =
         |block: &Block| image(&Block { journal: Journal::default(), ..block.clone() });

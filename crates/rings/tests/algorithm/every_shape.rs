@@ -24,6 +24,13 @@ fn many_restarts(seed: u64) -> Vec<Ending> {
     [&endings[..], &[Ending::Restart, Ending::Finish]].concat()
 }
 
+/// The test cluster compares every worker that it rolls back with a full image of the cut.
+fn many_failures(seed: u64) -> Vec<Ending> {
+    let mut endings = [Ending::Failures, Ending::Finish, Ending::Finish, Ending::Overlap].repeat(4);
+    fastrand::Rng::with_seed(seed).shuffle(&mut endings);
+    [&[Ending::Restart], &endings[..], &[Ending::Failures]].concat()
+}
+
 fn many_blocks() -> Limits {
     let (degree, cached, heavy, block, bulk, hot) = (12, 16, 128, 1024, 64, 16);
     Limits { degree, cached, heavy, block, bulk, hot, ..Limits::default() }
@@ -57,4 +64,9 @@ fn every_shape_is_right_when_it_fills_many_blocks() {
 #[test]
 fn every_shape_is_right_when_it_is_restored_from_increments_again_and_again() {
     check_every_shape(Limits { block: 4096, ..many_blocks() }, many_restarts);
+}
+
+#[test]
+fn every_shape_is_right_when_it_is_rolled_back_from_any_step() {
+    check_every_shape(Limits { block: 4096, ..many_blocks() }, many_failures);
 }

@@ -70,6 +70,10 @@ pub enum Bug {
     UnorderedRestore,
     /// An old chunk is loaded whole, though later images have replaced some of its segments.
     RestoresReplacedSegments,
+    /// A surviving worker is rolled back to its latest cut, and not to the one that was sealed.
+    WrongCut,
+    /// A worker whose generation ends while it is being restored is kept as it is.
+    KeepsHalfRestored,
     /// The epochs that a seal keeps for another replica are never trimmed.
     NeverTrims,
     /// Workers begin the open epoch though they may yet have to cut before it. It takes `--lulls`.
@@ -78,6 +82,8 @@ pub enum Bug {
     LostRemovals,
     /// A restore passes over values' operations, and their fingerprints.
     SkippedOperations,
+    /// A rollback keeps the keys that were added since the cut.
+    KeptAddedKeys,
 }
 
 impl Bug {
@@ -114,6 +120,8 @@ impl Bug {
             Bug::PauseUntilClose => Some(PlantedBug::PauseUntilClose),
             Bug::UnorderedRestore => Some(PlantedBug::UnorderedRestore),
             Bug::RestoresReplacedSegments => Some(PlantedBug::RestoresReplacedSegments),
+            Bug::WrongCut => Some(PlantedBug::WrongCut),
+            Bug::KeepsHalfRestored => Some(PlantedBug::KeepsHalfRestored),
             Bug::NeverTrims => Some(PlantedBug::NeverTrims),
             Bug::LateIsLost => Some(PlantedBug::LateIsLost),
             Bug::IgnoredFailure => Some(PlantedBug::IgnoredFailure),
@@ -125,6 +133,7 @@ impl Bug {
             | Bug::IgnoredPause
             | Bug::LostRemovals
             | Bug::SkippedOperations
+            | Bug::KeptAddedKeys
             | Bug::UnnamedBuild => None,
         };
     }

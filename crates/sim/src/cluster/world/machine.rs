@@ -318,6 +318,7 @@ fn engine_builder(dataflow: Dataflow, scenario: &Scenario, wakeups: Arc<Wakeups>
             Some(Bug::IgnoredPause) => engine.ignore_pauses(),
             Some(Bug::LostRemovals) => engine.lose_removals(),
             Some(Bug::SkippedOperations) => engine.skip_operations(),
+            Some(Bug::KeptAddedKeys) => engine.keep_added_keys(),
             _ => {}
         });
         engine.map_err(|error| error.to_string())
