@@ -106,6 +106,11 @@ impl TestCluster {
         self.engines.iter().for_each(|engine| engine.set_short_of_memory(is_short));
     }
 
+    /// Gives the open epoch [its time](Scope::closed_at).
+    pub fn set_closed_at(&mut self, milliseconds: i64) {
+        self.engines.iter().for_each(|engine| engine.set_closed_at(self.open, milliseconds));
+    }
+
     /// Closes the open epoch without waiting for it, so that several can be in flight.
     pub fn close(&mut self) -> Epoch {
         self.close_as(false)

@@ -39,6 +39,8 @@ pub struct Settled {
     pub old: Option<Ring>,
     /// The ring that they are in now.
     pub ring: Ring,
+    /// Whether that continues the old one, so that the feed does not move them.
+    pub stays: bool,
 }
 
 impl SavedBlocks {

@@ -43,7 +43,8 @@ impl Listing {
         if blocks.settled.is_some() && members.count > 0 {
             let old = blocks[id.block].old_membership(id.label, members).map(|it| it.ring);
             let (accounts, least, ring) = (members.count, members.least, answer.ring);
-            let settled = Settled { segment: id, accounts, least, old, ring };
+            let stays = old.is_some_and(|old| Some(old.id) == answer.continues);
+            let settled = Settled { segment: id, accounts, least, old, ring, stays };
             blocks.settled.iter_mut().for_each(|all| all.push(settled));
         }
         let block = &mut blocks[id.block];

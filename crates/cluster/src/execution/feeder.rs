@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_dataflow::{Engine, Increment};
-use tidewater_ledger::{Batch, BlobId, Cut, GenerationRecord, Member, State, Ticket, rank_of_blob};
+use tidewater_ledger::{
+    Batch, BlobId, Cut, GenerationRecord, Member, State, Ticket, Timestamp, rank_of_blob,
+};
 use tidewater_progress::{Epoch, Generation, Rank};
 
 use super::held::Held;
@@ -30,6 +32,7 @@ const MAX_EPOCHS_IN_ENGINE: u64 = 8;
 pub(super) struct Closed {
     pub epoch: Epoch,
     pub batches_hash: u64,
+    pub at: Option<Timestamp>,
     /// Whether this generation cuts its state here, so that it can save a checkpoint.
     pub is_cut: bool,
     /// Present if that cut is not for a full save.
@@ -94,6 +97,7 @@ impl Feeder {
                 self.queue.push_back(Step::Close(Closed {
                     epoch,
                     batches_hash: record.batches_hash,
+                    at: cx.state().closed_at(epoch),
                     is_cut: record.is_bulk_load || record.cut_for == Some(self.generation),
                     increment: increment_at(cx.state(), Cut { generation: self.generation, epoch }),
                     live_at: (epoch >= self.live_from).then_some(cx.now),
@@ -190,6 +194,7 @@ impl Feeder {
             match self.queue.front()? {
                 &Step::Close(closed) if closed.epoch < horizon => {
                     self.queue.pop_front();
+                    closed.at.into_iter().for_each(|at| engine.set_closed_at(closed.epoch, at.0));
                     match closed.increment {
                         Some(increment) => engine.close_as_increment(closed.epoch, increment),
                         None => engine.close(closed.epoch, closed.is_cut),

@@ -85,6 +85,8 @@ pub(crate) struct Environment {
     pub horizons: Arc<Mutex<Horizons>>,
     /// See [`Scope::is_short_of_memory`](crate::Scope::is_short_of_memory).
     pub is_short_of_memory: Arc<AtomicBool>,
+    /// See [`Scope::closed_at`](crate::Scope::closed_at).
+    pub closed_at: Arc<Mutex<BTreeMap<Epoch, i64>>>,
     /// The bytes of input batches that workers have taken in, and have yet to unpack.
     pub unread_input: Arc<AtomicUsize>,
 }

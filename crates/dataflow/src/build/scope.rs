@@ -154,6 +154,14 @@ impl Scope {
         move || is_short.load(Ordering::Relaxed)
     }
 
+    /// Returns a way to ask when an unfinished epoch closed, in milliseconds since 1970 began. Every run of
+    /// the epoch gets the same answer, provided that it asks only once an input's frontier has passed that
+    /// epoch. One that an earlier release closed has no time.
+    pub fn closed_at(&self) -> impl Fn(Epoch) -> Option<i64> + Send + Sync + use<> {
+        let times = self.blueprint().environment.closed_at.clone();
+        move |epoch| times.lock().get(&epoch).copied()
+    }
+
     pub(crate) fn blueprint(&self) -> RefMut<'_, Blueprint> {
         self.blueprint.borrow_mut()
     }

@@ -59,6 +59,7 @@ impl Engine {
             cuts: Arc::new(Cuts::new(setup.first_epoch)),
             horizons: Arc::default(),
             is_short_of_memory: Arc::default(),
+            closed_at: Arc::default(),
             unread_input: Arc::default(),
         };
         let exchange = Exchange::new(&setup, pacing.queue_bytes, pacing.window_bytes);
@@ -142,6 +143,14 @@ impl Engine {
             self.core.progress.lock().cut_off();
             self.input_ended();
         }
+    }
+
+    /// Gives the job [the time](crate::Scope::closed_at) of an epoch that this rank is about to close.
+    pub fn set_closed_at(&self, epoch: Epoch, milliseconds: i64) {
+        let unfinished = self.core.progress.lock().unfinished();
+        let mut times = self.environment.closed_at.lock();
+        times.retain(|&epoch, _| epoch >= unfinished);
+        times.insert(epoch, milliseconds);
     }
 
     /// Says that this rank will feed no more for `epoch`. Every rank must close every epoch, in
