@@ -10,6 +10,7 @@
 mod news;
 mod pending_change;
 mod proposal;
+mod seating;
 mod situation;
 mod tenure;
 
@@ -49,7 +50,7 @@ pub(crate) struct Leader {
 impl Leader {
     pub fn new(cx: &Context, predecessor: Option<NodeId>, monitor: &Monitor) -> Leader {
         Leader {
-            detector: FailureDetector::new(cx, predecessor, &monitor.refusals),
+            detector: FailureDetector::new(cx, predecessor, monitor),
             stragglers: Stragglers::new(cx.now),
             scheduler: Scheduler::default(),
             trimming: Trimming::default(),
@@ -78,7 +79,10 @@ impl Leader {
         let has_news = self.news != HeartbeatReply::default();
         let was_told = if has_news { !self.told.insert(from) } else { self.told.remove(&from) };
         if has_news || was_told {
-            cx.send(from, Body::HeartbeatReply { reply: self.news.clone(), is_relayed: false });
+            cx.send(
+                from,
+                Body::HeartbeatReply { reply: self.news.clone().into(), is_relayed: false },
+            );
         }
     }
 
@@ -117,7 +121,9 @@ impl Leader {
         }
 
         let change = next_change(&survey);
-        self.pending = PendingChange::follow(self.pending.take(), change.as_ref(), cx);
+        self.pending = PendingChange::follow(self.pending.take(), change.as_ref(), situation);
+        self.news.left_out = news::left_out(situation, change.is_some());
+        self.news.moves = self.pending.as_ref().map(PendingChange::moves).unwrap_or_default();
         self.scheduler.note_wait_for_close(cx, situation.awaits_close_in_vain(&self.news));
         let change = change.zip(self.pending.as_ref());
         let evidence = straggler.map(|it| it.evidence);

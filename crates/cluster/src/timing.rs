@@ -40,7 +40,8 @@ pub(crate) struct Timings {
     pub stalled: Duration,
     /// A node that is up answers pings, and so clears complaints about it, within this time.
     pub complaints_clear: Duration,
-    /// The old leader had been silent for an election already when the new one took over.
+    /// The old leader, and any node that failed with it, had been silent for an election already when the
+    /// new one took over.
     pub predecessor_silence: Duration,
     /// How long another node must want a different leader before this one resigns.
     pub opposition: Duration,
@@ -154,6 +155,8 @@ pub(crate) const LATE_PROBE: Duration = millis(150);
 pub(crate) const LASTING_LOSS: Duration = seconds(10);
 /// How long after that a node gets no workers, whatever it lost them for.
 pub(crate) const WAIT_AFTER_LOSS: Duration = seconds(40);
+/// How long a node that has started stays unready while it waits for a place in a replica.
+pub(crate) const WAIT_FOR_WORKERS: Duration = seconds(20);
 /// A node that has taken no step for this long is itself the one that failed.
 pub(crate) const PAUSE: Duration = seconds(1);
 
@@ -176,6 +179,8 @@ pub(crate) const SHORT_REPLAY: Duration = seconds(1);
 pub(crate) const LONG_REPLAY: Duration = seconds(8);
 /// How long one waits for a checkpoint before it settles for a longer replay.
 pub(crate) const WAIT_FOR_CHECKPOINT: Duration = seconds(60);
+/// How long it waits for its members to fetch the workers that are new to them.
+pub(crate) const WAIT_FOR_PREPARATION: Duration = seconds(20);
 /// How long it waits for a backlog to clear. One that lasts longer needs the nodes on offer.
 pub(crate) const WAIT_FOR_BACKLOG: Duration = seconds(30);
 /// How long it waits for another replica to keep up. If that never does, nodes must still be removable.

@@ -48,6 +48,9 @@ pub const RELAY_AWAITS: Duration = Duration::from_millis(50);
 /// How long a leader that resigned keeps out of elections: long enough for two more to be tried.
 pub const RETIREMENT_TIMEOUTS: u32 = 10;
 
+/// A leader whose address refuses calls is given up after missing so many heartbeats.
+pub const REFUSED_LEADER_HEARTBEATS: u32 = 3;
+
 /// How long the oldest request may go unapplied before all are sent to the leader again. News of a
 /// commit can take one heartbeat.
 pub const REPROPOSE_HEARTBEATS: u32 = 2;

@@ -118,6 +118,9 @@ impl Control {
             self.step()?;
             inspections.drain(..).for_each(|inspection| self.answer(inspection));
             recorder.end(turn);
+            if self.node.may_stop() {
+                return Ok(());
+            }
 
             let timeout = self.node.wake_at().saturating_sub(self.now());
             let first = events.recv_timeout(timeout.min(MEASURE_MACHINE_EVERY)).ok();
@@ -158,6 +161,7 @@ impl Control {
                     }
                     Event::HungUp => has_hang_ups = true,
                     Event::Inspect(inspection) => inspections.push(inspection),
+                    Event::PrepareToStop => self.node.prepare_to_stop(now),
                     Event::Stop => return Ok(()),
                 }
             }
@@ -411,7 +415,9 @@ impl Control {
         match health.unready {
             why if why == before.unready => {}
             Some(why @ Unready::Unreadable) => error!(%why, "data may be lost"),
-            Some(why @ (Unready::Rebuilding | Unready::Replaying { .. })) => {
+            Some(
+                why @ (Unready::Rebuilding | Unready::ReplicaBehind | Unready::Replaying { .. }),
+            ) => {
                 info!(%why, "not ready")
             }
             Some(why @ (Unready::DamagedLog | Unready::HungDisk)) => warn!(%why, "not ready"),

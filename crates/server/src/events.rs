@@ -55,6 +55,8 @@ pub(crate) enum Event {
     Form(Vec<FolderId>, oneshot::Sender<Result<(), FormError>>),
     Inspect(Inspection),
     Stop,
+    /// The node is to stop once it has handed over its duties.
+    PrepareToStop,
 }
 
 /// A question about the node, which is answered after its next step.

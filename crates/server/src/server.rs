@@ -259,7 +259,7 @@ impl Parts {
         let listener = register(for_clients, &clients)?;
         clients.spawn(async move {
             http::serve(listener, tls, api).await;
-            events.send(Event::Stop);
+            events.send(Event::PrepareToStop);
         });
         Ok(Parts { _clients: clients, _peers: peers, control })
     }

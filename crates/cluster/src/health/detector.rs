@@ -1,13 +1,13 @@
 //! The leader's picture of every node, built from their heartbeats.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_ledger::{Cut, GenerationRecord, NodeId};
+use tidewater_ledger::{Cut, GenerationRecord, Incarnation, NodeId};
 use tidewater_progress::Generation;
 
-use super::FlapDamping;
 use super::poor_links::{Reports, delayed_by_losses};
+use super::{FlapDamping, Monitor};
 use crate::checkpoint::{DiskSpace, cost};
 use crate::context::Context;
 use crate::placement::{NodeHealth, Presence, Running, Survey};
@@ -42,6 +42,12 @@ struct Entry {
     reached_at: Duration,
     /// Whether it has refused a connection since its last heartbeat.
     has_refused: bool,
+    /// Whether it has sent no heartbeat since a leader was lost a moment ago.
+    missed_election: bool,
+    /// How long it is taken to have been silent before `heard_at`, as of the last tick.
+    earlier_silence: Duration,
+    /// Its latest run that has said that it is stopping.
+    stopped: Option<Incarnation>,
     /// Since when producers' batches have filled its link or the leader's, as of the last tick.
     full_since: Option<Duration>,
     /// Whether lost packets explain its round trips, as of the last tick.
@@ -51,21 +57,17 @@ struct Entry {
 }
 
 impl FailureDetector {
-    /// `refusals` says when each node last refused a connection.
-    pub fn new(
-        cx: &Context,
-        predecessor: Option<NodeId>,
-        refusals: &BTreeMap<NodeId, Duration>,
-    ) -> FailureDetector {
+    pub fn new(cx: &Context, predecessor: Option<NodeId>, monitor: &Monitor) -> FailureDetector {
         let (timeout, (entries, baseline)) = (cx.config.failure_timeout, Default::default());
         let mut detector = FailureDetector { entries, ticked_at: cx.now, timeout, baseline };
         detector.enrol_new_nodes(cx);
-        if let Some(entry) = predecessor.and_then(|node| detector.entries.get_mut(node.index())) {
-            entry.heard_at = cx.now.saturating_sub(cx.timings.predecessor_silence);
-        }
         // Nodes may have ended along with it. Without a predecessor, they may only be starting.
         for (node, entry) in cx.ids().zip(&mut detector.entries).filter(|_| predecessor.is_some()) {
-            entry.has_refused = refusals.get(&node).is_some_and(|&at| cx.now < at + timeout);
+            entry.has_refused =
+                monitor.refusals.get(&node).is_some_and(|&at| cx.now < at + timeout);
+            // After a longer time without a leader, nodes may be on their way back.
+            entry.missed_election =
+                Some(node) == predecessor || cx.now < monitor.had_leader_at + timeout;
         }
         detector
     }
@@ -81,6 +83,9 @@ impl FailureDetector {
             awaited: (cx.position(), cx.now),
             reached_at: cx.now,
             has_refused: false,
+            missed_election: false,
+            earlier_silence: Duration::ZERO,
+            stopped: None,
             full_since: None,
             is_delayed_by_losses: false,
             is_detoured: false,
@@ -103,6 +108,8 @@ impl FailureDetector {
         if is_back || heartbeat.position >= entry.awaited.0 {
             entry.awaited = (cx.position(), cx.now);
         }
+        entry.missed_election = false;
+        entry.stopped = heartbeat.is_stopping.then_some(run).or(entry.stopped);
         (entry.heard_at, entry.has_refused, entry.heartbeat) = (cx.now, false, Some(heartbeat));
     }
 
@@ -144,6 +151,10 @@ impl FailureDetector {
             entry.reached_at = if is_reached { cx.now } else { entry.reached_at + excused };
             entry.heard_at = (entry.heard_at + excused).min(cx.now);
             entry.awaited.1 = (entry.awaited.1 + excused).min(cx.now);
+            entry.earlier_silence = match entry.missed_election && !cx.ledger.reaches(node) {
+                true => cx.timings.predecessor_silence,
+                false => Duration::ZERO,
+            };
             let (is_silent, run) =
                 (entry.is_silent(cx, self.timeout), cx.state().incarnation(node));
             entry.heartbeat.take_if(|last| is_silent || Some(last.incarnation) != run);
@@ -207,6 +218,12 @@ impl FailureDetector {
 
     pub fn is_heartbeat_overdue(&self, cx: &Context, node: NodeId) -> bool {
         self.entries.get(node.index()).is_some_and(|entry| entry.is_heartbeat_overdue(cx))
+    }
+
+    /// Whether `node` has been back for longer than a first failure keeps a node out.
+    pub fn has_outlasted_first_damping(&self, cx: &Context, node: NodeId) -> bool {
+        let waited = cx.now - self.entries[node.index()].present_since;
+        waited > cx.config.failure_timeout + cx.timings.heartbeat_overdue
     }
 
     /// How `node` stands out from the rest, if it does.
@@ -279,6 +296,7 @@ impl FailureDetector {
     pub fn survey(&self, cx: &Context, damping: &FlapDamping, straggler: Option<NodeId>) -> Survey {
         let health = |(node, entry): (NodeId, &Entry)| NodeHealth {
             incarnation: cx.state().incarnation(node),
+            stopped: entry.stopped,
             is_voter: cx.state().membership().is_voter(node),
             presence: entry.presence(cx, self.timeout),
             lacks_disks: entry.lacks_disks(cx),
@@ -400,7 +418,8 @@ impl Entry {
     }
 
     fn is_silent(&self, cx: &Context, timeout: Duration) -> bool {
-        cx.now - self.heard_at >= timeout || (self.has_refused && self.is_heartbeat_overdue(cx))
+        cx.now - self.heard_at + self.earlier_silence >= timeout
+            || (self.has_refused && self.is_heartbeat_overdue(cx))
     }
 
     fn is_heartbeat_overdue(&self, cx: &Context) -> bool {
@@ -408,7 +427,12 @@ impl Entry {
     }
 
     fn presence(&self, cx: &Context, timeout: Duration) -> Presence {
-        if self.is_silent(cx, timeout) || self.is_stuck(cx, timeout) || self.is_detoured {
+        let is_stopping = self.heartbeat.as_ref().is_some_and(|it| it.is_stopping);
+        if is_stopping
+            || self.is_silent(cx, timeout)
+            || self.is_stuck(cx, timeout)
+            || self.is_detoured
+        {
             Presence::Gone
         } else if self.heartbeat.is_none() {
             Presence::Expected

@@ -16,8 +16,10 @@
 //! [`Cause`](crate::placement::Cause) in the planner.
 
 mod chance;
+mod comeback;
 mod damping;
 mod detector;
+mod farewell;
 mod links;
 mod losses;
 mod meter;
@@ -28,6 +30,7 @@ mod readiness;
 pub(crate) mod shares;
 mod straggler;
 
+pub(crate) use self::comeback::Comeback;
 pub(crate) use self::damping::FlapDamping;
 pub(crate) use self::detector::FailureDetector;
 pub(crate) use self::monitor::Monitor;

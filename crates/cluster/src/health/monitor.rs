@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewater_ledger::NodeId;
 
 use super::FlapDamping;
+use super::farewell::Farewell;
 use super::links::LinkProber;
 use super::losses::Losses;
 use super::meter::Meter;
@@ -46,6 +47,11 @@ pub(crate) struct Monitor {
     pub free_disk: Option<u64>,
     pub has_quarantine: bool,
     pub prepares_upgrade: bool,
+    pub prepared_workers: Option<u32>,
+    /// Present once this node has been told to stop.
+    farewell: Option<Farewell>,
+    /// When it last knew of a leader.
+    pub had_leader_at: Duration,
     /// What the driver has said is nearly always busy.
     pub saturated: Vec<Resource>,
 }
@@ -110,7 +116,7 @@ impl Monitor {
                 if !is_relayed {
                     self.aggregator.pass_on(cx, &reply);
                 }
-                (self.news, self.news_until) = (reply, cx.now + cx.timings.reply_expiry);
+                (self.news, self.news_until) = (*reply, cx.now + cx.timings.reply_expiry);
             }
             Body::BypassRelay => {
                 self.aggregator.go_direct(cx.now);
@@ -125,12 +131,23 @@ impl Monitor {
         self.next_heartbeat = Duration::ZERO;
     }
 
+    pub fn say_farewell(&mut self, cx: &mut Context) {
+        self.farewell = Some(Farewell::begin(cx));
+        self.aggregator.go_direct(cx.now);
+        self.hasten_heartbeat();
+    }
+
+    pub fn has_said_farewell(&self, now: Duration) -> bool {
+        self.farewell.as_ref().is_some_and(|it| it.is_over(now))
+    }
+
     /// Sends a heartbeat if one is due.
     pub fn send_heartbeat(&mut self, cx: &mut Context, runtime: Option<&Runtime>) {
         // The leader's own heartbeats may be waiting behind the batches.
         let is_link_full = cx.now < self.link_full_until;
         let presumed = self.last_leader.filter(|&it| it != cx.node() && is_link_full);
         self.last_leader = cx.ledger.leader().or(presumed);
+        self.had_leader_at = cx.ledger.leader().map_or(self.had_leader_at, |_| cx.now);
         if cx.now >= self.next_heartbeat
             && (cx.wrong_build().is_none() || cx.config.upgrades)
             && let (Some(leader), Some(incarnation)) = (self.last_leader, cx.ledger.incarnation())
@@ -162,7 +179,10 @@ impl Monitor {
                 has_quarantine: self.has_quarantine,
                 saturated: self.saturated.clone(),
                 prepares_upgrade: self.prepares_upgrade,
+                is_stopping: self.farewell.is_some(),
+                prepared_workers: self.prepared_workers,
             };
+            self.farewell.iter_mut().for_each(|it| it.told(cx));
             self.aggregator.send(cx, leader, heartbeat);
             self.meter.ping(cx);
         }

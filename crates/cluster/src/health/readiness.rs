@@ -47,6 +47,11 @@ pub enum Unready {
         /// The last epoch that had closed when this node started.
         until: Epoch,
     },
+    /// It has restarted, and its replica could not yet take over from another.
+    #[error(
+        "this node has restarted, and its replica is catching up; stop no other node meanwhile"
+    )]
+    ReplicaBehind,
     /// It serves, but lacks fragments or has yet to check them.
     #[error(
         "this node is checking or rebuilding its fragments, and counts as failed until it has; \

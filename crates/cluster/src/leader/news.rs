@@ -1,6 +1,8 @@
 //! What the leader tells the other nodes in reply to their heartbeats.
 
-use tidewater_ledger::GenerationRecord;
+use std::collections::BTreeSet;
+
+use tidewater_ledger::{GenerationRecord, Incarnation, NodeId};
 
 use super::situation::Situation;
 use crate::admission;
@@ -41,5 +43,23 @@ pub(super) fn gather(
         quarantined: quarantined.map(|(node, _)| node).collect(),
         bottlenecks: Bottleneck::among(&Vec::from_iter(saturated)),
         blocker: detector.blocker(cx),
+        left_out: last.left_out.clone(),
+        moves: last.moves.clone(),
     }
+}
+
+/// The nodes that need not wait for workers before they say that they are ready.
+pub(super) fn left_out(
+    Situation { cx, detector, .. }: Situation,
+    is_changing: bool,
+) -> Vec<(NodeId, Incarnation)> {
+    if cx.config.replicas == 1 || is_changing {
+        return Vec::new();
+    }
+    let members =
+        BTreeSet::from_iter(cx.generations().flat_map(|it| &it.members).map(|it| it.node));
+    let is_left_out =
+        |node| !members.contains(&node) && detector.has_outlasted_first_damping(cx, node);
+    let runs = detector.heartbeats().map(|(node, it)| (node, it.incarnation));
+    runs.filter(|&(node, _)| is_left_out(node)).collect()
 }

@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
-use tidewater_ledger::{Cut, Stage};
+use tidewater_ledger::{Cut, NodeId, Stage};
+use tidewater_progress::WorkerId;
 
+use super::seating::Seating;
 use super::situation::Situation;
 use crate::checkpoint::cost;
-use crate::context::Context;
 use crate::placement::{Change, Survey};
+use crate::protocol::HeartbeatReply;
 use crate::timing::{
     LONG_REPLAY, SHORT_REPLAY, WAIT_FOR_BACKLOG, WAIT_FOR_CHECKPOINT, WAIT_FOR_COVER,
+    WAIT_FOR_PREPARATION,
 };
 
 /// A change that the planner has been asking for.
@@ -19,16 +22,36 @@ pub(super) struct PendingChange {
     since: Duration,
     /// The sealed checkpoint at that time.
     checkpoint: Option<Cut>,
+    /// It is settled ahead unless the change is urgent, so that members can fetch their new workers.
+    seating: Option<Seating>,
 }
 
 impl PendingChange {
     /// What is pending, now that the planner wants `change`. It keeps the age of the `last`, if that
     /// was alike.
-    pub fn follow(last: Option<Self>, change: Option<&Change>, cx: &Context) -> Option<Self> {
-        let &Change { replica, is_urgent, .. } = change?;
+    pub fn follow(
+        last: Option<Self>,
+        change: Option<&Change>,
+        situation: Situation,
+    ) -> Option<Self> {
+        let change @ &Change { replica, is_urgent, .. } = change?;
+        let cx = situation.cx;
         let (since, checkpoint) = (cx.now, cx.state().checkpoint().map(|sealed| sealed.cut()));
         let last = last.filter(|it| (it.replica, it.is_urgent) == (replica, is_urgent));
-        last.or(Some(PendingChange { replica, is_urgent, since, checkpoint }))
+        let mut pending =
+            last.unwrap_or(PendingChange { replica, is_urgent, since, checkpoint, seating: None });
+        if !is_urgent && !pending.seating.as_ref().is_some_and(|it| it.is_for(change)) {
+            pending.seating = Some(Seating::of(change, situation));
+        }
+        Some(pending)
+    }
+
+    pub fn seating(&self) -> Option<Seating> {
+        self.seating.clone()
+    }
+
+    pub fn moves(&self) -> Vec<(WorkerId, NodeId)> {
+        self.seating.as_ref().map(|it| it.moves.clone()).unwrap_or_default()
     }
 
     pub fn is_urgent(&self) -> bool {
@@ -42,7 +65,7 @@ impl PendingChange {
 
     /// A generation is expensive, so even an urgent one waits a moment for a node that may be
     /// failing or returning along with the first. An optional one waits until it is cheap.
-    pub fn is_due(&self, situation: Situation, survey: &Survey) -> bool {
+    pub fn is_due(&self, situation: Situation, survey: &Survey, news: &HeartbeatReply) -> bool {
         let Situation { cx, announcer, detector, .. } = situation;
         let (state, waited) = (cx.state(), cx.now - self.since);
         // A broken replica may be waiting for a sound one's nodes. That is no hurry, unless it is
@@ -70,7 +93,12 @@ impl PendingChange {
             true => waited >= WAIT_FOR_BACKLOG && !detector.is_any_recovering(cx),
             false => is_covered || waited >= WAIT_FOR_COVER,
         };
-        waited >= cx.config.failure_timeout && may_disturb && is_cheap && !is_saving
+        let is_prepared = waited >= WAIT_FOR_PREPARATION
+            || detector.heartbeats().all(|(node, it)| {
+                it.prepared_workers
+                    .is_none_or(|it| it as usize >= news.incoming_workers(node).len())
+            });
+        waited >= cx.config.failure_timeout && is_prepared && may_disturb && is_cheap && !is_saving
     }
 
     /// Whether there is little to replay, or as little as one more checkpoint could make it.

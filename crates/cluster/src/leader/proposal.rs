@@ -1,19 +1,15 @@
 //! The next thing that the leader asks of the ledger: a generation, a checkpoint, or nothing.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_ledger::{Cut, GenerationRecord, Ledger, NewGeneration, NodeId, State, Ticket};
+use tidewater_ledger::{Cut, GenerationRecord, Ledger, NewGeneration, Ticket};
 use tidewater_progress::Epoch;
 
 use super::pending_change::PendingChange;
+use super::seating::Seating;
 use super::situation::Situation;
 use crate::checkpoint::{Demand, Save, Scheduler};
-use crate::health::shares;
-use crate::placement::{
-    Burdens, Cause, Change, Plan, Survey, assign_ranks, holders_in, holders_of_checkpoint,
-    place_workers,
-};
+use crate::placement::{Cause, Change, Plan, Survey};
 use crate::protocol::HeartbeatReply;
 
 pub(super) enum Proposal {
@@ -62,11 +58,12 @@ pub(super) fn next(
     };
     let is_awaited = change.as_ref().is_some_and(|(_, it)| it.awaits_checkpoint(situation));
     if let Some((change, pending)) = change
-        && (stuck.is_some_and(is_leaving) || pending.is_due(situation, survey))
+        && (stuck.is_some_and(is_leaving) || pending.is_due(situation, survey, news))
     {
         let saves = must_save_first(situation, survey, change.replica, news);
         let start = if saves { Proposal::StartSaver } else { Proposal::StartGeneration };
-        return Some(start(new_generation(situation, change, evidence)));
+        let seating = pending.seating().unwrap_or_else(|| Seating::of(&change, situation));
+        return Some(start(new_generation(situation, change, seating, evidence)));
     }
     if let Some(saver) = stuck.filter(|it| !survey.is_broken(it.replica) && !is_leaving(it)) {
         let (purpose, start): (_, fn(_) -> _) = match handover {
@@ -80,7 +77,8 @@ pub(super) fn next(
             blamed: Vec::new(),
             reason: format!("saving the closed epochs, {purpose}"),
         };
-        return Some(start(new_generation(situation, change, None)));
+        let seating = Seating::of(&change, situation);
+        return Some(start(new_generation(situation, change, seating, None)));
     }
     next_for_checkpoints(situation, scheduler, is_awaited)
 }
@@ -129,29 +127,15 @@ fn must_save_first(
 
 /// `evidence` is against the straggler, if there is one.
 fn new_generation(
-    Situation { cx, unsaved, detector, .. }: Situation,
+    Situation { cx, unsaved, .. }: Situation,
     change: Change,
+    Seating { members, slow_nodes, holders, .. }: Seating,
     evidence: Option<String>,
 ) -> NewGeneration {
-    let Change { replica, mut members, blamed, mut reason, .. } = change;
+    let Change { replica, blamed, mut reason, .. } = change;
     if let (Some((_, Cause::Slow)), Some(evidence)) = (blamed.first(), evidence) {
         reason = format!("{reason}: {evidence}");
     }
-    let signals = Vec::from_iter(detector.heartbeats().map(|(node, it)| (node, it.signals)));
-    let slow_nodes = shares::slow_nodes(&signals, &members, cx.config.workers);
-    let takers = recent_takers(cx.state());
-    let mut held = holders_of_checkpoint(cx.state(), &cx.config);
-    assign_ranks(
-        &mut members,
-        &Burdens { leader: cx.node(), takers, slow: &slow_nodes },
-        &mut held[0],
-    );
-    let holders = match cx.state().format() {
-        // The last release must be able to read the plans of an upgrade that is undone.
-        ..16 => Vec::new(),
-        _ if members.is_empty() => holders_in(cx.state(), replica, cx.config.workers),
-        _ => place_workers(&members, &slow_nodes, &held),
-    };
     let (live_from, has_too_much_to_replay) = (cx.state().open_epoch(), unsaved.is_too_much());
     NewGeneration {
         replica,
@@ -160,11 +144,4 @@ fn new_generation(
         plan: Plan { live_from, blamed, reason, slow_nodes, has_too_much_to_replay, holders }
             .encode(),
     }
-}
-
-/// The nodes that took the batches of the open epoch, and of the one before.
-fn recent_takers(state: &State) -> BTreeSet<NodeId> {
-    let open = state.open_epoch().0;
-    let epochs = (open.saturating_sub(1)..=open).filter_map(|epoch| state.epoch(Epoch(epoch)));
-    epochs.flat_map(|record| &record.batches).map(|batch| batch.blob.node).collect()
 }

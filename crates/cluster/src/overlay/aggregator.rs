@@ -48,7 +48,7 @@ impl Aggregator {
 
     pub fn pass_on(&self, cx: &mut Context, reply: &HeartbeatReply) {
         for &node in &self.carried {
-            cx.send(node, Body::HeartbeatReply { reply: reply.clone(), is_relayed: true });
+            cx.send(node, Body::HeartbeatReply { reply: reply.clone().into(), is_relayed: true });
         }
     }
 }

@@ -27,6 +27,8 @@ pub(crate) enum Presence {
 pub(crate) struct NodeHealth {
     /// Its latest start, by the ledger.
     pub incarnation: Option<Incarnation>,
+    /// Its latest run that was told to stop, which is no fault of the node.
+    pub stopped: Option<Incarnation>,
     /// Only a voter is given workers. One that is being removed keeps its own until the next change.
     pub is_voter: bool,
     pub presence: Presence,
@@ -289,9 +291,12 @@ impl Survey {
         for end in self.poor_links.iter().flat_map(|&(one, other)| [one, other]) {
             has_poor_link[end.index()] = true;
         }
+        let mut stopped = None;
         for &member in &running.members {
             let node = member.node;
-            if self.member(node) != Some(member) {
+            if self.health(node).stopped == Some(member.incarnation) {
+                stopped = Some(node);
+            } else if self.member(node) != Some(member) {
                 blamed.push((node, Cause::Restarted));
             } else if self.health(node).presence == Presence::Gone {
                 blamed.push((node, Cause::Silent));
@@ -306,7 +311,7 @@ impl Survey {
         }
         let reason = match blamed.as_slice() {
             [] if running.overtaken => "it fell behind another replica's checkpoint".to_owned(),
-            [] => return None,
+            [] => format!("node {} was stopped", stopped?),
             [(node, why)] => format!("node {node} {why}"),
             [(node, why), rest @ ..] => {
                 format!("node {node} {why}, and {} more failed", rest.len())

@@ -8,6 +8,7 @@ use super::*;
 fn settled(nodes: usize, replicas: usize) -> Survey {
     let health = NodeHealth {
         incarnation: Some(Incarnation(1)),
+        stopped: None,
         is_voter: true,
         presence: Presence::Present,
         lacks_disks: false,

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::{Build, Incarnation, NodeId, Room, State};
-use tidewater_progress::{Epoch, Generation};
+use tidewater_progress::{Epoch, Generation, WorkerId};
 
 use super::{Backpressure, Bottleneck, LinkLoss, Loss, MemoryStatus, Resource, Signals};
 
@@ -49,6 +49,10 @@ pub(crate) struct Heartbeat {
     pub saturated: Vec<Resource>,
     /// It has been asked for an upgrade, which needs unsaved epochs to be tried on.
     pub prepares_upgrade: bool,
+    /// It has been told to stop, and is about to.
+    pub is_stopping: bool,
+    /// How many of its incoming workers it has fetched, if it fetches them ahead.
+    pub prepared_workers: Option<u32>,
 }
 
 impl Heartbeat {
@@ -138,9 +142,18 @@ pub(crate) struct HeartbeatReply {
     pub bottlenecks: Vec<Bottleneck>,
     /// What the root says of a stalled epoch.
     pub blocker: Option<Blocker>,
+    /// With several replicas, the nodes that have no workers and are not about to get any.
+    pub left_out: Vec<(NodeId, Incarnation)>,
+    /// The workers that a planned generation will move, each with its next node.
+    pub moves: Vec<(WorkerId, NodeId)>,
 }
 
 impl HeartbeatReply {
+    /// The workers that a planned generation will move to `node`.
+    pub fn incoming_workers(&self, node: NodeId) -> Vec<WorkerId> {
+        self.moves.iter().filter(|it| it.1 == node).map(|it| it.0).collect()
+    }
+
     /// Whether input is refused for want of room on the disks.
     pub fn has_full_disks(&self) -> bool {
         self.backpressure.is_some_and(Backpressure::is_for_disks)

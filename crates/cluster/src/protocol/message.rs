@@ -41,7 +41,7 @@ pub(crate) enum Body {
     Heartbeats(Vec<(NodeId, Heartbeat)>) = 1,
     /// The leader's answer to those, or a relay's copy for each node whose heartbeat it carried.
     HeartbeatReply {
-        reply: HeartbeatReply,
+        reply: Box<HeartbeatReply>,
         is_relayed: bool,
     } = 2,
     /// From the leader: your heartbeats are not getting through.

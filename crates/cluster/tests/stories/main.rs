@@ -15,6 +15,7 @@ mod long_answers;
 mod lost_chunks;
 mod memory;
 mod placement;
+mod planned;
 mod poor_links;
 mod readers;
 mod saving;

@@ -244,6 +244,13 @@ impl World {
         others.for_each(|other| other.refused(NodeId(node)));
     }
 
+    /// Stops a node as an operator would.
+    pub fn stop(&mut self, node: u32) {
+        self.act(node, Node::prepare_to_stop);
+        self.run_until(|world| world.node(node).may_stop());
+        self.kill_process(node);
+    }
+
     /// Puts a machine back, with its memory, to what it is in a `twin` of this world that was stopped earlier.
     pub fn resume(&mut self, node: u32, mut twin: World) {
         let machine = twin.machines.swap_remove(node as usize);

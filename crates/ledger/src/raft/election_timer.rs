@@ -69,6 +69,11 @@ impl ElectionTimer {
         self.due = now.max(self.retired_until) + self.timeout.mul_f64(0.01 + self.turn() / 4.0);
     }
 
+    /// For a leader's successor, which waits only until the others have heard of the handover too.
+    pub fn arm_first(&mut self, now: Duration) {
+        self.due = now.max(self.retired_until) + self.timeout.mul_f64(0.005);
+    }
+
     /// A number from 0 to 1, or from 1 to 2 for a node that stands last.
     fn turn(&mut self) -> f64 {
         let draw = (self.rng.gen_range(0.0..1.0) * self.steepness.exp_m1()).ln_1p();

@@ -113,6 +113,7 @@ pub(super) fn to_raft(ours: RaftMessage, from: NodeId, to: NodeId) -> Option<Mes
         Kind::HeartbeatReply(_) => MsgHeartbeatResponse,
         Kind::Commit(_)
         | Kind::StepDown
+        | Kind::HandOver(_)
         | Kind::Campaigning
         | Kind::AskCommit(_)
         | Kind::CommitFor(..)

@@ -1,0 +1,51 @@
+//! Follows a node of a cluster with several replicas from its start until its replica has caught up.
+//!
+//! Announcements say nothing of that, since another replica makes them. An operator who went by them
+//! would stop a node of that other replica next, and none would be left running.
+
+use std::time::Duration;
+
+use tidewater_ledger::GenerationRecord;
+
+use crate::announce::Announcer;
+use crate::context::Context;
+use crate::placement::Plan;
+use crate::protocol::{HeartbeatReply, MemberStatus};
+use crate::timing::WAIT_FOR_WORKERS;
+
+#[derive(Default)]
+pub(crate) struct Comeback {
+    began_at: Option<Duration>,
+    is_over: bool,
+}
+
+impl Comeback {
+    /// `member` gives this node's status in its generation, if it has one.
+    pub fn follow(
+        &mut self,
+        cx: &Context,
+        announcer: &Announcer,
+        news: &HeartbeatReply,
+        member: impl FnOnce() -> Option<MemberStatus>,
+    ) {
+        let began_at = *self.began_at.get_or_insert(cx.now);
+        let has_caught_up = |record: &GenerationRecord| {
+            let reached = announcer.unfinished_in(record);
+            reached >= Plan::of(record).live_from && reached.next() >= cx.state().open_epoch()
+        };
+        let run = cx.ledger.incarnation();
+        let is_left_out = run.is_some_and(|run| news.left_out.contains(&(cx.node(), run)));
+        self.is_over = self.is_over(cx)
+            || cx.state().builds().fence.is_some()
+            || match member() {
+                Some(it) => {
+                    !it.is_recovering && cx.generation(it.generation).is_some_and(has_caught_up)
+                }
+                None => is_left_out || cx.now > began_at + WAIT_FOR_WORKERS,
+            };
+    }
+
+    pub fn is_over(&self, cx: &Context) -> bool {
+        self.is_over || cx.config.replicas == 1
+    }
+}

@@ -1,0 +1,59 @@
+//! The order of a generation's members, and the node of each worker.
+
+use std::collections::BTreeSet;
+
+use tidewater_ledger::{Member, NodeId, State};
+use tidewater_progress::{Epoch, WorkerId};
+
+use super::situation::Situation;
+use crate::health::shares;
+use crate::placement::{
+    Burdens, Change, SlowNode, assign_ranks, holders_in, holders_of_checkpoint, place_workers,
+};
+
+#[derive(Clone)]
+pub(super) struct Seating {
+    /// By rank.
+    pub members: Vec<Member>,
+    pub slow_nodes: Vec<SlowNode>,
+    /// As the generation's plan lists them.
+    pub holders: Vec<NodeId>,
+    /// The workers that change nodes, if the others can keep their state.
+    pub moves: Vec<(WorkerId, NodeId)>,
+}
+
+impl Seating {
+    pub fn of(change: &Change, Situation { cx, detector, .. }: Situation) -> Seating {
+        let (state, mut members) = (cx.state(), change.members.clone());
+        let signals = Vec::from_iter(detector.heartbeats().map(|(node, it)| (node, it.signals)));
+        let slow_nodes = shares::slow_nodes(&signals, &members, cx.config.workers);
+        let mut held = holders_of_checkpoint(state, &cx.config);
+        let burdens =
+            Burdens { leader: cx.node(), takers: recent_takers(state), slow: &slow_nodes };
+        assign_ranks(&mut members, &burdens, &mut held[0]);
+        let before = holders_in(state, change.replica, cx.config.workers);
+        let holders = match state.format() {
+            // The last release must be able to read the plans of an upgrade that is undone.
+            ..16 => Vec::new(),
+            _ if members.is_empty() => before.clone(),
+            _ => place_workers(&members, &slow_nodes, &held),
+        };
+        let workers = (0..).map(WorkerId).zip(holders.iter().copied());
+        let moves =
+            workers.zip(before).filter(|&((_, to), from)| to != from).map(|it| it.0).collect();
+        Seating { members, slow_nodes, holders, moves }
+    }
+
+    pub fn is_for(&self, change: &Change) -> bool {
+        let mut members = self.members.clone();
+        members.sort_by_key(|it| it.node);
+        members == change.members
+    }
+}
+
+/// The nodes that took the batches of the open epoch, and of the one before.
+fn recent_takers(state: &State) -> BTreeSet<NodeId> {
+    let open = state.open_epoch().0;
+    let epochs = (open.saturating_sub(1)..=open).filter_map(|epoch| state.epoch(Epoch(epoch)));
+    epochs.flat_map(|record| &record.batches).map(|batch| batch.blob.node).collect()
+}
