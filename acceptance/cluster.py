@@ -46,16 +46,16 @@ def eventually(condition, seconds=90):
 
 
 class Cluster:
-    """Three nodes. If `secure`, they use TLS and tokens."""
+    """Three nodes, or so many. If `secure`, they use TLS and tokens."""
 
-    def __init__(self, folder, epoch_every, secure=False, port=None, keep=None):
+    def __init__(self, folder, epoch_every, secure=False, port=None, keep=None, nodes=3, more_flags=()):
         self.folder, self.secure, self.port = folder, secure, port or free_ports(12)
-        self.addresses = [f"127.0.0.1:{self.port + node}" for node in range(3)]
+        self.addresses = [f"127.0.0.1:{self.port + node}" for node in range(nodes)]
         self.processes = {}
-        where = ["--hosts", ",".join(["127.0.0.1"] * 3)] if secure else ["--nodes", "3"]
+        where = ["--hosts", ",".join(["127.0.0.1"] * nodes)] if secure else ["--nodes", str(nodes)]
         flags = ["--port", str(self.port), "--workers", "6", "--epoch-every", epoch_every]
         flags += ["--keep", keep] if keep else []
-        subprocess.run([PROGRAM, "init", folder, *where, *flags], check=True)
+        subprocess.run([PROGRAM, "init", folder, *where, *flags, *more_flags], check=True)
 
     def token(self, role):
         return (self.folder / f"{role}.token").read_text().strip()

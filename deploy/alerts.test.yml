@@ -50,6 +50,8 @@ tests:
       - {series: 'tidewater_memory_limit_bytes{job="tidewater", instance="a"}', values: 100x120}
       - {series: 'tidewater_cannot_checkpoint{job="tidewater", instance="a"}', values: 1x120}
       - {series: 'tidewater_job_failed{job="tidewater", instance="a"}', values: 1x120}
+      - {series: 'tidewater_archive_failing{job="tidewater", instance="a"}', values: 1x120}
+      - {series: 'tidewater_archive_gaps{job="tidewater", instance="a"}', values: 0x80 1x40}
       - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="0.3"}', values: 0+14x120}
       - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="1.0"}', values: 0+15x120}
       - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="+Inf"}', values: 0+15x120}
@@ -72,6 +74,8 @@ tests:
           - {labels: '{alertname="TidewaterShortOfMemory"}', value: 1}
           - {labels: '{alertname="TidewaterMemoryFilling"}', value: 1}
           - {labels: '{alertname="TidewaterCannotCheckpoint"}', value: 1}
+          - {labels: '{alertname="TidewaterArchiveFailing"}', value: 1}
+          - {labels: '{alertname="TidewaterArchiveGap"}', value: 1}
           - {labels: '{alertname="TidewaterEpochsSlow"}', value: 1}
           - {labels: '{alertname="TidewaterNodeDown"}', value: 1}
           - {labels: '{alertname="TidewaterRebuildStuck"}', value: 1}

@@ -81,6 +81,21 @@ groups:
           summary: No checkpoint fits, so the disks are filling. Bring back or remove any dead nodes.
           runbook: docs/runbook.md#no-checkpoint-fits
 
+      - alert: TidewaterArchiveFailing
+        expr: max by (job) (avg_over_time(tidewater_archive_failing[2m])) > 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The archive's store cannot be written, so recent epochs could not be restored.
+          runbook: docs/backups.md#when-the-store-is-unreachable
+
+      - alert: TidewaterArchiveGap
+        expr: max by (job) (tidewater_archive_gaps) > max by (job) (max_over_time(tidewater_archive_gaps[1h] offset 15m))
+        labels: {severity: ticket}
+        annotations:
+          summary: The archive has left a gap, and the epochs in it can never be restored to.
+          runbook: docs/backups.md#when-the-store-is-unreachable
+
       - alert: TidewaterEpochsSlow
         expr: |
           histogram_quantile(0.99, sum by (job, le) (rate(tidewater_epoch_latency_seconds_bucket[10m]))) > 0.3

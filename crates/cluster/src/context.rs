@@ -28,6 +28,8 @@ pub(crate) enum Waiter {
     Close(Ticket, Epoch),
     /// A client's bookmark.
     Bookmark(Ticket),
+    /// A request that the driver has made of the ledger itself.
+    Driver(Ticket),
     /// An operator's change of nodes.
     Resize(Ticket),
     /// An operator's change of build.

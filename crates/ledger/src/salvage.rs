@@ -12,20 +12,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
 use tidewater_progress::Epoch;
 
 use crate::code::Coding;
-use crate::disk::{LogWriter, encode, key, load};
-use crate::membership::{FolderId, Formation};
+use crate::disk::{key, load};
 use crate::position::Position;
-use crate::raft::Log;
 use crate::rejoin::Identity;
 use crate::state::MissingBatch;
 use crate::state::salvaged::SalvagedState;
+use crate::successor::Successor;
 use crate::survivors::{StoredLog, Survivor};
-use crate::{Batch, BlobId, ClusterId, Config, NodeId, StateEvent, Urgency, fragments_needed};
+use crate::{Batch, BlobId, ClusterId, Config, NodeId, StateEvent};
 
 /// Why nothing was salvaged.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -120,8 +117,7 @@ pub struct SalvageReport {
 /// A salvage under way: [`begin`](Salvage::begin), [`recode`](Salvage::recode) each of the
 /// [`blobs`](Salvage::blobs), and [`finish`](Salvage::finish).
 pub struct Salvage {
-    /// That of node 0 of the new cluster.
-    config: Config,
+    successor: Successor,
     old_cluster: ClusterId,
     /// The state at `end`, which is where the best log ends.
     state: SalvagedState,
@@ -130,8 +126,6 @@ pub struct Salvage {
     committed_open: Epoch,
     /// The pinned batches that are not known to have committed, by epoch and index.
     unconfirmed: BTreeSet<(Epoch, u32)>,
-    /// By name, the new coding of each blob that has been decoded.
-    recoded: BTreeMap<BlobId, Coding>,
     /// By folder, the node whose fragments it seems to hold.
     owners: BTreeMap<usize, NodeId>,
 }
@@ -186,9 +180,9 @@ impl Salvage {
         {
             return Err(SalvageError::OtherWorkers(saved_by));
         }
-        let (recoded, owners) = Default::default();
+        let (successor, owners) = (Successor::new(config), BTreeMap::new());
         let (old_cluster, state, end) = (best.cluster, SalvagedState::new(state), best.end());
-        Ok(Self { config, old_cluster, state, end, committed_open, unconfirmed, recoded, owners })
+        Ok(Self { successor, old_cluster, state, end, committed_open, unconfirmed, owners })
     }
 
     /// How many nodes the old cluster relied on in the end.
@@ -207,11 +201,8 @@ impl Salvage {
     /// The blobs of the sealed checkpoint, of every batch after it, and of any whole checkpoint that
     /// a job change has kept.
     pub fn blobs(&self) -> BTreeSet<BlobId> {
-        let checkpoints =
-            self.state.checkpoint().into_iter().chain(self.state.checkpoints().kept());
-        let chunks = checkpoints.flat_map(|it| it.blobs());
-        let batches = self.state.epochs().flat_map(|(_, record)| &record.batches);
-        chunks.chain(batches.map(|batch| batch.blob)).collect()
+        let kept = self.state.checkpoints().kept().into_iter().flat_map(|it| it.blobs());
+        kept.chain(self.state.blobs_to_recover()).collect()
     }
 
     /// Each new node's fragment of `blob`, unless too few are left to decode it. `read` gives every
@@ -225,11 +216,7 @@ impl Salvage {
         let (copy, old, payload) = copies.into_iter().find_map(|(copy, coding)| {
             self.decode(copy, coding, read(copy)).map(|payload| (copy, coding, payload))
         })?;
-        let nodes = self.config.nodes;
-        let needed = fragments_needed(nodes, nodes, Urgency::Bulk).expect("all are a majority");
-        let coding = old.changed_to((needed, nodes), copy, blob);
-        self.recoded.insert(blob, coding);
-        Some(coding.encode(blob, &[payload]).1)
+        Some(self.successor.code(blob, (copy, old), payload))
     }
 
     /// A fragment's checksum says which node's it is, so even a folder that has lost its log helps.
@@ -257,15 +244,13 @@ impl Salvage {
         may_lose_checkpoint: bool,
         seed: u64,
     ) -> Result<(Vec<StoredLog>, SalvageReport), SalvageError> {
-        let mut rng = StdRng::seed_from_u64(seed);
-        let folders = (0..self.config.nodes).map(|_| FolderId(rng.r#gen())).collect();
-        let formation = Formation { cluster: ClusterId(rng.r#gen()), folders, is_salvaged: true };
+        let formation = self.successor.formation(seed);
         let kept = self.state.checkpoints().kept();
-        if kept.is_some_and(|it| it.blobs().all(|blob| self.recoded.contains_key(&blob))) {
+        if kept.is_some_and(|it| it.blobs().all(|blob| self.successor.has(blob))) {
             self.state.seal_kept_checkpoint();
         }
         let (last_seen_open, lost_checkpoint) = (self.committed_open, self.lost_checkpoint());
-        let is_decoded = |batch: &Batch| self.recoded.contains_key(&batch.blob);
+        let is_decoded = |batch: &Batch| self.successor.has(batch.blob);
         let is_unconfirmed = |batch: &Batch| self.unconfirmed.contains(&(batch.epoch, batch.index));
         let batches = self.state.epochs().flat_map(|(_, record)| &record.batches);
         let is_missing = |batch: &Batch| !is_decoded(batch) || is_unconfirmed(batch);
@@ -293,7 +278,7 @@ impl Salvage {
             }
             (self.state, unchanged_before) = (self.state.into_one_epoch(), Epoch(0));
         }
-        self.state.move_to_new_nodes(self.config.nodes, &self.recoded);
+        let logs = self.successor.logs(&mut self.state, self.end, &formation);
 
         let report = SalvageReport {
             old_cluster: self.old_cluster,
@@ -307,27 +292,13 @@ impl Salvage {
             unconfirmed_batches,
             reopened: reopened.filter(|_| lost_checkpoint.is_none()),
         };
-        Ok((self.new_logs(&formation), report))
+        Ok((logs, report))
     }
 
     fn lost_checkpoint(&self) -> Option<LostCheckpoint> {
         let checkpoint = self.state.checkpoint()?;
-        let unreadable_chunks =
-            checkpoint.blobs().filter(|it| !self.recoded.contains_key(it)).count();
+        let unreadable_chunks = checkpoint.blobs().filter(|&it| !self.successor.has(it)).count();
         let (epoch, chunks) = (checkpoint.cut().epoch, checkpoint.blobs().count());
         (unreadable_chunks > 0).then_some(LostCheckpoint { epoch, chunks, unreadable_chunks })
-    }
-
-    /// Each is a snapshot at the old log's end. Numbering the entries on from there keeps the names
-    /// of new blobs, which hold an entry's index, apart from those that were salvaged.
-    fn new_logs(&self, formation: &Formation) -> Vec<StoredLog> {
-        let mut writer = LogWriter::default();
-        Log::store_starting_at(self.end, &encode(&*self.state), &mut writer);
-        let log_of = |node| {
-            let config = Config { node: NodeId(node), ..self.config.clone() };
-            writer.put(key::IDENTITY, &Identity::of_initial_node(&config, formation.clone()));
-            writer.queued_values()
-        };
-        (0..self.config.nodes).map(log_of).collect()
     }
 }

@@ -168,3 +168,6 @@ pub(crate) const CLOCK_RUNS_ON_FOR: Duration = Duration::from_millis(500);
 
 /// How far ahead of the nodes' clocks a client may close an epoch, since its own clock may be a little fast.
 pub(crate) const MOST_AHEAD_OF_CLOCKS: Duration = Duration::from_secs(60);
+
+/// A backup lapses if the node that began it has said nothing for so many ticks. That outlasts an election.
+pub(crate) const BACKUP_LEASE_TICKS: u64 = 15;

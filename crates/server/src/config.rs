@@ -1,9 +1,11 @@
 //! `cluster.toml`: what every node of a cluster must agree on, and where each one listens.
 
 mod address;
+mod archive;
 mod committed;
 mod epoch_every;
 mod keep;
+mod store_url;
 mod timing;
 mod tokens;
 
@@ -16,9 +18,11 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 pub use self::address::Address;
+pub use self::archive::ArchiveSettings;
 pub use self::committed::Committed;
 pub use self::epoch_every::EpochEvery;
 pub use self::keep::Keep;
+pub use self::store_url::StoreUrl;
 pub use self::timing::{Time, Timing};
 pub(crate) use self::tokens::Role;
 pub use self::tokens::TokenHashes;
@@ -64,6 +68,9 @@ pub struct Config {
     /// The timings that differ from the defaults.
     #[serde(default, skip_serializing_if = "Timing::is_default")]
     pub timing: Timing,
+    /// Where input and announcements are copied to, if anywhere.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<ArchiveSettings>,
     /// The nodes, by id.
     #[serde(rename = "node")]
     pub nodes: Vec<NodeAddresses>,
@@ -136,6 +143,7 @@ impl Config {
         {
             ensure!(seen.insert(address), "{address} is used twice; give each its own port");
         }
+        self.archive.iter().try_for_each(ArchiveSettings::check)?;
         self.timing.check()
     }
 
@@ -151,7 +159,7 @@ impl Config {
 
     /// Writes `cluster.toml`, whole or not at all.
     pub fn save(&self) -> Result<()> {
-        let head = "# Give every node this same file. Edit only addresses, tokens and timings.\n";
+        let head = "# Give every node this same file. Edit only addresses, tokens, timings and the archive.\n";
         durable::write(&self.path(), &format!("{head}{}", toml::to_string(self)?))
     }
 
@@ -204,7 +212,7 @@ macro_rules! kept_as_text {
         }
     )*};
 }
-kept_as_text!(Address, Committed, EpochEvery, Time);
+kept_as_text!(Address, Committed, EpochEvery, StoreUrl, Time);
 
 #[cfg(test)]
 impl Config {
@@ -234,6 +242,7 @@ impl Config {
             keep: None,
             keep_bytes: None,
             timing: Timing::default(),
+            archive: None,
             nodes: (0..nodes)
                 .map(|_| NodeAddresses { http: free(), peer: free(), removed: false })
                 .collect(),

@@ -28,7 +28,7 @@ use tracing::{debug, error, info, warn};
 use crate::build::BuildLog;
 use crate::control_trace::ControlTrace;
 use crate::cpu_watch::CpuWatch;
-use crate::disk::Disk;
+use crate::disk::{Disk, Staged};
 use crate::engine_runner::EngineRunner;
 use crate::events::{Answer, Event, Events, Inspection};
 use crate::gateway::{Health, View};
@@ -58,6 +58,7 @@ pub(crate) struct Control {
     pub(crate) reads: ThreadPool,
     pub(crate) state: ThreadPool,
     pub(crate) disk: Disk,
+    pub(crate) staged: Arc<Staged>,
     pub(crate) gauge: MemoryGauge,
     pub(crate) cpu: CpuWatch,
     pub(crate) snapshots: SnapshotWatch,
@@ -247,6 +248,7 @@ impl Control {
                  will rejoin as one whose data folder was copied"
             );
         }
+        self.staged.check(self.node.ledger().chosen_cluster())?;
         self.trace.follow(self.node.ledger());
         self.publish(&effects);
         if self.node.ledger().incarnation().is_some() {
@@ -380,6 +382,7 @@ impl Control {
             backpressure,
             is_behind: backpressure.is_some_and(Backpressure::is_transient)
                 && ledger.state().builds().fence.is_none(),
+            is_copying: ledger.state().backups().is_any_running(),
             is_epoch_full: self.node.full_epoch().is_some(),
             refusal: self.node.refusal(),
             may_lack_memory: self.node.may_lack_memory(crate::gateway::MAX_BODY_BYTES as u64),

@@ -16,6 +16,7 @@ mod offline;
 mod quarantine;
 mod release;
 mod segment;
+mod staged;
 mod stamp;
 #[cfg(test)]
 mod tests;
@@ -47,6 +48,7 @@ pub(crate) use self::release::released_at;
 pub use self::release::{
     accept_vote, grant_vote, pass_off_as_original, release, release_for_good, request_vote, vouch,
 };
+pub(crate) use self::staged::{MovesToRestored, Staged};
 use crate::metrics::{SyncTimer, Syncs};
 use crate::os::Priority;
 use crate::threads::{self, ThreadPool};

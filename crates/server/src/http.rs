@@ -2,6 +2,7 @@
 
 mod announcements;
 mod api;
+mod backups;
 mod batches;
 mod bookmarks;
 mod builds;
@@ -64,6 +65,9 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(announcements::subscribe))
         .routes(routes!(status::status))
         .routes(routes!(formation::read, formation::form))
+        .routes(routes!(formation::restore))
+        .routes(routes!(backups::begin))
+        .routes(routes!(backups::read))
         .routes(routes!(nodes::change))
         .routes(routes!(builds::read, builds::change))
         .routes(routes!(builds::count_resumes, builds::resume))

@@ -14,6 +14,7 @@
 //!
 //! Start reading at `control.rs`. Job authors use all this through the `tidewater` crate.
 
+mod archive;
 mod build;
 mod capacity;
 mod config;
@@ -42,9 +43,10 @@ mod threads;
 mod timings;
 mod transport;
 
+pub use archive::{RestorePoint, RestoreProgress, RestoreRequest};
 pub use config::{
-    Address, CONFIG_FORMAT, Committed, Config, EpochEvery, Keep, NodeAddresses, Time, Timing,
-    TokenHashes,
+    Address, ArchiveSettings, CONFIG_FORMAT, Committed, Config, EpochEvery, Keep, NodeAddresses,
+    StoreUrl, Time, Timing, TokenHashes,
 };
 pub use disk::{
     DISK_FORMAT, accept_vote, grant_vote, pass_off_as_original, read_log, release,

@@ -163,12 +163,20 @@ impl Metrics {
         self.requests.get_or_create(&labels).inc();
     }
 
-    /// Prometheus's text format.
-    pub(crate) fn render(&self, readings: Readings, (window, queued): (usize, usize)) -> String {
+    /// Prometheus's text format. Each of the other `gauges` has its name and its help.
+    pub(crate) fn render(
+        &self,
+        readings: Readings,
+        (window, queued): (usize, usize),
+        gauges: &[(&str, &str, u64)],
+    ) -> String {
         let mut now = Registry::with_prefix("tidewater");
         let gauge = |bytes| ConstGauge::new(bytes as i64);
         now.register("admission_window_bytes", "Input that may be stored at once", gauge(window));
         now.register("admission_queue_bytes", "Input that waits to be stored", gauge(queued));
+        gauges
+            .iter()
+            .for_each(|&(name, help, value)| now.register(name, help, gauge(value as usize)));
         let saturated = Labelled::<Gauge, 1>::default();
         for resource in Resource::ALL {
             let label = [("resource", resource.name().to_owned())];

@@ -16,10 +16,11 @@ use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::watch;
 
+use crate::archive::{ArchiveTasks, Restorer};
 use crate::control::Control;
 use crate::control_trace::ControlTrace;
 use crate::cpu_watch::CpuWatch;
-use crate::disk::{Disk, Owner};
+use crate::disk::{Disk, MovesToRestored, Owner, Staged};
 use crate::engine_runner::EngineRunner;
 use crate::events::{Event, Events};
 use crate::gateway::Gateway;
@@ -94,14 +95,27 @@ impl Server {
         // The control thread builds and drops the runtimes, which the caller could not do in one.
         let handles = stopper.clone();
         let thread = threads::spawn("control", Priority::Prompt, move || {
-            let mut parts = Parts::assemble(job, config, &options, handles)?;
-            started.send(parts.control.view.subscribe()).ok();
-            let outcome = parts.control.run(&queue);
-            if crate::os::overflowed_generation().is_some() {
-                // To drop them would wait for ever for that thread.
-                std::mem::forget(parts);
+            let view = watch::Sender::<View>::default();
+            loop {
+                let (job, config) = (job.clone(), config.clone());
+                let mut parts = Parts::assemble(job, config, &options, handles.clone(), &view)?;
+                started.send(view.subscribe()).ok();
+                let outcome = parts.control.run(&queue);
+                if crate::os::overflowed_generation().is_some() {
+                    // To drop them would wait for ever for that thread.
+                    std::mem::forget(parts);
+                    return outcome;
+                } else if !outcome.as_ref().is_err_and(anyhow::Error::is::<MovesToRestored>) {
+                    return outcome;
+                }
+                drop(parts);
+                Staged::decide(&options.data).context("cannot move to the restored folder")?;
+                tracing::info!("moving to the restored folder");
+                // All else that is queued was meant for the node that has stopped.
+                if queue.try_iter().any(|(_, event)| matches!(event, Event::Stop)) {
+                    return Ok(());
+                }
             }
-            outcome
         });
         match outcome.recv() {
             Ok(view) => Ok(Server { stopper, view, thread: Some(thread) }),
@@ -152,14 +166,20 @@ impl Stopper {
 /// Everything that a node runs, in the order in which it is stopped.
 struct Parts {
     _clients: Runtime,
+    _archive: ArchiveTasks,
     _peers: Runtime,
     control: Control,
 }
 
 impl Parts {
-    fn assemble(job: Job, config: Config, options: &Options, stopper: Stopper) -> Result<Parts> {
+    fn assemble(
+        job: Job,
+        config: Config,
+        options: &Options,
+        stopper: Stopper,
+        view: &watch::Sender<View>,
+    ) -> Result<Parts> {
         let (id, Stopper { stopping, events }) = (NodeId(options.id), stopper);
-        let view = watch::Sender::<View>::default();
         let addresses = options.addresses(&config)?;
         ensure!(
             !addresses.removed,
@@ -177,6 +197,9 @@ impl Parts {
         let owner = Owner { cluster: config.name.clone(), fingerprint, node: id };
         let reports = events.clone();
         let report = move |id, result| reports.send(Event::Disk(id, result));
+        let staged =
+            Staged::open(&options.data, &owner).context("cannot move to the restored folder")?;
+        let staged = Arc::new(staged);
         let (disk, stored) = Disk::open(&options.data, &owner, &metrics.syncs, report)?;
         let (for_clients, for_peers) = (os::bind(&addresses.http)?, os::bind(&addresses.peer)?);
         socket2::SockRef::from(&for_clients).set_recv_buffer_size(UPLOAD_WINDOW_BYTES)?;
@@ -195,8 +218,15 @@ impl Parts {
             EngineRunner::spawn(threads, queue_bytes(memory), transport.clone(), events.clone());
         // Some will be waiting for a worker's lock, so even one core gets several.
         let read_threads = threads.clamp(4, 8);
+        let settings = node_settings(&job, &config, options, memory, read_threads)?;
+        let restorer = Arc::new(Restorer::new(
+            &job.name,
+            config.workers,
+            settings.ledger.clone(),
+            staged.clone(),
+        ));
         let control = Control {
-            node: build_node(&job, &config, options, memory, read_threads, stored, &runner)?,
+            node: build_node(&job, settings, stored, &runner)?,
             started: Instant::now(),
             events: events.clone(),
             transport: transport.clone(),
@@ -206,6 +236,7 @@ impl Parts {
             reads: ThreadPool::spawn("reads", read_threads, Priority::Prompt),
             state: ThreadPool::spawn("state", threads, Priority::Background),
             disk,
+            staged,
             gauge,
             cpu: CpuWatch::spawn(),
             snapshots,
@@ -243,7 +274,16 @@ impl Parts {
         let gateway = Arc::new(gateway);
         let stopping = stopping.subscribe();
         let (readiness_turn, trace_turn, batches_in_hand) = Default::default();
+        let to_node = (events.clone(), view.subscribe());
+        let archive = ArchiveTasks::start(
+            (id, &job.name),
+            config.archive.clone(),
+            restorer.clone(),
+            to_node,
+        )?;
         let api = Arc::new(Api {
+            copier: archive.copier.clone(),
+            restorer,
             job,
             config,
             node: id,
@@ -261,7 +301,7 @@ impl Parts {
             http::serve(listener, tls, api).await;
             events.send(Event::PrepareToStop);
         });
-        Ok(Parts { _clients: clients, _peers: peers, control })
+        Ok(Parts { _clients: clients, _archive: archive, _peers: peers, control })
     }
 }
 
@@ -290,15 +330,13 @@ fn trace_bytes(memory: u64) -> usize {
     (memory / 512).min(32 << 20) as usize
 }
 
-fn build_node(
+fn node_settings(
     job: &Job,
     config: &Config,
     options: &Options,
     memory: u64,
     read_threads: usize,
-    stored: Stored,
-    runner: &EngineRunner,
-) -> Result<Node> {
+) -> Result<tidewater_cluster::Config> {
     let mut settings = tidewater_cluster::Config::new(
         NodeId(options.id),
         config.nodes.len() as u32,
@@ -323,6 +361,15 @@ fn build_node(
     settings.keep_bytes = config.keep_bytes;
     settings.ledger.retained_epochs =
         settings.ledger.retained_epochs.max(Reads::Feeds.promised_epochs() + 1);
+    Ok(settings)
+}
+
+fn build_node(
+    job: &Job,
+    settings: tidewater_cluster::Config,
+    stored: Stored,
+    runner: &EngineRunner,
+) -> Result<Node> {
     let (dataflow, wake) = (job.dataflow().clone(), runner.wake());
     let build =
         move |setup| Engine::new(&dataflow, setup, wake.clone()).map_err(|it| it.to_string());

@@ -117,3 +117,23 @@ pub(crate) const TRACED_AFTER_END: Duration = Duration::from_millis(30);
 pub(crate) const TRACED_FOR_AT_MOST: Duration = Duration::from_secs(10);
 /// A shorter wait for a socket or a core is not worth an event.
 pub(crate) const SHORTEST_TRACED_WAIT: Duration = Duration::from_micros(300);
+
+// Backups.
+
+/// A week of history answers "last Tuesday", and an hour of input is replayed in minutes.
+pub(crate) const USUAL_ARCHIVE_KEEP: Duration = Duration::from_secs(8 * 24 * 3600);
+pub(crate) const USUAL_BACKUP_EVERY: Duration = Duration::from_secs(3600);
+/// How often a node looks for something to copy, while anything is being copied.
+pub(crate) const LOOK_FOR_COPIES_EVERY: Duration = Duration::from_millis(100);
+/// How often the node that began a backup says that it is still there. Its lease is five times as long.
+pub(crate) const RENEW_BACKUP_EVERY: Duration = Duration::from_secs(3);
+/// For how long a failed request to a store is repeated, before that is reported.
+pub(crate) const RETRY_STORE_FOR: Duration = Duration::from_secs(5);
+/// A store that takes this long over one file has hung. The largest files have some tens of megabytes.
+pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The archive's pause after a failure, so that an outage does not fill the log with reports.
+pub(crate) const RETRY_ARCHIVE_AFTER: Duration = Duration::from_secs(3);
+/// A segment's work passes to other nodes this often, since only one node may be cut off from the store.
+pub(crate) const PASS_ON_SEGMENT_EVERY: Duration = Duration::from_secs(10);
+/// An archive that is this far behind is reported as failing, and is ended if the disks run short.
+pub(crate) const LATE_ARCHIVE: Duration = Duration::from_secs(10);

@@ -1,5 +1,6 @@
 //! The commands that every job's program has.
 
+mod backup;
 mod export;
 mod form;
 mod grow;
@@ -54,7 +55,7 @@ pub enum Command {
     Init(init::Init),
     /// Run one node in the foreground
     Node(node::Node),
-    /// Make a cluster of nodes that are all up and empty. Safe to repeat
+    /// Make a cluster of nodes that are all up and empty, or restore one from a backup. Safe to repeat
     Form(form::Form),
     /// Print the ticket that `form` needs if it is run on a copy of the cluster's folder
     Ticket(ticket::Ticket),
@@ -74,6 +75,8 @@ pub enum Command {
     Upgrade(handover::Handover),
     /// Call off a job change or an upgrade, and try a failed epoch again
     Resume(handover::Resume),
+    /// Copy the latest announced epoch to a folder or to S3, while the job runs
+    Backup(backup::Backup),
     /// Make a new cluster from what is left of one that has lost a majority of its disks
     Salvage(salvage::Salvage),
     /// Take the vote away from stopped nodes' data folders, before they are moved by copying
@@ -108,6 +111,7 @@ impl Command {
             Command::ChangeJob(handover) => block_on(handover.run(job, false)),
             Command::Upgrade(handover) => block_on(handover.run(job, true)),
             Command::Resume(resume) => block_on(resume.run()),
+            Command::Backup(backup) => block_on(backup.run()),
             Command::Salvage(salvage) => salvage.run(job),
             Command::Release(release) => release.run(),
             Command::Vouch(vouch) => vouch.run(),

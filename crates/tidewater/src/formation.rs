@@ -17,6 +17,7 @@ use tidewater_server::{Config, UNFINISHED_SALVAGE, durable, forming_ticket};
 use crate::Target;
 use crate::client::{Client, Error};
 use crate::permit::Permit;
+use crate::restoration::{Restoration, Restored, Source, Stage};
 use crate::timing::{LONGEST_PROBE_TIMEOUT, PROBE_TIMEOUT};
 
 const PATH: &str = "/v1/formation";
@@ -36,6 +37,8 @@ struct Holdings {
 pub(crate) enum Attempt {
     /// There is no cluster that answers yet, for this reason.
     Waiting(String),
+    /// Every node is reading a backup, and the slowest has read so many percent of it.
+    Restoring(usize),
     /// Every node is empty, but this folder may not form a cluster of them, for this reason.
     Forbidden(String),
     /// At least one node serves this cluster, so a majority has joined it.
@@ -56,6 +59,7 @@ pub(crate) struct Formation {
     permit: Permit,
     /// What the permit gave, if that is in another folder.
     ticket: Option<String>,
+    restoration: Option<Restoration>,
     /// Whether node 0 has been told to form a cluster.
     pub(crate) has_asked: bool,
 }
@@ -68,7 +72,18 @@ impl Formation {
             .map(|(id, node)| Ok((id, Target::admin_of(config, vec![node.http.to_string()])?)));
         let nodes = nodes.collect::<Result<_>>()?;
         let (permit, config) = (Permit::read(config), config.clone());
-        Ok(Formation { config, nodes, timeout: PROBE_TIMEOUT, permit, ticket, has_asked: false })
+        let (timeout, restoration) = (PROBE_TIMEOUT, None);
+        Ok(Formation { config, nodes, timeout, permit, ticket, restoration, has_asked: false })
+    }
+
+    /// Has the cluster begin with a backup, if `source` names one.
+    pub(crate) fn from(self, source: &Source) -> Result<Formation> {
+        Ok(Formation { restoration: source.restoration(&self.config)?, ..self })
+    }
+
+    /// What the `cluster` that has formed was restored to. Fails if it should have been, and was not.
+    pub(crate) fn restored(&self, cluster: &str) -> Result<Option<&Restored>> {
+        self.restoration.as_ref().map(|it| it.outcome(cluster)).transpose()
     }
 
     /// Looks at every node, and forms the cluster if it may. An error means that waiting is no use.
@@ -89,11 +104,24 @@ impl Formation {
             return Ok(Attempt::Waiting(why));
         }
         let folders = self.empty_folders(&answers)?;
-        let ticket = match self.ticket_for(folders[0]) {
-            Ok(ticket) => ticket,
-            Err(why) => return Ok(Attempt::Forbidden(format!("every node is empty, but {why:#}"))),
-        };
-        let request = json!({ "folders": folders, "ticket": ticket });
+        let forbidden = |why| Ok(Attempt::Forbidden(format!("every node is empty, but {why:#}")));
+        if let Err(why) = self.check_permit(folders[0]) {
+            return forbidden(why);
+        }
+        let mut request = json!({ "folders": folders });
+        if let Some(restoration) = &mut self.restoration {
+            let nodes =
+                self.nodes.iter().map(|(_, it)| it.clone().with_stall_timeout(self.timeout));
+            match restoration.advance(&Vec::from_iter(nodes), &folders).await? {
+                Stage::Waiting(why) => return Ok(Attempt::Waiting(why)),
+                Stage::Reading(percent) => return Ok(Attempt::Restoring(percent)),
+                Stage::Ready(cluster) => request["restored"] = cluster.into(),
+            }
+        }
+        match self.ticket_for(folders[0]) {
+            Ok(ticket) => request["ticket"] = ticket.into(),
+            Err(why) => return forbidden(why),
+        }
         self.has_asked = true;
         let first = self.nodes[0].1.clone().with_stall_timeout(self.timeout);
         // Whether or not that arrives, the next attempt will see what came of it.
@@ -109,14 +137,22 @@ impl Formation {
         if let Some(ticket) = &self.ticket {
             return Ok(ticket.clone());
         }
+        self.permit.spend_on(folder)?;
+        Ok(forming_ticket(&self.config, folder))
+    }
+
+    /// Fails if there would be no ticket for that `folder`.
+    fn check_permit(&self, folder: &str) -> Result<()> {
+        if self.ticket.is_some() {
+            return Ok(());
+        }
         let dir = self.config.dir.display();
         ensure!(
             self.permit.is_original(),
             "{dir} is a copy of the folder that `init` wrote; where the original is, run `ticket \
              ORIGINAL {folder}`, and then here `form {dir} --ticket TICKET` with what that prints"
         );
-        self.permit.spend_on(folder)?;
-        Ok(forming_ticket(&self.config, folder))
+        self.permit.check(folder)
     }
 
     /// The answers of the nodes that gave one, and what is known of those that did not.

@@ -2,9 +2,10 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tidewater_server::{
-    Address, CONFIG_FORMAT, Config, EpochEvery, Keep, NodeAddresses, Timing, durable, random_bytes,
+    Address, ArchiveSettings, CONFIG_FORMAT, Config, EpochEvery, Keep, NodeAddresses, Timing,
+    durable, random_bytes,
 };
 
 use crate::permit::Permit;
@@ -42,6 +43,15 @@ pub(crate) struct Layout {
     /// The most memory that one replica spends on that [default: 1GiB, or a tenth of its memory]
     #[arg(long, value_name = "SIZE")]
     pub(crate) keep_bytes: Option<bytesize::ByteSize>,
+    /// Copy all input and announcements to file:///FOLDER or s3://BUCKET/PREFIX, with periodic backups
+    #[arg(long, value_name = "URL")]
+    pub(crate) archive: Option<String>,
+    /// How far back the archive can be restored to [default: 8d]
+    #[arg(long, value_name = "TIME", requires = "archive")]
+    pub(crate) archive_keep: Option<Keep>,
+    /// How often the archive gets a backup [default: 1h]
+    #[arg(long, value_name = "TIME", requires = "archive")]
+    pub(crate) backup_every: Option<Keep>,
     /// Tells this cluster's nodes and data from another's [default: random]
     #[arg(long)]
     pub(crate) name: Option<String>,
@@ -77,6 +87,7 @@ impl Layout {
             initial_nodes: None,
             committed: None,
             timing: self.timing,
+            archive: self.archive_settings()?,
             nodes,
             dir: dir.to_owned(),
         };
@@ -130,6 +141,13 @@ impl Layout {
         self.hosts.iter().enumerate().map(on_host).collect()
     }
 
+    fn archive_settings(&self) -> Result<Option<ArchiveSettings>> {
+        let url = self.archive.as_ref().map(|url| url.parse().map_err(|why: String| anyhow!(why)));
+        Ok(url
+            .transpose()?
+            .map(|url| ArchiveSettings::new(url, self.archive_keep, self.backup_every)))
+    }
+
     /// The first flag that was given and that an existing configuration contradicts.
     fn conflict_with(&self, config: &Config) -> Option<&'static str> {
         let count = config.nodes.len();
@@ -142,6 +160,11 @@ impl Layout {
             ("--epoch-every", self.epoch_every.is_some_and(|it| it != config.epoch_every)),
             ("--keep", self.keep.is_some_and(|it| it != config.keep.unwrap_or_default())),
             ("--keep-bytes", self.keep_bytes.is_some_and(|it| Some(it.0) != config.keep_bytes)),
+            (
+                "--archive",
+                self.archive.is_some()
+                    && self.archive_settings().ok() != Some(config.archive.clone()),
+            ),
             ("--name", self.name.as_ref().is_some_and(|it| *it != config.name)),
         ];
         flags.into_iter().find_map(|(flag, differs)| differs.then_some(flag))

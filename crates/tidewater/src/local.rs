@@ -157,6 +157,7 @@ impl LocalCluster {
                 Attempt::Formed { .. } => return FormedNote::of(&self.config).leave(),
                 Attempt::Forbidden(why) => bail!(why),
                 Attempt::Waiting(why) => why,
+                Attempt::Restoring(_) => unreachable!("no backup was named"),
             };
             self.check_alive()?;
             ensure!(Instant::now() < deadline, "no cluster formed within {READY_WITHIN:?}: {why}");

@@ -51,3 +51,6 @@ pub(crate) const MEMORY_POLL: Duration = Duration::from_millis(250);
 /// A shorter shortage of memory, in a process that has room, is only a load that has got ahead of the
 /// workers.
 pub(crate) const LASTING_SHORTAGE: Duration = Duration::from_secs(1);
+
+/// How often `backup` asks whether the nodes have finished.
+pub(crate) const BACKUP_POLL: Duration = Duration::from_millis(200);

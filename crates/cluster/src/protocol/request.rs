@@ -34,6 +34,8 @@ pub enum Reply {
     Resizing(ledger::KnownCommit),
     /// The ledger has the operator's word about builds, or the client's bookmark.
     Recorded,
+    /// The ledger's own reply to [`Node::ask_ledger`](crate::Node::ask_ledger).
+    Ledger(ledger::Reply),
     /// This node knows of all that any client had been told when it was asked. This is the first
     /// epoch that is not announced.
     Refreshed(Epoch),

@@ -83,6 +83,26 @@ impl Bookmarks {
         Ok(())
     }
 
+    /// For a restore that opens `epoch` again: gives each name its earlier bookmark, or none.
+    pub(super) fn put_back(
+        &mut self,
+        epoch: Epoch,
+        earlier: impl Iterator<Item = (String, Option<Bookmark>)>,
+    ) {
+        for (name, bookmark) in earlier {
+            match bookmark {
+                Some(Bookmark { version, value, .. }) => {
+                    self.by_name.insert(name, (version, value))
+                }
+                None => self.by_name.remove(&name),
+            };
+        }
+        self.loading.retain(|epochs| epochs.start < epoch);
+        self.loading.iter_mut().for_each(|epochs| epochs.end = epochs.end.min(epoch));
+        let is_loading = self.list(LOADING, "").next().is_some();
+        self.loading.extend(is_loading.then_some(epoch..UNENDED));
+    }
+
     /// Repeating the latest changes nothing, and succeeds.
     fn replace(&mut self, Bookmark { name, version, value }: Bookmark) -> Result<(), Failure> {
         let (latest, its_value) =

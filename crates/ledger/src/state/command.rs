@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_progress::{Epoch, Generation, SegmentSet, WorkerId};
 
+use super::backup_step::BackupStep;
 use super::batch_ids::BatchId;
 use super::bookmarks::Bookmark;
 use super::members::Resize;
@@ -169,6 +170,7 @@ pub(crate) enum Action {
         part: Option<Part>,
         at: CloseAt,
     } = 30,
+    Backup(BackupStep) = 40,
 }
 
 impl Action {
@@ -185,7 +187,7 @@ impl Action {
             | Self::Chunks { .. }
             | Self::Conclude { .. }
             | Self::Trim(_) => 16,
-            Self::CloseAt { .. } => 16,
+            Self::CloseAt { .. } | Self::Backup(_) => 16,
             Self::Nothing
             | Self::Batches { .. }
             | Self::Close { .. }

@@ -273,6 +273,14 @@ impl Epochs {
         taken
     }
 
+    /// For a restore from an earlier checkpoint: takes back those of these records that were trimmed.
+    pub fn put_back(&mut self, records: BTreeMap<Epoch, EpochRecord>) {
+        for (epoch, record) in records {
+            self.records.entry(epoch).or_insert(EpochRecord { cut_for: None, ..record });
+        }
+        self.bytes = self.records.values().map(|record| record.bytes).sum();
+    }
+
     /// For a salvage: takes out the batches that are lost, and frees their ids to be sent again.
     /// The old nodes' votes and cuts go too.
     pub fn salvage(

@@ -7,6 +7,8 @@
 //! and no epoch is trimmed until it is announced.
 
 mod announcements;
+mod backup_step;
+mod backups;
 mod batch_ids;
 mod bookmarks;
 mod builds;
@@ -14,6 +16,7 @@ mod catalog;
 mod changes;
 mod checkpoints;
 mod command;
+mod earlier_bookmarks;
 mod epochs;
 mod generations;
 mod lifetimes;
@@ -28,12 +31,16 @@ mod times;
 mod untrimmed;
 mod votes;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::{Epoch, Generation};
 
 pub use self::announcements::{Announcement, Announcements};
+pub use self::backup_step::{BackupStep, Transfer};
+use self::backups::Pins;
+pub use self::backups::{Archive, Backup, Backups, Ending, LoggedEntry, Segment, Shares};
 pub(crate) use self::batch_ids::BatchId;
 pub use self::batch_ids::{AppliedBatch, UsedId};
 pub use self::bookmarks::{Bookmark, Bookmarks};
@@ -46,6 +53,7 @@ use self::checkpoints::{Checkpoints, Checkpoints15};
 pub(crate) use self::command::{
     Action, BatchHeader, ClusterSettings, Command, Descriptor, SavedChunk,
 };
+use self::earlier_bookmarks::EarlierBookmarks;
 use self::epochs::Epochs;
 pub use self::epochs::{EpochRecord, MissingBatch};
 use self::generations::Generations;
@@ -94,6 +102,11 @@ pub struct State {
     lifetimes: Lifetimes,
     bookmarks: Bookmarks,
     times: Times,
+    earlier_bookmarks: EarlierBookmarks,
+    backups: Backups,
+    /// Set only by a restore, which will go back to the checkpoint before this epoch.
+    #[borsh(skip)]
+    restores_from: Option<Epoch>,
 }
 
 /// Reads a snapshot of any format since the oldest. A part that a later format adds or changes is read as
@@ -123,6 +136,9 @@ impl BorshDeserialize for State {
             lifetimes: read(from)?,
             bookmarks: if format >= 16 { read(from)? } else { Bookmarks::default() },
             times: if format >= 16 { read(from)? } else { Times::default() },
+            earlier_bookmarks: if format >= 16 { read(from)? } else { Default::default() },
+            backups: if format >= 16 { read(from)? } else { Backups::default() },
+            restores_from: None,
         })
     }
 }
@@ -185,9 +201,49 @@ impl State {
         &self.bookmarks
     }
 
+    /// What is being copied to an object store.
+    pub fn backups(&self) -> &Backups {
+        &self.backups
+    }
+
+    /// For how many seconds the oldest part of the log has been waiting to be archived.
+    pub fn archive_lag(&self) -> u64 {
+        self.backups.archive_lag(self.clock)
+    }
+
+    /// How many seconds ago the archive's latest backup began, unless the build has changed since.
+    pub fn periodic_backup_age(&self) -> Option<u64> {
+        let last = self.backups.last_periodic().filter(|it| it.1 == self.builds.current);
+        last.map(|(began_at, _)| self.clock - began_at)
+    }
+
+    /// How much of each disk holds blobs that are kept only until they have been copied to a store.
+    pub fn bytes_kept_for_backups(&self) -> u64 {
+        let mut pins = BTreeMap::<BlobId, u32>::new();
+        self.backups.pinned().for_each(|blob| *pins.entry(blob).or_default() += 1);
+        pins.retain(|&blob, pins| *pins == self.catalog.references_to(blob));
+        let codings = pins.keys().filter_map(|&blob| self.catalog.locate(blob));
+        codings.map(|(_, coding)| coding.len / u64::from(coding.needed)).sum()
+    }
+
+    /// The blobs of the sealed checkpoint, and of every batch after it.
+    pub fn blobs_to_recover(&self) -> BTreeSet<BlobId> {
+        self.references_to_recover().collect()
+    }
+
+    /// Whether neither this state nor any later one refers to `blob`.
+    pub fn is_gone_for_good(&self, blob: BlobId) -> bool {
+        self.catalog.references_to(blob) == 0 && self.expiry(blob) < self.clock
+    }
+
     /// What has been announced, as far back as is retained.
     pub fn announcements(&self) -> &Announcements {
         &self.announcements
+    }
+
+    /// The latest time of day that a leader has logged.
+    pub fn time(&self) -> Option<Timestamp> {
+        self.times.clock()
     }
 
     /// When an epoch closed, if that is retained. One that closed in format 15 has no time.
@@ -357,6 +413,22 @@ impl State {
         self.catalog.locate(name).map(|(_, coding)| coding.len)
     }
 
+    /// The blob of each chunk of the sealed checkpoint, and of each batch after it.
+    fn references_to_recover(&self) -> impl Iterator<Item = BlobId> {
+        let chunks = self.checkpoint().into_iter().flat_map(Checkpoint::blobs);
+        let batches = self.epochs().flat_map(|(_, record)| &record.batches);
+        chunks.chain(batches.map(|batch| batch.blob))
+    }
+
+    /// A position at which a log could begin with this state.
+    pub(crate) fn last_position(&self) -> Position {
+        Position { index: self.applied, ..self.terms.last() }
+    }
+
+    pub(crate) fn earliest_next_close(&self) -> Option<Timestamp> {
+        self.times.earliest_next_close()
+    }
+
     pub(crate) fn clock(&self) -> u64 {
         self.clock
     }
@@ -499,7 +571,15 @@ impl State {
             lifetimes: Lifetimes::default(),
             bookmarks: Bookmarks::default(),
             times: Times::default(),
+            earlier_bookmarks: EarlierBookmarks::default(),
+            backups: Backups::default(),
+            restores_from: None,
         }
+    }
+
+    /// For a restore: no later checkpoint will trim the announcements and times that this one needs.
+    pub(crate) fn keeping_announcements(self) -> Self {
+        Self { restores_from: Some(self.first_epoch()), ..self }
     }
 
     /// Applies the next log entry, whose `data` holds these `commands`.
@@ -507,13 +587,29 @@ impl State {
         assert_eq!(at.index, self.applied + 1, "entries are applied in order");
         self.applied = at.index;
         self.terms.note_applied(at, data);
+        // Only now, since a restore may go back to any epoch that the entry before has announced.
+        self.earlier_bookmarks.forget_before(self.unannounced());
         let mut changes = Changes::default();
         for command in commands {
             self.apply_command(command, at, &mut changes);
             self.change_checkpoints(&mut changes, Checkpoints::plan_for_bulk_load);
             self.change_checkpoints(&mut changes, Checkpoints::make_full_if_needed);
         }
+        if self.backups.is_any_running() {
+            self.follow_backups(at, data, &mut changes);
+        }
         changes
+    }
+
+    fn follow_backups(&mut self, at: Position, data: &[u8], changes: &mut Changes) {
+        let begun = self.backups.running().contains_key(&at.index).then(|| {
+            let announced = self.announcements.latest().map(|it| (it.epoch, it.digest));
+            (announced, self.builds.current, self.blobs_to_recover())
+        });
+        let now = (self.clock, self.membership().voter_count(), self.unannounced());
+        let pins = &mut Pins { catalog: &mut self.catalog, changes };
+        begun.into_iter().for_each(|contents| self.backups.fill(at.index, contents, pins));
+        self.backups.follow((at, data), now, pins);
     }
 
     fn apply_command(&mut self, command: Command, at: Position, changes: &mut Changes) {
@@ -591,7 +687,22 @@ impl State {
             Action::CloseAt { epoch, part, at } => self.close(epoch, part, Some(at), changes),
             Action::SetBookmark(bookmark) => {
                 let oldest = self.announcements.oldest().map_or(Epoch(0), |it| it.epoch);
-                self.bookmarks.set(bookmark, oldest, self.open_epoch())
+                let name = bookmark.name.clone();
+                let before = self.bookmarks.list(&name, "").next().filter(|it| it.name == name);
+                let result = self.bookmarks.set(bookmark, oldest, self.open_epoch());
+                result.map(|()| self.earlier_bookmarks.note(name, before, &self.epochs))
+            }
+            // Half way through a handover, it is not settled which build the checkpoint is for.
+            Action::Backup(BackupStep::Begin { .. }) if self.builds.handover.is_some() => {
+                Err(Failure::Superseded)
+            }
+            Action::Backup(step) => {
+                let begins = matches!(step, BackupStep::Begin { .. });
+                let pins = &mut Pins { catalog: &mut self.catalog, changes };
+                match self.backups.take_step(step, (at.index, self.clock), pins) {
+                    Ok(()) if begins => return Outcome::STATE,
+                    result => result,
+                }
             }
             Action::StartGeneration(new) => self.start_generation(new, changes).map(drop),
             Action::Record(generation, list) => self.record(generation, list),
@@ -782,7 +893,8 @@ impl State {
         self.announcements.release(self.unsaved_bulk_load().unwrap_or(open), open, changes);
         let retained = self.settings.retained_epochs;
         self.announcements.latest().into_iter().for_each(|it| self.times.age(it.epoch));
-        self.announcements.trim(self.first_epoch(), retained, self.kept_from());
+        let first = self.restores_from.unwrap_or(self.first_epoch());
+        self.announcements.trim(first, retained, self.kept_from());
         self.announcements.oldest().into_iter().for_each(|it| self.times.forget_before(it.epoch));
         // The latest epoch is one of those whose ids are retained.
         let horizon = self.announcements.horizon(retained.saturating_sub(1));

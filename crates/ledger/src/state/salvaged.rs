@@ -1,7 +1,7 @@
-//! The edits that turn a lost cluster's state into a new cluster's first.
+//! The edits that turn one cluster's state into a new cluster's first.
 //!
-//! No command makes them. They happen once, offline, in a [`Salvage`](crate::Salvage), so they are
-//! offered only on a state that has been taken away from its log.
+//! No command makes them. They happen once, offline, in a [`Salvage`](crate::Salvage) or a
+//! [`Restore`](crate::Restore), so they are offered only on a state that has been taken away from its log.
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
@@ -13,12 +13,11 @@ use super::catalog::Catalog;
 use super::changes::{Batch, Changes};
 use super::checkpoints::Checkpoints;
 use super::command::ClusterSettings;
-use super::epochs::MissingBatch;
-use super::manifest::Checkpoint;
+use super::epochs::{EpochRecord, MissingBatch};
 use super::members::Members;
 use super::runs::Runs;
 use crate::code::Coding;
-use crate::{BlobId, ClusterId};
+use crate::{BlobId, Build, ClusterId};
 
 /// A state to which no more of its log will be applied.
 pub(crate) struct SalvagedState(State);
@@ -71,6 +70,43 @@ impl SalvagedState {
         state.announcements.age_from(epoch);
     }
 
+    /// Goes back to when the announced `epoch` closed, and to the checkpoint and build of an earlier
+    /// `backup`. `closed` has every epoch that has closed since that checkpoint.
+    ///
+    /// Later batches are dropped, unless a bookmark that stays may vouch for them.
+    pub fn rewind_to(
+        &mut self,
+        epoch: Epoch,
+        cluster: ClusterId,
+        (mut backup, mut closed): (SalvagedState, BTreeMap<Epoch, EpochRecord>),
+    ) {
+        self.stop_work();
+        backup.stop_work();
+        let state = &mut self.0;
+        (state.checkpoints, state.builds) = (backup.0.checkpoints, backup.0.builds);
+        state.earlier_bookmarks.undo_from(epoch.next(), &mut state.bookmarks);
+        state.announcements.retract_from(epoch.next());
+        state.times.forget_votes();
+        state.epochs.put_back(closed.split_off(&epoch.next()));
+        state.epochs.age_ids(Epoch(0), epoch.next());
+        let earlier = state.earlier_bookmarks.clone();
+        self.drop_batches(cluster, |batch| batch.epoch > epoch && !earlier.may_vouch_for(batch));
+        self.reopen(epoch.next());
+        // Only now, or the ids of all these batches would be kept for good, however old they are.
+        self.0.epochs.put_back(closed);
+    }
+
+    /// Lets `build` run the job, with no trial. It is held to the announced digests as it replays, and
+    /// halts if it differs. If it is another build, it answers only from the latest epoch on.
+    pub fn hand_to(&mut self, build: Build) {
+        let latest = self.announcements().latest().map_or(Epoch(0), |it| it.epoch);
+        let builds = &mut self.0.builds;
+        (builds.fence, builds.failure) = (None, None);
+        if std::mem::replace(&mut builds.current, build) != build {
+            builds.job_since = builds.job_since.max(latest);
+        }
+    }
+
     /// A state with nothing but this one's batches, all in the open epoch 0. Without the checkpoint
     /// their epochs would mean nothing, and the ids of the batches behind it must not count as applied.
     pub fn into_one_epoch(self) -> Self {
@@ -82,17 +118,19 @@ impl SalvagedState {
     /// Forgets the old nodes and all that they were in the middle of. Every blob that is still
     /// referred to must be among `codings`, which say how the new nodes hold it.
     pub fn move_to_new_nodes(&mut self, nodes: u32, codings: &BTreeMap<BlobId, Coding>) {
-        self.0.generations.stop_all();
-        self.0.change_checkpoints(&mut Changes::default(), Checkpoints::drop_pending);
-        self.0.change_checkpoints(&mut Changes::default(), Checkpoints::trim_unneeded);
+        self.stop_work();
         // The edits may leave a handover nothing to wait for, and no request expects to find one so.
         self.follow_builds();
         (self.0.members, self.0.runs) = (Members::initial(nodes), Runs::default());
+        self.0.backups = Default::default();
+        self.0.catalog = Catalog::of(self.references_to_recover().map(|it| (it, codings[&it])));
+    }
 
-        let chunks = self.checkpoint().into_iter().flat_map(Checkpoint::blobs);
-        let batches = self.epochs().flat_map(|(_, record)| &record.batches);
-        let references = chunks.chain(batches.map(|batch| batch.blob));
-        self.0.catalog = Catalog::of(references.map(|blob| (blob, codings[&blob])));
+    /// Ends every generation, and lets go of all that was kept for them.
+    fn stop_work(&mut self) {
+        self.0.generations.stop_all();
+        self.0.change_checkpoints(&mut Changes::default(), Checkpoints::drop_pending);
+        self.0.change_checkpoints(&mut Changes::default(), Checkpoints::trim_unneeded);
     }
 
     fn follow_builds(&mut self) {

@@ -39,6 +39,11 @@ impl Terms {
         }
     }
 
+    /// The last entry that was applied, and had data.
+    pub fn last(&self) -> Position {
+        self.oldest_first.back().map_or_else(Position::default, |term| term.end)
+    }
+
     /// Whether this history is known to lack the last entry of an `earlier` one.
     pub fn has_forked_from(&self, earlier: &Terms) -> bool {
         let (terms, Some(last)) = (&self.oldest_first, earlier.oldest_first.back()) else {

@@ -80,6 +80,20 @@ impl Times {
         self.closed.extend(at.map(|at| (epoch, at)));
     }
 
+    pub fn clock(&self) -> Option<Timestamp> {
+        self.clock
+    }
+
+    /// No epoch that has yet to close will close before this, unless a client gives it an earlier time.
+    pub fn earliest_next_close(&self) -> Option<Timestamp> {
+        self.clock.filter(|_| !self.is_replaying)
+    }
+
+    /// For a restore: forgets the time that was asked for an epoch which it drops.
+    pub fn forget_votes(&mut self) {
+        self.asked = None;
+    }
+
     pub fn kept_from(&self) -> Option<Epoch> {
         self.kept_from
     }

@@ -51,6 +51,8 @@ pub(crate) struct Health {
     pub(crate) refusal: Option<Backpressure>,
     /// Whether this node or another may be refusing input for want of memory.
     pub(crate) may_lack_memory: bool,
+    /// Whether the cluster has an archive, or a backup under way.
+    pub(crate) is_copying: bool,
 }
 
 impl Default for Health {
@@ -70,6 +72,7 @@ impl Default for Health {
             is_epoch_full: false,
             refusal: None,
             may_lack_memory: false,
+            is_copying: false,
         }
     }
 }

@@ -6,6 +6,7 @@ use tidewater_cluster::NodeId;
 use tidewater_trace::Recorder;
 use tokio::sync::watch;
 
+use crate::archive::{Copier, Restorer};
 use crate::config::Config;
 use crate::gateway::Gateway;
 use crate::job::Job;
@@ -20,6 +21,8 @@ pub(crate) struct Api {
     pub(crate) gateway: Arc<Gateway>,
     /// Whether the node has been told to stop, and is finishing the requests in hand.
     pub(crate) stopping: watch::Receiver<bool>,
+    pub(crate) copier: Arc<Copier>,
+    pub(crate) restorer: Arc<Restorer>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) strangers_room: StrangersRoom,
     /// Held while `/readyz` is being answered.

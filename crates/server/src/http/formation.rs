@@ -1,4 +1,4 @@
-//! The two requests that the `form` command makes. Unlike most, they need no cluster.
+//! The requests that the `form` command makes. Unlike most, they need no cluster.
 
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use tidewater_cluster::ledger::{Folder, FolderId};
 use utoipa::ToSchema;
 
 use super::api::Api;
+use crate::archive::{RestoreProgress, RestoreRequest};
 use crate::problem::Problem;
 use crate::security::forming_ticket;
 
@@ -38,6 +39,8 @@ pub(super) struct EmptyFolders {
     folders: Vec<String>,
     /// What the command `ticket` prints for the first of them.
     ticket: String,
+    /// The `cluster` for which every node has restored a folder, if it is not to begin empty.
+    restored: Option<String>,
 }
 
 /// Read what this node's folder holds
@@ -76,7 +79,7 @@ pub(super) async fn form(State(api): State<Arc<Api>>, body: Bytes) -> Result<(),
     let malformed = |why: String| {
         Problem::bad_request(format!("this is no list of folders with a ticket: {why}"))
     };
-    let EmptyFolders { folders, ticket } =
+    let EmptyFolders { folders, ticket, restored } =
         serde_json::from_slice(&body).map_err(|error| malformed(error.to_string()))?;
     if folders.first().is_none_or(|first| ticket != forming_ticket(&api.config, first)) {
         return Err(Problem::bad_request(
@@ -84,9 +87,49 @@ pub(super) async fn form(State(api): State<Arc<Api>>, body: Bytes) -> Result<(),
              folder has been replaced, run `init` in a new folder for a new cluster",
         ));
     }
+    if let Some(cluster) = restored {
+        let is_formed = !api.cluster().is_empty();
+        return match is_formed
+            || (api.node.0 == 0 && is_among(&api, &folders) && api.restorer.take_up(&cluster))
+        {
+            true => Ok(()),
+            false => Err(Problem::conflict("this node has restored no folder for that cluster")),
+        };
+    }
     let folders = folders.iter().map(|id| u64::from_str_radix(id, 16).map(FolderId));
     let folders =
         folders.collect::<Result<_, _>>().map_err(|error| malformed(error.to_string()))?;
     let outcome = api.gateway.events.form(folders).await.ok_or_else(Problem::stopping)?;
     outcome.map_err(|error| Problem::conflict(error.to_string()))
+}
+
+/// Restore this node's folder from a backup
+///
+/// The node must be empty, and stays so until the cluster is formed. Repeat this until the reply names a
+/// cluster. The command `form --from` does that for every node.
+#[utoipa::path(
+    post, path = "/v1/formation/restore", operation_id = "restore", request_body = RestoreRequest,
+    responses(
+        (status = 200, body = RestoreProgress),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
+)]
+pub(super) async fn restore(
+    State(api): State<Arc<Api>>,
+    body: Bytes,
+) -> Result<Json<RestoreProgress>, Problem> {
+    let request: RestoreRequest = serde_json::from_slice(&body)
+        .map_err(|error| Problem::bad_request(format!("this is no request to restore: {error}")))?;
+    if !is_among(&api, &request.folders) {
+        return Err(Problem::conflict(
+            "this node's folder is not an empty one that the request names",
+        ));
+    }
+    api.restorer.ask(request).map(Json).map_err(Problem::bad_request)
+}
+
+/// Whether this node's folder is empty, and has its place in `folders`.
+fn is_among(api: &Api, folders: &[String]) -> bool {
+    let own = api.gateway.view.borrow().health.folder.and_then(Folder::if_empty);
+    own.is_some_and(|id| folders.get(api.node.index()) == Some(&format!("{:016x}", id.0)))
 }

@@ -14,6 +14,7 @@ use utoipa::ToSchema;
 use super::api::Api;
 use super::builds::Builds;
 use super::oldest_epoch::oldest_epoch;
+use crate::archive::ArchiveReport;
 use crate::metrics::Readings;
 use crate::problem::Problem;
 
@@ -70,6 +71,8 @@ pub(super) struct Status {
     checkpoint: Option<Checkpoint>,
     /// The epoch whose checkpoint is being saved.
     checkpointing: Option<u64>,
+    /// Null unless `cluster.toml` names an archive.
+    archive: Option<ArchiveReport>,
     /// Records that wait for this node's workers.
     backlog_bytes: u64,
     /// Input that no checkpoint covers yet.
@@ -164,6 +167,13 @@ pub(super) async fn status(State(api): State<Arc<Api>>) -> Result<Json<Status>, 
             let oldest = oldest_epoch(&api, tidewater_progress::Epoch(latest)).await;
             status.oldest_epoch = Some(oldest.0.max(status.builds.job_since));
         }
+        status.archive = archive_report(&api).await;
+        let warnings = status
+            .warning
+            .take()
+            .into_iter()
+            .chain(status.archive.as_ref().and_then(ArchiveReport::warning));
+        status.warning = warnings.reduce(|first, second| format!("{first}. Also, {second}"));
         return Ok(Json(status));
     };
     if let Some(why) = unreadable(&status) {
@@ -171,6 +181,11 @@ pub(super) async fn status(State(api): State<Arc<Api>>) -> Result<Json<Status>, 
     }
     let blocker = status.holding_back.map(|it| format!(" (epoch {}: {})", it.epoch.0, it.reason));
     Err(Problem::unavailable(format!("{doubt}{}", blocker.unwrap_or_default())))
+}
+
+async fn archive_report(api: &Api) -> Option<ArchiveReport> {
+    let settings = api.config.archive.clone()?;
+    api.gateway.events.read(move |node| ArchiveReport::of(node.ledger().state(), &settings)).await
 }
 
 fn unreadable(status: &cluster::Status) -> Option<String> {
@@ -253,6 +268,7 @@ fn describe(api: &Api, status: cluster::Status, next_node_id: u32, producer_name
         warning,
         checkpoint: status.checkpoint.map(|it| Checkpoint { epoch: it.epoch.0, bytes: it.bytes }),
         checkpointing: status.checkpointing.map(|epoch| epoch.0),
+        archive: None,
         backlog_bytes: status.backlog_bytes,
         retained_batch_bytes: status.retained_batch_bytes,
         memory: Memory {
@@ -270,7 +286,9 @@ pub(super) async fn metrics(State(api): State<Arc<Api>>) -> Result<impl IntoResp
     api.gateway.events.patrol().await;
     let readings = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?;
     let content_type = [(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")];
-    Ok((content_type, api.metrics.render(readings, api.gateway.admission.window_and_queue())))
+    let archive = archive_report(&api).await.unwrap_or_default().gauges();
+    let admission = api.gateway.admission.window_and_queue();
+    Ok((content_type, api.metrics.render(readings, admission, &archive)))
 }
 
 /// Check that the process is alive

@@ -1,4 +1,4 @@
-//! `form`: makes a cluster of nodes that are all up and empty.
+//! `form`: makes a cluster of nodes that are all up and empty, perhaps from a backup.
 
 use std::path::PathBuf;
 use std::time::Instant;
@@ -8,6 +8,7 @@ use serde_json::json;
 use tidewater_server::Config;
 
 use crate::formation::{Attempt, Formation, FormedNote};
+use crate::restoration::{Restored, Source};
 use crate::timing::{FORMING_POLL, FORMING_TIMEOUT, WAIT_FOR_THE_REST};
 
 #[derive(clap::Args)]
@@ -17,6 +18,8 @@ pub struct Form {
     /// What the command `ticket` printed. It is needed only if DIR is a copy of that folder
     #[arg(long)]
     ticket: Option<String>,
+    #[command(flatten)]
+    source: Source,
     /// Print JSON lines
     #[arg(long)]
     json: bool,
@@ -25,10 +28,19 @@ pub struct Form {
 impl Form {
     pub(super) async fn run(self) -> Result<()> {
         let config = Config::load(&self.dir.join("cluster.toml"))?;
-        let mut formation = Formation::new(&config, self.ticket.clone())?;
+        let mut formation = Formation::new(&config, self.ticket.clone())?.from(&self.source)?;
         let cluster = self.await_cluster(&mut formation).await?;
         // The folder may be read-only, and then `up` cannot use it either.
         FormedNote::of(&config).leave().ok();
+        if let Some(restored @ Restored { point, .. }) = formation.restored(&cluster)? {
+            let closed = point.closed_at.as_ref().map(|at| format!(" It closed at {at}."));
+            let (epoch, digest, closed) = (point.epoch, &point.digest, closed.unwrap_or_default());
+            let words = format!(
+                "Cluster {cluster} begins after epoch {epoch}, with digest {digest}.{closed}"
+            );
+            self.tell(&serde_json::to_value(restored)?, &words);
+            return Ok(());
+        }
         let words = match formation.has_asked {
             true => format!("Formed cluster {cluster}."),
             false => format!("Cluster {cluster} has been formed already. Nothing was changed."),
@@ -39,13 +51,21 @@ impl Form {
 
     /// Returns the cluster's id once it serves.
     async fn await_cluster(&self, formation: &mut Formation) -> Result<String> {
-        let (began, mut served_since, mut told) = (Instant::now(), None, String::new());
+        let (mut began, mut served_since, mut told) = (Instant::now(), None, String::new());
         loop {
             match formation.attempt().await? {
                 Attempt::Formed { cluster, is_everywhere } => {
                     let since = served_since.get_or_insert_with(Instant::now);
                     if is_everywhere || since.elapsed() > WAIT_FOR_THE_REST {
                         return Ok(cluster);
+                    }
+                }
+                Attempt::Restoring(percent) => {
+                    began = Instant::now();
+                    let why = format!("every node has read {}% of the backup", percent / 10 * 10);
+                    if why != told {
+                        self.tell(&json!({ "waiting": why }), &format!("… {why}"));
+                        told = why;
                     }
                 }
                 Attempt::Forbidden(why) => bail!(why),

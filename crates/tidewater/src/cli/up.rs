@@ -12,6 +12,7 @@ use crate::blocking::block_on;
 use crate::formation::{Attempt, Formation, FormedNote};
 use crate::layout::Layout;
 use crate::local::LocalCluster;
+use crate::restoration::Source;
 use crate::timing::{FORMING_POLL, USUAL_START};
 
 #[derive(clap::Args)]
@@ -20,6 +21,8 @@ pub struct Up {
     dir: PathBuf,
     #[command(flatten)]
     layout: Layout,
+    #[command(flatten)]
+    source: Source,
     /// Print one line of JSON when the cluster is ready
     #[arg(long)]
     json: bool,
@@ -31,7 +34,8 @@ impl Up {
         let (stop, stopped) = mpsc::channel();
         super::signals::on_stop_signal(move || _ = stop.send(()))?;
         let (note, mut greeted) = (FormedNote::of(&config), false);
-        let mut formation = (!note.exists()).then(|| Formation::new(&config, None)).transpose()?;
+        let form = || Formation::new(&config, None)?.from(&self.source);
+        let mut formation = (!note.exists() || self.source.is_given()).then(form).transpose()?;
         let mut cluster = LocalCluster::supervise(&std::env::current_exe()?, config.clone())?;
         let mut explain_at = note.exists().then(|| Instant::now() + USUAL_START);
         while stopped.recv_timeout(FORMING_POLL) == Err(RecvTimeoutError::Timeout) {
@@ -41,9 +45,11 @@ impl Up {
             }
             if let Some(unfinished) = &mut formation {
                 match block_on(unfinished.attempt())? {
-                    Attempt::Waiting(_) => continue,
+                    Attempt::Waiting(_) | Attempt::Restoring(_) => continue,
                     Attempt::Forbidden(why) => eprintln!("The nodes are waiting: {why}."),
-                    Attempt::Formed { .. } => note.leave()?,
+                    Attempt::Formed { cluster, .. } => {
+                        unfinished.restored(&cluster).and(note.leave())?
+                    }
                 }
                 formation = None;
             } else if !greeted && cluster.is_serving() {

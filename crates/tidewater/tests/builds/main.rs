@@ -3,6 +3,7 @@
 mod histories;
 mod job;
 mod replays;
+mod restores;
 mod resumes;
 mod site;
 

@@ -1,0 +1,452 @@
+"""Backups and the archive, in a folder and in a real S3 server, while nodes and the server are killed."""
+
+import json
+import os
+import random
+import re
+import shutil
+import subprocess
+import urllib.error
+import urllib.request
+from datetime import datetime, timedelta
+
+import pytest
+from cluster import PROGRAM, Cluster, eventually
+from s3_server import KEY_ID, SECRET_KEY, S3Server
+
+# A checkpoint is due after 120 epochs, however little they hold.
+PAST_A_CHECKPOINT = 135
+
+
+def rows_of(epoch, count=40):
+    """Each epoch adds links, and takes away half of those that the one before has added."""
+
+    def links(seed):
+        pick = random.Random(seed).randrange
+        return [(pick(50 * count), pick(50 * count, 100 * count)) for _ in range(count)]
+
+    return [(*link, 1) for link in links(epoch)] + [(*link, -1) for link in links(epoch - 1)[::2]]
+
+
+class Site(Cluster):
+    """A cluster, and the commands that an operator gives it."""
+
+    def start_all(self):
+        for node in set(range(len(self.addresses))) - set(self.processes):
+            self.start(node)
+        return self
+
+    def status(self):
+        return self.client().status()
+
+    def pass_epochs(self, count, rows=40):
+        """Returns their announcements."""
+        client, first = self.client(), self.status()["open_epoch"]
+        announcements = []
+        for epoch in range(first, first + count):
+            assert client.send(rows_of(epoch, rows), batch_id=("steady", epoch)) == epoch
+            client.close(epoch)
+            announcements.append(client.wait_for(epoch))
+        return announcements
+
+    def begin(self, *words):
+        return subprocess.Popen([PROGRAM, *words, "--json"], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+    def begin_backup(self, url, role="admin"):
+        flags = ["--ca", self.folder / "ca.pem", "--token-file", self.folder / f"{role}.token"] if self.secure else []
+        return self.begin("backup", url, "--to", ",".join(self.addresses), *flags)
+
+    def begin_restore(self, url, at=None):
+        return self.begin("form", self.folder, "--from", url, *(["--at", at] if at else []))
+
+    def back_up(self, url):
+        return result_of(self.begin_backup(url))
+
+    def restore(self, url, expected, at=None):
+        """Checks that the new cluster stands by the `expected` announcement, and goes on from there."""
+        restored = result_of(self.begin_restore(url, at))
+        assert (restored["epoch"], restored["digest"]) == (expected.epoch, expected.digest)
+        status, announcement = self.status(), self.client().wait_for(expected.epoch)
+        assert (status["announced_epoch"], status["open_epoch"]) == (expected.epoch, expected.epoch + 1)
+        assert (announcement.digest, announcement.chain) == (expected.digest, expected.chain)
+        assert restored["cluster"] == announcement.cluster != expected.cluster
+        return self
+
+    def ask(self, path, body=None, node=0):
+        data = None if body is None else json.dumps(body).encode()
+        request = urllib.request.Request(f"http://{self.addresses[node]}{path}", data)
+        request.add_header("Content-Type", "application/json")
+
+        def attempt():
+            try:
+                return urllib.request.urlopen(request).read().decode()
+            except urllib.error.URLError as error:
+                assert getattr(error, "code", 503) == 503
+
+        return eventually(attempt)
+
+    def metric(self, name, node=0):
+        return int(re.search(rf"^tidewater_{name} (\d+)", self.ask("/metrics", node=node), re.MULTILINE)[1])
+
+    def set_bookmark(self, name, version, value):
+        self.ask(f"/v1/bookmarks?name={name}&version={version}&value={value}", {})
+
+    def bookmarks(self):
+        return {it["name"]: it["value"] for it in self.client().get("/v1/bookmarks")["bookmarks"]}
+
+    def await_archive(self, announcement):
+        eventually(lambda: self.status()["archive"]["epoch"] == announcement.epoch)
+
+
+def result_of(command):
+    output, errors = command.communicate()
+    assert command.returncode == 0, errors
+    return json.loads(output.splitlines()[-1])
+
+
+def refusal_of(command):
+    output, errors = command.communicate()
+    assert command.returncode == 1, output + errors
+    return errors
+
+
+def digests(announcements):
+    return [(it.epoch, it.digest, it.chain) for it in announcements]
+
+
+def time_of(announcement, **later):
+    return (datetime.fromisoformat(str(announcement.closed_at)) + timedelta(**later)).isoformat()
+
+
+@pytest.fixture
+def sites(tmp_path, monkeypatch):
+    """Starts the nodes of clusters, and forms them unless they are to stay `empty`."""
+    for name in [name for name in os.environ if name.startswith("AWS_")]:
+        monkeypatch.delenv(name)
+    made = []
+
+    def start(*flags, empty=False, prepare=lambda _: None, **options):
+        made.append(site := Site(tmp_path / f"site-{len(made)}", "manual", more_flags=flags, **options))
+        prepare(site)
+        site.start_all()
+        if not empty:
+            site.form()
+        if not empty and "--archive" in flags:
+            eventually(lambda: site.status()["archive"]["backup_age_seconds"] is not None)
+        return site
+
+    yield start
+    for site in made:
+        site.stop()
+
+
+@pytest.fixture
+def s3(sites, tmp_path, monkeypatch):
+    server = S3Server(tmp_path / "s3")
+    for name, value in server.environment().items():
+        monkeypatch.setenv(name, value)
+    yield server
+    server.kill()
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return tmp_path / "the store"
+
+
+@pytest.mark.parametrize("nodes", [1, 2, 5])
+def test_a_backup_is_restored_on_any_number_of_nodes_and_goes_on_as_the_original_does(sites, s3, nodes):
+    old = sites()
+    last = old.pass_epochs(PAST_A_CHECKPOINT)[-1]
+    assert old.status()["checkpoint"]
+    backup = old.back_up(s3.url)
+    assert (backup["epoch"], backup["digest"]) == (last.epoch, last.digest)
+
+    new = sites(nodes=nodes, empty=True).restore(s3.url, last)
+    account = rows_of(last.epoch)[0][0]
+    assert new.client().ring(account, last.epoch) == old.client().ring(account, last.epoch)
+    assert new.client().send(rows_of(7), batch_id=("steady", 7)) == 7
+    new.stop()
+    new.start_all().restore(s3.url, last)
+    later = new.pass_epochs(PAST_A_CHECKPOINT)
+    assert digests(later) == digests(old.pass_epochs(PAST_A_CHECKPOINT))
+
+    new.back_up(s3.url)
+    sites(empty=True).restore(s3.url, later[-1])
+    old.back_up(s3.url)
+    third = sites(empty=True)
+    assert f"name {s3.url}/{last.cluster} or" in refusal_of(third.begin_restore(s3.url))
+    third.restore(f"{s3.url}/{later[-1].cluster}", later[-1])
+
+
+def test_a_backup_has_the_batches_and_bookmarks_of_its_epoch_and_none_that_came_later(sites, folder):
+    old = sites()
+    assert "nothing to back up" in refusal_of(old.begin_backup(folder.as_uri()))
+    old.client().send([(9001, 9002, 1)], epoch=2, batch_id=("vouched-for", 0))
+    old.set_bookmark("moved", 1, "early")
+    old.set_bookmark("deleted", 1, "early")
+    old.client().send([(9003, 9004, 1)], epoch=2, batch_id=("ahead", 0))
+    [last] = old.pass_epochs(1)
+    old.client().send([(9005, 9006, 1)], batch_id=("late", 0))
+    for name, version, value in [("moved", 2, "late"), ("moved", 3, "later"), ("deleted", 2, ""), ("new", 1, "late")]:
+        old.set_bookmark(name, version, value)
+    old.back_up(folder.as_uri())
+
+    new = sites(empty=True).restore(folder.as_uri(), last)
+    assert new.bookmarks() == {"moved": "early", "deleted": "early"}
+    client = new.client()
+    assert client.send([(9005, 9006, 1), (9006, 9007, 1)], batch_id=("late", 0)) == 1
+    client.close(1)
+    client.close(2)
+    assert [client.ring(account, client.wait_for(2).epoch).size for account in (9001, 9003, 9005)] == [2, 1, 3]
+
+
+def test_a_later_backup_copies_only_what_is_new_and_needs_the_admin_token(sites, folder):
+    old, url = sites(secure=True), folder.as_uri()
+    old.pass_epochs(PAST_A_CHECKPOINT)
+    eventually(lambda: old.status()["checkpoint"])
+    assert "admin.token" in refusal_of(old.begin_backup(url, role="write"))
+    first = old.back_up(url)
+    written = {file: file.stat().st_mtime_ns for file in folder.glob("*/blobs/*")}
+    [last] = old.pass_epochs(1)
+    second = old.back_up(url)
+    assert first["new_bytes"] == first["bytes"] and 0 < second["new_bytes"] < second["bytes"] / 2
+    assert written == {file: file.stat().st_mtime_ns for file in written}
+    assert (folder / last.cluster).stat().st_mode & 0o077 == 0
+    sites(secure=True, empty=True).restore(url, last)
+
+
+def test_a_backup_with_any_file_damaged_or_missing_is_refused_by_that_files_name(sites, folder):
+    old, url = sites(), folder.as_uri()
+    last = old.pass_epochs(3)[-1]
+    old.back_up(url)
+    new, files = sites(empty=True), [file for file in folder.rglob("*") if file.is_file()]
+    assert len(files) == 5
+    for file, other in zip(files, files[1:] + files[:1], strict=True):
+        sound = file.read_bytes()
+        for damaged in [sound[:20] + bytes([sound[20] ^ 1]) + sound[21:], sound[:-1], b"", other.read_bytes(), None]:
+            file.unlink() if damaged is None else file.write_bytes(damaged)
+            assert f"{file.as_uri()} is " in refusal_of(new.begin_restore(url))
+        file.write_bytes(sound)
+    assert "no finished backup" in refusal_of(new.begin_restore(f"{url}/elsewhere"))
+    assert "is not a time" in refusal_of(new.begin_restore(url, at="Tuesday"))
+    assert "nothing was restored" in refusal_of(old.begin_restore(url))
+    new.restore(url, last)
+
+
+def test_a_checkpoint_is_not_restored_for_another_number_of_workers(sites, folder):
+    old, url = sites(), folder.as_uri()
+    old.pass_epochs(PAST_A_CHECKPOINT)
+    old.back_up(url)
+
+    def with_four_workers(site):
+        settings = site.folder / "cluster.toml"
+        settings.write_text(settings.read_text().replace("workers = 6", "workers = 4"))
+
+    assert "`--workers 6`" in refusal_of(sites(empty=True, prepare=with_four_workers).begin_restore(url))
+
+
+def test_a_backup_keeps_its_epoch_while_checkpoints_trim_it_and_another_node_is_killed(sites, s3):
+    old = sites()
+    last = old.pass_epochs(PAST_A_CHECKPOINT)[-1]
+    s3.pause()
+    path = "/v1/backups/" + str(json.loads(old.ask("/v1/backups", {"url": s3.url}))["id"])
+    old.kill(1)
+    old.pass_epochs(PAST_A_CHECKPOINT)
+    assert old.status()["checkpoint"]["epoch"] > last.epoch and old.client().get(path)["state"] == "running"
+    s3.resume()
+    eventually(lambda: old.client().get(path)["state"] != "running")
+    sites(empty=True).restore(s3.url, last).pass_epochs(1)
+
+
+def test_a_backup_and_a_restore_both_outlast_the_killing_of_every_node(sites, s3):
+    old = sites()
+    last = old.pass_epochs(PAST_A_CHECKPOINT)[-1]
+    s3.pause()
+    backup = old.begin_backup(s3.url)
+    eventually(s3.has_unread_request)
+    old.stop()
+    old.start_all()
+    s3.resume()
+    assert "begins again" in backup.stderr.readline()
+    assert result_of(backup)["digest"] == last.digest
+
+    new = sites(nodes=5, empty=True)
+    s3.pause()
+    restore = new.begin_restore(s3.url)
+    eventually(s3.has_unread_request)
+    new.stop()
+    new.start_all()
+    s3.resume()
+    # Again at each later stage: the first folder is begun, is whole, and has been taken up.
+    for sign in ["tidewater-restoring", "tidewater-restoring/cluster", "tidewater-fragments/*.segment"]:
+        while not any(new.folder.glob(f"data-*/{sign}")) and restore.poll() is None:
+            pass
+        restore.kill()
+        new.stop()
+        restore.communicate()
+        restore = new.start_all().begin_restore(s3.url)
+    result_of(restore)
+    new.restore(s3.url, last)
+    new.kill(0)
+    new.kill(1)
+    assert digests(new.pass_epochs(3)) == digests(old.pass_epochs(3))
+
+
+def test_credentials_that_are_wrong_or_absent_are_explained_and_never_repeated(sites, s3, monkeypatch, capfd):
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", SECRET_KEY + "-mistyped")
+    site = sites()
+    site.pass_epochs(1)
+    said = refusal_of(site.begin_backup(s3.url))
+    assert "403" in said
+    said += refusal_of(site.begin_backup(f"s3://{KEY_ID}:{SECRET_KEY}@bucket"))
+    site.stop()
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    assert "no credentials for S3" in refusal_of(site.start_all().begin_backup(s3.url))
+    site.stop()
+    stored = b"".join(file.read_bytes() for file in site.folder.glob("data-*/tidewater-log/*"))
+    assert s3.url.encode() in stored
+    for secret in (KEY_ID, SECRET_KEY):
+        assert secret not in (said := said + "".join(capfd.readouterr())) and secret.encode() not in stored
+
+
+def test_the_archive_gives_the_last_epoch_that_closed_by_any_time(sites, s3):
+    old, history = sites("--archive", s3.url, keep="0s"), []
+    for node in range(3):
+        old.set_bookmark("place", node + 1, len(history))
+        old.kill(node)
+        history += old.pass_epochs(150)
+        old.start(node)
+        eventually(lambda: all(it["state"] == "up" for it in old.status()["nodes"]))
+    old.stop()
+    history += old.start_all().pass_epochs(2)
+    old.await_archive(history[-1])
+    assert old.status()["archive"]["gaps"] == 0
+    old.stop()
+
+    for epoch in [0, 149, 150, 449]:
+        new = sites(nodes=2, empty=True).restore(s3.url, history[epoch], time_of(history[epoch + 1], milliseconds=-1))
+        assert new.bookmarks() == {"place": str(epoch // 150 * 150)}
+        assert digests(new.pass_epochs(2)) == digests(history[epoch + 1 : epoch + 3])
+        new.stop()
+    sites(empty=True).restore(s3.url, history[77], time_of(history[77]))
+    new = sites(empty=True)
+    assert "no announced epoch" in refusal_of(new.begin_restore(s3.url, time_of(history[0], milliseconds=-1)))
+    assert "ends or has a gap after epoch 451" in refusal_of(new.begin_restore(s3.url, time_of(history[-1], hours=1)))
+    new.restore(s3.url, history[-1])
+
+
+def test_an_unreachable_store_raises_an_alert_delays_no_epoch_and_is_caught_up_with(sites, s3):
+    old = sites("--archive", s3.url)
+    old.await_archive(old.pass_epochs(1)[0])
+    s3.kill()
+    history = old.pass_epochs(PAST_A_CHECKPOINT)
+    eventually(lambda: f"{s3.url}/" in (old.status()["warning"] or ""))
+    eventually(lambda: all(old.metric("archive_failing", node) for node in range(3)))
+    history += old.pass_epochs(1)
+    assert old.status()["archive"]["epoch"] == 0 and old.status()["checkpoint"]
+    s3.start()
+    old.await_archive(history[-1])
+    eventually(lambda: old.status()["warning"] is None and old.metric("archive_failing") == 0)
+    sites(empty=True).restore(s3.url, history[50], time_of(history[50]))
+
+
+@pytest.fixture
+def small_disks():
+    """Gives each node of a site about 40 MB for fragments."""
+    mounted = []
+
+    def mount(site):
+        for node in range(3):
+            (data := site.folder / f"data-{node}").mkdir()
+            if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=180m", "tmpfs", data], check=False).returncode:
+                pytest.skip("only root can mount a small disk")
+            mounted.append(data)
+
+    yield mount
+    for data in mounted:
+        subprocess.run(["umount", "--lazy", data], check=True)
+
+
+def test_a_long_outage_leaves_a_gap_rather_than_fill_the_disks_and_the_gap_is_refused(sites, s3, small_disks):
+    old = sites("--archive", s3.url, prepare=small_disks)
+    before = old.pass_epochs(2)
+    old.await_archive(before[-1])
+    s3.pause()
+    during, client = old.pass_epochs(2), old.client()
+    backup = old.begin_backup(s3.url + "-by-hand")
+    noise = [(random.getrandbits(63), random.getrandbits(63)) for _ in range(10)] * 2000
+    while old.metric("archive_gaps") == 0:
+        client.close(client.send([(*link, delta) for link in noise for delta in (1, -1)]))
+    assert "too little room" in refusal_of(backup)
+    assert "the archive is failing" in old.status()["warning"]
+    s3.resume()
+    eventually(lambda: old.status()["archive"]["epoch"])
+    after = old.pass_epochs(2)
+    old.await_archive(after[-1])
+
+    new = sites(empty=True)
+    assert "has a gap after epoch 1" in refusal_of(new.begin_restore(s3.url, time_of(during[-1])))
+    new.restore(s3.url, before[0], time_of(before[0]))
+    sites(empty=True).restore(s3.url, after[0], time_of(after[0]))
+
+
+def test_an_archive_that_lacks_a_file_is_refused_and_not_restored_to_an_earlier_epoch(sites, folder):
+    old, url = sites("--archive", folder.as_uri()), folder.as_uri()
+    for _ in range(3):
+        old.await_archive(last := old.pass_epochs(1)[0])
+    old.stop()
+    new = sites(empty=True)
+    for file in [min(folder.rglob("*.log")), max(folder.rglob("*.input"))]:
+        aside = file.rename(folder / "aside")
+        assert f"{file.as_uri()} is missing" in refusal_of(new.begin_restore(url))
+        aside.rename(file)
+    new.restore(url, last)
+
+
+def test_an_archive_that_is_deleted_begins_again_with_a_backup(sites, folder):
+    old = sites("--archive", folder.as_uri())
+    old.await_archive(old.pass_epochs(1)[0])
+    shutil.move(folder, folder.with_name("gone"))
+    eventually(lambda: old.metric("archive_gaps"))
+    old.await_archive(last := old.pass_epochs(1)[0])
+    sites(empty=True).restore(folder.as_uri(), last)
+
+
+def test_the_archive_deletes_only_what_is_older_than_it_is_to_keep(sites, folder):
+    url = folder.as_uri()
+    old = sites("--archive", url, "--archive-keep", "6s", "--backup-every", "2s")
+    history = old.pass_epochs(2)
+    old.await_archive(history[-1])
+    first_log = min(folder.rglob("*.log"))
+    while first_log.exists() or time_of(history[-1]) < time_of(history[1], seconds=14):
+        history += old.pass_epochs(1)
+    old.await_archive(history[-1])
+    old.stop()
+    new = sites(empty=True)
+    assert "the oldest epoch in" in refusal_of(new.begin_restore(url, time_of(history[0])))
+    latest = max(int(file.name.split("_")[1]) for file in folder.glob("*/backups/*")) / 1000
+    kept = [it for it in history if datetime.fromisoformat(time_of(it)).timestamp() >= latest - 6] or history[-1:]
+    new.restore(url, kept[0], time_of(kept[0])).pass_epochs(1)
+
+
+def test_the_kafka_connector_sends_a_restored_cluster_what_it_lacks_and_nothing_twice(sites, folder, topic):
+    def sums(site):
+        client = site.client()
+        client.close(epoch := client.status()["open_epoch"])
+        links = client.get(f"/v1/accounts/0/links?epoch={client.wait_for(epoch).epoch}")["links"]
+        return {int(link["to"]): link["sum"] for link in links}
+
+    topic.connect(old := sites())
+    for leaf in range(1, 5):
+        topic.write([b"0,%d,1" % leaf])
+        eventually(lambda leaf=leaf: leaf in sums(old))
+        if leaf == 2:
+            old.back_up(folder.as_uri())
+    topic.disconnect()
+    result_of((new := sites(empty=True)).begin_restore(folder.as_uri()))
+    assert sums(new) == {1: 1, 2: 1}
+    topic.write([b"0,5,1"])
+    topic.connect(new)
+    eventually(lambda: 5 in sums(new))
+    assert sums(new) == dict.fromkeys(range(1, 6), 1)

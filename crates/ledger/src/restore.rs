@@ -1,0 +1,64 @@
+//! Makes one node's disk for a new cluster, from a backup.
+//!
+//! Each node does this by itself. The result is a function of the [`Replay`], the settings and the seed,
+//! and the cluster's id depends on them all. So nodes that arrive at one id have the same log.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::code::Coding;
+use crate::membership::Formation;
+use crate::position::Position;
+use crate::replay::{Replay, ReplayError};
+use crate::state::salvaged::SalvagedState;
+use crate::strong_hash::strong_hash;
+use crate::successor::Successor;
+use crate::{BlobId, ClusterId, Config, LogKey, NodeId, State};
+
+/// A restore under way: [`begin`](Restore::begin), [`code`](Restore::code) each of the state's
+/// [blobs](State::blobs_to_recover), and [`finish`](Restore::finish).
+pub struct Restore {
+    node: NodeId,
+    successor: Successor,
+    formation: Formation,
+    state: SalvagedState,
+    end: Position,
+}
+
+impl Restore {
+    /// For the node that has these settings. `seed` must be the same on all, and never used before.
+    pub fn begin(replay: Replay, config: Config, seed: &[u8]) -> Result<Restore, ReplayError> {
+        let (node, build, end) = (config.node, config.build, replay.state().last_position());
+        let seed = strong_hash(&(seed, replay.state(), replay.epoch()?, build, config.fingerprint));
+        let successor = Successor::new(config);
+        let formation = successor.formation(seed as u64);
+        let mut state = replay.rewind(formation.cluster)?;
+        state.hand_to(build);
+        Ok(Restore { node, successor, formation, state, end })
+    }
+
+    /// The new cluster's id.
+    pub fn cluster(&self) -> ClusterId {
+        self.formation.cluster
+    }
+
+    /// What it will begin with.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// This node's fragment of `blob`.
+    pub fn code(&mut self, blob: BlobId, payload: Bytes) -> Bytes {
+        let (len, digest) = (payload.len() as u64, xxh3_64(&payload));
+        let whole = Coding { len, needed: 1, nodes: 1, digest };
+        self.successor.code(blob, (blob, whole), payload).swap_remove(self.node.index())
+    }
+
+    /// This node's log.
+    pub fn finish(mut self) -> BTreeMap<LogKey, Bytes> {
+        let mut logs = self.successor.logs(&mut self.state, self.end, &self.formation);
+        logs.swap_remove(self.node.index())
+    }
+}

@@ -1,0 +1,51 @@
+//! What nodes tell the ledger about their copying.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Member;
+
+/// Names something that is being copied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub enum Transfer {
+    /// A backup, by the index of the entry that began it.
+    Backup(u64) = 0,
+    /// A segment of the archive, by the index of its first entry.
+    Segment(u64) = 1,
+}
+
+/// A step of a backup or of the archive. One that comes too late changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub enum BackupStep {
+    /// Begins a backup of the state at the end of this entry. The reply is that state, encoded.
+    Begin {
+        /// Where it goes.
+        url: String,
+        /// The run that is to write its manifest.
+        by: Member,
+        /// Whether the archive follows on from it. If there is none, one begins.
+        is_periodic: bool,
+    } = 0,
+    /// The node that began this backup is still there.
+    Renew(u64) = 1,
+    /// A share is in the store.
+    Copied {
+        /// What it is a share of.
+        of: Transfer,
+        /// Its number.
+        share: u32,
+        /// How much of it was not there before.
+        new_bytes: u64,
+    } = 2,
+    /// The last file is in the store.
+    Finish(Transfer) = 3,
+    /// This backup cannot go on, for the reason given.
+    Fail(u64, String) = 4,
+    /// The archive is held up, for the reason given.
+    Trouble(String) = 5,
+    /// Ends the archive that began at this index. With a reason, that is a fault, and leaves a gap.
+    EndArchive(u64, Option<String>) = 6,
+}

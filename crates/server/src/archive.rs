@@ -1,0 +1,32 @@
+//! Backups and the archive, in an object store. `docs/backups.md` is the overview.
+//!
+//! The ledger says what is to be copied, and keeps it until it has been. All that is here runs on threads
+//! of its own, at background priority, and nothing else in the node ever waits for it.
+//!
+//! | Module | Its job |
+//! |---|---|
+//! | `store`, `layout` | The files in a store: how they are checked, and their names and contents. |
+//! | `copier` | What the tasks below share, and how they speak to the ledger. |
+//! | `backup` | Begins a backup, copies this node's shares of any, and writes the manifest. |
+//! | `segments` | Copies this node's part of the archive's log and input. |
+//! | `keeper`, `expiry` | One node's duties: periodic backups, room on the disks, deleting old files. |
+//! | `search`, `restore` | Finds an epoch in a store, and makes this node's folder from it. |
+
+mod backup;
+mod copier;
+mod expiry;
+mod keeper;
+mod layout;
+mod report;
+mod restore;
+mod search;
+mod segments;
+mod store;
+mod tasks;
+
+pub(crate) use self::backup::begin_backup;
+pub(crate) use self::copier::Copier;
+pub(crate) use self::report::ArchiveReport;
+pub(crate) use self::restore::Restorer;
+pub use self::restore::{RestorePoint, RestoreProgress, RestoreRequest};
+pub(crate) use self::tasks::ArchiveTasks;

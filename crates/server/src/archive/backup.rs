@@ -1,0 +1,171 @@
+//! Making a backup. One node begins it and writes its manifest, and every node copies some of its blobs.
+//!
+//! The invariant is that a manifest is written only after all its blobs have been seen in the store.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::sync::Arc;
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tidewater_ledger::{
+    Availability, BackupStep, BlobId, Failure, Ledger, Member, NodeId, Reply, State, Transfer,
+};
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+use tracing::{info, warn};
+
+use super::copier::{Copier, node_in_turn};
+use super::layout::{self, BLOBS, BackupName, LATEST, Manifest, blob_name};
+use crate::timings::{LOOK_FOR_COPIES_EVERY, RENEW_BACKUP_EVERY};
+
+/// One blob is fetched while another is being written. This bounds a copier's memory.
+const BLOBS_AT_ONCE: usize = 2;
+
+/// Begins a backup to `url`, and returns its id. It goes on by itself, even if the caller does not.
+pub(crate) async fn begin_backup(copier: Arc<Copier>, url: String) -> Option<Result<u64, Failure>> {
+    let begun = copier.runtime.clone().spawn(begin(copier, url, false));
+    Some(begun.await.ok()?.map(|(id, _)| id))
+}
+
+/// Also returns the task that ends when the backup does.
+pub(super) async fn begin(
+    copier: Arc<Copier>,
+    url: String,
+    is_periodic: bool,
+) -> Result<(u64, JoinHandle<()>), Failure> {
+    let incarnation = copier.read(Ledger::incarnation).await;
+    let incarnation = incarnation.ok_or(Failure::Unavailable(Availability::CatchingUp))?;
+    let by = Member { node: copier.node, incarnation };
+    let step = BackupStep::Begin { url: url.clone(), by, is_periodic };
+    let Reply::Bytes(snapshot) = copier.take_step(step).await? else {
+        unreachable!("a backup begins with the state")
+    };
+    let state: State = borsh::from_slice(&snapshot).expect("this build has just encoded it");
+    let (name, blobs) = (BackupName::of(&state), state.blobs_to_recover());
+    let backup = OwnBackup { copier, url, name, snapshot, blobs };
+    Ok((name.index, tokio::spawn(backup.see_through())))
+}
+
+/// A backup that this node has begun.
+struct OwnBackup {
+    copier: Arc<Copier>,
+    url: String,
+    name: BackupName,
+    snapshot: Bytes,
+    blobs: BTreeSet<BlobId>,
+}
+
+impl OwnBackup {
+    async fn see_through(self) {
+        let renew = async {
+            loop {
+                sleep(RENEW_BACKUP_EVERY).await;
+                self.copier.report(BackupStep::Renew(self.name.index)).await;
+            }
+        };
+        tokio::select! { () = self.finish() => {}, () = renew => {} }
+    }
+
+    async fn finish(&self) {
+        let (id, url) = (self.name.index, &self.url);
+        while self.uncopied_shares().await.is_some_and(|shares| shares > 0) {
+            sleep(LOOK_FOR_COPIES_EVERY).await;
+        }
+        if self.uncopied_shares().await.is_none() {
+            return;
+        }
+        let step = match self.write_manifest().await {
+            Ok(()) => {
+                info!(id, url, "made a backup");
+                BackupStep::Finish(Transfer::Backup(id))
+            }
+            Err(error) => failure(&self.copier, id, &error),
+        };
+        while self.uncopied_shares().await.is_some() {
+            self.copier.report(step.clone()).await;
+        }
+    }
+
+    /// `None` once the backup has ended.
+    async fn uncopied_shares(&self) -> Option<usize> {
+        let id = self.name.index;
+        let count = move |ledger: &Ledger| {
+            Some(ledger.state().backups().running().get(&id)?.shares.uncopied().len())
+        };
+        self.copier.read(count).await
+    }
+
+    async fn write_manifest(&self) -> Result<()> {
+        let store = self.copier.store(&self.url)?;
+        let mut unseen = BTreeSet::from_iter(self.blobs.iter().copied().map(blob_name));
+        let mut files = store.list(BLOBS, "");
+        while let Some(file) = files.try_next().await? {
+            unseen.remove(&file);
+        }
+        if let Some(file) = unseen.first() {
+            return Err(store.vanished(file));
+        }
+        let manifest = Manifest { job: self.copier.job.clone(), state: self.snapshot.clone() };
+        layout::write(&store, &self.name.to_string(), &manifest).await?;
+        layout::write(&store, LATEST, &self.name.to_string()).await
+    }
+}
+
+struct Share {
+    backup: u64,
+    url: String,
+    number: u32,
+    /// With their lengths.
+    blobs: Vec<(BlobId, u64)>,
+}
+
+/// Copies this node's shares of every backup, one at a time, for as long as the node runs.
+pub(super) async fn copy_shares(copier: Arc<Copier>) {
+    loop {
+        let share = copier.next_work(own_share).await;
+        let step = match copy(&copier, &share).await {
+            Ok(None) => continue,
+            Ok(Some(new_bytes)) => BackupStep::Copied {
+                of: Transfer::Backup(share.backup),
+                share: share.number,
+                new_bytes,
+            },
+            Err(error) => failure(&copier, share.backup, &error),
+        };
+        copier.report(step).await;
+    }
+}
+
+fn own_share(ledger: &Ledger, node: NodeId) -> Option<Share> {
+    let (state, reachable) = (ledger.state(), ledger.reachable());
+    state.backups().running().iter().find_map(|(&id, backup)| {
+        let is_own = |number| node_in_turn(&reachable, id + u64::from(number)) == Some(node);
+        let (number, blobs) = backup.shares.uncopied().find(|&(number, _)| is_own(number))?;
+        let blobs = blobs.iter().map(|&it| (it, state.blob_bytes(it).expect("it is pinned")));
+        Some(Share { backup: id, url: backup.url.clone(), number, blobs: blobs.collect() })
+    })
+}
+
+/// Returns how many bytes were new to the store, unless the share is no longer wanted.
+async fn copy(copier: &Copier, share: &Share) -> Result<Option<u64>> {
+    let store = &copier.store(&share.url)?;
+    let copy_blob = |(blob, len)| async move {
+        let name = blob_name(blob);
+        if store.len_of(&name).await? == Some(len) {
+            return Ok(Some(0));
+        }
+        let Some(payload) = copier.read_blob(blob).await else { return Ok(None) };
+        store.put(&name, payload).await.map(|()| Some(len))
+    };
+    let copies = stream::iter(share.blobs.clone()).map(copy_blob).buffer_unordered(BLOBS_AT_ONCE);
+    let lengths: Vec<Option<u64>> = pin!(copies).try_collect().await?;
+    Ok(lengths.into_iter().sum())
+}
+
+fn failure(copier: &Copier, id: u64, error: &anyhow::Error) -> BackupStep {
+    let why = copier.describe(error);
+    warn!(id, why, "a backup has failed");
+    BackupStep::Fail(id, why)
+}

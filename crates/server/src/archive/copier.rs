@@ -1,0 +1,123 @@
+//! What the tasks that copy to a store share: the way to the ledger, and the stores that are open.
+
+use std::collections::HashMap;
+use std::future::pending;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_cluster as cluster;
+use tidewater_ledger::{Availability, BackupStep, BlobId, Failure, Ledger, NodeId, Reply, Ticket};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::store::Store;
+use crate::events::Events;
+use crate::gateway::View;
+use crate::timings::LOOK_FOR_COPIES_EVERY;
+
+/// More than can be in use at once.
+const MOST_OPEN_STORES: usize = 8;
+
+pub(crate) struct Copier {
+    pub(super) node: NodeId,
+    pub(super) job: String,
+    pub(super) events: Events,
+    pub(super) view: watch::Receiver<View>,
+    pub(super) runtime: Handle,
+    /// By URL, so that their connections are used again.
+    pub(super) stores: Mutex<HashMap<String, Store>>,
+}
+
+/// Once the node has stopped, none of these returns. The tasks are about to be dropped.
+impl Copier {
+    /// This cluster's folder of the store at `url`.
+    pub(super) fn store(&self, url: &str) -> Result<Store> {
+        let cluster = self.view.borrow().health.cluster.context("this node has no cluster")?;
+        let known = self.stores.lock().get(url).cloned();
+        let store = known.map_or_else(|| Store::open(&format!("{url}/{cluster}")), Ok)?;
+        store.create()?;
+        let mut stores = self.stores.lock();
+        if stores.len() >= MOST_OPEN_STORES {
+            stores.clear();
+        }
+        stores.insert(url.to_owned(), store.clone());
+        Ok(store)
+    }
+
+    /// Has the control thread `read` the ledger, which must be quick.
+    pub(super) async fn read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Ledger) -> T + Send + 'static,
+    ) -> T {
+        match self.events.read(|node| read(node.ledger())).await {
+            Some(found) => found,
+            None => pending().await,
+        }
+    }
+
+    /// Waits until `find` has work for this node. It is not asked while nothing is being copied.
+    pub(super) async fn next_work<T: Send + 'static>(
+        &self,
+        find: fn(&Ledger, NodeId) -> Option<T>,
+    ) -> T {
+        let node = self.node;
+        loop {
+            self.until_copying().await;
+            let is_ready = |ledger: &Ledger| ledger.availability() == Availability::Ready;
+            match self.read(move |it| is_ready(it).then(|| find(it, node)).flatten()).await {
+                Some(work) => return work,
+                None => sleep(LOOK_FOR_COPIES_EVERY).await,
+            }
+        }
+    }
+
+    pub(super) async fn until_copying(&self) {
+        if self.view.clone().wait_for(|view| view.health.is_copying).await.is_err() {
+            pending().await
+        }
+    }
+
+    pub(super) async fn take_step(&self, step: BackupStep) -> Result<Reply, Failure> {
+        self.ask(move |ledger, now| ledger.take_backup_step(step, now)).await
+    }
+
+    /// The same, for a step that will be found still to be due if it is lost.
+    pub(super) async fn report(&self, step: BackupStep) {
+        if self.take_step(step).await.is_err() {
+            sleep(LOOK_FOR_COPIES_EVERY).await;
+        }
+    }
+
+    /// A blob's payload. It has none if it is no longer pinned, and so need not be copied.
+    pub(super) async fn read_blob(&self, blob: BlobId) -> Option<Bytes> {
+        match self.ask(move |ledger, now| ledger.read_chunk(blob, now)).await {
+            Ok(Reply::Bytes(payload)) => Some(payload),
+            _ => None,
+        }
+    }
+
+    /// The text of an error, for the ledger.
+    pub(super) fn describe(&self, error: &anyhow::Error) -> String {
+        format!("node {}: {error:#}", self.node)
+    }
+
+    async fn ask(
+        &self,
+        request: impl FnOnce(&mut Ledger, Duration) -> Ticket + Send + 'static,
+    ) -> Result<Reply, Failure> {
+        match self.events.request(|node, now| node.ask_ledger(request, now)).await {
+            Some(Ok(cluster::Reply::Ledger(reply))) => Ok(reply),
+            Some(Err(cluster::Failure::Ledger(failure))) => Err(failure),
+            Some(other) => unreachable!("the ledger was asked, and the answer was {other:?}"),
+            None => pending().await,
+        }
+    }
+}
+
+/// The reachable node whose `turn` it is. Two nodes that disagree about that waste only their effort.
+pub(super) fn node_in_turn(reachable: &[NodeId], turn: u64) -> Option<NodeId> {
+    reachable.get((turn % reachable.len().max(1) as u64) as usize).copied()
+}

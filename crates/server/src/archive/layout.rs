@@ -1,0 +1,137 @@
+//! The names and contents of the files in a store. Every later release must read them.
+//!
+//! ```text
+//! CLUSTER/backups/INDEX_TAKEN_CLOSED    a backup's manifest, written after all its blobs
+//! CLUSTER/latest                        the name of a recent manifest, so that its loss is noticed
+//! CLUSTER/blobs/BLOB                    chunks of a checkpoint, or batches; backups share these
+//! CLUSTER/history/SINCE/FIRST.log       a segment's entries, written after all its input
+//! CLUSTER/history/SINCE/FIRST.N.input   the blobs of one share of that segment
+//! ```
+//!
+//! Only `latest` is ever written again with other contents.
+
+use std::fmt;
+
+use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use tidewater_ledger::{BlobId, LoggedEntry, State, Timestamp};
+
+use super::store::Store;
+
+pub(super) const BACKUPS: &str = "backups";
+pub(super) const LATEST: &str = "latest";
+pub(super) const BLOBS: &str = "blobs";
+pub(super) const HISTORY: &str = "history";
+
+/// The name of a manifest, which says enough to choose one without reading any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct BackupName {
+    /// The last entry of the log that it has.
+    pub(super) index: u64,
+    /// When it began, by the cluster's clocks.
+    pub(super) taken: Timestamp,
+    /// When its latest announced epoch closed, if it has one with a time.
+    pub(super) closed: Option<Timestamp>,
+}
+
+impl BackupName {
+    pub(super) fn of(state: &State) -> BackupName {
+        let closed = state.announcements().latest().and_then(|it| state.closed_at(it.epoch));
+        BackupName { index: state.applied(), taken: state.time().unwrap_or(Timestamp(0)), closed }
+    }
+
+    pub(super) fn parse(name: &str) -> Option<BackupName> {
+        let name = name.strip_prefix(BACKUPS)?.strip_prefix('/')?;
+        let [index, taken, closed] = Vec::from_iter(name.split('_'))[..] else { return None };
+        let closed = if closed == "none" { None } else { Some(Timestamp(closed.parse().ok()?)) };
+        Some(BackupName {
+            index: index.parse().ok()?,
+            taken: Timestamp(taken.parse().ok()?),
+            closed,
+        })
+    }
+
+    /// Those of one cluster, oldest first.
+    pub(super) async fn all_in(store: &Store) -> Result<Vec<BackupName>> {
+        let files: Vec<String> = store.list(BACKUPS, "").try_collect().await?;
+        let mut names = Vec::from_iter(files.iter().filter_map(|it| BackupName::parse(it)));
+        names.sort();
+        Ok(names)
+    }
+}
+
+impl fmt::Display for BackupName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let closed = self.closed.map_or("none".to_owned(), |it| it.0.to_string());
+        write!(formatter, "{BACKUPS}/{:020}_{}_{closed}", self.index, self.taken.0)
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Manifest {
+    pub(super) job: String,
+    /// A snapshot of the ledger, which names its own format. It lists the checkpoint's chunks.
+    pub(super) state: Bytes,
+}
+
+pub(super) fn blob_name(blob: BlobId) -> String {
+    format!("{BLOBS}/{blob}")
+}
+
+/// A segment of the archive that began at the entry `since`.
+#[derive(Clone, Copy)]
+pub(super) struct SegmentName {
+    pub(super) since: u64,
+    pub(super) first: u64,
+}
+
+impl SegmentName {
+    /// The first segment with an entry that `state` has not archived.
+    pub(super) fn next_of(state: &State) -> Option<SegmentName> {
+        state.backups().archive().map(|it| SegmentName { since: it.since, first: it.next })
+    }
+
+    pub(super) fn folder(self) -> String {
+        format!("{HISTORY}/{:020}", self.since)
+    }
+
+    /// Sorts after the files of every earlier segment, and before its own.
+    pub(super) fn stem(self) -> String {
+        format!("{}/{:020}", self.folder(), self.first)
+    }
+
+    pub(super) fn log(self) -> String {
+        format!("{}.log", self.stem())
+    }
+
+    pub(super) fn input(self, share: u32) -> String {
+        format!("{}.{share}.input", self.stem())
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct SegmentLog {
+    pub(super) entries: Vec<LoggedEntry>,
+    /// The blobs in each of its input files.
+    pub(super) shares: Vec<Vec<BlobId>>,
+}
+
+pub(super) type SegmentInput = Vec<(BlobId, Bytes)>;
+
+pub(super) async fn write(store: &Store, name: &str, value: &impl BorshSerialize) -> Result<()> {
+    store.put(name, borsh::to_vec(value)?.into()).await
+}
+
+pub(super) async fn read<T: BorshDeserialize>(store: &Store, name: &str) -> Result<T> {
+    read_if_present(store, name).await?.ok_or_else(|| store.missing(name))
+}
+
+pub(super) async fn read_if_present<T: BorshDeserialize>(
+    store: &Store,
+    name: &str,
+) -> Result<Option<T>> {
+    let value = store.get_if_present(name).await?.map(|bytes| borsh::from_slice(&bytes));
+    value.transpose().with_context(|| format!("cannot decode {}", store.url_of(name)))
+}

@@ -1,0 +1,210 @@
+//! Files in a folder or a bucket, each of which is read back exactly as it was written, or not at all.
+//!
+//! A file is `TWBACKUP`, its format, its contents, and a checksum of those and of its name. No error from
+//! here holds a credential, since errors are logged and put in the ledger.
+
+use std::env;
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryStreamExt};
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, RetryConfig};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::config::StoreUrl;
+use crate::durable::private;
+use crate::timings::{RETRY_STORE_FOR, STORE_TIMEOUT};
+
+const MAGIC: &[u8; 8] = b"TWBACKUP";
+/// Covers this framing, and the names and contents in `layout`. See `docs/formats.md`.
+const BACKUP_FORMAT: u32 = 1;
+const HEADER_BYTES: usize = MAGIC.len() + size_of::<u32>();
+const CHECKSUM_BYTES: usize = 16;
+
+/// Without one of these, the library would ask a cloud's metadata address that nobody has named.
+const SOURCES_OF_CREDENTIALS: [&str; 5] = [
+    "AWS_ACCESS_KEY_ID",
+    "AWS_WEB_IDENTITY_TOKEN_FILE AWS_ROLE_ARN",
+    "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
+    "AWS_CONTAINER_CREDENTIALS_FULL_URI AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE",
+    "AWS_METADATA_ENDPOINT",
+];
+
+#[derive(Clone)]
+pub(super) struct Store {
+    url: StoreUrl,
+    files: Arc<dyn ObjectStore>,
+}
+
+impl Store {
+    /// Sends no request.
+    pub(super) fn open(url: &str) -> Result<Store> {
+        let url: StoreUrl = url.parse().map_err(anyhow::Error::msg)?;
+        let whole: Box<dyn ObjectStore> = match url.folder() {
+            Some(_) => Box::new(LocalFileSystem::new().with_fsync(true)),
+            None => Box::new(bucket(url.bucket()).with_context(|| format!("cannot use {url}"))?),
+        };
+        let files = Arc::new(PrefixStore::new(whole, Path::from_url_path(url.path())?));
+        Ok(Store { url, files })
+    }
+
+    /// If it is a folder that does not exist, makes it so that other users cannot read it.
+    pub(super) fn create(&self) -> Result<()> {
+        let Some(folder) = self.url.folder().filter(|it| !it.is_dir()) else { return Ok(()) };
+        let create = || {
+            DirBuilder::new().recursive(true).mode(0o700).create(folder.with_file_name(""))?;
+            private::create_dir(&folder)
+        };
+        create().with_context(|| format!("cannot create {}", self.url))?;
+        folder.ancestors().for_each(|it| _ = std::fs::File::open(it).and_then(|it| it.sync_all()));
+        Ok(())
+    }
+
+    pub(super) fn url_of(&self, name: &str) -> String {
+        format!("{}/{name}", self.url)
+    }
+
+    /// Writes a file whole or not at all.
+    pub(super) async fn put(&self, name: &str, contents: Bytes) -> Result<()> {
+        let header = Bytes::from([&MAGIC[..], &BACKUP_FORMAT.to_le_bytes()].concat());
+        let checksum = checksum(name, &header, &contents).to_vec().into();
+        let file = [header, contents, checksum].into_iter().collect();
+        let outcome = self.files.put(&name.into(), file).await;
+        outcome.map(drop).map_err(|error| self.failure("write", name, error))
+    }
+
+    pub(super) async fn get(&self, name: &str) -> Result<Bytes> {
+        self.get_if_present(name).await?.ok_or_else(|| self.missing(name))
+    }
+
+    pub(super) async fn get_if_present(&self, name: &str) -> Result<Option<Bytes>> {
+        let mut file = match async { self.files.get(&name.into()).await?.bytes().await }.await {
+            Err(Error::NotFound { .. }) => return Ok(None),
+            read => read.map_err(|error| self.failure("read", name, error))?,
+        };
+        let url = self.url_of(name);
+        ensure!(file.len() >= HEADER_BYTES + CHECKSUM_BYTES, "{url} is damaged: it is cut short");
+        let header = file.split_to(HEADER_BYTES);
+        let stored = file.split_off(file.len() - CHECKSUM_BYTES);
+        ensure!(
+            *stored == checksum(name, &header, &file),
+            "{url} is damaged: its checksum is wrong"
+        );
+        let format = u32::from_le_bytes(*header.last_chunk().expect("it ends with the format"));
+        ensure!(format == BACKUP_FORMAT, "{url} has format {format}; run the build that wrote it");
+        Ok(Some(file))
+    }
+
+    /// The length of a file's contents, if it exists.
+    pub(super) async fn len_of(&self, name: &str) -> Result<Option<u64>> {
+        match self.files.head(&name.into()).await {
+            Ok(file) => Ok(Some(contents_len(file.size))),
+            Err(Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(self.failure("look for", name, error)),
+        }
+    }
+
+    /// The names of the files below `folder` that come `after` that name, in no order.
+    pub(super) fn list(&self, folder: &str, after: &str) -> BoxStream<'_, Result<String>> {
+        let files = match after {
+            "" => self.files.list(Some(&folder.into())),
+            after => self.files.list_with_offset(Some(&folder.into()), &after.into()),
+        };
+        let (names, folder) = (files.map_ok(|file| file.location.into()), folder.to_owned());
+        names.map_err(move |error| self.failure("list", &folder, error)).boxed()
+    }
+
+    /// The names of the folders at the top.
+    pub(super) async fn folders(&self) -> Result<Vec<String>> {
+        let found = self.files.list_with_delimiter(None).await;
+        let found = found.map_err(|error| self.failure("list", "", error))?;
+        Ok(found.common_prefixes.into_iter().map(String::from).collect())
+    }
+
+    pub(super) async fn delete(&self, names: Vec<String>) -> Result<()> {
+        let paths = futures_util::stream::iter(names).map(|name| Ok(name.into())).boxed();
+        let mut outcomes = self.files.delete_stream(paths);
+        while let Some(outcome) = outcomes.next().await {
+            match outcome {
+                Ok(_) | Err(Error::NotFound { .. }) => {}
+                Err(error) => return Err(self.failure("delete from", "", error)),
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn missing(&self, name: &str) -> anyhow::Error {
+        anyhow!("{} is missing", self.url_of(name))
+    }
+
+    /// The same, for a file that a node has just reported as written.
+    pub(super) fn vanished(&self, name: &str) -> anyhow::Error {
+        let advice =
+            self.url.folder().map_or("", |_| "; every node must see the same folder there");
+        anyhow!("{} was written, and is not there{advice}", self.url_of(name))
+    }
+
+    fn failure(&self, verb: &str, name: &str, error: Error) -> anyhow::Error {
+        let error = anyhow::Error::from(error);
+        let (mut why, cause) = (error.to_string(), error.root_cause().to_string());
+        if !why.contains(&cause) {
+            why = format!("{why}: {cause}");
+        }
+        anyhow!("cannot {verb} {}: {}", self.url_of(name), without_reply(&why))
+    }
+}
+
+fn bucket(name: &str) -> Result<impl ObjectStore + use<>> {
+    let is_set = |names: &&str| names.split(' ').all(|name| env::var(name).is_ok());
+    ensure!(
+        SOURCES_OF_CREDENTIALS.iter().any(is_set),
+        "this node has no credentials for S3; start every node with AWS_ACCESS_KEY_ID and \
+         AWS_SECRET_ACCESS_KEY, or see docs/backups.md for the other ways"
+    );
+    #[allow(deprecated, reason = "it lacks post-quantum ciphers, but builds in seconds")]
+    rustls::crypto::ring::default_provider().install_default().ok();
+    let client = object_store::aws::AmazonS3ConfigKey::Client;
+    let builder = AmazonS3Builder::from_env()
+        .with_bucket_name(name)
+        // Only an endpoint that the operator has given as `http://` is reached in that way.
+        .with_allow_http(true)
+        .with_config(client(ClientConfigKey::Timeout), format!("{}s", STORE_TIMEOUT.as_secs()))
+        .with_retry(RetryConfig { retry_timeout: RETRY_STORE_FOR, ..RetryConfig::default() });
+    Ok(builder.build()?)
+}
+
+/// S3's reply to a request that it refuses may repeat the request's key and token. This keeps its code.
+fn without_reply(error: &str) -> String {
+    let code = error.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<'));
+    let before = error.split(['<', '\n']).next().unwrap_or_default();
+    before.chars().chain(code.map_or("", |(code, _)| code).chars()).take(600).collect()
+}
+
+fn contents_len(file_len: u64) -> u64 {
+    file_len.saturating_sub((HEADER_BYTES + CHECKSUM_BYTES) as u64)
+}
+
+fn checksum(name: &str, header: &[u8], contents: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let mut hasher = Xxh3::new();
+    [name.as_bytes(), header, contents].iter().for_each(|part| hasher.update(part));
+    hasher.digest128().to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_error_keeps_the_code_of_a_reply_and_nothing_else_of_it() {
+        let error = "403 Forbidden: <?xml?>\n<Error><Code>Denied</Code><Token-0>secret</Token-0>";
+        assert_eq!(without_reply(error), "403 Forbidden: Denied");
+    }
+}

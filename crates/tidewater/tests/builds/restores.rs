@@ -1,0 +1,61 @@
+//! A backup of a job of one's own, restored by the same build and by others.
+
+use crate::job::Version::{self, Doubled, First, Mended};
+use crate::job::{POISON, digests};
+use crate::site::{Running, Site, wait_until};
+
+fn store_of(site: &Site) -> String {
+    format!("file://{}/store", site.dir().display())
+}
+
+fn restore(version: Version, flags: &str) -> (Site, Vec<Running>) {
+    let site = Site::new();
+    let nodes = site.start(version);
+    site.run(version, &format!("form c --from {flags}"));
+    (site, nodes)
+}
+
+#[test]
+fn another_build_restores_a_backup_but_halts_if_it_gives_other_digests() {
+    let old = Site::new();
+    let _nodes = old.form(First);
+    old.pay(0, 5);
+    old.pay(1, POISON);
+    wait_until("the job halts", || !old.status()["job_failure"].is_null());
+    old.run(First, &format!("backup {} --to 127.0.0.1:{}", store_of(&old), old.port));
+
+    let (mended, _nodes) = restore(Mended, &store_of(&old));
+    assert_eq!(mended.get(1, "/share/0/1"), (200, "60".to_owned()));
+    mended.pay(1, POISON);
+    assert_eq!(mended.digests(2), digests(&[5, POISON]));
+
+    let (doubled, _nodes) = restore(Doubled, &store_of(&old));
+    doubled.pay(1, 7);
+    wait_until("the job halts", || !doubled.status()["job_failure"].is_null());
+    assert_eq!(doubled.status()["announced_epoch"], 0);
+}
+
+#[test]
+fn an_archive_goes_on_through_a_job_change_and_gives_each_build_its_own_epochs() {
+    let old = Site::new();
+    let settings = old.dir().join("c/cluster.toml");
+    let archive = format!("[archive]\nurl = '{}'\n", store_of(&old));
+    std::fs::write(&settings, std::fs::read_to_string(&settings).unwrap() + &archive).unwrap();
+    let nodes = old.form(First);
+    let has_backup = || old.status()["archive"]["backup_age_seconds"].is_u64();
+    old.send_payment(0, 5);
+    old.insist(reqwest::Method::POST, "/v1/epochs/0/close?at=2020-01-01T00:00:00Z", "");
+    wait_until("it is archived", || old.status()["archive"]["epoch"] == 0);
+    old.run(Doubled, "change-job c --keep-open");
+    drop(nodes);
+    let _nodes = old.start(Doubled);
+    old.send_payment(1, 7);
+    old.insist(reqwest::Method::POST, "/v1/epochs/1/close?at=now", "");
+    wait_until("it is archived", || has_backup() && old.status()["archive"]["epoch"] == 1);
+
+    let (before, _nodes) = restore(First, &format!("{} --at 2021-01-01T00:00:00Z", store_of(&old)));
+    assert_eq!(before.get(1, "/share/0/1"), (200, "60".to_owned()));
+    let (after, _nodes) = restore(Doubled, &store_of(&old));
+    after.pay(2, 1);
+    assert_eq!(after.digests(3), digests(&[5, 14, 2]));
+}
