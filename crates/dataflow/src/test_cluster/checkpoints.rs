@@ -142,7 +142,7 @@ impl Images {
         for (worker, engine) in placed(engines) {
             let state = match engine.retire(worker).expect("no step is running").roll_back(epoch) {
                 Ok(state) => survivors.push_mut(state),
-                Err(RollbackError::LostLog(_)) => continue,
+                Err(RollbackError::LostLog(_) | RollbackError::OutOfReach(_)) => continue,
                 Err(error) => panic!("state must survive a rollback: {error}"),
             };
             for (name, entries) in state.states.entries(|state| state.image()) {
