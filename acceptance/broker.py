@@ -149,6 +149,13 @@ class Topic:
         consumer.close()
         return values
 
+    def committed(self, group=None):
+        """What a lag monitor finds for each partition."""
+        group = group or f"tidewater-{self.name}"
+        consumer = kafka.KafkaConsumer(bootstrap_servers=self.broker.address, group_id=group)
+        with contextlib.closing(consumer):
+            return [consumer.committed(kafka.TopicPartition(self.name, it)) or 0 for it in range(3)]
+
     def create(self, suffix, **settings):
         with self.broker.admin() as admin:
             admin.create_topics([kafka.admin.NewTopic(self.name + suffix, 1, 1, topic_configs=settings)])

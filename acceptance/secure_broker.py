@@ -30,7 +30,7 @@ MODULES = "org.apache.kafka.common.security"
 
 def certify(folder, name):
     """Makes a key and a certificate for 127.0.0.1: NAME.key and NAME.pem, and both in NAME.p12."""
-    names = f"-subj /CN={name} -addext subjectAltName=IP:127.0.0.1"
+    names = f"-subj /CN={name} -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
     for command in (
         f"req -x509 -newkey rsa:2048 -nodes {names} -keyout {name}.key -out {name}.pem",
         f"pkcs12 -export -inkey {name}.key -in {name}.pem -passout pass:for-the-store -out {name}.p12",

@@ -106,7 +106,7 @@ def test_malformed_records_are_reported_and_set_aside(start_cluster, topic):
     assert sum(it.changes for it in wait_until_applied(cluster, 3)) == 2
     rejected = topic.read(".rejected")
     assert [(it["partition"], it["offset"]) for it in rejected] == [(1, n) for n in range(1, 6)]
-    assert (rejected[0]["value"], rejected[0]["reason"]) == ("0,9,2", "`delta` must be 1 or -1, not 2")
+    assert (rejected[0]["value"], rejected[0]["reason"]) == ("0,9,2", "column `delta`: must be 1 or -1, not 2")
     connector.kill()
     assert connector.communicate()[1].count("set aside") == 5
 

@@ -1,11 +1,13 @@
 """What the connector publishes: every announcement that is kept, and how far each has read."""
 
+import contextlib
 import itertools
 import random
 import time
 import urllib.error
 import urllib.request
 
+import kafka
 import pytest
 from cluster import eventually
 from connector import Tally, feed_in_rounds, star, wait_for_round, wait_until_applied
@@ -60,3 +62,24 @@ def test_offsets_are_exactly_what_each_epoch_holds_through_crashes(start_cluster
     assert [sum(it["offsets"]) for it in known] == [totals[it["epoch"]] for it in known]
     # Only a batch that takes seconds to be acknowledged leaves an epoch without its offsets.
     assert len(known) > len(records) / 2
+
+
+def test_lag_monitors_see_what_is_applied_and_moving_that_changes_nothing(start_cluster, topic):
+    tally = Tally(cluster := start_cluster())
+    topic.connect(cluster, "--group", "watched")
+    topic.write(star(1, 2), partition=2)
+    eventually(lambda: topic.committed("watched") == [0, 0, 2])
+
+    cluster.stop()
+    topic.write(star(3, 1), partition=0)
+    time.sleep(2.5)
+    assert topic.committed("watched") == [0, 0, 2]
+
+    topic.disconnect()
+    with contextlib.closing(kafka.KafkaConsumer(bootstrap_servers=topic.broker.address, group_id="watched")) as other:
+        other.commit({kafka.TopicPartition(topic.name, it): kafka.OffsetAndMetadata(1, "", -1) for it in (0, 2)})
+    for node in range(3):
+        cluster.start(node)
+    topic.connect(cluster, "--group", "watched")
+    eventually(lambda: topic.committed("watched") == [1, 0, 2])
+    assert tally.count() == 3

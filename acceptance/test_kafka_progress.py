@@ -1,6 +1,7 @@
 """The progress of topics with many partitions or long names, and what an operator's word covers."""
 
 import contextlib
+import json
 import re
 import signal
 import subprocess
@@ -43,6 +44,27 @@ def test_a_trickle_over_many_partitions_takes_under_two_gigabytes_of_progress_a_
         size, seconds = topic.segment(".progress").stat().st_size, time.monotonic() - began
         wait_until_applied(cluster, 1001)
         assert 0 < size / seconds * 86_400 < 2e9
+
+
+def test_progress_of_the_last_release_goes_on_though_records_have_the_brokers_time(start_cluster, broker):
+    """That release hashed the producer's time, which cannot be read any more. Its fingerprints had 64 bits."""
+    tally, settings = Tally(cluster := start_cluster()), {"message.timestamp.type": "LogAppendTime"}
+    with broker.admin() as admin:
+        admin.create_topics([kafka.admin.NewTopic("appended", 1, 1, topic_configs=settings)])
+    with contextlib.closing(Topic(broker, "appended")) as topic:
+        topic.connect(cluster)
+        feed_in_rounds(topic, tally, [1, 2])
+        topic.disconnect()
+        rounds = "\n".join(map(json.dumps, topic.read(".progress")))
+        topic.delete(".progress")
+        topic.create(".progress", **settings)
+        rounds = re.sub(r'("last"|"fingerprint"): \d+', rf"\1: {1 << 60}", rounds)
+        topic.write(rounds.encode().splitlines(), ".progress")
+
+        for account in (3, 4):
+            topic.connect(cluster)
+            feed_in_rounds(topic, tally, [account])
+            topic.disconnect()
 
 
 def test_a_topic_may_have_the_longest_name_that_kafka_allows(start_cluster, broker):

@@ -7,6 +7,7 @@ import time
 
 import pytest
 from broker import Topic
+from cluster import eventually
 from connector import Tally, star, wait_until_applied, why_it_stops
 from kafka import admin as kafka
 from secure_broker import PASSWORD, SCRAM, SecureBroker
@@ -30,6 +31,8 @@ def grant(topic, user):
     rights = [
         (kinds.TOPIC, topic.name, exactly, "READ DESCRIBE_CONFIGS"),
         (kinds.TOPIC, f"{topic.name}.", prefixed, "READ WRITE CREATE"),
+        (kinds.GROUP, f"tidewater-{topic.name}", exactly, "READ"),
+        (kinds.TRANSACTIONAL_ID, f"tidewater-{topic.name}", exactly, "WRITE"),
     ]
     acls = [
         kafka.ACL(
@@ -107,3 +110,4 @@ def test_each_record_counts_once_through_kills_of_the_connector_the_broker_and_t
             connector = connect(topic, cluster, broker.login())
 
     assert sum(it.changes for it in wait_until_applied(cluster, 30_001)) == 30_000
+    eventually(lambda: sum(topic.committed()) == 30_000)

@@ -10,9 +10,10 @@
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use siphasher::sip::SipHasher13;
+use tidewater::rows::Input;
 use tidewater_client::{Batch, Client, Error, Producer, SendError};
 
-use crate::input::Input;
+use crate::input;
 use crate::round::Round;
 
 const QUESTIONS_AT_ONCE: usize = 32;
@@ -20,9 +21,11 @@ const QUESTIONS_AT_ONCE: usize = 32;
 const LONGEST_PLAIN_NAME: usize = 122;
 
 pub struct Batches<'a> {
-    client: &'a Client,
-    input: &'a dyn Input,
-    name: &'a str,
+    pub client: &'a Client,
+    pub input_name: &'a str,
+    pub input: &'a Input,
+    /// The connector's.
+    pub name: &'a str,
 }
 
 /// What the cluster says of a batch.
@@ -38,11 +41,7 @@ pub enum Verdict {
     Absent,
 }
 
-impl<'a> Batches<'a> {
-    pub fn new(client: &'a Client, input: &'a dyn Input, name: &'a str) -> Self {
-        Self { client, input, name }
-    }
-
+impl Batches<'_> {
     /// Sends the batch of `round`, until the cluster says something of it. It stays absent if the
     /// cluster lacks the one before.
     pub async fn send(&self, round: &Round, batch: &Batch) -> Result<Verdict> {
@@ -64,7 +63,7 @@ impl<'a> Batches<'a> {
     /// Whether the cluster has applied batch `sequence` of the log that `round` is in. To ask, the id
     /// is sent with no rows to an epoch that is never open, so nothing can be applied.
     pub async fn is_used(&self, round: &Round, sequence: u64) -> Result<bool> {
-        let (producer, nothing) = (self.producer(round, sequence), self.input.rows().batch()?);
+        let (producer, nothing) = (self.producer(round, sequence), input::batch(self.input, &[]));
         let ask = async || producer.send(sequence, Some(u64::MAX), &nothing).await;
         Ok(verdict(ask).await? != Verdict::Absent)
     }
@@ -91,7 +90,7 @@ impl<'a> Batches<'a> {
     }
 
     fn producer(&self, round: &Round, sequence: u64) -> Producer {
-        self.client.producer(self.input.name(), &self.producer_name(round, sequence))
+        self.client.producer(self.input_name, &self.producer_name(round, sequence))
     }
 
     /// The first name is the same for every log, so a new log can tell that there was another. The

@@ -1,23 +1,21 @@
 //! From the topic to the cluster, one round at a time: fetch, write down the round, send it.
 //!
-//! A round is followed by another only once its batch, and the one before, are proven to be applied.
+//! A round is followed by another only once its batch, and the one before, are proven to be applied. Only
+//! the fetching of the next round's records goes on meanwhile.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tidewater_client::{Client, Error};
-use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::advice::START_AFRESH;
 use crate::batches::{Batches, Verdict};
-use crate::broker::{Brokers, Partition};
-use crate::input::Input;
-use crate::offsets::{Offsets, Settled};
+use crate::broker::Brokers;
+use crate::delivery::Delivery;
+use crate::offsets::Offsets;
 use crate::offsets_only;
-use crate::overrides::Overrides;
 use crate::progress::Progress;
 use crate::round::{Applied, Entry, Round};
-use crate::sieve::{Sieve, Sifted};
-use crate::source::Source;
+use crate::supply::{Contents, Supply};
 use crate::timings::REFRESH_EVERY;
 
 /// A cluster remembers no more ids than this, so a salvage can have freed none further back.
@@ -25,14 +23,13 @@ const REMEMBERED_BATCHES: u64 = 1_000_000;
 
 pub struct Intake<'a> {
     client: &'a Client,
-    input: &'a dyn Input,
     cluster: &'a str,
     brokers: &'a Brokers,
-    source: Source<'a>,
+    supply: Supply<'a>,
     progress: Progress<'a>,
-    batches: Batches<'a>,
-    sieve: Sieve<'a>,
-    settled: watch::Sender<Option<Settled>>,
+    delivery: Delivery<'a>,
+    /// The last round that this process wrote, and what it has fetched to follow that.
+    ahead: Option<(Round, Contents)>,
     refreshed: Instant,
     continues_from: Option<&'a str>,
     /// Whether the last step failed.
@@ -40,36 +37,27 @@ pub struct Intake<'a> {
 }
 
 impl<'a> Intake<'a> {
-    pub async fn open(
+    pub fn new(
         brokers: &'a Brokers,
-        client: &'a Client,
-        input: &'a dyn Input,
-        topic: &'a str,
-        name: &'a str,
-        overrides: &'a Overrides,
-    ) -> Result<Self> {
+        supply: Supply<'a>,
+        progress: Progress<'a>,
+        delivery: Delivery<'a>,
+        continues_from: Option<&'a str>,
+    ) -> Self {
         let intake = Self {
-            client,
-            input,
-            cluster: client.cluster().context("the cluster did not give its id")?,
+            client: delivery.batches.client,
+            cluster: delivery.cluster,
             brokers,
-            source: Source::open(brokers, topic, &overrides.nothing_lost_before).await?,
-            progress: Progress::open(Partition::own(brokers, &format!("{name}.progress")).await?)
-                .await?,
-            batches: Batches::new(client, input, name),
-            sieve: Sieve {
-                input,
-                topic,
-                rejected: Partition::own(brokers, &format!("{name}.rejected")).await?,
-                set_aside_before: &overrides.set_aside_before,
-            },
-            settled: watch::Sender::new(None),
+            supply,
+            progress,
+            delivery,
+            ahead: None,
             refreshed: Instant::now(),
-            continues_from: overrides.continue_from.as_deref(),
+            continues_from,
             has_failed: false,
         };
         intake.recall_membership();
-        Ok(intake)
+        intake
     }
 
     /// Keeps a machine that was restored from before a change of nodes from passing for the cluster.
@@ -89,7 +77,7 @@ impl<'a> Intake<'a> {
 
     /// Follows this intake, to tell how far each epoch has read.
     pub fn offsets(&self) -> Offsets<'a> {
-        Offsets::new(self.progress.clone(), self.settled.subscribe())
+        Offsets::new(self.progress.clone(), self.delivery.settled.subscribe())
     }
 
     pub async fn run(mut self) -> Result<()> {
@@ -103,7 +91,7 @@ impl<'a> Intake<'a> {
     async fn step(&mut self) -> Result<()> {
         self.recall_membership();
         let head = self.progress.head().cloned();
-        let settled = *self.settled.borrow();
+        let settled = *self.delivery.settled.borrow();
         let result = match (&head, settled) {
             (None, _) => self.begin().await,
             (Some(head), Some(it)) if it.link == head.link => self.advance(head, it.applied).await,
@@ -122,13 +110,14 @@ impl<'a> Intake<'a> {
     }
 
     async fn begin(&mut self) -> Result<()> {
-        let mut round = self.source.first_round(self.cluster).await?;
+        let mut round =
+            self.supply.source.first_round(self.cluster, self.supply.mapping.clone()).await?;
         if let Some(name) = self.continues_from {
-            let batches = Batches::new(self.client, self.input, name);
+            let batches = Batches { name, ..self.delivery.batches };
             offsets_only::skip_applied(&mut round, name, self.brokers, &batches).await?;
         }
         ensure!(
-            !self.batches.is_used(&round, 0).await?,
+            !self.delivery.batches.is_used(&round, 0).await?,
             "the cluster has batches from a connector of this name, but {} has no record of them, so these are other brokers or that topic was lost; if no record now in `{}` was ever applied, give a new --name, and otherwise {START_AFRESH}",
             self.progress.log(),
             round.topic
@@ -140,85 +129,60 @@ impl<'a> Intake<'a> {
     async fn advance(&mut self, head: &Entry, applied: Applied) -> Result<()> {
         let is_due = self.refreshed.elapsed() > REFRESH_EVERY;
         if is_due {
-            self.source.refresh().await?;
-            self.refreshed = Instant::now();
+            self.supply.source.refresh().await?;
+            (self.refreshed, self.ahead) = (Instant::now(), None);
         }
-        let (spans, records) =
-            self.source.read_after(&head.round, self.input.batch_records()).await?;
-        let round = head.successor(self.cluster, self.client.membership(), applied, spans);
+        let Contents { spans, sifted } = match self.ahead.take() {
+            Some((before, contents)) if before == head.round => contents,
+            _ => self.supply.after(&head.round).await?,
+        };
+        let Self { supply, progress, delivery, .. } = self;
+        let round =
+            head.successor(self.cluster, self.client.membership(), applied, &supply.mapping, spans);
         // An empty round records that the batch before it is applied, so a restart need not ask.
         if !is_due && !head.round.has_batch() && round == head.repeat() {
             return Ok(());
         }
-        let sifted = self.sieve.sift(&round, records)?;
-        self.sieve.refuse_unreadable(&sifted)?;
-        self.progress.propose(&round).await?;
-        match self.progress.head().filter(|head| head.round == round).cloned() {
-            Some(ours) => self.settle(&ours, sifted).await,
-            None => Ok(()),
-        }
+        let deliver = async {
+            progress.propose(&round).await?;
+            match progress.head().filter(|head| head.round == round) {
+                Some(ours) => delivery.settle(ours, sifted, progress.log()).await,
+                None => Ok(()),
+            }
+        };
+        // If this fails, the next step tries again, and says why.
+        let fetch = async { Ok(supply.after(&round).await.ok()) };
+        let ((), next) = tokio::try_join!(deliver, fetch)?;
+        self.ahead = next.map(|it| (round, it));
+        Ok(())
     }
 
     /// Takes up a round whose writer may have died before sending it, or long after.
     async fn resume(&mut self, head: &Entry) -> Result<()> {
         let round = &head.round;
-        self.source.recognize(round)?;
+        self.supply.recognize(round)?;
         ensure!(
-            !self.batches.is_used(round, round.next_sequence()).await?,
+            !self.delivery.batches.is_used(round, round.next_sequence()).await?,
             "the cluster has batches that {} does not record, so Kafka has lost the end of that topic, and which records are applied is unknown; {START_AFRESH}",
             self.progress.log()
         );
         if round.cluster != self.cluster {
             self.fill_salvaged_cluster(head).await?;
         }
-        self.rule_out_restore(round).await?;
-        self.settle(head, self.reread(round).await?).await
-    }
-
-    async fn reread(&self, round: &Round) -> Result<Sifted> {
-        self.sieve.sift(round, self.source.reread(round).await?)
-    }
-
-    /// Sends the head's batch, and proves that the cluster then has everything up to it.
-    async fn settle(&self, Entry { round, link }: &Entry, sifted: Sifted) -> Result<()> {
-        let mut applied = match self.send(round, sifted).await? {
-            Verdict::Applied(epoch) if round.has_batch() => {
-                epoch.map_or(Applied::Unknown, Applied::In)
-            }
-            Verdict::Applied(_) => self.rule_out_restore(round).await.map(|()| round.applied)?,
-            Verdict::Absent => bail!(restored()),
-            Verdict::OtherRows | Verdict::Forgotten => bail!(
-                "the cluster holds other records under the id of the last round in {}, or later batches, since Kafka has lost part of that topic, or another connector has this name; {START_AFRESH}",
-                self.progress.log()
-            ),
-        };
-        if applied == Applied::Unknown || round.cluster != self.cluster {
-            applied = Applied::By(self.batches.open_epoch().await?);
-        }
-        self.settled.send_replace(Some(Settled {
-            link: *link,
-            batches: round.next_sequence(),
-            applied,
-        }));
-        Ok(())
-    }
-
-    /// Fails if the cluster lacks either producer's last batch before `round`.
-    async fn rule_out_restore(&self, round: &Round) -> Result<()> {
-        let last_two = round.sequence.saturating_sub(2)..round.sequence;
-        ensure!(self.batches.absent(round, last_two).await?.is_empty(), restored());
-        Ok(())
+        self.delivery.rule_out_restore(round).await?;
+        self.delivery.settle(head, self.supply.again(round).await?, self.progress.log()).await
     }
 
     /// Sends again, oldest first and under their old ids, the batches before `head` that a salvaged
     /// cluster lacks. The log goes on naming the old cluster until this is done.
-    async fn fill_salvaged_cluster(&self, head: &Entry) -> Result<()> {
+    async fn fill_salvaged_cluster(&mut self, head: &Entry) -> Result<()> {
         let (round, old) = (&head.round, &head.round.cluster);
         let recent =
             round.next_sequence().saturating_sub(REMEMBERED_BATCHES)..round.next_sequence();
-        let absent = self.batches.absent(round, recent.clone()).await?;
+        let absent = self.delivery.batches.absent(round, recent.clone()).await?;
         ensure!(
-            absent.len() < recent.clone().count() || self.batches.is_used(round, 0).await?,
+            absent.len() < recent.clone().count()
+                || self.delivery.batches.is_used(round, 0).await?,
             "this connector has fed `{}` to cluster {old}, and this cluster has none of that; to feed it from the start, give a new --name",
             round.topic
         );
@@ -236,24 +200,12 @@ impl<'a> Intake<'a> {
         for link in self.progress.find(head, &wanted).await? {
             let entry =
                 self.progress.entry(link, earlier).await?.with_context(|| cannot_tell.clone())?;
-            let verdict = self.send(&entry.round, self.reread(&entry.round).await?).await?;
+            let verdict =
+                self.delivery.send(&entry.round, self.supply.again(&entry.round).await?).await?;
             ensure!(matches!(verdict, Verdict::Applied(_)), cannot_tell);
             earlier = Some(entry);
         }
         eprintln!("this cluster was salvaged from {old}, and now has every batch that it lacked");
         Ok(())
     }
-
-    async fn send(&self, round: &Round, sifted: Sifted) -> Result<Verdict> {
-        if !round.has_batch() {
-            return Ok(Verdict::Applied(None));
-        }
-        self.batches.send(round, &self.sieve.report(sifted).await?).await
-    }
-}
-
-fn restored() -> String {
-    format!(
-        "the cluster lacks records that it has acknowledged, so it was restored from a copy; put its latest disks back, or {START_AFRESH}"
-    )
 }

@@ -1,10 +1,29 @@
-//! The Kafka connector: changes from a Kafka topic, exactly once, and announcements to another.
+//! The Kafka connector: a topic's records into any job's input, exactly once, and its results to other topics.
+//!
+//! A job's program gets the command `kafka` like this:
+//!
+//! ```no_run
+//! # fn job() -> tidewater::Job { tidewater::Job::new("idle", |_| {}) }
+//! #[derive(clap::Parser)]
+//! enum Cli {
+//!     #[command(flatten)]
+//!     Standard(tidewater::Command),
+//!     Kafka(tidewater_kafka::Kafka),
+//! }
+//!
+//! fn main() -> std::process::ExitCode {
+//!     tidewater::exit(match <Cli as clap::Parser>::parse() {
+//!         Cli::Standard(command) => command.run(&job()),
+//!         Cli::Kafka(kafka) => kafka.run(&job()),
+//!     })
+//! }
+//! ```
 //!
 //! ```text
-//! TOPIC ──▶ intake ──▶ cluster ──▶ publisher ──▶ TOPIC.announcements
-//!            │  ▲
-//!            │  └────▶ TOPIC.progress     which records make up each batch
-//!            └───────▶ TOPIC.rejected     records that are not changes
+//! TOPIC ──▶ intake ──▶ cluster ─┬▶ publisher ──▶ NAME.announcements
+//!            │  ▲               └▶ alerts ─────▶ NAME.alerts, NAME.alerted
+//!            │  └────▶ NAME.progress     which records make up each batch
+//!            └───────▶ NAME.rejected     records that are not rows
 //! ```
 //!
 //! The rule: skip nothing that is not proven to be applied, and send nothing under a new id that may
@@ -16,14 +35,18 @@
 //! |---|---|
 //! | `broker`, `record` | Ask Kafka, through librdkafka, which no other module knows. |
 //! | `source`, `reader`, `merge` | Read the partitions in step, and notice records that Kafka has lost. |
-//! | `encoding`, `sieve`, `input` | Turn records into a batch, and report the malformed ones. |
-//! | `round`, `progress`, `batches`, `intake` | Apply each batch exactly once. |
-//! | `publisher`, `offsets` | Publish announcements, each with how far it has read. |
+//! | `encoding`, `registry`, `input`, `sieve`, `supply` | Turn records into a batch, and set aside the malformed. |
+//! | `round`, `progress`, `batches`, `delivery`, `intake` | Apply each batch exactly once. |
+//! | `epochs`, `publisher`, `offsets`, `alerts` | Publish announcements, how far each has read, and alerts. |
 
 mod advice;
+mod alerts;
 mod batches;
 mod broker;
+mod command;
+mod delivery;
 mod encoding;
+mod epochs;
 mod input;
 mod intake;
 mod merge;
@@ -34,70 +57,11 @@ mod progress;
 mod publisher;
 mod reader;
 mod record;
+mod registry;
 mod round;
 mod sieve;
 mod source;
+mod supply;
 mod timings;
 
-use std::path::PathBuf;
-
-use anyhow::{Context, Result, ensure};
-use tidewater_client::Client;
-
-use self::broker::{Brokers, Partition, Properties};
-pub use self::input::{Input, Rows};
-use self::intake::Intake;
-use self::overrides::Overrides;
-
-/// Kafka allows a topic's name 249 characters.
-const LONGEST_NAME: usize = 249 - ".announcements".len();
-
-/// The connector's options, for a command line to include.
-#[derive(clap::Args)]
-pub struct Connector {
-    /// Some of the Kafka cluster's brokers.
-    #[arg(
-        long,
-        value_name = "HOST:PORT,…",
-        value_delimiter = ',',
-        required_unless_present = "properties"
-    )]
-    brokers: Vec<String>,
-    /// A Kafka client's properties file, with the settings and passwords for TLS and SASL.
-    #[arg(long, value_name = "FILE", env = "TIDEWATER_KAFKA_PROPERTIES")]
-    properties: Option<PathBuf>,
-    /// The topic of changes. A record is `{"from": "7", "to": "9", "delta": 1}`, or `7,9,1`.
-    #[arg(long)]
-    topic: String,
-    /// Starts the names of the connector's own three topics. By default, the name of --topic.
-    #[arg(long)]
-    name: Option<String>,
-    #[command(flatten)]
-    overrides: Overrides,
-}
-
-impl Connector {
-    /// Runs until something is wrong that waiting cannot mend. It is safe to kill at any moment.
-    pub async fn run(self, client: &Client, input: &dyn Input) -> Result<()> {
-        let name = self.name.as_ref().unwrap_or(&self.topic);
-        ensure!(
-            name.len() <= LONGEST_NAME,
-            "`{name}.announcements` is too long for the name of a topic; give a --name of at most {LONGEST_NAME} characters"
-        );
-        let properties = Properties::read(self.properties.as_deref(), &self.brokers)?;
-        client.status().await.context("cannot reach the Tidewater cluster")?;
-        let brokers = Brokers::connect(properties, &self.topic).await?;
-        let mut intake =
-            Intake::open(&brokers, client, input, &self.topic, name, &self.overrides).await?;
-        let announcements = Partition::own(&brokers, &format!("{name}.announcements")).await?;
-        // Before any record is sent: the cluster may have taken back what was published.
-        let next = publisher::resume(client, &announcements).await?;
-        intake.claim_cluster().await?;
-        eprintln!(
-            "reading changes from `{}`, and announcing to `{name}.announcements`",
-            self.topic
-        );
-        let publish = publisher::run(client, &announcements, intake.offsets(), next);
-        tokio::try_join!(intake.run(), publish).map(drop)
-    }
-}
+pub use self::command::Kafka;

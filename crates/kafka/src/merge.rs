@@ -32,6 +32,7 @@ pub struct Queue {
     /// The offsets that these records cover, with any gaps between them.
     first: i64,
     next: i64,
+    skipped_to: i64,
     /// The partition's recent ends, ascending, each with the first poll that found it.
     ends: VecDeque<(i64, u64)>,
     /// For how many polls in a row only equal timestamps have kept the first record waiting.
@@ -102,7 +103,11 @@ impl Queue {
 
     /// Makes `offset` the first, and returns the last record before it if that was waiting.
     pub fn skip_to(&mut self, offset: i64) -> Option<Record> {
-        self.ends.drain(..self.ends.partition_point(|it| it.0 <= offset));
+        // The round that ends at `offset` may yet fail to count, and its records be fetched again.
+        let passed = offset.min(self.skipped_to);
+        if std::mem::replace(&mut self.skipped_to, offset) != offset {
+            self.ends.drain(..self.ends.partition_point(|it| it.0 <= passed));
+        }
         if !(self.first..=self.next).contains(&offset) {
             self.restart_at(offset);
             return None;

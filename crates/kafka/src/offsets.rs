@@ -57,7 +57,7 @@ impl<'a> Offsets<'a> {
                     return Ok(Some(starts(round)));
                 }
                 Some(it) if it.link == link => {
-                    return Ok(it.applied.is_by(epoch).then(|| ends(round)));
+                    return Ok(it.applied.is_by(epoch).then(|| round.ends()));
                 }
                 // The batch is on its way, or the intake has yet to check that the log is whole.
                 _ => {}
@@ -74,8 +74,4 @@ impl<'a> Offsets<'a> {
 
 fn starts(round: &Round) -> Vec<i64> {
     round.spans.iter().map(|it| it.offsets.start).collect()
-}
-
-fn ends(round: &Round) -> Vec<i64> {
-    round.spans.iter().map(|it| it.offsets.end).collect()
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::input::Mapping;
 use crate::record::{self, Record};
 
 /// Covers what a round holds, and how its records are read.
@@ -28,6 +29,8 @@ pub struct Round {
     pub first_cluster: String,
     pub topic: String,
     pub topic_id: String,
+    #[serde(default)]
+    pub mapping: Mapping,
     /// How many batches came before. A round without records has none of its own.
     pub sequence: u64,
     /// When the last of those was applied.
@@ -165,6 +168,11 @@ impl Round {
         self.spans.iter().any(|span| !span.offsets.is_empty())
     }
 
+    /// For each partition, the first offset that is not read.
+    pub fn ends(&self) -> Vec<i64> {
+        self.spans.iter().map(|it| it.offsets.end).collect()
+    }
+
     /// The sequence of the first batch after this round.
     pub fn next_sequence(&self) -> u64 {
         self.sequence + u64::from(self.has_batch())
@@ -183,6 +191,7 @@ impl Entry {
         cluster: &str,
         membership: u64,
         applied: Applied,
+        mapping: &Mapping,
         spans: Vec<Span>,
     ) -> Round {
         let round = &self.round;
@@ -193,6 +202,7 @@ impl Entry {
             membership,
             sequence: round.next_sequence(),
             applied,
+            mapping: mapping.clone(),
             spans,
             ..round.clone()
         }

@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::advice::START_AFRESH;
 use crate::broker::{Brokers, Partition};
+use crate::input::Mapping;
 use crate::merge;
 use crate::overrides::Election;
 use crate::reader::Reader;
@@ -64,7 +65,7 @@ impl<'a> Source<'a> {
 
     /// The round that begins a log: no records, and each partition at its earliest. A partition that
     /// is added later is read from offset 0, since none of its records may be skipped.
-    pub async fn first_round(&self, cluster: &str) -> Result<Round> {
+    pub async fn first_round(&self, cluster: &str, mapping: Mapping) -> Result<Round> {
         let mut spans = Vec::new();
         for index in 0..self.readers.len() {
             let partition = Partition::new(self.brokers, self.topic, index);
@@ -81,6 +82,7 @@ impl<'a> Source<'a> {
             first_cluster: cluster.to_owned(),
             topic: self.topic.to_owned(),
             topic_id: self.id.clone(),
+            mapping,
             sequence: 0,
             applied: Applied::In(0),
             spans,
@@ -129,7 +131,6 @@ impl<'a> Source<'a> {
 
     /// Polls the topic, and gives up to `most` records that may follow `round`, and their spans.
     pub async fn read_after(&mut self, round: &Round, most: usize) -> Result<(Vec<Span>, Records)> {
-        self.recognize(round)?;
         if let Some(due) = self.next_poll {
             sleep_until(due).await;
         }

@@ -33,3 +33,11 @@ pub const WHOLE_ROUND_EVERY: Duration = Duration::from_secs(20);
 /// How long an announcement waits to learn whether it holds a batch that is on its way. A cluster that
 /// refuses input must not hold up its own announcements.
 pub const OFFSETS_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often the offsets that are applied are committed, for lag monitors to see.
+pub const COMMIT_EVERY: Duration = Duration::from_secs(1);
+/// How long each step of a transaction may take, before a new writer starts again.
+pub const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(15);
+/// While epochs have no alerts, how often the writer of alerts notes how far it has got.
+pub const ALERTED_EVERY: Duration = Duration::from_secs(2);
+/// A copy whose alerts another has taken over takes them back once that one has noted nothing for this long.
+pub const TAKE_OVER_AFTER: Duration = Duration::from_secs(6);

@@ -6,7 +6,6 @@ mod check;
 mod demo;
 mod feed;
 mod generate;
-mod kafka;
 mod reads;
 mod recipe;
 mod record;
@@ -47,8 +46,8 @@ enum Command {
     Ring(ring::Ring),
     #[command(flatten)]
     Reads(reads::Reads),
-    /// Read changes from a Kafka topic exactly once, and publish announcements to another.
-    Kafka(kafka::Kafka),
+    /// Feed an input from a Kafka topic exactly once, and publish announcements and alerts.
+    Kafka(tidewater_kafka::Kafka),
     /// Write a workload file to standard output.
     Generate(generate::Generate),
     /// Feed a workload file to a cluster with manual epochs.
@@ -66,7 +65,7 @@ impl Command {
             Self::Standard(standard) => standard.run(job),
             Self::Ring(ring) => block_on(ring.run()),
             Self::Reads(reads) => tidewater::unless_reader_left(block_on(reads.run())),
-            Self::Kafka(kafka) => block_on(kafka.run()),
+            Self::Kafka(kafka) => kafka.run(job),
             Self::Generate(generate) => tidewater::unless_reader_left(generate.run()),
             Self::Replay(replay) => block_on(replay.run()),
             Self::Bench(bench) => bench.run(),

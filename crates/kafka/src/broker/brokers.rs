@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::native::{self, Mark, View};
 use super::properties::Properties;
-use super::session::{Listener, Role, Session, code_of};
+use super::session::{Listener, Role, Session, code_of, is_lasting};
 use super::witnesses::Witnesses;
 use crate::timings::{
     COMPLAIN_EVERY, CONNECT_TIMEOUT, FIRST_BACKOFF, FIRST_SILENCE, LONGEST_BACKOFF,
@@ -110,7 +110,7 @@ impl Brokers {
 
     /// Makes a topic of one partition unless it exists, and as hard to lose as these brokers allow:
     /// replicated, and synced at every write.
-    pub async fn create(&self, topic: &str) -> Result<()> {
+    pub async fn create(&self, topic: &str, settings: &[(&str, &str)]) -> Result<()> {
         let admin = self.admin()?;
         let create = async |session: &Arc<Session>, patience| {
             let metadata = session.metadata(Role::Control, topic, patience).await?;
@@ -126,6 +126,7 @@ impl Brokers {
                 .set("flush.messages", "1")
                 .set("min.insync.replicas", if replicas < REPLICAS { "1" } else { "2" })
                 .set("unclean.leader.election.enable", "false");
+            let new = settings.iter().fold(new, |new, (name, value)| new.set(name, value));
             let options = AdminOptions::new().request_timeout(Some(patience));
             match admin.create_topics([&new], &options).await.map_err(code_of)?.pop() {
                 Some(Ok(_) | Err((_, Code::TopicAlreadyExists))) => Ok(()),
@@ -211,26 +212,6 @@ async fn view(
 /// Closing a client waits for its threads, one of which may be waiting for a name server.
 fn discard(client: impl Send + 'static) {
     tokio::task::spawn_blocking(move || drop(client));
-}
-
-fn is_lasting(code: Code) -> bool {
-    matches!(
-        code,
-        Code::TopicAuthorizationFailed
-            | Code::ClusterAuthorizationFailed
-            | Code::PolicyViolation
-            | Code::InvalidTopic
-            | Code::InvalidConfig
-            | Code::InvalidRecord
-            | Code::InvalidRequest
-            | Code::InvalidTimestamp
-            | Code::MessageSizeTooLarge
-            | Code::MessageBatchTooLarge
-            | Code::BadCompression
-            | Code::NotImplemented
-            | Code::UnsupportedFeature
-            | Code::UnsupportedVersion
-    )
 }
 
 fn topic_in(metadata: &Metadata) -> Result<&MetadataTopic, Code> {

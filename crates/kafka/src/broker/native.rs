@@ -20,6 +20,8 @@ use crate::record::Record;
 
 /// Values are copied into blocks of this size, so that a record costs no allocation of its own.
 const BLOCK_BYTES: usize = 64 << 10;
+/// Room is made for records of this size, since a list that grows is copied.
+const SMALL_RECORD_BYTES: usize = 20;
 
 /// One end of a partition, by its leader's word.
 #[derive(Clone, Copy)]
@@ -157,7 +159,8 @@ pub fn fetch(
         // SAFETY: it is called only below, on the same thread, with a message that is valid meanwhile.
         unsafe { (*harvest.cast::<Harvest>()).take(message) }
     }
-    let (name, (records, block)) = (c_name(topic)?, Default::default());
+    let (name, block) = (c_name(topic)?, BytesMut::new());
+    let records = Vec::with_capacity(offsets.clone().count().min(bytes / SMALL_RECORD_BYTES));
     let mut harvest = Harvest { records, block, bytes: 0, next: offsets.start, outcome: None };
     // SAFETY: the topic and the harvest outlive every call that is given them.
     unsafe {

@@ -36,7 +36,11 @@ impl<'a> Partition<'a> {
 
     /// The first partition of a topic that the connector writes, which is made if need be.
     pub async fn own(brokers: &'a Brokers, topic: &str) -> Result<Self> {
-        brokers.create(topic).await.map(|()| Self::new(brokers, topic, 0))
+        brokers.create(topic, &[]).await.map(|()| Self::new(brokers, topic, 0))
+    }
+
+    pub fn topic(&self) -> &str {
+        &self.topic
     }
 
     /// The offsets that Kafka holds.
@@ -97,6 +101,20 @@ impl<'a> Partition<'a> {
     /// The record at `offset`, unless Kafka does not hold one.
     pub async fn record_at(&self, offset: i64) -> Result<Option<Record>> {
         Ok(self.read(offset..offset + 1).await?.and_then(|mut it| it.pop()))
+    }
+
+    /// The last committed record, if Kafka holds any.
+    pub async fn last(&self) -> Result<Option<Record>> {
+        let (held, mut count) = (self.offsets().await?, 2);
+        loop {
+            let first = held.start.max(held.end - count);
+            let found = self.read(first..held.end).await?;
+            let last = found.with_context(|| format!("{self} has lost its end"))?.pop();
+            if last.is_some() || first == held.start {
+                return Ok(last);
+            }
+            count *= 8;
+        }
     }
 
     /// Exactly the committed records at `offsets`, unless Kafka does not hold all those offsets.

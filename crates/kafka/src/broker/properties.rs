@@ -149,7 +149,6 @@ impl Properties {
     }
 
     /// The setting `schema.registry.KEY`.
-    #[cfg(test)]
     pub fn of_registry(&self, key: &str) -> Option<&str> {
         self.registry.get(key).map(String::as_str)
     }

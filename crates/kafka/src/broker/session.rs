@@ -228,3 +228,26 @@ pub fn code_of(error: KafkaError) -> Code {
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(work).await.expect("a call of librdkafka does not panic")
 }
+
+/// Whether waiting cannot mend this.
+pub fn is_lasting(code: Code) -> bool {
+    matches!(
+        code,
+        Code::TopicAuthorizationFailed
+            | Code::ClusterAuthorizationFailed
+            | Code::TransactionalIdAuthorizationFailed
+            | Code::InvalidTransactionTimeout
+            | Code::PolicyViolation
+            | Code::InvalidTopic
+            | Code::InvalidConfig
+            | Code::InvalidRecord
+            | Code::InvalidRequest
+            | Code::InvalidTimestamp
+            | Code::MessageSizeTooLarge
+            | Code::MessageBatchTooLarge
+            | Code::BadCompression
+            | Code::NotImplemented
+            | Code::UnsupportedFeature
+            | Code::UnsupportedVersion
+    )
+}

@@ -1,6 +1,6 @@
 //! Encodings that are recognized by their first bytes.
 
-use super::row::Unreadable;
+use super::unreadable::Unreadable;
 
 /// The text in `value`, without a schema registry's prefix.
 pub fn unwrap(value: &[u8]) -> Result<&[u8], Unreadable> {
@@ -11,7 +11,9 @@ pub fn unwrap(value: &[u8]) -> Result<&[u8], Unreadable> {
     Err(Unreadable(match value {
         // A zero, and then the schema's id in four bytes.
         [0, _, _, _, _, rest @ ..] if is_json(rest) => return Ok(rest),
-        [0, 0, _, _, _, _, ..] => "Avro or Protobuf with a schema registry's prefix",
+        [0, 0, _, _, _, _, ..] => {
+            "Avro or Protobuf with a schema registry's prefix (for Avro, give --schema-registry)"
+        }
         [3, 0 | 5, rest @ ..] if rest.len() > 16 => "in the format of the AWS Glue schema registry",
         [b'O', b'b', b'j', 1, ..] | [0xc3, 1, ..] => "Avro",
         [0xff, 0xfe, _, 0, ..]

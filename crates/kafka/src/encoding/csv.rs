@@ -4,8 +4,12 @@ use std::borrow::Cow;
 
 use anyhow::{Context, Result};
 
-pub fn fields(row: &str) -> Result<Vec<Cow<'_, str>>> {
-    let separator = [',', ';', '\t', '|'].into_iter().find(|&it| row.contains(it));
+use crate::input::Fields;
+
+pub fn fields(row: &str) -> Result<Fields<'_>> {
+    let separator = [',', ';', '\t', '|']
+        .into_iter()
+        .find(|&it| row.split('"').step_by(2).any(|unquoted| unquoted.contains(it)));
     let mut is_quoted = false;
     let ends_field = |it| {
         is_quoted ^= it == '"';

@@ -3,11 +3,10 @@
 
 use std::borrow::Cow;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::row;
 use crate::input::Rows;
 
 #[derive(Deserialize)]
@@ -17,8 +16,12 @@ struct Link {
     delta: i64,
 }
 
-pub fn read(value: &[u8], columns: &[&str], rows: &mut dyn Rows) -> Result<()> {
-    let pushed = fields(value).and_then(|fields| row::push(&fields, columns, rows));
+pub fn read(value: &[u8], rows: &mut Rows) -> Result<()> {
+    let pushed = fields(value).and_then(|fields| {
+        let [from, to, delta] = &fields[..] else { bail!("it is not one row of `from,to,delta`") };
+        let id = |text: &str| text.trim().parse::<u64>().map(|it| it.to_string().into());
+        rows.push(&[id(from)?, id(to)?, delta.trim().parse::<i64>()?.to_string().into()])
+    });
     pushed.context("an earlier release fetched it, and could not read it")
 }
 

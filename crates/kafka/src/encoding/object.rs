@@ -8,29 +8,40 @@ use anyhow::{Context, Result, ensure};
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
+use smallvec::SmallVec;
 
-pub struct Object<'a>(Vec<(Text<'a>, &'a RawValue)>);
+use crate::input::Fields;
+
+pub struct Object<'a>(SmallVec<[(Text<'a>, &'a RawValue); 4]>);
 
 /// A string that is copied only if it has escapes.
 #[derive(Deserialize)]
 struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 impl<'a> Object<'a> {
-    /// Whether it has all these fields, even as nulls.
-    pub fn has_all(&self, names: &[&str]) -> bool {
-        names.iter().all(|name| self.0.iter().any(|(key, _)| key.0.eq_ignore_ascii_case(name)))
+    /// Whether it has this field, even as a null.
+    pub fn has(&self, name: &str) -> bool {
+        self.0.iter().any(|(key, _)| key.0.eq_ignore_ascii_case(name))
     }
 
     /// A string's contents, or any other value as it was written. `None` if it is null or missing.
     pub fn text(&self, name: &str) -> Result<Option<Cow<'a, str>>> {
-        let has_exact = self.0.iter().any(|(key, _)| key.0 == name);
-        let is_meant =
-            |key: &str| if has_exact { key == name } else { key.eq_ignore_ascii_case(name) };
-        let mut values = self.0.iter().filter(|(key, _)| is_meant(&key.0)).map(|it| it.1.get());
-        let value = values.next();
-        ensure!(values.next().is_none(), "it has `{name}` twice");
+        // The last value and the count, of the fields in another case and of those with exactly this name.
+        let mut found = [(None, 0); 2];
+        for (Text(key), value) in self.0.iter().filter(|it| it.0.0.len() == name.len()) {
+            let is_exact = key == name;
+            if is_exact || key.eq_ignore_ascii_case(name) {
+                let alike = &mut found[usize::from(is_exact)];
+                *alike = (Some(value.get()), alike.1 + 1);
+            }
+        }
+        let (value, count) = found[usize::from(found[1].1 > 0)];
+        ensure!(count < 2, "it has `{name}` twice");
         Ok(match value {
             None | Some("null") => None,
+            Some(json) if json.starts_with('"') && !json.contains('\\') => {
+                Some(json[1..json.len() - 1].into())
+            }
             Some(json) if json.starts_with('"') => Some(serde_json::from_str::<Text>(json)?.0),
             Some(json) => Some(json.into()),
         })
@@ -40,14 +51,18 @@ impl<'a> Object<'a> {
         self.text(name)?.with_context(|| format!("it has no `{name}`"))
     }
 
-    pub fn fields(&self, names: &[&str]) -> Result<Vec<Cow<'a, str>>> {
-        names.iter().map(|name| self.field(name)).collect()
+    pub fn fields(&self, names: &[String]) -> Result<Fields<'a>> {
+        let mut fields = Fields::new();
+        for name in names {
+            fields.push(self.field(name)?);
+        }
+        Ok(fields)
     }
 }
 
 impl<'a> Deserialize<'a> for Object<'a> {
     fn deserialize<D: Deserializer<'a>>(json: D) -> Result<Self, D::Error> {
-        json.deserialize_map(Self(Vec::new()))
+        json.deserialize_map(Self(SmallVec::new()))
     }
 }
 

@@ -1,29 +1,56 @@
-use std::borrow::Cow;
+use std::sync::{Arc, LazyLock};
 
 use anyhow::Result;
-use tidewater_client::Batch;
+use tidewater::rows::Input;
+use tidewater::{Fields, Invalid, Job, Row};
 
-use super::{Unreadable, first_format, read};
+use super::{Avro, Decoder, Schema, Schemas, Unreadable, first_format};
 use crate::input::Rows;
 
-const COLUMNS: &[&str] = &["from", "to"];
-type Links = Vec<(u64, u64, i8)>;
+#[derive(borsh::BorshSerialize)]
+struct Link(u64, u64, i64);
 
-impl Rows for Links {
-    fn push(&mut self, fields: &[Cow<str>], delta: i8) -> Result<()> {
-        Vec::push(self, (fields[0].trim().parse()?, fields[1].trim().parse()?, delta));
-        Ok(())
-    }
+impl Row for Link {
+    const COLUMNS: &[&str] = &["from", "to", "delta"];
 
-    fn batch(&self) -> Result<Batch> {
-        unreachable!("reading makes no batch")
+    fn read(row: &mut impl Fields) -> Result<Self, Invalid> {
+        Ok(Self(row.u64()?, row.u64()?, row.i64()?))
     }
 }
 
-fn outcome(value: &[u8]) -> (Links, Result<()>) {
-    let mut links = Links::new();
-    let result = read(value, COLUMNS, &mut links);
-    (links, result)
+#[derive(borsh::BorshSerialize)]
+struct Note(String, String);
+
+impl Row for Note {
+    const COLUMNS: &[&str] = &["text", "at"];
+
+    fn read(row: &mut impl Fields) -> Result<Self, Invalid> {
+        Ok(Self(row.str()?.into(), row.str()?.into()))
+    }
+}
+
+fn input(name: &str) -> &'static Input {
+    static JOB: LazyLock<Job> =
+        LazyLock::new(|| Job::new("test", |_| {}).input::<Link>("links").input::<Note>("notes"));
+    &JOB.inputs()[name]
+}
+
+/// The CSV that `value` gives, if the registry has this Avro `schema` as number 7.
+fn read(name: &str, schema: Option<Avro>, value: &[u8]) -> (String, Result<()>) {
+    let names = Vec::from_iter(input(name).columns().iter().map(|&it| it.to_owned()));
+    let schemas = Schemas::from_iter(schema.map(|it| (7, Arc::new(Schema::Avro(it.into())))));
+    let mut decoder = Decoder::new(Rows::new(input(name)), &names, &schemas);
+    let result = decoder.read(value);
+    (String::from_utf8(decoder.rows.lines).unwrap(), result)
+}
+
+fn outcome(value: &[u8]) -> (Vec<(i64, i64, i64)>, Result<()>) {
+    let (lines, result) = read("links", None, value);
+    let link = |line: &str| {
+        let numbers = Vec::from_iter(line.split(',').map(|it| it.trim().parse().unwrap()));
+        (numbers[0], numbers[1], numbers[2])
+    };
+    (lines.lines().map(link).collect(), result)
 }
 
 #[test]
@@ -50,7 +77,7 @@ fn common_encodings_give_the_same_row_but_not_in_a_round_of_the_first_format() {
     for value in plain.iter().chain(&others) {
         let (links, result) = outcome(value);
         assert_eq!((links, result.ok()), (vec![(7, 9, -1)], Some(())), "{}", value.escape_ascii());
-        let was_read = first_format::read(value, COLUMNS, &mut Links::new()).is_ok();
+        let was_read = first_format::read(value, &mut Rows::new(input("links"))).is_ok();
         assert_eq!(was_read, plain.contains(value), "{}", value.escape_ascii());
     }
 }
@@ -104,5 +131,40 @@ fn a_record_that_gives_no_row_is_told_its_cause() {
         let why = result.unwrap_err();
         assert!(links.is_empty() && why.to_string().contains(cause), "{cause}: {why}");
         assert_eq!(why.is::<Unreadable>(), stops, "{why}");
+    }
+}
+
+#[test]
+fn text_and_times_reach_any_input_unchanged() {
+    let micros = r#"{"fields":[{"field":"after","fields":[{"field":"AT","name":"io.debezium.time.MicroTimestamp"}]}]}"#;
+    let update = format!(
+        r#"{{"schema":{micros},"payload":{{"op":"u","after":{{"text":"a","AT":1000001}}}}}}"#
+    );
+    let cases = [
+        (r#"{"text":" a,\"b\"\n","at":true}"#, "\" a,\"\"b\"\"\n\",true\n"),
+        (" a,\r\n", " a,\"\"\n"),
+        ("\"a,b\";c", "\"a,b\",c\n"),
+        (&update, "a,1970-01-01T00:00:01.000001Z\n"),
+    ];
+    for (value, line) in cases {
+        assert_eq!(read("notes", None, value.as_bytes()).0, line);
+    }
+    let (_, deleted) = read("notes", None, br#"{"op":"d","before":{"text":"a","at":"b"}}"#);
+    assert!(deleted.unwrap_err().is::<Unreadable>());
+}
+
+#[test]
+fn avro_is_read_by_its_logical_types_and_only_if_it_fits_its_schema() {
+    let note = r#"{"type":"record","name":"Note","fields":[
+        {"name":"text","type":{"type":"bytes","logicalType":"decimal","precision":9,"scale":2}},
+        {"name":"at","type":{"type":"long","connect.name":"io.debezium.time.Timestamp"}}]}"#;
+    let event = r#"{"type":"record","name":"Event","fields":[
+        {"name":"after","type":["null","Note"]},{"name":"op","type":"string"}]}"#;
+    let read = |value| read("notes", Some(Avro::new(event, &[note.into()]).unwrap()), value);
+    let value = b"\0\0\0\0\x07\x02\x04\x01\x00\x06\x02c\0";
+    let whole = value.len() - 1;
+    assert_eq!(read(&value[..whole]).0, "2.56,1970-01-01T00:00:00.003Z\n");
+    for length in (6..=value.len()).filter(|&it| it != whole) {
+        assert!(read(&value[..length]).1.unwrap_err().is::<Unreadable>(), "{length} bytes");
     }
 }

@@ -1,0 +1,83 @@
+"""Times `tidewater kafka` on a backlog in each encoding. docs/kafka.md has the command and the results."""
+
+import argparse
+import contextlib
+import json
+import os
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+import kafka
+from broker import Broker, Topic
+from cluster import PROGRAM, Cluster
+from registry import Registry, record
+
+ROW = '{"from":?,"to":?,"delta":1}'
+SOURCE = '{"version":"3.0.0","connector":"postgresql","ts_ms":1800000000000,"db":"pay","table":"links","lsn":24023128}'
+FIELDS = [{"type": "int64", "optional": False, "field": it} for it in ("from", "to", "delta")]
+TEXTS = {
+    "csv": "?,?,1",
+    "json": ROW,
+    "connect": f'{{"schema":{json.dumps({"type": "struct", "fields": FIELDS})},"payload":{ROW}}}',
+    "debezium": f'{{"before":null,"after":{ROW},"source":{SOURCE},"op":"c","ts_ms":1800000000000}}',
+}
+TEMPLATES = {name: " text ".join(it.encode().hex() for it in text.split("?")) for name, text in TEXTS.items()}
+TEMPLATES["avro"] = "0000000001 avro avro 02"
+LINK = record("Link", **{"from": "long"}, to="long", delta="int")
+
+
+def measure(broker: Broker, registry: Registry, encoding: str, options: argparse.Namespace) -> dict[str, object]:
+    """From the connector's start until an announcement holds the last record."""
+    name = f"{encoding}-{time.time_ns()}"
+    with broker.admin() as admin:
+        admin.create_topics([kafka.admin.NewTopic(name, options.partitions, 1)])
+    fill = [broker.address, name, str(options.records), options.compression, TEMPLATES[encoding]]
+    subprocess.run([Path(PROGRAM).parent / "examples" / "fill_topic", *fill], check=True)
+    with contextlib.ExitStack() as stack:
+        cluster = Cluster(Path(stack.enter_context(tempfile.TemporaryDirectory())) / "cluster", "250ms")
+        stack.callback(cluster.stop)
+        for node in range(3):
+            cluster.start(node)
+        cluster.form()
+        topic = stack.enter_context(contextlib.closing(Topic(broker, name)))
+        announcements, changes = cluster.client().announcements(0), 0
+        next(announcements)
+        flags = ["--schema-registry", registry.url] if encoding == "avro" else []
+        began, connector = time.monotonic(), topic.connect(cluster, *flags)
+        while changes < options.records:
+            assert connector.poll() is None
+            changes += next(announcements).changes
+        seconds = time.monotonic() - began
+        assert changes + next(announcements).changes == options.records
+        connector.kill()
+        used = os.wait4(connector.pid, 0)[2]
+        topic.delete("")
+    return {
+        "encoding": encoding,
+        "records_per_second": round(options.records / seconds),
+        "cpu_ns_per_record": round((used.ru_utime + used.ru_stime) * 1e9 / options.records),
+        "peak_mib": used.ru_maxrss >> 10,
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("encodings", nargs="*", default=list(TEMPLATES))
+    parser.add_argument("--records", type=int, default=20_000_000)
+    parser.add_argument("--partitions", type=int, default=12)
+    parser.add_argument("--compression", default="lz4")
+    options = parser.parse_args()
+    registry = Registry({"/schemas/ids/1": {"schema": json.dumps(LINK)}})
+    with tempfile.TemporaryDirectory() as folder:
+        (broker := Broker(Path(folder))).start()
+        try:
+            for encoding in options.encodings:
+                print(json.dumps(measure(broker, registry, encoding, options)), flush=True)
+        finally:
+            broker.kill()
+
+
+if __name__ == "__main__":
+    main()

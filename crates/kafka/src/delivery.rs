@@ -1,0 +1,71 @@
+//! Sends the batch of a round that counts, and proves that the cluster then has everything up to it.
+
+use anyhow::{Result, bail, ensure};
+use tokio::sync::watch;
+
+use crate::advice::START_AFRESH;
+use crate::batches::{Batches, Verdict};
+use crate::broker::{Group, Partition};
+use crate::offsets::Settled;
+use crate::round::{Applied, Entry, Round};
+use crate::sieve::Sifted;
+
+pub struct Delivery<'a> {
+    pub cluster: &'a str,
+    pub batches: Batches<'a>,
+    pub rejected: Partition<'a>,
+    /// These two are told of each round that is applied.
+    pub settled: watch::Sender<Option<Settled>>,
+    pub group: Group,
+}
+
+impl Delivery<'_> {
+    /// Delivers the head of the progress `log`.
+    pub async fn settle(
+        &self,
+        Entry { round, link }: &Entry,
+        sifted: Sifted,
+        log: &Partition<'_>,
+    ) -> Result<()> {
+        let mut applied = match self.send(round, sifted).await? {
+            Verdict::Applied(epoch) if round.has_batch() => {
+                epoch.map_or(Applied::Unknown, Applied::In)
+            }
+            Verdict::Applied(_) => self.rule_out_restore(round).await.map(|()| round.applied)?,
+            Verdict::Absent => bail!(restored()),
+            Verdict::OtherRows | Verdict::Forgotten => bail!(
+                "the cluster holds other records under the id of the last round in {log}, or later batches, since Kafka has lost part of that topic, or another connector has this name; {START_AFRESH}"
+            ),
+        };
+        if applied == Applied::Unknown || round.cluster != self.cluster {
+            applied = Applied::By(self.batches.open_epoch().await?);
+        }
+        self.settled.send_replace(Some(Settled {
+            link: *link,
+            batches: round.next_sequence(),
+            applied,
+        }));
+        self.group.note(round.ends());
+        Ok(())
+    }
+
+    /// Fails if the cluster lacks either producer's last batch before `round`.
+    pub async fn rule_out_restore(&self, round: &Round) -> Result<()> {
+        let last_two = round.sequence.saturating_sub(2)..round.sequence;
+        ensure!(self.batches.absent(round, last_two).await?.is_empty(), restored());
+        Ok(())
+    }
+
+    pub async fn send(&self, round: &Round, sifted: Sifted) -> Result<Verdict> {
+        if !round.has_batch() {
+            return Ok(Verdict::Applied(None));
+        }
+        self.batches.send(round, &sifted.report(&round.topic, &self.rejected).await?).await
+    }
+}
+
+fn restored() -> String {
+    format!(
+        "the cluster lacks records that it has acknowledged, so it was restored from a copy; put its latest disks back, or {START_AFRESH}"
+    )
+}

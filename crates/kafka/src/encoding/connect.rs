@@ -1,0 +1,76 @@
+//! Kafka Connect's types, in which a time is a number whose unit only the schema gives.
+
+use anyhow::{Result, ensure};
+use chrono::{DateTime, SecondsFormat};
+use serde_json::Value;
+
+use super::unreadable::Unreadable;
+use crate::input::Fields;
+
+/// Nanoseconds.
+#[derive(Clone, Copy)]
+pub struct Unit(i64);
+
+pub const DAYS: Unit = Unit(86_400_000_000_000);
+pub const MILLISECONDS: Unit = Unit(1_000_000);
+pub const MICROSECONDS: Unit = Unit(1000);
+pub const NANOSECONDS: Unit = Unit(1);
+
+/// Each type's name in Connect and in Avro.
+pub const TIMES: [(&str, &str, Unit); 6] = [
+    ("org.apache.kafka.connect.data.Date", "date", DAYS),
+    ("org.apache.kafka.connect.data.Timestamp", "timestamp-millis", MILLISECONDS),
+    ("io.debezium.time.Date", "date", DAYS),
+    ("io.debezium.time.Timestamp", "timestamp-millis", MILLISECONDS),
+    ("io.debezium.time.MicroTimestamp", "timestamp-micros", MICROSECONDS),
+    ("io.debezium.time.NanoTimestamp", "timestamp-nanos", NANOSECONDS),
+];
+
+/// The unit of each of a row's fields that is a time.
+#[derive(Default)]
+pub struct Types(Vec<Option<Unit>>);
+
+impl Unit {
+    /// The time so many of these after 1970, in RFC 3339.
+    pub fn time(self, count: i64) -> Option<String> {
+        let (all, second) = (i128::from(count) * i128::from(self.0), 1_000_000_000);
+        let time = DateTime::from_timestamp(
+            all.div_euclid(second).try_into().ok()?,
+            all.rem_euclid(second) as u32,
+        );
+        Some(time?.to_rfc3339_opts(SecondsFormat::AutoSi, true))
+    }
+}
+
+impl Types {
+    /// Of the fields with these `names`, by an envelope's `schema`.
+    pub fn of(schema: &str, names: &[String]) -> Result<Self> {
+        let schema: Value = serde_json::from_str(schema).unwrap_or_default();
+        let row = field(&schema, "after").filter(|it| it["fields"].is_array()).unwrap_or(&schema);
+        let unit = |name: &String| {
+            let kind = field(row, name).and_then(|it| it["name"].as_str()).unwrap_or_default();
+            // Connect writes a decimal in Base64 by default, and some of those look like other numbers.
+            ensure!(
+                !kind.ends_with("Decimal"),
+                Unreadable("JSON with Connect's Decimal type (set decimal.handling.mode=string)")
+            );
+            Ok(TIMES.iter().find(|it| it.0 == kind).map(|it| it.2))
+        };
+        names.iter().map(unit).collect::<Result<_>>().map(Self)
+    }
+
+    /// Writes the times among these `fields` in RFC 3339.
+    pub fn convert(&self, fields: &mut Fields) {
+        for (field, unit) in fields.iter_mut().zip(&self.0) {
+            if let Some(time) = unit.and_then(|it| it.time(field.parse().ok()?)) {
+                *field = time.into();
+            }
+        }
+    }
+}
+
+fn field<'a>(schema: &'a Value, name: &str) -> Option<&'a Value> {
+    let is_like =
+        |it: &&Value| it["field"].as_str().is_some_and(|it| it.eq_ignore_ascii_case(name));
+    schema["fields"].as_array()?.iter().filter(is_like).max_by_key(|it| it["field"] == name)
+}
