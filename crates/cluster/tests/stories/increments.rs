@@ -7,7 +7,7 @@ use tidewater_cluster::ledger::{Build, Checkpoint, NewBuild, State};
 use tidewater_cluster::{Config, Failure};
 use tidewater_progress::{Epoch, WorkerId};
 
-use crate::world::{WORKERS, World};
+use crate::world::{Packet, WORKERS, World};
 use crate::{job, seconds};
 
 fn state(world: &World) -> &State {
@@ -82,20 +82,32 @@ fn a_failure_at_any_point_of_a_rotation_replays_few_epochs_and_the_chain_goes_on
     assert!(chunks.all(|chunk| chunk.epoch > full_at), "a rotation has replaced the full save");
 }
 
-/// The fragments that the nodes which stay up read, in getting over the loss of each of these in turn.
-fn reads_to_recover(tune: fn(&mut Config), epochs_before: u32, lost: [u32; 2]) -> [usize; 2] {
+/// The bytes of the fragments that nodes fetch from each other during `story`.
+fn bytes_fetched(world: &mut World, story: impl FnOnce(&mut World)) -> usize {
+    world.overheard = Some(Vec::new());
+    story(world);
+    let fetched = |(_, _, packet)| match packet {
+        Packet::Control(it, _) if it.tail().is_some() && format!("{it:?}").contains("Fetched") => {
+            it.size()
+        }
+        _ => 0,
+    };
+    world.overheard.take().unwrap().into_iter().map(fetched).sum()
+}
+
+/// What is fetched in getting over the loss of each of these nodes in turn.
+fn bytes_to_recover(tune: fn(&mut Config), epochs_before: u32, lost: [u32; 2]) -> [usize; 2] {
     let mut world = with_cargo(7, tune);
-    let reads = |world: &World| (0..5).map(|node| world.reads_begun(node)).sum::<usize>();
     lost.map(|node| {
         steady_epochs(&mut world, epochs_before);
         let epoch = world.send_rows(0);
         world.run_for(seconds(1) / 10);
-        let before = reads(&world);
-        world.kill_process(node);
-        world.run_until(|world| !world.members(0).contains(&node));
-        world.close(0, epoch);
-        world.finish_epochs(0, 1);
-        reads(&world) - before
+        bytes_fetched(&mut world, |world| {
+            world.kill_process(node);
+            world.run_until(|world| !world.members(0).contains(&node));
+            world.close(0, epoch);
+            world.finish_epochs(0, 1);
+        })
     })
 }
 
@@ -107,7 +119,7 @@ fn only_the_workers_that_were_lost_are_fetched_whenever_the_failure_comes() {
     };
     for epochs in [0, 1, 2, 3, 7] {
         let [some, all] =
-            [with_dear_epochs, without_undo].map(|it| reads_to_recover(it, epochs, [5, 6]));
+            [with_dear_epochs, without_undo].map(|it| bytes_to_recover(it, epochs, [5, 6]));
         assert!(2 * some[0] < all[0] && 2 * some[1] < all[1], "{some:?} of {all:?} after {epochs}");
     }
 }
