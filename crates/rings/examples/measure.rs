@@ -19,8 +19,6 @@ use tidewater_workload::{Part, Recipe, Workload, oracle};
 use self::cpu::cpu;
 
 const MOMENTS: u32 = 20;
-/// The first of them whose changes are late.
-const CUT_OFF: u32 = 15;
 const BACKLOG_BYTES: usize = 256 << 20;
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -83,9 +81,6 @@ fn feed(run: &Standalone, epoch: Epoch, changes: &[Change], length: Duration) ->
     for (moment, due) in (1..).zip(changes.chunks(changes.len().div_ceil(MOMENTS as usize).max(1)))
     {
         thread::sleep((length * moment / MOMENTS).saturating_sub(started.elapsed()));
-        if moment == CUT_OFF && !length.is_zero() {
-            run.engine().cut_off();
-        }
         due.chunks(8192).for_each(|batch| run.feed(LINKS, epoch, batch));
     }
     run.engine().close(epoch, false);

@@ -9,7 +9,7 @@ use crate::change::mix;
 ///
 /// An account's end of a link is at the vertex whose range holds the far account's [`key`]. Most
 /// accounts have one vertex, whose range holds every key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Address {
     pub account: u64,
     pub key: u64,

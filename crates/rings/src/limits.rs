@@ -23,6 +23,10 @@ pub struct Limits {
     pub probes: usize,
     /// The most probes of the light segments that a worker promotes, for the coordinator to unite.
     pub promoted: usize,
+    /// The light parts of giant rings are hooked if heavy segments have so many times their links out.
+    pub dense: u64,
+    /// The most probes that a worker sends while an epoch's changes are still being applied.
+    pub ahead: usize,
     /// How much a worker tells the coordinator of its sets' growth before it waits for the end of the
     /// round, in units of about five bytes.
     pub reported: usize,
@@ -47,7 +51,9 @@ impl Default for Limits {
             hot: 1 << 15,
             effort: 64,
             probes: 3,
-            promoted: 1 << 10,
+            promoted: 3 << 9,
+            dense: 8,
+            ahead: 1 << 14,
             reported: 1 << 12,
             in_flight: 1 << 19,
             bulk: 1 << 15,
@@ -75,6 +81,8 @@ impl Limits {
             hot: one_of(&[2, 12, 10_000]),
             promoted: one_of(&[0, 6, 10_000]) as usize,
             reported: one_of(&[0, 20, 10_000]) as usize,
+            dense: one_of(&[0, 1]).into(),
+            ahead: one_of(&[5, 10_000, 10_000]) as usize,
         }
     }
 

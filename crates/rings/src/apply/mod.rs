@@ -12,9 +12,10 @@ mod hot;
 use self::end::End;
 pub use self::end::{Message, ends};
 use self::hot::HotAccounts;
-use crate::block::Block;
+use crate::block::{Block, Touch};
 use crate::compact::Spread;
-use crate::ids::BlockId;
+use crate::ids::{BlockId, SegmentId};
+use crate::map::Map;
 use crate::phase::{Context, Phase, handle_by_block};
 
 /// The round in which hot accounts are spread.
@@ -27,12 +28,23 @@ pub struct Apply {
     filling: Option<BlockId>,
     new_accounts: usize,
     hot: HotAccounts,
+    /// The segments that have changed, if those are being noted.
+    touched: Option<Map<SegmentId, Touch>>,
 }
 
 impl Apply {
     /// How many accounts this worker has seen for the first time in this epoch.
     pub fn new_accounts(&self) -> usize {
         self.new_accounts
+    }
+
+    /// Says whether the segments that change are to be noted, until they are next taken.
+    pub fn note_touched(&mut self, is_wanted: bool) {
+        self.touched = is_wanted.then(Map::default);
+    }
+
+    pub fn take_touched(&mut self) -> Map<SegmentId, Touch> {
+        self.touched.take().unwrap_or_default()
     }
 
     pub fn has_hot_accounts(&self) -> bool {
@@ -63,7 +75,7 @@ impl Phase for Apply {
 
     fn begin(&mut self, round: u32, _: &mut Context, _: &mut Vec<Message>) {
         if round == 0 {
-            *self = Self { new_accounts: self.new_accounts, ..Self::default() };
+            (self.filling, self.hot) = Default::default();
         }
         self.round = round;
     }
@@ -89,7 +101,10 @@ impl Phase for Apply {
         });
         handle_by_block(at_home, cx, Message::needs, |message, cx| {
             let Message::ToHome(block, End { account, far, delta }) = message else { return };
-            cx.blocks[block].apply(account, far, delta);
+            let labels = cx.blocks[block].apply(account, far, delta).into_iter().flatten();
+            if let Some(touched) = &mut self.touched {
+                touched.extend(labels.map(|(label, touch)| (SegmentId { block, label }, touch)));
+            }
         });
     }
 

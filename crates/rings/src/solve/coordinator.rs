@@ -7,7 +7,7 @@
 //! ring. That sum counts only once the edges bear it out. If they never do, the worker is asked to
 //! report the group again, set by set.
 
-use std::hint::black_box;
+use std::num::NonZeroU32;
 
 use tidewater::WorkerId;
 
@@ -26,14 +26,16 @@ pub struct Coordinator {
     numbers: Map<SegmentId, u32>,
     /// By number.
     sets: Vec<Set>,
-    /// By number, the sum at each root.
+    /// Only a root that has been given totals has one, so that most sets take little of the cache.
     sums: Vec<Sum>,
+    /// This step's totals. They are added after all its edges, when there are fewer roots.
+    unadded: Vec<Vec<(SegmentId, Totals)>>,
     /// The groups whose sets are not yet known to be linked.
     doubtful: Vec<(WorkerId, Group)>,
     /// The roots that have been found to have a whole ring, and have yet to be told.
     whole: Vec<usize>,
-    /// The roots whose sets have yet to be sent these verdicts.
-    judged: Vec<(usize, Verdict)>,
+    /// The roots whose sets have yet to be sent these verdicts, each with its heaviest set.
+    judged: Vec<(usize, SegmentId, Verdict)>,
     /// How many reports must come before any set searches.
     awaited: usize,
     /// The weight that has been reported, and how much of it is in whole rings.
@@ -50,6 +52,8 @@ struct Set {
     parent: u32,
     /// The sets that have been united make a circular list.
     next: u32,
+    /// At a root, the place of its sum, counted from 1.
+    sum: Option<NonZeroU32>,
 }
 
 #[derive(Clone, Copy)]
@@ -77,21 +81,13 @@ impl Coordinator {
     /// Takes a report. All those that come between two rounds of uniting are awaited.
     pub fn receive(&mut self, from: WorkerId, report: Report, is_awaited: bool) {
         self.awaited = self.awaited + usize::from(report.holds_back) - usize::from(is_awaited);
-        // Each of these loops waits for memory for many edges at once.
+        // This waits for memory for many edges at once.
         let edges = Vec::from_iter(report.edges.into_iter().map(|it| it.map(|id| self.number(id))));
-        for &at in edges.as_flattened() {
-            let Sum { heaviest, totals } = &self.sums[at];
-            black_box((self.sets[at].parent, heaviest.0, totals.boundary));
-        }
         for edge in edges {
             let [a, b] = edge.map(|at| self.root(at));
             self.unite(a, b);
         }
-        for (id, totals) in report.sets {
-            self.reported += totals.weight;
-            let root = self.root_of(id);
-            self.add(root, Sum { heaviest: (totals.weight, id), totals });
-        }
+        self.unadded.push(report.sets);
         for group in report.groups {
             self.reported += group.totals.weight;
             self.doubtful.push((from, group));
@@ -100,11 +96,19 @@ impl Coordinator {
 
     /// Judges the rings that the reports so far have made whole.
     pub fn judge_rings(&mut self, cx: &mut Context, out: &mut Vec<Message>) {
+        for (id, totals) in std::mem::take(&mut self.unadded).into_iter().flatten() {
+            self.reported += totals.weight;
+            let root = self.root_of(id);
+            self.add(root, Sum { heaviest: (totals.weight, id), totals });
+        }
         let mut doubtful = std::mem::take(&mut self.doubtful);
         doubtful.retain_mut(|(_, group)| !self.add_if_linked(group));
         self.doubtful = doubtful;
         while let Some(root) = self.whole.pop() {
-            let (totals, (_, anchor)) = (self.sums[root].totals.take(), self.sums[root].heaviest);
+            // A proxy may have been united with it since.
+            let root = self.root(root);
+            let sum = self.sum(root).expect("it is whole");
+            let (totals, (_, anchor)) = (sum.totals.take(), sum.heaviest);
             let answer = totals.answer().expect("it is whole");
             cx.digest = cx.digest.wrapping_add(totals.digest_term());
             self.solved += totals.weight;
@@ -113,7 +117,7 @@ impl Coordinator {
                 let workers = (0..cx.router.workers()).map(WorkerId);
                 out.extend(workers.map(|to| Message::Default(to, answer, anchor)));
             } else {
-                self.judged.push((root, Verdict::Ring(answer)));
+                self.judged.push((root, anchor, Verdict::Ring(answer)));
             }
         }
     }
@@ -131,13 +135,15 @@ impl Coordinator {
                 .extend(self.doubtful.drain(..).map(|it| Message::Itemise(it.0, it.1.number)));
         }
         self.searched_in = round;
-        let weight = |&root: &usize| self.sums[root].totals.weight;
-        let roots = (0..self.sets.len()).filter(|&it| self.sets[it].parent as usize == it);
-        let heaviest = roots.clone().max_by_key(weight);
-        for root in roots.filter(|root| weight(root) > 0 && Some(*root) != heaviest) {
-            let Sum { heaviest: (_, collector), totals } = self.sums[root];
+        let sets = self.sets.len();
+        let with_sum = |root| Some((root, *self.sum(root)?));
+        let mut open = Vec::from_iter((0..sets).filter_map(with_sum));
+        open.retain(|(_, sum)| sum.totals.weight > 0);
+        open.sort_by_key(|(_, sum)| sum.totals.weight);
+        open.pop();
+        for (root, Sum { heaviest: (_, collector), totals }) in open {
             let search = Verdict::Search { collector, salt: salts.choose(totals.boundary, round) };
-            self.judged.push((root, search));
+            self.judged.push((root, collector, search));
         }
     }
 
@@ -147,10 +153,10 @@ impl Coordinator {
             return;
         }
         let mut by_worker = vec![Vec::new(); workers as usize];
-        for (root, mut verdict) in std::mem::take(&mut self.judged) {
+        for (root, heaviest, mut verdict) in std::mem::take(&mut self.judged) {
             for id in self.members(root) {
                 if let Verdict::Ring(answer) = &mut verdict {
-                    answer.is_anchor = id == self.sums[root].heaviest.1;
+                    answer.is_anchor = id == heaviest;
                 }
                 by_worker[id.block.home(workers).index()].push((id, verdict));
             }
@@ -170,7 +176,11 @@ impl Coordinator {
     }
 
     fn add(&mut self, root: usize, more: Sum) {
-        let sum = &mut self.sums[root];
+        if self.sets[root].sum.is_none() {
+            self.sums.push(Sum { totals: Totals::NONE, ..more });
+            self.sets[root].sum = NonZeroU32::new(self.sums.len() as u32);
+        }
+        let sum = self.sum(root).expect("it has one");
         sum.heaviest = sum.heaviest.max(more.heaviest);
         sum.totals.add(&more.totals);
         if sum.totals.boundary == 0 && sum.totals.weight > 0 {
@@ -184,8 +194,17 @@ impl Coordinator {
             let (root, child) = (a.min(b), a.max(b));
             self.sets[child].parent = root as u32;
             (self.sets[a].next, self.sets[b].next) = (self.sets[b].next, self.sets[a].next);
-            self.add(root, self.sums[child]);
+            if self.sets[root].sum.is_none() {
+                self.sets[root].sum = self.sets[child].sum;
+            } else if let Some(&mut sum) = self.sum(child) {
+                self.add(root, sum);
+            }
+            self.sets[child].sum = None;
         }
+    }
+
+    fn sum(&mut self, root: usize) -> Option<&mut Sum> {
+        Some(&mut self.sums[self.sets[root].sum?.get() as usize - 1])
     }
 
     fn members(&self, root: usize) -> impl Iterator<Item = SegmentId> {
@@ -202,8 +221,7 @@ impl Coordinator {
     fn number(&mut self, id: SegmentId) -> usize {
         *self.numbers.entry(id).or_insert_with(|| {
             let number = self.sets.len() as u32;
-            self.sets.push(Set { id, parent: number, next: number });
-            self.sums.push(Sum { heaviest: (0, id), totals: Totals::NONE });
+            self.sets.push(Set { id, parent: number, next: number, sum: None });
             number
         }) as usize
     }

@@ -13,24 +13,25 @@
 use smallvec::SmallVec;
 
 use super::message::{Message, Name, Probe};
+use super::plan::{Kind, Plan};
 use super::totals::Totals;
 use crate::block::Members;
-use crate::ids::SegmentId;
+use crate::ids::{Address, SegmentId};
 use crate::map::Map;
 
 /// The most neighbours that a coordinated set reports in a round, besides those of its direct probes. If
 /// one that was dropped was needed, the set will not be a whole ring, and a search will find the link.
 const MOST_ADJACENT: usize = 12;
 
-/// A segment, as it starts.
-#[derive(Clone, Copy)]
-pub struct Open {
-    pub name: Name,
-    pub members: Members,
-    /// Whether it sends a direct probe along each of its links out.
-    pub probes_all: bool,
-    /// Whether other workers' sets that join it hear their verdict from the coordinator, a hop sooner.
-    pub passes_on: bool,
+/// What a probe finds at a local segment.
+pub enum Found {
+    /// A leaf, with its totals and the far end of its link.
+    Leaf(Totals, Address),
+    /// A hooked segment, and the far end of the link along which its totals have left.
+    Hooked(Address),
+    /// A segment whose ring is known.
+    Solved,
+    Set,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -38,13 +39,17 @@ enum Role {
     Root,
     Coordinated,
     Child(Name),
-    /// Its totals have left with its only probe, and it does not know its parent.
-    Leaf,
+    /// Its totals have left for this vertex, and it does not know its parent.
+    Sent(Address),
+    /// It has a whole ring's totals, so a proxy's probe must not make it a child.
+    Whole,
     Settled,
 }
 
 struct Node {
-    open: Open,
+    name: Name,
+    kind: Kind,
+    members: Members,
     role: Role,
     /// At a root, those of its whole set, less what it has reported to the coordinator.
     totals: Totals,
@@ -66,69 +71,86 @@ pub struct Forest {
     salt: u64,
     /// How many nodes have [`Role::Root`].
     roots: usize,
-    /// How many more sets may be passed on to the coordinator.
-    passes: usize,
     /// For each local coordinated set, the neighbours that it has reported in this round.
     adjacent: Map<SegmentId, SmallVec<[SegmentId; 2]>>,
     /// The roots that have been found to have a whole ring.
     whole: Vec<SegmentId>,
-    /// What the coordinator has yet to hear of: roots with new totals, sets passed on, and edges.
+    /// What the coordinator has yet to hear of: roots with new totals, and edges.
     grown: Vec<SegmentId>,
-    passed: Vec<(SegmentId, Totals)>,
     edges: Vec<[SegmentId; 2]>,
 }
 
 impl Forest {
     /// Makes room for so many open segments.
-    pub fn begin_epoch(&mut self, open: usize, heavy: u32, passes: usize, salt: u64) {
+    pub fn begin_epoch(&mut self, open: usize, heavy: u32, salt: u64) {
         self.nodes.clear();
         self.nodes.shrink_to(2 * open);
         self.nodes.reserve(open);
-        (self.heavy, self.passes, self.salt) = (heavy.into(), passes, salt);
+        (self.heavy, self.salt) = (heavy.into(), salt);
     }
 
     pub fn begin_round(&mut self) {
         self.adjacent.clear();
     }
 
-    pub fn add(&mut self, open: Open, totals: Totals, is_leaf: bool) {
-        let role = if is_leaf {
-            Role::Leaf
-        } else if open.name.is_coordinated() {
-            self.grown.push(open.name.id);
+    pub fn add(&mut self, plan: &Plan) {
+        let Plan { name, kind, totals, .. } = *plan;
+        let role = if matches!(kind, Kind::Leaf | Kind::Hooked) {
+            Role::Sent(plan.hook())
+        } else if name.is_coordinated() {
+            self.grown.push(name.id);
             Role::Coordinated
         } else {
             self.roots += 1;
             Role::Root
         };
-        self.nodes.insert(open.name.id, Node { open, role, totals, children: Children::default() });
+        self.nodes.insert(name.id, Node::new(name, kind, role, totals));
     }
 
-    /// A local segment's totals, if it is a leaf that has no ring yet.
-    pub fn leaf(&self, id: SegmentId) -> Option<Totals> {
-        let node = &self.nodes[&id];
-        (node.role == Role::Leaf).then_some(node.totals)
+    /// Returns whether the proxy is new.
+    pub fn add_proxy(&mut self, id: SegmentId) -> bool {
+        let node = Node::new(Name::promoted(id), Kind::ProbesSome, Role::Coordinated, Totals::NONE);
+        self.nodes.try_insert(id, node).is_ok()
     }
 
-    /// Whether a first probe from `source` adds nothing to the one that `target` has sent the other way.
+    pub fn find(&self, id: SegmentId) -> Found {
+        let Some(node) = self.nodes.get(&id) else { return Found::Solved };
+        match node.role {
+            Role::Sent(far) if node.kind == Kind::Leaf => Found::Leaf(node.totals, far),
+            Role::Sent(far) => Found::Hooked(far),
+            Role::Whole | Role::Settled => Found::Solved,
+            Role::Root | Role::Coordinated | Role::Child(_) => Found::Set,
+        }
+    }
+
+    /// A local segment, which has kept its totals, has a link to the hub with this proxy.
+    pub fn attach(&mut self, id: SegmentId, proxy: SegmentId, out: &mut Vec<Message>) {
+        match self.climb(Name { id, class: 0 }) {
+            Some((set, _)) if !set.is_coordinated() => self.unite(set, Name::promoted(proxy), out),
+            Some((set, _)) if set.id != proxy => self.note_adjacent(set.id, proxy, out),
+            _ => {}
+        }
+    }
+
+    /// Whether a direct probe from `source` adds nothing to the one that `target` has sent the other way.
     /// Of the two, the one that reaches the lower rank is kept, since that end can take a parent at once.
     pub fn is_answered(&self, source: Name, target: SegmentId) -> bool {
-        let Open { name, probes_all, .. } = self.nodes[&target].open;
-        probes_all && name.rank(self.salt) > source.rank(self.salt)
+        let Node { name, kind, .. } = self.nodes[&target];
+        kind == Kind::ProbesAll && name.rank(self.salt) > source.rank(self.salt)
     }
 
-    /// A probe has reached the local segment `target`, which is no leaf.
+    /// A probe has reached the local segment `target`, which has kept its totals.
     pub fn probed(&mut self, probe: Probe, target: SegmentId, out: &mut Vec<Message>) {
         let source = match probe {
-            Probe::Direct(source) => source,
+            Probe::Direct(source) | Probe::Indirect(source) => source,
             Probe::Returning(id) => Name { id, class: Name::HEAVY },
-            Probe::Leaf(id, totals) => return self.join(target, id, &totals, out),
+            Probe::Totals(id, totals) => return self.join(target, id, &totals, out),
         };
         let Some((target, is_local)) = self.climb(Name { id: target, class: 0 }) else { return };
         match (source.is_coordinated(), target.is_coordinated(), probe) {
             (true, true, _) if source.id == target.id => {}
-            (true, true, Probe::Direct(_)) => self.edges.push([source.id, target.id]),
-            (true, true, _) => self.note_adjacent(source.id, target.id, out),
+            (true, true, Probe::Returning(_)) => self.note_adjacent(source.id, target.id, out),
+            (true, true, _) => self.edges.push([source.id, target.id]),
             // So a coordinated set with few neighbours loses none of them.
             (true, false, _) if !is_local => out.push(Message::Climb(probe, target.id)),
             _ => self.unite(source, target, out),
@@ -165,19 +187,14 @@ impl Forest {
     ) {
         let (Name { id: into, .. }, _) =
             self.climb(Name { id: into, class: 0 }).expect("its ring lacks these totals");
-        let may_pass = self.passes > 0 && !self.nodes.contains_key(&child);
         let Some(root) = self.nodes.get_mut(&into) else {
             return out.push(Message::Join { into, child, totals: *totals });
         };
-        if root.open.passes_on && may_pass {
-            self.passes -= 1;
-            self.edges.push([into, child]);
-            return self.passed.push((child, *totals));
-        }
         let had_reported_all = root.totals.weight == 0;
         root.totals.add(totals);
         root.children.add(child, totals.weight);
         if root.totals.boundary == 0 {
+            self.give_role(into, Role::Whole);
             self.whole.push(into);
         } else if had_reported_all || (root.role == Role::Root && root.totals.weight >= self.heavy)
         {
@@ -208,12 +225,8 @@ impl Forest {
         roots.map(|(&id, node)| (id, node.totals.boundary)).take(self.roots).collect()
     }
 
-    /// The name under which a search's collector probes. The coordinator may have chosen a segment that
-    /// was passed on to it, which then becomes a root.
-    pub fn collector(&mut self, id: SegmentId) -> Name {
-        if matches!(self.nodes[&id].role, Role::Leaf | Role::Child(_)) {
-            self.give_role(id, Role::Coordinated).totals = Totals::NONE;
-        }
+    /// The name under which a search's collector probes.
+    pub fn collector(&self, id: SegmentId) -> Name {
         self.climb(Name { id, class: 0 }).expect("its set has links out").0
     }
 
@@ -224,7 +237,7 @@ impl Forest {
     /// Notes that a segment has its ring. Messages that still reach it are dropped.
     pub fn settle(&mut self, id: SegmentId) -> (Members, Children) {
         let node = self.give_role(id, Role::Settled);
-        (node.open.members, std::mem::take(&mut node.children))
+        (node.members, std::mem::take(&mut node.children))
     }
 
     /// A root that has come to have the totals of a whole ring.
@@ -242,10 +255,9 @@ impl Forest {
         while let Some(id) = self.grown.pop() {
             let node = self.node(id);
             if node.totals.weight > 0 {
-                each(id, node.totals.take(), node.open.name.class != Name::PROMOTED);
+                each(id, node.totals.take(), node.name.class != Name::PROMOTED);
             }
         }
-        self.passed.drain(..).for_each(|(id, totals)| each(id, totals, false));
         std::mem::take(&mut self.edges)
     }
 
@@ -273,12 +285,18 @@ impl Forest {
                 }
                 Role::Root => 0,
                 Role::Coordinated => Name::PROMOTED,
-                Role::Settled => return None,
-                Role::Leaf => unreachable!("nothing is united with a leaf"),
+                Role::Whole | Role::Settled => return None,
+                Role::Sent(_) => unreachable!("only a segment that kept its totals is united"),
             };
-            return Some((Name { class: node.open.name.class.max(least_class), ..name }, true));
+            return Some((Name { class: node.name.class.max(least_class), ..name }, true));
         }
         Some((name, false))
+    }
+}
+
+impl Node {
+    fn new(name: Name, kind: Kind, role: Role, totals: Totals) -> Self {
+        Self { name, kind, members: totals.members, role, totals, children: Children::default() }
     }
 }
 

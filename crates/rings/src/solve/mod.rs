@@ -9,39 +9,48 @@
 //!    [`search`] finds in the next round.
 //!
 //! A worker asks for another round only while it has totals that are not a whole ring's. So an ordinary
-//! epoch has just one round, of four hops and a few more for the sets that are left to the forest:
+//! epoch has just one round. Its probes have been sent [`ahead`], which leaves two hops, and a few more for
+//! the sets that are left to the forest:
 //!
 //! ```text
-//!  segment ─ probe ─▶ owner ─ probe ─▶ home ─ report ─▶ coordinator ─ verdict ─▶ segment
+//!  segment ─ probe ─▶ owner ─ probe ─▶ home ┊ ─ report ─▶ coordinator ─ verdict ─▶ segment
+//!          while changes are applied        ┊             once they all have been
 //! ```
 //!
 //! Each segment takes its old term out of the digest as it [starts](start), and whoever finds a ring
 //! adds the new one. Probes are only guesses at what is connected. It is the boundary that proves a set
 //! to be whole.
 
+mod ahead;
 mod coordinator;
 mod forest;
+mod hubs;
 mod message;
-mod probes;
+mod plan;
+mod proxy;
 mod reporter;
 mod search;
 mod start;
 mod totals;
 
+pub use self::ahead::Ahead;
 use self::coordinator::Coordinator;
-use self::forest::Forest;
+use self::forest::{Forest, Found};
 pub use self::message::Message;
-use self::message::{Probe, Verdict};
+use self::message::{Name, Probe, Verdict};
+use self::plan::{MESSAGES_FOR_A_SEGMENT, share_of};
+use self::proxy::is_proxy;
 use self::reporter::Reporter;
 use self::search::{Salts, Search};
-use self::start::{MESSAGES_FOR_A_SEGMENT, Start, share_of};
-use crate::block::Answer;
+use self::start::Start;
+use crate::block::{Answer, Reader, probes_for};
 use crate::ids::{Address, BlockId, SegmentId};
 use crate::phase::{Context, Phase, handle_by_block};
 use crate::settle::Listing;
 
 #[derive(Default)]
 pub struct Solve {
+    pub ahead: Ahead,
     round: u32,
     start: Start,
     /// The local sets that have yet to begin this round's search, each with its boundary.
@@ -71,10 +80,11 @@ impl Solve {
     ) {
         let label = cx.blocks[block].segment_at(address).expect("the directory is right");
         let target = SegmentId { block, label };
-        let crossed_a_link = self.round == 0 && !probes::may_stand_in(address);
-        match (probe, self.forest.leaf(target)) {
+        match (probe, self.forest.find(target)) {
             // Two leaves are a whole ring, and each is sent the other's totals.
-            (Probe::Leaf(source, mut totals), Some(own)) => {
+            (Probe::Totals(source, mut totals), Found::Leaf(own, _))
+                if totals.boundary == own.boundary =>
+            {
                 let is_anchor = (own.weight, target) > (totals.weight, source);
                 totals.add(&own);
                 let answer = totals.answer().expect("their one link cancels");
@@ -84,15 +94,49 @@ impl Solve {
                 self.pass_down(target, Verdict::Ring(Answer { is_anchor, ..answer }), cx, out);
             }
             // The leaf's own probe has crossed that link the other way.
-            (_, Some(_)) if crossed_a_link => {}
-            (_, Some(_)) => {
-                let follow = |far| out.push(Message::Find(probe, far));
-                cx.blocks[block].far_ends(label, 1, cx.random, follow);
+            (Probe::Direct(_) | Probe::Returning(_), Found::Leaf(..)) => {}
+            (_, Found::Leaf(_, far)) => out.push(Message::Find(probe, far)),
+            (_, Found::Hooked(hook)) => {
+                let proxy = self.proxy_of_hooked(target, hook, cx, out);
+                self.forest.probed(probe, proxy, out);
             }
-            (Probe::Direct(source), _)
-                if crossed_a_link && self.forest.is_answered(source, target) => {}
-            _ => self.forest.probed(probe, target, out),
+            (_, Found::Solved) => {
+                assert!(!matches!(probe, Probe::Totals(..)), "a whole ring lacks no totals");
+            }
+            (Probe::Direct(source), Found::Set) if self.forest.is_answered(source, target) => {}
+            (Probe::Returning(_), Found::Set) => match self.linked_hub((address, block), cx) {
+                Some(proxy) => self.forest.attach(target, proxy, out),
+                None => self.forest.probed(probe, target, out),
+            },
+            (_, Found::Set) => self.forest.probed(probe, target, out),
         }
+    }
+
+    /// The set that takes a hooked segment's place. If that is new, it probes the segment's links.
+    fn proxy_of_hooked(
+        &mut self,
+        id: SegmentId,
+        hook: Address,
+        cx: &mut Context,
+        out: &mut Vec<Message>,
+    ) -> SegmentId {
+        let proxy = proxy::of_hooked(id);
+        if self.forest.add_proxy(proxy) {
+            let block = &mut cx.blocks[id.block];
+            let count = probes_for(block.segment(id.label), cx.limits.probes);
+            let others = self.ahead.planner.far_ends(block, id, count).into_iter();
+            // The hook leads to the set that has the segment's totals, which no search could find.
+            let ends = others.filter(|&far| far != hook).chain([hook]);
+            out.extend(ends.map(|far| Message::Find(Probe::Direct(Name::promoted(proxy)), far)));
+        }
+        proxy
+    }
+
+    /// If a probe for this vertex has come along a link from a hub, that hub's local proxy. A hub's
+    /// segments find the hub by themselves, and have too many neighbours to report them all.
+    fn linked_hub(&self, (address, block): (Address, BlockId), cx: &Context) -> Option<SegmentId> {
+        let (hub, proxy) = self.ahead.planner.hubs().with_key(address.key)?;
+        (Reader(&cx.blocks[block]).sum(address.account, hub) > 0).then_some(proxy)
     }
 
     /// Acts on a verdict at a local segment, and hands it to that segment's children.
@@ -104,6 +148,9 @@ impl Solve {
         out: &mut Vec<Message>,
     ) {
         let (children, mut next, rest) = match verdict {
+            Verdict::Ring(answer) if is_proxy(id) => {
+                (self.forest.settle(id).1, verdict, Verdict::Ring(answer.for_the_rest()))
+            }
             Verdict::Ring(answer) => {
                 let ((members, children), rest) = (self.forest.settle(id), answer.for_the_rest());
                 // The anchor goes with the weight, so that fewer accounts move if the ring splits.
@@ -114,7 +161,9 @@ impl Solve {
                 (children, Verdict::Ring(first), Verdict::Ring(rest))
             }
             Verdict::Search { collector, salt } => {
-                self.search.include(id, collector, salt);
+                if !is_proxy(id) {
+                    self.search.include(id, collector, salt);
+                }
                 (self.forest.children(id), verdict, verdict)
             }
         };
@@ -144,7 +193,9 @@ impl Solve {
                 out.push(Message::Report(cx.id, self.reporter.itemise(group).into()));
             }
             Message::Default(_, answer, anchor) => {
-                if cx.blocks.is_local(anchor.block) {
+                if cx.blocks.is_local(anchor.block) && is_proxy(anchor) {
+                    self.pass_down(anchor, Verdict::Ring(answer), cx, out);
+                } else if cx.blocks.is_local(anchor.block) {
                     let (members, _) = self.forest.settle(anchor);
                     self.listing.settle(anchor, members, answer, &mut cx.blocks);
                 }
@@ -191,7 +242,7 @@ impl Phase for Solve {
         } else if self.is_uniting() {
             // A sketch does not say which end of a link is outside the set, so both are probed.
             self.search.decode(&cx.keys, |collector, link| {
-                let probe = Probe::Direct(self.forest.collector(collector));
+                let probe = Probe::Indirect(self.forest.collector(collector));
                 out.extend(link.ends().map(|end| Message::Find(probe, end)));
             });
         } else {
@@ -200,7 +251,7 @@ impl Phase for Solve {
     }
 
     fn work(&mut self, cx: &mut Context, out: &mut Vec<Message>) -> Option<usize> {
-        if let Some(done) = self.start.probe((&mut self.forest, &mut self.listing), cx, out) {
+        if let Some(done) = self.start.probe((&mut self.ahead.planner, &mut self.forest), cx, out) {
             return Some(done);
         }
         if let Some((collector, boundary)) = self.searchers.pop() {
@@ -209,7 +260,8 @@ impl Phase for Solve {
             return Some(1);
         }
         if !std::mem::replace(&mut self.has_begun, true) {
-            self.finish_step(cx, out);
+            let probes = self.ahead.take_probes();
+            self.handle(probes, cx, out);
             // That ends the step, so that the messages leave before any other work is done.
             return Some(cx.limits.step);
         }

@@ -9,7 +9,7 @@ use crate::trial::{Ending, Trial};
 /// A step that handles messages of several hops may count as the latest, so this is more than the
 /// length of any chain of messages. It includes the number of the phase, which is 5.
 fn iterations_for_a_new_chain(limits: Limits, seed: u64) -> u64 {
-    // With no effort, no cut-off can shorten the chain.
+    // With no effort, no compaction can shorten the chain.
     let mut trial = Trial::within(Limits { effort: 0, ..limits }, 4, 16, seed);
     trial.epoch(&[], Ending::Finish);
     trial.epoch(&chain(&Vec::from_iter(0..2000)), Ending::Finish);

@@ -1,0 +1,178 @@
+//! Probes while changes are being applied, so that solving starts with its probes delivered.
+//!
+//! Each open segment has a [plan](super::plan), and its probes wait at the homes
+//! of the vertices that they are for. A segment that changes withdraws its probes, and sends others.
+//!
+//! The invariant is that those messages have the time of the change that causes them. So when the
+//! frontier has passed the changes, the probes that wait are exactly those of the plans that hold.
+//!
+//! A vertex that moved would leave its probes behind. So a worker that is going to cause moves has all
+//! workers give up, and they probe once solving begins.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hashbrown::hash_map::Entry;
+use tidewater::{Epoch, Router, WorkerId};
+
+use super::plan::{Dispatch, MESSAGES_FOR_A_SEGMENT, Planner, Ticket};
+use crate::block::Touch;
+use crate::ids::{BlockId, SegmentId};
+use crate::map::Map;
+use crate::phase::{Context, Needs, Phase, Routed, handle_by_block};
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    ToOwner(Dispatch),
+    ToHome(BlockId, Dispatch),
+    GiveUp(WorkerId),
+}
+
+#[derive(Default)]
+pub struct Ahead {
+    pub(super) planner: Planner,
+    state: State,
+    /// The blocks that have yet to be surveyed.
+    blocks: Vec<BlockId>,
+    /// The segments that have changed since they were last looked at.
+    touched: Map<SegmentId, Touch>,
+    /// Probes for new accounts, which have overtaken the first change to those.
+    early: Vec<Dispatch>,
+    /// A probe and its withdrawal cancel, whichever comes first.
+    waiting: Map<Ticket, (BlockId, Dispatch)>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum State {
+    #[default]
+    Compacting,
+    Probing,
+    /// This worker has yet to tell the others.
+    GivingUp,
+    GivenUp,
+}
+
+impl Ahead {
+    pub fn begin_epoch(&mut self, cx: &Context) {
+        self.reset(if cx.epoch == Epoch(0) { State::GivenUp } else { State::Compacting }, cx);
+    }
+
+    /// Whether it must be told of every segment that changes.
+    pub fn is_probing(&self) -> bool {
+        self.state == State::Probing
+    }
+
+    pub fn revise(&mut self, touched: Map<SegmentId, Touch>) {
+        self.touched.extend(touched);
+    }
+
+    /// Vertices are going to move before this epoch is solved.
+    pub fn give_up(&mut self, cx: &Context) {
+        if self.state != State::GivenUp {
+            self.reset(State::GivingUp, cx);
+        }
+    }
+
+    /// Once all changes have been applied: the probes for this worker's vertices.
+    pub(super) fn take_probes(&mut self) -> Vec<super::Message> {
+        assert!(self.early.is_empty() && self.touched.is_empty(), "every change has arrived");
+        let probe = |(_, (block, Dispatch { to, probe, .. }))| {
+            super::Message::Probe(probe.expect("only a probe is withdrawn"), to, block)
+        };
+        let probes = Vec::from_iter(self.waiting.drain().map(probe));
+        self.waiting.shrink_to(2 * probes.len());
+        probes
+    }
+
+    fn reset(&mut self, state: State, cx: &Context) {
+        self.state = state;
+        self.planner.reset(cx);
+        self.waiting.clear();
+        (self.blocks, self.touched, self.early) = Default::default();
+    }
+
+    fn forward(&mut self, dispatch: Dispatch, cx: &Context, out: &mut Vec<Message>) {
+        match cx.directory.block_of(dispatch.to) {
+            Some(block) => out.push(Message::ToHome(block, dispatch)),
+            None => self.early.push(dispatch),
+        }
+    }
+}
+
+impl Phase for Ahead {
+    type Message = Message;
+
+    fn begin(&mut self, _: u32, _: &mut Context, _: &mut Vec<Message>) {}
+
+    fn work(&mut self, cx: &mut Context, out: &mut Vec<Message>) -> Option<usize> {
+        if self.state == State::GivingUp {
+            self.state = State::GivenUp;
+            out.extend((0..cx.router.workers()).map(WorkerId).map(Message::GiveUp));
+        }
+        if self.state == State::Compacting {
+            (self.state, self.blocks) = (State::Probing, cx.blocks.ids().collect());
+        }
+        if let Some(block) = self.blocks.pop() {
+            self.planner.survey(block, cx, |_| {});
+            return Some(1);
+        }
+        let mut send = |dispatch| out.push(Message::ToOwner(dispatch));
+        for (id, touch) in std::mem::take(&mut self.touched) {
+            let segment = cx.blocks[id.block].segment(id.label);
+            // A heavy segment keeps most of its probes, and a light one would send them all again.
+            if segment.links_out > 0 && (touch == Touch::Whole || segment.weight >= cx.limits.heavy)
+            {
+                self.planner.enqueue(id);
+            } else {
+                self.planner.withdraw(id, &mut send);
+            }
+        }
+        if let Some(id) = self.planner.next(cx) {
+            let segment = cx.blocks[id.block].segment(id.label);
+            let is_ready = segment.links_out > 0 && !segment.is_unverified;
+            if is_ready && self.planner.sent() < cx.limits.ahead {
+                self.planner.plan_ahead(id, cx, send);
+            } else {
+                self.planner.withdraw(id, send);
+            }
+            return Some(MESSAGES_FOR_A_SEGMENT);
+        }
+        std::mem::take(&mut self.early).into_iter().for_each(|it| self.forward(it, cx, out));
+        None
+    }
+
+    fn handle(&mut self, messages: Vec<Message>, cx: &mut Context, out: &mut Vec<Message>) {
+        handle_by_block(messages, cx, Message::needs, |message, cx| match message {
+            _ if self.state == State::GivenUp => {}
+            Message::ToOwner(dispatch) => self.forward(dispatch, cx, out),
+            Message::ToHome(block, dispatch) => match self.waiting.entry(dispatch.ticket) {
+                Entry::Occupied(other) => _ = other.remove(),
+                Entry::Vacant(place) => _ = place.insert((block, dispatch)),
+            },
+            Message::GiveUp(_) => self.reset(State::GivenUp, cx),
+        });
+    }
+
+    fn needs_next_round(&self) -> bool {
+        false
+    }
+}
+
+impl Message {
+    #[inline]
+    fn needs(&self) -> Needs {
+        match self {
+            Self::ToOwner(dispatch) => Needs::Owner(dispatch.to.account),
+            Self::ToHome(..) | Self::GiveUp(_) => Needs::Nothing,
+        }
+    }
+}
+
+impl Routed for Message {
+    #[inline]
+    fn worker(&self, router: &Router) -> WorkerId {
+        match *self {
+            Self::ToOwner(dispatch) => router.worker_for(&dispatch.to.account),
+            Self::ToHome(block, _) => block.home(router.workers()),
+            Self::GiveUp(to) => to,
+        }
+    }
+}

@@ -1,0 +1,348 @@
+//! Decides how each open segment of a worker is solved, and which of its links it probes.
+//!
+//! The forest needs a number of hops that grows with a ring's segments, so three kinds go round it:
+//!
+//! - A *leaf* is a light segment with one link out. Its totals travel with its probe.
+//! - A light part of a giant ring is *hooked* if nearly all links here lead out of heavy segments. It
+//!   acts as a leaf, on one of its links, since that very likely leads to a heavy segment too. Its other
+//!   links are probed only if some probe reaches it.
+//! - Any other light segment is *promoted* if its worker has few of them. The coordinator then unites
+//!   it as it does a heavy one, in the same few hops however long a chain it is part of.
+//!
+//! A plan holds until the segment gains or loses a link out or a vertex. So it can be made
+//! [ahead](super::ahead) of the close.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use fastrand::Rng;
+use smallvec::SmallVec;
+use tidewater::varint;
+
+use super::hubs::Hubs;
+use super::message::{Name, Probe};
+use super::totals::Totals;
+use crate::block::{Block, Members, probes_for};
+use crate::ids::{Address, BlockId, Label, SegmentId, key};
+use crate::map::{Map, OwnKey};
+use crate::phase::Context;
+
+/// A heavy segment has at most so many times [`Limits::probes`](crate::Limits) direct probes.
+const DIRECT_FOR_EACH_SAMPLED: usize = 2;
+
+/// The coordinator hears of few hooked segments, so there may be this many for each promoted probe.
+const HOOKS_FOR_A_PROMOTION: usize = 8;
+
+/// To plan a segment takes about as long as to handle so many messages.
+pub const MESSAGES_FOR_A_SEGMENT: usize = 4;
+
+#[derive(Default)]
+pub struct Planner {
+    plans: Map<SegmentId, Plan>,
+    /// The segments that are to be planned.
+    queue: Vec<SegmentId>,
+    /// Whether it has been decided if those are promoted.
+    is_weighed: bool,
+    /// The links out of the heavy segments that have been surveyed, and of the light parts of giants.
+    heavy_links: u64,
+    light_links: u64,
+    /// How many more segments may be hooked.
+    hooks: usize,
+    /// How many more probes promoted segments may have, unless too many have asked.
+    promotions: Option<usize>,
+    hubs: Hubs,
+    salt: u64,
+    /// How many probes have left.
+    sent: usize,
+}
+
+pub struct Plan {
+    pub name: Name,
+    pub kind: Kind,
+    pub totals: Totals,
+    /// What its accounts added to the last epoch's digest.
+    pub old_term: u64,
+    /// The links that it probes, in the order of their far ends.
+    links: SmallVec<[(Address, Route); 2]>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Leaf,
+    Hooked,
+    /// It keeps its totals, and sends a direct probe along each of its links out.
+    ProbesAll,
+    ProbesSome,
+}
+
+#[derive(Clone, Copy)]
+enum Route {
+    Direct(Ticket),
+    Returning(Ticket),
+    /// No probe is sent, because the far account has this proxy.
+    Combined(SegmentId),
+}
+
+/// Names one probe among all of an epoch's.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Ticket(
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")] u64,
+);
+
+impl OwnKey for Ticket {}
+
+/// A probe for a vertex, or with `None` the withdrawal of the one that had this ticket.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Dispatch {
+    pub ticket: Ticket,
+    pub to: Address,
+    pub probe: Option<Probe>,
+}
+
+impl Planner {
+    /// Forgets every plan.
+    pub fn reset(&mut self, cx: &Context) {
+        let (mut plans, salt) = (std::mem::take(&mut self.plans), salt(cx));
+        let planned = plans.len();
+        plans.clear();
+        plans.shrink_to(2 * planned);
+        let most = share_of(cx.limits.promoted, cx);
+        let (hooks, promotions) = (HOOKS_FOR_A_PROMOTION * most, Some(most));
+        *self = Self { plans, hooks, promotions, hubs: Hubs::new(salt), salt, ..Self::default() };
+    }
+
+    pub fn hubs(&self) -> &Hubs {
+        &self.hubs
+    }
+
+    pub fn sent(&self) -> usize {
+        self.sent
+    }
+
+    /// Queues a block's open segments that have no plan, and tells of its other unsolved ones.
+    pub fn survey(&mut self, id: BlockId, cx: &mut Context, mut closed: impl FnMut(SegmentId)) {
+        let block = &mut cx.blocks[id];
+        for label in block.unsolved() {
+            let (id, segment) = (SegmentId { block: id, label }, block.segment(label));
+            if segment.links_out == 0 {
+                closed(id);
+            } else if !self.plans.contains_key(&id) {
+                if segment.weight >= cx.limits.heavy {
+                    self.heavy_links += u64::from(segment.links_out);
+                } else if was_in_a_giant(block, label, cx.limits.block) {
+                    self.light_links += u64::from(segment.links_out);
+                }
+                self.enqueue(id);
+            }
+        }
+    }
+
+    pub fn enqueue(&mut self, id: SegmentId) {
+        self.queue.push(id);
+        self.is_weighed = false;
+    }
+
+    pub fn queued(&self) -> usize {
+        self.queue.len()
+    }
+
+    /// The next segment to plan.
+    pub fn next(&mut self, cx: &Context) -> Option<SegmentId> {
+        // To promote some segments would load the coordinator, and leave the forest as deep.
+        if !std::mem::replace(&mut self.is_weighed, true) {
+            let wanted = || self.queue.iter().map(|&id| self.promotions_for(id, cx)).sum();
+            self.promotions = self.promotions.filter(|&left| left >= wanted());
+        }
+        self.queue.pop()
+    }
+
+    /// Plans an open segment ahead, in place of any plan that it had.
+    pub fn plan_ahead(&mut self, id: SegmentId, cx: &mut Context, send: impl FnMut(Dispatch)) {
+        let plan = self.plan(id, cx, send);
+        self.plans.insert(id, plan);
+    }
+
+    /// Drops a segment's plan, if it has one.
+    pub fn withdraw(&mut self, id: SegmentId, send: impl FnMut(Dispatch)) {
+        self.remove(id).into_iter().flat_map(|it| it.links).filter_map(withdrawal).for_each(send);
+    }
+
+    /// The plans that were made ahead, and still hold.
+    pub fn take_plans(&mut self) -> impl ExactSizeIterator<Item = Plan> {
+        self.plans.drain().map(|(_, plan)| plan)
+    }
+
+    /// Plans an open segment, and sends its probes. It keeps what it can of those that were sent ahead.
+    pub fn plan(
+        &mut self,
+        id: SegmentId,
+        cx: &mut Context,
+        mut send: impl FnMut(Dispatch),
+    ) -> Plan {
+        let (old, may_hook) = (self.remove(id), self.may_hook(id, cx));
+        let block = &mut cx.blocks[id.block];
+        let (segment, (totals, old_term)) = (*block.segment(id.label), totals_of(block, id.label));
+        let count = if may_hook { 1 } else { probes_for(&segment, cx.limits.probes) };
+        let ends = self.far_ends(block, id, count);
+
+        let is_heavy = segment.weight >= cx.limits.heavy;
+        let old = old.map_or_else(Default::default, |it| (it.name.class == Name::HEAVY, it.links));
+        let mut links = SmallVec::<[_; 2]>::new();
+        for (far, route) in old.1 {
+            if is_heavy && old.0 && ends.binary_search(&far).is_ok() {
+                links.push((far, route));
+            } else if let Some(withdrawal) = withdrawal((far, route)) {
+                send(withdrawal);
+            }
+        }
+        let is_new = |far: &Address| links.binary_search_by_key(far, |it| it.0).is_err();
+        let with_proxy = |far: Address| (far, self.proxy_for(far.account, id, cx, &mut send));
+        let new = SmallVec::<[_; 8]>::from_iter(ends.into_iter().filter(is_new).map(with_proxy));
+
+        let sends_any = new.iter().any(|(_, proxy)| proxy.is_none());
+        let sends_totals = !is_heavy && sends_any && (may_hook || segment.links_out == 1);
+        let class = if is_heavy {
+            Name::HEAVY
+        } else if sends_any && !sends_totals && self.promotes(new.len()) {
+            Name::PROMOTED
+        } else {
+            segment.weight.ilog2() as u8
+        };
+        let name = Name { id, class };
+        let most_direct = if is_heavy { DIRECT_FOR_EACH_SAMPLED * cx.limits.probes } else { count };
+        let mut direct = links.iter().filter(|it| matches!(it.1, Route::Direct(_))).count();
+        for (far, proxy) in new {
+            let mut probe = |probe| self.dispatch(probe, far, cx, &mut send);
+            let route = match proxy {
+                Some(proxy) => Route::Combined(proxy),
+                None if sends_totals => Route::Direct(probe(Probe::Totals(id, totals))),
+                None if direct < most_direct => Route::Direct(probe(Probe::Direct(name))),
+                None => Route::Returning(probe(Probe::Returning(id))),
+            };
+            direct += usize::from(matches!(route, Route::Direct(_)));
+            links.push((far, route));
+        }
+        links.sort_by_key(|it| it.0);
+        let kind = match (sends_totals, direct == segment.links_out as usize) {
+            (true, true) => Kind::Leaf,
+            (true, false) => Kind::Hooked,
+            (false, true) => Kind::ProbesAll,
+            (false, false) => Kind::ProbesSome,
+        };
+        self.hooks -= usize::from(kind == Kind::Hooked);
+        Plan { name, kind, totals, old_term, links }
+    }
+
+    /// The far ends of some of a segment's links out, in order. Within an epoch the choice seldom changes.
+    pub fn far_ends(
+        &self,
+        block: &mut Block,
+        id: SegmentId,
+        count: usize,
+    ) -> SmallVec<[Address; 8]> {
+        let (mut ends, (_, seed)) = (SmallVec::new(), Name { id, class: 0 }.rank(!self.salt));
+        block.far_ends(id.label, count, &mut Rng::with_seed(seed), |far| ends.push(far));
+        ends.sort_unstable();
+        ends
+    }
+
+    fn remove(&mut self, id: SegmentId) -> Option<Plan> {
+        let plan = self.plans.remove(&id)?;
+        self.hooks += usize::from(plan.kind == Kind::Hooked);
+        if plan.name.class == Name::PROMOTED {
+            self.promotions = self.promotions.map(|left| left + plan.links.len());
+        }
+        Some(plan)
+    }
+
+    fn may_hook(&self, SegmentId { block, label }: SegmentId, cx: &Context) -> bool {
+        let (block, limits) = (&cx.blocks[block], &cx.limits);
+        self.hooks > 0
+            && self.heavy_links >= limits.dense * self.light_links
+            && block.segment(label).links_out > 1
+            && block.segment(label).weight < limits.heavy
+            && was_in_a_giant(block, label, limits.block)
+    }
+
+    fn promotions_for(&self, id: SegmentId, cx: &Context) -> usize {
+        let segment = cx.blocks[id.block].segment(id.label);
+        let wants = segment.links_out > 1 && segment.weight < cx.limits.heavy;
+        if wants && !self.may_hook(id, cx) { probes_for(segment, cx.limits.probes) } else { 0 }
+    }
+
+    fn promotes(&mut self, probes: usize) -> bool {
+        self.promotions = self.promotions.and_then(|left| left.checked_sub(probes));
+        self.promotions.is_some()
+    }
+
+    fn proxy_for(
+        &mut self,
+        account: u64,
+        source: SegmentId,
+        cx: &Context,
+        send: impl FnMut(Dispatch),
+    ) -> Option<SegmentId> {
+        self.hubs.with_key(key(account)).map(|(_, proxy)| proxy).or_else(|| {
+            let proxy = self.hubs.count(account, source.block)?;
+            let probe = Probe::Indirect(Name::promoted(proxy));
+            self.dispatch(probe, Address { account, key: 0 }, cx, send);
+            Some(proxy)
+        })
+    }
+
+    fn dispatch(
+        &mut self,
+        probe: Probe,
+        to: Address,
+        cx: &Context,
+        mut send: impl FnMut(Dispatch),
+    ) -> Ticket {
+        let ticket = Ticket(self.sent as u64 * u64::from(cx.router.workers()) + u64::from(cx.id.0));
+        self.sent += 1;
+        send(Dispatch { ticket, to, probe: Some(probe) });
+        ticket
+    }
+}
+
+impl Plan {
+    /// The far end of the link along which a leaf or a hooked segment has sent its totals.
+    pub fn hook(&self) -> Address {
+        self.links[0].0
+    }
+
+    /// The proxies of the hubs that the segment has links to.
+    pub fn proxies(&self) -> impl Iterator<Item = SegmentId> {
+        self.links
+            .iter()
+            .filter_map(|it| if let Route::Combined(id) = it.1 { Some(id) } else { None })
+    }
+}
+
+fn withdrawal((to, route): (Address, Route)) -> Option<Dispatch> {
+    let (Route::Direct(ticket) | Route::Returning(ticket)) = route else { return None };
+    Some(Dispatch { ticket, to, probe: None })
+}
+
+/// Keeps anyone from arranging this epoch's random choices.
+pub fn salt(cx: &Context) -> u64 {
+    cx.keys.tables ^ cx.epoch.0 << 32
+}
+
+/// A worker's part of a limit on what it sends the coordinator.
+pub fn share_of(limit: usize, cx: &Context) -> usize {
+    /// Beyond so many workers, the coordinator's input grows no more.
+    const WORKERS: usize = 256;
+    limit * WORKERS / (cx.router.workers() as usize).max(WORKERS)
+}
+
+/// A segment's totals, and what its accounts added to the last epoch's digest.
+pub fn totals_of(block: &mut Block, label: Label) -> (Totals, u64) {
+    let summary = block.summary(label);
+    let old = block.old_membership(label, summary.members);
+    let old_term = old.map_or(0, |old| summary.members.digest_term(old.ring.id));
+    let anchored = old.filter(|old| old.is_anchor).map(|old| old.ring);
+    (Totals::of(summary, block.segment(label).weight, anchored), old_term)
+}
+
+/// Whether a segment was part of a ring with at least so many accounts.
+fn was_in_a_giant(block: &Block, label: Label, accounts: u32) -> bool {
+    block.old_membership(label, Members::NONE).is_some_and(|it| it.ring.size >= accounts.into())
+}
