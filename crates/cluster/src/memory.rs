@@ -204,6 +204,12 @@ impl Memory {
         self.basis.is_some() && !self.defers
     }
 
+    /// Whether a refusal may end by itself: the workers are still computing what the forecast has to
+    /// guess at, and the process has room to spare meanwhile.
+    pub fn awaits_measurement(&self) -> bool {
+        self.knows() && self.used < self.budget / 2 && self.basis.is_some_and(|it| !it.is_idle)
+    }
+
     pub fn budget(&self) -> u64 {
         self.budget
     }

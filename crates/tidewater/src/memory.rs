@@ -4,7 +4,8 @@
 //! calls it. An epoch's buffers are free for about that long, so workers would give them back and
 //! fault them in again all the time. What comes back is in small pages instead of huge ones, which on
 //! a virtual machine can halve the job's speed for good. So a node keeps its free memory until that
-//! matters: when the process is large for its budget, or input is being refused for want of memory.
+//! matters: when the process is large for its budget, or input is being refused for want of memory
+//! although the workers have computed all that they have.
 //!
 //! mimalloc also keeps megabytes for each thread, which only that thread can give up. The forecast takes
 //! them for the job's, and a thread that has no input never comes to them by itself. So while input
@@ -30,7 +31,7 @@ const LONG_DELAY_MS: c_long = 86_400_000;
 /// A node with less than this gives memory back as soon as it is free.
 const SMALL_BUDGET_BYTES: u64 = 1 << 30;
 /// A process is large once it is over this part of its budget.
-const LARGE_DIVISOR: u64 = 3;
+const LARGE_DIVISOR: u64 = 2;
 /// A large process gives memory back each time that it has grown by this part.
 const GROWTH_DIVISOR: u64 = 16;
 

@@ -354,6 +354,17 @@ fn nodes_know_that_they_lack_memory_though_only_one_without_workers_refuses_inpu
     assert_eq!(lacking(&world), 12);
 }
 
+/// To give memory back costs a node its huge pages.
+#[test]
+fn a_load_that_has_only_got_ahead_of_the_workers_is_no_lack_of_memory() {
+    let mut world = small_cluster();
+    (0..3).for_each(|node| world.slow_down(node, u64::MAX, 1));
+    assert!((0..100).any(|it| submit(&mut world, 0, job::ballast(it)).is_err()));
+    world.run_for(seconds(1));
+    assert!(submit(&mut world, 0, job::ballast(100)).is_err());
+    assert!(!world.node(0).may_lack_memory(MIB));
+}
+
 #[test]
 fn a_node_that_has_room_for_no_row_says_that_it_needs_more_memory() {
     let mut world = World::new(1, |config| config.memory_budget = 80 * MIB);
