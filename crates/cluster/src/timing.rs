@@ -186,10 +186,26 @@ pub(crate) const WAIT_FOR_BACKLOG: Duration = seconds(30);
 /// How long it waits for another replica to keep up. If that never does, nodes must still be removable.
 pub(crate) const WAIT_FOR_COVER: Duration = seconds(300);
 
+// Swapping a large replica's members for spares.
+
+/// About how far back a member's burden reaches. Stolen time comes and goes within seconds.
+pub(crate) const BURDEN_REMEMBERED: Duration = seconds(30);
+/// The same for a spare's, as it falls. A machine looks better than it is while it has no workers.
+pub(crate) const BURDEN_OF_SPARE_REMEMBERED: Duration = seconds(600);
+/// The least time after the median member at which another is late with a save. That is the next epoch.
+pub(crate) const LATE_WITH_SAVE: Duration = millis(1500);
+/// How long a new cluster takes input before its first swap. Until then there is little to replay.
+pub(crate) const FIRST_SWAP_AFTER: Duration = seconds(6);
+/// How long a generation runs before a swap, if its members can keep their state, and if they cannot.
+pub(crate) const SWAP_BY_ROLLBACK_AFTER: Duration = seconds(60);
+pub(crate) const SWAP_BY_RESTORE_AFTER: Duration = seconds(300);
+
 // Checkpoints.
 
 /// When a save is due to end, since the next replay grows meanwhile.
 pub(crate) const SAVE_DEADLINE: Duration = seconds(20);
+/// Increments that take this long get half as many images as quick ones.
+pub(crate) const SLOW_INCREMENT: Duration = millis(4500);
 /// For how long the speed that one save has measured is trusted by the next.
 pub(crate) const SPEED_REMEMBERED: Duration = seconds(10);
 /// How far a save may fall behind its deadline. Yielding to one epoch costs it under a second.

@@ -10,6 +10,7 @@ use tidewater_progress::SegmentSet;
 
 use super::cost::saved_bytes;
 use crate::context::Context;
+use crate::timing::SLOW_INCREMENT;
 
 /// A restore reads a chunk of each increment for each worker, and this keeps them to 64.
 const FEWEST_SEGMENTS: u64 = 2;
@@ -60,16 +61,18 @@ impl Increments {
     pub fn segments(&self, cx: &Context, slack: u64) -> Option<u32> {
         let (sealed, policy) = (cx.state().checkpoint()?, &cx.config.checkpoints);
         let changes = sealed.change_bytes().max(cx.state().retained_batch_bytes());
-        // Increments that fall behind are given fewer images, and the chain grows instead.
-        let is_slow = self.took > policy.replay_budget;
-        let one_in = policy.changes_one_in.saturating_sub(is_slow.into());
+        // Increments that take long are given fewer images, down to half, and the chain grows instead.
+        let haste = (SLOW_INCREMENT.div_duration_f64(self.took) / 2.0).clamp(0.5, 1.0);
+        let images_per_change = policy.changes_one_in.saturating_sub(1) as f64 * haste;
+        let one_in = (1.0 + images_per_change).min(policy.changes_one_in as f64);
         // A chain is larger than its state. It must leave room for a full save, and take little from input.
         let excess = sealed.bytes().saturating_sub(sealed.image_bytes()) + changes;
         let has_room = slack >= sealed.bytes().max(excess.saturating_mul(ROOM_ONE_IN));
-        let wanted = changes.saturating_mul(one_in);
+        let wanted = (changes as f64 * one_in) as u64;
         segments_for(wanted, sealed.bytes()).filter(|_| has_room)?;
         // A young chain is short, and needs no more images than it will once it has settled.
-        let settled = sealed.image_bytes() + sealed.image_bytes() / one_in.saturating_sub(1).max(1);
+        let settled =
+            (sealed.image_bytes() as f64 * (1.0 + 1.0 / images_per_change.max(1.0))) as u64;
         segments_for(wanted, sealed.bytes().max(settled))
     }
 }

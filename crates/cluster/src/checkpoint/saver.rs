@@ -54,7 +54,7 @@ enum Priority {
 #[derive(Clone, Copy)]
 struct Replica {
     is_catching_up: bool,
-    /// Whether another replica is serving the clients.
+    /// Whether another replica is serving the clients, so that this one may fall behind for a while.
     is_covered: bool,
     has_early_inputs: bool,
 }
@@ -78,6 +78,7 @@ impl Priority {
 
 pub(crate) struct Saver {
     pub cut: Cut,
+    is_increment: bool,
     plan: SavePlan,
     budget: Budget,
     /// When the cut's epoch closed, and later when it was complete.
@@ -127,6 +128,7 @@ impl Saver {
         let is_last = cx.state().builds().is_fenced(cut.epoch.next());
         Saver {
             cut,
+            is_increment: increment.is_some(),
             plan,
             budget,
             began_at: cx.now,
@@ -230,7 +232,8 @@ impl Saver {
             |avoids_early_part| announcer.idle.time_left(cx.now, &cx.timings, avoids_early_part);
         let replica = Replica {
             is_catching_up,
-            is_covered: announcer.is_covered(cx, self.cut.generation),
+            // Increments never end, so one member with a thin link would keep its replica behind for good.
+            is_covered: !self.is_increment && announcer.is_covered(cx, self.cut.generation),
             has_early_inputs: handle.engine.has_early_inputs(),
         };
         let time = self.priority(cx.now).time_allowed(replica, idle);

@@ -2,7 +2,7 @@
 //! before it gets workers again, and reliefs that do not help come ever further apart.
 //!
 //! Beside a replica that runs without it, a node that fails outright stalls no announcement. So it does
-//! not wait long for a place in one that is *spare*, and could not run otherwise.
+//! not wait long for a place in one that is a *standby*, and could not run otherwise.
 //!
 //! Every node keeps this, from the generations that it sees committed, so a new leader knows too.
 
@@ -68,8 +68,8 @@ impl FlapDamping {
         self.nodes.get(&node).map_or(Duration::ZERO, |penalty| penalty.backoff(first, now))
     }
 
-    /// The same for a place in a spare replica.
-    pub fn suppression_as_spare(&self, node: NodeId, first: Duration, now: Duration) -> Duration {
+    /// The same for a place in a standby replica.
+    pub fn suppression_as_standby(&self, node: NodeId, first: Duration, now: Duration) -> Duration {
         self.hidden.get(&node).map_or(first, |penalty| penalty.backoff(first, now).max(first))
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewater_ledger::{Cut, GenerationRecord, Incarnation, NodeId};
 use tidewater_progress::Generation;
 
+use super::burdens::Burdens;
 use super::poor_links::{Reports, delayed_by_losses};
 use super::{FlapDamping, Monitor};
 use crate::checkpoint::{DiskSpace, cost};
@@ -22,6 +23,7 @@ pub(crate) struct FailureDetector {
     timeout: Duration,
     /// What a node's signals are held against, as of the last tick.
     baseline: Signals,
+    burdens: Burdens,
 }
 
 struct Entry {
@@ -58,8 +60,10 @@ struct Entry {
 
 impl FailureDetector {
     pub fn new(cx: &Context, predecessor: Option<NodeId>, monitor: &Monitor) -> FailureDetector {
-        let (timeout, (entries, baseline)) = (cx.config.failure_timeout, Default::default());
-        let mut detector = FailureDetector { entries, ticked_at: cx.now, timeout, baseline };
+        let (timeout, (entries, baseline, burdens)) =
+            (cx.config.failure_timeout, Default::default());
+        let mut detector =
+            FailureDetector { entries, ticked_at: cx.now, timeout, baseline, burdens };
         detector.enrol_new_nodes(cx);
         // Nodes may have ended along with it. Without a predecessor, they may only be starting.
         for (node, entry) in cx.ids().zip(&mut detector.entries).filter(|_| predecessor.is_some()) {
@@ -133,6 +137,8 @@ impl FailureDetector {
         let excused = if gap > cx.config.heartbeat_interval { gap } else { Duration::ZERO };
         let signals = Vec::from_iter(self.heartbeats().map(|(_, heartbeat)| heartbeat.signals));
         self.baseline = Signals::baseline(&signals);
+        let by_node = Vec::from_iter(self.heartbeats().map(|(node, it)| (node, it.signals)));
+        self.burdens.tick(cx, &by_node);
         // A bulk load is when a sound node is likeliest to seem dead, and also when a new generation
         // would have the most to replay. And where round trips are long, it would only add to the queues.
         self.timeout = (cost::bulk_replay_time(cx) / 2)
@@ -226,6 +232,11 @@ impl FailureDetector {
         waited > cx.config.failure_timeout + cx.timings.heartbeat_overdue
     }
 
+    /// How much less time `node` has for the job than the median node, in percent.
+    pub fn burden(&self, cx: &Context, node: NodeId) -> u32 {
+        self.burdens.of(cx, node)
+    }
+
     /// How `node` stands out from the rest, if it does.
     pub fn symptom(&self, node: NodeId) -> Option<Symptom> {
         self.entries.get(node.index())?.symptom(self.baseline)
@@ -297,6 +308,7 @@ impl FailureDetector {
         let health = |(node, entry): (NodeId, &Entry)| NodeHealth {
             incarnation: cx.state().incarnation(node),
             stopped: entry.stopped,
+            burden: self.burden(cx, node),
             is_voter: cx.state().membership().is_voter(node),
             presence: entry.presence(cx, self.timeout),
             lacks_disks: entry.lacks_disks(cx),
@@ -304,14 +316,15 @@ impl FailureDetector {
             is_suppressed: cx.now < entry.waits_until
                 || cx.now - entry.present_since.max(entry.sound_since)
                     < damping.suppression(node, cx.config.failure_timeout, cx.now),
-            may_be_spare: cx.now >= entry.waits_until
+            may_stand_by: cx.now >= entry.waits_until
                 && cx.now - entry.present_since.max(entry.sound_since)
-                    >= damping.suppression_as_spare(node, cx.config.failure_timeout, cx.now),
+                    >= damping.suppression_as_standby(node, cx.config.failure_timeout, cx.now),
         };
         let running = |replica| {
             cx.state().generation(replica).map_or_else(Running::default, |record| Running {
                 members: record.members.clone(),
                 overtaken: self.find_member(record, |it| it.overtaken).is_some(),
+                least_gain: self.burdens.least_gain(cx, record),
             })
         };
         let damaged = self.damaged().filter(|&it| cx.state().membership().is_voter(it)).count();

@@ -6,6 +6,7 @@
 //!           ── losses: what links lose ─┤       poor_links: which lose more than chance explains
 //!           ── links: who misses pings ─┴─────▶ Stragglers: who is worth a generation to be rid of
 //!                                  heartbeats   shares: who gets fewer workers in the next one
+//!                                               Burdens: who is better left as a spare
 //! ```
 //!
 //! Nothing here is needed for safety: a wrong verdict costs a generation, and never a right answer.
@@ -15,6 +16,7 @@
 //! A new way of being *broken* goes in the heartbeat too, is read in `detector`, and gets a
 //! [`Cause`](crate::placement::Cause) in the planner.
 
+mod burdens;
 mod chance;
 mod comeback;
 mod damping;
@@ -30,6 +32,7 @@ mod readiness;
 pub(crate) mod shares;
 mod straggler;
 
+pub(crate) use self::burdens::recent_takers;
 pub(crate) use self::comeback::Comeback;
 pub(crate) use self::damping::FlapDamping;
 pub(crate) use self::detector::FailureDetector;

@@ -53,7 +53,7 @@ pub(super) fn left_out(
     Situation { cx, detector, .. }: Situation,
     is_changing: bool,
 ) -> Vec<(NodeId, Incarnation)> {
-    if cx.config.replicas == 1 || is_changing {
+    if cx.config.replicas == 1 || is_changing || detector.is_any_recovering(cx) {
         return Vec::new();
     }
     let members =

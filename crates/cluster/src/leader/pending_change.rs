@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_ledger::{Cut, NodeId, Stage};
-use tidewater_progress::WorkerId;
+use tidewater_progress::{Epoch, WorkerId};
 
 use super::seating::Seating;
 use super::situation::Situation;
@@ -40,7 +40,7 @@ impl PendingChange {
         let last = last.filter(|it| (it.replica, it.is_urgent) == (replica, is_urgent));
         let mut pending =
             last.unwrap_or(PendingChange { replica, is_urgent, since, checkpoint, seating: None });
-        if !is_urgent && !pending.seating.as_ref().is_some_and(|it| it.is_for(change)) {
+        if !is_urgent && !pending.seating.as_ref().is_some_and(|it| it.will_do_for(change)) {
             pending.seating = Some(Seating::of(change, situation));
         }
         Some(pending)
@@ -102,8 +102,10 @@ impl PendingChange {
     }
 
     /// Whether there is little to replay, or as little as one more checkpoint could make it.
+    /// Before the first announcement, a longer replay delays nothing but the load.
     fn is_cheap(&self, Situation { cx, announcer, .. }: Situation) -> bool {
-        cost::replay_time(cx, announcer) <= SHORT_REPLAY
+        let is_loading = cx.state().unannounced() == Epoch(0);
+        cost::replay_time(cx, announcer) <= if is_loading { LONG_REPLAY } else { SHORT_REPLAY }
             || cx.state().checkpoint().map(|sealed| sealed.cut()) != self.checkpoint
     }
 }

@@ -73,6 +73,7 @@ pub(super) fn next(
         let change = Change {
             replica: saver.replica,
             members: saver.members.clone(),
+            spares: Vec::new(),
             is_urgent: true,
             blamed: Vec::new(),
             reason: format!("saving the closed epochs, {purpose}"),

@@ -1,12 +1,10 @@
 //! The order of a generation's members, and the node of each worker.
 
-use std::collections::BTreeSet;
-
-use tidewater_ledger::{Member, NodeId, State};
-use tidewater_progress::{Epoch, WorkerId};
+use tidewater_ledger::{Member, NodeId};
+use tidewater_progress::WorkerId;
 
 use super::situation::Situation;
-use crate::health::shares;
+use crate::health::{recent_takers, shares};
 use crate::placement::{
     Burdens, Change, SlowNode, assign_ranks, holders_in, holders_of_checkpoint, place_workers,
 };
@@ -28,8 +26,12 @@ impl Seating {
         let signals = Vec::from_iter(detector.heartbeats().map(|(node, it)| (node, it.signals)));
         let slow_nodes = shares::slow_nodes(&signals, &members, cx.config.workers);
         let mut held = holders_of_checkpoint(state, &cx.config);
-        let burdens =
-            Burdens { leader: cx.node(), takers: recent_takers(state), slow: &slow_nodes };
+        let burdens = Burdens {
+            leader: cx.node(),
+            takers: recent_takers(state),
+            slow: &slow_nodes,
+            burden: &|node| detector.burden(cx, node),
+        };
         assign_ranks(&mut members, &burdens, &mut held[0]);
         let before = holders_in(state, change.replica, cx.config.workers);
         let holders = match state.format() {
@@ -44,16 +46,13 @@ impl Seating {
         Seating { members, slow_nodes, holders, moves }
     }
 
-    pub fn is_for(&self, change: &Change) -> bool {
-        let mut members = self.members.clone();
-        members.sort_by_key(|it| it.node);
-        members == change.members
+    /// Whether it will do for `change`. Burdens waver, and members could not prepare for a seating that
+    /// followed them, so it is enough that it has about as many members, and that all of those are still eligible.
+    pub fn will_do_for(&self, change: &Change) -> bool {
+        self.members.len().abs_diff(change.members.len()) <= change.spares.len() / 4
+            && self
+                .members
+                .iter()
+                .all(|it| change.members.contains(it) || change.spares.contains(it))
     }
-}
-
-/// The nodes that took the batches of the open epoch, and of the one before.
-fn recent_takers(state: &State) -> BTreeSet<NodeId> {
-    let open = state.open_epoch().0;
-    let epochs = (open.saturating_sub(1)..=open).filter_map(|epoch| state.epoch(Epoch(epoch)));
-    epochs.flat_map(|record| &record.batches).map(|batch| batch.blob.node).collect()
 }

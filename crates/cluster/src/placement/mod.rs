@@ -9,6 +9,7 @@ mod dealing;
 mod plan;
 mod planner;
 mod ranks;
+mod spares;
 
 pub use self::plan::fewest_nodes;
 pub(crate) use self::plan::{
@@ -16,3 +17,4 @@ pub(crate) use self::plan::{
 };
 pub(crate) use self::planner::{Change, NodeHealth, Presence, Running, Survey, next_change};
 pub(crate) use self::ranks::{Burdens, assign_ranks};
+pub(crate) use self::spares::FEWEST_WITH_SPARES;

@@ -12,6 +12,7 @@ use tidewater_ledger::{Incarnation, Member, NodeId};
 
 use super::cover::BadLinks;
 use super::plan::{Cause, fewest_in_home};
+use super::spares::{FEWEST_WITH_SPARES, Incumbent, choose_members, most_spares};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Presence {
@@ -34,11 +35,13 @@ pub(crate) struct NodeHealth {
     pub presence: Presence,
     /// It reaches too few disks to read what it needs, or to store its part of a checkpoint.
     pub lacks_disks: bool,
+    /// How much less time it has for the job than the median node, in percent.
+    pub burden: u32,
     /// How often it has lately cost a generation, and whether it must wait for that.
     pub penalty: u32,
     pub is_suppressed: bool,
     /// Whether it may all the same make up a replica, beside one that runs without it.
-    pub may_be_spare: bool,
+    pub may_stand_by: bool,
 }
 
 /// A replica's current generation. It has no members if the replica is not running.
@@ -46,6 +49,8 @@ pub(crate) struct NodeHealth {
 pub(crate) struct Running {
     pub members: Vec<Member>,
     pub overtaken: bool,
+    /// The burden that a swap of members for spares must take off it.
+    pub least_gain: u32,
 }
 
 #[derive(Clone, Debug)]
@@ -71,6 +76,8 @@ pub(crate) struct Change {
     pub replica: u32,
     /// Empty to stop the replica.
     pub members: Vec<Member>,
+    /// The nodes that could as well be members, but for their burdens.
+    pub spares: Vec<Member>,
     /// Whether the replica is getting nowhere as it is.
     pub is_urgent: bool,
     pub blamed: Vec<(NodeId, Cause)>,
@@ -89,8 +96,11 @@ pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
     let layout = survey.layout(&partitioned)?;
     let is_divided = layout.iter().filter(|wanted| !wanted.is_empty()).count() > 1;
     let (mut changes, mut stops) = (Vec::new(), Vec::new());
-    for (replica, (wanted, fault)) in layout.into_iter().zip(faults).enumerate() {
+    for (replica, (home, fault)) in layout.into_iter().zip(faults).enumerate() {
         let current = &survey.replicas[replica].members;
+        let is_sound = fault.is_none() && !current.is_empty();
+        let wanted =
+            survey.without_spares(home.clone(), is_sound.then_some(&survey.replicas[replica]));
         let is_unchanged = wanted == current.iter().map(|member| member.node).collect();
         let is_blocked =
             wanted.iter().any(|&it| survey.replica_of(it).is_some_and(|r| r != replica));
@@ -100,6 +110,7 @@ pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
             let stop = Change {
                 replica: replica as u32,
                 members: Vec::new(),
+                spares: Vec::new(),
                 is_urgent: fault.is_some(),
                 blamed: Vec::new(),
                 reason: "making way for another replica".to_owned(),
@@ -115,8 +126,16 @@ pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
             let reason = if current.is_empty() { "starting" } else { "rebalancing the workers" };
             Fault { blamed: Vec::new(), reason: reason.to_owned() }
         });
+        let spares = home.difference(&wanted).filter_map(|&node| survey.member(node)).collect();
         let members = wanted.into_iter().filter_map(|node| survey.member(node)).collect();
-        changes.push(Change { replica: replica as u32, members, is_urgent, blamed, reason });
+        changes.push(Change {
+            replica: replica as u32,
+            members,
+            spares,
+            is_urgent,
+            blamed,
+            reason,
+        });
     }
     // An optional change never stops the last replica that works: another must have started.
     let running = survey.replicas.iter().filter(|running| !running.members.is_empty()).count();
@@ -264,7 +283,8 @@ impl Survey {
     fn relieved(&self, partitioned: &BTreeSet<NodeId>) -> Option<NodeId> {
         let straggler = self.straggler.filter(|_| !self.has_unreadable)?;
         let fit = self.ids().filter(|&node| self.is_fit(node, partitioned));
-        let (members, out): (Vec<_>, Vec<_>) = fit.partition(|&node| self.is_member(node));
+        let (members, mut out): (Vec<_>, Vec<_>) = fit.partition(|&node| self.is_member(node));
+        out.retain(|&node| self.voters() < FEWEST_WITH_SPARES || self.health(node).is_suppressed);
         let can_spare =
             members.len() > self.voters() / 2 + 1 && out.len() < self.voters().div_ceil(8);
         can_spare.then_some(straggler)
@@ -348,6 +368,24 @@ impl Survey {
         Some(layout)
     }
 
+    /// The nodes of a replica's `home` that should be its members, given its generation if that is `sound`.
+    fn without_spares(&self, home: BTreeSet<NodeId>, sound: Option<&Running>) -> BTreeSet<NodeId> {
+        let (voters, replicas) = (self.voters(), self.replicas.len());
+        if voters < FEWEST_WITH_SPARES {
+            return home;
+        }
+        // Nodes that are down use up the places for spares, and a merged replica keeps a majority.
+        let share = voters / replicas;
+        let is_merged = replicas > 1 && home.len() > voters.div_ceil(replicas);
+        let fewest = if is_merged { voters / 2 + 1 } else { share - most_spares(share) };
+        let spares = most_spares(home.len()).min(home.len().saturating_sub(fewest));
+        let incumbent = sound.map(|it| Incumbent {
+            members: it.members.iter().map(|member| member.node).collect(),
+            least_gain: it.least_gain,
+        });
+        choose_members(home, spares, |node| self.health(node).burden, incumbent)
+    }
+
     /// Whether the first replica runs alone, on more than its share of the nodes.
     fn is_merged(&self) -> bool {
         let (first, others) = self.replicas.split_first().expect("a cluster has a replica");
@@ -412,7 +450,7 @@ impl Survey {
         // are members already count too, or two that fail in turn would let each other in for ever.
         let is_steady = |&&node: &&NodeId| !self.health(node).is_suppressed;
         if homes.iter().any(|home| home.iter().filter(is_steady).count() >= fewest) {
-            for &node in suppressed.iter().filter(|&&node| self.health(node).may_be_spare) {
+            for &node in suppressed.iter().filter(|&&node| self.health(node).may_stand_by) {
                 let home = &mut homes[home_of(node)];
                 home.extend((home.len() < fewest).then_some(node));
             }

@@ -12,9 +12,10 @@ fn settled(nodes: usize, replicas: usize) -> Survey {
         is_voter: true,
         presence: Presence::Present,
         lacks_disks: false,
+        burden: 0,
         penalty: 0,
         is_suppressed: false,
-        may_be_spare: true,
+        may_stand_by: true,
     };
     let mut survey = Survey {
         leader: NodeId(0),
@@ -34,7 +35,7 @@ fn settle(survey: &mut Survey) -> Vec<(u32, Vec<u32>)> {
     let mut history = Vec::new();
     while let Some(Change { replica, members, .. }) = next_change(survey) {
         history.push((replica, members.iter().map(|member| member.node.0).collect()));
-        survey.replicas[replica as usize] = Running { members, overtaken: false };
+        survey.replicas[replica as usize] = Running { members, overtaken: false, least_gain: 30 };
         assert!(history.len() < 10, "it never settles: {history:?}");
     }
     history
@@ -309,6 +310,26 @@ fn a_replica_that_is_left_on_a_bare_majority_gives_up_one_node_when_the_rest_ret
         assert_eq!([first.len(), second.len()], [64 - still_away / 2; 2]);
         assert!(first.iter().all(|&node| !lost.contains(&(node as usize))));
     }
+}
+
+#[test]
+fn a_large_replica_swaps_its_most_burdened_members_for_spares_if_that_gains_enough() {
+    let mut survey = settled(128, 2);
+    survey.nodes[2].burden = 30;
+    assert_eq!(settle(&mut survey), []);
+    (0..20).for_each(|node| survey.nodes[2 * node].burden = 40 - node as u32);
+    let even_from = |first| (0, Vec::from_iter((first..128).step_by(2)));
+    assert_eq!(settle(&mut survey), [even_from(24)]);
+    survey.nodes[24].burden = 40;
+    assert_eq!(settle(&mut survey), []);
+
+    set(&mut survey, &[24], Presence::Gone);
+    let [(0, members)] = &settle(&mut survey)[..] else { panic!("{survey:?}") };
+    assert_eq!((members.len(), &members[..2]), (52, &[22, 26][..]));
+    set(&mut survey, &[24], Presence::Present);
+    assert_eq!(settle(&mut survey), []);
+    set(&mut survey, &Vec::from_iter(65..128), Presence::Gone);
+    assert_eq!(settle(&mut survey), [(1, vec![]), (0, Vec::from_iter(0..65))]);
 }
 
 #[test]

@@ -10,6 +10,7 @@ use tidewater_ledger::{Member, NodeId};
 use tidewater_progress::Tree;
 
 use super::plan::SlowNode;
+use super::spares::BEARABLE_BURDEN;
 
 /// Up to this size the root has little to do, and need only be neither the leader nor slow.
 const SMALL_REPLICA: usize = 16;
@@ -20,6 +21,8 @@ pub(crate) struct Burdens<'a> {
     /// Those that have lately taken batches from clients.
     pub takers: BTreeSet<NodeId>,
     pub slow: &'a [SlowNode],
+    /// Each node's measured burden.
+    pub burden: &'a dyn Fn(NodeId) -> u32,
 }
 
 /// `coordinators` hold worker 0 now. In a large replica, only one that can be the last rank is left there.
@@ -28,7 +31,7 @@ pub(crate) fn assign_ranks(
     burdens: &Burdens,
     coordinators: &mut Vec<NodeId>,
 ) {
-    let Burdens { leader, takers, slow } = burdens;
+    let Burdens { leader, takers, slow, burden } = burdens;
     let is_slow = |node| slow.iter().any(|it| it.node == node);
     if members.len() <= SMALL_REPLICA {
         if let Some(place) = members.iter().position(|member| member.node == *leader) {
@@ -38,11 +41,12 @@ pub(crate) fn assign_ranks(
     }
     // Clients that list every node tend to send to the first few, once they start.
     members.sort_by_key(|&Member { node, .. }| {
-        (is_slow(node), node == *leader, takers.contains(&node), Reverse(node))
+        (is_slow(node), node == *leader, takers.contains(&node), burden(node), Reverse(node))
     });
     let parents = Tree::new(members.len() as u32).parents();
     members[parents as usize..].reverse();
     coordinators.retain(|node| !is_slow(*node) && node != leader && !takers.contains(node));
+    coordinators.retain(|&node| burden(node) <= BEARABLE_BURDEN / 2);
     if let Some(place) = members.iter().position(|it| coordinators.contains(&it.node)) {
         members.swap(place, members.len() - 1);
     }
@@ -61,7 +65,7 @@ mod tests {
         let takers = takers.iter().copied().map(NodeId).collect();
         assign_ranks(
             &mut members,
-            &Burdens { leader: NodeId(leader), takers, slow },
+            &Burdens { leader: NodeId(leader), takers, slow, burden: &|_| 0 },
             &mut Vec::new(),
         );
         members.iter().map(|it| it.node.0).collect()

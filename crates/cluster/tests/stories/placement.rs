@@ -45,3 +45,18 @@ fn when_replicas_merge_the_one_that_owns_the_chain_keeps_its_workers() {
         );
     }
 }
+
+#[test]
+fn a_large_cluster_leaves_its_leader_its_taker_and_its_starved_machines_without_workers() {
+    let mut world = World::new(32, |config| config.replicas = 2);
+    let [leader, taker, starved @ ..] = [0, 1, 2, 3].map(|it| (world.leader(0) + it) % 32);
+    assert!(!world.members(0).contains(&leader));
+    starved.into_iter().for_each(|node| world.steal_from(node, 39));
+    let epoch = world.send_rows(taker);
+    world.run_for(seconds(15));
+    world.close(taker, epoch);
+    world.finish_epochs(taker, 3);
+    let members = world.members(0);
+    assert!([leader, taker].iter().chain(&starved).all(|node| !members.contains(node)));
+    assert_eq!((members.len(), world.generations.len()), (28, 4));
+}

@@ -198,7 +198,9 @@ impl World {
         world.run_until(|world| (0..nodes).all(|node| folder(world, node).is_some()));
         let folders = (0..nodes).flat_map(|node| folder(&world, node)).collect();
         world.machines[0].node.as_mut().unwrap().form(folders).unwrap();
-        world.run_until(|world| world.machines.iter().all(|machine| machine.handle.is_some()));
+        // The leader of a large cluster is a spare.
+        let idle = |world: &World| world.machines.iter().filter(|it| it.handle.is_none()).count();
+        world.run_until(|world| idle(world) <= usize::from(nodes >= 24));
         world.run_until(|world| (0..nodes).all(|node| world.node(node).serving().is_ok()));
         world
     }

@@ -90,6 +90,11 @@ impl Checkpoint {
         self.workers.get(&worker).map_or(&[], |of| &of.chunks)
     }
 
+    /// Whether one that is pending has all of this worker's chunks.
+    pub fn has_all_of(&self, worker: WorkerId) -> bool {
+        self.workers.get(&worker).is_some_and(WorkerChunks::is_whole)
+    }
+
     /// The sum of its chunks' lengths, before coding.
     pub fn bytes(&self) -> u64 {
         self.bytes
@@ -132,7 +137,7 @@ impl Checkpoint {
 
     /// Whether one that is pending has all that it needs to be sealed.
     pub(super) fn is_whole(&self) -> bool {
-        let has = |worker| self.workers.get(&WorkerId(worker)).is_some_and(WorkerChunks::is_whole);
+        let has = |worker| self.has_all_of(WorkerId(worker));
         self.summary.as_ref().is_some_and(|&(workers, _)| (0..workers).all(has))
     }
 

@@ -167,7 +167,7 @@ impl Trial {
             let sync = Prices::SYNC.0 * slowdown;
             sim.world.machines[node.index()].disk.slow_syncs = Some((Duration::ZERO, sync));
         }
-        sim.wait("the workers", |sim| sim.world.all(World::has_engine))?;
+        sim.wait("the workers", |sim| sim.world.are_all_at_work())?;
         let due = sim.now() + PERIOD;
         producers.send(&mut sim, Epoch(0), due)?;
         wait_for_announcement(&mut sim, Epoch(0))?;

@@ -30,7 +30,7 @@ const MOST_WINDOWS_AT_ONCE: u32 = 16;
 pub fn backfill_under_shared_caps(sim: &mut Simulation, plan: &Overload) -> Verdict {
     sim.clients.wake_all(&mut sim.world);
     sim.wait("every node to be at work", |sim| {
-        sim.history.unannounced().0 >= 3 && sim.world.all(|world, node| world.has_engine(node))
+        sim.history.unannounced().0 >= 3 && sim.world.are_all_at_work()
     })?;
     let scenario = sim.world.scenario.clone();
     let mut budget = Budget::new(plan, &scenario.config);

@@ -52,7 +52,7 @@ pub fn bring_everything_back(sim: &mut Simulation) -> Verdict {
     })?;
     let at_work_within = AT_WORK_WITHIN + sim.world.scenario.extra_time();
     sim.wait_until(began + at_work_within, "every node to have workers", |sim| {
-        sim.world.all(|world, node| world.has_engine(node))
+        sim.world.are_all_at_work()
     })?;
     sim.wait_until(sim.now() + SWEPT_WITHIN, "old fragments to be deleted", |sim| {
         garbage(sim).is_disjoint(&old_garbage)

@@ -1,0 +1,131 @@
+//! The leader's measure of how much less time each node has for the job than the median node.
+//!
+//! A node's *burden* is in percent of its processor time. The share that other tenants steal is measured.
+//! Leading, taking input and being late with saves each count as a fixed share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewater_ledger::{Cut, GenerationRecord, NodeId, State};
+use tidewater_progress::{Epoch, Generation, WorkerId};
+
+use crate::context::Context;
+use crate::placement::{FEWEST_WITH_SPARES, placement};
+use crate::protocol::Signals;
+use crate::timing::{
+    BURDEN_OF_SPARE_REMEMBERED, BURDEN_REMEMBERED, FIRST_SWAP_AFTER, LATE_WITH_SAVE,
+    SWAP_BY_RESTORE_AFTER, SWAP_BY_ROLLBACK_AFTER,
+};
+
+const LEADING: f64 = 70.0;
+const TAKING_INPUT: f64 = 25.0;
+const LATE_WITH_SAVES: f64 = 70.0;
+/// If more than one node in so many takes input, each takes too little of it to count.
+const TAKERS_ONE_IN: u32 = 6;
+/// The burden that a swap must take off a replica. One that needs a whole restore must gain twice that.
+const LEAST_GAIN: u32 = 30;
+
+#[derive(Default)]
+pub(super) struct Burdens {
+    /// Each node's burden apart from leading, as a moving average.
+    averages: BTreeMap<NodeId, f64>,
+    /// When this leader first saw input, and when it last measured.
+    measured: Option<(Duration, Duration)>,
+    /// When it first saw each running generation.
+    seen_at: BTreeMap<Generation, Duration>,
+    save: Option<Save>,
+    /// The members that were late with the latest save.
+    late: BTreeSet<NodeId>,
+}
+
+struct Save {
+    cut: Cut,
+    began_at: Duration,
+    /// From when a member is late, once half of the workers are saved.
+    late_from: Option<Duration>,
+    is_judged: bool,
+}
+
+impl Burdens {
+    /// `signals` are those of the nodes that are there.
+    pub fn tick(&mut self, cx: &Context, signals: &[(NodeId, Signals)]) {
+        self.seen_at.retain(|&generation, _| cx.generation(generation).is_some());
+        cx.generations().for_each(|it| _ = self.seen_at.entry(it.generation).or_insert(cx.now));
+        if (cx.voters() as usize) < FEWEST_WITH_SPARES {
+            return self.averages.clear();
+        }
+        // An idle machine shows nothing.
+        let mut takers = recent_takers(cx.state());
+        self.measured = self.measured.or((!takers.is_empty()).then_some((cx.now, cx.now)));
+        let Some((since, last_at)) = self.measured else { return };
+        self.measured = Some((since, cx.now));
+        if takers.len() as u32 > cx.voters() / TAKERS_ONE_IN {
+            takers.clear();
+        }
+        self.follow_save(cx);
+        let typical = Signals::median(&Vec::from_iter(signals.iter().map(|it| it.1)));
+        let members =
+            BTreeSet::from_iter(cx.generations().flat_map(|it| &it.members).map(|it| it.node));
+        for (node, signals) in signals {
+            let burden = signals.stolen_percent.saturating_sub(typical.stolen_percent) as f64
+                + TAKING_INPUT * f64::from(takers.contains(node))
+                + LATE_WITH_SAVES * f64::from(self.late.contains(node));
+            let average = self.averages.entry(*node).or_default();
+            let window = match burden < *average && !members.contains(node) {
+                true => BURDEN_OF_SPARE_REMEMBERED,
+                false => (cx.now - since + cx.timings.tick).min(BURDEN_REMEMBERED),
+            };
+            *average += (burden - *average) * (cx.now - last_at).div_duration_f64(window).min(1.0);
+        }
+    }
+
+    /// A save ends with its slowest member, and the next is the larger for it. A member is late if it
+    /// takes twice as long as the median.
+    fn follow_save(&mut self, cx: &Context) {
+        let cut = cx.state().checkpoints().closed_cut();
+        if self.save.take_if(|save| Some(save.cut) != cut).is_some_and(|it| !it.is_judged) {
+            self.late.clear();
+        }
+        let saver = cut.and_then(|cut| cx.generation(cut.generation));
+        let pending = cx.state().pending_checkpoint().filter(|it| it.bytes() > 0);
+        let Some((saver, pending)) = saver.zip(pending) else { return };
+        let new = Save { cut: pending.cut(), began_at: cx.now, late_from: None, is_judged: false };
+        let (save, workers) = (self.save.get_or_insert(new), cx.config.workers);
+        let unsaved = || (0..workers).filter(|&worker| !pending.has_all_of(WorkerId(worker)));
+        if save.late_from.is_none() && 2 * unsaved().count() <= workers as usize {
+            save.late_from = Some(cx.now + (cx.now - save.began_at).max(LATE_WITH_SAVE));
+        }
+        if !save.is_judged && save.late_from.is_some_and(|from| cx.now >= from) {
+            let ranks = placement(saver, workers);
+            self.late =
+                unsaved().map(|it| saver.members[ranks[it as usize].index()].node).collect();
+            save.is_judged = true;
+        }
+    }
+
+    pub fn of(&self, cx: &Context, node: NodeId) -> u32 {
+        let average = self.averages.get(&node).copied().unwrap_or(0.0);
+        (average + LEADING * f64::from(node == cx.node())) as u32
+    }
+
+    /// The burden that a swap of members for spares must take off a generation to be worth making now.
+    pub fn least_gain(&self, cx: &Context, record: &GenerationRecord) -> u32 {
+        let seen_at = self.seen_at.get(&record.generation).copied().unwrap_or(cx.now);
+        let measured_since = self.measured.map_or(cx.now, |(since, _)| since);
+        let (wait, gain) = if cx.state().checkpoint().is_none() && seen_at <= measured_since {
+            (FIRST_SWAP_AFTER, LEAST_GAIN)
+        } else if cx.state().checkpoints().is_owner(record.generation) {
+            (SWAP_BY_ROLLBACK_AFTER, LEAST_GAIN)
+        } else {
+            (SWAP_BY_RESTORE_AFTER, 2 * LEAST_GAIN)
+        };
+        if cx.now >= seen_at.max(measured_since) + wait { gain } else { u32::MAX }
+    }
+}
+
+/// The nodes that took the batches of the open epoch, and of the one before.
+pub(crate) fn recent_takers(state: &State) -> BTreeSet<NodeId> {
+    let open = state.open_epoch().0;
+    let epochs = (open.saturating_sub(1)..=open).filter_map(|epoch| state.epoch(Epoch(epoch)));
+    epochs.flat_map(|record| &record.batches).map(|batch| batch.blob.node).collect()
+}

@@ -1,0 +1,47 @@
+//! Chooses the nodes of a large replica that are better left without workers.
+//!
+//! Every step of an epoch ends with its slowest member, and a member handles about as many messages
+//! however few workers it has. So a large replica is quicker without its most burdened nodes. They are
+//! *spares*: they vote, store fragments and serve clients, and are the first to replace a member.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use tidewater_ledger::NodeId;
+
+/// A cluster with fewer voters has no spares, since each node is a large part of its processors.
+pub(crate) const FEWEST_WITH_SPARES: usize = 24;
+/// A node with a greater burden is worth more as a spare than as a member.
+pub(super) const BEARABLE_BURDEN: u32 = 8;
+
+/// The most spares among so many nodes. A replica's state fits on three quarters of them.
+pub(super) fn most_spares(nodes: usize) -> usize {
+    3 * nodes / 16
+}
+
+/// A generation that works, and what a successor must gain to be worth starting.
+pub(super) struct Incumbent {
+    pub members: BTreeSet<NodeId>,
+    pub least_gain: u32,
+}
+
+/// The nodes of `home` that should be members, if so many may be `spares`.
+pub(super) fn choose_members(
+    home: BTreeSet<NodeId>,
+    spares: usize,
+    burden: impl Fn(NodeId) -> u32,
+    incumbent: Option<Incumbent>,
+) -> BTreeSet<NodeId> {
+    let mut worst = Vec::from_iter(home.iter().copied().filter(|&it| burden(it) > BEARABLE_BURDEN));
+    worst.sort_by_key(|&node| Reverse(burden(node)));
+    let best = &home - &worst.into_iter().take(spares).collect();
+    let worth = |members: &BTreeSet<NodeId>| -> i64 {
+        members.iter().map(|&node| i64::from(BEARABLE_BURDEN) - i64::from(burden(node))).sum()
+    };
+    let will_do = |it: &Incumbent| {
+        it.members.is_subset(&home)
+            && it.members.len() + spares >= home.len()
+            && worth(&best) < worth(&it.members) + i64::from(it.least_gain)
+    };
+    incumbent.filter(will_do).map_or(best, |it| it.members)
+}
