@@ -100,12 +100,22 @@ def save_traces(options: argparse.Namespace, last: int) -> None:
     others = random.Random(0).sample(recent, len(recent))
     mixed = itertools.chain.from_iterable(itertools.zip_longest(slowest, others))
     epochs = [epoch for epoch in dict.fromkeys(mixed) if epoch is not None]
-    lots = [(options.out, epochs[: options.traces]), (options.more_traces, epochs[options.traces : 32])]
-    for number, (folder, lot) in enumerate(lots):
-        if folder and lot:
-            folder.mkdir(parents=True, exist_ok=True)
-            traces = (get(options, f"/v1/epochs/{epoch}/trace", lambda reply: reply.read()) for epoch in lot)
-            (folder / f"node-{options.index}-{number}.trace").write_bytes(b"".join(filter(None, traces)))
+    room = options.trace_bytes
+    for epoch in epochs[:32]:
+        trace = get(options, f"/v1/epochs/{epoch}/trace", lambda reply: reply.read()) or b""
+        room -= len(trace)
+        folder, lot = (options.out, 0) if room >= 0 else (options.more_traces, 1)
+        if folder is None:
+            return
+        folder.mkdir(parents=True, exist_ok=True)
+        with open(folder / f"node-{options.index}-{lot}.trace", "ab") as file:
+            file.write(trace)
+
+
+def is_announced(options: argparse.Namespace, epoch: int) -> bool:
+    """Waits a few seconds for that. Polling `/v1/status` would slow the cluster, since each reply asks every node."""
+    path = f"/v1/announcements?from={epoch}"
+    return bool(get(options, path, lambda lines: any(it.startswith(b"data:") for it in itertools.islice(lines, 10))))
 
 
 def lose_largest_minority(options: argparse.Namespace, node: subprocess.Popen[bytes], leader: int) -> bool:
@@ -128,23 +138,27 @@ def serve(options, deadline):
     """Runs the node until it has announced the last epoch."""
     if options.index != 0:
         shutil.rmtree(options.data, ignore_errors=True)
-    figures, is_freeze_due = {}, options.freeze_at is not None
+    figures = {}
     with contextlib.ExitStack() as stack:
         stack.callback(shutil.rmtree, options.data, ignore_errors=True)
         node = stack.enter_context(running_node(options))
         await_formation(options, node, "cluster")
-        while node.poll() is None and time.monotonic() < deadline:
-            status = get(options, "/v1/status") or {}
-            if (epoch := status.get("announced_epoch")) is not None:
-                if "loaded" not in figures:
-                    figures["loaded"] = usage(node) | counters(options)
-                if is_freeze_due and epoch >= options.freeze_at - 3:
-                    is_freeze_due = False
-                    if lose_largest_minority(options, node, status["leader"]):
-                        return
-                if epoch >= options.epochs:
-                    break
-            time.sleep(1)
+
+        def reaches(epoch: int) -> bool:
+            while node.poll() is None and time.monotonic() < deadline:
+                if is_announced(options, epoch):
+                    return True
+                time.sleep(0.2)
+            return False
+
+        if reaches(0):
+            figures["loaded"] = usage(node) | counters(options)
+        if options.freeze_at is not None and reaches(options.freeze_at - 3):
+            leader = (get(options, "/v1/status") or {}).get("leader", 0)
+            if lose_largest_minority(options, node, leader):
+                return
+        reaches(options.epochs)
+        status = get(options, "/v1/status") or {}
         figures |= {"end": usage(node) | counters(options), "status": status}
         figures["timings"] = get(options, "/v1/timings")
         (options.out / f"node-{options.index}.json").write_text(json.dumps(figures))
@@ -194,7 +208,7 @@ def main():
     parser.add_argument("--forming-timeout", type=float, default=60, help="seconds that a node waits for its cluster")
     parser.add_argument("--data", required=True, type=Path, help="the node's folder, which is deleted")
     parser.add_argument("--out", required=True, type=Path)
-    parser.add_argument("--traces", type=int, default=6, help="epochs to trace: half the slowest, half at random")
+    parser.add_argument("--trace-bytes", type=int, default=450_000, help="for traces of slow and random epochs in turn")
     parser.add_argument("--more-traces", type=Path, help="a folder for the traces of further epochs, up to 32 in all")
     parser.add_argument("--program", default="target/release/tidewater")
     parser.add_argument("--driver", help="another program to feed with")

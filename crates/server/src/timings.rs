@@ -111,8 +111,8 @@ pub(crate) const OLDEST_EPOCH_BELIEVED: Duration = Duration::from_secs(1);
 
 /// An epoch's trace begins this long before the node learned of its close, to take in its last batches.
 pub(crate) const TRACED_BEFORE_CLOSE: Duration = Duration::from_millis(300);
-/// It goes on for this long after the node has finished with the epoch, since others may be later.
-pub(crate) const TRACED_AFTER_END: Duration = Duration::from_millis(30);
+/// It goes on for this long after the announcement, since other nodes and replicas may be later.
+pub(crate) const TRACED_AFTER_END: Duration = Duration::from_millis(50);
 /// It ends after this long in any case, so that the trace of a load is of a size that can be served.
 pub(crate) const TRACED_FOR_AT_MOST: Duration = Duration::from_secs(10);
 /// A shorter wait for a socket or a core is not worth an event.

@@ -33,7 +33,12 @@ pub(crate) fn ready_at(event: &Event) -> u64 {
 }
 
 /// The event on the same node that this one was waiting for.
-pub(crate) fn cause<'a>(merged: &Merged<'a>, node: u64, event: &Event) -> Option<Event<'a>> {
+pub(crate) fn cause<'a>(
+    merged: &Merged<'a>,
+    digest: Option<Digest<'a>>,
+    node: u64,
+    event: &Event,
+) -> Option<Event<'a>> {
     let began = occasion(merged, node, event).map_or(event.at, |it| it.at + INTAKE_MICROS);
     // The control thread dates a disk's answer itself, in the course of its turn.
     let is_in_time =
@@ -42,28 +47,42 @@ pub(crate) fn cause<'a>(merged: &Merged<'a>, node: u64, event: &Event) -> Option
         let earlier = merged.before(node, asked_at(event).checked_sub(1)?);
         earlier.filter(|it| is_in_time(it) && may_cause(it)).max_by_key(|it| ready_at(it)).copied()
     };
-    last(&|it| is_passed_on(it, event))
-        .or_else(|| digest_logged_by(merged, node, event))
-        .or_else(|| last(&|it| may_cause(it, event, merged.epoch)))
+    let digest = digest.filter(|it| it.arrival.at < event.at);
+    let is_likely =
+        |it: &Event| may_cause(it, event, merged.epoch) && digest.is_none_or(|d| d.leads_to(it));
+    (last(&|it| is_passed_on(it, event)).or_else(|| last(&is_likely)))
+        .or(digest.filter(|it| it.leader == node).map(|it| it.arrival))
 }
 
-/// The arrival of the epoch's digest at the leader, if this event is the logging of that. The entry may
-/// also have waited for the one before it, but that one's history is no part of the epoch's.
-fn digest_logged_by<'a>(merged: &Merged<'a>, node: u64, event: &Event) -> Option<Event<'a>> {
-    if !["append", "log"].contains(&event.label) {
-        return None;
+/// The arrival of an epoch's first digest at the leader. Other entries are in the log around it, and a path
+/// that followed those would miss the epoch's computation.
+#[derive(Clone, Copy)]
+pub(crate) struct Digest<'a> {
+    leader: u64,
+    arrival: Event<'a>,
+    /// The log entry that holds it.
+    index: u64,
+}
+
+impl<'a> Digest<'a> {
+    pub fn find(merged: &Merged<'a>) -> Option<Self> {
+        let &(root, complete) = merged.marks("complete").first()?;
+        let is_sent = |it: &Event| (it.kind, it.label) == (Kind::Received, "propose digest");
+        let sent =
+            merged.all().filter(|(_, it)| is_sent(it) && it.peer == root && it.at > complete.at);
+        let (leader, &arrival) = sent.min_by_key(|it| it.1.at).unwrap_or((root, complete));
+        let is_entry = |it: &&Event| it.label == "logged" && it.at >= arrival.at;
+        Some(Digest { leader, arrival, index: merged.events[&leader].iter().find(is_entry)?.index })
     }
-    let mut logged = merged.before(node, event.at).filter(|it| it.label == "logged");
-    let (entry, previous) = (logged.next()?, logged.next()?);
-    let events = || merged.events[&node].iter();
-    let leads = !events().any(|it| (it.kind, it.label) == (Kind::Received, "append"));
-    let is_mark =
-        |it: &Event, label| (it.kind, it.label, it.epoch) == (Kind::Mark, label, merged.epoch);
-    let digest = events().skip_while(|it| !is_mark(it, "closed")).find(|it| {
-        (it.kind, it.label) == (Kind::Received, "propose digest")
-            || (is_mark(it, "complete") && merged.roots.get(&node) == Some(&node))
-    })?;
-    (leads && (previous.at..entry.at).contains(&digest.at)).then_some(*digest)
+
+    /// Whether an event can lie between this arrival and the announcement.
+    fn leads_to(&self, event: &Event) -> bool {
+        event.at >= self.arrival.at
+            && match event.label {
+                "append" | "appended" | "commit" | "heartbeat" => event.index >= self.index,
+                label => label == "log",
+            }
+    }
 }
 
 /// Whether a relay sent one because it had received the other.
@@ -98,7 +117,7 @@ fn may_cause(cause: &Event, event: &Event, epoch: u64) -> bool {
         (Kind::Sent, "append" | "commit" | "heartbeat") | (Kind::Disk, "log") => {
             is_news || is_proposal
         }
-        (Kind::Sent, "appended") => is_alike || is(Kind::Disk, &["log"]),
+        (Kind::Sent, "appended") => heard(&["appended"]) || is(Kind::Disk, &["log"]),
         (Kind::Sent, "propose digest") => is_alike || marked(&["complete"]),
         (Kind::Sent, "propose close") => is_alike || is(Kind::Request, &["close"]),
         (Kind::Sent, "propose batch") => is_alike || is_stored,

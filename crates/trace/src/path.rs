@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::causes::{asked_at, cause, occasion, ready_at};
+use crate::causes::{Digest, asked_at, cause, occasion, ready_at};
 use crate::event::{Event, Kind};
 use crate::merged::Merged;
 
@@ -99,7 +99,8 @@ impl Walk<'_> {
 }
 
 /// The critical path, oldest link first. It ends when the last node that took a request for the epoch
-/// announces it, or the median node if none did. It begins where no cause can be found.
+/// announces it, or the median node if none did. It begins when the close was first asked for, or
+/// where no cause can be found.
 pub fn critical_path<'a>(merged: &Merged<'a>) -> Vec<Link<'a>> {
     let announced = merged.marks("announced");
     let is_request = |it: &Event| (it.kind, it.epoch) == (Kind::Request, merged.epoch);
@@ -108,7 +109,10 @@ pub fn critical_path<'a>(merged: &Merged<'a>) -> Vec<Link<'a>> {
         return Vec::new();
     };
     let mut walk = Walk { now: event.at, links: Vec::new() };
-    while walk.links.len() < MOST_LINKS {
+    let digest = Digest::find(merged);
+    let closes = merged.all().filter(|it| is_request(it.1) && it.1.label == "close");
+    let asked_at = closes.map(|it| it.1.at).min().unwrap_or(0);
+    while walk.now > asked_at && walk.links.len() < MOST_LINKS {
         let received = Some(event).filter(|it| it.kind == Kind::Received);
         if let Some(received) = received {
             let Some(sent) = merged.sending_of(node, &received) else { break };
@@ -120,7 +124,7 @@ pub fn critical_path<'a>(merged: &Merged<'a>) -> Vec<Link<'a>> {
 
         let thread = occasion(merged, node, &event).unwrap_or(event);
         walk.back_to(thread.at, Spent::Computing);
-        let Some(cause) = cause(merged, node, &event) else { break };
+        let Some(cause) = cause(merged, digest, node, &event) else { break };
         let called_at = thread.at.saturating_sub(thread.waited);
         let may_rest = matches!(thread.kind, Kind::Turn | Kind::Flush);
         walk.back_to(ready_at(&cause).max(if may_rest { called_at } else { 0 }), Spent::Queued);
@@ -161,7 +165,7 @@ mod tests {
         let traces = [Trace::new(0, 7, vec![], &leader), Trace::new(1, 7, vec![], &follower)];
         let path = critical_path(&Merged::new(7, &traces));
         let labels = Vec::from_iter(path.iter().map(|it| it.event.label));
-        assert_eq!(labels, ["close", "propose close", "log", "commit", "announced"]);
+        assert_eq!(labels, ["propose close", "log", "commit", "announced"]);
         let spent = Spent::ALL.map(|way| path.iter().map(|it| it.spent[way as usize]).sum::<u64>());
         assert_eq!(spent, [400, 0, 200, 4_000, 2_000, 3_000]);
     }

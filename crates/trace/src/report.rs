@@ -54,6 +54,15 @@ impl<'a> Report<'a> {
         breakdown
     }
 
+    /// Each link's microseconds, with its node. A message's flight is shared between its two ends.
+    pub(crate) fn time_by_node(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.path.iter().flat_map(|Link { node, event, spent, .. }| {
+            let shared =
+                if event.kind == Kind::Sent { spent[Spent::InFlight as usize] / 2 } else { 0 };
+            [(*node, spent.iter().sum::<u64>() - shared), (event.peer, shared)]
+        })
+    }
+
     /// The link that took longest, in words.
     pub(crate) fn longest_link(&self) -> String {
         let spent =

@@ -7,6 +7,8 @@ use crate::event::{Event, Kind};
 use crate::merged::Merged;
 use crate::report::{Breakdown, Report, STAGES, ms, write_breakdown};
 
+const NODES_SHOWN: usize = 12;
+
 /// The figures of some epochs.
 #[derive(Default)]
 pub struct Summary {
@@ -14,12 +16,17 @@ pub struct Summary {
     /// By what was measured and then by label: microseconds, each with its node.
     samples: BTreeMap<(&'static str, String), Vec<(u64, u64)>>,
     traces: usize,
+    /// For how long each node has been on the critical paths.
+    by_node: BTreeMap<u64, u64>,
 }
 
 impl Summary {
     /// Takes in one more epoch.
     pub fn add(&mut self, merged: &Merged, report: &Report) {
         self.epochs.push((merged.epoch, report.breakdown(), report.longest_link()));
+        report
+            .time_by_node()
+            .for_each(|(node, micros)| *self.by_node.entry(node).or_default() += micros);
         self.traces += merged.events.len();
         let mut samples = BTreeMap::<_, Vec<_>>::new();
         for (node, event) in merged.all() {
@@ -88,7 +95,17 @@ impl fmt::Display for Summary {
         writeln!(f)?;
         let count = self.epochs.len().max(1) as u64;
         write_breakdown(f, "mean ms", sums.map(|stage| stage.map(|sum| sum / count)))?;
-        writeln!(f)?;
+        let mut nodes = Vec::from_iter(&self.by_node);
+        nodes.sort_by_key(|it| std::cmp::Reverse(it.1));
+        let nodes = nodes
+            .iter()
+            .take(NODES_SHOWN)
+            .map(|&(node, sum)| format!("{node} ({})", ms(sum / count)));
+        writeln!(
+            f,
+            "\nnodes longest on the path (mean ms): {}\n",
+            Vec::from_iter(nodes).join(", ")
+        )?;
         self.write_samples(f)
     }
 }

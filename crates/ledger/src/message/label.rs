@@ -35,11 +35,13 @@ pub(super) fn of_envelope(envelope: &Envelope) -> Label {
     }
 }
 
-/// A relay's message is named for the last that it carries.
+/// A relay's message is named for the latest entry or blob that it concerns.
 pub(super) fn of_relayed(message: &RelayMessage) -> Label {
     let envelope = match message {
         RelayMessage::Spread(all) => all.last().map(|it| &it.1),
-        RelayMessage::Gathered(all) => all.last().map(|it| &it.1),
+        RelayMessage::Gathered(all) => {
+            all.iter().map(|it| &it.1).max_by_key(|it| of_envelope(it).1)
+        }
         RelayMessage::Passed { envelope, .. } | RelayMessage::Reply { envelope, .. } => {
             Some(envelope)
         }

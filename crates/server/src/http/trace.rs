@@ -68,7 +68,7 @@ pub(super) async fn read(
 fn times_of(epoch: u64, recorder: &Recorder) -> Option<(u64, u64)> {
     let marks = recorder.marks(epoch);
     let time_of = |label| marks.iter().find(|it| it.label == label).map(|it| it.at);
-    let end = time_of("announced")?.max(time_of("complete").unwrap_or(0));
+    let end = time_of("announced")?;
     let [before, after, most] =
         [TRACED_BEFORE_CLOSE, TRACED_AFTER_END, TRACED_FOR_AT_MOST].map(|it| it.as_micros() as u64);
     let start = time_of("closed")?.saturating_sub(before);
