@@ -50,7 +50,9 @@ pub(crate) fn cause<'a>(
     let digest = digest.filter(|it| it.arrival.at < event.at);
     let is_likely =
         |it: &Event| may_cause(it, event, merged.epoch) && digest.is_none_or(|d| d.leads_to(it));
-    (last(&|it| is_passed_on(it, event)).or_else(|| last(&is_likely)))
+    let is_entry =
+        |it: &Event| (event.label, it.kind, it.label) == ("log", Kind::Received, "append");
+    (last(&|it| is_passed_on(it, event) || is_entry(it)).or_else(|| last(&is_likely)))
         .or(digest.filter(|it| it.leader == node).map(|it| it.arrival))
 }
 
@@ -66,7 +68,8 @@ pub(crate) struct Digest<'a> {
 
 impl<'a> Digest<'a> {
     pub fn find(merged: &Merged<'a>) -> Option<Self> {
-        let &(root, complete) = merged.marks("complete").first()?;
+        let is_root = |&(node, _): &(u64, _)| merged.roots.get(&node) == Some(&node);
+        let (root, complete) = merged.marks("complete").into_iter().find(is_root)?;
         let is_sent = |it: &Event| (it.kind, it.label) == (Kind::Received, "propose digest");
         let sent =
             merged.all().filter(|(_, it)| is_sent(it) && it.peer == root && it.at > complete.at);

@@ -128,7 +128,12 @@ pub fn critical_path<'a>(merged: &Merged<'a>) -> Vec<Link<'a>> {
         let called_at = thread.at.saturating_sub(thread.waited);
         let may_rest = matches!(thread.kind, Kind::Turn | Kind::Flush);
         walk.back_to(ready_at(&cause).max(if may_rest { called_at } else { 0 }), Spent::Queued);
-        walk.back_to(ready_at(&cause), Spent::Resting);
+        // A follower's write waits only for the one before it.
+        let is_behind_write = event.kind == Kind::Disk && cause.label == "append";
+        walk.back_to(
+            ready_at(&cause),
+            if is_behind_write { Spent::Syncing } else { Spent::Resting },
+        );
         event = cause;
     }
     walk.links.reverse();
