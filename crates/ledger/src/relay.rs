@@ -13,10 +13,13 @@
 //! the nodes in the same way, so a paused relay holds up only the replica that it is holding up
 //! already.
 
+mod slow;
+
 use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
+use self::slow::SlowRelays;
 use crate::message::{Body, Envelope, RelayMessage, Topic};
 use crate::node_set::NodeSet;
 use crate::timing::{RELAY_AWAITS, RELAY_GATHER};
@@ -63,6 +66,7 @@ pub(crate) struct Relays {
     /// The relay that brought an origin's last envelope, if one did. Replies go back the same way.
     routes: BTreeMap<(NodeId, Topic), NodeId>,
     gatherings: BTreeMap<(NodeId, Topic), Gathering>,
+    slow: SlowRelays,
 }
 
 impl Relays {
@@ -73,6 +77,7 @@ impl Relays {
             threshold: config.relay_from as usize,
             routes: BTreeMap::new(),
             gatherings: BTreeMap::new(),
+            slow: SlowRelays::default(),
         }
     }
 
@@ -85,7 +90,7 @@ impl Relays {
     }
 
     /// Addresses many envelopes at once. Those for nodes that are not `responsive` go directly.
-    pub fn spread(&self, envelopes: Vec<(NodeId, Envelope)>, responsive: &NodeSet) -> Outgoing {
+    pub fn spread(&mut self, envelopes: Vec<(NodeId, Envelope)>, responsive: &NodeSet) -> Outgoing {
         let is_worthwhile = envelopes.len() >= self.threshold;
         let count = match self.grid.is_sparse() {
             true => self.grid.columns(),
@@ -102,6 +107,9 @@ impl Relays {
         for mut group in groups.into_iter().filter(|group| !group.is_empty()) {
             group.sort_by_key(|&(to, _)| to);
             let relay = self.relay_among(&group, count);
+            if group[0].1.expects_reply() {
+                self.slow.asked(group[0].1.topic(), relay);
+            }
             let alike = group.chunk_by(|(_, one), (_, other)| one == other);
             let once = |run: &[(NodeId, Envelope)]| {
                 (run.iter().map(|it| it.0).collect(), run[0].1.clone())
@@ -115,7 +123,7 @@ impl Relays {
         if self.grid.is_sparse() { self.grid.place_of(node).1 } else { node.index() % groups }
     }
 
-    /// Always the same relay for one origin, and different ones for different origins.
+    /// Always the same relay for one origin unless it is slow, and different ones for different origins.
     fn relay_among(&self, group: &[(NodeId, Envelope)], groups: usize) -> NodeId {
         let index = if self.grid.is_sparse() {
             let row_of = |node| self.grid.place_of(node).0;
@@ -123,7 +131,9 @@ impl Relays {
         } else {
             self.node.index() + self.node.index() / groups
         };
-        group[index % group.len()].0
+        let in_turn = group.iter().cycle().skip(index % group.len()).take(group.len());
+        let quickest = in_turn.min_by_key(|(node, it)| self.slow.slowness(it.topic(), *node));
+        quickest.expect("a group is not empty").0
     }
 
     /// Addresses an answer to `origin` so that it goes by the way that its envelope came.
@@ -152,7 +162,12 @@ impl Relays {
                 gathering.add(from, envelope, now);
                 Default::default()
             }
-            RelayMessage::Gathered(replies) => (Vec::new(), replies),
+            RelayMessage::Gathered(replies) => {
+                for (_, own) in replies.iter().filter(|(node, _)| *node == from) {
+                    self.slow.answered(own.topic(), from, now);
+                }
+                (Vec::new(), replies)
+            }
         }
     }
 
@@ -178,6 +193,7 @@ impl Relays {
 
     /// The replies that are complete, or have waited long enough.
     pub fn due_replies(&mut self, now: Duration) -> Outgoing {
+        self.slow.set_time(now);
         let mut outgoing = Vec::new();
         self.gatherings.retain(|&(origin, _), gathering| {
             if gathering.due.take_if(|due| *due <= now).is_some() {
@@ -230,6 +246,29 @@ mod tests {
             replies(&mut relay, [1, 2, 3, 1, 2, 3], now),
             [false, false, true, false, false, true]
         );
+    }
+
+    #[test]
+    fn a_relay_that_is_much_slower_than_the_others_is_passed_over_for_a_while() {
+        let mut origin = Relays::new(&Config::new(ORIGIN, 64), State::new(64).membership());
+        let nodes: NodeSet = (0..64).map(NodeId).filter(|&it| it != ORIGIN).collect();
+        let mut round = |now: Duration, slow: Option<NodeId>| {
+            let sent = origin.spread(nodes.iter().map(|it| (it, ENVELOPE)).collect(), &nodes);
+            origin.due_replies(now);
+            for &(relay, _) in &sent {
+                let took = if Some(relay) == slow { 40 } else { 8 + u64::from(relay.0 % 8) };
+                let reply = RelayMessage::Gathered(vec![(relay, ENVELOPE)]);
+                origin.receive(relay, reply, now + Duration::from_millis(took));
+            }
+            Vec::from_iter(sent.into_iter().map(|(relay, _)| relay))
+        };
+        let at = |step| Duration::from_millis(100) * step;
+        let usual = round(at(0), None);
+        assert!((1..100).all(|step| round(at(step), None) == usual));
+        let later = Vec::from_iter((100..140).map(|step| round(at(step), Some(usual[0]))));
+        assert!(later[39][0] != usual[0] && later[39][1..] == usual[1..]);
+        round(at(4000), None);
+        assert_eq!(round(at(4001), None), usual);
     }
 
     #[test]

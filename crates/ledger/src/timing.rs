@@ -45,6 +45,12 @@ pub const RELAY_GATHER: Duration = Duration::from_millis(2);
 /// It is less than a heartbeat, so that a quiet cluster gets back in step too.
 pub const RELAY_AWAITS: Duration = Duration::from_millis(50);
 
+/// An origin takes a spread that its relay has not answered in this long for lost.
+pub const RELAY_TIMED_FOR: Duration = Duration::from_millis(500);
+
+/// For how long a slow relay is passed over. Trying it again may delay one epoch, so that is seldom done.
+pub const RELAY_SHUNNED_FOR: Duration = Duration::from_secs(300);
+
 /// How long a leader that resigned keeps out of elections: long enough for two more to be tried.
 pub const RETIREMENT_TIMEOUTS: u32 = 10;
 
