@@ -56,6 +56,9 @@ pub(crate) const REPORT_ARRIVING_EVERY: Duration = Duration::from_millis(50);
 pub(crate) const URGENT_QUEUE_TARGET: Duration = Duration::from_millis(30);
 /// The same for checkpoints and repair. Each of an epoch's dozens of hops may wait this long.
 pub(crate) const BULK_QUEUE_TARGET: Duration = Duration::from_millis(8);
+/// Either target is at least this much for each connection that is sending. Otherwise a hundred would
+/// divide it into stretches so short that their packets and echoes cost ten times as much as their bytes.
+pub(crate) const QUEUE_PER_SENDER: Duration = Duration::from_micros(500);
 /// The queue at which a lane gives up even its share of what a node may always send. The queues of
 /// all three lanes together are then well within an election timeout.
 pub(crate) const LONGEST_QUEUE: Duration = Duration::from_millis(200);

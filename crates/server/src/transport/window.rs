@@ -17,7 +17,8 @@ use std::time::{Duration, Instant};
 use tidewater_cluster::Lane;
 
 use crate::timings::{
-    BULK_QUEUE_TARGET, LONGEST_QUEUE, MOST_PATH_GROWTH, PATH_MEMORY, URGENT_QUEUE_TARGET,
+    BULK_QUEUE_TARGET, LONGEST_QUEUE, MOST_PATH_GROWTH, PATH_MEMORY, QUEUE_PER_SENDER,
+    URGENT_QUEUE_TARGET,
 };
 
 const MAX_UNANSWERED: usize = 2;
@@ -62,8 +63,8 @@ pub(super) struct Window {
     senders: Option<Senders>,
     /// The bytes sent since the last mark.
     sent: usize,
-    /// When each unanswered mark was sent.
-    marks: VecDeque<Instant>,
+    /// When each unanswered mark was sent, and how many connections were sending then.
+    marks: VecDeque<(Instant, u32)>,
     path: PathDelay,
     /// Since when every echo has been late.
     late_since: Option<Instant>,
@@ -105,9 +106,12 @@ impl Window {
         self.senders.take_if(|_| self.marks.is_empty());
     }
 
+    fn senders(&self) -> usize {
+        self.senders.as_ref().map_or(1, |it| Arc::strong_count(&it.0) - 1).max(1)
+    }
+
     fn stretch(&self) -> usize {
-        let senders = self.senders.as_ref().map_or(1, |it| Arc::strong_count(&it.0) - 1);
-        self.own_stretch.max(self.ceiling.min(self.shared_stretch / senders.max(1)))
+        self.own_stretch.max(self.ceiling.min(self.shared_stretch / self.senders()))
     }
 
     pub(super) fn is_open(&self) -> bool {
@@ -125,7 +129,7 @@ impl Window {
         let is_due = self.sent >= self.stretch();
         if is_due {
             self.sent = 0;
-            self.marks.push_back(now());
+            self.marks.push_back((now(), self.senders() as u32));
         }
         is_due
     }
@@ -133,10 +137,11 @@ impl Window {
     /// Returns whether the echo shows a long queue.
     pub(super) fn echoed(&mut self, now: Instant) -> bool {
         let was_full = !self.is_open();
-        let Some(sent_at) = self.marks.pop_front() else { return false };
+        let Some((sent_at, senders)) = self.marks.pop_front() else { return false };
         let took = now - sent_at;
         let path = self.path.update(took, now);
-        let allowed = path + path / 2 + self.target;
+        let target = self.target.max(QUEUE_PER_SENDER * senders);
+        let allowed = path + path / 2 + target;
         if took > path + LONGEST_QUEUE {
             self.ceiling = self.stretch().min(self.ceiling) / 2;
         } else if was_full && took <= path + LONGEST_QUEUE / 2 {
@@ -144,7 +149,7 @@ impl Window {
         }
         if took <= allowed {
             self.late_since = None;
-            if was_full && took <= allowed - self.target / 2 {
+            if was_full && took <= allowed - target / 2 {
                 self.own_stretch = (self.stretch() * 5 / 4).min(LONGEST_STRETCH);
             }
         } else if sent_at >= *self.late_since.get_or_insert(now) {
@@ -168,6 +173,15 @@ mod tests {
         bytes_per_second: f64,
         round_trip: Duration,
     ) -> (f64, Duration) {
+        saturate_with_overhead((lane, connections), (bytes_per_second, 0), round_trip)
+    }
+
+    /// The same, where each frame takes as long as so many more bytes would.
+    fn saturate_with_overhead(
+        (lane, connections): (Lane, usize),
+        (bytes_per_second, overhead): (f64, usize),
+        round_trip: Duration,
+    ) -> (f64, Duration) {
         let (began, senders, mut echoes) = (Instant::now(), Senders::default(), VecDeque::new());
         let mut windows: Vec<_> = (0..connections).map(|_| Window::of(lane)).collect();
         windows.iter_mut().for_each(|window| window.join(&senders));
@@ -177,8 +191,8 @@ mod tests {
                 while window.is_open() {
                     let frame = window.frame_bytes().min(32 << 10);
                     longest = longest.max(free_at - now);
-                    free_at =
-                        free_at.max(now) + Duration::from_secs_f64(frame as f64 / bytes_per_second);
+                    free_at = free_at.max(now)
+                        + Duration::from_secs_f64((frame + overhead) as f64 / bytes_per_second);
                     sent += frame;
                     echoes.extend(
                         window.count(frame, || now).then_some((free_at + round_trip, index)),
@@ -199,6 +213,13 @@ mod tests {
                 saturate((Lane::Bulk, 1), bytes_per_second, Duration::from_millis(millis));
             assert!(used > 0.5 && longest < Duration::from_millis(200), "{used}, {longest:?}");
         }
+    }
+
+    #[test]
+    fn a_checkpoint_to_many_peers_is_not_cut_into_packets_that_cost_more_than_their_bytes() {
+        let (used, longest) =
+            saturate_with_overhead((Lane::Bulk, 127), (200e6, 16_000), Duration::from_millis(2));
+        assert!(used > 0.5 && longest < Duration::from_millis(100), "{used}, {longest:?}");
     }
 
     #[test]
