@@ -14,6 +14,7 @@ use tidewater_ledger::{
 };
 use tidewater_progress::{Epoch, Generation, Rank};
 
+use super::guess::Guess;
 use super::held::Held;
 use crate::context::{Context, Waiter};
 use crate::placement::Plan;
@@ -39,10 +40,12 @@ pub(super) struct Closed {
     pub increment: Option<Increment>,
     /// When this member learned of the close, unless the epoch is being replayed.
     pub live_at: Option<Duration>,
+    /// When it ended the epoch's input, if it did so before that.
+    pub guessed_at: Option<Duration>,
 }
 
-/// The ledger no longer has the batches that come next.
-pub(super) struct Trimmed;
+/// The ledger no longer has the batches that come next, or has made others final than were fed.
+pub(super) struct Overtaken;
 
 enum Step {
     Feed { batch: Batch, place: Place, ticket: Ticket, payload: Option<Bytes> },
@@ -62,6 +65,9 @@ pub(super) struct Feeder {
     queued_blobs: BTreeMap<BlobId, (u64, usize)>,
     queued_blob_bytes: u64,
     held: Held,
+    /// Present from when the input of the engine's open epoch is ended early, until that epoch closes.
+    guess: Option<Guess>,
+    has_guessed_wrong: bool,
 }
 
 impl Feeder {
@@ -77,20 +83,26 @@ impl Feeder {
             queued_blobs: BTreeMap::new(),
             queued_blob_bytes: 0,
             held: Held::default(),
+            guess: None,
+            has_guessed_wrong: false,
         }
     }
 
     /// Moves the cursor over what has been committed, and starts reading this member's share.
-    pub fn read_ahead(&mut self, cx: &mut Context) -> Result<(), Trimmed> {
+    pub fn read_ahead(&mut self, cx: &mut Context) -> Result<(), Overtaken> {
+        if self.has_guessed_wrong {
+            return Err(Overtaken);
+        }
+        cx.ledger.foresee(Guess::is_allowed(cx, self.generation));
         while self.queued_blob_bytes < MAX_QUEUED_BYTES && self.queue.len() < MAX_QUEUED_STEPS {
             let place @ Place { epoch, index } = self.cursor;
             if cx.state().builds().is_fenced(epoch) {
                 break;
             }
-            let record = cx.state().checkpoints().epoch_to_compute(epoch).ok_or(Trimmed)?;
+            let record = cx.state().checkpoints().epoch_to_compute(epoch).ok_or(Overtaken)?;
             if let Some(batch) = record.batches.get(index) {
                 self.cursor.index += 1;
-                if rank_of_blob(batch.blob, epoch >= self.live_from, &self.members) == self.rank {
+                if self.is_ours(batch) {
                     self.start_reading(batch.clone(), place, cx);
                 }
             } else if epoch < cx.state().open_epoch() {
@@ -101,6 +113,7 @@ impl Feeder {
                     is_cut: record.is_bulk_load || record.cut_for == Some(self.generation),
                     increment: increment_at(cx.state(), Cut { generation: self.generation, epoch }),
                     live_at: (epoch >= self.live_from).then_some(cx.now),
+                    guessed_at: None,
                 }));
                 self.cursor = Place::first(epoch.next());
             } else {
@@ -108,6 +121,10 @@ impl Feeder {
             }
         }
         Ok(())
+    }
+
+    fn is_ours(&self, batch: &Batch) -> bool {
+        rank_of_blob(batch.blob, batch.epoch >= self.live_from, &self.members) == self.rank
     }
 
     fn start_reading(&mut self, batch: Batch, place: Place, cx: &mut Context) {
@@ -189,9 +206,16 @@ impl Feeder {
             1 => Some(Place::first(oldest.next())),
             _ => news.read_to.iter().find(|it| it.0 == self.generation).map(|it| it.1),
         };
-        loop {
+        while !self.has_guessed_wrong {
             self.held.release(oldest, read_to);
+            let is_idle = self.queue.is_empty() && self.cursor.epoch == oldest;
+            if is_idle && paused_after.is_none() && self.guess.is_none() {
+                self.guess = Guess::make(cx, engine, self.cursor, |batch| self.is_ours(batch));
+            }
             match self.queue.front()? {
+                Step::Close(_) if self.guess.as_ref().is_some_and(|it| !it.is_confirmed()) => {
+                    self.has_guessed_wrong = true;
+                }
                 &Step::Close(closed) if closed.epoch < horizon => {
                     self.queue.pop_front();
                     closed.at.into_iter().for_each(|at| engine.set_closed_at(closed.epoch, at.0));
@@ -199,7 +223,10 @@ impl Feeder {
                         Some(increment) => engine.close_as_increment(closed.epoch, increment),
                         None => engine.close(closed.epoch, closed.is_cut),
                     }
-                    return Some(closed);
+                    return Some(Closed {
+                        guessed_at: self.guess.take().map(|it| it.made_at),
+                        ..closed
+                    });
                 }
                 Step::Feed { batch, place, payload: Some(payload), .. }
                     if batch.epoch < horizon =>
@@ -223,13 +250,19 @@ impl Feeder {
                         self.queued_blob_bytes -= blob_bytes;
                     }
                     self.held.add(*place, batch.blob, blob_bytes, payload.clone());
-                    engine.feed(&batch.input, batch.epoch, payload.clone());
+                    match &mut self.guess {
+                        Some(guess) => {
+                            self.has_guessed_wrong = !guess.confirm(&batch.input, payload)
+                        }
+                        None => engine.feed(&batch.input, batch.epoch, payload.clone()),
+                    }
                     self.queued_bytes -= batch.len;
                     self.queue.pop_front();
                 }
                 _ => return None,
             }
         }
+        None
     }
 }
 

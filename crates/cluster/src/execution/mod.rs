@@ -5,6 +5,7 @@
 
 mod cutoff;
 mod feeder;
+mod guess;
 mod held;
 mod job_watch;
 mod pause;

@@ -10,7 +10,7 @@ use tidewater_ledger::Checkpoint;
 pub struct Timing {
     /// When this node learned from the ledger that the epoch had closed.
     pub closed_at: Duration,
-    /// When this node's member had fed its share and closed the epoch in its engine.
+    /// When this node's member had fed all of its share. That may be before it learned of the close.
     pub fed_at: Option<Duration>,
     /// When this node announced it.
     pub announced_at: Duration,

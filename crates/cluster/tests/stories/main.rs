@@ -5,6 +5,7 @@ mod bulk_load;
 mod busy;
 mod detours;
 mod growth;
+mod guesses;
 mod half_working;
 mod handovers;
 mod held_batches;

@@ -113,7 +113,7 @@ impl Engine {
     /// must feed each batch. It never blocks, so the caller must watch [`Engine::queued_bytes`].
     ///
     /// # Panics
-    /// If this rank has closed `epoch`.
+    /// If this rank has ended its input for `epoch`.
     pub fn feed(&self, input: &str, epoch: Epoch, batch: Bytes) {
         let port = self.core.progress.lock().count_batch(input, epoch);
         let Some(port) = port else {
@@ -153,6 +153,16 @@ impl Engine {
         times.insert(epoch, milliseconds);
     }
 
+    /// Ends all of this rank's input for its open epoch, so that the job can finish with it. Closing the
+    /// epoch does this too, and the epoch is not complete until every rank has closed it.
+    pub fn end_input(&self) {
+        let Some(epoch) = self.core.progress.lock().end_input() else { return };
+        for port in self.shape.heard_closes() {
+            self.inject(port, epoch, self.core.exchange.local_workers(), &[]);
+        }
+        self.input_ended();
+    }
+
     /// Says that this rank will feed no more for `epoch`. Every rank must close every epoch, in
     /// order, and all must agree on whether it is a `checkpoint`, to be saved in full once it is complete.
     pub fn close(&self, epoch: Epoch, checkpoint: bool) {
@@ -166,10 +176,8 @@ impl Engine {
     }
 
     pub(crate) fn close_with(&self, epoch: Epoch, cut: Option<Cut>) {
+        self.end_input();
         self.core.progress.lock().close(epoch, cut);
-        for port in self.shape.heard_closes() {
-            self.inject(port, epoch, self.core.exchange.local_workers(), &[]);
-        }
         self.start_epoch(epoch.next());
         self.input_ended();
     }

@@ -37,6 +37,8 @@ pub(super) struct Progress {
     open: Epoch,
     /// Whether the early part of that epoch's input has ended.
     is_cut_off: bool,
+    /// Whether all of it has.
+    has_ended: bool,
     /// By watch, the frontier that open inputs alone imply. Only its iterations matter.
     pinned: Vec<Antichain>,
     /// Whether work from the start of the open epoch holds some frontier further back than that.
@@ -72,6 +74,7 @@ impl Progress {
             protocol: Protocol::new(paths, setup.generation, tree, setup.rank, first),
             open: first,
             is_cut_off: false,
+            has_ended: false,
             unfinished: first,
             cuts_ahead: VecDeque::new(),
             paused_after: None,
@@ -116,7 +119,7 @@ impl Progress {
 
     /// Chooses the port for a batch, and counts it while that port's capability is still held.
     pub fn count_batch(&mut self, input: &str, epoch: Epoch) -> Option<InputPort> {
-        assert!(epoch >= self.open, "epoch {epoch} was fed after it was closed");
+        assert!(epoch >= self.unended(), "epoch {epoch} was fed after its input had ended");
         let is_early = epoch > self.open || !self.is_cut_off;
         let early = self.shape.early_inputs.get(input).filter(|_| is_early);
         let port = early.or(self.shape.inputs.get(input)).copied();
@@ -136,19 +139,33 @@ impl Progress {
         }
     }
 
-    /// Ends all input for `epoch`, and counts the record that each local worker is to get for that.
-    pub fn close(&mut self, epoch: Epoch, cut: Option<Cut>) {
-        assert_eq!(epoch, self.open, "epochs are closed in order");
+    /// Ends all input for the open epoch and returns that, unless it has ended already. Counts the record
+    /// that each local worker is to get for it.
+    pub fn end_input(&mut self) -> Option<Epoch> {
+        let epoch = Some(self.open).filter(|_| !std::mem::replace(&mut self.has_ended, true))?;
         self.cut_off();
-        let mut report = move_on(self.shape.inputs.values().chain(&self.shape.closes), epoch);
+        let mut report =
+            move_on(self.shape.inputs.values().chain(self.shape.heard_closes()), epoch);
         for port in self.shape.heard_closes() {
             report.deltas.add(port.channel_location, epoch.into(), self.workers);
         }
-        (self.open, self.is_cut_off) = (epoch.next(), false);
         self.reach(epoch, Milestone::Closed);
-        self.cuts_ahead.extend(cut);
         self.schedule.lock().add_to_sum(report);
+        Some(epoch)
+    }
+
+    /// Gives up the capability that no operator hears of, and that alone keeps `epoch` from completing.
+    pub fn close(&mut self, epoch: Epoch, cut: Option<Cut>) {
+        assert_eq!((epoch, true), (self.open, self.has_ended), "epochs are closed in order");
+        (self.open, self.is_cut_off, self.has_ended) = (epoch.next(), false, false);
+        self.cuts_ahead.extend(cut);
+        self.schedule.lock().add_to_sum(move_on(&self.shape.closes[..1], epoch));
         self.follow_protocol();
+    }
+
+    /// The first epoch for which this rank may still be fed.
+    fn unended(&self) -> Epoch {
+        if self.has_ended { self.open.next() } else { self.open }
     }
 
     /// Hands the sum to the protocol. That this takes `&mut self` is what keeps sums in order.
@@ -217,7 +234,7 @@ impl Progress {
         let earliest = advance.frontiers.values().filter_map(|frontier| frontier.times().first());
         for time in earliest {
             if let Some(&iteration @ 1..) = time.iterations().first()
-                && time.epoch() < self.open
+                && time.epoch() < self.unended()
             {
                 self.reach(time.epoch(), Milestone::Reached(iteration));
             }

@@ -13,7 +13,7 @@ const MOST_PER_EPOCH: usize = 32;
 /// A point in the life of an epoch, as one rank saw it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Milestone {
-    /// This rank closed the epoch.
+    /// This rank ended the epoch's input.
     Closed,
     /// A watched frontier passed every iteration of the outermost loop before this one.
     Reached(u32),

@@ -142,7 +142,7 @@ impl Log {
         (index - self.base.index - 1) as usize
     }
 
-    pub(super) fn entry(&self, index: u64) -> (Position, Bytes) {
+    pub fn entry(&self, index: u64) -> (Position, Bytes) {
         let entry = &self.entries[self.offset(index)];
         (Position { term: entry.term, index }, entry.data.clone())
     }

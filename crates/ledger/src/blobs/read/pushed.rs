@@ -30,10 +30,18 @@ impl PushedPayloads {
     /// The payload of a blob that has committed with this coding. An id holds only 32 bits of its
     /// digest, and a writer that has gone back in time may have used the rest of it for other rows.
     pub fn take(&mut self, blob: BlobId, coding: Coding) -> Option<Bytes> {
-        let place = self.0.iter().position(|(id, digest, payload)| {
+        self.0.remove(self.place_of(blob, coding)?).map(|(.., payload)| payload)
+    }
+
+    /// The same, but it stays here.
+    pub fn find(&self, blob: BlobId, coding: Coding) -> Option<Bytes> {
+        self.place_of(blob, coding).map(|place| self.0[place].2.clone())
+    }
+
+    fn place_of(&self, blob: BlobId, coding: Coding) -> Option<usize> {
+        self.0.iter().position(|(id, digest, payload)| {
             (*id, *digest, payload.len() as u64) == (blob, coding.digest, coding.len)
-        })?;
-        self.0.remove(place).map(|(.., payload)| payload)
+        })
     }
 }
 

@@ -1,0 +1,129 @@
+//! A replica that does not save starts on an epoch's last batches before they are final.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use tidewater_cluster::NewBatch;
+use tidewater_dataflow::{Epoch, Scope, Watch};
+
+use crate::world::{Packet, World};
+use crate::{job, seconds};
+
+const NODES: u32 = 7;
+
+struct Story {
+    world: World,
+    /// The last epoch whose input any worker has seen end.
+    ended: Arc<AtomicU64>,
+    open: Epoch,
+}
+
+impl Story {
+    /// Three replicas, of which one has saved a checkpoint.
+    fn begin() -> Story {
+        let ended = Arc::new(AtomicU64::new(0));
+        let seen = ended.clone();
+        let job = move |scope: &Scope| {
+            job::counting_by(1)(scope);
+            let seen = seen.clone();
+            scope.epochs().unary::<()>("hear", Watch::Nothing, move |input, _, _| {
+                input.for_each(|(capability, _)| _ = seen.fetch_max(capability.epoch().0, Relaxed));
+            });
+        };
+        let mut world = World::running(Arc::new(job), NODES, |config| {
+            (config.replicas, config.ledger.relay_from) = (3, NODES - 1);
+            config.checkpoints.every_epochs = 4;
+        });
+        world.finish_epochs(0, 4);
+        world.run_until(|world| world.node(0).status().checkpoint.is_some());
+        world.run_for(seconds(5));
+        Story { world, ended, open: Epoch(4) }
+    }
+
+    fn has_guessed(&self) -> bool {
+        let is_open = |node| self.world.node(node).ledger().state().open_epoch() == self.open;
+        self.ended.load(Relaxed) == self.open.0 && (0..NODES).all(is_open)
+    }
+
+    /// The leader logs a batch, if given one, and a close. Only one replica hears of them before it dies.
+    /// Returns that replica's members once they follow a leader that has neither.
+    fn mislead(&mut self, batch: Option<NewBatch>) -> Vec<u32> {
+        let (world, open) = (&mut self.world, self.open);
+        let (leader, state) = (world.leader(0), world.node(0).ledger().state());
+        let replicas = (0..3).filter_map(|replica| state.generation(replica));
+        let saver = state.checkpoint().unwrap().cut().generation;
+        let misled = (replicas.filter(|it| it.generation != saver))
+            .map(|it| Vec::from_iter(it.members.iter().map(|it| it.node.0)))
+            .find(|nodes| nodes.len() == 2 && !nodes.contains(&leader))
+            .unwrap();
+        let others = Vec::from_iter((0..NODES).filter(|it| *it != leader && !misled.contains(it)));
+        // With one node silent, the leader has too few followers to use relays.
+        world.cuts.insert((others[0], leader));
+        world.run_for(Duration::from_millis(400));
+        if let Some(batch) = batch {
+            world.overheard = Some(Vec::new());
+            world.act(leader, |node, now| node.submit(batch, now));
+            let is_push =
+                |it: &Packet| matches!(it, Packet::Control(it, _) if it.label().0 == "pushed");
+            world.run_until(|world| world.overheard.iter().flatten().any(|it| is_push(&it.2)));
+        }
+        world.cuts.extend(others.iter().map(|&other| (leader, other)));
+        world.cuts.remove(&(others[0], leader));
+        world.run_until(|world| world.node(leader).ledger().statistics().pending_bytes == 0);
+        world.act(leader, |node, now| node.close(open, None, now));
+        world.run_for(Duration::from_millis(100));
+        assert!(self.has_guessed());
+
+        let world = &mut self.world;
+        world.kill(leader);
+        world
+            .cuts
+            .extend(misled.iter().flat_map(|&it| others.iter().map(move |&other| (it, other))));
+        world.run_until(|world| {
+            world.node(others[0]).status().leader.is_some_and(|it| it.0 != leader)
+        });
+        world.cuts.clear();
+        world.run_for(seconds(2));
+        misled
+    }
+
+    /// The world checks each digest that is announced. A run that gave another would be a failure of the job.
+    fn goes_on_rightly(mut self, misled: &[u32]) {
+        self.world.finish_epochs(misled[0], 3);
+        self.world.run_for(seconds(10));
+        assert_eq!(self.world.node(misled[0]).ledger().state().builds().failure, None);
+        let others = (0..NODES).filter(|it| !misled.contains(it));
+        others.for_each(|other| self.world.slow_down(other, u64::MAX, 1));
+        self.world.finish_epochs(misled[0], 1);
+    }
+}
+
+#[test]
+fn workers_finish_with_an_epoch_before_its_close_is_final() {
+    let mut story = Story::begin();
+    let (epoch, generations) = (story.world.send_rows(0), story.world.generations.clone());
+    story.world.slow_syncs(Duration::from_millis(100));
+    story.world.act(0, |node, now| node.close(epoch, None, now));
+    story.world.run_until(|_| story.ended.load(Relaxed) == epoch.0);
+    assert!(story.has_guessed());
+    story.world.finish_epochs(0, 2);
+    assert_eq!(story.world.generations, generations);
+}
+
+#[test]
+fn a_batch_that_joins_an_epoch_after_a_lost_close_is_counted() {
+    let mut story = Story::begin();
+    let misled = story.mislead(None);
+    story.goes_on_rightly(&misled);
+}
+
+#[test]
+fn a_batch_that_was_fed_and_never_became_final_is_not_counted() {
+    let mut story = Story::begin();
+    let epoch = story.world.send_rows(0);
+    let stray = job::batches(epoch).map(|it| NewBatch { producer: "stray".into(), ..it }).next();
+    let misled = story.mislead(stray);
+    story.world.close(misled[0], epoch);
+    story.goes_on_rightly(&misled);
+}
