@@ -20,7 +20,7 @@ use crate::follower::Follower;
 use crate::history::{History, Position};
 use crate::nodes::{Nodes, Options};
 use crate::producer::Producer;
-use crate::rings::Rings;
+use crate::rings::{Alerts, Rings};
 
 /// A connection to a cluster through any of its nodes. Clones share their connections.
 #[derive(Clone)]
@@ -220,7 +220,13 @@ impl Client {
 
     /// The rings job's look-ups and lists, as of an announced `epoch`, or each as of the latest.
     pub fn rings(&self, epoch: Option<u64>) -> Rings {
-        Rings { nodes: self.nodes.clone(), epoch }
+        Rings::new(self.nodes.clone(), epoch)
+    }
+
+    /// The rings job's alerts, for each epoch that [`Client::announcements`] would give. With `max_size`,
+    /// those that concern only larger rings are left out.
+    pub fn alerts(&self, from: Option<u64>, max_size: Option<u64>) -> Alerts {
+        Alerts::new(self.nodes.clone(), self.announcements(from), max_size)
     }
 
     /// Writes the whole output `name`, as of an announced `epoch` or the latest, to what `create` gives.

@@ -32,6 +32,7 @@ pub struct TestCluster {
     in_flight: Vec<(Rank, Rank, Bytes)>,
     now: Duration,
     open: Epoch,
+    closed_at: Vec<(Epoch, i64)>,
     /// The batches that a failure would have to replay, each with its epoch and its input.
     unsaved: Vec<(Epoch, String, Bytes)>,
     completed: Vec<Completion>,
@@ -65,6 +66,7 @@ impl TestCluster {
             in_flight: Vec::new(),
             now: Duration::ZERO,
             open: Epoch(0),
+            closed_at: Vec::new(),
             unsaved: Vec::new(),
             completed: Vec::new(),
             max_steps: u64::MAX,
@@ -108,6 +110,7 @@ impl TestCluster {
 
     /// Gives the open epoch [its time](Scope::closed_at).
     pub fn set_closed_at(&mut self, milliseconds: i64) {
+        self.closed_at.push((self.open, milliseconds));
         self.engines.iter().for_each(|engine| engine.set_closed_at(self.open, milliseconds));
     }
 
@@ -171,6 +174,9 @@ impl TestCluster {
                 *epoch,
                 batch.clone(),
             );
+        }
+        for &(epoch, at) in self.closed_at.iter().filter(|it| it.0 >= first) {
+            self.engines.iter().for_each(|engine| engine.set_closed_at(epoch, at));
         }
         for epoch in (first.0..self.open.0).map(Epoch) {
             self.engines.iter().for_each(|engine| engine.close(epoch, false));

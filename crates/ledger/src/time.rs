@@ -6,7 +6,7 @@ use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chrono::{DateTime, SecondsFormat, Utc};
+use chrono::{DateTime, FixedOffset, SecondsFormat, Utc};
 
 /// Milliseconds since 1970 began, in UTC. As text it is RFC 3339.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -49,6 +49,38 @@ pub enum TimeObjection {
     NoClock,
 }
 
+impl Timestamp {
+    /// The first that RFC 3339 can write: the start of the year 0.
+    pub const FIRST_WRITABLE: Self = Self(-62_167_219_200_000);
+    /// The last, at the end of the year 9999.
+    pub const LAST_WRITABLE: Self = Self(253_402_300_799_999);
+
+    /// The first that is not before so many nanoseconds into 1970.
+    pub fn rounded_up(nanoseconds: i128) -> Self {
+        let milliseconds = (nanoseconds + 999_999).div_euclid(1_000_000);
+        Self(milliseconds.clamp(i64::MIN.into(), i64::MAX.into()) as i64)
+    }
+
+    /// The first that is not before the time in `text`, if that is one.
+    pub fn not_before(text: &str) -> Option<Self> {
+        let time = parse(text)?;
+        let fraction = i128::from(time.timestamp_subsec_nanos());
+        Some(Self::rounded_up(i128::from(time.timestamp()) * 1_000_000_000 + fraction))
+    }
+}
+
+/// Reads RFC 3339 with a `T` or a space. The zone may lack its minutes, and with none the time is in UTC.
+fn parse(text: &str) -> Option<DateTime<FixedOffset>> {
+    let with = |ending| DateTime::parse_from_rfc3339(&[text, ending].concat()).ok();
+    ["", "Z", ":00"].into_iter().find_map(with)
+}
+
+impl serde::Serialize for Timestamp {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
 impl Add<Duration> for Timestamp {
     type Output = Self;
 
@@ -84,13 +116,10 @@ impl FromStr for CloseAt {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let parse = DateTime::parse_from_rfc3339;
-        match parse(text).or_else(|_| parse(&format!("{text}Z"))) {
-            Ok(time) => Ok(Self::Time(Timestamp(time.timestamp_millis()))),
-            Err(_) if text == "now" => Ok(Self::Now),
-            Err(_) => {
-                Err(format!("`{text}` is neither `now` nor a time like 2026-03-01T12:00:00Z"))
-            }
+        match parse(text) {
+            Some(time) => Ok(Self::Time(Timestamp(time.timestamp_millis()))),
+            None if text == "now" => Ok(Self::Now),
+            None => Err(format!("`{text}` is neither `now` nor a time like 2026-03-01T12:00:00Z")),
         }
     }
 }

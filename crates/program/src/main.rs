@@ -3,5 +3,5 @@
 mod commands;
 
 fn main() -> std::process::ExitCode {
-    commands::main(&tidewater_rings::job())
+    commands::main(&tidewater_fraud::job())
 }

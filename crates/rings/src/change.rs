@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Fields, Invalid, Row};
 
-/// The name of the job's one input.
+/// The name of the input of [`Change`]s.
 pub const LINKS: &str = "links";
 
 /// A link added or removed. Links have no direction.
@@ -21,9 +21,16 @@ impl Row for Change {
     const COLUMNS: &[&str] = &["from", "to", "delta"];
 
     fn read(row: &mut impl Fields) -> Result<Self, Invalid> {
-        let (from, to) = (row.u64()?, row.u64()?);
+        Ok(Self { from: row.u64()?, to: row.u64()?, delta: Self::read_delta(row)? })
+    }
+}
+
+impl Change {
+    /// Takes a row's next field as a delta.
+    #[inline]
+    pub fn read_delta(row: &mut impl Fields) -> Result<i8, Invalid> {
         match row.i64()? {
-            delta @ (1 | -1) => Ok(Self { from, to, delta: delta as i8 }),
+            delta @ (1 | -1) => Ok(delta as i8),
             other => Err(Invalid::new(format!("must be 1 or -1, not {other}"))),
         }
     }

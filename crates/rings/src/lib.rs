@@ -14,7 +14,7 @@
 //! | An epoch's phases, each with its own messages | `compact`, `apply`, `solve`, `settle`, and `phase` for their outline |
 //! | Frontiers and capabilities | `dataflow`, which alone knows of them |
 //! | What other crates may do before solving and after it | `stage`, `present` |
-//! | Look-ups and the feed | `look_up`, `history`, and `routes` for their HTTP |
+//! | Look-ups and the feed | `look_up`, `history`. The crate `fraud` serves them over HTTP. |
 
 mod apply;
 #[cfg(test)]
@@ -33,7 +33,6 @@ mod look_up;
 mod map;
 mod phase;
 mod present;
-mod routes;
 mod settle;
 mod sketch;
 mod solve;
@@ -42,13 +41,16 @@ mod stage;
 pub use blocks::Settled;
 pub use change::{Change, LINKS, mix};
 pub use dataflow::{dataflow, dataflow_with_stages, dataflow_within};
+pub use history::answers::EndFilter;
 pub use history::paths::{Search, shortest_path};
-pub use history::questions::{hubs, largest_rings, links_in, links_of, members, ring_of, rings_of};
+pub use history::questions::{
+    keep_smallest, largest_rings, links_from, links_in, members, most_ends, ring_of, rings_of,
+    smallest,
+};
 pub use history::whole::{all_links, all_rings, feed};
 pub use ids::{BlockId, SegmentId};
 pub use limits::Limits;
 pub use look_up::{Feed, Ring};
 pub use phase::Routed;
 pub use present::Present;
-pub use routes::job;
 pub use stage::Stage;

@@ -10,7 +10,6 @@ use crate::blocks::Settled;
 use crate::change::Change;
 use crate::history::SavedArchive;
 use crate::ids::{Address, BlockId, SegmentId};
-use crate::look_up::Ring;
 use crate::map::Map;
 use crate::phase::Context;
 
@@ -50,6 +49,11 @@ impl<'a, 'c> Present<'a, 'c> {
     /// The blocks that this worker is home to.
     pub fn blocks(&self) -> Vec<BlockId> {
         self.cx.blocks.ids().collect()
+    }
+
+    /// On their owner: makes it quicker to ask about up to 32 accounts next.
+    pub fn prefetch(&self, accounts: &[u64]) {
+        self.cx.directory.prefetch(accounts);
     }
 
     /// On its owner: the block in which an account counts as a member. Without one it has no links.
@@ -105,11 +109,9 @@ impl<'a, 'c> Present<'a, 'c> {
         SegmentId { block, label: label.expect("the directory is right") }
     }
 
-    /// The ring of a segment that is all of it.
-    pub fn whole_ring(&mut self, id: SegmentId) -> Ring {
-        let members = members_of(&mut self.cx.blocks[id.block], id.label);
-        let least = members.iter().map(|it| it.0).min().expect("a ring has an account");
-        Ring { id: least, size: members.len() as u64 }
+    /// After solving: a segment's accounts, in no order.
+    pub fn members(&mut self, id: SegmentId) -> Vec<u64> {
+        members_of(&mut self.cx.blocks[id.block], id.label).iter().map(|it| it.0).collect()
     }
 
     /// After solving: the smallest `count` accounts in some segments, in ascending order.

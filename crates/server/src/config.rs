@@ -27,6 +27,7 @@ pub use self::timing::{Time, Timing};
 pub(crate) use self::tokens::Role;
 pub use self::tokens::TokenHashes;
 use crate::durable;
+use crate::rows::Ids;
 
 /// The version of `cluster.toml` that this build reads and writes.
 pub const CONFIG_FORMAT: u32 = 2;
@@ -47,6 +48,9 @@ pub struct Config {
     pub replicas: u32,
     /// When epochs close.
     pub epoch_every: EpochEvery,
+    /// What its ids are. Fixed for the cluster's life.
+    #[serde(default, skip_serializing_if = "Ids::are_numbers")]
+    pub ids: Ids,
     /// For how long past epochs can be read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub keep: Option<Keep>,
@@ -133,6 +137,7 @@ impl Config {
             (1..=nodes).contains(&(self.replicas as usize)),
             "`replicas` must be 1 to {nodes}, since each needs a node of its own"
         );
+        self.ids.check()?;
         let mut seen = HashSet::new();
         ensure!(
             (1..=nodes).contains(&(self.initial_nodes() as usize)),
@@ -179,6 +184,7 @@ impl Config {
     /// A hash of everything that must match on all nodes, for the cluster's life.
     pub(crate) fn fingerprint(&self, job: &str) -> u64 {
         let Config { name, workers, replicas, .. } = self;
+        let job = self.ids.describe(job);
         let hash = Sha256::digest(format!(
             "{name:?} {job:?} {workers} {replicas} {}",
             self.initial_nodes()
@@ -239,6 +245,7 @@ impl Config {
             tokens: None,
             initial_nodes: None,
             committed: None,
+            ids: Ids::Numbers,
             keep: None,
             keep_bytes: None,
             timing: Timing::default(),

@@ -52,11 +52,11 @@ pub use disk::{
     DISK_FORMAT, accept_vote, grant_vote, pass_off_as_original, read_log, release,
     release_for_good, replace_log, request_vote, vouch,
 };
-pub use http::{Path, Query};
+pub use http::{Gathered, Path, Query, Replier, Start};
 pub use job::{ExportRow, ExportValue, Job, Moment, Snapshot, Workers, compute};
 pub use os::{allow_many_connections, catch_stack_overflows};
 pub use problem::Problem;
-pub use rows::{Fields, Invalid, Row};
+pub use rows::{Fields, Ids, Invalid, Row, Timestamp};
 pub use salvage::{SalvageOptions, UNFINISHED_SALVAGE, salvage};
 pub use security::{NodeKey, certify, forming_ticket, random_bytes, secure};
 pub use server::{Options, Server, Stopper};

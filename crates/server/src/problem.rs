@@ -63,6 +63,7 @@ pub(crate) enum Code {
     TooLarge,
     UnsupportedType,
     SearchLimit,
+    RingTooLarge,
     Overloaded,
     Internal,
     Unavailable,
@@ -95,7 +96,7 @@ impl Code {
             Code::Gone => StatusCode::GONE,
             Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Code::UnsupportedType => StatusCode::UNSUPPORTED_MEDIA_TYPE,
-            Code::SearchLimit => StatusCode::UNPROCESSABLE_ENTITY,
+            Code::SearchLimit | Code::RingTooLarge => StatusCode::UNPROCESSABLE_ENTITY,
             Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             Code::Internal => StatusCode::INTERNAL_SERVER_ERROR,
             Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
@@ -129,6 +130,16 @@ impl Problem {
     /// `422`: a search has done as much work as it may, and has no answer.
     pub fn search_limit(detail: impl Into<String>) -> Problem {
         Problem::new(Code::SearchLimit, detail)
+    }
+
+    /// `422`: a ring has too many members for one reply.
+    pub fn ring_too_large(detail: impl Into<String>) -> Problem {
+        Problem::new(Code::RingTooLarge, detail)
+    }
+
+    /// Whether the same request may succeed later.
+    pub(crate) fn may_pass(&self) -> bool {
+        matches!(self.code, Code::Overloaded | Code::Unavailable)
     }
 
     /// `410`: the answer is no longer kept.

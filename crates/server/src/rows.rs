@@ -7,17 +7,23 @@ mod arrow;
 mod csv;
 mod csv_record;
 mod header;
+mod ids;
 mod records;
 mod row;
 mod signature;
 #[cfg(test)]
 mod tests;
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+
+pub use tidewater_ledger::Timestamp;
 
 pub use self::csv::{CsvReader, CsvRow, END, text_of};
 pub use self::csv_record::MAX_ROW_BYTES;
 pub use self::header::{Header, Wanted, WantedColumn};
+pub use self::ids::Ids;
+use self::records::Reading;
 pub(crate) use self::records::Records;
 pub use self::records::{Malformed, Value};
 pub use self::row::{Fields, Invalid, Row};
@@ -30,23 +36,24 @@ pub(crate) enum Format {
     Arrow,
 }
 
-pub(crate) type Parse = fn(Format, &[u8], &AtomicBool) -> Result<Records, Malformed>;
+type Parse = fn(Format, &[u8], Reading) -> Result<Records, Malformed>;
 
 /// One of a job's inputs, whatever the type of its rows.
 #[derive(Clone)]
 pub struct Input {
     pub(crate) columns: &'static [&'static str],
-    pub(crate) parse: Parse,
-    check: fn(&[Value]) -> Result<(), Malformed>,
+    pub(crate) kinds: Arc<[String]>,
+    parse: Parse,
+    check: fn(&[String], &[Value]) -> Result<(), Malformed>,
 }
 
 impl Input {
     pub(crate) fn of<T: Row>() -> Self {
-        let check = |row: &[Value]| {
-            records::read_row::<T>(|column| row[column])
+        let check = |kinds: &[String], row: &[Value]| {
+            records::read_row::<T>(kinds, |column| row[column])
                 .and_then(|it| records::encode(&it, &mut std::io::sink()))
         };
-        Self { columns: T::COLUMNS, parse: parse::<T>, check }
+        Self { columns: T::COLUMNS, kinds: Arc::default(), parse: parse::<T>, check }
     }
 
     /// The names of its columns.
@@ -56,18 +63,23 @@ impl Input {
 
     /// Whether a node would take this `row`, which has a value for each column.
     pub fn check(&self, row: &[Value]) -> Result<(), Malformed> {
-        (self.check)(row)
+        (self.check)(&self.kinds, row)
+    }
+
+    /// Checks and encodes every row of `body`. It gives up at the next row once `cancelled` is set.
+    pub(crate) fn parse(
+        &self,
+        format: Format,
+        body: &[u8],
+        cancelled: &AtomicBool,
+    ) -> Result<Records, Malformed> {
+        (self.parse)(format, body, (&self.kinds, cancelled))
     }
 }
 
-/// Checks and encodes every row of `body`. It gives up at the next row once `cancelled` is set.
-pub(crate) fn parse<T: Row>(
-    format: Format,
-    body: &[u8],
-    cancelled: &AtomicBool,
-) -> Result<Records, Malformed> {
+fn parse<T: Row>(format: Format, body: &[u8], reading: Reading) -> Result<Records, Malformed> {
     match format {
-        Format::Csv => csv::parse::<T>(body, cancelled),
-        Format::Arrow => arrow::parse::<T>(body, cancelled),
+        Format::Csv => csv::parse::<T>(body, reading),
+        Format::Arrow => arrow::parse::<T>(body, reading),
     }
 }

@@ -90,7 +90,7 @@ impl Server {
     pub fn start(job: &Job, config: &Config, options: &Options) -> Result<Server> {
         let (events, queue) = mpsc::channel();
         let stopper = Stopper { stopping: watch::Sender::default(), events: Events(events) };
-        let (job, config, options) = (job.clone(), config.clone(), options.clone());
+        let (job, config, options) = (job.for_ids(&config.ids)?, config.clone(), options.clone());
         let (started, outcome) = mpsc::channel();
         // The control thread builds and drops the runtimes, which the caller could not do in one.
         let handles = stopper.clone();
@@ -220,7 +220,7 @@ impl Parts {
         let read_threads = threads.clamp(4, 8);
         let settings = node_settings(&job, &config, options, memory, read_threads)?;
         let restorer = Arc::new(Restorer::new(
-            &job.name,
+            &config.ids.describe(&job.name),
             config.workers,
             settings.ledger.clone(),
             staged.clone(),
@@ -276,7 +276,7 @@ impl Parts {
         let (readiness_turn, trace_turn, batches_in_hand) = Default::default();
         let to_node = (events.clone(), view.subscribe());
         let archive = ArchiveTasks::start(
-            (id, &job.name),
+            (id, &config.ids.describe(&job.name)),
             config.archive.clone(),
             restorer.clone(),
             to_node,

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tidewater_server::{
-    Address, ArchiveSettings, CONFIG_FORMAT, Config, EpochEvery, Keep, NodeAddresses, Timing,
+    Address, ArchiveSettings, CONFIG_FORMAT, Config, EpochEvery, Ids, Keep, NodeAddresses, Timing,
     durable, random_bytes,
 };
 
@@ -37,6 +37,12 @@ pub(crate) struct Layout {
     /// Close epochs on a timer, or only on request [default: 1s]
     #[arg(long, value_name = "1s|manual")]
     pub(crate) epoch_every: Option<EpochEvery>,
+    /// Whether ids are unsigned 64-bit numbers or strings, for good [default: numbers]
+    #[arg(long)]
+    pub(crate) ids: Option<IdType>,
+    /// With --ids text: each id is KIND:VALUE with one of these kinds, for good
+    #[arg(long, value_name = "A,B,…", value_delimiter = ',')]
+    pub(crate) kinds: Vec<String>,
     /// For how long past epochs can be read [default: 1h]
     #[arg(long, value_name = "TIME")]
     pub(crate) keep: Option<Keep>,
@@ -62,7 +68,18 @@ pub(crate) struct Layout {
     pub(crate) timing: Timing,
 }
 
+#[derive(clap::ValueEnum, Clone, Copy, PartialEq)]
+pub(crate) enum IdType {
+    Numbers,
+    Text,
+}
+
 impl Layout {
+    fn contradicts(&self, ids: &Ids) -> bool {
+        self.ids.is_some_and(|it| (it == IdType::Numbers) != ids.are_numbers())
+            || !self.kinds.is_empty() && self.kinds != ids.kinds()
+    }
+
     /// Writes a configuration, and credentials if it needs them, into a folder that has none.
     pub(crate) fn create(&self, dir: &Path) -> Result<Config> {
         let nodes = self.addresses()?;
@@ -74,12 +91,15 @@ impl Layout {
             // When replicas have lost too many nodes, a single one runs on all the rest.
             false => ASSUMED_CORES * count,
         };
+        let is_text = self.ids == Some(IdType::Text);
+        ensure!(is_text || self.kinds.is_empty(), "--kinds needs --ids text");
         let mut config = Config {
             format: CONFIG_FORMAT,
             name: self.name.clone().unwrap_or_else(|| hex::encode(random_bytes::<8>())),
             workers: self.workers.unwrap_or(usual_workers),
             replicas,
             epoch_every: self.epoch_every.unwrap_or(EpochEvery::SECOND),
+            ids: if is_text { Ids::Text { kinds: self.kinds.clone() } } else { Ids::Numbers },
             keep: self.keep,
             keep_bytes: self.keep_bytes.map(|it| it.0),
             insecure: self.insecure,
@@ -158,6 +178,7 @@ impl Layout {
             ("--workers", self.workers.is_some_and(|it| it != config.workers)),
             ("--replicas", self.replicas.is_some_and(|it| it != config.replicas)),
             ("--epoch-every", self.epoch_every.is_some_and(|it| it != config.epoch_every)),
+            ("--ids or --kinds", self.contradicts(&config.ids)),
             ("--keep", self.keep.is_some_and(|it| it != config.keep.unwrap_or_default())),
             ("--keep-bytes", self.keep_bytes.is_some_and(|it| Some(it.0) != config.keep_bytes)),
             (

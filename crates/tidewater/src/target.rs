@@ -5,6 +5,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result};
 use tidewater_server::Config;
+use tidewater_server::rows::Ids;
 
 use crate::client::{Client, Options};
 use crate::layout::DEFAULT_PORT;
@@ -70,6 +71,16 @@ fn options() -> Options {
 fn read(path: &Path) -> Result<String> {
     let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
     Ok(text?.trim().to_owned())
+}
+
+/// What the ids of the client's cluster are.
+pub async fn ids_of(client: &Client) -> Result<Ids> {
+    #[derive(serde::Deserialize)]
+    struct Status {
+        #[serde(default)]
+        ids: Ids,
+    }
+    Ok(client.get_json::<Status>("/v1/status").await?.ids)
 }
 
 #[cfg(test)]

@@ -8,13 +8,13 @@ use anyhow::{Result, ensure};
 use indicatif::HumanCount;
 use serde::Serialize;
 use tidewater::Job;
-use tidewater::client::Client;
+use tidewater::client::{Batch, Client};
 use tidewater::local::{LocalCluster, Plan};
+use tidewater_fraud::FLAGS;
 use tidewater_workload::{Change, Part, Recipe, Shape, Workload, oracle};
 
 use super::feed::{Feeder, Pace, Source, Timing};
 use super::record::{self, EpochLine};
-use super::ring;
 use super::runtime::block_on;
 
 /// The known fraudster. Generated ids are scattered over all 64 bits, so small ones are free.
@@ -47,8 +47,10 @@ struct Scene {
     #[serde(flatten)]
     line: EpochLine,
     fraud_ring: Vec<String>,
-    #[serde(skip)]
-    grew: bool,
+    /// The accounts that an alert says have joined it.
+    joined: Vec<String>,
+    /// From the first of those to the fraudster.
+    path: Vec<String>,
 }
 
 impl Demo {
@@ -58,7 +60,7 @@ impl Demo {
         self.say(&format!(
             "Tidewater is finding rings among {} accounts that share devices and cards.\n\
              Every second an epoch closes, and is announced as soon as its rings are final.\n\
-             Account {FRAUDSTER} is a known fraudster, so we keep an eye on its ring.\n\
+             Account {FRAUDSTER} is a known fraudster, so we flag it, and follow the alerts.\n\
              The console is at http://{}/\n",
             HumanCount((400e6 * self.scale) as u64),
             cluster.addresses()[0],
@@ -84,13 +86,25 @@ impl Demo {
     /// Feeds and narrates every epoch, and returns the digests that were announced.
     async fn perform(&self, client: Client) -> Result<Vec<String>> {
         let source = Source::generated(self.workload()?, Part::WHOLE, self.epochs, planted);
-        let (mut digests, mut size) = (Vec::new(), 1);
+        let (mut digests, mut alerts) = (Vec::new(), client.alerts(Some(0), None).with_text_ids());
+        let flag = Batch::csv(format!("account,value\n{FRAUDSTER},true\n"));
+        client.session(FLAGS).await?.send(0, Some(0), &flag).await?;
         let narrate = async |timing: Timing| {
             let line = EpochLine::from(timing);
             digests.push(line.digest.clone());
-            let found = ring::look_up(&client, FRAUDSTER, Some(line.epoch), 100).await?;
-            let grew = found.size > std::mem::replace(&mut size, found.size);
-            record::print(&Scene { line, fraud_ring: found.members, grew }, self.json)
+            let (rings, fraudster) =
+                (client.rings(Some(line.epoch)).with_text_ids(), FRAUDSTER.to_string());
+            let joined = alerts.next().await?.rings.into_iter().flat_map(|alert| alert.joined);
+            let joined = Vec::from_iter(joined.filter(|account| *account != fraudster));
+            let path = match joined.first() {
+                Some(first) => {
+                    rings.path_to_flagged(first.clone()).await?.found.unwrap_or_default()
+                }
+                None => Vec::new(),
+            };
+            let members = rings.members(fraudster).next(100).await?;
+            let fraud_ring = members.map(|page| page.found).unwrap_or_default();
+            record::print(&Scene { line, fraud_ring, joined, path }, self.json)
         };
         let pace = Some(Pace::every(Duration::from_secs(1)));
         Feeder { clients: vec![client.clone()], part: Part::WHOLE, pace }
@@ -136,14 +150,17 @@ impl Display for Scene {
             0 => write!(formatter, "loaded in {:.1} s", latency_ms / 1000.0)?,
             _ => write!(formatter, "final after {latency_ms:.0} ms")?,
         }
-        if self.grew {
-            let size = self.fraud_ring.len();
-            write!(
-                formatter,
-                "\n          ! the fraudster's ring now has {size} accounts, safe to freeze:"
-            )?;
-            for row in self.fraud_ring.chunks(12) {
-                write!(formatter, "\n            {}", row.join(" "))?;
+        if let Some(first) = self.joined.first() {
+            let count = self.joined.len();
+            let alert = format!(
+                "! alert: {count} accounts have joined the fraudster's ring, and that is final:"
+            );
+            let proof = format!("  the path that ties {first} to the fraudster:");
+            for (title, ids, between) in [(alert, &self.joined, " "), (proof, &self.path, " - ")] {
+                write!(formatter, "\n          {title}")?;
+                for row in ids.chunks(12) {
+                    write!(formatter, "\n              {}", row.join(between))?;
+                }
             }
         }
         Ok(())

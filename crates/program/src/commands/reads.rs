@@ -1,15 +1,19 @@
-//! The commands that print lists: `lookup`, `rings`, `hubs`, `links` and `path`.
+//! The commands that print lists: `lookup`, `rings`, `hubs`, `links` and `path`, and with them
+//! `alerts` and `evidence`.
 //!
 //! Rows go to standard output, as CSV or as JSON lines, and their epoch goes to standard error.
 
+mod alerts;
+mod evidence;
+
 use std::io::{self, Write};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewater::Target;
 use tidewater::client::Client;
-use tidewater::client::rings::{Id, Pages, Read};
+use tidewater::client::rings::{Account, Hub, Kinds, Link, Pages, Read, Ring, Rings};
+use tidewater::{Ids, Target};
 
 /// How many ids of standard input are looked up at a time.
 const IDS_AT_A_TIME: usize = 200_000;
@@ -19,7 +23,7 @@ pub enum Reads {
     /// Show the rings of many accounts, all as of one epoch.
     Lookup {
         /// The accounts. With none, they are read from standard input, one on each line.
-        accounts: Vec<u64>,
+        accounts: Vec<String>,
         #[command(flatten)]
         flags: Flags,
     },
@@ -31,6 +35,9 @@ pub enum Reads {
         /// Leave out the rings with more accounts.
         #[arg(long)]
         max_size: Option<u64>,
+        /// Leave out the rings that have no flagged member.
+        #[arg(long)]
+        flagged: bool,
         /// List at most this many.
         #[arg(long, default_value_t = 100)]
         limit: usize,
@@ -45,7 +52,7 @@ pub enum Reads {
     /// List an account's links.
     Links {
         /// The account's id.
-        account: u64,
+        account: String,
         /// List all the links of its ring.
         #[arg(long)]
         ring: bool,
@@ -55,12 +62,20 @@ pub enum Reads {
     /// List the accounts on a shortest path. There are none if its ends are in different rings.
     Path {
         /// The account that it begins with.
-        start: u64,
+        start: String,
         /// The account that it ends with.
-        end: u64,
+        #[arg(required_unless_present = "to_flagged")]
+        end: Option<String>,
+        /// End with the nearest flagged account.
+        #[arg(long, conflicts_with = "end")]
+        to_flagged: bool,
         #[command(flatten)]
         flags: Flags,
     },
+    /// Print alerts about the rings of flagged accounts, as they become final.
+    Alerts(alerts::Alerts),
+    /// Write one ring's members, flags and links as a JSON document, to file with a freeze.
+    Evidence(evidence::Evidence),
 }
 
 #[derive(clap::Args)]
@@ -77,6 +92,8 @@ pub struct Flags {
 
 struct Printer {
     client: Client,
+    /// The cluster's, if the rows have kinds.
+    ids: Ids,
     /// Once anything has been printed, the epoch of that.
     epoch: Option<u64>,
     /// The header, until it has been printed.
@@ -84,51 +101,90 @@ struct Printer {
     json: bool,
 }
 
+/// A row to print.
+trait Line: Serialize {
+    /// In CSV, each kind has a column of its own.
+    fn take_kinds(&mut self) -> Option<Kinds> {
+        None
+    }
+}
+
+#[derive(Serialize)]
+struct Step {
+    account: String,
+}
+
+impl Line for Step {}
+impl Line for Hub<String> {}
+impl Line for Link<String> {}
+
+impl Line for Account<String> {
+    fn take_kinds(&mut self) -> Option<Kinds> {
+        Some(std::mem::take(&mut self.kinds))
+    }
+}
+
+impl Line for Ring<String> {
+    fn take_kinds(&mut self) -> Option<Kinds> {
+        Some(std::mem::take(&mut self.kinds))
+    }
+}
+
 impl Reads {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Lookup { accounts, flags } => {
-                let mut printer = Printer::new(flags, "account,ring,size")?;
+                let mut printer =
+                    Printer::new(flags, "account,ring,size,flagged")?.with_kinds().await?;
                 match accounts.is_empty() {
-                    true => printer.look_up(ids_of_standard_input()).await,
+                    true => printer.look_up(ids_of_standard_input(printer.ids.are_numbers())).await,
                     false => printer.look_up(accounts.into_iter().map(Ok)).await,
                 }
             }
-            Self::Rings { min_size, max_size, limit, flags } => {
-                let mut printer = Printer::new(flags, "ring,size")?;
+            Self::Rings { min_size, max_size, flagged, limit, flags } => {
+                let mut printer = Printer::new(flags, "ring,size,flagged")?.with_kinds().await?;
                 let sizes = min_size..=max_size.unwrap_or(u64::MAX);
-                printer.pages(printer.client.rings(printer.epoch).largest(sizes), limit).await
+                let rings = printer.rings();
+                let pages = if flagged { rings.flagged(sizes) } else { rings.largest(sizes) };
+                printer.pages(pages, limit).await
             }
             Self::Hubs { flags } => {
                 let mut printer = Printer::new(flags, "account,degree,connects")?;
-                let hubs = printer.client.rings(printer.epoch).hubs().await?;
-                printer.rows(&hubs, &hubs.found)
+                let hubs = printer.rings().hubs().await?;
+                printer.page(hubs)
             }
             Self::Links { account, ring, flags } => {
-                let mut printer = Printer::new(flags, "from,to,sum")?;
-                let rings = printer.client.rings(printer.epoch);
+                let mut printer = Printer::new(flags, "from,to,sum,until")?;
+                let rings = printer.rings();
                 let pages = if ring { rings.ring_links(account) } else { rings.links(account) };
                 printer.pages(pages, usize::MAX).await
             }
-            Self::Path { start, end, flags } => {
-                #[derive(Serialize)]
-                struct Step {
-                    account: Id,
-                }
+            Self::Path { start, end, flags, .. } => {
                 let mut printer = Printer::new(flags, "account")?;
-                let path = printer.client.rings(printer.epoch).path(start, end).await?;
-                printer.rows(&path, path.found.iter().flatten().map(|&account| Step { account }))
+                let mut path = match end {
+                    Some(end) => printer.rings().path(start, end).await?,
+                    None => printer.rings().path_to_flagged(start).await?,
+                };
+                let steps = path.found.take().into_iter().flatten();
+                printer.rows(&path, steps.map(|account| Step { account }))
             }
+            Self::Alerts(alerts) => alerts.run().await,
+            Self::Evidence(evidence) => evidence.run().await,
         }
     }
 }
 
-fn ids_of_standard_input() -> impl Iterator<Item = Result<u64>> {
-    let parse = |(number, line): (u64, io::Result<String>)| {
+/// The spaces around a number are dropped. Those around a text id are a part of it.
+fn ids_of_standard_input(are_numbers: bool) -> impl Iterator<Item = Result<String>> {
+    let parse = move |(number, line): (u64, io::Result<String>)| {
         let line = line.with_context(|| format!("cannot read line {number} as UTF-8"))?;
-        let text = line.trim_start_matches('\u{feff}').trim();
-        let why = || format!("line {number}: `{text}` is not an account's id");
-        (!text.is_empty()).then(|| text.parse().with_context(why)).transpose()
+        let mut text = line.trim_start_matches('\u{feff}');
+        if are_numbers {
+            text = text.trim();
+            let is_id = text.is_empty() || text.parse::<u64>().is_ok();
+            ensure!(is_id, "line {number}: `{text}` is not an account's id");
+        }
+        Ok((!text.is_empty()).then(|| text.to_owned()))
     };
     (1..)
         .zip(io::BufRead::lines(io::BufReader::new(io::stdin())))
@@ -138,14 +194,21 @@ fn ids_of_standard_input() -> impl Iterator<Item = Result<u64>> {
 
 impl Printer {
     fn new(Flags { epoch, target, json }: Flags, header: &'static str) -> Result<Self> {
-        Ok(Self { client: target.client()?, epoch, header: Some(header), json })
+        Ok(Self { client: target.client()?, ids: Ids::Numbers, epoch, header: Some(header), json })
     }
 
-    async fn look_up(&mut self, mut ids: impl Iterator<Item = Result<u64>>) -> Result<()> {
+    async fn with_kinds(self) -> Result<Self> {
+        Ok(Self { ids: tidewater::ids_of(&self.client).await?, ..self })
+    }
+
+    fn rings(&self) -> Rings<String> {
+        self.client.rings(self.epoch).with_text_ids()
+    }
+
+    async fn look_up(&mut self, mut ids: impl Iterator<Item = Result<String>>) -> Result<()> {
         loop {
-            let some: Vec<u64> = ids.by_ref().take(IDS_AT_A_TIME).collect::<Result<_>>()?;
-            let accounts = self.client.rings(self.epoch).lookup(&some).await?;
-            self.rows(&accounts, &accounts.found)?;
+            let some: Vec<String> = ids.by_ref().take(IDS_AT_A_TIME).collect::<Result<_>>()?;
+            self.page(self.rings().lookup(&some).await?)?;
             if some.len() < IDS_AT_A_TIME {
                 return Ok(());
             }
@@ -154,18 +217,23 @@ impl Printer {
 
     async fn pages<T>(&mut self, mut pages: Pages<T>, mut left: usize) -> Result<()>
     where
-        T: Serialize + DeserializeOwned,
+        T: Line + DeserializeOwned,
     {
         while left > 0
             && let Some(page) = pages.next(left).await?
         {
-            self.rows(&page, &page.found)?;
             left = left.saturating_sub(page.found.len());
+            self.page(page)?;
         }
         Ok(())
     }
 
-    fn rows<T>(&mut self, read: &Read<T>, rows: impl IntoIterator<Item: Serialize>) -> Result<()> {
+    fn page(&mut self, mut page: Read<Vec<impl Line>>) -> Result<()> {
+        let rows = std::mem::take(&mut page.found);
+        self.rows(&page, rows)
+    }
+
+    fn rows<T>(&mut self, read: &Read<T>, rows: impl IntoIterator<Item: Line>) -> Result<()> {
         #[derive(Serialize)]
         struct Line<'a, R> {
             epoch: u64,
@@ -184,10 +252,15 @@ impl Printer {
             if let Some(header) = self.header.take() {
                 let when = closed_at.map_or(String::new(), |at| format!(", which closed at {at}"));
                 eprintln!("As of epoch {epoch}{when}:");
-                writeln!(text, "{header}")?;
+                let kinds = String::from_iter(self.ids.kinds().iter().flat_map(|it| [",", it]));
+                writeln!(text, "{header}{kinds}")?;
             }
             let mut csv = csv::WriterBuilder::new().has_headers(false).from_writer(&mut text);
-            rows.into_iter().try_for_each(|row| csv.serialize(row))?;
+            for mut row in rows {
+                let counts = row.take_kinds().unwrap_or_default();
+                let counts = self.ids.kinds().iter().map(|it| counts.get(it).unwrap_or(&0));
+                csv.serialize((row, Vec::from_iter(counts)))?;
+            }
         }
         Ok(io::stdout().write_all(&text)?)
     }

@@ -2,18 +2,18 @@
 
 use std::fmt::{self, Display};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use indicatif::HumanCount;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tidewater::Target;
-use tidewater::client::Client;
+use tidewater::client::rings::Account;
 
 use super::record;
 
 #[derive(clap::Args)]
 pub struct Ring {
     /// The account's id.
-    account: u64,
+    account: String,
     /// As of this announced epoch. By default, the latest.
     #[arg(long)]
     epoch: Option<u64>,
@@ -28,64 +28,50 @@ pub struct Ring {
 }
 
 /// An account's ring, and some of its members, as of one epoch.
-#[derive(Serialize, Deserialize)]
-pub struct Found {
-    #[serde(default)]
-    account: String,
+#[derive(Serialize)]
+struct Found {
     epoch: u64,
-    ring: String,
-    pub size: u64,
-    #[serde(default)]
-    pub members: Vec<String>,
-}
-
-#[derive(Deserialize)]
-struct Page {
+    #[serde(flatten)]
+    account: Account<String>,
     members: Vec<String>,
-    next: Option<String>,
 }
 
 impl Ring {
     pub async fn run(self) -> Result<()> {
-        let found = look_up(&self.target.client()?, self.account, self.epoch, self.limit).await?;
-        record::print(&found, self.json)
+        let client = self.target.client()?;
+        let rings = |epoch| client.rings(epoch).with_text_ids();
+        let mut read = rings(self.epoch).lookup(std::slice::from_ref(&self.account)).await?;
+        let (mut pages, mut members) = (rings(Some(read.epoch)).members(self.account), Vec::new());
+        while members.len() < self.limit
+            && let Some(page) = pages.next(self.limit - members.len()).await?
+        {
+            members.extend(page.found);
+        }
+        let account = read.found.pop().context("the node's reply lacks the account")?;
+        record::print(&Found { epoch: read.epoch, account, members }, self.json)
     }
-}
-
-pub async fn look_up(
-    client: &Client,
-    account: u64,
-    epoch: Option<u64>,
-    limit: usize,
-) -> Result<Found> {
-    let query = epoch.map_or(String::new(), |epoch| format!("?epoch={epoch}"));
-    let mut found: Found = client.get_json(&format!("/v1/accounts/{account}{query}")).await?;
-    found.account = account.to_string();
-    // Every page names the epoch of the first answer, so that they all fit together.
-    let pages = format!("/v1/rings/{}/members?epoch={}", found.ring, found.epoch);
-    let mut path = pages.clone();
-    while found.members.len() < limit {
-        let page: Page = client.get_json(&path).await?;
-        found.members.extend(page.members);
-        let Some(next) = page.next else { break };
-        path = format!("{pages}&after={next}");
-    }
-    found.members.truncate(limit);
-    Ok(found)
 }
 
 impl Display for Found {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { account, epoch, ring, size, members } = self;
+        let Self { epoch, account: Account { account, ring, size, flagged, .. }, members } = self;
+        // An id may hold characters that a terminal would act on.
+        let (account, ring) = (account.escape_debug(), ring.escape_debug());
         if *size == 1 {
-            return write!(formatter, "As of epoch {epoch}, account {account} has no links.");
+            let flag = if *flagged > 0 { " It is flagged." } else { "" };
+            return write!(
+                formatter,
+                "As of epoch {epoch}, account {account} has no links that connect.{flag}"
+            );
         }
         let count = HumanCount(*size);
+        let flags =
+            if *flagged > 0 { format!(", {flagged} of them flagged") } else { String::new() };
         write!(
             formatter,
-            "As of epoch {epoch}, account {account} is in ring {ring}, of {count} accounts:"
+            "As of epoch {epoch}, account {account} is in ring {ring}, of {count} accounts{flags}:"
         )?;
-        members.iter().try_for_each(|member| write!(formatter, "\n  {member}"))?;
+        members.iter().try_for_each(|member| write!(formatter, "\n  {}", member.escape_debug()))?;
         match size.saturating_sub(members.len() as u64) {
             0 => Ok(()),
             more => {

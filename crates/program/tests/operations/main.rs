@@ -4,6 +4,7 @@ mod commands;
 mod durable_files;
 mod forming;
 #[cfg(target_os = "linux")]
+mod fraud;
 mod full_disk;
 mod growing;
 mod hostile;

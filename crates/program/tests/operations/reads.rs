@@ -14,15 +14,15 @@ use tokio::runtime::Runtime;
 use crate::program::{Running, Site, wait_until};
 
 /// Three nodes with manual epochs.
-struct Cluster {
+pub struct Cluster {
     _nodes: [Running; 3],
-    site: Site,
-    client: Client,
+    pub site: Site,
+    pub client: Client,
     runtime: Runtime,
 }
 
 impl Cluster {
-    fn start(flags: &str) -> Self {
+    pub fn start(flags: &str) -> Self {
         let site = Site::new();
         site.run(
             format!("init c --nodes 3 --workers 5 --port PORT --epoch-every manual {flags}").trim(),
@@ -33,12 +33,12 @@ impl Cluster {
         Self { _nodes, site, client, runtime: Runtime::new().unwrap() }
     }
 
-    fn wait<T>(&self, request: impl Future<Output = Result<T, Error>>) -> T {
+    pub fn wait<T>(&self, request: impl Future<Output = Result<T, Error>>) -> T {
         self.runtime.block_on(request).unwrap()
     }
 
     /// Returns the epoch's digest.
-    fn announce(&self, epoch: u64, changes: &[Change]) -> String {
+    pub fn announce(&self, epoch: u64, changes: &[Change]) -> String {
         if !changes.is_empty() {
             let rows = changes.iter().map(|it| format!("{},{},{}\n", it.from, it.to, it.delta));
             let batch = Batch::csv(format!("from,to,delta\n{}", String::from_iter(rows)));
@@ -51,17 +51,17 @@ impl Cluster {
         })
     }
 
-    fn request(&self, method: Method, path: &str, body: &str) -> (u16, Value) {
+    pub fn request(&self, method: Method, path: &str, body: &str) -> (u16, Value) {
         let reply = self.site.request(1, method, path).body(body.to_owned()).send().unwrap();
         (reply.status().as_u16(), serde_json::from_slice(&reply.bytes().unwrap()).unwrap())
     }
 
-    fn get(&self, path: &str) -> (u16, Value) {
+    pub fn get(&self, path: &str) -> (u16, Value) {
         self.request(Method::GET, path, "")
     }
 
     /// What a command prints, less its first line.
-    fn rows(&self, command: &str) -> Vec<String> {
+    pub fn rows(&self, command: &str) -> Vec<String> {
         let output = self.site.run(&format!("{command} --to 127.0.0.1:PORT"));
         output.lines().skip(1).map(str::to_owned).collect()
     }
@@ -76,7 +76,7 @@ fn random_changes(seed: u64, count: usize) -> Vec<Change> {
     (0..count).map(|_| change()).collect()
 }
 
-fn chain(accounts: std::ops::Range<u64>) -> Vec<Change> {
+pub fn chain(accounts: std::ops::Range<u64>) -> Vec<Change> {
     accounts.map(|from| Change { from, to: from + 1, delta: 1 }).collect()
 }
 
@@ -154,12 +154,15 @@ fn an_export_is_of_its_epoch_and_loads_into_another_cluster() {
 fn the_commands_print_lists_and_a_bad_question_is_told_what_is_wrong() {
     let cluster = Cluster::start("");
     cluster.announce(0, &[chain(1..3), chain(7..8)].concat());
-    assert_eq!(cluster.rows("lookup 8 5 3"), ["account,ring,size", "8,7,2", "5,5,1", "3,1,3"]);
-    assert_eq!(cluster.rows("rings"), ["ring,size", "1,3", "7,2"]);
-    assert_eq!(cluster.rows("rings --max-size 2"), ["ring,size", "7,2"]);
+    assert_eq!(
+        cluster.rows("lookup 8 5 3"),
+        ["account,ring,size,flagged", "8,7,2,0", "5,5,1,0", "3,1,3,0"]
+    );
+    assert_eq!(cluster.rows("rings"), ["ring,size,flagged", "1,3,0", "7,2,0"]);
+    assert_eq!(cluster.rows("rings --max-size 2"), ["ring,size,flagged", "7,2,0"]);
     assert_eq!(cluster.rows("hubs")[..3], ["account,degree,connects", "2,2,true", "1,1,true"]);
-    assert_eq!(cluster.rows("links 3"), ["from,to,sum", "3,2,1"]);
-    assert_eq!(cluster.rows("links 3 --ring"), ["from,to,sum", "1,2,1", "2,3,1"]);
+    assert_eq!(cluster.rows("links 3"), ["from,to,sum,until", "3,2,1,"]);
+    assert_eq!(cluster.rows("links 3 --ring"), ["from,to,sum,until", "1,2,1,", "2,3,1,"]);
     assert_eq!(cluster.rows("path 3 1"), ["account", "3", "2", "1"]);
     assert_eq!(cluster.get("/v1/paths?from=3&to=7").1.get("path"), Some(&Value::Null));
     cluster.site.refuse("export ring --out a.csv --to 127.0.0.1:PORT", "`links`, `rings`");

@@ -49,7 +49,7 @@ fn have_format(site: &Site, format: u32) -> bool {
 fn a_build_that_gives_the_released_ones_digests_takes_over_and_raises_the_format() {
     let site = Site::new();
     let story = unpack(&site);
-    let _nodes = start(&site, tidewater_rings::job(), &story);
+    let _nodes = start(&site, tidewater_fraud::job(), &story);
     wait_until("the trial has passed", || have_format(&site, DISK_FORMAT));
 
     let open = &story["open_epoch"];
@@ -65,7 +65,7 @@ fn a_build_that_gives_the_released_ones_digests_takes_over_and_raises_the_format
 fn a_build_that_fails_its_trial_leaves_the_folders_to_the_released_one() {
     let site = Site::new();
     let story = unpack(&site);
-    let without_state = Job::new(tidewater_rings::job().name(), |scope| {
+    let without_state = Job::new(tidewater_fraud::job().name(), |scope| {
         scope.input::<tidewater_rings::Change>("links");
     });
     let mut nodes = Vec::from(start(&site, without_state, &story));

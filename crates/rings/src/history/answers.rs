@@ -29,6 +29,27 @@ pub(super) type ByBlock = Vec<(BlockId, Vec<u64>)>;
 /// The complement of a size or a degree, and an id. So ascending order has the largest first.
 pub(super) type Rank = (u64, u64);
 
+/// Which link ends a read is about.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub enum EndFilter {
+    /// Those whose sum is above zero.
+    Live,
+    /// The live ones that lead to a larger account, which is one for each link.
+    Upward,
+    /// The live ones, and those with this sum.
+    AndWithSum(i64),
+}
+
+impl EndFilter {
+    fn takes(self, &(from, to, sum): &End) -> bool {
+        match self {
+            Self::Live => sum > 0,
+            Self::Upward => sum > 0 && from < to,
+            Self::AndWithSum(other) => sum > 0 || sum == other,
+        }
+    }
+}
+
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct MembersWanted {
     pub ring: u64,
@@ -45,8 +66,7 @@ pub(super) struct LinksWanted {
     pub in_blocks: ByBlock,
     /// These are looked for in every block.
     pub split: Vec<u64>,
-    /// Whether to leave out the links to smaller accounts.
-    pub only_upward: bool,
+    pub filter: EndFilter,
     /// The first `count` links above `after` are wanted.
     pub after: Option<(u64, u64)>,
     pub count: u32,
@@ -62,6 +82,7 @@ pub(super) struct RingsWanted {
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct DegreesWanted {
+    pub filter: EndFilter,
     /// How many of the accounts that are whole in one block are wanted, those with most links first.
     pub whole: u32,
     /// Of the other accounts, the smallest `count` above `after` are wanted.
@@ -128,9 +149,7 @@ fn members(past: &Past, epoch: Epoch, wanted: MembersWanted) -> Option<(Vec<u64>
 
 /// Also says which of the accounts `in_blocks` are split. Their links are left out.
 fn links_of(past: &Past, epoch: Epoch, wanted: LinksWanted) -> Option<(Vec<End>, Vec<u64>)> {
-    let is_wanted = |&(from, to, sum): &End| {
-        sum > 0 && Some((from, to)) > wanted.after && (from < to || !wanted.only_upward)
-    };
+    let is_wanted = |end: &End| wanted.filter.takes(end) && Some((end.0, end.1)) > wanted.after;
     let (mut links, mut all_split) = (Smallest::new(wanted.count), Vec::new());
     for (block, accounts) in &wanted.in_blocks {
         let Ends { ends, split } = past.ends(*block, epoch, Some(accounts))?;
@@ -157,20 +176,25 @@ fn largest(past: &Past, epoch: Epoch, wanted: RingsWanted) -> Option<(Vec<Rank>,
     Some((found.sorted(), ()))
 }
 
-/// Each split account with the number of its links on this worker, and the ranks of the whole ones.
-pub(super) type Degrees = (Vec<(u64, u64)>, Vec<Rank>);
+/// Each split account with the number of its ends on this worker, and the ranks of the whole ones. Last in
+/// each is how many of those ends are live.
+pub(super) type Degrees = (Vec<(u64, (u64, u64))>, Vec<(Rank, u64)>);
 
 fn degrees(past: &Past, epoch: Epoch, wanted: DegreesWanted) -> Option<Degrees> {
     let (mut parts, mut whole) = (BTreeMap::new(), Smallest::new(wanted.whole));
     for block in past.ids() {
         let Ends { ends, split } = past.ends(block, epoch, None)?;
         for ends in ends.chunk_by(|a, b| a.0 == b.0) {
-            let (account, degree) = (ends[0].0, ends.iter().filter(|end| end.2 > 0).count() as u64);
+            let count = |it: EndFilter| ends.iter().filter(|end| it.takes(end)).count() as u64;
+            let (account, degree, live) = (ends[0].0, count(wanted.filter), count(EndFilter::Live));
             match split.binary_search(&account) {
                 _ if degree == 0 => {}
-                Err(_) => whole.extend([(!degree, account)]),
+                Err(_) => whole.extend([((!degree, account), live)]),
                 Ok(_) if Some(account) <= wanted.after => {}
-                Ok(_) => *parts.entry(account).or_default() += degree,
+                Ok(_) => {
+                    let part: &mut (u64, u64) = parts.entry(account).or_default();
+                    *part = (part.0 + degree, part.1 + live);
+                }
             }
         }
         while parts.len() > wanted.count as usize {

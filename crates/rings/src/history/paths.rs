@@ -8,6 +8,7 @@ use std::collections::hash_map::Entry;
 
 use tidewater::AsOf;
 
+use super::answers::EndFilter;
 use super::questions::{links_from, rings_of};
 
 const FIRST_ALLOWANCE: usize = 1 << 10;
@@ -54,7 +55,7 @@ pub async fn shortest_path<J: AsOf>(
         let mut links = Vec::new();
         for accounts in side.level.chunks(ACCOUNTS_AT_A_TIME) {
             let Some(room) = allowance.checked_sub(links.len()) else { break };
-            let more = links_from(job, accounts, false, None, room + 1).await?;
+            let more = links_from(job, accounts, EndFilter::Live, None, room + 1).await?;
             // No shorter path exists, or the sides would have met at an earlier level.
             if let Some(&(near, far, _)) = more.iter().find(|it| other.reached.contains_key(&it.1))
             {

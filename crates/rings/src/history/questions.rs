@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use tidewater::{AsOf, Record, WorkerId};
 
 use super::answers::{
-    self, ByBlock, Degrees, DegreesWanted, LinksWanted, MembersWanted, Rank, RingsWanted,
+    self, ByBlock, Degrees, DegreesWanted, EndFilter, LinksWanted, MembersWanted, Rank, RingsWanted,
 };
 use super::past::Found;
 use crate::block::End;
@@ -74,39 +74,35 @@ pub async fn largest_rings<J: AsOf>(
     Ok(ranks.into_iter().map(|(size, id)| Ring { id, size: !size }).collect())
 }
 
-/// The `limit` accounts with the most links, each with that number. Equals are in ascending order.
-pub async fn hubs<J: AsOf>(job: &J, limit: usize) -> Result<Vec<(u64, u64)>, J::Error> {
+/// The `limit` accounts with the most such ends, each with that number and with how many of them are live.
+/// Equals are in ascending order.
+pub async fn most_ends<J: AsOf>(
+    job: &J,
+    filter: EndFilter,
+    limit: usize,
+) -> Result<Vec<(u64, u64, u64)>, J::Error> {
     let count = PARTS_AT_A_TIME.div_ceil(job.router().workers());
-    let mut wanted = DegreesWanted { whole: limit as u32, after: None, count };
-    let mut ranks: Vec<Rank> = Vec::new();
+    let mut wanted = DegreesWanted { filter, whole: limit as u32, after: None, count };
+    let mut ranks: Vec<(Rank, u64)> = Vec::new();
     loop {
         let shares: Vec<Degrees> = job.ask_all_retained(answers::DEGREES, wanted).await?;
         let complete_to = complete_to(&shares, count).map(|(account, _)| account);
-        let mut degrees = foldhash::HashMap::<u64, u64>::default();
+        let mut degrees = foldhash::HashMap::<u64, (u64, u64)>::default();
         for (parts, whole) in shares {
             ranks.extend(whole);
             let parts = parts.into_iter().filter(|it| complete_to.is_none_or(|last| it.0 <= last));
-            parts.for_each(|(account, links)| *degrees.entry(account).or_default() += links);
+            for (account, (ends, live)) in parts {
+                let sum = degrees.entry(account).or_default();
+                *sum = (sum.0 + ends, sum.1 + live);
+            }
         }
-        ranks.extend(degrees.into_iter().map(|(account, degree)| (!degree, account)));
+        ranks.extend(degrees.into_iter().map(|(account, (ends, live))| ((!ends, account), live)));
         keep_smallest(&mut ranks, limit);
         if complete_to.is_none() {
-            return Ok(ranks.into_iter().map(|(degree, account)| (account, !degree)).collect());
+            return Ok(ranks.into_iter().map(|((ends, it), live)| (it, !ends, live)).collect());
         }
-        wanted = DegreesWanted { whole: 0, after: complete_to, count };
+        wanted = DegreesWanted { filter, whole: 0, after: complete_to, count };
     }
-}
-
-/// The first `limit` accounts above `after` that `account` is linked to, in ascending order, each with
-/// the link's sum.
-pub async fn links_of<J: AsOf>(
-    job: &J,
-    account: u64,
-    after: Option<u64>,
-    limit: usize,
-) -> Result<Vec<(u64, i64)>, J::Error> {
-    let links = links_from(job, &[account], false, after.map(|to| (account, to)), limit).await?;
-    Ok(links.into_iter().map(|(_, to, sum)| (to, sum)).collect())
 }
 
 /// Up to `limit` of a ring's links that come `after` one, each once, as `(from, to, sum)` in ascending
@@ -120,7 +116,7 @@ pub async fn links_in<J: AsOf>(
     let before = after.and_then(|(from, _)| from.checked_sub(1));
     // One more than a page, since the first may have no links left.
     let accounts = members(job, ring, before, limit + 1).await?;
-    let mut links = links_from(job, &accounts, true, after, limit + 1).await?;
+    let mut links = links_from(job, &accounts, EndFilter::Upward, after, limit + 1).await?;
     let next = match links.len() > limit {
         true => Some((links[limit - 1].0, links[limit - 1].1)),
         false => accounts.get(limit).map(|&last| (last, u64::MAX)),
@@ -130,15 +126,14 @@ pub async fn links_in<J: AsOf>(
 }
 
 /// The first `limit` links of some `accounts` that come `after` one. Both are in ascending order.
-pub(super) async fn links_from<J: AsOf>(
+pub async fn links_from<J: AsOf>(
     job: &J,
     accounts: &[u64],
-    only_upward: bool,
+    filter: EndFilter,
     after: Option<(u64, u64)>,
     limit: usize,
 ) -> Result<Vec<End>, J::Error> {
-    let wanted =
-        |in_blocks, split, count| LinksWanted { in_blocks, split, only_upward, after, count };
+    let wanted = |in_blocks, split, count| LinksWanted { in_blocks, split, filter, after, count };
     let mut questions = Vec::new();
     for (home, blocks) in locate(job, accounts).await?.questions {
         questions.push((home, wanted(blocks, Vec::new(), limit as u32)));
@@ -190,7 +185,7 @@ async fn locate<J: AsOf>(job: &J, accounts: &[u64]) -> Result<Located, J::Error>
 
 /// The smallest `limit` items that the workers have between them. Each answers `wanted(count)` with its
 /// smallest `count`, in order, and an `R` that is ignored.
-async fn smallest<J: AsOf, Q: Record + Sync, T: Record + Ord + Copy, R: Record>(
+pub async fn smallest<J: AsOf, Q: Record + Sync, T: Record + Ord + Copy, R: Record>(
     job: &J,
     name: &str,
     limit: usize,
@@ -217,7 +212,8 @@ fn complete_to<T: Ord + Copy, R>(shares: &[(Vec<T>, R)], count: u32) -> Option<T
     shares.iter().filter_map(|(items, _)| items.get(count as usize - 1).copied()).min()
 }
 
-fn keep_smallest<T: Ord>(items: &mut Vec<T>, limit: usize) {
+/// Cuts `items` to the smallest `limit`, and sorts them.
+pub fn keep_smallest<T: Ord>(items: &mut Vec<T>, limit: usize) {
     if items.len() > limit {
         items.select_nth_unstable(limit);
         items.truncate(limit);

@@ -20,6 +20,7 @@ const DOWNLOAD_BYTES: usize = 512 << 20;
 const STREAMS: usize = 8;
 const PARSERS: usize = 8;
 const FEEDS: usize = 8;
+const EVENTS: usize = 8;
 const LONG_READS: usize = 4;
 const ASKS: usize = 1024;
 
@@ -29,6 +30,7 @@ pub(crate) struct Limits {
     streams: Capacity,
     parsers: Arc<Semaphore>,
     feeds: Arc<Semaphore>,
+    events: Arc<Semaphore>,
     long_reads: Arc<Semaphore>,
     asks: Arc<Semaphore>,
 }
@@ -41,6 +43,7 @@ impl Limits {
             streams: Capacity::new(STREAMS, EVICTION_GRACE),
             parsers: Arc::new(Semaphore::new(PARSERS)),
             feeds: Arc::new(Semaphore::new(FEEDS)),
+            events: Arc::new(Semaphore::new(EVENTS)),
             long_reads: Arc::new(Semaphore::new(LONG_READS)),
             asks: Arc::new(Semaphore::new(ASKS)),
         }
@@ -69,6 +72,11 @@ impl Limits {
     /// A turn at gathering a feed, up to the start of its reply.
     pub(crate) async fn feed(&self) -> Result<OwnedSemaphorePermit, Problem> {
         turn(&self.feeds, "requests for the feed").await
+    }
+
+    /// A turn at gathering one of a job's own events.
+    pub(crate) async fn event(&self) -> Result<OwnedSemaphorePermit, Problem> {
+        turn(&self.events, "events").await
     }
 
     pub(crate) async fn long_read(&self) -> Result<OwnedSemaphorePermit, Problem> {

@@ -27,9 +27,14 @@ use crate::gateway::View;
 use crate::problem::{Code, Problem};
 use crate::timings::{DOUBT_TIMEOUT, KEEP_ALIVE};
 
+/// The second header stops proxies from holding events back.
+pub(super) const UNBUFFERED: [(&str, &str); 2] =
+    [("cache-control", "no-cache"), ("x-accel-buffering", "no")];
+
+/// Where a stream of events, one for each epoch, is to begin.
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Start {
+pub struct Start {
     /// The first epoch wanted. By default, the latest announced. `Last-Event-ID` overrides it.
     from: Option<u64>,
     /// The `chain` of the epoch before `from`. No reply comes until that epoch is announced. Another
@@ -42,7 +47,7 @@ pub(super) struct Start {
 pub(super) struct Announcement {
     /// The cluster's id.
     cluster: String,
-    epoch: u64,
+    pub(super) epoch: u64,
     /// When it closed, in RFC 3339. It is null if an earlier release closed it.
     closed_at: Option<String>,
     /// A hash of the whole output, in 16 hex digits.
@@ -75,22 +80,17 @@ pub(super) async fn subscribe(
     Query(start): Query<Start>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
-    let (from, after) = resumed_at(&headers)?.map_or_else(|| start.parse(), Ok)?;
-    if let Some((epoch, chain)) = from.zip(after) {
-        compare(&api, Epoch(epoch.0 - 1), chain).await?;
-    }
-    let oldest =
-        |view: &View| view.horizons.at_best(Reads::Feeds).max(view.oldest().unwrap_or_default());
-    let latest = |view: &View| view.latest().unwrap_or_default().max(view.health.history_since);
-    let (oldest, latest) = api.gateway.settle(from, |view| (oldest(view), latest(view))).await?;
-    let next = from.unwrap_or(latest);
-    Problem::check_retained(next, oldest)?;
-    let first_heard = Epoch(next.0 - u64::from(after.is_some()));
-    let subscriber = Subscriber { api, first_heard, next, content_at: Instant::now() };
-    let events = stream::unfold(subscriber, async |mut it| Some((it.next_event().await?, it)));
-    // The second header stops proxies from holding events back.
-    let headers = [("cache-control", "no-cache"), ("x-accel-buffering", "no")];
-    Ok((headers, Sse::new(events.map(Ok::<_, Infallible>))))
+    let subscriber = Subscriber::open(api, &start, &headers).await?;
+    let events = stream::unfold(subscriber, async |mut subscriber| {
+        let event = match subscriber.next().await? {
+            Some(announcement) => {
+                Event::default().id(announcement.id()).json_data(announcement).ok()?
+            }
+            None => Event::default().comment(""),
+        };
+        Some((event, subscriber))
+    });
+    Ok((UNBUFFERED, Sse::new(events.map(Ok::<_, Infallible>))))
 }
 
 /// The first epoch wanted, and the chain before it. With a chain there is an epoch, and it is not 0.
@@ -156,7 +156,14 @@ async fn compare(api: &Api, epoch: Epoch, theirs: Chain) -> Result<(), Problem> 
     }
 }
 
-struct Subscriber {
+impl Announcement {
+    /// That of its event.
+    pub(super) fn id(&self) -> String {
+        format!("{}:{}", self.epoch, self.chain)
+    }
+}
+
+pub(super) struct Subscriber {
     api: Arc<Api>,
     /// The earliest epoch that the client is known to hold, or else its first.
     first_heard: Epoch,
@@ -166,10 +173,38 @@ struct Subscriber {
 }
 
 impl Subscriber {
+    pub(super) async fn open(
+        api: Arc<Api>,
+        start: &Start,
+        headers: &HeaderMap,
+    ) -> Result<Self, Problem> {
+        let (from, after) = resumed_at(headers)?.map_or_else(|| start.parse(), Ok)?;
+        if let Some((epoch, chain)) = from.zip(after) {
+            compare(&api, Epoch(epoch.0 - 1), chain).await?;
+        }
+        let oldest = |view: &View| {
+            view.horizons.at_best(Reads::Feeds).max(view.oldest().unwrap_or_default())
+        };
+        let latest = |view: &View| view.latest().unwrap_or_default().max(view.health.history_since);
+        let (oldest, latest) =
+            api.gateway.settle(from, |view| (oldest(view), latest(view))).await?;
+        let next = from.unwrap_or(latest);
+        Problem::check_retained(next, oldest)?;
+        let first_heard = Epoch(next.0 - u64::from(after.is_some()));
+        Ok(Self { api, first_heard, next, content_at: Instant::now() })
+    }
+
+    /// Whether its next epoch has been announced.
+    pub(super) fn has_news(&self) -> bool {
+        self.api.gateway.view.borrow().has_announced(self.next)
+    }
+
+    /// The next announcement, or `Some(None)` if there has been none for a while.
+    ///
     /// `None` ends the stream, which sends the client to another node: this one is stopping, has
     /// been cut off, or has dropped the next announcement because the client was too slow. It also ends
     /// where its history does, and the client is told why when it resumes.
-    async fn next_event(&mut self) -> Option<Event> {
+    pub(super) async fn next(&mut self) -> Option<Option<Announcement>> {
         let mut view = self.api.gateway.view.clone();
         let arrived = |view: &View| view.has_announced(self.next);
         timeout(KEEP_ALIVE, view.wait_for(arrived)).await.ok();
@@ -192,7 +227,7 @@ impl Subscriber {
         if *self.api.stopping.borrow() || self.content_at.elapsed() >= DOUBT_TIMEOUT {
             return None;
         } else if !arrived {
-            return Some(Event::default().comment(""));
+            return Some(None);
         }
         let tidewater_cluster::Announcement {
             epoch,
@@ -206,8 +241,7 @@ impl Subscriber {
         self.next = Epoch(epoch.0 + 1);
         let (cluster, digest) = (self.api.cluster(), format!("{digest:016x}"));
         let (epoch, chain) = (epoch.0, chain.to_string());
-        let event = Event::default().id(format!("{epoch}:{chain}"));
-        let data = Announcement {
+        Some(Some(Announcement {
             cluster,
             epoch,
             closed_at,
@@ -217,7 +251,6 @@ impl Subscriber {
             changes,
             iterations,
             loading,
-        };
-        event.json_data(data).ok()
+        }))
     }
 }

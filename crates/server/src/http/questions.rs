@@ -11,12 +11,14 @@ use bytes::Bytes;
 
 use super::api::Api;
 use super::connections::Connection;
+use super::replier::Replier;
 use super::upload::Upload;
 use crate::problem::{Code, Problem};
 
 const MAX_QUESTION_BYTES: usize = 1 << 20;
 
 /// Middleware that reads the body as a batch's is read, so that it counts against the node's room.
+/// It also gives the route its [`Replier`].
 pub(super) async fn read_body(
     State(api): State<Arc<Api>>,
     Extension(connection): Extension<Arc<Connection>>,
@@ -24,7 +26,8 @@ pub(super) async fn read_body(
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let (head, mut body) = request.into_parts();
+    let (mut head, mut body) = request.into_parts();
+    head.extensions.insert(Replier::new(api.clone(), connection.holder.clone()));
     if api.job.read_paths.contains(path.as_str()) && !body.is_end_stream() {
         let upload = Upload::read_within(&api, &connection, body, check_size).await?;
         body = Bytes::from_owner(upload).into();

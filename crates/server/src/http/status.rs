@@ -17,6 +17,7 @@ use super::oldest_epoch::oldest_epoch;
 use crate::archive::ArchiveReport;
 use crate::metrics::Readings;
 use crate::problem::Problem;
+use crate::rows::Ids;
 
 const CANNOT_CHECKPOINT: &str = "no checkpoint fits on the disks, so they are filling and a recovery \
                                  takes ever longer; bring back or remove any dead nodes, or free some space";
@@ -29,6 +30,9 @@ pub(super) struct Status {
     /// The cluster's id.
     cluster: String,
     job: String,
+    /// What the cluster's ids are, unless they are numbers.
+    #[serde(skip_serializing_if = "Ids::are_numbers")]
+    ids: Ids,
     #[serde(flatten)]
     builds: Builds,
     /// The node that answered.
@@ -245,6 +249,7 @@ fn describe(api: &Api, status: cluster::Status, next_node_id: u32, producer_name
     Status {
         cluster: api.cluster(),
         job: api.job.name.clone(),
+        ids: api.config.ids.clone(),
         builds: status.builds.into(),
         node: api.node.0,
         open_epoch: status.open_epoch.0,

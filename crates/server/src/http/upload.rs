@@ -16,7 +16,7 @@ use crate::events::{Event, Events};
 use crate::gateway::{MAX_BODY_BYTES, overloaded};
 use crate::job::compute_in_turn;
 use crate::problem::{Code, Problem};
-use crate::rows::{Format, Parse, Records};
+use crate::rows::{Format, Input, Records};
 use crate::timings::{CLIENT_IDLE, LATE_UPLOAD};
 
 /// A client that sends a byte at a time does not wake the control thread for each.
@@ -107,7 +107,7 @@ impl Upload {
     pub(super) async fn parse(
         self,
         api: &Api,
-        parser: Parse,
+        parser: Input,
         format: Format,
     ) -> Result<Records, Problem> {
         let (small, timer) = (self.bytes.len() <= PARSE_IN_PLACE_BYTES, api.metrics.parse.clone());
@@ -115,10 +115,11 @@ impl Upload {
         let cancelled = cancel_on_drop.0.clone();
         let parse = move || {
             let (Upload { bytes, room: _room, rows_before }, start) = (self, Instant::now());
-            let records =
-                catch_job_panic(|| parser(format, &bytes, &cancelled)).map_err(|message| {
+            let records = catch_job_panic(|| parser.parse(format, &bytes, &cancelled)).map_err(
+                |message| {
                     Problem::bad_request(format!("the job panicked on reading a row: {message}"))
-                })?;
+                },
+            )?;
             timer.observe(start.elapsed().as_secs_f64());
             records.map_err(|mut malformed| {
                 malformed.row = malformed.row.map(|row| row.saturating_add(rows_before));

@@ -7,6 +7,7 @@ use arrow_ipc::writer::StreamWriter;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use serde::Serialize;
+use tidewater_ledger::Timestamp;
 
 use super::compute::compute;
 use super::snapshot::Snapshot;
@@ -19,7 +20,7 @@ const PARTS_AHEAD: usize = 2;
 pub(crate) type Export =
     Arc<dyn Fn(Snapshot, Format) -> BoxStream<'static, Result<Vec<u8>, Problem>> + Send + Sync>;
 
-/// One value in a row of an export: an integer, `f64`, `bool` or `String`.
+/// One value in a row of an export: an integer, `f64`, `bool`, `String` or [`Timestamp`].
 pub trait ExportValue: Serialize + Send + Sized + 'static {
     /// One column of an Arrow table.
     fn column(values: Vec<Self>) -> ArrayRef;
@@ -43,6 +44,16 @@ macro_rules! values {
 values!(u8: UInt8Array, u16: UInt16Array, u32: UInt32Array, u64: UInt64Array);
 values!(i8: Int8Array, i16: Int16Array, i32: Int32Array, i64: Int64Array);
 values!(f64: Float64Array, bool: BooleanArray, String: StringArray);
+
+impl ExportValue for Timestamp {
+    fn column(values: Vec<Self>) -> ArrayRef {
+        let milliseconds = values.into_iter().map(|time| time.0);
+        Arc::new(
+            arrow_array::TimestampMillisecondArray::from_iter_values(milliseconds)
+                .with_timezone("UTC"),
+        )
+    }
+}
 
 macro_rules! row {
     ($width:literal: $($value:ident $index:tt),*) => {

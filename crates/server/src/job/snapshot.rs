@@ -45,14 +45,30 @@ pub struct Moment {
     pub epoch: u64,
     /// When that epoch closed, in RFC 3339. It is null if an earlier release closed it.
     pub closed_at: Option<String>,
+    /// The `chain` of its announcement. It is left out of the reply.
     #[serde(skip)]
-    pub(crate) chain: String,
+    pub chain: String,
+    /// Whether it holds only part of a load. It is left out too.
+    #[serde(skip)]
+    pub loading: bool,
 }
 
 impl Workers {
     /// Waits for a turn at a read that holds much memory, such as a search. Keep it until that is done.
     pub async fn long_read(&self) -> Result<impl Send + use<>, Problem> {
         self.0.limits.long_read().await
+    }
+
+    /// The cluster's id. It is known once any epoch can be read.
+    pub fn cluster(&self) -> String {
+        self.0.view.borrow().health.cluster.map(|id| id.to_string()).unwrap_or_default()
+    }
+
+    /// The job as of `epoch`, for reading what it stored about that epoch and keeps as long as a feed.
+    pub async fn stored_in(&self, epoch: Epoch) -> Result<Snapshot, Problem> {
+        // Unlike a feed, such a record makes sense without the epoch before.
+        let snapshot = Snapshot::new(&self.0, Some(epoch), Reads::Feeds).await?;
+        Ok(Snapshot { reads: Reads::LookUps, ..snapshot })
     }
 
     /// The job as of `epoch`, or as of the latest announcement. Epochs that are too old get `410`.
@@ -97,7 +113,12 @@ impl Snapshot {
         let heard = timeout(QUEUE_TIMEOUT, view.wait_for(|it| it.has_announced(epoch))).await;
         let Ok(Ok(view)) = heard else { return Err(Failure::Recovering.into()) };
         let chain = view.announcement(epoch).ok_or_else(|| self.forgotten())?.chain.to_string();
-        Ok(Moment { epoch: epoch.0, closed_at: view.closed_at(epoch), chain })
+        Ok(Moment {
+            epoch: epoch.0,
+            closed_at: view.closed_at(epoch),
+            chain,
+            loading: view.is_loading(epoch),
+        })
     }
 
     /// Has the workers keep this epoch for two more minutes, as far as their memory allows. Call it with

@@ -1,4 +1,4 @@
-//! Rows from an Arrow IPC stream with flat columns of numbers or text.
+//! Rows from an Arrow IPC stream with flat columns of numbers, text, booleans or times.
 //!
 //! Arrow's library verifies each message's metadata. The buffers are read here, in place and with
 //! every offset checked, because the library's reader does not promise never to panic.
@@ -8,13 +8,13 @@
 //! Compression and dictionaries, which also let a small body stand for a large one, are refused.
 
 use std::cell::Cell;
-use std::sync::atomic::AtomicBool;
 
-use arrow_ipc::{Endianness, Field, Message, Precision, RecordBatch, Type};
+use arrow_ipc::{Endianness, Field, Message, Precision, RecordBatch, TimeUnit, Type};
 use flatbuffers::VerifierOptions;
+use tidewater_ledger::Timestamp;
 
 use super::header::Wanted;
-use super::records::{Malformed, Records, Value};
+use super::records::{Malformed, Reading, Records, Value};
 use super::row::Row;
 use super::signature::Signature;
 
@@ -28,7 +28,7 @@ const METADATA_PER_BYTE: usize = 8;
 /// Enough for tens of thousands of buffers.
 const MAX_METADATA_BYTES: usize = 1 << 20;
 
-pub(super) fn parse<T: Row>(mut body: &[u8], cancelled: &AtomicBool) -> Result<Records, Malformed> {
+pub(super) fn parse<T: Row>(mut body: &[u8], reading: Reading) -> Result<Records, Malformed> {
     if let Some(kind) = Signature::of(body).filter(|&it| it != Signature::ArrowStream) {
         return Err(broken(&format!("it is {kind}; write a stream, or use the command `load`")));
     }
@@ -54,7 +54,7 @@ pub(super) fn parse<T: Row>(mut body: &[u8], cancelled: &AtomicBool) -> Result<R
         let (rows, columns) = columns(&kinds, batch, data)
             .ok_or_else(|| broken("its buffers do not fit its rows"))?;
         for row in 0..rows {
-            records.push::<T>(cancelled, |column| {
+            records.push::<T>(reading, |column| {
                 let value = columns[positions[column]].value(row);
                 if let Value::Text(bytes) = value {
                     text.set(text.get() + bytes.len());
@@ -111,6 +111,11 @@ enum Kind {
     },
     Float32,
     Float64,
+    /// One bit for each row.
+    Bool,
+    Time {
+        nanoseconds: u32,
+    },
     /// Offsets into one buffer of text.
     Text {
         width: usize,
@@ -132,11 +137,21 @@ impl Kind {
             (Type::Utf8, ..) => Some(Kind::Text { width: 4 }),
             (Type::LargeUtf8, ..) => Some(Kind::Text { width: 8 }),
             (Type::Utf8View, ..) => Some(Kind::TextView),
+            (Type::Bool, ..) => Some(Kind::Bool),
+            (Type::Timestamp, ..) => match field.type_as_timestamp().map(|it| it.unit()) {
+                Some(TimeUnit::SECOND) => Some(Kind::Time { nanoseconds: 1_000_000_000 }),
+                Some(TimeUnit::MILLISECOND) => Some(Kind::Time { nanoseconds: 1_000_000 }),
+                Some(TimeUnit::MICROSECOND) => Some(Kind::Time { nanoseconds: 1000 }),
+                Some(TimeUnit::NANOSECOND) => Some(Kind::Time { nanoseconds: 1 }),
+                _ => None,
+            },
             _ => None,
         };
         kind.filter(|_| field.dictionary().is_none()).ok_or_else(|| {
             let name = field.name().unwrap_or("");
-            Malformed::new(format!("column `{name}` must hold plain integers, floats or strings"))
+            Malformed::new(format!(
+                "column `{name}` must hold plain integers, floats, strings, booleans or timestamps"
+            ))
         })
     }
 
@@ -144,7 +159,8 @@ impl Kind {
         match self {
             Kind::Signed { width } | Kind::Unsigned { width } | Kind::Text { width } => width,
             Kind::Float32 => 4,
-            Kind::Float64 => 8,
+            Kind::Float64 | Kind::Time { .. } => 8,
+            Kind::Bool => 0,
             Kind::TextView => 16,
         }
     }
@@ -179,7 +195,7 @@ fn columns<'a>(
         };
         let text = (0..text_buffers).map(|_| buffers.next()?).collect::<Option<_>>()?;
         let slots = rows + usize::from(rows > 0 && matches!(kind, Kind::Text { .. }));
-        let fits = values.len() / kind.width() >= slots;
+        let fits = values.len().checked_div(kind.width()).unwrap_or(8 * values.len()) >= slots;
         (fits && valid.is_none_or(|bits| bits.len() * 8 >= rows)).then_some(Column {
             kind,
             valid,
@@ -202,6 +218,11 @@ impl<'a> Column<'a> {
             Kind::Unsigned { .. } => Value::Integer(unsigned(slot).into()),
             Kind::Float32 => Value::Float(f32::from_bits(unsigned(slot) as u32).into()),
             Kind::Float64 => Value::Float(f64::from_bits(unsigned(slot))),
+            Kind::Bool if self.values[row / 8] >> (row % 8) & 1 == 1 => Value::Text(b"true"),
+            Kind::Bool => Value::Text(b"false"),
+            Kind::Time { nanoseconds } => Value::Time(Timestamp::rounded_up(
+                i128::from(signed(slot)) * i128::from(nanoseconds),
+            )),
             Kind::Text { .. } | Kind::TextView => self.text(row).map_or(Value::Null, Value::Text),
         }
     }

@@ -4,13 +4,12 @@
 //! A row that could be read in two ways is refused.
 
 use std::io::{self, BufRead, BufReader, Cursor, Read};
-use std::sync::atomic::AtomicBool;
 
 use flate2::bufread::MultiGzDecoder;
 
 use super::csv_record::{MAX_ROW_BYTES, Record, too_long};
 use super::header::{Header, Wanted};
-use super::records::{Malformed, Records, Value, read_row};
+use super::records::{Malformed, Reading, Records, Value, read_row};
 use super::row::Row;
 use super::signature::Signature;
 
@@ -22,11 +21,11 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 const SEPARATORS: &[u8] = b",;\t|";
 const FILE_BUFFER_BYTES: usize = 1 << 18;
 
-pub(super) fn parse<T: Row>(body: &[u8], cancelled: &AtomicBool) -> Result<Records, Malformed> {
+pub(super) fn parse<T: Row>(body: &[u8], reading: Reading) -> Result<Records, Malformed> {
     let mut reader = CsvReader::new(body, &Wanted::named(T::COLUMNS), None)?;
     let mut records = Records { rows: 0, bytes: Vec::with_capacity(body.len() / 2) };
     while reader.advance()? {
-        reader.take(|row| records.push::<T>(cancelled, |column| row.value(column)))?;
+        reader.take(|row| records.push::<T>(reading, |column| row.value(column)))?;
     }
     Ok(records)
 }
@@ -178,7 +177,7 @@ impl CsvRow {
     /// The row as a record, whose columns must be the wanted ones.
     #[inline]
     pub fn read<T: Row>(&self) -> Result<T, Malformed> {
-        read_row(|column| self.value(column))
+        read_row(&[], |column| self.value(column))
     }
 
     /// Whether the row is this word, and then only empty cells.

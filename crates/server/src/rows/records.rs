@@ -4,6 +4,8 @@ use std::marker::PhantomData;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fmt, io};
 
+use tidewater_ledger::Timestamp;
+
 use super::row::{Fields, Invalid, Row};
 
 /// The records of one batch, in borsh, end to end.
@@ -12,6 +14,9 @@ pub(crate) struct Records {
     pub(crate) rows: u64,
     pub(crate) bytes: Vec<u8>,
 }
+
+/// The cluster's kinds of id, and a flag that calls the reading off at the next row.
+pub(crate) type Reading<'a> = (&'a [String], &'a AtomicBool);
 
 /// What is wrong with a body, and where.
 #[derive(Debug)]
@@ -65,12 +70,15 @@ pub enum Value<'a> {
     Integer(i128),
     /// A float, which is never taken for a whole number, since it may have been rounded.
     Float(f64),
+    /// A time of day.
+    Time(Timestamp),
     /// No value.
     Null,
 }
 
 /// One row, given as a function from an index into [`Row::COLUMNS`] to a value.
-struct Cursor<'a, F> {
+struct Cursor<'a, 'k, F> {
+    kinds: &'k [String],
     value: F,
     taken: usize,
     body: PhantomData<&'a [u8]>,
@@ -79,13 +87,13 @@ struct Cursor<'a, F> {
 impl Records {
     pub(super) fn push<'a, T: Row>(
         &mut self,
-        cancelled: &AtomicBool,
+        (kinds, cancelled): Reading,
         value: impl Fn(usize) -> Value<'a>,
     ) -> Result<(), Malformed> {
         if cancelled.load(Ordering::Relaxed) {
             return Err(Malformed::new("the request was cancelled"));
         }
-        let row = read_row::<T>(value).and_then(|row| encode(&row, &mut self.bytes));
+        let row = read_row::<T>(kinds, value).and_then(|row| encode(&row, &mut self.bytes));
         row.map_err(|it| it.in_row(self.rows + 1))?;
         self.rows += 1;
         Ok(())
@@ -99,15 +107,18 @@ pub(super) fn encode(row: &impl Row, to: &mut impl io::Write) -> Result<(), Malf
 }
 
 #[inline]
-pub(super) fn read_row<'a, T: Row>(value: impl Fn(usize) -> Value<'a>) -> Result<T, Malformed> {
-    let mut cursor = Cursor { value, taken: 0, body: PhantomData };
+pub(super) fn read_row<'a, T: Row>(
+    kinds: &[String],
+    value: impl Fn(usize) -> Value<'a>,
+) -> Result<T, Malformed> {
+    let mut cursor = Cursor { kinds, value, taken: 0, body: PhantomData };
     T::read(&mut cursor).map_err(|Invalid(why)| Malformed {
         column: cursor.taken.checked_sub(1).map(|last| T::COLUMNS[last]),
         ..Malformed::new(why)
     })
 }
 
-impl<'a, F: Fn(usize) -> Value<'a>> Cursor<'a, F> {
+impl<'a, F: Fn(usize) -> Value<'a>> Cursor<'a, '_, F> {
     fn take(&mut self) -> Value<'a> {
         self.taken += 1;
         (self.value)(self.taken - 1)
@@ -129,13 +140,13 @@ impl<'a, F: Fn(usize) -> Value<'a>> Cursor<'a, F> {
             Value::Integer(number) => Some(number),
             Value::Text([b'-', digits @ ..]) => whole_number(digits).map(|it| -i128::from(it)),
             Value::Text([b'+', digits @ ..] | digits) => whole_number(digits).map(i128::from),
-            Value::Float(_) | Value::Null => None,
+            Value::Float(_) | Value::Time(_) | Value::Null => None,
         };
         number.and_then(|number| number.try_into().ok()).ok_or_else(|| value.is_not(wanted))
     }
 }
 
-impl<'a, F: Fn(usize) -> Value<'a>> Fields for Cursor<'a, F> {
+impl<'a, F: Fn(usize) -> Value<'a>> Fields for Cursor<'a, '_, F> {
     fn u64(&mut self) -> Result<u64, Invalid> {
         self.integer("a whole number from 0 to 18446744073709551615")
     }
@@ -150,7 +161,7 @@ impl<'a, F: Fn(usize) -> Value<'a>> Fields for Cursor<'a, F> {
             Value::Float(number) => Some(number),
             Value::Integer(number) => Some(number as f64),
             Value::Text(text) => str::from_utf8(text).ok().and_then(|text| text.parse().ok()),
-            Value::Null => None,
+            Value::Time(_) | Value::Null => None,
         };
         number.ok_or_else(|| value.is_not("a number"))
     }
@@ -161,6 +172,34 @@ impl<'a, F: Fn(usize) -> Value<'a>> Fields for Cursor<'a, F> {
             other => Err(other.is_not("text")),
         }
     }
+
+    fn bool(&mut self) -> Result<bool, Invalid> {
+        let is_any = |text: &[u8], of: [&str; 3]| {
+            of.iter().any(|it| text.eq_ignore_ascii_case(it.as_bytes()))
+        };
+        match self.take_number() {
+            Value::Integer(number @ (0 | 1)) => Ok(number == 1),
+            Value::Text(text) if is_any(text, ["true", "t", "1"]) => Ok(true),
+            Value::Text(text) if is_any(text, ["false", "f", "0"]) => Ok(false),
+            other => Err(other.is_not("`true` or `false`")),
+        }
+    }
+
+    fn time(&mut self) -> Result<Timestamp, Invalid> {
+        let value = self.take_number();
+        let time = match value {
+            Value::Time(time) => Some(time),
+            Value::Text(text) => str::from_utf8(text).ok().and_then(Timestamp::not_before),
+            // A number could be seconds or milliseconds.
+            Value::Integer(_) | Value::Float(_) | Value::Null => None,
+        };
+        let time = time.ok_or_else(|| value.is_not("a time like 2026-03-01T12:00:00Z"))?;
+        Ok(time.clamp(Timestamp::FIRST_WRITABLE, Timestamp::LAST_WRITABLE))
+    }
+
+    fn kinds(&self) -> &[String] {
+        self.kinds
+    }
 }
 
 impl Value<'_> {
@@ -170,6 +209,7 @@ impl Value<'_> {
             Value::Text(text) => format!("must be {wanted}, not `{}`", excerpt(text)),
             Value::Integer(number) => format!("must be {wanted}, not {number}"),
             Value::Float(number) => format!("must be {wanted}, not the float {number:?}"),
+            Value::Time(time) => format!("must be {wanted}, not the time {time}"),
             Value::Null => format!("must be {wanted}, not null"),
         })
     }

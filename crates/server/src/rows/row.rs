@@ -1,6 +1,7 @@
 //! What a job implements so that clients can send its records as rows.
 
 use borsh::BorshSerialize;
+use tidewater_ledger::Timestamp;
 
 /// A record that clients can send as a row of CSV or Arrow.
 ///
@@ -50,6 +51,13 @@ pub trait Fields {
     fn f64(&mut self) -> Result<f64, Invalid>;
     /// Text.
     fn str(&mut self) -> Result<&str, Invalid>;
+    /// `true` or `false`. In any case, and `t`, `f`, `1` and `0` too.
+    fn bool(&mut self) -> Result<bool, Invalid>;
+    /// A timestamp, or RFC 3339 with a `T` or a space. With no zone it is in UTC. It is rounded up to a
+    /// millisecond, and kept within the years 0 to 9999.
+    fn time(&mut self) -> Result<Timestamp, Invalid>;
+    /// The kinds that the cluster's [ids](super::Ids) have. This takes no column.
+    fn kinds(&self) -> &[String];
 }
 
 /// Why a field cannot be accepted.

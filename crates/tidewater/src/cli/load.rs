@@ -15,6 +15,7 @@ use crate::client::{Announcement, Client};
 use crate::load::{CheckedFile, Columns, Mark, Record, Sender};
 use crate::output::unless_reader_left;
 use crate::progress_bar::progress_bar;
+use crate::target::ids_of;
 use crate::timing::FIRST_CONTACT_TIMEOUT;
 use crate::{Job, Target};
 
@@ -63,7 +64,8 @@ impl Load {
             if self.files.is_empty() {
                 return self.abandon(&client, |_| true).await;
             }
-            let columns = Arc::new(Columns::new(job, self.input.as_deref(), &self.columns)?);
+            let job = job.for_ids(&ids_of(&client).await?)?;
+            let columns = Arc::new(Columns::new(&job, self.input.as_deref(), &self.columns)?);
             let files = self.check(&columns)?;
             match self.abandon {
                 true => self.abandon(&client, |mark| files.iter().any(|it| it.id == mark.id)).await,

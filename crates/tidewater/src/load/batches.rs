@@ -169,6 +169,7 @@ fn write_field(row: &mut Vec<u8>, value: Value) {
             row.extend_from_slice(itoa::Buffer::new().format(number).as_bytes())
         }
         Value::Float(number) => row.extend_from_slice(format!("{number:?}").as_bytes()),
+        Value::Time(time) => row.extend_from_slice(time.to_string().as_bytes()),
         Value::Null => row.extend_from_slice(b"\"\""),
         Value::Text(text) if needs_quotes(text) => {
             for piece in text.split(|&byte| byte == b'"') {

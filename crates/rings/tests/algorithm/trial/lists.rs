@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use futures_util::TryStreamExt;
 use tidewater::{Forgotten, TestSnapshot};
-use tidewater_rings::{self as rings, Ring, Search};
+use tidewater_rings::{self as rings, EndFilter, Ring, Search};
 
 /// A search takes a turn for each link of its path, so longer ones are left to meet its limit.
 const LONGEST_PATH: usize = 30;
@@ -68,7 +68,13 @@ impl Model {
         let mut right = Vec::from_iter(degrees);
         right.sort_by_key(|&(_, degree)| Reverse(degree));
         right.truncate(7);
-        assert_eq!(rings::hubs(&job, 7).await?, right, "hubs at epoch {}", job.1);
+        let right = Vec::from_iter(right.into_iter().map(|(id, degree)| (id, degree, degree)));
+        assert_eq!(
+            rings::most_ends(&job, EndFilter::Live, 7).await?,
+            right,
+            "hubs at epoch {}",
+            job.1
+        );
         Ok(())
     }
 

@@ -1,0 +1,162 @@
+//! The rings job's look-ups and lists.
+
+use std::fmt::Display;
+use std::marker::PhantomData;
+use std::ops::RangeInclusive;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::de::DeserializeOwned;
+
+use super::replies::{Account, AccountId, Evidence, Hub, Id, Link, Read, Ring};
+use crate::batch::Batch;
+use crate::call::{Call, Kind};
+use crate::error::{Error, parse};
+use crate::failover::fetch;
+use crate::nodes::Nodes;
+
+/// The most that one request may ask for.
+const LARGEST_PAGE: usize = 10_000;
+/// A body may have 1 MiB, and no id takes over 2 KiB of it.
+const FULL_BODY_BYTES: usize = (1 << 20) - 2048;
+const LOOKUPS_AT_A_TIME: usize = 4;
+
+/// Reads the rings job as of one epoch: see [`Client::rings`](crate::Client::rings).
+#[derive(Clone)]
+pub struct Rings<I = Id> {
+    nodes: Nodes,
+    epoch: Option<u64>,
+    ids: PhantomData<fn() -> I>,
+}
+
+/// A long list. All its pages are of the first one's epoch.
+pub struct Pages<T> {
+    rings: Rings,
+    /// With its query, which may be empty.
+    path: String,
+    /// What to add to that for the next page, unless the last has been read.
+    after: Option<String>,
+    items: PhantomData<T>,
+}
+
+impl Rings {
+    pub(crate) fn new(nodes: Nodes, epoch: Option<u64>) -> Self {
+        Self { nodes, epoch, ids: PhantomData }
+    }
+
+    /// The same reads, with ids as text. That works in any cluster.
+    pub fn with_text_ids(self) -> Rings<String> {
+        Rings { nodes: self.nodes, epoch: self.epoch, ids: PhantomData }
+    }
+}
+
+impl<I: AccountId> Rings<I> {
+    /// The ring of each account, in the same order. Any number may be given, and all are of one epoch.
+    pub async fn lookup(&self, mut accounts: &[I::Given]) -> Result<Read<Vec<Account<I>>>, Error> {
+        let mut all = self.lookup_page(take_body(&mut accounts)).await?;
+        let pinned = Self { epoch: Some(all.epoch), ..self.clone() };
+        let bodies =
+            std::iter::from_fn(|| (!accounts.is_empty()).then(|| take_body(&mut accounts)));
+        let pages = Vec::from_iter(bodies.map(|body| pinned.lookup_page(body)));
+        let mut pages = stream::iter(pages).buffered(LOOKUPS_AT_A_TIME);
+        while let Some(page) = pages.try_next().await? {
+            all.found.extend(page.found);
+        }
+        Ok(all)
+    }
+
+    /// The rings of those `sizes`, which begin at 2 or more, with the largest first.
+    pub fn largest(&self, sizes: RangeInclusive<u64>) -> Pages<Ring<I>> {
+        self.pages(format!("/v1/rings?min_size={}&max_size={}", sizes.start(), sizes.end()))
+    }
+
+    /// The same, but only those that have a flagged member. Their sizes may begin at 1.
+    pub fn flagged(&self, sizes: RangeInclusive<u64>) -> Pages<Ring<I>> {
+        self.pages(format!("{}&flagged=true", self.largest(sizes).path))
+    }
+
+    /// The members of an account's ring, in ascending order.
+    pub fn members(&self, account: I::Given) -> Pages<I> {
+        self.pages(format!("/v1/rings/{}/members?", escaped(account)))
+    }
+
+    /// Those of them that are of one kind.
+    pub fn members_of_kind(&self, account: I::Given, kind: &str) -> Pages<I> {
+        self.pages(format!("{}kind={}", self.members(account).path, escaped(kind)))
+    }
+
+    /// An account's own links, whether they connect or not.
+    pub fn links(&self, account: I::Given) -> Pages<Link<I>> {
+        self.pages(format!("/v1/accounts/{}/links?", escaped(account)))
+    }
+
+    /// All the links of an account's ring, each once.
+    pub fn ring_links(&self, account: I::Given) -> Pages<Link<I>> {
+        self.pages(format!("/v1/rings/{}/links?", escaped(account)))
+    }
+
+    /// The 100 accounts with the most links.
+    pub async fn hubs(&self) -> Result<Read<Vec<Hub<I>>>, Error> {
+        self.read("/v1/hubs?", Kind::Read).await
+    }
+
+    /// A shortest path, with both its ends, unless they are in different rings.
+    pub async fn path(&self, from: I::Given, to: I::Given) -> Result<Read<Option<Vec<I>>>, Error> {
+        self.read(&format!("/v1/paths?from={}&to={}", escaped(from), escaped(to)), Kind::Read).await
+    }
+
+    /// A shortest path to any flagged account, unless the ring has none.
+    pub async fn path_to_flagged(&self, from: I::Given) -> Result<Read<Option<Vec<I>>>, Error> {
+        self.read(&format!("/v1/paths?from={}&to_flagged=true", escaped(from)), Kind::Read).await
+    }
+
+    /// An account's whole ring. Above 100,000 members, the error's code is `ring-too-large`.
+    pub async fn evidence(&self, account: I::Given) -> Result<Evidence<I>, Error> {
+        self.read(&format!("/v1/rings/{}/evidence?", escaped(account)), Kind::Read).await
+    }
+
+    async fn lookup_page(&self, body: Vec<u8>) -> Result<Read<Vec<Account<I>>>, Error> {
+        let body = Batch { content_type: "application/json", body: body.into() };
+        self.read("/v1/lookup?", Kind::Post(body)).await
+    }
+
+    fn pages<T>(&self, path: String) -> Pages<T> {
+        let rings = Rings::new(self.nodes.clone(), self.epoch);
+        Pages { rings, path, after: Some(String::new()), items: PhantomData }
+    }
+
+    async fn read<T: DeserializeOwned>(&self, path: &str, kind: Kind<'_>) -> Result<T, Error> {
+        let epoch = self.epoch.map_or(String::new(), |epoch| format!("&epoch={epoch}"));
+        parse(&fetch(&self.nodes, Call { path: format!("{path}{epoch}"), kind }).await?)
+    }
+}
+
+impl<T: DeserializeOwned> Pages<T> {
+    /// The next page, of at most `limit` items and never over 10,000, or `None` after the last.
+    pub async fn next(&mut self, limit: usize) -> Result<Option<Read<Vec<T>>>, Error> {
+        let Some(after) = &self.after else { return Ok(None) };
+        let path = format!("{}{after}&limit={limit}", self.path);
+        let page: Read<Vec<T>> = self.rings.read(&path, Kind::Read).await?;
+        self.rings.epoch = Some(page.epoch);
+        self.after = page.next.as_ref().map(|next| format!("&after={next}"));
+        Ok(Some(page))
+    }
+}
+
+/// The body of a look-up of as many of the first `accounts` as fit, which it takes away.
+fn take_body(accounts: &mut &[impl Display]) -> Vec<u8> {
+    let (mut body, mut count) = (br#"{"accounts":["#.to_vec(), 0);
+    while count < LARGEST_PAGE
+        && body.len() < FULL_BODY_BYTES
+        && let Some(account) = accounts.split_off_first()
+    {
+        body.extend((count > 0).then_some(b','));
+        serde_json::to_writer(&mut body, &format_args!("{account}")).expect("an id is plain text");
+        count += 1;
+    }
+    [&body[..], b"]}"].concat()
+}
+
+fn escaped(text: impl Display) -> String {
+    utf8_percent_encode(&text.to_string(), NON_ALPHANUMERIC).to_string()
+}

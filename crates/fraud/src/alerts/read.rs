@@ -1,0 +1,109 @@
+//! A page of one epoch's alerts, put together from the workers' answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater::{AsOf, WorkerId};
+
+use super::remains::Remains;
+use super::share::{Body, LISTED, keep_smallest};
+use super::store::{ALERTS, Answer, Question};
+
+/// A page ends early once its bodies hold about so many numbers, or its remains so many accounts.
+const MOST_IDS: usize = 1 << 21;
+
+/// Some of an epoch's alerts, in ascending order of their rings.
+pub struct Alerts {
+    /// Each ring, and the place of its body.
+    rings: Vec<(u64, usize)>,
+    bodies: Vec<Body>,
+    remains: BTreeMap<u64, Remains>,
+    /// If there may be more, they come after this ring.
+    pub next: Option<u64>,
+}
+
+/// A ring has changed, and it has a flagged member or an account from a ring that had one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Alert {
+    /// Its smallest account.
+    pub ring: u64,
+    /// How many accounts it has.
+    pub size: u64,
+    /// How many of each kind, unless it is a single account or ids have no kinds.
+    pub kinds: Box<[u32]>,
+    /// How many of them are flagged.
+    pub flagged: u64,
+    /// Which are.
+    pub flagged_members: Vec<u64>,
+    /// The flagged rings of the epoch before that it has accounts from.
+    pub was: Vec<u64>,
+    /// Its members that were in none of those.
+    pub joined: Vec<u64>,
+    /// Their members that it lacks.
+    pub left: Vec<u64>,
+    /// Whether a list has only its 1,000 smallest.
+    pub truncated: bool,
+}
+
+/// Up to `limit` alerts, of the rings above `after`. Those that only concern rings above `max_size` are
+/// left out.
+pub async fn alerts<J: AsOf>(
+    job: &J,
+    max_size: u64,
+    after: Option<u64>,
+    limit: usize,
+) -> Result<Alerts, J::Error> {
+    // Keepers are chosen by a secret hash, so each has little over its share.
+    let workers = job.router().workers() as usize;
+    let (rings, weight) = ((2 * limit / workers + 64) as u32, MOST_IDS.div_ceil(workers) as u32);
+    let question = Question::Alerts { after, max_size, rings, weight };
+    let answers: Vec<Answer> = job.ask_all_retained(ALERTS, question).await?;
+    let mut next = answers.iter().filter_map(|answer| answer.complete_to).min();
+    let (mut rings, mut bodies) = (Vec::new(), Vec::new());
+    for (body, ids) in answers.into_iter().flat_map(|answer| answer.groups) {
+        let complete = ids.into_iter().filter(|&id| next.is_none_or(|last| id <= last));
+        rings.extend(complete.map(|id| (id, bodies.len())));
+        bodies.push(body);
+    }
+    rings.sort_unstable();
+
+    let (mut broken, mut accounts, mut taken) = (BTreeSet::new(), 0, 0);
+    while taken < limit.min(rings.len()) && accounts < MOST_IDS {
+        let new = bodies[rings[taken].1].broken.iter().filter(|old| broken.insert(old.0));
+        accounts += new.map(|old| old.1.min(2 * LISTED as u64) as usize).sum::<usize>();
+        taken += 1;
+    }
+    if taken < rings.len() {
+        rings.truncate(taken);
+        next = rings.last().map(|last| last.0);
+    }
+    let mut by_keeper = BTreeMap::<WorkerId, Vec<u64>>::new();
+    broken
+        .iter()
+        .for_each(|id| by_keeper.entry(job.router().worker_for(id)).or_default().push(*id));
+    let questions = Vec::from_iter(by_keeper.into_iter().map(|it| (it.0, Question::Remains(it.1))));
+    let answers: Vec<Answer> = job.ask_many_retained(ALERTS, questions).await?;
+    let remains = answers.into_iter().flat_map(|answer| answer.remains).collect();
+    Ok(Alerts { rings, bodies, remains, next })
+}
+
+impl Alerts {
+    /// The alert in that place, unless there are fewer.
+    pub fn get(&self, place: usize) -> Option<Alert> {
+        let &(ring, body) = self.rings.get(place)?;
+        let Body { size, kinds, flagged, flagged_members, was, joined, broken, truncated, .. } =
+            self.bodies[body].clone();
+        let mut left = broken.iter().flat_map(|old| self.remains[&old.0].lacked_by(ring)).collect();
+        keep_smallest(&mut left);
+        Some(Alert { ring, size, kinds, flagged, flagged_members, was, joined, left, truncated })
+    }
+
+    /// Every account and ring that they name, and perhaps others, some more than once.
+    pub fn ids(&self) -> impl Iterator<Item = u64> {
+        let in_remains = self.remains.values().flat_map(Remains::accounts);
+        self.rings
+            .iter()
+            .map(|it| it.0)
+            .chain(self.bodies.iter().flat_map(Body::ids))
+            .chain(in_remains)
+    }
+}

@@ -1,0 +1,112 @@
+//! An alert while it is added up from its holders' shares, and as it is then stored.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater::varint;
+use tidewater_rings::Ring;
+
+/// Each list in an alert keeps so many of its smallest.
+pub const LISTED: usize = 1000;
+
+/// What some of a ring's accounts contribute to its alert.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Share {
+    /// That of the whole ring.
+    pub size: u64,
+    pub flagged: u64,
+    flagged_members: Vec<u64>,
+    has_changed_flag: bool,
+    /// By flagged ring of the last epoch: its size, and how many of these accounts were in it.
+    was: BTreeMap<u64, (u64, u64)>,
+    pub joined: Vec<u64>,
+}
+
+/// All of an alert but its ring's id and the accounts that left. Many alerts of one epoch have the same.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Body {
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
+    pub size: u64,
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
+    pub flagged: u64,
+    /// Empty for a single account, and if ids have no kinds.
+    pub kinds: Box<[u32]>,
+    pub flagged_members: Vec<u64>,
+    pub was: Vec<u64>,
+    pub joined: Vec<u64>,
+    /// The earlier flagged rings of which it has only a part, each with its size.
+    pub broken: Vec<(u64, u64)>,
+    pub truncated: bool,
+    /// A reader with a lower `max_size` is not told.
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
+    pub least_max_size: u64,
+}
+
+/// Sorts the list, and cuts it to [`LISTED`].
+pub fn keep_smallest(ids: &mut Vec<u64>) {
+    if ids.len() > LISTED {
+        ids.select_nth_unstable(LISTED);
+        ids.truncate(LISTED);
+    }
+    ids.sort_unstable();
+}
+
+impl Share {
+    pub fn new(size: u64, mut flagged_members: Vec<u64>, has_changed_flag: bool) -> Self {
+        let flagged = flagged_members.len() as u64;
+        keep_smallest(&mut flagged_members);
+        Self { size, flagged, flagged_members, has_changed_flag, ..Self::default() }
+    }
+
+    /// Notes that so many `accounts` were in an `old` ring that had a flagged member.
+    pub fn add_from(&mut self, old: Ring, accounts: u64) {
+        self.was.entry(old.id).or_insert((old.size, 0)).1 += accounts;
+    }
+
+    pub fn add(&mut self, other: Self) {
+        (self.size, self.flagged) = (other.size, self.flagged + other.flagged);
+        self.has_changed_flag |= other.has_changed_flag;
+        self.flagged_members.extend(other.flagged_members);
+        self.joined.extend(other.joined);
+        for (id, (size, accounts)) in other.was {
+            self.add_from(Ring { id, size }, accounts);
+        }
+    }
+
+    /// Call it once every holder's share has been added.
+    pub fn finish(self, kinds: Box<[u32]>) -> Body {
+        let Self { size, flagged, mut flagged_members, has_changed_flag, was, mut joined } = self;
+        [&mut flagged_members, &mut joined].into_iter().for_each(keep_smallest);
+        let stayed: u64 = was.values().map(|it| it.1).sum();
+        let left = was.values().map(|it| it.0).sum::<u64>() - stayed;
+        let lengths = [flagged, was.len() as u64, size - stayed, left];
+        let least_max_size = match was.values().map(|it| it.0).min().filter(|_| !has_changed_flag) {
+            Some(smallest) if flagged > 0 => smallest.min(size),
+            smallest => smallest.unwrap_or(0),
+        };
+        let broken = was.iter().filter(|(_, (size, accounts))| accounts < size);
+        Body {
+            size,
+            flagged,
+            kinds,
+            flagged_members,
+            joined,
+            broken: broken.map(|(&id, &(size, _))| (id, size)).collect(),
+            was: was.into_keys().take(LISTED).collect(),
+            truncated: lengths.iter().any(|&length| length > LISTED as u64),
+            least_max_size,
+        }
+    }
+}
+
+impl Body {
+    /// The accounts and rings that it names.
+    pub fn ids(&self) -> impl Iterator<Item = u64> {
+        self.flagged_members.iter().chain(&self.was).chain(&self.joined).copied()
+    }
+
+    /// About how many numbers it holds.
+    pub fn weight(&self) -> usize {
+        16 + self.ids().count() + 2 * self.broken.len()
+    }
+}

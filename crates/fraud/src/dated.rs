@@ -1,0 +1,266 @@
+//! A table in keyed state that can be read as of any epoch that look-ups can.
+//!
+//! Each write logs the value that it replaces. A read takes the present and then undoes the log, newest
+//! first, one page at a time, so it never holds the worker up for long.
+
+use std::collections::BTreeMap;
+use std::hash::Hash;
+use std::marker::PhantomData;
+
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use tidewater::{
+    AsOf, Epoch, Locked, Record, Retention, Router, Scope, SegmentSet, State, WorkerId,
+};
+
+/// Entries to a page of the log. Tests take few, so that they have many pages.
+const PAGE: usize = if cfg!(debug_assertions) { 16 } else { 1024 };
+/// About what a page takes besides its entries.
+const PAGE_BYTES: usize = 96;
+/// A scan's answer ends once it has so many rows.
+const ROWS_AT_A_TIME: usize = if cfg!(debug_assertions) { 8 } else { 1 << 16 };
+
+/// What a table's keys must be.
+pub trait Key: Record + Hash + Eq + Sync {}
+impl<K: Record + Hash + Eq + Sync> Key for K {}
+
+/// Names a table, for its workers and for its readers.
+pub struct Table<K, V> {
+    name: &'static str,
+    /// The worker that has a key.
+    worker: fn(&Router, &K) -> WorkerId,
+    values: PhantomData<fn() -> V>,
+}
+
+/// An epoch, and what some of its writes replaced.
+type Page<K, V> = (Epoch, Vec<(K, Option<V>)>);
+
+/// The rows of some parts, and the next part if there is one.
+type Scanned<K, V> = (Vec<(K, V)>, Option<u32>);
+
+/// One worker's part of a table.
+#[derive(Clone)]
+pub struct Dated<K, V> {
+    present: State<K, V>,
+    log: State<u64, Page<K, V>>,
+    /// The number of the log's first page. The others follow it.
+    first_page: State<(), u64>,
+    retention: Retention,
+}
+
+/// A table, while one epoch writes to it.
+pub struct Writer<'a, K, V> {
+    pub present: Locked<'a, K, V>,
+    log: Locked<'a, u64, Page<K, V>>,
+    first_page: u64,
+    retention: &'a Retention,
+    epoch: Epoch,
+    bytes: usize,
+}
+
+impl<K: Key, V: Record + PartialEq> Table<K, V> {
+    pub const fn new(name: &'static str, worker: fn(&Router, &K) -> WorkerId) -> Self {
+        Self { name, worker, values: PhantomData }
+    }
+
+    /// Makes this worker's part, and has it answer readers.
+    pub fn open(&self, scope: &Scope, retention: &Retention) -> Dated<K, V> {
+        let name = self.name;
+        let table = Dated {
+            present: scope.local(name),
+            log: scope.local(&format!("log of {name}")),
+            first_page: scope.local(&format!("first page of {name}")),
+            retention: retention.clone(),
+        };
+        let [some, all, any] = [(); 3].map(|()| table.clone());
+        scope.answer(name, move |epoch, keys: Vec<K>| some.values(epoch, &keys));
+        scope.answer(&format!("all {name}"), move |epoch, first: u32| all.rows_from(epoch, first));
+        scope.answer(&format!("any {name}"), move |epoch, (): ()| any.may_have_rows(epoch));
+        table
+    }
+
+    /// The value of each key, in the same order.
+    pub async fn get<J: AsOf>(&self, job: &J, keys: &[K]) -> Result<Vec<Option<V>>, J::Error> {
+        ask_by_key(job, self.name, keys, self.worker).await
+    }
+
+    /// If this is false, the table is empty.
+    pub async fn is_in_use<J: AsOf>(&self, job: &J) -> Result<bool, J::Error> {
+        Ok(job.ask_all_retained(&format!("any {}", self.name), ()).await?.contains(&true))
+    }
+
+    /// Every row, in no order and in parts of bounded size.
+    pub fn rows<J: AsOf + Clone>(
+        &self,
+        job: J,
+    ) -> impl Stream<Item = Result<Vec<(K, V)>, J::Error>> + use<J, K, V> {
+        let (name, worker_of, router) = (self.name, self.worker, job.router());
+        let of_worker = move |worker| {
+            stream::try_unfold(
+                (job.clone(), Some(0)),
+                move |(job, first): (J, Option<u32>)| async move {
+                    let Some(first) = first else { return Ok(None) };
+                    let (mut rows, next): Scanned<K, V> =
+                        job.ask_retained(worker, &format!("all {name}"), first).await?;
+                    // Other workers may have copies.
+                    rows.retain(|row| worker_of(&router, &row.0) == worker);
+                    Ok(Some((rows, (job, next))))
+                },
+            )
+        };
+        stream::iter(0..router.workers()).map(WorkerId).map(of_worker).map(Ok).try_flatten()
+    }
+}
+
+/// Asks each key's worker about it, and returns the answers in the order of the keys.
+pub async fn ask_by_key<J: AsOf, K: Record + Sync, A: Record>(
+    job: &J,
+    name: &str,
+    keys: &[K],
+    worker: fn(&Router, &K) -> WorkerId,
+) -> Result<Vec<A>, J::Error> {
+    let (router, mut questions) = (job.router(), BTreeMap::<WorkerId, Vec<K>>::new());
+    keys.iter()
+        .for_each(|key| questions.entry(worker(&router, key)).or_default().push(key.clone()));
+    let asked = Vec::from_iter(questions.keys().copied());
+    let answers: Vec<Vec<A>> = job.ask_many_retained(name, Vec::from_iter(questions)).await?;
+    let mut answers =
+        BTreeMap::from_iter(asked.into_iter().zip(answers.into_iter().map(Vec::into_iter)));
+    let next = |key| answers.get_mut(&worker(&router, key)).and_then(Iterator::next);
+    Ok(keys.iter().map(next).map(|it| it.expect("each key is answered")).collect())
+}
+
+impl<K: Key, V: Record + PartialEq> Dated<K, V> {
+    /// The table as it is now. Change it only through [`Self::write`].
+    pub fn now(&self) -> Locked<'_, K, V> {
+        self.present.lock()
+    }
+
+    pub fn write(&self, epoch: Epoch) -> Writer<'_, K, V> {
+        let (present, log) = (self.present.lock(), self.log.lock());
+        let (first_page, retention) = (self.first_page(), &self.retention);
+        Writer { present, log, first_page, retention, epoch, bytes: 0 }
+    }
+
+    /// Drops the pages that only reads of forgotten epochs would need.
+    pub fn expire(&self) {
+        let mut log = self.log.lock();
+        let is_needed = |page: &Page<K, V>| self.retention.keeps(Epoch(page.0.0 - 1));
+        while !log.is_empty()
+            && let first = self.first_page()
+            && !log.get(&first).is_some_and(is_needed)
+        {
+            log.remove(&first);
+            self.first_page.lock().insert((), first + 1);
+        }
+    }
+
+    /// The rows of one of the table's [`SegmentSet::COUNT`] parts, unless the epoch is forgotten.
+    pub fn part(&self, epoch: Epoch, number: usize) -> Option<Vec<(K, V)>> {
+        let present = self.present.lock();
+        let rows = present.part(number).map(|(key, value)| (key.clone(), value.clone()));
+        let (mut rows, part_of) = (Vec::from_iter(rows), present.parts());
+        let mut then = foldhash::HashMap::default();
+        self.undo(present, epoch, |key, old| {
+            if part_of(key) == number {
+                then.insert(key.clone(), old.clone());
+            }
+        })?;
+        rows.retain(|row| !then.contains_key(&row.0));
+        rows.extend(then.into_iter().filter_map(|(key, old)| Some((key, old?))));
+        Some(rows)
+    }
+
+    fn rows_from(&self, epoch: Epoch, first: u32) -> Option<Scanned<K, V>> {
+        let mut rows = Vec::new();
+        for number in first..SegmentSet::COUNT as u32 {
+            if rows.len() >= ROWS_AT_A_TIME {
+                return Some((rows, Some(number)));
+            }
+            rows.extend(self.part(epoch, number as usize)?);
+        }
+        Some((rows, None))
+    }
+
+    fn values(&self, epoch: Epoch, keys: &[K]) -> Option<Vec<Option<V>>> {
+        let present = self.present.lock();
+        let mut values: foldhash::HashMap<K, Option<V>> =
+            keys.iter().map(|key| (key.clone(), present.get(key).cloned())).collect();
+        self.undo(present, epoch, |key, old| {
+            values.get_mut(key).into_iter().for_each(|value| value.clone_from(old));
+        })?;
+        Some(keys.iter().map(|key| values[key].clone()).collect())
+    }
+
+    fn may_have_rows(&self, epoch: Epoch) -> Option<bool> {
+        let (present, log) = (self.present.lock(), self.log.lock());
+        self.retention.keeps(epoch).then_some(!present.is_empty() || !log.is_empty())
+    }
+
+    /// Tells what each write since `epoch` replaced, newest first. `present` has just been read.
+    fn undo(
+        &self,
+        present: Locked<K, V>,
+        epoch: Epoch,
+        mut each: impl FnMut(&K, &Option<V>),
+    ) -> Option<()> {
+        let pages = {
+            let (log, first) = (self.log.lock(), self.first_page());
+            first..first + log.len() as u64
+        };
+        // The last page may grow from here on, but a later write only replaces what was read.
+        drop(present);
+        for number in pages.rev() {
+            let log = self.log.lock();
+            let Some((_, writes)) = log.get(&number).filter(|page| page.0 > epoch) else { break };
+            writes.iter().rev().for_each(|(key, old)| each(key, old));
+            Locked::unlock_fair(log);
+        }
+        self.retention.keeps(epoch).then_some(())
+    }
+
+    fn first_page(&self) -> u64 {
+        self.first_page.lock().get(&()).copied().unwrap_or(0)
+    }
+}
+
+impl<K: Key, V: Record + PartialEq> Writer<'_, K, V> {
+    /// Gives a key its value, or removes it. Returns whether that is a change.
+    pub fn set(&mut self, key: K, value: Option<V>) -> bool {
+        if self.present.get(&key) == value.as_ref() {
+            return false;
+        }
+        let old = match value {
+            Some(value) => self.present.insert(key.clone(), value),
+            None => self.present.remove(&key),
+        };
+        // Nobody can ask how things were before the first epoch.
+        if self.epoch > Epoch(0) {
+            let end = self.first_page + self.log.len() as u64;
+            let has_room = |page: &Page<K, V>| page.0 == self.epoch && page.1.len() < PAGE;
+            let last = end.checked_sub(1).filter(|last| self.log.get(last).is_some_and(has_room));
+            self.bytes += size_of::<(K, Option<V>)>() + last.map_or(PAGE_BYTES, |_| 0);
+            let page =
+                self.log.get_or_insert_with(last.unwrap_or(end), || (self.epoch, Vec::new()));
+            page.1.push((key, old));
+        }
+        true
+    }
+}
+
+impl<K, V> Drop for Writer<'_, K, V> {
+    fn drop(&mut self) {
+        if self.bytes > 0 {
+            self.retention.count(self.epoch, self.bytes);
+        }
+    }
+}
+
+impl Writer<'_, u64, ()> {
+    /// Sets and clears accounts, and `true` wins. Returns those that have changed, in ascending order.
+    pub fn mark(&mut self, mut marks: Vec<(u64, bool)>) -> Vec<(u64, bool)> {
+        marks.sort_unstable_by_key(|&(account, value)| (account, !value));
+        marks.dedup_by_key(|mark| mark.0);
+        marks.retain(|&(account, value)| self.set(account, value.then_some(())));
+        marks
+    }
+}

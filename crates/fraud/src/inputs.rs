@@ -1,0 +1,173 @@
+//! The job's inputs. An account is a `u64`, or in a cluster with text ids a `String`.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater::{Fields, Invalid, Record, Row, Scope, Stream, Timestamp};
+use tidewater_rings::Change;
+
+use crate::code::kind_of_text;
+
+/// The input of [`Sighting`]s.
+pub const SIGHTINGS: &str = "sightings";
+/// The input of [`Unlink`]s.
+pub const UNLINKS: &str = "unlinks";
+/// The input of [`Mark`]s for known fraudsters.
+pub const FLAGS: &str = "flags";
+/// The input of [`Mark`]s for accounts that are to connect nothing.
+pub const IGNORED: &str = "ignored";
+/// The input of [`HubLimit`]s.
+pub const HUB_LIMITS: &str = "hub_limits";
+
+/// The kind whose limit holds for accounts whose own has none.
+pub const ANY_KIND: &str = "*";
+
+/// How rows name an account.
+pub trait AccountId: Record {
+    /// Takes the row's next field.
+    fn read(row: &mut impl Fields) -> Result<Self, Invalid>;
+}
+
+/// Two accounts are linked in each epoch that closes before `until`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Sighting<A> {
+    /// One account.
+    pub from: A,
+    /// The other.
+    pub to: A,
+    /// A pair keeps its greatest.
+    pub until: Timestamp,
+}
+
+/// A pair's sum and sighting are forgotten, before the epoch's other rows are applied.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Unlink<A> {
+    /// One account.
+    pub from: A,
+    /// The other.
+    pub to: A,
+}
+
+/// A mark is put on an account, or taken off.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Mark<A> {
+    /// The account.
+    pub account: A,
+    /// Within an epoch, `true` wins.
+    pub value: bool,
+}
+
+/// An account of this kind that has more links than this connects nothing.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct HubLimit {
+    /// One of the cluster's kinds, or `*`.
+    pub kind: String,
+    /// Zero removes the limit. Within an epoch, the greatest wins.
+    pub max_degree: u64,
+}
+
+/// A [`Change`] in a cluster with text ids.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct TextChange {
+    /// One account.
+    pub from: String,
+    /// The other.
+    pub to: String,
+    /// 1 or -1.
+    pub delta: i8,
+}
+
+/// A row about one account or two, of whichever input.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Fact<A> {
+    pub account: A,
+    pub other: Option<A>,
+    pub says: Says,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub enum Says {
+    Delta(i8),
+    Until(Timestamp),
+    Unlink,
+    Flag(bool),
+    Ignore(bool),
+}
+
+impl<A> Fact<A> {
+    pub fn of_pair(from: A, to: A, says: Says) -> Self {
+        Self { account: from, other: Some(to), says }
+    }
+}
+
+/// The rows of every input that names accounts, except `links`.
+pub fn facts<A: AccountId>(scope: &Scope) -> Stream<Fact<A>> {
+    let marks = |input, says: fn(bool) -> Says| {
+        let fact = move |Mark { account, value }| Fact { account, other: None, says: says(value) };
+        scope.input(input).map(fact)
+    };
+    let sighting = |it: Sighting<A>| Fact::of_pair(it.from, it.to, Says::Until(it.until));
+    let unlink = |it: Unlink<A>| Fact::of_pair(it.from, it.to, Says::Unlink);
+    let pairs = scope.input(SIGHTINGS).map(sighting).concat(&scope.input(UNLINKS).map(unlink));
+    pairs.concat(&marks(FLAGS, Says::Flag).concat(&marks(IGNORED, Says::Ignore)))
+}
+
+impl AccountId for u64 {
+    fn read(row: &mut impl Fields) -> Result<Self, Invalid> {
+        row.u64()
+    }
+}
+
+impl AccountId for String {
+    fn read(row: &mut impl Fields) -> Result<Self, Invalid> {
+        let text = row.str()?.to_owned();
+        kind_of_text(&text, row.kinds()).map(|_| text).map_err(Invalid::new)
+    }
+}
+
+impl<A: AccountId> Row for Sighting<A> {
+    const COLUMNS: &[&str] = &["from", "to", "until"];
+
+    fn read(row: &mut impl Fields) -> Result<Self, Invalid> {
+        Ok(Self { from: A::read(row)?, to: A::read(row)?, until: row.time()? })
+    }
+}
+
+impl<A: AccountId> Row for Unlink<A> {
+    const COLUMNS: &[&str] = &["from", "to"];
+
+    fn read(row: &mut impl Fields) -> Result<Self, Invalid> {
+        Ok(Self { from: A::read(row)?, to: A::read(row)? })
+    }
+}
+
+impl<A: AccountId> Row for Mark<A> {
+    const COLUMNS: &[&str] = &["account", "value"];
+
+    fn read(row: &mut impl Fields) -> Result<Self, Invalid> {
+        Ok(Self { account: A::read(row)?, value: row.bool()? })
+    }
+}
+
+impl Row for TextChange {
+    const COLUMNS: &[&str] = Change::COLUMNS;
+
+    fn read(row: &mut impl Fields) -> Result<Self, Invalid> {
+        let (from, to) = (AccountId::read(row)?, AccountId::read(row)?);
+        Ok(Self { from, to, delta: Change::read_delta(row)? })
+    }
+}
+
+impl Row for HubLimit {
+    const COLUMNS: &[&str] = &["kind", "max_degree"];
+
+    fn read(row: &mut impl Fields) -> Result<Self, Invalid> {
+        let kind = row.str()?.trim().to_owned();
+        match row.kinds() {
+            kinds if kind == ANY_KIND || kinds.contains(&kind) => {}
+            [] => return Err(Invalid::new("must be `*`, since this cluster's ids have no kinds")),
+            kinds => {
+                return Err(Invalid::new(format!("must be `*` or one of `{}`", kinds.join(","))));
+            }
+        }
+        Ok(Self { kind, max_degree: row.u64()? })
+    }
+}

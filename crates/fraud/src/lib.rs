@@ -1,0 +1,37 @@
+//! The main job as a fraud team uses it: all that comes before the rings are solved, and after.
+//!
+//! The crate `rings` has the algorithm. This one decides which links connect, watches the rings of flagged
+//! accounts, and serves all of it over HTTP. `docs/fraud.md` explains how.
+//!
+//! | To see | Read |
+//! |---|---|
+//! | The inputs, and how they reach the rings | `inputs`, `dataflow` |
+//! | Text ids | `code`, `names` |
+//! | Sightings, unlinks, ignored accounts and hub limits | `pair`, `links` |
+//! | Flags, alerts and counts of kinds | `watch`, `alerts` |
+//! | State that can be read as of a past epoch | `dated`, `tables` |
+//! | Reads | `reads`, `flagged_rings`, and `routes` for their HTTP |
+
+mod alerts;
+mod code;
+mod dataflow;
+mod dated;
+mod flagged_rings;
+mod inputs;
+mod links;
+mod names;
+mod pair;
+pub mod reads;
+mod routes;
+mod tables;
+mod watch;
+
+pub use alerts::{Alert, Alerts, alerts};
+pub use dataflow::dataflow;
+pub use flagged_rings::flagged_rings;
+pub use inputs::{
+    AccountId, FLAGS, HUB_LIMITS, HubLimit, IGNORED, Mark, SIGHTINGS, Sighting, TextChange,
+    UNLINKS, Unlink,
+};
+pub use names::texts_of;
+pub use routes::job;

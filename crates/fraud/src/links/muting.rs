@@ -1,0 +1,138 @@
+//! Which of one owner's accounts are *muted*: ignored, or with more links than their limit.
+//!
+//! Links are counted only while some limit is set.
+
+use std::collections::BTreeMap;
+
+use tidewater::{Epoch, Retention, Scope, State};
+
+use crate::code::kind_of;
+use crate::dated::Dated;
+use crate::inputs::{ANY_KIND, HubLimit};
+use crate::tables::{CUT_LINKS, IGNORED_ACCOUNTS, LIMITS, MUTED};
+
+/// What an epoch does about the counts of links. It is the same on every worker.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Counting {
+    Off,
+    /// The first limit has just been set, so every link is counted.
+    Afresh,
+    Changes,
+}
+
+pub struct Muting {
+    kinds: Vec<String>,
+    ignored: Dated<u64, ()>,
+    muted: Dated<u64, ()>,
+    limits: Dated<String, u64>,
+    cut_links: Dated<u64, u64>,
+    degrees: State<u64, u64>,
+    /// In this epoch, by the place of a kind.
+    limit_of_kind: [u64; 16],
+    /// The accounts for which this epoch may change the answer, some more than once.
+    candidates: Vec<u64>,
+    limits_changed: bool,
+}
+
+impl Muting {
+    pub fn new(scope: &Scope, retention: &Retention, kinds: &[String]) -> Self {
+        Self {
+            kinds: kinds.to_vec(),
+            ignored: IGNORED_ACCOUNTS.open(scope, retention),
+            muted: MUTED.open(scope, retention),
+            limits: LIMITS.open(scope, retention),
+            cut_links: CUT_LINKS.open(scope, retention),
+            degrees: scope.keyed("counts of links"),
+            limit_of_kind: [u64::MAX; 16],
+            candidates: Vec::new(),
+            limits_changed: false,
+        }
+    }
+
+    /// Forgets old epochs, and returns whether anybody is or may become muted.
+    pub fn begin_epoch(&self) -> bool {
+        [&self.ignored, &self.muted].into_iter().for_each(Dated::expire);
+        self.limits.expire();
+        self.cut_links.expire();
+        !self.ignored.now().is_empty() || !self.limits.now().is_empty()
+    }
+
+    /// Takes the epoch's rows.
+    pub fn apply(
+        &mut self,
+        epoch: Epoch,
+        marks: Vec<(u64, bool)>,
+        rows: Vec<HubLimit>,
+    ) -> Counting {
+        self.candidates = self.ignored.write(epoch).mark(marks).iter().map(|it| it.0).collect();
+        let mut greatest = BTreeMap::<String, u64>::new();
+        for HubLimit { kind, max_degree } in rows {
+            let limit = greatest.entry(kind).or_default();
+            *limit = max_degree.max(*limit);
+        }
+        let mut limits = self.limits.write(epoch);
+        let had_none = limits.present.is_empty();
+        greatest.retain(|kind, &mut limit| limits.set(kind.clone(), (limit > 0).then_some(limit)));
+        self.limits_changed = !greatest.is_empty();
+        let of_any = limits.present.get(&ANY_KIND.to_owned());
+        self.limit_of_kind = std::array::from_fn(|place| {
+            let own = self.kinds.get(place).and_then(|kind| limits.present.get(kind));
+            own.or(of_any).copied().unwrap_or(u64::MAX)
+        });
+        match (had_none, limits.present.is_empty()) {
+            (_, true) => Counting::Off,
+            (true, false) => Counting::Afresh,
+            (false, false) => Counting::Changes,
+        }
+    }
+
+    pub fn is_muted(&self, account: u64) -> bool {
+        self.muted.now().contains_key(&account)
+    }
+
+    pub fn add_links(&mut self, account: u64, more: i64) {
+        let mut degrees = self.degrees.lock();
+        let degree = degrees.get_or_insert_with(account, || 0);
+        let (before, limit) = (*degree, self.limit_of_kind[kind_of(account)]);
+        *degree = before.checked_add_signed(more).expect("only a link that was counted can go");
+        if (before > limit) != (*degree > limit) {
+            self.candidates.push(account);
+        }
+        if *degree == 0 {
+            degrees.remove(&account);
+        }
+    }
+
+    pub fn count_cut(&self, epoch: Epoch, account: u64, is_cut: bool) {
+        let mut counts = self.cut_links.write(epoch);
+        let before = counts.present.get(&account).copied().unwrap_or(0);
+        let count = if is_cut { before + 1 } else { before - 1 };
+        counts.set(account, (count > 0).then_some(count));
+    }
+
+    /// Whether [`Self::decide`] has anything to do.
+    pub fn is_undecided(&self) -> bool {
+        self.limits_changed || !self.candidates.is_empty()
+    }
+
+    /// Once the links have been counted: mutes and unmutes accounts, and returns them.
+    pub fn decide(&mut self, epoch: Epoch) -> Vec<u64> {
+        let (mut accounts, mut degrees) =
+            (std::mem::take(&mut self.candidates), self.degrees.lock());
+        let (ignored, mut muted) = (self.ignored.now(), self.muted.write(epoch));
+        let is_over = |account: u64, degree: u64| degree > self.limit_of_kind[kind_of(account)];
+        if std::mem::take(&mut self.limits_changed) {
+            accounts.extend(muted.present.iter().map(|it| it.0));
+            accounts.extend(degrees.iter().filter(|it| is_over(*it.0, *it.1)).map(|it| it.0));
+            if self.limits.now().is_empty() {
+                let counted = Vec::from_iter(degrees.iter().map(|it| *it.0));
+                counted.iter().for_each(|account| _ = degrees.remove(account));
+            }
+        }
+        accounts.retain(|&account| {
+            let is_hub = degrees.get(&account).is_some_and(|&degree| is_over(account, degree));
+            muted.set(account, (is_hub || ignored.contains_key(&account)).then_some(()))
+        });
+        accounts
+    }
+}

@@ -1,0 +1,187 @@
+//! The order of the steps, and who handles each message.
+
+use std::collections::VecDeque;
+
+use tidewater::{Epoch, Retention, Scope, Stream, Timestamp};
+use tidewater_rings::{BlockId, Present, Stage};
+
+use super::message::{Finding, Message};
+use super::muting::{Counting, Muting};
+use super::pairs::{Cause, Pairs, Touched};
+use crate::inputs::{Fact, HUB_LIMITS, HubLimit, Says};
+use crate::pair::{HELD_WHILE_CUT, Pair};
+
+/// How many pairs are handled with the locks taken once, and their records fetched together.
+const AT_A_TIME: usize = 64;
+
+#[derive(Clone)]
+pub enum Row {
+    Fact(Fact<u64>),
+    Limit(Box<HubLimit>),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    Gather,
+    Count,
+    Mute,
+    Correct,
+}
+
+pub struct Links {
+    closed_at: Box<dyn Fn(Epoch) -> Option<i64> + Send>,
+    muting: Muting,
+    pairs: Pairs,
+    step: Step,
+    counting: Counting,
+    /// What the present step has yet to get through.
+    causes: VecDeque<(Pair, Cause)>,
+    blocks: Vec<BlockId>,
+    corrections: Vec<(Pair, Touched)>,
+}
+
+impl Links {
+    pub fn new(scope: &Scope, retention: &Retention, kinds: &[String]) -> Self {
+        Self {
+            closed_at: Box::new(scope.closed_at()),
+            muting: Muting::new(scope, retention, kinds),
+            pairs: Pairs::new(scope, retention),
+            step: Step::Gather,
+            counting: Counting::Off,
+            causes: VecDeque::new(),
+            blocks: Vec::new(),
+            corrections: Vec::new(),
+        }
+    }
+
+    /// Sends a pair's rows to its keeper, an account's to its owner, and limits to every worker.
+    pub fn rows(scope: &Scope, facts: &Stream<Fact<u64>>) -> Stream<Row> {
+        let own =
+            facts.filter(|it| matches!(it.says, Says::Until(_) | Says::Unlink | Says::Ignore(_)));
+        let own = own.exchange(|it| it.account.max(it.other.unwrap_or(0))).map(Row::Fact);
+        own.concat(&scope.input(HUB_LIMITS).broadcast().map(Row::Limit))
+    }
+
+    /// Tells of the epoch's changes in a block, and if need be of all its links.
+    fn gather_from(&self, block: BlockId, graph: &mut Present, out: &mut Vec<Message>) {
+        graph.changes_in(block, |(account, far, delta)| {
+            out.extend((account < far).then_some(Message::Touched((account, far), delta)));
+        });
+        if self.counting == Counting::Afresh {
+            for (account, ..) in graph.ends(block, None).filter(|end| end.2 > 0) {
+                match out.last_mut() {
+                    Some(Message::Degree(last, links)) if *last == account => *links += 1,
+                    _ => out.push(Message::Degree(account, 1)),
+                }
+            }
+        }
+    }
+
+    fn finding(&self, pair: Pair, delta: i64, held: i64) -> Finding {
+        Finding { pair, delta, held, is_smaller_muted: self.muting.is_muted(pair.0) }
+    }
+}
+
+impl Stage for Links {
+    type Row = Row;
+    type Message = Message;
+
+    fn begin_epoch(&mut self, _: Epoch) -> bool {
+        (self.causes, self.corrections) = Default::default();
+        self.muting.begin_epoch() | self.pairs.begin_epoch()
+    }
+
+    fn start(&mut self, rows: Vec<Row>, graph: &mut Present, _: &mut Vec<Message>) {
+        let (mut marks, mut limits) = (Vec::new(), Vec::new());
+        for row in rows {
+            match row {
+                Row::Limit(limit) => limits.push(*limit),
+                Row::Fact(Fact { account, says: Says::Ignore(value), .. }) => {
+                    marks.push((account, value))
+                }
+                Row::Fact(Fact { account, other: Some(other), says }) if account != other => {
+                    let pair = (account.min(other), account.max(other));
+                    match says {
+                        Says::Until(until) => self.causes.push_back((pair, Cause::Sighted(until))),
+                        _ => self.causes.push_front((pair, Cause::Unlinked)),
+                    }
+                }
+                Row::Fact(_) => {}
+            }
+        }
+        self.counting = self.muting.apply(graph.epoch(), marks, limits);
+        // Nothing lapses in an epoch that an earlier release closed, which has no time.
+        let now = Timestamp((self.closed_at)(graph.epoch()).unwrap_or(i64::MIN));
+        let others = self.pairs.start(now, self.counting);
+        self.causes.extend(others.into_iter().map(|pair| (pair, Cause::Other)));
+        (self.step, self.blocks) = (Step::Gather, graph.blocks());
+    }
+
+    fn begin(&mut self, round: u32, graph: &mut Present, out: &mut Vec<Message>) {
+        match round + u32::from(self.counting == Counting::Off) {
+            1 => {
+                self.step = Step::Count;
+                self.pairs.count(self.counting, out);
+            }
+            2 => {
+                self.step = Step::Mute;
+                for account in self.muting.decide(graph.epoch()) {
+                    let blocks = graph.blocks_of(account).into_iter();
+                    out.extend(blocks.map(|block| Message::RecheckAll(block, account)));
+                }
+                self.pairs.recheck(out);
+            }
+            _ => (self.step, self.corrections) = (Step::Correct, self.pairs.take_touched()),
+        }
+    }
+
+    fn work(&mut self, graph: &mut Present, out: &mut Vec<Message>) -> Option<usize> {
+        let sent = out.len();
+        if !self.causes.is_empty() {
+            let some = Vec::from_iter(self.causes.drain(..AT_A_TIME.min(self.causes.len())));
+            self.pairs.touch(graph.epoch(), &some, out);
+        } else if !self.corrections.is_empty() {
+            let rest = self.corrections.len().saturating_sub(AT_A_TIME);
+            let is_muted = |account| self.muting.is_muted(account);
+            self.pairs.correct(&self.corrections[rest..], is_muted, graph, out);
+            self.corrections.truncate(rest);
+        } else {
+            let block = self.blocks.pop()?;
+            self.gather_from(block, graph, out);
+        }
+        Some(AT_A_TIME.max(out.len() - sent))
+    }
+
+    fn handle(&mut self, message: Message, graph: &mut Present, out: &mut Vec<Message>) {
+        match message {
+            Message::Touched(pair, delta) => {
+                let (finding, block) =
+                    (self.finding(pair, delta, 0), graph.block_of_end(pair.0, pair.1));
+                out.push(block.map_or(Message::Found(finding), |it| Message::Read(it, finding)));
+            }
+            Message::Read(block, it) => {
+                let held = graph.sum(block, it.pair.0, it.pair.1);
+                out.push(Message::Found(Finding { held, ..it }));
+            }
+            Message::Recheck(pair, held) => out.push(Message::Found(self.finding(pair, 0, held))),
+            Message::Found(finding) => {
+                let matters = self.counting != Counting::Off
+                    || self.step == Step::Mute
+                    || finding.is_smaller_muted
+                    || self.muting.is_muted(finding.pair.1);
+                self.pairs.note(finding, matters);
+            }
+            Message::Degree(account, more) => self.muting.add_links(account, more),
+            Message::RecheckAll(block, account) => {
+                let ends = graph.ends(block, Some(account));
+                let links = ends.filter(|end| end.2 > 0 || end.2 == HELD_WHILE_CUT);
+                out.extend(links.map(|(a, b, held)| Message::Recheck((a.min(b), a.max(b)), held)));
+            }
+            Message::Cut(account, is_cut) => self.muting.count_cut(graph.epoch(), account, is_cut),
+        }
+    }
+
+    fn needs_next_round(&self) -> bool {
+        self.pairs.has_touched() || self.muting.is_undecided()
+    }
+}

@@ -1,0 +1,63 @@
+//! A pair of accounts, and the truth about its link where the rings' own sum does not tell it.
+//!
+//! The rings connect a pair while the sum that they *hold* for it is above zero. That is the sum of its
+//! deltas, except for a pair that has been sighted, or whose link exists but may not connect. Only those
+//! pairs have a record here.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater::{Router, Timestamp, WorkerId};
+
+/// What the rings hold for a link that exists and does not connect. It is not zero, so that they keep the
+/// link among its accounts' ends.
+pub const HELD_WHILE_CUT: i64 = -1;
+
+/// The smaller account, and the larger.
+pub type Pair = (u64, u64);
+
+/// The worker that keeps a pair's record. A hub is usually the older account, so the larger id decides.
+pub fn keeper(router: &Router, pair: &Pair) -> WorkerId {
+    router.worker_for(&pair.1)
+}
+
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    pub sum: i64,
+    /// Twice `until`, plus one if the link is cut. There may be a record for every link, so it is small.
+    packed: i64,
+}
+
+/// In place of `until`. No time that can be read is so early.
+const NEVER_SIGHTED: i64 = i64::MIN / 2;
+
+impl Record {
+    pub fn new(sum: i64, until: Option<Timestamp>, is_cut: bool) -> Self {
+        Self { sum, packed: 2 * until.map_or(NEVER_SIGHTED, |it| it.0) + i64::from(is_cut) }
+    }
+
+    pub fn until(self) -> Option<Timestamp> {
+        Some(self.packed >> 1).filter(|&it| it != NEVER_SIGHTED).map(Timestamp)
+    }
+
+    /// Whether the link exists, but one of its accounts connects nothing.
+    pub fn is_cut(self) -> bool {
+        self.packed & 1 == 1
+    }
+
+    pub fn exists(self) -> bool {
+        self.sum > 0 || self.until().is_some()
+    }
+
+    /// The sum that the rings are to hold.
+    pub fn held(self) -> i64 {
+        match self.until() {
+            _ if self.is_cut() => HELD_WHILE_CUT,
+            Some(_) => self.sum.max(1),
+            None => self.sum,
+        }
+    }
+
+    /// Itself, unless the held sum says it all.
+    pub fn if_needed(self) -> Option<Self> {
+        (self.is_cut() || self.until().is_some()).then_some(self)
+    }
+}

@@ -1,0 +1,219 @@
+//! The reads that join what the rings know with what the stages do.
+
+use std::collections::hash_map::Entry;
+
+use futures_util::{Stream, TryStreamExt, stream};
+use tidewater::{AsOf, Timestamp};
+use tidewater_rings::{self as rings, EndFilter, Ring, Search};
+
+use crate::pair::HELD_WHILE_CUT;
+use crate::tables::{CUT_LINKS, FLAGGED, FLAGGED_RINGS, IGNORED_ACCOUNTS, LIMITS, MUTED, PAIRS};
+
+/// The most accounts whose links are counted exactly, to find those that have most.
+const MOST_CANDIDATES: usize = 1 << 16;
+/// How many accounts' links a search asks for together, and the fewest and most links that it takes.
+const ACCOUNTS_AT_A_TIME: usize = 1 << 12;
+const LINKS_AT_A_TIME: (usize, usize) = (1 << 10, 1 << 16);
+
+/// A link that exists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Link {
+    /// One account.
+    pub from: u64,
+    /// The other.
+    pub to: u64,
+    /// The sum of its deltas.
+    pub sum: i64,
+    /// When its sighting lapses, if it has one.
+    pub until: Option<Timestamp>,
+}
+
+/// An account with many links.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hub {
+    /// The account.
+    pub account: u64,
+    /// How many links it has, whether they connect or not.
+    pub degree: u64,
+    /// False if it is ignored or over its limit.
+    pub connects: bool,
+}
+
+/// How many flagged members each ring has.
+pub async fn flagged_in<J: AsOf>(job: &J, rings: &[Ring]) -> Result<Vec<u64>, J::Error> {
+    let counts = FLAGGED_RINGS.get(job, &Vec::from_iter(rings.iter().map(|it| it.id))).await?;
+    Ok(counts.into_iter().map(|it| it.map_or(0, |(_, flagged)| flagged)).collect())
+}
+
+/// Those of the accounts that are flagged, in the same order.
+pub async fn flagged_among<J: AsOf>(job: &J, accounts: &[u64]) -> Result<Vec<u64>, J::Error> {
+    let flags = FLAGGED.get(job, accounts).await?;
+    Ok(accounts.iter().zip(flags).filter_map(|(&account, flag)| flag.map(|()| account)).collect())
+}
+
+/// Gives pairs their true sums and their sightings, in place of the sums that the rings hold.
+pub async fn describe<J: AsOf>(job: &J, held: &[(u64, u64, i64)]) -> Result<Vec<Link>, J::Error> {
+    let pairs = Vec::from_iter(held.iter().map(|&(a, b, _)| (a.min(b), a.max(b))));
+    let records = held.iter().zip(PAIRS.get(job, &pairs).await?);
+    let links = records.map(|(&(from, to, sum), record)| match record {
+        Some(record) => Link { from, to, sum: record.sum, until: record.until() },
+        None => Link { from, to, sum, until: None },
+    });
+    Ok(links.collect())
+}
+
+/// Up to `limit` of an account's links, whether they connect or not, to accounts above `after`. Unless they
+/// are the last, it also returns what the rest come after.
+pub async fn links_of<J: AsOf>(
+    job: &J,
+    account: u64,
+    mut after: Option<u64>,
+    limit: usize,
+) -> Result<(Vec<Link>, Option<u64>), J::Error> {
+    let (mut links, ends) = (Vec::new(), EndFilter::AndWithSum(HELD_WHILE_CUT));
+    for wanted in [limit + 1].into_iter().chain(std::iter::repeat(LINKS_AT_A_TIME.1)) {
+        let start = after.map(|far| (account, far));
+        let held = rings::links_from(job, &[account], ends, start, wanted).await?;
+        let mut more = describe(job, &held).await?;
+        more.retain(|link| link.sum > 0 || link.until.is_some());
+        links.append(&mut more);
+        after = held.last().map(|end| end.1);
+        if held.len() < wanted || links.len() > limit {
+            break;
+        }
+    }
+    let next = (links.len() > limit).then(|| links[limit - 1].to);
+    links.truncate(limit);
+    Ok((links, next))
+}
+
+/// The `limit` accounts with the most links. Equals are in ascending order.
+///
+/// The rings cannot tell a cut link from a sum of -1, so they rank accounts by an upper bound, and the
+/// first are counted exactly. Returns `None` if too many accounts have such sums for that to settle it.
+pub async fn hubs<J: AsOf>(job: &J, limit: usize) -> Result<Option<Vec<Hub>>, J::Error> {
+    let ends = match CUT_LINKS.is_in_use(job).await? {
+        true => EndFilter::AndWithSum(HELD_WHILE_CUT),
+        false => EndFilter::Live,
+    };
+    let mut count = limit;
+    while count <= MOST_CANDIDATES {
+        let candidates = rings::most_ends(job, ends, count).await?;
+        let cut = CUT_LINKS.get(job, &Vec::from_iter(candidates.iter().map(|it| it.0))).await?;
+        let exact = candidates.iter().zip(cut).map(|(it, cut)| (!(it.2 + cut.unwrap_or(0)), it.0));
+        let mut ranks = Vec::from_iter(exact.filter(|rank| !rank.0 > 0));
+        ranks.sort_unstable();
+        ranks.truncate(limit);
+        let bound = candidates.get(count - 1).map(|last| (!last.1, last.0));
+        if bound.is_none_or(|bound| ranks.get(limit - 1).is_some_and(|&last| last <= bound)) {
+            let muted = MUTED.get(job, &Vec::from_iter(ranks.iter().map(|it| it.1))).await?;
+            let hubs = ranks.into_iter().zip(muted).map(|((degree, account), muted)| Hub {
+                account,
+                degree: !degree,
+                connects: muted.is_none(),
+            });
+            return Ok(Some(hubs.collect()));
+        }
+        count *= 16;
+    }
+    Ok(None)
+}
+
+/// A shortest path from an account to any that is flagged. It reads at most about `most_links`.
+pub async fn path_to_flagged<J: AsOf>(
+    job: &J,
+    from: u64,
+    mut most_links: usize,
+) -> Result<Search, J::Error> {
+    if flagged_in(job, &[rings::ring_of(job, from).await?]).await? == [0] {
+        return Ok(Search::NoPath);
+    } else if !flagged_among(job, &[from]).await?.is_empty() {
+        return Ok(Search::Path(vec![from]));
+    }
+    // Each account that has been reached, with the one before it. The hash has a random seed.
+    let mut reached = foldhash::HashMap::from_iter([(from, None)]);
+    let (mut level, mut wanted) = (vec![from], LINKS_AT_A_TIME.0);
+    loop {
+        assert!(!level.is_empty(), "the ring has a flagged member");
+        let mut next_level = Vec::new();
+        level.sort_unstable();
+        for accounts in level.chunks(ACCOUNTS_AT_A_TIME) {
+            let mut after = None;
+            loop {
+                if most_links == 0 {
+                    return Ok(Search::OverLimit);
+                }
+                let links =
+                    rings::links_from(job, accounts, EndFilter::Live, after, wanted).await?;
+                let known = next_level.len();
+                for &(near, far, _) in &links {
+                    if let Entry::Vacant(entry) = reached.entry(far) {
+                        entry.insert(Some(near));
+                        next_level.push(far);
+                    }
+                }
+                if let Some(&end) = flagged_among(job, &next_level[known..]).await?.first() {
+                    let mut path =
+                        Vec::from_iter(std::iter::successors(Some(end), |it| reached[it]));
+                    path.reverse();
+                    return Ok(Search::Path(path));
+                }
+                // A turn costs round trips however little it reads, so a long chain meets the limit too.
+                most_links = most_links.saturating_sub(links.len().max(LINKS_AT_A_TIME.0 / 4));
+                let Some(last) = links.get(wanted - 1) else { break };
+                (after, wanted) = (Some((last.0, last.1)), LINKS_AT_A_TIME.1.min(4 * wanted));
+            }
+        }
+        level = next_level;
+    }
+}
+
+/// `(from, to, sum)` for each pair whose sum is not zero, in no order.
+pub fn all_links<J: AsOf + Clone>(
+    job: J,
+) -> impl Stream<Item = Result<Vec<(u64, u64, i64)>, J::Error>> {
+    let parts = async move {
+        let has_records = PAIRS.is_in_use(&job).await?;
+        Ok(rings::all_links(job.clone()).and_then(move |held| {
+            let job = job.clone();
+            async move {
+                if !has_records {
+                    return Ok(held);
+                }
+                let links = describe(&job, &held).await?.into_iter().filter(|link| link.sum != 0);
+                Ok(links.map(|link| (link.from, link.to, link.sum)).collect())
+            }
+        }))
+    };
+    stream::once(parts).try_flatten()
+}
+
+/// `(from, to, until)` for each sighting that has not lapsed, in no order.
+pub fn all_sightings<J: AsOf + Clone>(
+    job: J,
+) -> impl Stream<Item = Result<Vec<(u64, u64, Timestamp)>, J::Error>> {
+    PAIRS.rows(job).map_ok(|rows| {
+        rows.into_iter().filter_map(|((from, to), it)| Some((from, to, it.until()?))).collect()
+    })
+}
+
+/// The flagged accounts, in no order.
+pub fn all_flagged<J: AsOf + Clone>(
+    job: J,
+) -> impl Stream<Item = Result<Vec<(u64, ())>, J::Error>> {
+    FLAGGED.rows(job)
+}
+
+/// The ignored accounts, in no order.
+pub fn all_ignored<J: AsOf + Clone>(
+    job: J,
+) -> impl Stream<Item = Result<Vec<(u64, ())>, J::Error>> {
+    IGNORED_ACCOUNTS.rows(job)
+}
+
+/// `(kind, max_degree)` for each limit, in no order.
+pub fn all_limits<J: AsOf + Clone>(
+    job: J,
+) -> impl Stream<Item = Result<Vec<(String, u64)>, J::Error>> {
+    LIMITS.rows(job)
+}

@@ -1,0 +1,60 @@
+//! The job over HTTP: its inputs, its feed, its exports, and the routes that analysts use.
+
+mod accounts;
+mod alerts;
+mod evidence;
+mod exports;
+mod ids;
+mod paths;
+mod replies;
+mod requests;
+mod rings;
+
+use std::sync::Arc;
+
+use axum::Extension;
+use tidewater::{Ids, Job, Reads, Row};
+use tidewater_rings::{Change, LINKS, Limits};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use self::exports::Exported;
+use self::ids::Naming;
+use crate::dataflow::dataflow;
+use crate::inputs::{
+    AccountId, FLAGS, HUB_LIMITS, HubLimit, IGNORED, Mark, SIGHTINGS, Sighting, TextChange,
+    UNLINKS, Unlink,
+};
+
+/// The whole job, ready for a cluster.
+pub fn job() -> Job {
+    job_with::<u64, Change>(&Ids::Numbers).with_text_ids(job_with::<String, TextChange>)
+}
+
+fn job_with<A: AccountId + Exported, C: Row>(ids: &Ids) -> Job {
+    let ids = Arc::new(ids.clone());
+    let routes = OpenApiRouter::new()
+        .routes(routes!(accounts::account))
+        .routes(routes!(accounts::links))
+        .routes(routes!(accounts::lookup))
+        .routes(routes!(accounts::hubs))
+        .routes(routes!(rings::rings))
+        .routes(routes!(rings::members))
+        .routes(routes!(rings::ring_links))
+        .routes(routes!(evidence::evidence))
+        .routes(routes!(paths::path))
+        .routes(routes!(alerts::follow_alerts))
+        .routes(routes!(alerts::alerts_of_epoch))
+        .layer(Extension(Naming(ids.clone())));
+    let job = Job::new("rings", move |scope| dataflow(scope, &ids, Limits::default()))
+        .input::<C>(LINKS)
+        .input::<Sighting<A>>(SIGHTINGS)
+        .input::<Unlink<A>>(UNLINKS)
+        .input::<Mark<A>>(FLAGS)
+        .input::<Mark<A>>(IGNORED)
+        .input::<HubLimit>(HUB_LIMITS)
+        .longer_history(Reads::LookUps)
+        .longer_history(Reads::Feeds)
+        .read_routes(routes);
+    exports::add::<A>(job)
+}

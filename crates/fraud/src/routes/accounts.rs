@@ -1,0 +1,194 @@
+//! Reading accounts: the ring of one or of many, an account's links, and the accounts with the most.
+
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::response::Response;
+use axum::{Extension, Json};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidewater::{Path, Problem, Query, Workers};
+use tidewater_rings::rings_of;
+use utoipa::ToSchema;
+
+use super::ids::{Id, Naming, Number};
+use super::replies::{Described, Heading, Link, Ring};
+use super::requests::{LARGEST_PAGE, Page, Paging, When, reply};
+use crate::reads;
+
+const HUBS: usize = 100;
+
+/// An account's ring.
+#[derive(Serialize, ToSchema)]
+pub struct Account {
+    #[serde(flatten)]
+    heading: Heading,
+    #[serde(flatten)]
+    ring: Ring,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Lookup<I> {
+    /// Up to 10,000.
+    accounts: Vec<I>,
+}
+
+/// The rings of many accounts.
+#[derive(Serialize, ToSchema)]
+struct Accounts {
+    #[serde(flatten)]
+    heading: Heading,
+    /// In the order that they were asked for.
+    accounts: Vec<AccountInRing>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct AccountInRing {
+    account: Id,
+    #[serde(flatten)]
+    ring: Ring,
+}
+
+/// One page of an account's links.
+#[derive(Serialize, ToSchema)]
+struct Links {
+    #[serde(flatten)]
+    heading: Heading,
+    /// In ascending order of `to`. `from` is the account that was asked about.
+    links: Vec<Link>,
+    /// The value of `after` for the next page, or null on the last.
+    next: Option<String>,
+}
+
+/// The accounts with the most links.
+#[derive(Serialize, ToSchema)]
+pub struct Hubs {
+    #[serde(flatten)]
+    heading: Heading,
+    /// Those with the most come first, and equals are in ascending order.
+    hubs: Vec<Hub>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Hub {
+    account: Id,
+    /// How many links it has, whether they connect or not.
+    degree: u64,
+    /// False if it is ignored or over its limit.
+    connects: bool,
+}
+
+/// The ring that an account is in, and its size.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{id}",
+    params(("id" = String, Path, description = "Any account"), When),
+    responses((status = 200, body = Account), (status = "default", body = Problem)),
+)]
+pub async fn account(
+    State(workers): State<Workers>,
+    Extension(naming): Extension<Naming>,
+    Path(id): Path<String>,
+    Query(when): Query<When>,
+) -> Result<Json<Account>, Problem> {
+    naming.check("id", &id)?;
+    let job = when.snapshot(&workers).await?;
+    let (_, ring) = Described::of_account(&job, &naming, &id).await?;
+    Ok(Json(Account { heading: Heading::new(&job, &naming).await?, ring }))
+}
+
+/// The rings of up to 10,000 accounts, all as of one epoch.
+#[utoipa::path(
+    post,
+    path = "/v1/lookup",
+    params(When),
+    request_body = Lookup<String>,
+    responses((status = 200, body = Accounts), (status = "default", body = Problem)),
+)]
+pub async fn lookup(
+    State(workers): State<Workers>,
+    Extension(naming): Extension<Naming>,
+    Query(when): Query<When>,
+    body: Bytes,
+) -> Result<Response, Problem> {
+    let (numbers, texts): (Vec<Number>, Vec<String>) = match naming.0.are_numbers() {
+        true => (listed_in(&body)?, Vec::new()),
+        false => (Vec::new(), listed_in(&body)?),
+    };
+    let job = when.snapshot(&workers).await?;
+    let mut codes = naming.codes(&job, &texts).await?;
+    codes.extend(numbers.iter().map(|number| number.0));
+    // It is the workers who say whether an epoch can be read, so they are asked even about nobody.
+    let rings = rings_of(&job, if codes.is_empty() { &[0] } else { &codes }).await?;
+    let mut rings = Described::new(&job, &naming, &rings).await?;
+    let in_ring = |(place, &code): (usize, &u64)| {
+        texts.get(place).into_iter().for_each(|id| rings.names.learn(code, id));
+        AccountInRing { account: rings.names.of(code), ring: rings.get(place) }
+    };
+    let accounts = codes.iter().enumerate().map(in_ring).collect();
+    reply(codes.len(), Accounts { heading: Heading::new(&job, &naming).await?, accounts }).await
+}
+
+fn listed_in<I: DeserializeOwned>(body: &[u8]) -> Result<Vec<I>, Problem> {
+    let Json(Lookup { accounts }) =
+        Json::from_bytes(body).map_err(|why| Problem::bad_request(why.body_text()))?;
+    if accounts.len() > LARGEST_PAGE {
+        let why = format!("`accounts` has {} ids, and may have {LARGEST_PAGE}", accounts.len());
+        return Err(Problem::bad_request(why));
+    }
+    Ok(accounts)
+}
+
+/// An account's links, whether they connect or not, in pages.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{id}/links",
+    params(("id" = String, Path, description = "Any account"), When, Paging),
+    responses((status = 200, body = Links), (status = "default", body = Problem)),
+)]
+pub async fn links(
+    State(workers): State<Workers>,
+    Extension(naming): Extension<Naming>,
+    Path(id): Path<String>,
+    Query(when): Query<When>,
+    Query(paging): Query<Paging>,
+) -> Result<Response, Problem> {
+    naming.check("id", &id)?;
+    let page = Page::new(&workers, when, paging).await?;
+    let (job, after) = (&page.snapshot, page.after.map(|[to]| to));
+    let code = naming.code(job, "id", &id).await?;
+    let (found, last) = reads::links_of(job, code, after, page.limit).await?;
+    let (links, next) = (Link::all(job, &naming, &found).await?, last.map(|to| page.next([to])));
+    reply(found.len(), Links { heading: Heading::new(job, &naming).await?, links, next }).await
+}
+
+/// The 100 accounts with the most links.
+#[utoipa::path(
+    get,
+    path = "/v1/hubs",
+    params(When),
+    responses((status = 200, body = Hubs), (status = "default", body = Problem)),
+)]
+pub async fn hubs(
+    State(workers): State<Workers>,
+    Extension(naming): Extension<Naming>,
+    Query(when): Query<When>,
+) -> Result<Json<Hubs>, Problem> {
+    let _turn = workers.long_read().await?;
+    let job = when.snapshot(&workers).await?;
+    let found = reads::hubs(&job, HUBS).await?.ok_or_else(|| {
+        Problem::search_limit(
+            "too many accounts have pairs whose sum is -1 for the hubs to be found; export `links`, \
+             and count them there",
+        )
+    })?;
+    let names = naming.names(&job, Vec::from_iter(found.iter().map(|hub| hub.account)));
+    let names = names.await?;
+    let hub = |reads::Hub { account, degree, connects }| Hub {
+        account: names.of(account),
+        degree,
+        connects,
+    };
+    let hubs = found.into_iter().map(hub).collect();
+    Ok(Json(Hubs { heading: Heading::new(&job, &naming).await?, hubs }))
+}

@@ -1,0 +1,149 @@
+//! Alerts, as server-sent events and in pages.
+
+use axum::Extension;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::response::Response;
+use serde::{Deserialize, Serialize};
+use tidewater::{Epoch, Gathered, Path, Problem, Query, Replier, Start, Workers};
+use tidewater_rings as graph;
+use utoipa::{IntoParams, ToSchema};
+
+use super::ids::{Id, Names, Naming};
+use super::replies::{Heading, Ring, before_last_list};
+use super::requests::{LARGEST_PAGE, Paging};
+use crate::alerts;
+
+#[derive(Clone, Copy, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Filter {
+    /// Leave out an alert if it comes only from larger flagged rings, no member's flag has changed, and its
+    /// ring is larger too or has no flagged member.
+    max_size: Option<u64>,
+}
+
+/// One page of an epoch's alerts.
+#[derive(Serialize, ToSchema)]
+struct Alerts {
+    /// The cluster's id.
+    cluster: String,
+    #[serde(flatten)]
+    heading: Heading,
+    /// That of the epoch's announcement.
+    chain: String,
+    /// Whether a `load` was unfinished when the epoch closed, so that the rings may hold part of it.
+    loading: bool,
+    /// The value of `after` for the next page, at `/v1/alerts/{epoch}`, or null on the last.
+    next: Option<String>,
+    /// In ascending order.
+    rings: Vec<Alert>,
+}
+
+/// A ring whose members or flags have changed, and that has a flagged member, or an account from a ring
+/// that had one in the epoch before. Each list has at most its 1,000 smallest.
+#[derive(Serialize, ToSchema)]
+struct Alert {
+    #[serde(flatten)]
+    ring: Ring,
+    /// Its flagged accounts.
+    flagged_members: Vec<Id>,
+    /// The flagged rings of the epoch before that it has accounts from.
+    was: Vec<Id>,
+    /// Its members that were in none of those.
+    joined: Vec<Id>,
+    /// Their members that it lacks.
+    left: Vec<Id>,
+    /// Whether any list has been cut short.
+    truncated: bool,
+}
+
+/// Follow alerts
+///
+/// One event for each announced epoch, with `EPOCH:CHAIN` as its id, and with up to 10,000 alerts. If the
+/// stream ends, resume on any node.
+#[utoipa::path(
+    get,
+    path = "/v1/alerts",
+    params(Start, Filter, ("Last-Event-ID" = Option<String>, Header, description = "The last id received, or just its epoch")),
+    responses(
+        (status = 200, body = Alerts, content_type = "text/event-stream"),
+        (status = "default", body = Problem),
+    ),
+)]
+pub async fn follow_alerts(
+    State(workers): State<Workers>,
+    Extension(naming): Extension<Naming>,
+    Extension(replier): Extension<Replier>,
+    Query(start): Query<Start>,
+    Query(filter): Query<Filter>,
+    headers: HeaderMap,
+) -> Result<Response, Problem> {
+    let first_page =
+        move |epoch| gather(workers.clone(), naming.clone(), epoch, filter, (None, LARGEST_PAGE));
+    replier.events(&start, &headers, first_page).await
+}
+
+/// One epoch's alerts, in pages.
+#[utoipa::path(
+    get,
+    path = "/v1/alerts/{epoch}",
+    params(("epoch" = u64, Path), Filter, Paging),
+    responses((status = 200, body = Alerts), (status = "default", body = Problem)),
+)]
+pub async fn alerts_of_epoch(
+    State(workers): State<Workers>,
+    Extension(naming): Extension<Naming>,
+    Extension(replier): Extension<Replier>,
+    Path(epoch): Path<u64>,
+    Query(filter): Query<Filter>,
+    Query(paging): Query<Paging>,
+) -> Result<Response, Problem> {
+    replier.event(gather(workers, naming, Epoch(epoch), filter, paging.parse()?)).await
+}
+
+async fn gather(
+    workers: Workers,
+    naming: Naming,
+    epoch: Epoch,
+    filter: Filter,
+    (after, limit): (Option<[u64; 1]>, usize),
+) -> Result<Gathered, Problem> {
+    let (job, max_size) = (workers.stored_in(epoch).await?, filter.max_size.unwrap_or(u64::MAX));
+    let found = alerts::alerts(&job, max_size, after.map(|[ring]| ring), limit).await?;
+    let ids = Vec::from_iter(found.ids());
+    let of_ids = 2 * size_of_val(&ids[..]);
+    let (names, heading) = (naming.names(&job, ids).await?, Heading::new(&job, &naming).await?);
+    let start = before_last_list(&Alerts {
+        cluster: workers.cluster(),
+        chain: heading.moment.chain.clone(),
+        loading: heading.moment.loading,
+        heading,
+        next: found.next.map(|ring| ring.to_string()),
+        rings: Vec::new(),
+    });
+    let bytes = of_ids + names.bytes();
+    let rings = (0..).map_while(move |place| {
+        let mut json = Vec::from_iter((place > 0).then_some(b','));
+        let alert = Alert::new(found.get(place)?, &naming, &names);
+        serde_json::to_writer(&mut json, &alert).expect("an alert is plain data");
+        Some(json)
+    });
+    Ok(Gathered {
+        bytes,
+        pieces: Box::new([start].into_iter().chain(rings).chain([b"]}".to_vec()])),
+    })
+}
+
+impl Alert {
+    fn new(alert: alerts::Alert, naming: &Naming, names: &Names) -> Self {
+        let ring = graph::Ring { id: alert.ring, size: alert.size };
+        Self {
+            ring: Ring::new(ring, alert.kinds, alert.flagged, (naming, names)),
+            flagged_members: names.of_all(&alert.flagged_members),
+            was: names.of_all(&alert.was),
+            joined: names.of_all(&alert.joined),
+            left: names.of_all(&alert.left),
+            truncated: alert.truncated,
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! The feed and the whole outputs, with accounts as the cluster's rows name them.
+
+use std::io::Write;
+
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use tidewater::{ExportValue, Job, Problem, Snapshot};
+use tidewater_rings::{Feed, LINKS, all_rings, feed};
+
+use crate::inputs::{FLAGS, HUB_LIMITS, IGNORED, SIGHTINGS};
+use crate::names::texts_of;
+use crate::reads::{all_flagged, all_ignored, all_limits, all_links, all_sightings};
+
+/// How an export names an account.
+pub trait Exported: ExportValue {
+    /// The most rows that are named at a time.
+    const ROWS_AT_A_TIME: usize;
+
+    fn of(
+        job: &Snapshot,
+        codes: Vec<u64>,
+    ) -> impl Future<Output = Result<Vec<Self>, Problem>> + Send;
+
+    fn write_csv(&self, csv: &mut Vec<u8>);
+}
+
+impl Exported for u64 {
+    const ROWS_AT_A_TIME: usize = usize::MAX;
+
+    async fn of(_: &Snapshot, codes: Vec<u64>) -> Result<Vec<u64>, Problem> {
+        Ok(codes)
+    }
+
+    fn write_csv(&self, csv: &mut Vec<u8>) {
+        csv.extend_from_slice(itoa::Buffer::new().format(*self).as_bytes());
+    }
+}
+
+impl Exported for String {
+    const ROWS_AT_A_TIME: usize = 1 << 15;
+
+    async fn of(job: &Snapshot, codes: Vec<u64>) -> Result<Vec<String>, Problem> {
+        let texts = texts_of(job, &codes).await?.into_iter();
+        Ok(texts.map(|text| text.expect("every account has an id").into()).collect())
+    }
+
+    fn write_csv(&self, csv: &mut Vec<u8>) {
+        write!(csv, "\"{}\"", self.replace('"', "\"\"")).expect("a vector takes any bytes");
+    }
+}
+
+pub fn add<A: Exported>(job: Job) -> Job {
+    fn of_pairs<A: Exported, V: Copy + Send + Sync>(
+        parts: impl Stream<Item = Result<Vec<(u64, u64, V)>, Problem>>,
+        job: Snapshot,
+    ) -> impl Stream<Item = Result<Vec<(A, A, V)>, Problem>> {
+        named(parts, job, |row| [row.0, row.1], |row, [from, to]| (from, to, row.2))
+    }
+    fn of_marks<A: Exported>(
+        parts: impl Stream<Item = Result<Vec<(u64, ())>, Problem>>,
+        job: Snapshot,
+    ) -> impl Stream<Item = Result<Vec<(A, bool)>, Problem>> {
+        named(parts, job, |row| [row.0], |_, [account]| (account, true))
+    }
+    job.feed(changes::<A>)
+        .export("rings", ["account", "ring"], |job| both_named::<A>(all_rings(job.clone()), job))
+        .export(LINKS, ["from", "to", "sum"], |job| of_pairs::<A, _>(all_links(job.clone()), job))
+        .export(SIGHTINGS, ["from", "to", "until"], |job| {
+            of_pairs::<A, _>(all_sightings(job.clone()), job)
+        })
+        .export(FLAGS, ["account", "value"], |job| of_marks::<A>(all_flagged(job.clone()), job))
+        .export(IGNORED, ["account", "value"], |job| of_marks::<A>(all_ignored(job.clone()), job))
+        .export(HUB_LIMITS, ["kind", "max_degree"], all_limits)
+}
+
+fn changes<A: Exported>(job: Snapshot) -> impl Stream<Item = Result<Vec<u8>, Problem>> {
+    let of_part =
+        |Feed { renames, moves }| stream::iter([Ok(("rename", renames)), Ok(("move", moves))]);
+    let of_kind = {
+        let job = job.clone();
+        move |(kind, rows)| {
+            // Writing out a large feed would hold up every request that shares this thread.
+            both_named::<A>(stream::iter([Ok(rows)]), job.clone())
+                .and_then(move |rows| tidewater::compute(move || Ok(csv(kind, &rows))))
+        }
+    };
+    let rows = feed(job).map_ok(of_part).try_flatten();
+    let rows = TryStreamExt::map_ok(rows.map_err(|it: Problem| it), of_kind).try_flatten();
+    stream::iter([Ok(b"kind,subject,ring\n".to_vec())]).chain(rows)
+}
+
+fn csv<A: Exported>(kind: &'static str, rows: &[(A, A)]) -> Vec<u8> {
+    let mut csv = Vec::new();
+    for (subject, ring) in rows {
+        csv.extend_from_slice(kind.as_bytes());
+        for id in [subject, ring] {
+            csv.push(b',');
+            id.write_csv(&mut csv);
+        }
+        csv.push(b'\n');
+    }
+    csv
+}
+
+fn both_named<A: Exported>(
+    parts: impl Stream<Item = Result<Vec<(u64, u64)>, Problem>>,
+    job: Snapshot,
+) -> impl Stream<Item = Result<Vec<(A, A)>, Problem>> {
+    named(parts, job, Into::into, |_, ids| ids.into())
+}
+
+/// Gives each row's `codes` their ids, from which it `makes` a new row.
+fn named<A: Exported, R: Copy + Send + Sync, T, const N: usize>(
+    parts: impl Stream<Item = Result<Vec<R>, Problem>>,
+    job: Snapshot,
+    codes: fn(R) -> [u64; N],
+    makes: fn(R, [A; N]) -> T,
+) -> impl Stream<Item = Result<Vec<T>, Problem>> {
+    let slices = |rows: Vec<R>| {
+        let slices = match rows.len() <= A::ROWS_AT_A_TIME {
+            true => vec![rows],
+            false => rows.chunks(A::ROWS_AT_A_TIME).map(<[R]>::to_vec).collect(),
+        };
+        stream::iter(slices).map(Ok::<_, Problem>)
+    };
+    parts.map_ok(slices).try_flatten().and_then(move |rows| {
+        let (job, all) = (job.clone(), Vec::from_iter(rows.iter().copied().flat_map(codes)));
+        async move {
+            let mut ids = A::of(&job, all).await?.into_iter();
+            let mut next = |_| ids.next().expect("each code has an id");
+            Ok(rows.into_iter().map(|row| makes(row, std::array::from_fn(&mut next))).collect())
+        }
+    })
+}

@@ -1,0 +1,146 @@
+//! Accounts as requests and replies name them, and the numbers that stand for them in the rings.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use tidewater::{Ids, Problem, Snapshot};
+use tidewater_rings::Ring;
+use utoipa::ToSchema;
+
+use crate::code::first_choice;
+use crate::names::{codes_of, texts_of};
+
+/// A larger JSON number may have been rounded on its way here.
+const LARGEST_EXACT_NUMBER: u64 = (1 << 53) - 1;
+
+/// What the cluster's ids are.
+#[derive(Clone)]
+pub struct Naming(pub Arc<Ids>);
+
+/// An account or a ring. It is a string, because JSON numbers cannot hold 64 bits.
+#[derive(Clone, ToSchema)]
+#[schema(value_type = String)]
+pub struct Id(Form);
+
+#[derive(Clone)]
+enum Form {
+    Number(u64),
+    Text(Arc<str>),
+}
+
+/// The ids of some accounts, if ids are text. The hash has a random seed.
+pub struct Names(Option<foldhash::HashMap<u64, Arc<str>>>);
+
+/// An id in the body of a request to a cluster whose ids are numbers.
+pub struct Number(pub u64);
+
+impl Naming {
+    /// Fails unless the request's `parameter` is an id. Returns that number, or a text's first choice.
+    pub fn check(&self, parameter: &str, id: &str) -> Result<u64, Problem> {
+        let no_number = |_| format!("must be a whole number from 0 to {}, not `{id}`", u64::MAX);
+        let checked = match &*self.0 {
+            Ids::Numbers => id.parse().map_err(no_number),
+            Ids::Text { kinds } => first_choice(id, kinds),
+        };
+        checked.map_err(|why| Problem::bad_request(format!("`{parameter}` {why}")))
+    }
+
+    /// The number of the account that the request's `parameter` names.
+    pub async fn code(&self, job: &Snapshot, parameter: &str, id: &str) -> Result<u64, Problem> {
+        match self.check(parameter, id)? {
+            number if self.0.are_numbers() => Ok(number),
+            first => Ok(codes_of(job, &[(first, id.to_owned())]).await?[0]),
+        }
+    }
+
+    /// The numbers of the accounts that a request lists as text.
+    pub async fn codes(&self, job: &Snapshot, ids: &[String]) -> Result<Vec<u64>, Problem> {
+        let with_choice = |(place, id): (usize, &String)| match first_choice(id, self.0.kinds()) {
+            Ok(first) => Ok((first, id.clone())),
+            Err(why) => Err(Problem::bad_request(format!("`accounts[{place}]` {why}"))),
+        };
+        let ids: Vec<_> = ids.iter().enumerate().map(with_choice).collect::<Result<_, _>>()?;
+        codes_of(job, &ids).await
+    }
+
+    /// The ids of some accounts.
+    pub async fn names(&self, job: &Snapshot, mut codes: Vec<u64>) -> Result<Names, Problem> {
+        if self.0.are_numbers() {
+            return Ok(Names(None));
+        }
+        codes.sort_unstable();
+        codes.dedup();
+        let texts = texts_of(job, &codes).await?.into_iter().zip(codes);
+        Ok(Names(Some(texts.filter_map(|(text, code)| Some((code, text?.into()))).collect())))
+    }
+
+    /// The ids of some members of the ring of the account that was `asked` about.
+    pub async fn members(
+        &self,
+        job: &Snapshot,
+        ring: Ring,
+        codes: &[u64],
+        asked: &str,
+    ) -> Result<Names, Problem> {
+        let mut names = self.names(job, codes.to_vec()).await?;
+        if ring.size == 1 {
+            names.learn(ring.id, asked);
+        }
+        Ok(names)
+    }
+}
+
+impl Names {
+    /// Adds an id from the request, which the cluster may never have seen.
+    pub fn learn(&mut self, code: u64, id: &str) {
+        self.0.iter_mut().for_each(|texts| _ = texts.insert(code, id.into()));
+    }
+
+    pub fn of(&self, code: u64) -> Id {
+        Id(self.0.as_ref().map_or(Form::Number(code), |texts| Form::Text(texts[&code].clone())))
+    }
+
+    pub fn of_all(&self, codes: &[u64]) -> Vec<Id> {
+        codes.iter().map(|&code| self.of(code)).collect()
+    }
+
+    /// About the memory that they take.
+    pub fn bytes(&self) -> usize {
+        self.0.iter().flatten().map(|(_, text)| 64 + text.len()).sum()
+    }
+}
+
+impl Serialize for Id {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.0 {
+            Form::Number(number) => serializer.serialize_str(itoa::Buffer::new().format(*number)),
+            Form::Text(text) => serializer.serialize_str(text),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Number {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(NumberVisitor)
+    }
+}
+
+struct NumberVisitor;
+
+impl de::Visitor<'_> for NumberVisitor {
+    type Value = Number;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an unsigned 64-bit id, as a string")
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Number, E> {
+        text.parse().map(Number).map_err(|_| E::invalid_value(de::Unexpected::Str(text), &self))
+    }
+
+    fn visit_u64<E: de::Error>(self, number: u64) -> Result<Number, E> {
+        let why = || E::custom("a number this large may have been rounded; send it as a string");
+        (number <= LARGEST_EXACT_NUMBER).then_some(Number(number)).ok_or_else(why)
+    }
+}

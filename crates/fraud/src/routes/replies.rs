@@ -1,0 +1,148 @@
+//! The parts that several replies have: their epoch, a ring, and a link.
+
+use serde::{Serialize, Serializer};
+use tidewater::{Ids, Moment, Problem, Snapshot, Timestamp};
+use tidewater_rings as rings;
+use utoipa::ToSchema;
+
+use super::ids::{Id, Names, Naming};
+use crate::code::kind_of;
+use crate::reads;
+use crate::tables::{KINDS, KindCounts};
+
+/// What every reply begins with.
+#[derive(Serialize, ToSchema)]
+pub struct Heading {
+    #[serde(flatten)]
+    pub moment: Moment,
+    /// What the cluster's ids are, unless they are numbers.
+    #[serde(skip_serializing_if = "Ids::are_numbers")]
+    ids: Ids,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Ring {
+    /// The account that names the ring: its smallest, or with text ids one of its first kind.
+    ring: Id,
+    /// How many accounts the ring has.
+    size: u64,
+    /// How many it has of each kind, if the cluster's ids have kinds. A kind with none is left out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<std::collections::HashMap<String, u32>>)]
+    kinds: Option<Kinds>,
+    /// How many of its accounts are flagged.
+    flagged: u64,
+}
+
+struct Kinds(Naming, KindCounts);
+
+#[derive(Serialize, ToSchema)]
+pub struct Link {
+    from: Id,
+    to: Id,
+    /// The sum of the link's deltas. It is above zero, unless the link has a sighting.
+    sum: i64,
+    /// When its sighting lapses, in RFC 3339, or null if it has none.
+    #[schema(value_type = Option<String>)]
+    until: Option<Timestamp>,
+}
+
+/// Some rings, with all that replies say of them.
+pub struct Described {
+    naming: Naming,
+    rings: Vec<(rings::Ring, u64)>,
+    kinds: Vec<Option<KindCounts>>,
+    pub names: Names,
+}
+
+impl Heading {
+    pub async fn new(job: &Snapshot, naming: &Naming) -> Result<Self, Problem> {
+        Ok(Self { moment: job.moment().await?, ids: Ids::clone(&naming.0) })
+    }
+}
+
+impl Ring {
+    /// A single account needs no `counts`.
+    pub fn new(
+        ring: rings::Ring,
+        counts: KindCounts,
+        flagged: u64,
+        (naming, names): (&Naming, &Names),
+    ) -> Self {
+        let kinds = naming.0.kinds().len();
+        let own = || (0..kinds).map(|kind| u32::from(kind == kind_of(ring.id))).collect();
+        let kinds =
+            (kinds > 0).then(|| Kinds(naming.clone(), if ring.size == 1 { own() } else { counts }));
+        Self { ring: names.of(ring.id), size: ring.size, kinds, flagged }
+    }
+}
+
+impl Described {
+    pub async fn new(
+        job: &Snapshot,
+        naming: &Naming,
+        rings: &[rings::Ring],
+    ) -> Result<Self, Problem> {
+        let ids = Vec::from_iter(rings.iter().map(|ring| ring.id));
+        let with_kinds = if naming.0.kinds().is_empty() { &[] } else { &ids[..] };
+        let (flagged, kinds, names) = futures_util::try_join!(
+            reads::flagged_in(job, rings),
+            KINDS.get(job, with_kinds),
+            naming.names(job, ids.clone())
+        )?;
+        Ok(Self {
+            naming: naming.clone(),
+            rings: rings.iter().copied().zip(flagged).collect(),
+            kinds,
+            names,
+        })
+    }
+
+    /// The ring of the account that a request names, and its description.
+    pub async fn of_account(
+        job: &Snapshot,
+        naming: &Naming,
+        id: &str,
+    ) -> Result<(rings::Ring, Ring), Problem> {
+        let code = naming.code(job, "id", id).await?;
+        let ring = rings::ring_of(job, code).await?;
+        let mut described = Self::new(job, naming, &[ring]).await?;
+        described.names.learn(code, id);
+        Ok((ring, described.get(0)))
+    }
+
+    pub fn get(&self, place: usize) -> Ring {
+        let ((ring, flagged), counts) = (self.rings[place], self.kinds.get(place).cloned());
+        Ring::new(ring, counts.flatten().unwrap_or_default(), flagged, (&self.naming, &self.names))
+    }
+}
+
+impl Link {
+    pub async fn all(
+        job: &Snapshot,
+        naming: &Naming,
+        links: &[reads::Link],
+    ) -> Result<Vec<Self>, Problem> {
+        let names = naming.names(job, Vec::from_iter(links.iter().flat_map(|it| [it.from, it.to])));
+        let names = names.await?;
+        let named = |&reads::Link { from, to, sum, until }| Self {
+            from: names.of(from),
+            to: names.of(to),
+            sum,
+            until,
+        };
+        Ok(links.iter().map(named).collect())
+    }
+}
+
+impl Serialize for Kinds {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.0.0.kinds().iter().zip(&self.1).filter(|it| *it.1 > 0))
+    }
+}
+
+/// The JSON of a reply whose last field is an empty list, up to where that list's items would begin.
+pub fn before_last_list(reply: &impl Serialize) -> Vec<u8> {
+    let json = serde_json::to_vec(reply).expect("a reply is plain data");
+    json.strip_suffix(b"]}").expect("it ends with a list").to_vec()
+}

@@ -1,0 +1,28 @@
+//! The tables that the stages write and the routes read. Their names are stored in checkpoints.
+
+use tidewater::{Router, WorkerId};
+
+use crate::dated::Table;
+use crate::pair::{self, Pair, Record};
+
+/// How many of some accounts are of each kind, in the order of the kinds.
+pub type KindCounts = Box<[u32]>;
+
+pub const FLAGGED: Table<u64, ()> = Table::new("flagged accounts", owner);
+/// By ring, its size and how many flagged members it has, if it has any.
+pub const FLAGGED_RINGS: Table<u64, (u64, u64)> = Table::new("flagged rings", owner);
+/// By ring, its members' kinds, unless it is a single account.
+pub const KINDS: Table<u64, KindCounts> = Table::new("kinds in rings", owner);
+
+pub const PAIRS: Table<Pair, Record> = Table::new("pairs", pair::keeper);
+pub const IGNORED_ACCOUNTS: Table<u64, ()> = Table::new("ignored accounts", owner);
+/// The accounts that connect nothing, because they are ignored or have too many links.
+pub const MUTED: Table<u64, ()> = Table::new("muted accounts", owner);
+/// By account, how many of its links are cut, if any.
+pub const CUT_LINKS: Table<u64, u64> = Table::new("cut links", owner);
+/// By kind, its limit. Every worker has a copy.
+pub const LIMITS: Table<String, u64> = Table::new("hub limits", |_, _| WorkerId(0));
+
+pub fn owner(router: &Router, account: &u64) -> WorkerId {
+    router.worker_for(account)
+}

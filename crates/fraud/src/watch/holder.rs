@@ -1,0 +1,214 @@
+//! What one worker knows of the rings that it has segments of.
+//!
+//! A ring is *watched* if it has a flagged member, or an account from a ring that had one. It is unchanged
+//! exactly if all its segments come from a ring of the same name and size.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use hashbrown::HashMap;
+use tidewater::SecretHasher;
+use tidewater_rings::{BlockId, Present, Ring, SegmentId, Settled};
+
+use super::message::{Fate, Flag, Message, ToHolder, ToKeeper};
+use crate::alerts::{LISTED, Remains, Share, keep_smallest};
+
+pub struct Holder {
+    /// In the order of their rings.
+    segments: Vec<Settled>,
+    places: HashMap<SegmentId, u32, SecretHasher>,
+    /// The id of each segment's old ring and the segment's place, in ascending order.
+    by_old_ring: Vec<(u64, u32)>,
+    watched: BTreeMap<u64, Watched>,
+    flagged_old_rings: BTreeSet<u64>,
+    /// The flags in segments that were not solved, being the very rings that they were.
+    quiet: Vec<(SegmentId, Flag)>,
+}
+
+#[derive(Default)]
+struct Watched {
+    flags: Vec<Flag>,
+    /// The flagged accounts that were alone, and in no segment.
+    were_alone: Vec<u64>,
+    /// Whether other workers have some of the ring, so that its keeper decides on an alert.
+    is_shared: bool,
+    has_changed_flag: bool,
+}
+
+impl Holder {
+    pub fn new(hasher: SecretHasher) -> Self {
+        let (segments, by_old_ring, watched, flagged_old_rings, quiet) = Default::default();
+        let places = HashMap::with_hasher(hasher);
+        Self { segments, places, by_old_ring, watched, flagged_old_rings, quiet }
+    }
+
+    /// Tells the keepers of the old rings and the new what this worker has of them.
+    pub fn start(&mut self, mut segments: Vec<Settled>, graph: &Present, out: &mut Vec<Message>) {
+        segments.sort_unstable_by_key(|it| it.ring.id);
+        self.places.reserve(segments.len());
+        for parts in segments.chunk_by_mut(|a, b| a.ring == b.ring) {
+            let ring = parts[0].ring;
+            if ring.size == 1 {
+                parts[0].old.get_or_insert(ring);
+            }
+            let (is_shared, is_changed) = (is_shared(parts), is_changed(parts));
+            if is_shared {
+                out.push(Message::ToKeeper(ring.id, ToKeeper::Has(graph.worker(), is_changed)));
+            }
+            for part in parts {
+                let place = self.places.len() as u32;
+                self.places.insert(part.segment, place);
+                // Of a whole ring that has not changed, its own flags tell all.
+                let old = part.old.filter(|_| is_shared || is_changed);
+                self.by_old_ring.extend(old.map(|old| (old.id, place)));
+            }
+        }
+        self.by_old_ring.sort_unstable();
+        for parts in self.by_old_ring.chunk_by(|a, b| a.0 == b.0) {
+            let fates = parts.iter().map(|&(_, place)| match segments[place as usize] {
+                Settled { old, ring, .. } if old == Some(ring) => Fate::Same,
+                Settled { ring, .. } => Fate::In(ring.id),
+            });
+            let fate = fates.reduce(Fate::and).expect("a chunk is not empty");
+            out.push(Message::ToKeeper(parts[0].0, ToKeeper::Had(graph.worker(), fate)));
+        }
+        self.segments = segments;
+    }
+
+    pub fn flag(&mut self, block: BlockId, flag: Flag, graph: &Present, out: &mut Vec<Message>) {
+        let segment = graph.segment_of(block, flag.account);
+        let Some(&place) = self.places.get(&segment) else {
+            return self.quiet.push((segment, flag));
+        };
+        let Settled { old, ring, .. } = self.segments[place as usize];
+        self.flagged_old_rings.extend(old.filter(|_| flag.was).map(|old| old.id));
+        let watched = self.watch(ring.id, flag.was != flag.is, out);
+        watched.flags.push(flag);
+        if flag.was && old.is_none() {
+            watched.were_alone.push(flag.account);
+            out.push(Message::ToKeeper(
+                flag.account,
+                ToKeeper::Had(graph.worker(), Fate::In(ring.id)),
+            ));
+        }
+    }
+
+    pub fn handle(
+        &mut self,
+        id: u64,
+        message: ToHolder,
+        graph: &mut Present,
+        out: &mut Vec<Message>,
+    ) {
+        match message {
+            ToHolder::WasFlagged => {
+                self.flagged_old_rings.insert(id);
+                self.parts_of_old(id).iter().for_each(|it| _ = self.watch(it.ring.id, false, out));
+            }
+            ToHolder::SendShare => out.push(self.share(id, graph)),
+            ToHolder::SendRemains => {
+                let mut remains = Remains::default();
+                for parts in self.parts_of_old(id).chunk_by_mut(|a, b| a.ring == b.ring) {
+                    remains.add(parts[0].ring.id, &graph.smallest(parts, LISTED));
+                }
+                out.push(Message::ToKeeper(id, ToKeeper::Remains(remains.trimmed())));
+            }
+        }
+    }
+
+    /// Whether [`Self::send_whole_rings`] may have anything to send.
+    pub fn may_have_alerts(&self) -> bool {
+        let has_alert = |(&id, watched)| self.has_own_alert(id, watched);
+        self.watched.iter().any(has_alert) || self.quiet.iter().any(|(_, it)| it.was != it.is)
+    }
+
+    /// Sends the alerts of the rings that are all on this worker.
+    pub fn send_whole_rings(&mut self, graph: &mut Present, out: &mut Vec<Message>) {
+        let own = self.watched.iter().filter(|&(&id, watched)| self.has_own_alert(id, watched));
+        for id in Vec::from_iter(own.map(|it| *it.0)) {
+            out.push(self.share(id, graph));
+        }
+        let mut quiet = std::mem::take(&mut self.quiet);
+        let changed = quiet.iter().filter(|(_, flag)| flag.was != flag.is);
+        let changed = BTreeSet::from_iter(changed.map(|it| it.0));
+        quiet.retain(|it| changed.contains(&it.0));
+        quiet.sort_unstable_by_key(|it| it.0);
+        for flags in quiet.chunk_by(|a, b| a.0 == b.0) {
+            let (segment, flags) = (flags[0].0, Vec::from_iter(flags.iter().map(|it| it.1)));
+            let members = graph.members(segment);
+            out.push(of_unchanged_ring(members, &flags));
+        }
+    }
+
+    fn has_own_alert(&self, id: u64, watched: &Watched) -> bool {
+        !watched.is_shared
+            && (watched.has_changed_flag || is_changed(&self.segments[self.places_of(id)]))
+    }
+
+    fn watch(&mut self, id: u64, has_changed_flag: bool, out: &mut Vec<Message>) -> &mut Watched {
+        let is_new = !self.watched.contains_key(&id);
+        let is_shared = is_new && is_shared(&self.segments[self.places_of(id)]);
+        let watched = self.watched.entry(id).or_insert(Watched { is_shared, ..Watched::default() });
+        if watched.is_shared && (is_new || has_changed_flag && !watched.has_changed_flag) {
+            out.push(Message::ToKeeper(id, ToKeeper::IsWatched(has_changed_flag)));
+        }
+        watched.has_changed_flag |= has_changed_flag;
+        watched
+    }
+
+    fn share(&mut self, id: u64, graph: &mut Present) -> Message {
+        let Watched { flags, mut were_alone, .. } = self.watched.remove(&id).unwrap_or_default();
+        let parts = &self.segments[self.places_of(id)];
+        let (mut share, mut others) = (share_of_flags(parts[0].ring, &flags), Vec::new());
+        for part in parts {
+            match part.old.filter(|old| self.flagged_old_rings.contains(&old.id)) {
+                Some(old) => share.add_from(old, part.accounts),
+                None => others.push(*part),
+            }
+        }
+        were_alone.sort_unstable();
+        were_alone.iter().for_each(|&id| share.add_from(Ring { id, size: 1 }, 1));
+        share.joined = graph.smallest(&mut others, LISTED + were_alone.len());
+        share.joined.retain(|account| were_alone.binary_search(account).is_err());
+        share.joined.truncate(LISTED);
+        Message::ToKeeper(id, ToKeeper::Share(share.into()))
+    }
+
+    fn places_of(&self, id: u64) -> Range<usize> {
+        let start = self.segments.partition_point(|it| it.ring.id < id);
+        start..start + self.segments[start..].iter().take_while(|it| it.ring.id == id).count()
+    }
+
+    /// They are in the order of their new rings.
+    fn parts_of_old(&self, id: u64) -> Vec<Settled> {
+        let start = self.by_old_ring.partition_point(|it| it.0 < id);
+        let places = self.by_old_ring[start..].iter().take_while(|it| it.0 == id);
+        places.map(|it| self.segments[it.1 as usize]).collect()
+    }
+}
+
+/// The alert of a ring that has the same `members` as before, and other `flags`.
+pub fn of_unchanged_ring(mut members: Vec<u64>, flags: &[Flag]) -> Message {
+    let size = members.len() as u64;
+    keep_smallest(&mut members);
+    let ring = Ring { id: members[0], size };
+    let mut share = share_of_flags(ring, flags);
+    match flags.iter().any(|flag| flag.was) {
+        true => share.add_from(ring, size),
+        false => share.joined = members,
+    }
+    Message::ToKeeper(ring.id, ToKeeper::Share(share.into()))
+}
+
+fn share_of_flags(ring: Ring, flags: &[Flag]) -> Share {
+    let flagged = flags.iter().filter(|flag| flag.is).map(|flag| flag.account);
+    Share::new(ring.size, flagged.collect(), flags.iter().any(|flag| flag.was != flag.is))
+}
+
+fn is_shared(parts: &[Settled]) -> bool {
+    parts.iter().map(|part| part.accounts).sum::<u64>() < parts[0].ring.size
+}
+
+fn is_changed(parts: &[Settled]) -> bool {
+    parts.iter().any(|part| part.old != Some(part.ring))
+}

@@ -1,0 +1,91 @@
+//! What one worker learns in an epoch about the rings whose ids hash to it.
+
+use std::collections::BTreeMap;
+
+use tidewater::{Epoch, WorkerId};
+
+use super::message::{Fate, Message, ToHolder, ToKeeper};
+use crate::alerts::{Remains, Share, Store};
+use crate::dated::Dated;
+use crate::tables::KindCounts;
+
+#[derive(Default)]
+pub struct Keeper {
+    /// The last epoch's flagged rings that may have changed.
+    old_rings: BTreeMap<u64, (Fate, Vec<WorkerId>)>,
+    /// A ring, one of its several holders, and whether that one saw a change.
+    holdings: Vec<(u64, WorkerId, bool)>,
+    /// Those of them that are watched, and whether a flag has changed.
+    watched: BTreeMap<u64, bool>,
+    alerts: BTreeMap<u64, Share>,
+    remains: BTreeMap<u64, Remains>,
+}
+
+impl Keeper {
+    pub fn handle(
+        &mut self,
+        (id, message): (u64, ToKeeper),
+        flagged_rings: &Dated<u64, (u64, u64)>,
+        out: &mut Vec<Message>,
+    ) {
+        match message {
+            ToKeeper::Had(holder, fate) if flagged_rings.now().contains_key(&id) => {
+                let (all, holders) = self.old_rings.entry(id).or_insert((fate, Vec::new()));
+                *all = all.and(fate);
+                holders.push(holder);
+                out.push(Message::ToHolder(holder, id, ToHolder::WasFlagged));
+            }
+            ToKeeper::Had(..) => {}
+            ToKeeper::Has(holder, is_changed) => self.holdings.push((id, holder, is_changed)),
+            ToKeeper::IsWatched(has_changed) => *self.watched.entry(id).or_default() |= has_changed,
+            ToKeeper::Share(share) => self.alerts.entry(id).or_default().add(*share),
+            ToKeeper::Remains(remains) => self.remains.entry(id).or_default().absorb(remains),
+        }
+    }
+
+    /// Once every holder has spoken: asks them for what the alerts need.
+    pub fn ask_holders(&mut self, out: &mut Vec<Message>) {
+        let (mut holdings, watched) =
+            (std::mem::take(&mut self.holdings), std::mem::take(&mut self.watched));
+        holdings.retain(|it| watched.contains_key(&it.0));
+        holdings.sort_unstable();
+        for holders in holdings.chunk_by(|a, b| a.0 == b.0) {
+            if watched[&holders[0].0] || holders.iter().any(|it| it.2) {
+                out.extend(
+                    holders.iter().map(|it| Message::ToHolder(it.1, it.0, ToHolder::SendShare)),
+                );
+            }
+        }
+        for (&id, (_, holders)) in self.old_rings.iter().filter(|it| it.1.0 == Fate::Scattered) {
+            out.extend(holders.iter().map(|&it| Message::ToHolder(it, id, ToHolder::SendRemains)));
+        }
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.old_rings.values().any(|it| it.0 != Fate::Same)
+            || !self.watched.is_empty()
+            || !self.alerts.is_empty()
+    }
+
+    /// Once every share has come: counts the flags anew, and stores the alerts.
+    pub fn finish(
+        self,
+        epoch: Epoch,
+        flagged_rings: &Dated<u64, (u64, u64)>,
+        kinds_of: impl Fn(u64) -> KindCounts,
+        store: &Store,
+    ) {
+        let mut counts = flagged_rings.write(epoch);
+        for (id, (fate, _)) in self.old_rings {
+            if fate != Fate::Same && !self.alerts.contains_key(&id) {
+                counts.set(id, None);
+            }
+        }
+        for (&id, share) in &self.alerts {
+            counts.set(id, (share.flagged > 0).then_some((share.size, share.flagged)));
+        }
+        drop(counts);
+        let alerts = self.alerts.into_iter().map(|(id, share)| (id, share.finish(kinds_of(id))));
+        store.add(epoch, alerts, self.remains.into_iter().map(|(id, it)| (id, it.trimmed())));
+    }
+}

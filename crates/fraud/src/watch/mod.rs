@@ -1,0 +1,18 @@
+//! The stage after solving, which finds the epoch's alerts and counts each ring's flags and kinds.
+//!
+//! A ring's segments may be on many workers, its *holders*. What is known of the whole ring is gathered by
+//! its *keeper*, the worker that its id hashes to.
+//!
+//! | Round | What happens |
+//! |--:|---|
+//! | 0 | Owners tell holders of their flagged accounts. Holders ask keepers which old rings had flags. |
+//! | 1 | Holders send their shares of each ring that has an alert, and of each flagged ring that broke up. |
+//! | 2 | Keepers add the shares up, and store them. |
+
+mod holder;
+mod keeper;
+mod kinds;
+mod message;
+mod stage;
+
+pub use stage::Watch;

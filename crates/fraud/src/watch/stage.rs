@@ -1,0 +1,134 @@
+//! The order of the rounds, and who handles each message.
+
+use tidewater::{Epoch, Retention, Scope, SecretHasher, SegmentSet, Stream};
+use tidewater_rings::{Present, Stage};
+
+use super::holder::{Holder, of_unchanged_ring};
+use super::keeper::Keeper;
+use super::kinds::Kinds;
+use super::message::{Flag, Message};
+use crate::alerts::Store;
+use crate::dated::Dated;
+use crate::flagged_rings;
+use crate::inputs::{Fact, Says};
+use crate::tables::{FLAGGED, FLAGGED_RINGS};
+
+pub struct Watch {
+    hasher: SecretHasher,
+    flagged: Dated<u64, ()>,
+    flagged_rings: Dated<u64, (u64, u64)>,
+    store: Store,
+    kinds: Option<Kinds>,
+    holder: Holder,
+    keeper: Keeper,
+    round: u32,
+    /// The accounts whose flags this epoch has changed, in ascending order.
+    changed: Vec<(u64, bool)>,
+    /// The parts of `flagged` whose holders have yet to be told.
+    untold: std::ops::Range<usize>,
+}
+
+impl Watch {
+    pub fn new(scope: &Scope, retention: &Retention, kinds: usize) -> Self {
+        let flagged_rings = FLAGGED_RINGS.open(scope, retention);
+        flagged_rings::register(scope, flagged_rings.clone());
+        Self {
+            hasher: scope.hasher(),
+            flagged: FLAGGED.open(scope, retention),
+            flagged_rings,
+            store: Store::new(scope),
+            kinds: (kinds > 0).then(|| Kinds::new(scope, retention, kinds)),
+            holder: Holder::new(scope.hasher()),
+            keeper: Keeper::default(),
+            round: 0,
+            changed: Vec::new(),
+            untold: 0..0,
+        }
+    }
+
+    /// Sends each flag to its account's owner.
+    pub fn rows(facts: &Stream<Fact<u64>>) -> Stream<(u64, bool)> {
+        let flags = facts.flat_map(|fact| match fact.says {
+            Says::Flag(value) => Some((fact.account, value)),
+            _ => None,
+        });
+        flags.exchange(|flag| flag.0)
+    }
+}
+
+fn tell_holder(flag: Flag, graph: &Present, out: &mut Vec<Message>) {
+    match graph.block_of(flag.account) {
+        Some(block) => out.push(Message::Flag(block, flag)),
+        None if flag.was != flag.is => out.push(of_unchanged_ring(vec![flag.account], &[flag])),
+        None => {}
+    }
+}
+
+impl Stage for Watch {
+    type Row = (u64, bool);
+    type Message = Message;
+
+    fn begin_epoch(&mut self, _: Epoch) -> bool {
+        (self.holder, self.keeper) = (Holder::new(self.hasher), Keeper::default());
+        self.flagged.expire();
+        self.flagged_rings.expire();
+        self.store.expire();
+        self.kinds.iter().for_each(Kinds::expire);
+        self.kinds.is_some() || !self.flagged.now().is_empty()
+    }
+
+    fn start(&mut self, rows: Vec<(u64, bool)>, graph: &mut Present, out: &mut Vec<Message>) {
+        self.changed = self.flagged.write(graph.epoch()).mark(rows);
+        for &(account, _) in self.changed.iter().filter(|it| !it.1) {
+            tell_holder(Flag { account, was: true, is: false }, graph, out);
+        }
+        let mut segments = graph.take_settled();
+        self.kinds.iter().for_each(|kinds| kinds.start(&mut segments, graph, out));
+        self.holder.start(segments, graph, out);
+        (self.round, self.untold) = (0, 0..SegmentSet::COUNT);
+    }
+
+    fn begin(&mut self, round: u32, graph: &mut Present, out: &mut Vec<Message>) {
+        self.round = round;
+        if round == 1 {
+            self.keeper.ask_holders(out);
+            self.holder.send_whole_rings(graph, out);
+            self.kinds.iter_mut().for_each(|kinds| kinds.pass_on(out));
+        } else {
+            self.kinds.iter_mut().for_each(|kinds| kinds.finish(graph.epoch()));
+            let kinds_of =
+                |ring| self.kinds.as_ref().and_then(|it| it.of(ring)).unwrap_or_default();
+            let keeper = std::mem::take(&mut self.keeper);
+            keeper.finish(graph.epoch(), &self.flagged_rings, kinds_of, &self.store);
+        }
+    }
+
+    fn work(&mut self, graph: &mut Present, out: &mut Vec<Message>) -> Option<usize> {
+        let accounts = Vec::from_iter(self.flagged.now().part(self.untold.next()?).map(|it| *it.0));
+        for some in accounts.chunks(32) {
+            graph.prefetch(some);
+            for &account in some {
+                let was = self.changed.binary_search(&(account, true)).is_err();
+                tell_holder(Flag { account, was, is: true }, graph, out);
+            }
+        }
+        Some(accounts.len())
+    }
+
+    fn handle(&mut self, message: Message, graph: &mut Present, out: &mut Vec<Message>) {
+        match message {
+            Message::Flag(block, flag) => self.holder.flag(block, flag, graph, out),
+            Message::ToHolder(_, ring, message) => self.holder.handle(ring, message, graph, out),
+            Message::ToKeeper(ring, it) => self.keeper.handle((ring, it), &self.flagged_rings, out),
+            Message::Kinds(ring, news) => {
+                self.kinds.as_mut().expect("all workers count kinds, or none").handle(ring, news);
+            }
+        }
+    }
+
+    fn needs_next_round(&self) -> bool {
+        self.keeper.has_work()
+            || self.kinds.as_ref().is_some_and(Kinds::has_work)
+            || (self.round == 0 && self.holder.may_have_alerts())
+    }
+}

@@ -1,0 +1,125 @@
+//! Seeded histories. The job's thresholds are drawn so low that small graphs take every path through it.
+
+use fastrand::Rng;
+use tidewater::Ids;
+use tidewater_rings::Limits;
+
+use crate::model::Row;
+use crate::trial::{TICK, Trial};
+
+/// `FRAUD_SEEDS`, or a few hundred, divided by how slow the test is.
+fn seeds(slowness: u64) -> std::ops::Range<u64> {
+    let seeds = std::env::var("FRAUD_SEEDS").map_or(200, |seeds| seeds.parse().unwrap());
+    0..(seeds / slowness).max(1)
+}
+
+/// Each input is used in some histories and not in others, and comes and goes within one.
+fn churn(mut trial: Trial, more_accounts: &[u64]) {
+    let mut random = trial.random.fork();
+    let mut ids = Vec::from_iter((0..random.usize(2..60)).map(|_| trial.new_account()));
+    ids.extend(more_accounts);
+    let (most_rows, hubs) =
+        (random.usize(1..2 * ids.len()), random.choice([2, ids.len()]).unwrap());
+    let mut inputs = vec![0];
+    for _ in 0..24 {
+        let (model, now) = (trial.model(), trial.time());
+        let mut rows = Vec::new();
+        if random.u8(..6) == 0 {
+            inputs =
+                [0, 0, 0, 1, 1, 1, 2, 3, 3, 4, 5].into_iter().filter(|_| random.bool()).collect();
+        }
+        if random.u8(..12) == 0 {
+            rows.extend(model.flagged.iter().map(|&it| Row::Flag(it, false)));
+            rows.extend(model.ignored.iter().map(|&it| Row::Ignore(it, false)));
+            rows.extend(model.limits.keys().map(|kind| Row::Limit(kind.clone(), 0)));
+        }
+        let pairs = Vec::from_iter(model.sums.keys().chain(model.sightings.keys()).copied());
+        for _ in 0..random.usize(..=most_rows) >> random.u8(..4) {
+            let old = random.choice(&pairs).filter(|_| random.usize(..2 * ids.len()) < pairs.len());
+            let (a, b) =
+                old.copied().unwrap_or((ids[random.usize(..hubs)], ids[random.usize(..ids.len())]));
+            let (a, b) = if random.bool() { (a, b) } else { (b, a) };
+            let kind = model.kinds.get(random.usize(..4)).map_or("*", |it| it);
+            rows.push(match random.choice(&inputs) {
+                Some(0) => {
+                    Row::Change(a, b, if old.is_some() == (random.u8(..4) > 0) { -1 } else { 1 })
+                }
+                Some(1) => Row::Sighting(a, b, now + random.i64(-2..12) * TICK / 2),
+                Some(2) => Row::Unlink(a, b),
+                Some(3) => Row::Flag(a, random.u8(..3) == 0),
+                Some(4) => Row::Ignore(a, random.u8(..5) == 0),
+                Some(5) if random.u8(..4) == 0 => Row::Limit(kind.into(), random.u64(..7)),
+                _ => continue,
+            });
+        }
+        trial.epoch(rows);
+    }
+    trial.finish();
+}
+
+#[test]
+fn every_input_read_and_alert_matches_the_model() {
+    for seed in seeds(1) {
+        churn(Trial::new(seed, Ids::Numbers, Limits::tiny), &[0, u64::MAX]);
+    }
+}
+
+#[test]
+fn they_match_with_text_ids_and_kinds_too() {
+    for seed in seeds(2) {
+        let kinds = ["customer", "card", "device"].map(String::from)[..seed as usize % 4].to_vec();
+        churn(Trial::new(seed, Ids::Text { kinds }, Limits::tiny), &[]);
+    }
+}
+
+/// Its lists are cut short, and the smallest of its members keep leaving and coming back.
+#[test]
+fn alerts_are_right_as_a_giant_ring_sheds_splits_and_mends() {
+    for seed in seeds(50) {
+        let brisk = |random: &mut Rng| Limits {
+            step: 500,
+            in_flight: 2000,
+            block: 10_000,
+            ..Limits::tiny(random)
+        };
+        let limits =
+            |random: &mut Rng| if seed % 2 == 0 { Limits::default() } else { brisk(random) };
+        let mut trial = Trial::new(seed, Ids::Numbers, limits);
+        let mut random = trial.random.fork();
+        let mut ids = Vec::from_iter((0..5000).map(|_| trial.new_account()));
+        if seed % 4 < 2 {
+            ids.sort_unstable_by(|a, b| b.cmp(a));
+        }
+        let links = Vec::from_iter((1..ids.len()).map(|it| (ids[it], ids[it / 4])));
+        trial.epoch(ids.iter().step_by(4).map(|&it| Row::Flag(it, true)).collect());
+        trial.epoch(links.iter().map(|&(a, b)| Row::Change(a, b, 1)).collect());
+        let mut cut = Vec::new();
+        for _ in 0..12 {
+            let mut rows = Vec::from_iter(
+                cut.extract_if(.., |_| random.bool()).map(|(a, b)| Row::Change(a, b, 1)),
+            );
+            for _ in 0..random.usize(1..150) {
+                let (a, b) = links[random.usize(..links.len()) >> (random.u8(..60) / 59 * 10)];
+                cut.push((a, b));
+                rows.extend([
+                    Row::Change(a, b, -1),
+                    Row::Change(trial.new_account() >> random.u8(..8), a, 1),
+                ]);
+            }
+            trial.epoch(rows);
+        }
+        trial.finish();
+    }
+}
+
+#[test]
+fn alerts_outlast_look_ups_and_then_are_forgotten() {
+    let mut trial = Trial::new(0, Ids::Numbers, |_| Limits::default());
+    trial.epoch(vec![Row::Flag(1, true), Row::Change(1, 2, 1), Row::Sighting(2, 3, TICK + 1)]);
+    (0..100).for_each(|_| trial.epoch(Vec::new()));
+    trial.finish();
+    assert!(trial.check_alerts(2).is_ok() && trial.check(2).is_err());
+    (0..250).for_each(|_| trial.epoch(Vec::new()));
+    trial.finish();
+    assert!(trial.check_alerts(2).is_err());
+}

@@ -1,0 +1,7 @@
+//! Every input, read and alert, against a plain model.
+//!
+//! `FRAUD_SEEDS=10000 cargo test --test fraud` searches for longer.
+
+mod histories;
+mod model;
+mod trial;

@@ -1,0 +1,168 @@
+//! What the documents say, computed in the plainest way.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tidewater_fraud::Alert;
+
+#[derive(Clone, Debug)]
+pub enum Row {
+    Change(u64, u64, i8),
+    Sighting(u64, u64, i64),
+    Unlink(u64, u64),
+    Flag(u64, bool),
+    Ignore(u64, bool),
+    Limit(String, u64),
+}
+
+/// The job when an epoch has ended.
+#[derive(Clone, Default)]
+pub struct Model {
+    /// An account's kind is in its top four bits.
+    pub kinds: Vec<String>,
+    pub sums: BTreeMap<(u64, u64), i64>,
+    pub sightings: BTreeMap<(u64, u64), i64>,
+    pub flagged: BTreeSet<u64>,
+    pub ignored: BTreeSet<u64>,
+    pub limits: BTreeMap<String, u64>,
+    /// By account, all that it has a link to.
+    pub links: BTreeMap<u64, BTreeSet<u64>>,
+    /// The rings of several accounts, and the ring of each of those.
+    pub rings: BTreeMap<u64, Vec<u64>>,
+    pub ring_of: BTreeMap<u64, u64>,
+}
+
+pub fn pair(a: u64, b: u64) -> (u64, u64) {
+    (a.min(b), a.max(b))
+}
+
+impl Model {
+    pub fn after(&self, rows: &[Row], closed_at: i64) -> Self {
+        let (mut next, mut rows) = (self.clone(), rows.to_vec());
+        rows.sort_by_key(|row| match *row {
+            Row::Unlink(..) | Row::Flag(_, false) | Row::Ignore(_, false) => 0,
+            Row::Limit(_, limit) => limit,
+            _ => 1,
+        });
+        for row in rows {
+            match row {
+                Row::Change(a, b, delta) => {
+                    *next.sums.entry(pair(a, b)).or_default() += i64::from(delta)
+                }
+                Row::Sighting(a, b, until) => {
+                    let kept = next.sightings.entry(pair(a, b)).or_insert(until);
+                    *kept = until.max(*kept);
+                }
+                Row::Unlink(a, b) => {
+                    _ = (next.sums.remove(&pair(a, b)), next.sightings.remove(&pair(a, b)))
+                }
+                Row::Flag(account, true) => _ = next.flagged.insert(account),
+                Row::Flag(account, false) => _ = next.flagged.remove(&account),
+                Row::Ignore(account, true) => _ = next.ignored.insert(account),
+                Row::Ignore(account, false) => _ = next.ignored.remove(&account),
+                Row::Limit(kind, limit) => _ = next.limits.insert(kind, limit),
+            }
+        }
+        next.sums.retain(|(a, b), sum| a != b && *sum != 0);
+        next.sightings.retain(|(a, b), until| a != b && closed_at < *until);
+        next.limits.retain(|_, limit| *limit > 0);
+        (next.links, next.rings, next.ring_of) = Default::default();
+        let summed = next.sums.iter().filter(|it| *it.1 > 0).map(|it| it.0);
+        for &(a, b) in summed.chain(next.sightings.keys()) {
+            next.links.entry(a).or_default().insert(b);
+            next.links.entry(b).or_default().insert(a);
+        }
+        for &account in next.links.keys() {
+            if !next.ring_of.contains_key(&account) && next.neighbours(account).next().is_some() {
+                let members = Vec::from_iter(next.distances(account).into_keys());
+                next.ring_of.extend(members.iter().map(|&member| (member, account)));
+                next.rings.insert(account, members);
+            }
+        }
+        next
+    }
+
+    pub fn connects(&self, account: u64) -> bool {
+        let own = self.kinds.get((account >> 60) as usize).and_then(|kind| self.limits.get(kind));
+        let degree = self.links.get(&account).map_or(0, |links| links.len() as u64);
+        !self.ignored.contains(&account)
+            && own.or(self.limits.get("*")).is_none_or(|&it| degree <= it)
+    }
+
+    pub fn neighbours(&self, account: u64) -> impl Iterator<Item = u64> {
+        let links = self.links.get(&account).filter(|_| self.connects(account));
+        links.into_iter().flatten().copied().filter(|&far| self.connects(far))
+    }
+
+    pub fn distances(&self, from: u64) -> BTreeMap<u64, usize> {
+        let (mut distances, mut next) = (BTreeMap::from([(from, 0)]), VecDeque::from([(from, 1)]));
+        while let Some((near, further)) = next.pop_front() {
+            for far in self.neighbours(near) {
+                distances
+                    .entry(far)
+                    .or_insert_with(|| (next.push_back((far, further + 1)), further).1);
+            }
+        }
+        distances
+    }
+
+    pub fn ring(&self, account: u64) -> u64 {
+        self.ring_of.get(&account).copied().unwrap_or(account)
+    }
+
+    pub fn members(&self, ring: u64) -> Vec<u64> {
+        self.rings.get(&ring).cloned().unwrap_or(vec![ring])
+    }
+
+    /// By ring, its flagged members.
+    pub fn flagged_rings(&self) -> BTreeMap<u64, Vec<u64>> {
+        let mut rings = BTreeMap::<u64, Vec<u64>>::new();
+        self.flagged.iter().for_each(|&it| rings.entry(self.ring(it)).or_default().push(it));
+        rings
+    }
+
+    pub fn alerts(&self, before: &Self, max_size: u64) -> Vec<Alert> {
+        let (flagged_before, flagged_now) = (before.flagged_rings(), self.flagged_rings());
+        let from_flagged = flagged_before.keys().flat_map(|&old| before.members(old));
+        let rings =
+            BTreeSet::from_iter(from_flagged.chain(self.flagged.clone()).map(|it| self.ring(it)));
+        let alert = |ring| {
+            let members = self.members(ring);
+            let flag_changed =
+                members.iter().any(|it| before.flagged.contains(it) != self.flagged.contains(it));
+            let is_of_flagged = |account: &u64| flagged_before.contains_key(&before.ring(*account));
+            let (stayed, joined): (Vec<u64>, Vec<u64>) =
+                members.iter().copied().partition(is_of_flagged);
+            let was = Vec::from_iter(BTreeSet::from_iter(stayed.iter().map(|&it| before.ring(it))));
+            let mut left = Vec::from_iter(was.iter().flat_map(|&old| before.members(old)));
+            left.retain(|account| members.binary_search(account).is_err());
+            left.sort_unstable();
+            let flagged_members = flagged_now.get(&ring).cloned().unwrap_or_default();
+            let (size, flagged) = (members.len() as u64, flagged_members.len() as u64);
+            let is_left_out = !was.is_empty()
+                && was.iter().all(|&old| before.members(old).len() as u64 > max_size)
+                && !flag_changed
+                && (size > max_size || flagged == 0);
+            if is_left_out || !flag_changed && members == before.members(before.ring(ring)) {
+                return None;
+            }
+            let of_kind = |kind| members.iter().filter(|&&it| it >> 60 == kind).count() as u32;
+            let kinds = (0..self.kinds.len() as u64).filter(|_| size > 1).map(of_kind).collect();
+            let lists = [flagged_members, was, joined, left];
+            let truncated = lists.iter().any(|list| list.len() > 1000);
+            let [flagged_members, was, joined, left] =
+                lists.map(|it| it.into_iter().take(1000).collect());
+            Some(Alert {
+                ring,
+                size,
+                kinds,
+                flagged,
+                flagged_members,
+                was,
+                joined,
+                left,
+                truncated,
+            })
+        };
+        rings.into_iter().filter_map(alert).collect()
+    }
+}

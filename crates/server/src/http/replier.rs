@@ -1,0 +1,163 @@
+//! Long replies and streams of events, for a job's own routes.
+//!
+//! Whatever they hold while a client reads counts against the node's room, as a feed does.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use futures_util::stream::{self, BoxStream};
+use futures_util::{Stream, StreamExt, TryStreamExt};
+use tidewater_progress::Epoch;
+use tokio::time::{sleep, timeout};
+
+use super::announcements::{Announcement, Start, Subscriber, UNBUFFERED};
+use super::api::Api;
+use super::framing::streamed;
+use crate::capacity::Holder;
+use crate::problem::Problem;
+use crate::timings::KEEP_ALIVE;
+
+const JSON: [(header::HeaderName, &str); 1] = [(header::CONTENT_TYPE, "application/json")];
+/// A shorter reply is sent whole, with its length.
+const WHOLE_BYTES: usize = 1 << 18;
+/// Writing so much takes a fraction of a millisecond. Other requests then get their turn.
+const PIECE_BYTES: usize = 1 << 16;
+
+/// What a route replies through, if its reply may be long. Take it as an `Extension`.
+#[derive(Clone)]
+pub struct Replier {
+    api: Arc<Api>,
+    holder: Holder,
+}
+
+/// JSON with no line break, whose facts have been gathered. It is written only as fast as it is read.
+pub struct Gathered {
+    /// About how much memory the facts take.
+    pub bytes: usize,
+    /// Each must be quick to write.
+    pub pieces: Box<dyn Iterator<Item = Vec<u8>> + Send>,
+}
+
+impl Replier {
+    pub(super) fn new(api: Arc<Api>, holder: Holder) -> Self {
+        Self { api, holder }
+    }
+
+    /// JSON that is read from the workers as it is sent. An error after the first 256 KiB breaks it off.
+    pub async fn long(
+        self,
+        pieces: impl Stream<Item = Result<Vec<u8>, Problem>> + Send + 'static,
+    ) -> Result<Response, Problem> {
+        let (mut pieces, mut start) = (pieces.boxed(), Vec::new());
+        while start.len() < WHOLE_BYTES {
+            let Some(piece) = pieces.try_next().await? else {
+                return Ok((JSON, start).into_response());
+            };
+            start.extend(piece);
+        }
+        let lease = self.api.gateway.limits.stream(&self.holder).await?;
+        Ok((JSON, streamed(stream::iter([Ok(start)]).chain(pieces).boxed(), lease)).into_response())
+    }
+
+    /// The data of one event, as a reply of its own.
+    pub async fn event(
+        self,
+        gather: impl Future<Output = Result<Gathered, Problem>>,
+    ) -> Result<Response, Problem> {
+        let (mut pieces, mut start) = (self.pieces(gather, [""; 2]).await?, Vec::new());
+        while start.len() < WHOLE_BYTES {
+            let Some(piece) = pieces.next().await else { return Ok((JSON, start).into_response()) };
+            start.extend(piece);
+        }
+        Ok((JSON, body(stream::iter([start]).chain(pieces))).into_response())
+    }
+
+    /// Server-sent events, one for each announced epoch. They begin, resume and end as announcements do.
+    pub async fn events<F: Future<Output = Result<Gathered, Problem>> + Send + 'static>(
+        self,
+        start: &Start,
+        headers: &HeaderMap,
+        gather: impl Fn(Epoch) -> F + Clone + Send + Sync + 'static,
+    ) -> Result<Response, Problem> {
+        let mut subscriber = Subscriber::open(self.api.clone(), start, headers).await?;
+        let begin = move |it| Box::pin(self.clone().persist(it, gather.clone()));
+        let (mut first, mut pending) = (None, None);
+        // If the first event is no longer kept, a status should say so.
+        if subscriber.has_news() {
+            let Some(Some(announcement)) = subscriber.next().await else {
+                return Ok(event_stream(stream::empty()));
+            };
+            if let Ok(event) = timeout(KEEP_ALIVE, pending.insert(begin(announcement))).await {
+                (first, pending) = (Some(event?), None);
+            }
+        }
+        let rest = stream::unfold(
+            (subscriber, pending, begin),
+            async |(mut subscriber, mut pending, begin)| {
+                if pending.is_none() {
+                    pending = subscriber.next().await?.map(&begin);
+                }
+                let mut pieces = stream::iter([b":\n\n".to_vec()]).boxed();
+                if let Some(event) = &mut pending
+                    && let Ok(event) = timeout(KEEP_ALIVE, event).await
+                {
+                    (pieces, pending) = (event.ok()?, None);
+                }
+                Some((pieces, (subscriber, pending, begin)))
+            },
+        );
+        Ok(event_stream(stream::iter(first).chain(rest).flatten()))
+    }
+
+    /// One event. While the workers recover it tries again, unless another node would do better.
+    async fn persist<F: Future<Output = Result<Gathered, Problem>>>(
+        self,
+        announcement: Announcement,
+        gather: impl Fn(Epoch) -> F,
+    ) -> Result<BoxStream<'static, Vec<u8>>, Problem> {
+        let start = format!("id: {}\ndata: ", announcement.id());
+        let Api { gateway, stopping, .. } = &*self.api;
+        let is_sound = || gateway.view.borrow().health.doubt.is_none() && !*stopping.borrow();
+        loop {
+            match self.pieces(gather(Epoch(announcement.epoch)), [&start, "\n\n"]).await {
+                Err(problem) if problem.may_pass() && is_sound() => sleep(KEEP_ALIVE / 20).await,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn pieces(
+        &self,
+        gather: impl Future<Output = Result<Gathered, Problem>>,
+        around: [&str; 2],
+    ) -> Result<BoxStream<'static, Vec<u8>>, Problem> {
+        let _turn = self.api.gateway.limits.event().await?;
+        let Gathered { bytes, pieces } = gather.await?;
+        let lease = self.api.gateway.limits.download(&self.holder, bytes).await?;
+        let [start, end] = around.map(|text| [text.as_bytes().to_vec()]);
+        let pieces = start.into_iter().chain(pieces).chain(end);
+        let joined = stream::unfold((pieces, lease), async |(mut pieces, lease)| {
+            let mut joined = pieces.next()?;
+            for piece in pieces.by_ref() {
+                joined.extend(piece);
+                if joined.len() >= PIECE_BYTES {
+                    tokio::task::yield_now().await;
+                    break;
+                }
+            }
+            Some((joined, (pieces, lease)))
+        });
+        Ok(joined.boxed())
+    }
+}
+
+fn event_stream(pieces: impl Stream<Item = Vec<u8>> + Send + 'static) -> Response {
+    (UNBUFFERED, [(header::CONTENT_TYPE, "text/event-stream")], body(pieces)).into_response()
+}
+
+fn body(pieces: impl Stream<Item = Vec<u8>> + Send + 'static) -> Body {
+    Body::from_stream(pieces.map(Ok::<_, Infallible>))
+}
