@@ -28,19 +28,19 @@ def test_a_read_token_gets_every_list_as_a_table_of_its_epoch(start_cluster):
     announce(writer, 1, [(100, far, 1) for far in range(101, 25_000)], at="now")
 
     found = client.lookup(pandas.Series([TOP, 5, 9] * 9000, dtype="uint64"), 0)
-    assert rows(found) == [(TOP, 1, 3), (5, 5, 1), (9, 7, 2)] * 9000
+    assert rows(found) == [(TOP, 1, 3, 0), (5, 5, 1, 0), (9, 7, 2, 0)] * 9000
     assert found.schema.metadata == {b"epoch": b"0", b"closed_at": b"2020-01-01T12:00:00.000Z"}
-    assert rows(client.lookup(polars.Series(["9"]))) == [(9, 7, 2)]
-    assert client.lookup([]).column_names == ["account", "ring", "size"]
+    assert rows(client.lookup(polars.Series(["9"]))) == [(9, 7, 2, 0)]
+    assert client.lookup([]).column_names == ["account", "ring", "size", "flagged"]
     with pytest.raises(tidewater.Rejected, match=r"accounts\[1\]"):
         client.lookup([1, 2.0])
 
-    assert rows(client.rings(0)) == [(1, 3), (7, 2)]
-    assert rows(client.rings(limit=2)) == [(100, 24_900), (1, 3)]
+    assert rows(client.rings(0)) == [(1, 3, 0), (7, 2, 0)]
+    assert rows(client.rings(limit=2)) == [(100, 24_900, 0), (1, 3, 0)]
     assert rows(client.rings(min_size=4, max_size=9)) == []
     assert rows(client.hubs())[:2] == [(100, 24_899, True), (2, 2, True)]
-    assert rows(client.links(100)) == [(100, far, 1) for far in range(101, 25_000)]
-    assert rows(client.links(client.ring(TOP))) == [(1, 2, 1), (2, TOP, 1)]
+    assert rows(client.links(100)) == [(100, far, 1, None) for far in range(101, 25_000)]
+    assert rows(client.links(client.ring(TOP))) == [(1, 2, 1, None), (2, TOP, 1, None)]
     assert client.ring(TOP, 0).closed_at == noon
     assert (client.path(TOP, 1), client.path(1, 7)) == ([TOP, 2, 1], None)
     assert sorted(rows(client.export("rings", 0))) == [(2, 1), (9, 7), (TOP, 1)]

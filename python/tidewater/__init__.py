@@ -6,6 +6,7 @@ client.wait_for(epoch)
 print(client.ring(9, epoch))
 """
 
+from ._alerts import Alerts
 from ._announcements import Announcement
 from ._client import Client, Receipt, Ring
 from ._doubts import BatchId
@@ -13,6 +14,7 @@ from ._errors import ClusterChanged, Error, HistoryChanged, Refused, Rejected, U
 from ._outputs import Update
 
 __all__ = [
+    "Alerts",
     "Announcement",
     "BatchId",
     "Client",

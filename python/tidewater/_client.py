@@ -12,12 +12,12 @@ from datetime import datetime
 from typing import TYPE_CHECKING, Any
 from urllib.parse import quote
 
-from . import _lists, _outputs, _pieces
+from . import _alerts, _lists, _outputs, _pieces
 from ._announcements import Announcement, History, parse_time
 from ._doubts import BatchId, Doubt, Doubts, SentId, sent_id
 from ._errors import Error, Refused, Rejected, Unavailable, Unknown
 from ._failover import Nodes
-from ._lists import LARGEST_PAGE, with_query
+from ._lists import LARGEST_PAGE, escaped, with_query
 from ._process import PerProcess
 from ._rows import Content, Rows, encode
 from ._session import Session
@@ -28,6 +28,18 @@ if TYPE_CHECKING:
 FOREVER = float("inf")
 #: The most that `csv` can be told to allow, on every platform.
 LONGEST_FIELD = 2**31 - 1
+#: The columns of the rings job's inputs.
+INPUTS = {
+    "links": ("from", "to", "delta"),
+    "sightings": ("from", "to", "until"),
+    "unlinks": ("from", "to"),
+    "flags": ("account", "value"),
+    "ignored": ("account", "value"),
+    "hub_limits": ("kind", "max_degree"),
+}
+
+#: An account: a number, or a string in a cluster with text ids.
+Id = int | str
 
 
 class Receipt(int):
@@ -41,12 +53,16 @@ class Receipt(int):
 class Ring:
     """A ring as of one announced epoch."""
 
-    #: The smallest account in it.
-    id: int
+    #: The account that names it, which is its smallest if ids are numbers.
+    id: Id
     size: int
     epoch: int
     #: When that epoch closed.
     closed_at: datetime | None = field(default=None, compare=False, repr=False)
+    #: How many of its accounts are flagged.
+    flagged: int = 0
+    #: How many are of each kind, if the cluster's ids have kinds.
+    kinds: dict[str, int] = field(default_factory=dict, compare=False, repr=False)
 
 
 class Client:
@@ -85,7 +101,7 @@ class Client:
         epoch: int | None = None,
         batch_id: BatchId | None = None,
         input: str = "links",
-        columns: Sequence[str] = ("from", "to", "delta"),
+        columns: Sequence[str] | None = None,
     ) -> Receipt:
         """Send one batch until it is acknowledged, and return the epoch that holds it.
 
@@ -94,6 +110,8 @@ class Client:
         program has crashed. Raises `Refused` or `Unknown`, or `ValueError` if the rows are plainly
         not those that were first sent under `batch_id`.
 
+        `columns` is needed only for an input of your own job.
+
         A table of over 32 MiB is checked whole, and then sent as several batches, which may join
         several epochs. The last of those is returned.
 
@@ -101,7 +119,7 @@ class Client:
         `Unknown` is. That is `None` if the batch had no id yet, and so was not sent.
         """
         try:
-            content, session = encode(rows, columns), None
+            content, session = encode(rows, columns or INPUTS.get(input, INPUTS["links"])), None
             if batch_id:
                 content = self._doubts.recall(input, batch_id, content)
             is_same = isinstance(batch_id, SentId) and batch_id.content is not None
@@ -210,23 +228,35 @@ class Client:
                 return announcement
         raise Unavailable(f"epoch {epoch} was not announced in {timeout} s; has it been closed?")
 
-    def ring(self, account: int, epoch: int | None = None) -> Ring:
-        """An account's ring as of an announced epoch, by default the latest."""
-        found = self.get(f"/v1/accounts/{account}{_at(epoch)}")
-        closed_at = parse_time(found.get("closed_at"))
-        return Ring(int(found["ring"]), found["size"], found["epoch"], closed_at)
+    def alerts(
+        self, start: int | None = None, *, after: str | None = None, max_size: int | None = None
+    ) -> Iterator[_alerts.Alerts]:
+        """The alerts of each epoch that `announcements` would give, even if it has none.
 
-    def members(self, ring: Ring) -> Iterator[int]:
-        """The accounts in a ring, as of the epoch at which it was looked up."""
-        path = f"/v1/rings/{ring.id}/members{_at(ring.epoch)}&limit={LARGEST_PAGE}"
+        With `max_size`, those that concern only larger rings are left out.
+        """
+        heard = self.announcements(start, after=after)
+        return (_alerts.of_epoch(self._nodes, announcement, max_size) for announcement in heard)
+
+    def ring(self, account: Id, epoch: int | None = None) -> Ring:
+        """An account's ring as of an announced epoch, by default the latest."""
+        found = self.get(f"/v1/accounts/{escaped(account)}{_at(epoch)}")
+        [ring], closed_at = _ids(found, [found["ring"]]), parse_time(found.get("closed_at"))
+        counts = found.get("flagged", 0), found.get("kinds", {})
+        return Ring(ring, found["size"], found["epoch"], closed_at, *counts)
+
+    def members(self, ring: Ring, *, kind: str | None = None) -> Iterator[Id]:
+        """The accounts in a ring, or those of one `kind`, as of the epoch of its look-up."""
+        path = f"/v1/rings/{escaped(ring.id)}/members"
+        path = with_query(path, epoch=ring.epoch, limit=LARGEST_PAGE, kind=kind)
         page = self.get(path)
-        yield from map(int, page["members"])
+        yield from _ids(page, page["members"])
         while page.get("next") is not None:
             page = self.get(f"{path}&after={page['next']}")
-            yield from map(int, page["members"])
+            yield from _ids(page, page["members"])
 
-    def lookup(self, accounts: Iterable[int | str], epoch: int | None = None) -> "pa.Table":
-        """``account, ring, size`` for any number of accounts, in their order, as of one epoch."""
+    def lookup(self, accounts: Iterable[Id], epoch: int | None = None) -> "pa.Table":
+        """``account, ring, size, flagged`` for any number of accounts, in order, as of one epoch."""
         return _lists.lookup(self._nodes, accounts, epoch)
 
     def rings(
@@ -235,29 +265,42 @@ class Client:
         *,
         min_size: int = 2,
         max_size: int | None = None,
+        flagged: bool = False,
         limit: int | None = None,
     ) -> "pa.Table":
-        """``ring, size`` for the rings of those sizes, or for the first `limit`, largest first."""
-        sizes = {"min_size": min_size, "max_size": max_size}
-        return _lists.pages(self._nodes, "/v1/rings", epoch, limit, **sizes)
+        """``ring, size, flagged`` for the rings of those sizes, or the first `limit`, largest first.
+
+        With `flagged`, only those that have a flagged member are listed, and `min_size` may be 1.
+        """
+        filters = {"min_size": min_size, "max_size": max_size, "flagged": "true" if flagged else None}
+        return _lists.pages(self._nodes, "/v1/rings", epoch, limit, **filters)
 
     def hubs(self, epoch: int | None = None) -> "pa.Table":
         """``account, degree, connects`` for the 100 accounts with the most links."""
         return _lists.table(self._nodes.request("GET", f"/v1/hubs{_at(epoch)}").data, "hubs")
 
-    def links(self, of: int | Ring, epoch: int | None = None) -> "pa.Table":
-        """``from, to, sum`` for an account's links, or for all of a ring's, as of its epoch."""
-        if not isinstance(of, Ring):
-            return _lists.pages(self._nodes, f"/v1/accounts/{of}/links", epoch)
-        if epoch not in (None, of.epoch):
-            raise ValueError(f"this ring is of epoch {of.epoch}; look it up as of epoch {epoch}")
-        return _lists.pages(self._nodes, f"/v1/rings/{of.id}/links", of.epoch)
+    def links(self, of: Id | Ring, epoch: int | None = None) -> "pa.Table":
+        """``from, to, sum, until`` for an account's links, or all of a ring's, as of its epoch."""
+        place = "rings" if isinstance(of, Ring) else "accounts"
+        account, epoch = _account_and_epoch(of, epoch)
+        return _lists.pages(self._nodes, f"/v1/{place}/{account}/links", epoch)
 
-    def path(self, start: int, end: int, epoch: int | None = None) -> list[int] | None:
+    def path(self, start: Id, end: Id, epoch: int | None = None) -> list[Id] | None:
         """A shortest path, with both its ends, or None if they are in different rings."""
-        ends = {"from": start, "to": end}
-        path = self.get(with_query("/v1/paths", epoch=epoch, **ends))["path"]
-        return None if path is None else list(map(int, path))
+        return self._path({"from": start, "to": end, "epoch": epoch})
+
+    def path_to_flagged(self, start: Id, epoch: int | None = None) -> list[Id] | None:
+        """A shortest path to any flagged account, or None if the ring has none."""
+        return self._path({"from": start, "to_flagged": "true", "epoch": epoch})
+
+    def _path(self, query: dict[str, object]) -> list[Id] | None:
+        found = self.get(with_query("/v1/paths", **query))
+        return None if found["path"] is None else _ids(found, found["path"])
+
+    def evidence(self, of: Id | Ring, epoch: int | None = None) -> dict[str, Any]:
+        """A ring's members, flags and links, as a document for `json.dump`. Its ids are strings."""
+        account, epoch = _account_and_epoch(of, epoch)
+        return dict(self.get(f"/v1/rings/{account}/evidence{_at(epoch)}"))
 
     def export(self, name: str, epoch: int | None = None) -> "pa.Table":
         """One whole output, such as ``rings`` or ``links``. It is mapped from a temporary file."""
@@ -294,6 +337,19 @@ def _receipt(acknowledgement: bytes) -> Receipt:
         return Receipt(json.loads(acknowledgement)["epoch"])
     except (KeyError, TypeError, ValueError) as error:
         raise Error("cannot read the reply; is this a Tidewater node?") from error
+
+
+def _ids(reply: dict[str, Any], ids: list[str]) -> list[Id]:
+    """Only a cluster with text ids says what its ids are."""
+    return list(ids if "ids" in reply else map(int, ids))
+
+
+def _account_and_epoch(of: Id | Ring, epoch: int | None) -> tuple[str, int | None]:
+    if not isinstance(of, Ring):
+        return escaped(of), epoch
+    if epoch not in (None, of.epoch):
+        raise ValueError(f"this ring is of epoch {of.epoch}; look it up as of epoch {epoch}")
+    return escaped(of.id), of.epoch
 
 
 def _at(epoch: int | None) -> str:

@@ -6,7 +6,7 @@ import json
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TYPE_CHECKING
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
 
 from ._errors import Rejected
 from ._failover import Nodes
@@ -18,13 +18,23 @@ if TYPE_CHECKING:
 LARGEST_PAGE = 10_000
 LOOKUPS_AT_A_TIME = 4
 
-#: By the name of a list in a reply, its columns. Ids come as strings.
+#: A body may have 1 MiB.
+LARGEST_BODY = 1 << 20
+
+RING = {"ring": "id", "size": "int64", "flagged": "int64"}
+#: By the name of a list in a reply, its columns.
 COLUMNS = {
-    "accounts": {"account": "string", "ring": "string", "size": "int64"},
-    "rings": {"ring": "string", "size": "int64"},
-    "hubs": {"account": "string", "degree": "int64", "connects": "bool"},
-    "links": {"from": "string", "to": "string", "sum": "int64"},
+    "accounts": {"account": "id", **RING},
+    "rings": RING,
+    "hubs": {"account": "id", "degree": "int64", "connects": "bool"},
+    "links": {"from": "id", "to": "id", "sum": "int64", "until": "time"},
 }
+ALERT = RING | dict.fromkeys(("flagged_members", "was", "joined", "left"), "ids") | {"truncated": "bool"}
+
+
+def escaped(account: object) -> str:
+    """An id as a part of a path."""
+    return quote(str(account), safe="").replace(".", "%2E")
 
 
 def with_query(path: str, **parameters: object) -> str:
@@ -36,15 +46,20 @@ def with_query(path: str, **parameters: object) -> str:
 def lookup(nodes: Nodes, accounts: Iterable[int | str], epoch: int | None) -> pa.Table:
     import pyarrow as pa
 
-    def page(start: int) -> pa.Table:
-        body = json.dumps({"accounts": list(map(str, ids[start : start + LARGEST_PAGE]))})
+    def page(start: int, count: int = LARGEST_PAGE) -> pa.Table:
+        nonlocal epoch
+        body = json.dumps({"accounts": list(map(str, ids[start : start + count]))})
+        if len(body) > LARGEST_BODY and (half := count // 2):
+            return pa.concat_tables([page(start, half), page(start + half, count - half)])
         try:
             reply = nodes.request("POST", with_query("/v1/lookup", epoch=epoch), json=body.encode())
         except Rejected as error:
             if start and error.code == "bad-request":
                 error.args = (f"counting from account {start}: {error}",)
             raise
-        return table(reply.data, "accounts")
+        found = table(reply.data, "accounts")
+        epoch = epoch_of(found)
+        return found
 
     if isinstance(accounts, (str, bytes)) or hasattr(accounts, "columns"):
         raise TypeError("give `lookup` a list of accounts, or one column of a table")
@@ -52,7 +67,6 @@ def lookup(nodes: Nodes, accounts: Iterable[int | str], epoch: int | None) -> pa
     ways = (getattr(accounts, name, None) for name in ("to_pylist", "to_list", "tolist"))
     ids = next(filter(None, ways), lambda: list(accounts))()
     first = page(0)
-    epoch = epoch_of(first)
     with ThreadPoolExecutor(LOOKUPS_AT_A_TIME) as pool:
         return pa.concat_tables([first, *pool.map(page, range(LARGEST_PAGE, len(ids), LARGEST_PAGE))])
 
@@ -68,7 +82,7 @@ def pages(
     while not found or (after and left != 0):
         size = LARGEST_PAGE if left is None else left
         reply = nodes.request("GET", with_query(path, epoch=epoch, after=after, limit=size, **filters))
-        page, after = _page(reply.data, path.rpartition("/")[2])
+        page, after = read_page(reply.data, path.rpartition("/")[2])
         epoch, left = epoch_of(page), None if left is None else left - len(page)
         found.append(page)
     return pa.concat_tables(found)
@@ -76,31 +90,45 @@ def pages(
 
 def table(reply: bytes, name: str) -> pa.Table:
     """The list with that name in a reply."""
-    return _page(reply, name)[0]
+    return read_page(reply, name)[0]
 
 
-def dated(rows: pa.Table, epoch: int, closed_at: str | None) -> pa.Table:
-    when = {"closed_at": closed_at} if closed_at else {}
-    return rows.replace_schema_metadata({"epoch": str(epoch), **when})
+def dated(rows: pa.Table, epoch: int, closed_at: str | None, chain: str | None = None) -> pa.Table:
+    known = {"epoch": str(epoch), "closed_at": closed_at, "chain": chain}
+    return rows.replace_schema_metadata({name: value for name, value in known.items() if value})
 
 
 def epoch_of(rows: pa.Table) -> int:
     return int(rows.schema.metadata[b"epoch"])
 
 
-def _page(reply: bytes, name: str) -> tuple[pa.Table, str | None]:
+def read_page(reply: bytes, name: str, columns: dict[str, str] | None = None) -> tuple[pa.Table, str | None]:
+    """The list with that name in a reply, and the reply's `next`."""
     import pyarrow as pa
     from pyarrow import json as arrow_json
 
-    columns = COLUMNS[name].items()
-    items = pa.list_(pa.struct(list(columns)))
-    fields = {"epoch": "int64", "closed_at": "string", "next": "string", name: items}
+    # Whatever says how to read the list comes before it.
+    heading = json.loads(reply[: reply.index(f'"{name}":'.encode())] + b'"":0}')
+    ids = heading.get("ids")
+    account = pa.string() if ids else pa.uint64()
+    in_json = {"id": pa.string(), "ids": pa.list_(pa.string()), "time": pa.string()}
+    wanted = {"id": account, "ids": pa.list_(account), "time": pa.timestamp("ms", "UTC")}
+    kinds = [(kind, "int64") for kind in ids["kinds"]] if ids else []
+
+    def schema(types: dict[str, pa.DataType]) -> pa.Schema:
+        fields = [(it, types.get(kind, kind)) for it, kind in (columns or COLUMNS[name]).items()]
+        has_kinds = kinds and name in ("accounts", "rings")
+        return pa.schema(fields + [("kinds", pa.struct(kinds))] if has_kinds else fields)
+
+    fields = {"next": "string", name: pa.list_(pa.struct(schema(in_json)))}
     page = arrow_json.read_json(
         pa.BufferReader(reply),
         arrow_json.ReadOptions(use_threads=False, block_size=len(reply) + 1),
         arrow_json.ParseOptions(pa.schema(fields.items()), unexpected_field_behavior="ignore"),
     )
-    types = pa.schema((column, kind.replace("string", "uint64")) for column, kind in columns)
-    rows = pa.Table.from_struct_array(page[name].chunk(0).flatten()).cast(types)
-    epoch, closed_at, after = (page[field][0].as_py() for field in ("epoch", "closed_at", "next"))
-    return dated(rows, epoch, closed_at), after
+    rows = pa.Table.from_struct_array(page[name].chunk(0).flatten()).cast(schema(wanted))
+    if "kinds" in rows.column_names:
+        counts = [count.combine_chunks().fill_null(0) for count in rows["kinds"].flatten()]
+        filled = pa.StructArray.from_arrays(counts, ids["kinds"])
+        rows = rows.set_column(rows.num_columns - 1, "kinds", filled)
+    return dated(rows, heading["epoch"], heading["closed_at"], heading.get("chain")), page["next"][0].as_py()

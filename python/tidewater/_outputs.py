@@ -69,6 +69,7 @@ def snapshot(nodes: Nodes, name: str, epoch: int | None) -> Update:
 
 
 def follow(nodes: Nodes, history: History, name: str, last: Position | None) -> Iterator[Update]:
+    ids = "string" if "ids" in nodes.request("GET", "/v1/status").json() else "uint64"
     while True:
         if last is None:
             update = snapshot(nodes, name, None)
@@ -79,21 +80,21 @@ def follow(nodes: Nodes, history: History, name: str, last: Position | None) -> 
             with closing(history.follow(last[0] + 1, last[1], float("inf"))) as announcements:
                 for heard in announcements:
                     feed = nodes.request("GET", f"/v1/epochs/{heard.epoch}/changes").data
-                    yield Update(heard.epoch, heard.chain, heard.closed_at, False, _table(feed))
+                    yield Update(heard.epoch, heard.chain, heard.closed_at, False, _table(feed, ids))
         except Rejected as error:
             if error.code != "gone":
                 raise
         last = None
 
 
-def _table(feed: bytes) -> pa.Table:
+def _table(feed: bytes, ids: str) -> pa.Table:
     """Another job's columns stay text, since a guess at their types could round an id."""
     import pyarrow as pa
     from pyarrow import csv
 
     types = dict.fromkeys(feed[: feed.index(b"\n")].decode().split(","), "string")
     if list(types) == ["kind", "subject", "ring"]:
-        types |= {"subject": "uint64", "ring": "uint64"}
+        types |= {"subject": ids, "ring": ids}
     return csv.read_csv(
         pa.BufferReader(feed),
         parse_options=csv.ParseOptions(newlines_in_values=True),
