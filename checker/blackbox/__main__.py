@@ -113,7 +113,7 @@ def verify(options: argparse.Namespace) -> bool:
 
 
 def _run(options: argparse.Namespace, nodes: int) -> record.Run:
-    return record.Run(nodes, options.seed, None if options.timer else options.period)
+    return record.Run(nodes, options.seed, None if options.timer else options.period, options.fraud)
 
 
 def _verify(files: list[Path], program: Path) -> bool:
@@ -144,6 +144,7 @@ def _parser() -> argparse.ArgumentParser:
         add("--seed", type=int, default=random.randrange(10**6), help="random by default")
         add("--period", type=float, default=1 if command is there else 0.2, help="of an epoch")
         add("--out", type=Path, required=command is there, help="a new folder for the record")
+        add("--fraud", action="store_true", help="use every input, and follow alerts")
         closer = command.add_mutually_exclusive_group().add_argument
         closer("--timer", action="store_true", help="the cluster closes epochs on its own timer")
         closer("--load", type=str.split, default=[], help="`tidewater bench`'s workload flags")

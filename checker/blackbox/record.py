@@ -32,6 +32,8 @@ class Run:
     nodes: int
     seed: int
     period: float | None
+    #: Whether the inputs other than links were used, and alerts followed.
+    fraud: bool = False
 
 
 @dataclass
@@ -52,6 +54,7 @@ class Batch:
     pin: int | None
     rows: list[Row]
     flaw: str | None = None
+    input: str = "links"
 
 
 @dataclass

@@ -11,6 +11,7 @@ from ..record import Recorder, Run, Trouble, now
 from . import intruder
 from .closer import Closer, close_needlessly
 from .connection import Target
+from .investigator import FraudProducer, follow_alerts, investigate
 from .load import run_load
 from .producer import Producer
 from .reader import Reader, follow_feed
@@ -42,6 +43,10 @@ def crowd(
     elif run.period:
         others.append(Closer(session, run.period).run)
     producers = [_start(session, Producer(session, node).run) for node in nodes]
+    if run.fraud:
+        producers += [_start(session, FraudProducer(session, node).run) for node in nodes]
+        others += [partial(follow_alerts, session, node) for node in nodes]
+        others.append(partial(investigate, session))
     threads = [_start(session, client) for client in others]
     try:
         wait_until(lambda: session.started, _LOADING)
@@ -50,6 +55,7 @@ def crowd(
         for thread in producers:
             thread.join()
         wait_until(lambda: session.feed_read > session.last_epoch_used)
+        wait_until(lambda: not run.fraud or session.alerts_read >= session.last_epoch_used)
     finally:
         session.stop_sending.set()
         session.stop_reading.set()

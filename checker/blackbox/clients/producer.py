@@ -5,7 +5,7 @@ import time
 from collections import deque
 from dataclasses import replace
 
-from .. import accounts
+from .. import accounts, inputs
 from ..record import Batch, Exchange, Row, now
 from .connection import Caller, Request
 from .session import TIMEOUT, Session
@@ -135,9 +135,10 @@ def _shuffled(place: int) -> int:
 
 def put(caller: Caller, node: int, batch: Batch) -> Exchange:
     """One attempt, which acts out the batch's flaw if it has one."""
-    path = f"/v1/inputs/links/batches/{batch.producer}/{batch.sequence}"
+    path = f"/v1/inputs/{batch.input}/batches/{batch.producer}/{batch.sequence}"
     path += "" if batch.pin is None else f"?epoch={batch.pin}"
-    lines = ["from,to,delta\n", *(f"{a},{b},{delta}\n" for a, b, delta in batch.rows)]
+    rows = (inputs.line(batch.input, row) for row in batch.rows)
+    lines = [f"{line}\n" for line in [inputs.HEADERS[batch.input], *rows]]
     request = Request("put", {"batch": batch.number}, "PUT", path)
     request.withheld = len(lines.pop()) if batch.flaw == "cut-short" else 0
     request.body = "".join(lines).encode()

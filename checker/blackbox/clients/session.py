@@ -23,6 +23,7 @@ class Session:
         self.first_feed = 1 if loaded else 0
         self.announced = -1
         self.feed_read = -1
+        self.alerts_read = -1
         #: When epoch 0's announcement arrived. Epoch E is due E periods later.
         self.started: float | None = None
         #: The last epoch that a batch asked for or was put in.

@@ -43,7 +43,7 @@ def follow(
     if caller.call(node, request).status != 200 or caller.stream is None:
         return None
     try:
-        for event in _events(caller.stream):
+        for event in events(caller.stream):
             if "data" in event:
                 last = Announcement(stream, node, now(), event["id"], json.loads(event["data"]))
                 session.recorder.note(last)
@@ -72,7 +72,7 @@ def resume_on_a_false_chain(caller: Caller, node: int, last: Announcement) -> No
     caller.hang_up(node)
 
 
-def _events(stream: HTTPResponse) -> Iterator[dict[str, str]]:
+def events(stream: HTTPResponse) -> Iterator[dict[str, str]]:
     """An event counts only once its closing blank line has come."""
     event: dict[str, str] = {}
     while (line := stream.readline()).endswith(b"\n"):

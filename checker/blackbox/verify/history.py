@@ -7,7 +7,9 @@ from dataclasses import dataclass
 from itertools import accumulate
 from typing import TypeVar
 
+from ..inputs import milliseconds
 from ..record import Announcement, Batch, Event, Exchange, Fault, Load, Run, Trouble
+from .facts import Facts
 from .rings import Graph, Output
 
 T = TypeVar("T")
@@ -68,8 +70,16 @@ class History:
                 self.contents[put.reply["epoch"]].append(self.batches[put.ask["batch"]])
         graph = Graph()
         self.outputs: dict[int, Output] = {-1: {}}
+        self.facts = {-1: Facts()}
+        dated = [read.reply for read in self.exchanges if read.field("closed_at")]
+        dated += [heard.data for heard in self.first.values() if heard.data.get("closed_at")]
+        closed_at = {reply["epoch"]: milliseconds(reply["closed_at"]) for reply in dated}
         # A reader may be told of a few epochs more than any subscriber stayed for.
         for epoch in range(self.last_epoch + 100):
+            if self.run.fraud:
+                facts = self.facts[epoch - 1].after(self.contents[epoch], closed_at.get(epoch, 0))
+                self.facts[epoch], self.outputs[epoch] = facts, facts.output()
+                continue
             graph.apply(row for batch in self.contents[epoch] for row in batch.rows)
             self.outputs[epoch] = (
                 graph.output() if self.contents[epoch] else self.outputs[epoch - 1]

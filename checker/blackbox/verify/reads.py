@@ -7,6 +7,7 @@ from . import rings
 from .history import History, Violation
 
 _KEPT = {"account": 20, "members": 20, "feed": 300, "subscribe": 300}
+_KEPT |= {"evidence": 20, "path": 20, "flagged": 20, "export": 20, "follow-alerts": 300}
 
 
 def look_ups_match_the_output(history: History) -> Iterator[Violation]:
@@ -14,6 +15,8 @@ def look_ups_match_the_output(history: History) -> Iterator[Violation]:
         epoch = read.reply["epoch"] if read.ask["epoch"] is None else read.ask["epoch"]
         members = rings.members(history.outputs[epoch], read.ask["account"])
         right = {"epoch": epoch, "ring": str(members[0]), "size": len(members)}
+        if history.run.fraud:
+            right["flagged"] = len(history.facts[epoch].flagged.intersection(members))
         whole = True
         if read.kind == "members":
             left = [str(member) for member in members if member > int(read.ask["after"] or -1)]

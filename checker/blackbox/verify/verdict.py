@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from . import announcements, feed, input, reads, recovery
+from . import announcements, feed, fraud, input, reads, recovery
 from .history import History, Violation
 
 
@@ -19,6 +19,8 @@ def violations(history: History, program: Path) -> list[Violation]:
         *announcements.announcements_follow_their_close(history),
         *announcements.announcements_are_right(history, program),
         *feed.the_feed_leads_to_each_output(history),
+        *fraud.alerts_are_in_order_and_right(history),
+        *fraud.investigations_are_right(history),
         *reads.look_ups_match_the_output(history),
         *reads.announced_epochs_can_be_read_anywhere(history),
         *reads.no_node_goes_back_in_time(history),
@@ -58,7 +60,7 @@ def _evidence(history: History) -> list[str]:
     for kind in sorted({exchange.kind for exchange in history.exchanges}):
         statuses = sorted(Counter(exchange.status for exchange in history.of_kind(kind)).items())
         counts = ", ".join(f"{count} x {status or 'no reply'}" for status, count in statuses)
-        lines.append(f"  {kind:<12}{counts}")
+        lines.append(f"  {kind:<14}{counts}")
     return lines
 
 
