@@ -4,6 +4,7 @@ import json
 import subprocess
 import sys
 from datetime import datetime, timedelta, timezone
+from itertools import pairwise
 from pathlib import Path
 
 import pandas
@@ -58,7 +59,7 @@ def test_any_text_is_an_id_and_comes_back_as_it_was_sent(start_cluster):
     client = start_cluster(more_flags=["--ids", "text"]).client()
     ids = ["007", "7", " a", "a/b?c#d%", 'say "hi",\n', "..", "é" * 127]
     updates = client.follow(after=(0, announce(client, 0).chain))
-    announce(client, 1, [(a, b, 1) for a, b in zip(ids, ids[1:])])
+    announce(client, 1, [(a, b, 1) for a, b in pairwise(ids)])
     ring = client.ring("..")
     assert sorted(client.members(ring)) == sorted(ids) and client.path(ids[0], ids[-1]) == ids
     assert {client.ring(account) for account in ids} == {ring}

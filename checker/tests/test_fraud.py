@@ -24,7 +24,11 @@ FIRST = [ALERT | {"size": 3, "was": [], "joined": ["1", "2", "3"], "left": []}]
 READS = [
     ("alerts", 0, {"rings": FIRST, "next": None}),
     ("alerts", 1, {"rings": SPLIT, "next": None}),
-    ("evidence", 0, {"ring": "1", "members": ["1", "2", "3"], "flagged_members": ["1"], "links": LINKS}),
+    (
+        "evidence",
+        0,
+        {"ring": "1", "members": ["1", "2", "3"], "flagged_members": ["1"], "links": LINKS},
+    ),
     ("path", 0, {"path": ["3", "2", "1"]}),
     ("path", 1, {"path": None}),
     ("flagged", 1, {"rings": [{"ring": "1", "size": 2, "flagged": 1}]}),
@@ -57,8 +61,16 @@ class Verdicts(unittest.TestCase):
         self.assertEqual(kinds(READS[1:]), {"alerts-unread"})
 
     def test_each_list_that_lacks_an_item_fails(self):
-        faults = [(1, "rings", "wrong-alerts"), (2, "links", "wrong-evidence"), (3, "path", "wrong-path")]
-        for place, name, kind in [*faults, (5, "rings", "wrong-look-up"), (6, None, "wrong-export")]:
+        faults = [
+            (1, "rings", "wrong-alerts"),
+            (2, "links", "wrong-evidence"),
+            (3, "path", "wrong-path"),
+        ]
+        for place, name, kind in [
+            *faults,
+            (5, "rings", "wrong-look-up"),
+            (6, None, "wrong-export"),
+        ]:
             reads = deepcopy(READS)
             reply = reads[place][2]
             (reply[name] if name else reply).pop()

@@ -1,7 +1,7 @@
 """From a data frame of UUIDs to a frozen ring, with its evidence in a file.
 
-    tidewater up my-cluster --ids text --kinds customer,device &
-    python investigate.py 127.0.0.1:7400
+tidewater up my-cluster --ids text --kinds customer,device &
+python investigate.py 127.0.0.1:7400
 """
 
 import json
@@ -10,7 +10,6 @@ from pathlib import Path
 from uuid import UUID
 
 import pandas
-
 import tidewater
 
 client = tidewater.Client(*sys.argv[1:])

@@ -3,7 +3,7 @@
 import json
 
 from .. import accounts
-from ..record import Batch, Exchange, Row, now
+from ..record import Exchange, Row, now
 from .connection import BROKEN, Request
 from .producer import Producer
 from .session import Session
@@ -50,7 +50,9 @@ def follow_alerts(session: Session, home: int) -> None:
     while not session.stop_reading.wait(0.05):
         node = random.choice([home, random.randrange(session.run.nodes)])
         path = f"/v1/alerts?from={epoch}&max_size={max_size}"
-        request = Request("follow-alerts", {"epoch": epoch}, "GET", path, headers=headers, parse=None)
+        request = Request(
+            "follow-alerts", {"epoch": epoch}, "GET", path, headers=headers, parse=None
+        )
         if caller.call(node, request).status != 200 or caller.stream is None:
             continue
         try:

@@ -52,19 +52,25 @@ def investigations_are_right(history: History) -> Iterator[Violation]:
 def _compare(kind: str, read: Exchange, right: dict[str, Any]) -> Iterator[Violation]:
     for name, value in right.items():
         if (found := read.reply[name]) != value:
-            yield Violation(kind, f"node {read.node}, {read.ask}: {name} is {found}, not {value}"[:900])
+            yield Violation(
+                kind, f"node {read.node}, {read.ask}: {name} is {found}, not {value}"[:900]
+            )
 
 
 def _heading(history: History, epoch: int) -> dict[str, Any]:
     announced = history.first[epoch].data if epoch in history.first else {}
-    return {"epoch": epoch} | {it: announced[it] for it in ("chain", "closed_at") if it in announced}
+    return {"epoch": epoch} | {
+        it: announced[it] for it in ("chain", "closed_at") if it in announced
+    }
 
 
 def _alerts(history: History, epoch: int, max_size: int) -> Iterator[dict[str, Any]]:
     """None of our rings is so large that a list would be cut short."""
     before, after = history.outputs[epoch - 1], history.outputs[epoch]
     were_flagged, flagged = history.facts[epoch - 1].flagged, history.facts[epoch].flagged
-    old_rings = [rings.members(before, ring) for ring in {before.get(it, it) for it in were_flagged}]
+    old_rings = [
+        rings.members(before, ring) for ring in {before.get(it, it) for it in were_flagged}
+    ]
     for ring in sorted({after.get(account, account) for account in flagged.union(*old_rings)}):
         members = set(rings.members(after, ring))
         was = [old for old in old_rings if members.intersection(old)]
@@ -85,7 +91,10 @@ def _alerts(history: History, epoch: int, max_size: int) -> Iterator[dict[str, A
 
 def _evidence(history: History, read: Exchange) -> dict[str, Any]:
     epoch = read.ask["epoch"]
-    facts, members = history.facts[epoch], set(rings.members(history.outputs[epoch], read.ask["account"]))
+    facts, members = (
+        history.facts[epoch],
+        set(rings.members(history.outputs[epoch], read.ask["account"])),
+    )
     links = []
     for a, b in filter(members.issuperset, facts.connecting()):
         until = facts.sightings.get((a, b))
