@@ -92,6 +92,11 @@ pub(crate) fn share_of_period(period: Duration) -> Duration {
     period * 2 / 5
 }
 
+/// About how long so many nodes take to store an epoch's last batches and to commit its close.
+pub(crate) fn close_lag(voters: u32) -> Duration {
+    millis(20) * (voters / 16)
+}
+
 // Admission.
 
 /// A batch that did not fit shows in a node's status for so long. Its client tries the others first.

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::driver::Effect;
 use crate::placement::first_epoch;
 use crate::protocol::{Completed, Timing};
-use crate::timing::USUAL_PERIOD;
+use crate::timing::{USUAL_PERIOD, close_lag};
 
 const WINNERS_REMEMBERED: usize = 32;
 
@@ -126,6 +126,7 @@ impl Announcer {
             self.timely_cost = is_on_time.then_some(took).or(self.timely_cost);
         }
         if epoch.next() >= cx.state().open_epoch() {
+            self.idle.close_lag = close_lag(cx.voters());
             self.idle.all_announced(cx.now);
         }
         (self.next, self.last_completed_at) = (epoch.next(), completed_at);

@@ -11,6 +11,8 @@ use crate::timing::{LONGEST_QUEUE, SHORTEST_QUEUE, Timings, share_of_period};
 #[derive(Default)]
 pub(crate) struct IdleWindow {
     pub predictor: ClosePredictor,
+    /// How long before this node learns of a close the work on it begins.
+    pub close_lag: Duration,
     last_close: Duration,
     last_gap: Duration,
     /// Since when some closed epoch has been unannounced, or none has.
@@ -68,6 +70,7 @@ impl IdleWindow {
             None if self.period() < longest_yield + 2 * margin => Some(margin),
             None if now > close_at + margin => Some(margin),
             None => {
+                let close_at = close_at.saturating_sub(self.close_lag.min(margin));
                 (now + margin < close_at).then(|| (close_at - now).saturating_sub(SHORTEST_QUEUE))
             }
         };
@@ -109,6 +112,13 @@ mod tests {
         assert_eq!(millis_left(&window, 6800, false), Some(160));
         assert_eq!(millis_left(&window, 6900, false), None, "the next close is near");
         assert_eq!(millis_left(&window, 7200, false), Some(150), "it never came");
+    }
+
+    #[test]
+    fn work_ends_before_a_large_cluster_begins_to_store_the_last_batches() {
+        let mut window = IdleWindow::after(&[1000, 2000, 3000]);
+        window.close_lag = crate::timing::close_lag(128);
+        assert_eq!([3600, 3750].map(|now| millis_left(&window, now, false)), [Some(210), None]);
     }
 
     #[test]

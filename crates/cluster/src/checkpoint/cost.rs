@@ -13,9 +13,9 @@ use crate::timing::{LONG_REPLAY, SAVE_DEADLINE};
 const STATE_PER_INPUT_BYTE: u64 = 2;
 /// The most that coding multiplies a chunk by, in a cluster that has all its nodes.
 const USUAL_EXPANSION: f64 = 3.0;
-/// How many times as fast as a full save an increment may go. It ends with its slowest member, so
-/// any more would only make epochs late.
-const INCREMENT_PACE: f64 = 1.5;
+/// How many times as fast as a full save an increment may go. It has only the idle part of each epoch, and
+/// must outrun the changes by far, or each increment is as long as the last.
+const INCREMENT_PACE: f64 = 6.0;
 /// How fast one node is assumed to compute input that has not been timed, because its epoch is open.
 const UNTIMED_BYTES_PER_SECOND: f64 = 10e6;
 

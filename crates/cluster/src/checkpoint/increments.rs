@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use tidewater_ledger::Cut;
-use tidewater_progress::SegmentSet;
+use tidewater_progress::{SegmentSet, WorkerId};
 
+use super::budget::LEAST_BYTES;
 use super::cost::saved_bytes;
 use crate::context::Context;
 use crate::timing::SLOW_INCREMENT;
@@ -20,6 +21,8 @@ const IMAGES_PER_INPUT: u64 = 4;
 const LEAST_INPUT_ONE_IN: u64 = 128;
 /// With less input, one part in so many of the replay's budget is the least work that is worth one.
 const LEAST_WORK_ONE_IN: u32 = 6;
+/// So many epochs without input are no mere pause in it.
+const FEWEST_IDLE_EPOCHS: u64 = 16;
 /// A chain exceeds its state by at most one part in so many of the spare room on the disks.
 const ROOM_ONE_IN: u64 = 8;
 /// A save mostly waits, for commits and for idle moments. One part in so many of its time is its cost.
@@ -70,6 +73,15 @@ impl Increments {
         let has_room = slack >= sealed.bytes().max(excess.saturating_mul(ROOM_ONE_IN));
         let wanted = (changes as f64 * one_in) as u64;
         segments_for(wanted, sealed.bytes()).filter(|_| has_room)?;
+        // Empty epochs change next to nothing, so no image is needed until their chunks grow many.
+        let is_idle = cx.state().epochs().count() as u64 > FEWEST_IDLE_EPOCHS
+            && cx.state().epochs().all(|(_, record)| record.batches.is_empty());
+        if is_idle
+            && sealed.chunks(WorkerId(0)).len() < SegmentSet::COUNT
+            && sealed.bytes() > LEAST_BYTES as u64
+        {
+            return Some(0);
+        }
         // A young chain is short, and needs no more images than it will once it has settled.
         let settled =
             (sealed.image_bytes() as f64 * (1.0 + 1.0 / images_per_change.max(1.0))) as u64;

@@ -26,7 +26,7 @@ use crate::timing::{
 const CHUNKS_PER_BUDGET: usize = 3;
 /// However small the budget, a chunk's fragments may be this large. A blob costs a packet to
 /// every node, so on a busy member smaller chunks would only add to what slows it.
-const LEAST_FRAGMENT_BYTES: usize = 32 << 10;
+const LEAST_FRAGMENT_BYTES: usize = 64 << 10;
 /// Smaller chunks than this share a blob, to save those packets. Larger ones do not, since a restore
 /// that deals the workers differently must fetch the whole blob for each.
 const SHARED_BLOB_BYTES: usize = 512 << 10;

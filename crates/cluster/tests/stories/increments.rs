@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_cluster::ledger::{Build, Checkpoint, NewBuild, State};
 use tidewater_cluster::{Config, Failure};
-use tidewater_progress::{Epoch, WorkerId};
+use tidewater_progress::{Epoch, SegmentSet, WorkerId};
 
 use crate::world::{Packet, WORKERS, World};
 use crate::{job, seconds};
@@ -188,6 +188,37 @@ fn an_idle_cluster_saves_nothing() {
     let cut = sealed(&world).cut();
     world.run_for(seconds(25));
     assert_eq!((sealed(&world).cut(), state(&world).pending_checkpoint()), (cut, None));
+}
+
+#[test]
+fn an_idle_cluster_trims_its_empty_epochs_without_rewriting_its_state() {
+    let mut world = World::running(job::keeping_cargo(), 3, |config| {
+        config.ledger.epoch_every = Some(Duration::from_millis(100));
+        config.checkpoints.every_epochs = 2;
+    });
+    world.request(0, |node, now| node.submit(job::cargo(0), now)).unwrap();
+    world.run_until(|world| state(world).checkpoint().is_some_and(|it| it.bytes() > 100_000));
+    let loaded_at = sealed(&world).cut().epoch;
+    world.run_until(|world| sealed(world).cut().epoch.0 > loaded_at.0 + 150);
+    let mut chunks = (0..WORKERS).flat_map(|worker| sealed(&world).chunks(WorkerId(worker)));
+    assert!(chunks.all(|chunk| chunk.epoch <= loaded_at));
+}
+
+#[test]
+fn the_first_chunks_of_an_increment_are_freed_before_its_images_are() {
+    let mut world = with_cargo(3, |config| {
+        with_dear_epochs(config);
+        config.checkpoints.chunk_bytes = 8 << 10;
+    });
+    steady_epochs(&mut world, 6);
+    world.request(0, |node, now| node.submit(job::cargo(8), now)).unwrap();
+    while state(&world).retained_batch_bytes() > 100_000 {
+        steady_epochs(&mut world, 1);
+    }
+    let (epoch, images) = (sealed(&world).cut().epoch, sealed(&world).images());
+    let next = (1..128).find(|&it| images.contains(it - 1) && !images.contains(it)).unwrap();
+    let first = sealed(&world).chunks(WorkerId(0)).iter().find(|it| it.epoch == epoch).unwrap();
+    assert!(first.segments.without(SegmentSet::wrapping(next, 32)).is_empty());
 }
 
 #[test]

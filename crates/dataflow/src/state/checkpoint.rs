@@ -1,7 +1,7 @@
 //! Saving and restoring a worker's keyed states, a chunk at a time.
 //!
-//! No key is in two chunks of one cut, so those can be restored in any order. Images are written a
-//! segment at a time across all the states. Each chunk of a full save therefore has only a few
+//! No key is in two chunks of one cut, so those can be restored in any order. They are written a
+//! segment at a time across all the states. Each chunk of a large save therefore has only a few
 //! segments, and can be deleted once those have later images.
 
 use std::collections::BTreeMap;

@@ -33,9 +33,9 @@ pub(crate) type Entries = BTreeMap<Vec<u8>, Vec<u8>>;
 
 /// A [`State`] of any type.
 pub(crate) trait Saveable: Any + Send + Sync {
-    /// Writes some of what the cut at the end of `epoch` needs, holding the lock only briefly, and no
-    /// image of a segment after `turn`. Returns the first segment that has more, or else the number
-    /// of segments. Returns `None` if that cut has been given up, or cannot be saved.
+    /// Writes some of what the cut at the end of `epoch` needs, holding the lock only briefly, and
+    /// nothing of a segment whose turn is after `turn`. Returns the first turn that has more, or else the
+    /// number of segments. Returns `None` if that cut has been given up, or cannot be saved.
     fn save_some(&self, epoch: Epoch, turn: usize, chunk: &mut ChunkWriter) -> Option<usize>;
 
     fn restore(&self, section: Section) -> Result<(), RestoreError>;

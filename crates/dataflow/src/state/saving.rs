@@ -2,6 +2,9 @@
 //!
 //! An entry that the cut still needs is written aside before its first change, as a pre-image. The
 //! invariant: each entry that the cut needs is written exactly once, as it was at the cut.
+//!
+//! Segments take *turns*, in the order in which they will next get images. So the first chunks of a save
+//! are the first that later images make needless.
 
 use tidewater_progress::{Epoch, SegmentSet};
 
@@ -20,7 +23,9 @@ pub(super) struct Saving<K, V> {
     encoder: Encoder<K, V>,
     /// By segment.
     unsaved: Vec<Unsaved<K>>,
-    /// Every segment before this one has been written.
+    /// The segment that has the first turn.
+    first: usize,
+    /// Every segment whose turn is before this one has been written.
     next: usize,
 }
 
@@ -45,7 +50,15 @@ impl<K: Record + Eq, V> Saving<K, V> {
         needs: impl IntoIterator<Item = (Positions, Vec<K>)>,
     ) -> Self {
         let unsaved = |(positions, removed)| Unsaved { positions, removed, pre_images: Vec::new() };
-        Self { cut, encoder, unsaved: needs.into_iter().map(unsaved).collect(), next: 0 }
+        let follows_images =
+            |&it: &usize| cut.images().contains(it - 1) && !cut.images().contains(it);
+        let first = (1..SegmentSet::COUNT).find(follows_images).unwrap_or(0);
+        Self { cut, encoder, unsaved: needs.into_iter().map(unsaved).collect(), first, next: 0 }
+    }
+
+    #[inline]
+    fn is_unwritten(&self, segment: usize) -> bool {
+        (segment + SegmentSet::COUNT - self.first) % SegmentSet::COUNT >= self.next
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -55,14 +68,14 @@ impl<K: Record + Eq, V> Saving<K, V> {
     /// Keeps an entry's pre-image, if the cut still needs it.
     #[inline]
     pub fn before_change(&mut self, segment: usize, position: usize, entry: &mut (K, V)) {
-        if segment >= self.next && self.unsaved[segment].positions.take(position) {
+        if self.is_unwritten(segment) && self.unsaved[segment].positions.take(position) {
             self.keep_pre_image(segment, entry);
         }
     }
 
     /// The entry at `last` has taken the place of one that was removed.
     pub fn follow_removal(&mut self, segment: usize, position: usize, last: usize) {
-        if segment >= self.next {
+        if self.is_unwritten(segment) {
             self.unsaved[segment].positions.swap_remove(position, last);
         }
     }
@@ -86,19 +99,21 @@ impl<K: Record + Eq, V> Saving<K, V> {
         chunk: &mut ChunkWriter,
     ) -> usize {
         let spared = chunk.room().saturating_sub(SAVE_BYTES);
-        while let Some(unsaved) = self.unsaved.get_mut(self.next) {
+        while self.next < SegmentSet::COUNT {
+            let segment = (self.first + self.next) % SegmentSet::COUNT;
+            let unsaved = &mut self.unsaved[segment];
             if unsaved.is_empty() {
                 self.next += 1;
                 continue;
             }
-            let is_image = self.cut.images().contains(self.next);
+            let is_image = self.cut.images().contains(segment);
             let room = chunk.room().saturating_sub(spared);
-            if room == 0 || (is_image && self.next > turn) {
+            if room == 0 || self.next > turn {
                 return self.next;
             }
-            chunk.add(name, self.next, is_image, |bytes| {
+            chunk.add(name, segment, is_image, |bytes| {
                 let enough = bytes.len() + room;
-                unsaved.write(&self.encoder, &mut segments[self.next], is_image, bytes, enough);
+                unsaved.write(&self.encoder, &mut segments[segment], is_image, bytes, enough);
             });
         }
         self.unsaved = Vec::new();
