@@ -55,7 +55,8 @@ use crate::threads::{self, ThreadPool};
 
 /// A sync waits behind whatever the device has already been given, so groups are kept modest.
 const GROUP_BYTES: usize = 4 << 20;
-const READERS: usize = 4;
+/// A restore reads tens of thousands of small fragments, and each may wait a millisecond for the device.
+const READERS: usize = 16;
 const CHECKERS: usize = 2;
 const MAX_SCRUB_REQUESTS: usize = 16;
 

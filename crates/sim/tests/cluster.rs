@@ -550,7 +550,9 @@ mod planted {
 
     #[test]
     fn a_survivor_that_is_kept_wrongly_is_caught() {
-        for bug in [Bug::WrongCut, Bug::KeepsHalfRestored, Bug::KeptAddedKeys] {
+        for bug in
+            [Bug::WrongCut, Bug::KeepsHalfRestored, Bug::KeptAddedKeys, Bug::KeepsReplacedSegments]
+        {
             assert!(is_caught(bug, Promise::Correctness), "{bug}");
         }
     }

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_ledger::{BlobId, Chunk, Cut, Ticket};
-use tidewater_progress::{SegmentSet, WorkerId};
+use tidewater_ledger::{BlobId, Checkpoint, Chunk, Cut, Ticket};
+use tidewater_progress::{Generation, SegmentSet, WorkerId};
 
 use super::budget::Budget;
 use super::load_order::{LoadOrder, Wanted};
@@ -25,46 +25,62 @@ const MAX_BLOBS: usize = 16;
 /// The same while another replica is serving clients, on the machines that we read from.
 const MAX_BLOBS_IF_COVERED: usize = 4;
 
+/// How much a restore may get in the way.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Haste {
+    /// An older replica is restoring, and comes first.
+    Second,
+    /// Another generation is serving the clients.
+    Background,
+    Awaited,
+}
+
 pub(crate) struct Restorer {
     began_at: Duration,
-    /// The workers that may yet turn out to have survived.
-    undecided: Vec<WorkerId>,
+    cut: Option<Cut>,
+    /// The workers that may yet turn out to have survived, each with all its chunks.
+    undecided: BTreeMap<WorkerId, Vec<Chunk>>,
     order: LoadOrder,
     reading: BTreeMap<Ticket, Wanted>,
     /// The weight of each blob that is being read or loaded, and how many of its chunks are not loaded.
     held: BTreeMap<BlobId, (usize, usize)>,
+    /// See [`Restorer::skip`].
+    skipped: BTreeMap<WorkerId, SegmentSet>,
     budget: Budget,
 }
 
 impl Restorer {
-    pub fn new(cx: &Context, workers: &[WorkerId]) -> Restorer {
-        let (order, reading, held, budget) = Default::default();
-        Restorer { began_at: cx.now, undecided: workers.into(), order, reading, held, budget }
+    pub fn new(cx: &Context, base: Option<&Checkpoint>, workers: &[WorkerId]) -> Restorer {
+        let (order, reading, held, skipped, budget) = Default::default();
+        let with_chunks = |&worker| (worker, base.map_or(&[][..], |it| it.chunks(worker)).into());
+        let (cut, undecided) =
+            (base.map(Checkpoint::cut), workers.iter().map(with_chunks).collect());
+        Restorer { began_at: cx.now, cut, undecided, order, reading, held, skipped, budget }
     }
 
-    /// Takes what `survivors` have of the state at `base`, and plans to load the rest.
+    /// Takes what `survivors` have, and plans to load the rest. Workers that are `on_their_way` to the
+    /// survivors are left for later.
     pub fn inherit(
         &mut self,
         cx: &mut Context,
-        (handle, base): (&EngineHandle, Option<Cut>),
+        handle: &EngineHandle,
         survivors: &mut Survivors,
+        on_their_way: &[WorkerId],
     ) {
-        let Some(base) = base else { return self.undecided.clear() };
-        // With its base trimmed, the generation is overtaken, and no worker may pass for whole.
-        if cx.state().checkpoints().at(base).is_none() {
-            return;
-        }
+        let Some(cut) = self.cut else { return self.undecided.clear() };
         let mut wanted = Wanted::new();
-        for worker in std::mem::take(&mut self.undecided) {
-            match survivors.claim(cx, worker, base) {
-                None => self.undecided.push(worker),
-                Some(Source::Memory(state)) => handle.engine.adopt(state),
-                Some(Source::Checkpoint) => {
-                    let checkpoint = cx.state().checkpoints().at(base).expect("it is not trimmed");
-                    wanted.extend(checkpoint.chunks(worker).iter().map(|&chunk| (worker, chunk)));
-                }
+        self.undecided.retain(|&worker, chunks| {
+            if on_their_way.contains(&worker) {
+                return true;
             }
-        }
+            let Some(source) = survivors.claim(cx, worker, (cut, chunks)) else { return true };
+            if let Source::Memory(state) = source {
+                chunks.retain(|chunk| Some(chunk.epoch) > state.cut());
+                handle.engine.adopt(state);
+            }
+            wanted.extend(chunks.iter().map(|&chunk| (worker, chunk)));
+            false
+        });
         if !wanted.is_empty() {
             self.order.add(wanted);
         }
@@ -72,22 +88,36 @@ impl Restorer {
 
     /// Whether `worker` has all its state.
     pub fn is_whole(&self, worker: WorkerId) -> bool {
-        !self.undecided.contains(&worker) && !self.order.awaits(worker)
+        !self.undecided.contains_key(&worker) && !self.order.awaits(worker)
+    }
+
+    /// The haste of a member of `generation`.
+    pub fn haste(&self, cx: &Context, generation: Generation, announcer: &Announcer) -> Haste {
+        // An older replica is no substitute for the one that is to save a closed epoch.
+        let is_to_save =
+            cx.state().checkpoints().closed_cut().is_some_and(|it| it.generation == generation);
+        let is_second = !is_to_save && cx.generations().any(|other| other.generation < generation);
+        match announcer.is_covered(cx, generation) {
+            true => Haste::Background,
+            false if is_second && cx.now < self.began_at + HEAD_START => Haste::Second,
+            false => Haste::Awaited,
+        }
     }
 
     /// Starts as many reads as the budget has room for.
-    pub fn advance(&mut self, cx: &mut Context, handle: &EngineHandle, announcer: &Announcer) {
-        // An older replica is no substitute for the one that is to save a closed epoch.
-        let is_awaited = cx.state().pending_checkpoint().is_some_and(|pending| {
-            let cut = pending.cut();
-            cut.generation == handle.generation && cut.epoch < cx.state().open_epoch()
-        });
-        let is_second =
-            !is_awaited && cx.generations().any(|other| other.generation < handle.generation);
-        let (time, max_blobs) = match announcer.is_covered(cx, handle.generation) {
-            true => (announcer.idle.time_left(cx.now, &cx.timings, false), MAX_BLOBS_IF_COVERED),
-            false if is_second && cx.now < self.began_at + HEAD_START => (None, 0),
-            false => (Some(LONGEST_QUEUE), MAX_BLOBS),
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        handle: &EngineHandle,
+        announcer: &Announcer,
+        haste: Haste,
+    ) {
+        let (time, max_blobs) = match haste {
+            Haste::Second => return,
+            Haste::Background => {
+                (announcer.idle.time_left(cx.now, &cx.timings, false), MAX_BLOBS_IF_COVERED)
+            }
+            Haste::Awaited => (Some(LONGEST_QUEUE), MAX_BLOBS),
         };
         let Some(time) = time.map(|time| time + cx.ledger.backoff()) else { return };
         let size = |cx: &Context, blob| cx.state().blob_bytes(blob).unwrap_or(0) as usize;
@@ -101,7 +131,10 @@ impl Restorer {
             })
         {
             let (waiter, bytes) = (Waiter::Runtime(handle.generation), size(cx, blob));
-            let ticket = cx.request(waiter, |ledger, now| ledger.read_chunk(blob, now));
+            let ticket = cx.request(waiter, |ledger, now| match haste {
+                Haste::Awaited => ledger.read_awaited_chunk(blob, now),
+                _ => ledger.read_chunk(blob, now),
+            });
             self.budget.start(ticket, bytes, cx.now);
             self.held.entry(blob).or_insert((bytes.clamp(full / 4, full), 0)).1 += wanted.len();
             self.reading.insert(ticket, wanted);
@@ -116,8 +149,21 @@ impl Restorer {
         }
     }
 
+    /// The blob of a read has been trimmed, so a later checkpoint has images of all its segments. They are
+    /// left out from here on. The result is of use only on the way to such a checkpoint.
+    pub fn skip(&mut self, cx: &mut Context, handle: &EngineHandle, ticket: Ticket) {
+        self.budget.finish(ticket, None, cx.now);
+        for (worker, chunk) in self.reading.remove(&ticket).unwrap_or_default() {
+            let skipped = self.skipped.entry(worker).or_default();
+            *skipped = skipped.union(chunk.segments);
+            self.loaded(cx, handle, worker, chunk);
+        }
+    }
+
     fn load(&mut self, cx: &mut Context, handle: &EngineHandle) {
         for (worker, mut chunk, bytes) in self.order.take_loadable(planted!(cx, UnorderedRestore)) {
+            let skipped = self.skipped.get(&worker).copied().unwrap_or_default();
+            chunk.segments = chunk.segments.without(skipped);
             if planted!(cx, RestoresReplacedSegments) {
                 chunk.segments = SegmentSet::ALL;
             }

@@ -1,16 +1,16 @@
-//! Keeps the workers of a generation that has ended, so that the next need not fetch them.
+//! Keeps the workers that a node has in memory outside any generation, so that the next need not fetch them.
 //!
-//! A *survivor* is rolled back in memory to the cut that the next generation starts from. Two runs may
-//! have different inner states at the same epoch, so the invariant is that **a survivor is used only if its
-//! own generation made that very cut, or started from it.** Each node decides that alone, and any doubt
-//! costs only a fetch.
+//! A *survivor* comes from a generation that has ended, or was fetched ahead. Two runs may have different
+//! inner states at the same epoch, so the invariant is that **a survivor is rolled back only to a sealed
+//! cut that its own engine made, or started from.** If later increments have been sealed since, only those
+//! are fetched. Each node decides this alone, and any doubt costs only a fetch.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_dataflow::Retired;
-use tidewater_ledger::Cut;
-use tidewater_progress::{Epoch, Generation, WorkerId};
+use tidewater_ledger::{Chunk, Cut};
+use tidewater_progress::{Epoch, Generation, SegmentSet, WorkerId};
 
 use crate::config::planted;
 use crate::context::Context;
@@ -23,13 +23,16 @@ pub(crate) struct Survivors(BTreeMap<WorkerId, Survivor>);
 struct Survivor {
     generation: Generation,
     base: Option<Cut>,
-    ended_at: Duration,
+    /// When it last ran, or was expected to run again.
+    wanted_at: Duration,
     stage: Stage,
+    /// The cut that it has been given to a task for.
+    prepared_for: Option<Cut>,
 }
 
 enum Stage {
-    /// It has yet to finish its last step in this engine.
-    Stopping(EngineHandle),
+    /// It has yet to finish its last step in this engine, and has until then.
+    Stopping(EngineHandle, Duration),
     Stopped(Retired),
     /// A task has it.
     RollingBack,
@@ -37,72 +40,89 @@ enum Stage {
 
 /// Where a worker's state is to come from.
 pub(super) enum Source {
+    /// It lacks only the chunks that were saved after its [cut](Retired::cut).
     Memory(Retired),
     Checkpoint,
 }
 
 impl Survivors {
-    /// Takes over `workers`, which were whole, from a generation that started at `base`.
+    /// Takes over `workers`, which were whole, from an engine that started at `base`, and frees the rest.
     pub fn keep(
         &mut self,
         cx: &mut Context,
-        (handle, base): (&EngineHandle, Option<Cut>),
+        (handle, base): (EngineHandle, Option<Cut>),
         workers: Vec<WorkerId>,
     ) {
-        self.free(cx, |worker, _| workers.contains(&worker));
+        self.free(cx, |worker| workers.contains(&worker));
         for worker in workers {
-            let (generation, stage) = (handle.generation, Stage::Stopping(handle.clone()));
-            self.0.insert(worker, Survivor { generation, base, ended_at: cx.now, stage });
+            let (generation, wanted_at) = (handle.generation, cx.now);
+            let stage = Stage::Stopping(handle.clone(), cx.now + LAST_STEP);
+            self.0.insert(
+                worker,
+                Survivor { generation, base, wanted_at, stage, prepared_for: None },
+            );
         }
-        self.advance(cx);
+        self.advance(cx, |_| false);
+        cx.run(Work::Free(Box::new(handle)));
     }
 
-    /// Takes the state of each worker that has stopped, and gives up on those that have failed or hang.
-    pub fn advance(&mut self, cx: &mut Context) {
+    /// Takes the state of each worker that has stopped. Gives up on those that have failed or hang, and
+    /// on those that have not been `wanted` for a while. They are kept for that long because a node can be
+    /// without a generation for a moment, as when replicas merge.
+    pub fn advance(&mut self, cx: &mut Context, wanted: impl Fn(WorkerId) -> bool) {
         let mut lost = Vec::new();
         for (&worker, survivor) in &mut self.0 {
-            let Stage::Stopping(handle) = &survivor.stage else { continue };
+            if wanted(worker) {
+                survivor.wanted_at = cx.now;
+            } else if cx.now > survivor.wanted_at + cx.config.failure_timeout {
+                lost.push(worker);
+            }
+            let Stage::Stopping(handle, deadline) = &survivor.stage else { continue };
             let retired = handle.engine.retire(worker);
-            let hangs = retired.is_none() && cx.now > survivor.ended_at + LAST_STEP;
-            if hangs || handle.engine.failure().is_some() {
+            if (retired.is_none() && cx.now > *deadline) || handle.engine.failure().is_some() {
                 lost.push(worker);
             } else if let Some(retired) = retired {
                 std::mem::replace(&mut survivor.stage, Stage::Stopped(retired)).free(cx);
             }
         }
-        self.free(cx, |worker, _| lost.contains(&worker));
+        self.free(cx, |worker| lost.contains(&worker));
     }
 
-    /// Frees those that are `unwanted`, which is also told when each one's generation ended.
-    pub fn free(&mut self, cx: &mut Context, unwanted: impl Fn(WorkerId, Duration) -> bool) {
-        let freed = self.0.extract_if(.., |&worker, it| unwanted(worker, it.ended_at));
+    pub fn free(&mut self, cx: &mut Context, unwanted: impl Fn(WorkerId) -> bool) {
+        let freed = self.0.extract_if(.., |&worker, _| unwanted(worker));
         freed.for_each(|(_, survivor)| survivor.stage.free(cx));
     }
 
-    /// Where `worker` gets its state at `base`, once that is known. Ask until it is.
+    /// The cut that a survivor's engine started from.
+    pub(super) fn base_of(&self, worker: WorkerId) -> Option<Cut> {
+        self.0.get(&worker)?.base
+    }
+
+    /// Where `worker` gets its state at the sealed `cut`, where it has these `chunks`. Ask until it is known.
     pub(super) fn claim(
         &mut self,
         cx: &mut Context,
         worker: WorkerId,
-        base: Cut,
+        (cut, chunks): (Cut, &[Chunk]),
     ) -> Option<Source> {
         let Some(mut survivor) = self.0.remove(&worker) else { return Some(Source::Checkpoint) };
-        let descends = survivor.generation == base.generation || survivor.base == Some(base);
         // A job may fail because of what is in its memory, so it is tried again without that.
-        if !descends || cx.state().builds().failure.is_some() {
+        let way = survivor.way_to(cut, chunks).filter(|_| cx.state().builds().failure.is_none());
+        let Some((mut epoch, mut replaced)) = way else {
             survivor.stage.free(cx);
             return Some(Source::Checkpoint);
-        }
+        };
         if let Stage::Stopped(state) = survivor.stage {
-            if state.cut().is_some_and(|at| at == base.epoch || planted!(cx, WrongCut)) {
+            if survivor.prepared_for.replace(cut) == Some(cut) {
                 return Some(Source::Memory(state));
             }
-            let mut epoch = base.epoch;
             if planted!(cx, WrongCut) {
                 let mut later = (epoch.0..cx.state().open_epoch().0).map(Epoch);
                 epoch = later.rfind(|&it| state.reaches(it)).unwrap_or(epoch);
+            } else if planted!(cx, KeepsReplacedSegments) {
+                replaced = SegmentSet::NONE;
             }
-            cx.run(Work::RollBack { generation: survivor.generation, state, epoch });
+            cx.run(Work::RollBack { generation: survivor.generation, state, epoch, replaced });
             survivor.stage = Stage::RollingBack;
         }
         self.0.insert(worker, survivor);
@@ -124,10 +144,24 @@ impl Survivors {
     }
 }
 
+impl Survivor {
+    /// The epoch to roll back to on the way to `cut`, and the segments that images have replaced since.
+    fn way_to(&self, cut: Cut, chunks: &[Chunk]) -> Option<(Epoch, SegmentSet)> {
+        if self.generation == cut.generation || self.base == Some(cut) {
+            return Some((cut.epoch, SegmentSet::NONE));
+        }
+        // Checkpoints are sealed one after another, so chunks that are this old were the base's too.
+        let base = self.base.filter(|base| base.epoch < cut.epoch)?;
+        let shared = chunks.iter().filter(|chunk| chunk.epoch <= base.epoch);
+        let kept = shared.map(|chunk| chunk.segments).reduce(SegmentSet::union)?;
+        Some((base.epoch, SegmentSet::ALL.without(kept)))
+    }
+}
+
 impl Stage {
     fn free(self, cx: &mut Context) {
         match self {
-            Stage::Stopping(handle) => cx.run(Work::Free(Box::new(handle))),
+            Stage::Stopping(handle, _) => cx.run(Work::Free(Box::new(handle))),
             Stage::Stopped(state) => cx.run(Work::Free(Box::new(state))),
             Stage::RollingBack => {}
         }

@@ -7,7 +7,7 @@ use tidewater_dataflow::{
     Engine, Retired, Saved, catch_generation_panic, catch_job_panic, check_size,
 };
 use tidewater_ledger::{self as ledger, Chunk, Cut, NodeId, Urgency};
-use tidewater_progress::{Epoch, Generation, WorkerId};
+use tidewater_progress::{Epoch, Generation, SegmentSet, WorkerId};
 
 use super::EngineHandle;
 use super::compression::{compress, decompress};
@@ -35,6 +35,8 @@ pub(crate) enum Work {
         generation: Generation,
         state: Retired,
         epoch: Epoch,
+        /// The segments to empty afterwards.
+        replaced: SegmentSet,
     },
     Save {
         handle: EngineHandle,
@@ -89,9 +91,11 @@ impl Task {
                     .map(|()| Outcome::Restored { generation: handle.generation, worker, chunk })
                     .map_err(|error| format!("this build cannot load the last checkpoint: {error}"))
             }),
-            Work::RollBack { generation, state, epoch } => {
+            Work::RollBack { generation, state, epoch, replaced } => {
                 let worker = state.worker();
-                let state = catch_job_panic(|| state.roll_back(epoch).ok()).ok().flatten();
+                let state = catch_job_panic(|| state.roll_back(epoch).ok()?.without(replaced).ok())
+                    .ok()
+                    .flatten();
                 Outcome::RolledBack { generation, worker, state }
             }
             Work::Save { handle, cut, worker, max_bytes } => or_fail(&handle.engine, || {
@@ -123,6 +127,8 @@ impl Task {
             Work::Ledger(_) => "bulk coding",
             Work::Save { .. } => "save",
             Work::Answer { .. } => "answer",
+            Work::Restore { .. } => "restore",
+            Work::RollBack { .. } => "rollback",
             _ => "state",
         }
     }

@@ -1,42 +1,54 @@
 //! Takes a node from one generation to the next, with as much of its workers' state as it can.
 
 use tidewater_ledger::Member;
-use tidewater_progress::{Generation, Rank};
+use tidewater_progress::{Generation, Rank, WorkerId};
 
 use super::runtime::Runtime;
-use crate::checkpoint::Survivors;
+use crate::announce::Announcer;
+use crate::checkpoint::{Standby, Survivors};
 use crate::context::Context;
-use crate::driver::{BuildEngine, Effect, Work};
+use crate::driver::{BuildEngine, Effect};
 
 pub(crate) struct Succession {
     build: BuildEngine,
     /// The newest generation that this node has joined. None is joined twice.
     joined: Option<Generation>,
     pub survivors: Survivors,
+    pub standby: Standby,
 }
 
 impl Succession {
     pub fn new(build: BuildEngine) -> Succession {
-        Succession { build, joined: None, survivors: Survivors::default() }
+        Succession {
+            build,
+            joined: None,
+            survivors: Survivors::default(),
+            standby: Standby::default(),
+        }
     }
 
     /// Leaves a generation that has been replaced, and joins one that names this run of the node.
-    pub fn follow(&mut self, cx: &mut Context, runtime: &mut Option<Runtime>) {
+    /// Meanwhile it fetches the `incoming` workers, and returns how many of those are prepared.
+    pub fn follow(
+        &mut self,
+        cx: &mut Context,
+        runtime: &mut Option<Runtime>,
+        mut incoming: Vec<WorkerId>,
+        announcer: &Announcer,
+    ) -> u32 {
         if let Some(old) = runtime.take_if(|old| cx.generation(old.handle.generation).is_none()) {
             self.leave(cx, old);
         }
-        self.survivors.advance(cx);
         if runtime.is_none() {
             *runtime = self.join(cx);
         }
-        match runtime {
-            Some(runtime) => runtime.inherit(cx, &mut self.survivors),
-            None => {
-                // When replicas merge, one is stopped a moment before the next generation starts.
-                let oldest = cx.now.saturating_sub(cx.config.failure_timeout);
-                self.survivors.free(cx, |_, ended_at| ended_at < oldest);
-            }
-        }
+        let Self { build, survivors, standby, .. } = self;
+        let given = runtime.as_ref().map_or(&[][..], |runtime| &runtime.workers);
+        incoming.retain(|worker| !given.contains(worker) && cx.wrong_build().is_none());
+        survivors.advance(cx, |worker| given.contains(&worker) || incoming.contains(&worker));
+        standby.advance(cx, (&incoming, given), (survivors, build), announcer);
+        runtime.iter_mut().for_each(|runtime| runtime.inherit(cx, survivors, standby));
+        standby.prepared(&incoming)
     }
 
     fn leave(&mut self, cx: &mut Context, old: Runtime) {
@@ -45,8 +57,7 @@ impl Succession {
         }
         cx.effects.push(Effect::Engine(None));
         let whole = old.whole_workers(cx);
-        self.survivors.keep(cx, (&old.handle, old.base), whole);
-        cx.run(Work::Free(Box::new(old.handle)));
+        self.survivors.keep(cx, (old.handle, old.base), whole);
     }
 
     fn join(&mut self, cx: &mut Context) -> Option<Runtime> {
@@ -60,7 +71,8 @@ impl Succession {
         match Runtime::begin(cx, &record, Rank(rank as u32), &mut self.build) {
             Ok(runtime) => {
                 cx.effects.push(Effect::Engine(Some(runtime.handle.clone())));
-                self.survivors.free(cx, |worker, _| !runtime.workers.contains(&worker));
+                self.survivors
+                    .free(cx, |it| runtime.base.is_none() || !runtime.workers.contains(&it));
                 Some(runtime)
             }
             Err(error) => {

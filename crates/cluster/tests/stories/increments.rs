@@ -125,6 +125,28 @@ fn only_the_workers_that_were_lost_are_fetched_whenever_the_failure_comes() {
 }
 
 #[test]
+fn a_node_that_returns_fetches_its_workers_first_however_slow_its_link() {
+    for megabits in [1000, 4] {
+        let mut world = with_cargo(5, with_dear_epochs);
+        let node = (1..5).rfind(|&it| it != world.leader(0)).unwrap();
+        world.kill_process(node);
+        steady_epochs(&mut world, 10);
+        world.start(node);
+        world.cap_downlink(node, megabits);
+        let (began, mut slowest, mut epochs_since) = (world.now, Duration::ZERO, 0);
+        while epochs_since < 5 {
+            let sent_at = world.now;
+            world.finish_epochs(0, 1);
+            slowest = slowest.max(world.now - sent_at);
+            world.run_for(seconds(1) / 5);
+            epochs_since += u32::from(world.members(0).contains(&node));
+            assert!(world.now < began + seconds(30));
+        }
+        assert!(slowest < seconds(1) / 2, "{slowest:?} at {megabits} Mbit/s");
+    }
+}
+
+#[test]
 fn a_small_increment_is_one_blob_for_each_node() {
     let mut world = with_cargo(3, with_dear_epochs);
     steady_epochs(&mut world, 6);

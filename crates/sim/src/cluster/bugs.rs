@@ -74,6 +74,8 @@ pub enum Bug {
     WrongCut,
     /// A worker whose generation ends while it is being restored is kept as it is.
     KeepsHalfRestored,
+    /// A worker that was fetched ahead keeps its entries in segments that later images have replaced.
+    KeepsReplacedSegments,
     /// The epochs that a seal keeps for another replica are never trimmed.
     NeverTrims,
     /// Workers begin the open epoch though they may yet have to cut before it. It takes `--lulls`.
@@ -122,6 +124,7 @@ impl Bug {
             Bug::RestoresReplacedSegments => Some(PlantedBug::RestoresReplacedSegments),
             Bug::WrongCut => Some(PlantedBug::WrongCut),
             Bug::KeepsHalfRestored => Some(PlantedBug::KeepsHalfRestored),
+            Bug::KeepsReplacedSegments => Some(PlantedBug::KeepsReplacedSegments),
             Bug::NeverTrims => Some(PlantedBug::NeverTrims),
             Bug::LateIsLost => Some(PlantedBug::LateIsLost),
             Bug::IgnoredFailure => Some(PlantedBug::IgnoredFailure),

@@ -27,6 +27,7 @@ pub(in crate::blobs) struct Waiter {
     pub name: BlobId,
     /// Where a batch lies within it. A chunk is the whole of it.
     pub batch: Option<Range<usize>>,
+    pub lane: Urgency,
 }
 
 impl Waiter {
@@ -57,6 +58,9 @@ enum Stage {
 struct Read {
     coding: Coding,
     urgency: Urgency,
+    /// The urgency of its fragments on the network. Bulk traffic yields to the slightest delay, so a chunk
+    /// that clients are waiting for travels as batches do.
+    lane: Urgency,
     stage: Stage,
     waiters: Vec<Waiter>,
     /// Who is left to ask in this round, best first.
@@ -137,6 +141,7 @@ impl Read {
                 (expected, self.fetches_sent) = (expected + 1, self.fetches_sent + 1);
                 let (serial, asked_at, next_probe_at) =
                     (self.fetches_sent, context.now, context.now);
+                let urgency = self.lane;
                 let fetch =
                     Fetch { serial, urgency, asked_at, next_probe_at, is_passed_over: false };
                 self.fetches.insert(node, fetch);
@@ -255,6 +260,7 @@ impl Reader {
             Read {
                 coding,
                 urgency,
+                lane: urgency,
                 stage: Stage::Queued,
                 waiters: Vec::new(),
                 candidates: VecDeque::new(),
@@ -272,6 +278,7 @@ impl Reader {
             }
         });
         read.urgency = read.urgency.min(urgency);
+        read.lane = waiter.iter().map(|it| it.lane).fold(read.lane.min(urgency), Urgency::min);
         read.waiters.extend(waiter);
     }
 
@@ -434,7 +441,7 @@ impl Reader {
     pub fn on_heartbeat(&mut self, peers: &mut Peers, context: &mut Context) {
         let mut probes = BTreeMap::new();
         for (&blob, read) in self.reads.iter_mut().filter(|(_, it)| it.stage == Stage::Fetching) {
-            let usual = self.arrival[read.urgency as usize].outlier();
+            let usual = self.arrival[read.lane as usize].outlier();
             read.chase(blob, usual, (&mut self.holders, peers), &mut probes, context);
             read.advance(blob, &self.holders, context);
             if read.expected() < read.coding.needed as usize && context.now >= read.next_round_at {
