@@ -396,6 +396,12 @@ fn seeds_that_once_failed_pass() {
     }
 }
 
+#[test]
+fn a_member_that_joins_after_its_bases_digest_has_aged_out_does_not_halt_the_job() {
+    let arguments = Arguments { edition: Some(12), ..Arguments::default() };
+    assert_eq!(run(arguments.scenario(920_004, None)).violation, None);
+}
+
 /// These found links that stayed broken because neither end was the other's neighbour.
 #[test]
 fn seeds_that_once_failed_with_relays_pass() {
