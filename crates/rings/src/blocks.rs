@@ -77,11 +77,13 @@ impl Blocks<'_> {
 
     /// The first block that `has_room`, or else a new one.
     pub fn find_or_add(&mut self, epoch: Epoch, has_room: impl Fn(&Block) -> bool) -> BlockId {
-        self.ids().find(|&id| has_room(&self[id])).unwrap_or_else(|| {
-            let index = self.blocks.len() as u32;
-            self.blocks.insert(index, Block::new(self.saved.settings, epoch));
-            BlockId::new(self.saved.home, index, self.saved.workers)
-        })
+        self.ids().find(|&id| has_room(&self[id])).unwrap_or_else(|| self.add(epoch))
+    }
+
+    pub fn add(&mut self, epoch: Epoch) -> BlockId {
+        let index = self.blocks.len() as u32;
+        self.blocks.insert(index, Block::new(self.saved.settings, epoch));
+        BlockId::new(self.saved.home, index, self.saved.workers)
     }
 }
 

@@ -22,7 +22,21 @@ pub fn key(far: u64) -> u64 {
     mix(far)
 }
 
+/// The inverse of [`key`].
+#[inline]
+pub fn account_with_key(key: u64) -> u64 {
+    let x = (key ^ key >> 31 ^ key >> 62).wrapping_mul(0x3196_42B2_D24D_8EC3);
+    let x = (x ^ x >> 27 ^ x >> 54).wrapping_mul(0x96DE_1B17_3F11_9089);
+    (x ^ x >> 30 ^ x >> 60).wrapping_sub(0x9E37_79B9_7F4A_7C15)
+}
+
 impl Address {
+    /// The vertex at the far end of the link that has this very key.
+    #[inline]
+    pub fn other_end(self) -> Self {
+        Self::of_end(account_with_key(self.key), self.account)
+    }
+
     /// The vertex that has `account`'s end of its link to `far`.
     #[inline]
     pub fn of_end(account: u64, far: u64) -> Self {

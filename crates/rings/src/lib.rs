@@ -11,7 +11,7 @@
 //! |---|---|
 //! | The vocabulary | `change`, `ids`, `link`, `limits` |
 //! | A worker's state | `block`, `blocks`, `directory` |
-//! | An epoch's phases, each with its own messages | `compact`, `apply`, `solve`, `settle`, and `phase` for their outline |
+//! | An epoch's phases, each with its own messages | `compact`, `apply`, `load`, `solve`, `settle`, and `phase` for their outline |
 //! | Frontiers and capabilities | `dataflow`, which alone knows of them |
 //! | What other crates may do before solving and after it | `stage`, `present` |
 //! | Look-ups and the feed | `look_up`, `history`. The crate `fraud` serves them over HTTP. |
@@ -29,6 +29,7 @@ mod history;
 mod ids;
 mod limits;
 mod link;
+mod load;
 mod look_up;
 mod map;
 mod phase;

@@ -86,6 +86,16 @@ impl Limits {
         }
     }
 
+    /// The weight from which a segment is never merged into another.
+    pub(crate) fn merged(&self) -> u32 {
+        self.block / 4
+    }
+
+    /// How many new accounts an owner must meet in an epoch to stage them.
+    pub(crate) fn staged(&self) -> usize {
+        2 * self.bulk
+    }
+
     /// The weight up to which blocks are filled, which leaves them room to grow.
     pub(crate) fn fill(&self) -> u32 {
         self.block / 8 * 5

@@ -5,6 +5,8 @@
 //!
 //! One round does all that, unless an account is [`hot`]. Then compaction spreads the account in a
 //! second round, and its remaining ends are applied in a third.
+//!
+//! An owner that meets very many new accounts only stages their ends, for a [load](crate::load).
 
 mod end;
 mod hot;
@@ -14,7 +16,9 @@ pub use self::end::{Message, ends};
 use self::hot::HotAccounts;
 use crate::block::{Block, Touch};
 use crate::compact::Spread;
+use crate::directory::Place;
 use crate::ids::{BlockId, SegmentId};
+use crate::load::Staging;
 use crate::map::Map;
 use crate::phase::{Context, Phase, handle_by_block};
 
@@ -27,13 +31,16 @@ pub struct Apply {
     /// The block that new accounts are being put in.
     filling: Option<BlockId>,
     new_accounts: usize,
+    /// The accounts that have been put in blocks since round 0 began.
+    added: Vec<(u64, BlockId)>,
+    staging: Staging,
     hot: HotAccounts,
     /// The segments that have changed, if those are being noted.
     touched: Option<Map<SegmentId, Touch>>,
 }
 
 impl Apply {
-    /// How many accounts this worker has seen for the first time in this epoch.
+    /// How many accounts this worker has seen for the first time in this epoch, before it staged any.
     pub fn new_accounts(&self) -> usize {
         self.new_accounts
     }
@@ -47,6 +54,14 @@ impl Apply {
         self.touched.take().unwrap_or_default()
     }
 
+    pub fn is_staging(&self) -> bool {
+        !self.staging.is_empty()
+    }
+
+    pub fn take_staging(&mut self) -> Staging {
+        std::mem::take(&mut self.staging)
+    }
+
     pub fn has_hot_accounts(&self) -> bool {
         !self.hot.is_empty()
     }
@@ -56,7 +71,10 @@ impl Apply {
         self.hot.spreads(&cx.directory, cx.limits.hot, cx.random)
     }
 
-    fn add_account(&mut self, account: u64, cx: &mut Context) -> BlockId {
+    fn add_account(&mut self, account: u64, cx: &mut Context) -> Place {
+        if self.is_staging() {
+            return Place::Staged(self.staging.add_account(account, &mut cx.directory));
+        }
         // New accounts have most of their links still to come. With the default limits, so many just
         // fill a hash table.
         let (vertices, weight) = (cx.limits.block as usize * 7 / 64, cx.limits.fill().into());
@@ -66,7 +84,22 @@ impl Apply {
         (self.filling, self.new_accounts) = (Some(id), self.new_accounts + 1);
         cx.blocks[id].add_account(account);
         cx.directory.add(account, id);
-        id
+        self.added.push((account, id));
+        Place::Block(id)
+    }
+
+    /// Takes the new accounts back out of their blocks, since the first to come are the hubs.
+    fn begin_staging(&mut self, cx: &mut Context, out: &mut Vec<Message>) {
+        for (account, block) in std::mem::take(&mut self.added) {
+            let number = self.staging.add_account(account, &mut cx.directory);
+            for (far, sum) in cx.blocks[block].take_new_account(account) {
+                self.staging.add_end(number, far, sum);
+            }
+        }
+        let mut hot = std::mem::take(&mut self.hot);
+        while let Some(ends) = hot.release(cx.limits.step) {
+            self.handle(ends.into_iter().map(Message::ToOwner).collect(), cx, out);
+        }
     }
 }
 
@@ -75,7 +108,7 @@ impl Phase for Apply {
 
     fn begin(&mut self, round: u32, _: &mut Context, _: &mut Vec<Message>) {
         if round == 0 {
-            (self.filling, self.hot) = Default::default();
+            (self.filling, self.added, self.hot) = Default::default();
         }
         self.round = round;
     }
@@ -92,8 +125,11 @@ impl Phase for Apply {
         at_home.extend(at_owner.extract_if(.., |message| matches!(message, Message::ToHome(..))));
         handle_by_block(at_owner, cx, Message::needs, |message, cx| {
             let Message::ToOwner(end) = message else { return };
-            let block = cx.directory.block_of(end.address());
-            let block = block.unwrap_or_else(|| self.add_account(end.account, cx));
+            let place = cx.directory.place_of(end.address());
+            let block = match place.unwrap_or_else(|| self.add_account(end.account, cx)) {
+                Place::Block(block) => block,
+                Place::Staged(it) => return self.staging.add_end(it, end.far, end.delta.into()),
+            };
             if !self.hot.holds_back(end, block, cx.limits.hot, cx.random) {
                 let next = if cx.blocks.is_local(block) { &mut at_home } else { &mut *out };
                 next.push(Message::ToHome(block, end));
@@ -106,6 +142,9 @@ impl Phase for Apply {
                 touched.extend(labels.map(|(label, touch)| (SegmentId { block, label }, touch)));
             }
         });
+        if self.added.len() >= cx.limits.staged() {
+            self.begin_staging(cx, out);
+        }
     }
 
     fn needs_next_round(&self) -> bool {

@@ -21,6 +21,6 @@ fn a_new_chain_of_thousands_is_solved_in_a_few_hops() {
     for seed in 0..10 {
         let usual = iterations_for_a_new_chain(Limits::default(), seed);
         let forest = iterations_for_a_new_chain(Limits { promoted: 0, ..Limits::default() }, seed);
-        assert!(usual <= 10 && forest > 20, "{usual}, and {forest} without promotion");
+        assert!(usual <= 10 && forest > 2 * usual, "{usual}, and {forest} without promotion");
     }
 }

@@ -1,0 +1,38 @@
+//! The new accounts that an owner keeps to itself until it has all their links.
+//!
+//! Each has a number, which the directory holds in place of a block.
+
+use super::shard::{ACCOUNTS, Shard};
+use crate::directory::Directory;
+use crate::ids::key;
+
+#[derive(Default)]
+pub struct Staging {
+    pub(super) shards: Vec<Shard>,
+    accounts: u32,
+}
+
+impl Staging {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.accounts == 0
+    }
+
+    /// Returns the account's number.
+    pub fn add_account(&mut self, account: u64, directory: &mut Directory) -> u32 {
+        let number = self.accounts;
+        if number.is_multiple_of(ACCOUNTS) {
+            self.shards.push(Shard::default());
+        }
+        self.shards[(number / ACCOUNTS) as usize].add_account(account);
+        self.accounts += 1;
+        directory.stage(account, number);
+        number
+    }
+
+    /// `sum` must be 1 or -1, unless it is the first for its link.
+    #[inline]
+    pub fn add_end(&mut self, number: u32, far: u64, sum: i64) {
+        self.shards[(number / ACCOUNTS) as usize].add_end(number % ACCOUNTS, key(far), sum);
+    }
+}
