@@ -11,7 +11,7 @@ from pathlib import Path
 
 import kafka
 from broker import Broker, Topic
-from cluster import PROGRAM, Cluster
+from cluster import PROGRAM, Cluster, free_ports
 from registry import Registry, record
 
 ROW = '{"from":?,"to":?,"delta":1}'
@@ -28,15 +28,26 @@ TEMPLATES["avro"] = "0000000001 avro avro 02"
 LINK = record("Link", **{"from": "long"}, to="long", delta="int")
 
 
+class LargeCluster(Cluster):
+    """Three nodes with one replica, and a worker for every other core."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder, self.secure, self.port, self.processes = folder, False, free_ports(12), {}
+        self.addresses = [f"127.0.0.1:{self.port + node}" for node in range(3)]
+        workers = max(3, len(os.sched_getaffinity(0)) // 2)
+        flags = f"--nodes 3 --port {self.port} --workers {workers} --replicas 1 --epoch-every 250ms"
+        subprocess.run([PROGRAM, "init", folder, *flags.split()], check=True)
+
+
 def measure(broker: Broker, registry: Registry, encoding: str, options: argparse.Namespace) -> dict[str, object]:
     """From the connector's start until an announcement holds the last record."""
     name = f"{encoding}-{time.time_ns()}"
     with broker.admin() as admin:
         admin.create_topics([kafka.admin.NewTopic(name, options.partitions, 1)])
-    fill = [broker.address, name, str(options.records), options.compression, TEMPLATES[encoding]]
+    fill = [broker.address, name, str(options.records), str(options.accounts), options.compression, TEMPLATES[encoding]]
     subprocess.run([Path(PROGRAM).parent / "examples" / "fill_topic", *fill], check=True)
     with contextlib.ExitStack() as stack:
-        cluster = Cluster(Path(stack.enter_context(tempfile.TemporaryDirectory())) / "cluster", "250ms")
+        cluster = LargeCluster(Path(stack.enter_context(tempfile.TemporaryDirectory())) / "cluster")
         stack.callback(cluster.stop)
         for node in range(3):
             cluster.start(node)
@@ -66,6 +77,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("encodings", nargs="*", default=list(TEMPLATES))
     parser.add_argument("--records", type=int, default=20_000_000)
+    parser.add_argument("--accounts", type=int, default=2000, help="with many, the job is the limit")
     parser.add_argument("--partitions", type=int, default=12)
     parser.add_argument("--compression", default="lz4")
     options = parser.parse_args()

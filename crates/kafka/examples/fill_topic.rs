@@ -14,13 +14,14 @@ struct Arguments {
     brokers: String,
     topic: String,
     records: u64,
+    accounts: f64,
     compression: String,
     /// A record in hex, with ` text ` or ` avro ` wherever an account belongs.
     template: String,
 }
 
 fn main() -> Result<()> {
-    let Arguments { brokers, topic, records, compression, template } = Arguments::parse();
+    let Arguments { brokers, topic, records, accounts, compression, template } = Arguments::parse();
     let producer: BaseProducer = ClientConfig::new()
         .set("bootstrap.servers", brokers)
         .set("compression.type", compression)
@@ -38,8 +39,8 @@ fn main() -> Result<()> {
     for _ in 0..records {
         value.clear();
         for (part, bytes) in &parts {
-            // Of 400M accounts, a few are far busier than the rest.
-            let mut account = || 1_000_000_000 + (dice.f64().powi(3) * 4e8) as i64;
+            // A few accounts are far busier than the rest.
+            let mut account = || 1_000_000_000 + (dice.f64().powi(3) * accounts) as i64;
             match *part {
                 "text" => value.extend(account().to_string().bytes()),
                 "avro" => drop(avro.write_value(&mut value, account())?),

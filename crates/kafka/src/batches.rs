@@ -63,7 +63,7 @@ impl Batches<'_> {
     /// Whether the cluster has applied batch `sequence` of the log that `round` is in. To ask, the id
     /// is sent with no rows to an epoch that is never open, so nothing can be applied.
     pub async fn is_used(&self, round: &Round, sequence: u64) -> Result<bool> {
-        let (producer, nothing) = (self.producer(round, sequence), input::batch(self.input, &[]));
+        let (producer, nothing) = (self.producer(round, sequence), input::batch(self.input, &[]).0);
         let ask = async || producer.send(sequence, Some(u64::MAX), &nothing).await;
         Ok(verdict(ask).await? != Verdict::Absent)
     }

@@ -1,8 +1,12 @@
 //! The job's input that a topic feeds, and how its rows become a batch.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use arrow_array::types::{Int8Type, Int64Type, UInt64Type};
+use arrow_array::{ArrayRef, ArrowPrimitiveType, PrimitiveArray, RecordBatch};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidewater::Job;
@@ -27,10 +31,13 @@ pub struct Mapping {
     pub registry: bool,
 }
 
-/// Rows that the job has checked, as lines of CSV.
+/// Rows that the job has checked.
 pub struct Rows<'a> {
     input: &'a Input,
+    /// As CSV.
     pub lines: Vec<u8>,
+    /// The same fields, for as long as the job takes them all as whole numbers.
+    numbers: Option<Vec<i128>>,
 }
 
 /// That of the formats whose rounds name none.
@@ -70,7 +77,7 @@ impl Mapping {
 
 impl<'a> Rows<'a> {
     pub fn new(input: &'a Input) -> Self {
-        Self { input, lines: Vec::new() }
+        Self { input, lines: Vec::new(), numbers: Some(Vec::new()) }
     }
 
     /// The place of the column `delta`, if rows of this input can be taken back.
@@ -88,10 +95,19 @@ impl<'a> Rows<'a> {
         );
         let bytes: usize = fields.iter().map(|it| it.len()).sum();
         ensure!(bytes <= LONGEST_ROW, "its row has over {LONGEST_ROW} bytes");
-        let values =
+        let mut values =
             SmallVec::<[_; 4]>::from_iter(fields.iter().map(|it| Value::Text(it.as_bytes())));
         self.input.check(&values)?;
 
+        self.numbers = self.numbers.take().and_then(|mut numbers| {
+            for (field, value) in fields.iter().zip(&mut values) {
+                let number =
+                    field.parse::<u64>().map(i128::from).or_else(|_| field.parse()).ok()?;
+                numbers.push(number);
+                *value = Value::Integer(number);
+            }
+            self.input.check(&values).ok().map(|()| numbers)
+        });
         for (place, field) in fields.iter().enumerate() {
             let is_special = |byte| matches!(byte, b',' | b'"' | b'\r' | b'\n');
             if field.bytes().fold(field.is_empty(), |any, byte| any | is_special(byte)) {
@@ -105,10 +121,34 @@ impl<'a> Rows<'a> {
     }
 }
 
-/// The batch that has these `parts` of [lines](Rows::lines), in their order.
-pub fn batch(input: &Input, parts: &[Vec<u8>]) -> Batch {
-    let mut text = (input.columns().join(",") + "\n").into_bytes();
-    text.reserve(parts.iter().map(Vec::len).sum());
-    parts.iter().for_each(|it| text.extend_from_slice(it));
-    Batch::csv(text)
+/// The batch that has all these rows in their order, and its size. Whole numbers go as Arrow, in which
+/// twice as many fit. A node takes either form for the same batch.
+pub fn batch(input: &Input, parts: &[Rows]) -> (Batch, usize) {
+    as_arrow(input.columns(), parts).unwrap_or_else(|| {
+        let mut text = (input.columns().join(",") + "\n").into_bytes();
+        let bytes = parts.iter().map(|it| it.lines.len()).sum();
+        text.reserve(bytes);
+        parts.iter().for_each(|it| text.extend_from_slice(&it.lines));
+        (Batch::csv(text), bytes)
+    })
+}
+
+fn as_arrow(names: &[&str], parts: &[Rows]) -> Option<(Batch, usize)> {
+    fn array<T: ArrowPrimitiveType<Native: TryFrom<i128>>>(
+        numbers: impl Iterator<Item = i128>,
+    ) -> Option<ArrayRef> {
+        let values: Option<Vec<_>> = numbers.map(|it| T::Native::try_from(it).ok()).collect();
+        Some(Arc::new(PrimitiveArray::<T>::new(values?.into(), None)))
+    }
+    let parts: Vec<_> = parts.iter().map(|it| it.numbers.as_ref()).collect::<Option<_>>()?;
+    let column = |place: usize| {
+        let numbers = || parts.iter().flat_map(|it| it.chunks(names.len())).map(|row| row[place]);
+        (array::<Int8Type>(numbers()).or_else(|| array::<UInt64Type>(numbers())))
+            .or_else(|| array::<Int64Type>(numbers()))
+    };
+    let columns: Vec<_> = (0..names.len()).into_par_iter().map(column).collect::<Option<_>>()?;
+    let bytes =
+        columns.iter().filter_map(|it| Some(it.len() * it.data_type().primitive_width()?)).sum();
+    let rows = RecordBatch::try_from_iter(names.iter().zip(columns)).ok()?;
+    Some((Batch::arrow(&rows).ok()?, bytes))
 }

@@ -74,17 +74,15 @@ impl Sieve<'_> {
                         why,
                     }));
                 }
-                (decoder.rows.lines, rejects)
+                (decoder.rows, rejects)
             };
             let chunks = records.par_iter().enumerate().flat_map(|(partition, records)| {
                 records.par_chunks(CHUNK_RECORDS).map(move |it| (partition, it))
             });
             let (parts, rejects): (Vec<_>, Vec<_>) = chunks.map(read).unzip();
-            Sifted {
-                batch: input::batch(&input, &parts),
-                bytes: parts.iter().map(Vec::len).sum(),
-                rejects: rejects.into_iter().flatten().collect(),
-            }
+            rayon::spawn(|| drop(records));
+            let (batch, bytes) = input::batch(&input, &parts);
+            Sifted { batch, bytes, rejects: rejects.into_iter().flatten().collect() }
         };
         Ok(tokio::task::spawn_blocking(sift).await?)
     }

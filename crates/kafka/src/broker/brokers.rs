@@ -60,9 +60,9 @@ impl Brokers {
     }
 
     pub async fn topic(&self, topic: &str) -> Result<View> {
-        self.session()?.forget_leaders().await;
+        self.session()?.forget_leaders();
         let describe = async |session: &Arc<Session>, patience| {
-            session.survey(topic, patience).await?;
+            session.survey(Role::Control, topic, patience).await?;
             let metadata = session.metadata(Role::Control, topic, patience).await?;
             let addresses = metadata.brokers().iter().map(|it| (it.host(), it.port()));
             self.properties.borrow_mut().add_brokers(addresses);
@@ -76,7 +76,7 @@ impl Brokers {
     pub async fn ends(&self, topic: &str, partitions: usize) -> Result<Vec<Mark>> {
         self.witnesses.forget_answers();
         let attempt = async |session: &Arc<Session>, patience| {
-            session.survey(topic, patience).await?;
+            session.survey(Role::Control, topic, patience).await?;
             // Any leader may be the first to hear of a new partition. A poll waits for them in any case.
             let metadata = session.metadata(Role::Control, topic, patience).await?;
             let others =

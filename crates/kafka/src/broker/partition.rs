@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::brokers::Brokers;
 use super::native::{self, Mark, Wanted};
-use super::session::{Role, Session};
+use super::session::{READERS, Role, Session};
 use super::witnesses::Witness;
 use crate::record::Record;
 use crate::timings::POLL_EVERY;
@@ -27,16 +27,24 @@ pub struct Partition<'a> {
     brokers: &'a Brokers,
     topic: String,
     index: i32,
+    reader: Role,
 }
 
 impl<'a> Partition<'a> {
     pub fn new(brokers: &'a Brokers, topic: &str, index: usize) -> Self {
-        Self { brokers, topic: topic.to_owned(), index: index as i32 }
+        Self {
+            brokers,
+            topic: topic.to_owned(),
+            index: index as i32,
+            reader: Role::Reader(1 + index % (READERS - 1)),
+        }
     }
 
     /// The first partition of a topic that the connector writes, which is made if need be.
     pub async fn own(brokers: &'a Brokers, topic: &str) -> Result<Self> {
-        brokers.create(topic, &[]).await.map(|()| Self::new(brokers, topic, 0))
+        brokers.create(topic, &[]).await?;
+        // This reader waits behind no backlog.
+        Ok(Self { reader: Role::Reader(0), ..Self::new(brokers, topic, 0) })
     }
 
     pub fn topic(&self) -> &str {
@@ -60,21 +68,21 @@ impl<'a> Partition<'a> {
 
     /// The replicas that are in sync in that leader `epoch`, and so have all that has been read.
     pub async fn witnesses(&self, epoch: i32) -> Result<Vec<Witness>> {
-        let Self { brokers, topic, index } = self;
+        let Self { brokers, topic, index, .. } = self;
         let found = brokers.witnesses.in_sync(&brokers.properties(), topic, *index).await?;
         Ok(if self.leader_epoch().await? == epoch { found } else { Vec::new() })
     }
 
     /// Whether one of these `witnesses` leads the partition, in that leader `epoch`.
     pub async fn is_led_by_one_of(&self, witnesses: &[Witness], epoch: i32) -> Result<bool> {
-        let Self { brokers, topic, index } = self;
+        let Self { brokers, topic, index, .. } = self;
         let leader = brokers.witnesses.leader(&brokers.properties(), topic, *index, epoch).await?;
         Ok(leader.is_some_and(|it| witnesses.contains(&it)))
     }
 
     async fn mark(&self, which: Offset) -> Result<Mark> {
         let index = self.index;
-        let marks = self.ask(async |session, patience| {
+        let marks = self.ask(Role::Control, async |session, patience| {
             let marks = session.call(Role::Control, &self.topic, move |client, topic| {
                 native::marks(client, topic, index..index + 1, which, patience)
             });
@@ -88,8 +96,11 @@ impl<'a> Partition<'a> {
     /// has expired, or is beyond the partition's end.
     pub async fn fetch(&self, offsets: Range<i64>) -> Result<Option<Vec<Record>>> {
         let wanted = Wanted { offsets, bytes: FETCHED_BYTES };
-        let fetched = self.ask(async |session, patience| {
-            match session.fetch(&self.topic, self.index, wanted.clone(), patience).await {
+        let fetched = self.ask(self.reader, async |session, patience| {
+            match session
+                .fetch(self.reader, &self.topic, self.index, wanted.clone(), patience)
+                .await
+            {
                 Err(Code::AutoOffsetReset | Code::OffsetOutOfRange) => Ok(None),
                 fetched => fetched.map(Some),
             }
@@ -142,8 +153,9 @@ impl<'a> Partition<'a> {
                 bytes += entry.0.len() + entry.1.len();
                 some.push(entry);
             }
-            let written = self.ask(async |session, patience| {
-                session.produce(&self.topic, self.index, &some, patience).await
+            let role = if some.len() > 1 { Role::Control } else { Role::Writer };
+            let written = self.ask(role, async |session, patience| {
+                session.produce(role, &self.topic, self.index, &some, patience).await
             });
             written.await.with_context(|| format!("cannot write to {self}"))?;
         }
@@ -152,10 +164,11 @@ impl<'a> Partition<'a> {
 
     async fn ask<T>(
         &self,
+        role: Role,
         attempt: impl AsyncFn(&Arc<Session>, Duration) -> Result<T, Code>,
     ) -> Result<T> {
         let surveyed = async |session: &Arc<Session>, patience| {
-            session.survey(&self.topic, patience).await?;
+            session.survey(role, &self.topic, patience).await?;
             attempt(session, patience).await
         };
         self.brokers.persist(surveyed).await

@@ -1,11 +1,10 @@
 //! One set of librdkafka clients. A session that fails is dropped whole, with all that it believed.
 
-use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::try_join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rdkafka::ClientContext;
@@ -15,13 +14,15 @@ use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
 use rdkafka::metadata::Metadata;
 use rdkafka::producer::{BaseRecord, DeliveryResult, Producer, ProducerContext, ThreadedProducer};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{OnceCell, mpsc, watch};
 use tokio::time::timeout;
 
 use super::native::{self, Wanted};
 use super::properties::Properties;
 use crate::record::Record;
 
+/// A client unpacks all that one broker sends on one thread, which manages about a million records a second.
+pub const READERS: usize = 13;
 /// How many brokers are asked who leads. Two must answer, if they can.
 const ASKED_AT_ONCE: usize = 3;
 
@@ -46,9 +47,10 @@ const WRITER: &[(&str, &str)] =
 const CONTROL: &[(&str, &str)] = &[("isolation.level", "read_uncommitted"), ("linger.ms", "50")];
 
 /// A broker answers each connection's requests one at a time, so each role has its own.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Role {
-    Reader,
+    /// One of the [`READERS`].
+    Reader(usize),
     /// Writes single records, at once.
     Writer,
     /// Asks about topics and offsets, and writes records in bulk.
@@ -56,16 +58,19 @@ pub enum Role {
 }
 
 pub struct Session {
-    reader: BaseConsumer<Listener>,
+    properties: Properties,
+    /// Each is opened when it is first used.
+    readers: [OnceLock<Option<BaseConsumer<Listener>>>; READERS],
     writer: ThreadedProducer<Listener>,
     control: ThreadedProducer<Listener>,
     /// A lock for each partition that has been read.
     turns: Mutex<HashMap<(String, i32), Turn>>,
-    /// The topics whose leaders are known from more than one broker's word.
-    surveyed: tokio::sync::Mutex<HashSet<String>>,
+    /// Whether a client knows a topic's leaders from more than one broker's word.
+    surveyed: Mutex<HashMap<(Role, String), Survey>>,
 }
 
 type Turn = Arc<Mutex<()>>;
+type Survey = Arc<OnceCell<()>>;
 
 /// Hears what librdkafka says apart from any request.
 #[derive(Clone, Default)]
@@ -77,7 +82,8 @@ pub struct Listener {
 impl Session {
     pub fn open(properties: &Properties, listener: &Listener) -> Result<Self> {
         Ok(Self {
-            reader: properties.client(READER, listener.clone())?,
+            properties: properties.clone(),
+            readers: Default::default(),
             writer: properties.client(WRITER, listener.clone())?,
             control: properties.client(&[WRITER, CONTROL].concat(), listener.clone())?,
             turns: Mutex::default(),
@@ -90,19 +96,24 @@ impl Session {
         self: &Arc<Self>,
         role: Role,
         topic: &str,
-        call: impl FnOnce(&Client<Listener>, &str) -> T + Send + 'static,
-    ) -> T {
+        call: impl FnOnce(&Client<Listener>, &str) -> Result<T, Code> + Send + 'static,
+    ) -> Result<T, Code> {
         let (session, topic) = (self.clone(), topic.to_owned());
         blocking(move || match role {
-            Role::Reader => call(session.reader.client(), &topic),
+            Role::Reader(index) => call(session.reader(index)?.client(), &topic),
             Role::Writer => call(session.writer.client(), &topic),
-            Role::Control => {
-                // The reader has no thread of its own to pass on what it has to say.
-                while session.reader.poll(Duration::ZERO).is_some() {}
-                call(session.control.client(), &topic)
-            }
+            Role::Control => call(session.control.client(), &topic),
         })
         .await
+    }
+
+    fn reader(&self, index: usize) -> Result<&BaseConsumer<Listener>, Code> {
+        let open = || self.properties.client(READER, Listener::clone(self.control.context())).ok();
+        let reader: &BaseConsumer<_> =
+            self.readers[index].get_or_init(open).as_ref().ok_or(Code::Fail)?;
+        // It has no thread of its own to pass on what it has to say.
+        while reader.poll(Duration::ZERO).is_some() {}
+        Ok(reader)
     }
 
     /// What any one broker says of `topic`, and of the other brokers.
@@ -112,16 +123,22 @@ impl Session {
         topic: &str,
         patience: Duration,
     ) -> Result<Metadata, Code> {
-        let asked =
-            self.call(role, topic, move |it, topic| it.fetch_metadata(Some(topic), patience));
-        asked.await.map_err(code_of)
+        self.call(role, topic, move |it, topic| {
+            it.fetch_metadata(Some(topic), patience).map_err(code_of)
+        })
+        .await
     }
 
-    /// Has each client hear who leads `topic` from two brokers, of whom it believes the one that has heard
+    /// Has a client hear who leads `topic` from two brokers, of whom it believes the one that has heard
     /// of more elections. A broker that is cut off from its controller goes on answering as the leader that
     /// it was, and its partitions would seem to be quiet, or to have lost their ends.
-    pub async fn survey(self: &Arc<Self>, topic: &str, patience: Duration) -> Result<(), Code> {
-        let survey = async |role| {
+    pub async fn survey(
+        self: &Arc<Self>,
+        role: Role,
+        topic: &str,
+        patience: Duration,
+    ) -> Result<(), Code> {
+        let survey = async || {
             let metadata = self.metadata(role, topic, patience).await?;
             let ask =
                 |id| self.call(role, topic, move |it, topic| native::view(it, id, topic, patience));
@@ -138,27 +155,24 @@ impl Session {
             }
             if answers > 0 { Ok(()) } else { Err(miss) }
         };
-        let mut surveyed = self.surveyed.lock().await;
-        if !surveyed.contains(topic) {
-            try_join_all([Role::Reader, Role::Writer, Role::Control].map(survey)).await?;
-            surveyed.insert(topic.to_owned());
-        }
-        Ok(())
+        let surveyed = self.surveyed.lock().entry((role, topic.to_owned())).or_default().clone();
+        surveyed.get_or_try_init(survey).await.copied()
     }
 
-    pub async fn forget_leaders(&self) {
-        self.surveyed.lock().await.clear();
+    pub fn forget_leaders(&self) {
+        self.surveyed.lock().clear();
     }
 
     pub async fn fetch(
         self: &Arc<Self>,
+        reader: Role,
         topic: &str,
         partition: i32,
         wanted: Wanted,
         patience: Duration,
     ) -> Result<Vec<Record>, Code> {
         let turn = self.turns.lock().entry((topic.to_owned(), partition)).or_default().clone();
-        let fetch = self.call(Role::Reader, topic, move |client, topic| {
+        let fetch = self.call(reader, topic, move |client, topic| {
             let _turn = turn.lock();
             native::fetch(client, topic, partition, wanted, patience)
         });
@@ -168,12 +182,13 @@ impl Session {
     /// Returns once every replica in sync has these keys and values.
     pub async fn produce(
         &self,
+        role: Role,
         topic: &str,
         partition: i32,
         entries: &[(String, String)],
         patience: Duration,
     ) -> Result<(), Code> {
-        let producer = if entries.len() > 1 { &self.control } else { &self.writer };
+        let producer = if role == Role::Control { &self.control } else { &self.writer };
         let (report, mut reports) = mpsc::unbounded_channel();
         for (key, value) in entries {
             let record = BaseRecord::with_opaque_to(topic, Box::new(report.clone()));
