@@ -149,6 +149,19 @@ class Topic:
         consumer.close()
         return values
 
+    def alerts(self):
+        """Those that are committed."""
+        consumer = kafka.KafkaConsumer(bootstrap_servers=self.broker.address, isolation_level="read_committed")
+        with contextlib.closing(consumer):
+            if f"{self.name}.alerts" not in consumer.topics():
+                return []
+            consumer.assign([partition := kafka.TopicPartition(f"{self.name}.alerts", 0)])
+            consumer.seek_to_beginning()
+            end, alerts = consumer.end_offsets([partition])[partition], []
+            while consumer.position(partition) < end:
+                alerts += [json.loads(it.value) for it in consumer.poll(100).get(partition, [])]
+            return alerts
+
     def committed(self, group=None):
         """What a lag monitor finds for each partition."""
         group = group or f"tidewater-{self.name}"

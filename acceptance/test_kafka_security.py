@@ -1,6 +1,7 @@
 """The connector logs in over TLS, with only the rights that docs/kafka.md lists, and shows no password."""
 
 import contextlib
+import itertools
 import random
 import subprocess
 import time
@@ -51,7 +52,7 @@ def grant(topic, user):
 
 def connect(topic, cluster, properties, **options):
     (file := cluster.folder / f"{len(topic.connectors)}.properties").write_text(properties, encoding="utf-8")
-    return topic.connect(cluster, properties=file, **options)
+    return topic.connect(cluster, "--alerts", properties=file, **options)
 
 
 def test_each_way_to_log_in_works_and_no_password_is_shown(start_cluster, broker):
@@ -89,9 +90,10 @@ def test_a_refused_login_and_an_untrusted_broker_are_named(start_cluster, topic)
         assert cause in said and "s3cret" not in said
 
 
-def test_each_record_counts_once_through_kills_of_the_connector_the_broker_and_the_nodes(start_cluster, topic):
+def test_each_record_and_alert_counts_once_through_kills_of_connector_broker_and_nodes(start_cluster, topic):
     cluster, broker, dice = start_cluster(epoch_every="200ms"), topic.broker, random.Random(3)
     grant(topic, "sha512")
+    cluster.client().send(flags := [(0, True)], input="flags")
     connector = connect(topic, cluster, broker.login())
     for step in range(60):
         topic.write(star(1 + step * 500, 500))
@@ -109,5 +111,10 @@ def test_each_record_counts_once_through_kills_of_the_connector_the_broker_and_t
             connector.kill()
             connector = connect(topic, cluster, broker.login())
 
-    assert sum(it.changes for it in wait_until_applied(cluster, 30_001)) == 30_000
+    assert sum(it.changes for it in wait_until_applied(cluster, 30_001)) == 30_000 + len(flags)
     eventually(lambda: sum(topic.committed()) == 30_000)
+
+    eventually(lambda: any(it["size"] == 30_001 for it in topic.alerts()))
+    written = [(it["epoch"], it["size"], list(map(int, it["joined"]))) for it in topic.alerts()]
+    epochs = itertools.islice(cluster.client().alerts(0), written[-1][0] + 1)
+    assert written == [(epoch.epoch, it["size"], it["joined"]) for epoch in epochs for it in epoch.rings.to_pylist()]

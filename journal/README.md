@@ -90,6 +90,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [crowded-machines](crowded-machines.md) | Copy a late batch to a second node, and keep checkpoints out of queues and caches. Keeping cores awake was much slower. |
 | [decoding-work](decoding-work.md) | Charge a body for the bytes that it points at, and stop decoding when its request is dropped. |
 | [disk](disk.md) | Fragments go in plain append-only files, apart from the log. |
+| [kafka-client](kafka-client.md) | Use librdkafka for TLS, SASL and transactions, and keep the exactly-once rules on top of it. |
 | [kafka-order](kafka-order.md) | Hold a record for one more poll and merge by timestamp, so that every batch ends at a state that the topic was in. |
 | [kafka](kafka.md) | Write down a batch's offsets before sending it, to apply each record exactly once. |
 | [log-file](log-file.md) | The log goes in one checksummed file with two slots, in place of an LSM tree and what watched over it. |

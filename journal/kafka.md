@@ -47,8 +47,8 @@ a connector that comes back late need not guess.
 
 We first used `rskafka`, so that building Tidewater needs no C++ compiler. It
 [could not decode a null header](bugs/kafka-stops-for-good-at-null-header.md), had no time limits, and hid topic ids,
-leader epochs and topic settings. The connector now makes its six requests itself, with the messages of
-`kafka-protocol`.
+leader epochs and topic settings. The connector then made its six requests itself, with the messages of
+`kafka-protocol`, and now [uses librdkafka](kafka-client.md).
 
 ## Tests
 

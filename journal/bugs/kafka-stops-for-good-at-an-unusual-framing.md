@@ -12,6 +12,8 @@ an unknown flag, and one with a name of 70 kB.
 **Fix.** The connector reads both framings as a broker does. The record batch's checksum and count still show damage.
 The broker refused gzip that was cut short, or whose own checksum was wrong.
 
+Since the move to librdkafka, [two Snappy streams stop it again](kafka-stops-at-two-snappy-streams.md).
+
 **Test.** `test_whatever_framing_a_broker_takes_is_read`, in `acceptance/test_kafka.py`.
 
 **Cost.** A direct dependency on `flate2`, which was built already.

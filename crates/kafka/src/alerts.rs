@@ -4,7 +4,7 @@
 //! A writer first shuts out all earlier ones, and only then reads the last announcement that was committed.
 //! So it goes on from just where they stopped, and that is also how it gets over any failure of its own.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use tidewater_client::{Announcement, Client, Error};
@@ -13,6 +13,9 @@ use tokio::time::{Instant, sleep};
 use crate::broker::{Brokers, Failure, LARGEST_RECORD, Partition, Transactions};
 use crate::epochs::Epochs;
 use crate::timings::{ALERTED_EVERY, LONGEST_BACKOFF, TAKE_OVER_AFTER};
+
+/// An alert can be large, so fewer are asked for at once than a node would give.
+const PAGE: usize = 1000;
 
 pub struct Alerts<'a> {
     brokers: &'a Brokers,
@@ -25,6 +28,7 @@ pub struct Alerts<'a> {
 
 #[derive(Deserialize)]
 struct Page {
+    chain: String,
     rings: Vec<Map<String, Value>>,
     next: Option<String>,
 }
@@ -74,7 +78,7 @@ impl<'a> Alerts<'a> {
         loop {
             let announcement = epochs.next().await?;
             let Announcement { cluster, epoch, closed_at, chain, loading, .. } = &announcement;
-            let Some(alerts) = self.alerts_of(*epoch).await? else { continue };
+            let Some(alerts) = self.alerts_of(&announcement).await? else { continue };
 
             let gap = json!({"first": unwritten, "last": epoch.saturating_sub(1)});
             let gap = (unwritten < *epoch).then(|| Map::from_iter([("gap".to_owned(), gap)]));
@@ -99,7 +103,8 @@ impl<'a> Alerts<'a> {
     }
 
     /// `None` if the cluster no longer keeps them.
-    async fn alerts_of(&self, epoch: u64) -> Result<Option<Vec<Map<String, Value>>>> {
+    async fn alerts_of(&self, heard: &Announcement) -> Result<Option<Vec<Map<String, Value>>>> {
+        let epoch = heard.epoch;
         let (mut alerts, mut after) = (Vec::new(), None::<String>);
         let max_size = self.max_size.map(|it| it.to_string());
         loop {
@@ -107,8 +112,9 @@ impl<'a> Alerts<'a> {
             let query = query.into_iter().filter_map(|(name, it)| Some((name, it.as_ref()?)));
             let query =
                 form_urlencoded::Serializer::new(String::new()).extend_pairs(query).finish();
-            match self.client.get_json(&format!("/v1/alerts/{epoch}?{query}")).await {
-                Ok(Page { rings, next }) => {
+            match self.client.get_json(&format!("/v1/alerts/{epoch}?limit={PAGE}&{query}")).await {
+                Ok(Page { chain, rings, next }) => {
+                    ensure!(chain == heard.chain, Error::HistoryChanged { epoch });
                     alerts.extend(rings);
                     let Some(next) = next else { return Ok(Some(alerts)) };
                     after = Some(next);

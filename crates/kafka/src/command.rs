@@ -89,9 +89,10 @@ impl Kafka {
         );
         let properties = Properties::read(self.properties.as_deref(), &self.brokers)?;
         let registry = Registry::new(self.schema_registry.as_deref(), &properties)?;
-        let mapping = Mapping::new(job, self.input.as_deref(), &self.columns, registry.is_some())?;
         let client = &self.target.client()?;
         client.status().await.context("cannot reach the Tidewater cluster")?;
+        let job = job.for_ids(&tidewater::ids_of(client).await?)?;
+        let mapping = Mapping::new(&job, self.input.as_deref(), &self.columns, registry.is_some())?;
         let input = &job.inputs()[&mapping.input];
 
         let brokers = &Brokers::connect(properties, topic).await?;
