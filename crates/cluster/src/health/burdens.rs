@@ -34,8 +34,8 @@ pub(super) struct Burdens {
     /// When it first saw each running generation.
     seen_at: BTreeMap<Generation, Duration>,
     save: Option<Save>,
-    /// The members that were late with the latest save.
-    late: BTreeSet<NodeId>,
+    /// The members that were late with the latest save, and with the one before. Once may be chance.
+    late: [BTreeSet<NodeId>; 2],
 }
 
 struct Save {
@@ -69,7 +69,7 @@ impl Burdens {
         for (node, signals) in signals {
             let burden = signals.stolen_percent.saturating_sub(typical.stolen_percent) as f64
                 + TAKING_INPUT * f64::from(takers.contains(node))
-                + LATE_WITH_SAVES * f64::from(self.late.contains(node));
+                + LATE_WITH_SAVES * f64::from(self.late.iter().all(|it| it.contains(node)));
             let average = self.averages.entry(*node).or_default();
             let window = match burden < *average && !members.contains(node) {
                 true => BURDEN_OF_SPARE_REMEMBERED,
@@ -84,7 +84,7 @@ impl Burdens {
     fn follow_save(&mut self, cx: &Context) {
         let cut = cx.state().checkpoints().closed_cut();
         if self.save.take_if(|save| Some(save.cut) != cut).is_some_and(|it| !it.is_judged) {
-            self.late.clear();
+            self.late = Default::default();
         }
         let saver = cut.and_then(|cut| cx.generation(cut.generation));
         let pending = cx.state().pending_checkpoint().filter(|it| it.bytes() > 0);
@@ -97,7 +97,8 @@ impl Burdens {
         }
         if !save.is_judged && save.late_from.is_some_and(|from| cx.now >= from) {
             let ranks = placement(saver, workers);
-            self.late =
+            self.late.swap(0, 1);
+            self.late[0] =
                 unsaved().map(|it| saver.members[ranks[it as usize].index()].node).collect();
             save.is_judged = true;
         }
