@@ -126,9 +126,13 @@ impl Flusher {
             return None;
         }
         core.signals.mute(Reason::Frames);
-        let is_awaited = core.progress.lock().is_awaited();
-        let slowdown = if is_awaited { 1 } else { self.pacing.background_factor };
-        Some(self.timers.frames_sent_at + self.timers.rest * slowdown)
+        Some(self.rested_at(&core.progress.lock()))
+    }
+
+    /// When the rest after the last frames ends.
+    fn rested_at(&self, progress: &Progress) -> Duration {
+        let slowdown = if progress.is_urgent() { 1 } else { self.pacing.background_factor };
+        self.timers.frames_sent_at + self.timers.rest * slowdown
     }
 
     fn report_due(&mut self, core: &Core, now: Duration) -> Option<Duration> {

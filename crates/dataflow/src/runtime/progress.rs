@@ -225,7 +225,12 @@ impl Progress {
     /// Whether this rank has ended some input of an epoch that is not complete, so that a frontier
     /// may be waiting for it.
     pub fn is_awaited(&self) -> bool {
-        self.unfinished < self.open || self.is_cut_off || self.is_starting
+        self.is_urgent() || self.is_starting
+    }
+
+    /// Whether a client is waiting for an epoch, or soon will be.
+    pub fn is_urgent(&self) -> bool {
+        self.unfinished < self.open || self.is_cut_off
     }
 
     /// Acts on whatever the protocol has learned.
