@@ -21,9 +21,9 @@ pub struct Limits {
     pub effort: u32,
     /// How many of its links out a segment probes, if it has too many to probe them all.
     pub probes: usize,
-    /// The most probes of the light segments that a worker promotes, for the coordinator to unite.
+    /// The most probes of the light segments that all workers promote, for the coordinator to unite.
     pub promoted: usize,
-    /// The light parts of giant rings are hooked if heavy segments have so many times their links out.
+    /// The parts of giant rings with few links out are hooked if the others have so many times more.
     pub dense: u64,
     /// The most probes that a worker sends while an epoch's changes are still being applied.
     pub ahead: usize,
@@ -51,8 +51,8 @@ impl Default for Limits {
             hot: 1 << 15,
             effort: 64,
             probes: 3,
-            promoted: 3 << 9,
-            dense: 8,
+            promoted: 1 << 14,
+            dense: 64,
             ahead: 1 << 14,
             reported: 1 << 12,
             in_flight: 1 << 19,
@@ -79,7 +79,7 @@ impl Limits {
             listed_one_in: one_of(&[1, 8, 10_000]).into(),
             step: one_of(&[1, 7, 1000]) as usize,
             hot: one_of(&[2, 12, 10_000]),
-            promoted: one_of(&[0, 6, 10_000]) as usize,
+            promoted: one_of(&[0, 24, 10_000]) as usize,
             reported: one_of(&[0, 20, 10_000]) as usize,
             dense: one_of(&[0, 1]).into(),
             ahead: one_of(&[5, 10_000, 10_000]) as usize,

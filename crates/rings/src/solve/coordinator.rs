@@ -32,6 +32,8 @@ pub struct Coordinator {
     unadded: Vec<Vec<(SegmentId, Totals)>>,
     /// The groups whose sets are not yet known to be linked.
     doubtful: Vec<(WorkerId, Group)>,
+    /// By a group's heaviest set, the growth that waits until it is known to be linked, and then `None`.
+    growth: Map<SegmentId, Option<Totals>>,
     /// The roots that have been found to have a whole ring, and have yet to be told.
     whole: Vec<usize>,
     /// The roots whose sets have yet to be sent these verdicts, each with its heaviest set.
@@ -69,6 +71,7 @@ impl Coordinator {
     pub fn begin_epoch(&mut self) {
         let Self { mut numbers, mut sets, mut sums, .. } = std::mem::take(self);
         numbers.clear();
+        numbers.shrink_to(2 * sets.len());
         sets.clear();
         sums.clear();
         *self = Self { numbers, sets, sums, ..Self::default() };
@@ -91,6 +94,15 @@ impl Coordinator {
         for group in report.groups {
             self.reported += group.totals.weight;
             self.doubtful.push((from, group));
+        }
+        for (id, totals) in report.growth {
+            self.reported += totals.weight;
+            if let Some(waiting) = self.growth.entry(id).or_insert(Some(Totals::NONE)) {
+                waiting.add(&totals);
+            } else {
+                let root = self.root_of(id);
+                self.add(root, Sum { heaviest: (0, id), totals });
+            }
         }
     }
 
@@ -130,9 +142,12 @@ impl Coordinator {
         }
         if !self.doubtful.is_empty() {
             self.awaited = self.doubtful.len();
-            self.reported -= self.doubtful.iter().map(|it| it.1.totals.weight).sum::<u64>();
-            return out
-                .extend(self.doubtful.drain(..).map(|it| Message::Itemise(it.0, it.1.number)));
+            for (worker, Group { number, heaviest, totals, .. }) in self.doubtful.drain(..) {
+                let growth = self.growth.remove(&heaviest.1).flatten().unwrap_or(Totals::NONE);
+                self.reported -= totals.weight + growth.weight;
+                out.push(Message::Itemise(worker, number));
+            }
+            return;
         }
         self.searched_in = round;
         let sets = self.sets.len();
@@ -170,6 +185,8 @@ impl Coordinator {
         let root = self.root_of(group.heaviest.1);
         while group.others.pop_if(|id| self.root_of(*id) == root).is_some() {}
         if group.others.is_empty() {
+            let growth = self.growth.insert(group.heaviest.1, None).flatten();
+            group.totals.add(&growth.unwrap_or(Totals::NONE));
             self.add(root, Sum { heaviest: group.heaviest, totals: group.totals });
         }
         group.others.is_empty()

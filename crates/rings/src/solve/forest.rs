@@ -12,6 +12,7 @@
 
 use smallvec::SmallVec;
 
+use super::children::Children;
 use super::message::{Message, Name, Probe};
 use super::plan::{Kind, Plan};
 use super::totals::Totals;
@@ -22,6 +23,9 @@ use crate::map::Map;
 /// The most neighbours that a coordinated set reports in a round, besides those of its direct probes. If
 /// one that was dropped was needed, the set will not be a whole ring, and a search will find the link.
 const MOST_ADJACENT: usize = 12;
+
+/// A root that takes a parent hands over at most so many children, who then hear their verdict sooner.
+const MOST_HANDED_OVER: usize = 64;
 
 /// What a probe finds at a local segment.
 pub enum Found {
@@ -50,18 +54,13 @@ struct Node {
     name: Name,
     kind: Kind,
     members: Members,
+    weight: u64,
     role: Role,
+    /// Whether a heavy segment's probe has ended here, and has yet to find that segment a neighbour.
+    owes_an_edge: bool,
     /// At a root, those of its whole set, less what it has reported to the coordinator.
     totals: Totals,
     children: Children,
-}
-
-/// The segments whose totals came to rest at another, and which hear its verdicts.
-#[derive(Clone, Default)]
-pub struct Children {
-    /// The one that brought the most weight is first.
-    pub ids: SmallVec<[SegmentId; 2]>,
-    pub most_weight: u64,
 }
 
 #[derive(Default)]
@@ -135,8 +134,12 @@ impl Forest {
     /// Whether a direct probe from `source` adds nothing to the one that `target` has sent the other way.
     /// Of the two, the one that reaches the lower rank is kept, since that end can take a parent at once.
     pub fn is_answered(&self, source: Name, target: SegmentId) -> bool {
-        let Node { name, kind, .. } = self.nodes[&target];
-        kind == Kind::ProbesAll && name.rank(self.salt) > source.rank(self.salt)
+        self.probes_all(target) && self.nodes[&target].name.rank(self.salt) > source.rank(self.salt)
+    }
+
+    /// Whether a local segment has sent a direct probe along each of its links out.
+    pub fn probes_all(&self, id: SegmentId) -> bool {
+        self.nodes[&id].kind == Kind::ProbesAll
     }
 
     /// A probe has reached the local segment `target`, which has kept its totals.
@@ -144,7 +147,9 @@ impl Forest {
         let source = match probe {
             Probe::Direct(source) | Probe::Indirect(source) => source,
             Probe::Returning(id) => Name { id, class: Name::HEAVY },
-            Probe::Totals(id, totals) => return self.join(target, id, &totals, out),
+            Probe::Totals(id, totals) => {
+                return self.join(target, Children::one(id, totals.weight), &totals, out);
+            }
         };
         let Some((target, is_local)) = self.climb(Name { id: target, class: 0 }) else { return };
         match (source.is_coordinated(), target.is_coordinated(), probe) {
@@ -153,26 +158,42 @@ impl Forest {
             (true, true, _) => self.edges.push([source.id, target.id]),
             // So a coordinated set with few neighbours loses none of them.
             (true, false, _) if !is_local => out.push(Message::Climb(probe, target.id)),
+            (true, false, Probe::Direct(_)) if source.class == Name::HEAVY => {
+                self.node(target.id).owes_an_edge = true;
+                self.unite(source, target, out);
+            }
             _ => self.unite(source, target, out),
         }
     }
 
     pub fn unite(&mut self, a: Name, b: Name, out: &mut Vec<Message>) {
+        let first = a.id;
         let (Some(a), Some(b)) = (self.climb(a), self.climb(b)) else { return };
         let is_ordered = a.0.rank(self.salt) < b.0.rank(self.salt);
         let ((low, is_local), (high, _)) = if is_ordered { (a, b) } else { (b, a) };
         if low.id == high.id {
             // They are already one set.
+        } else if low.class == Name::HEAVY {
+            // Segments that are heavy by themselves need only an edge for each of their own probes.
+            if self.nodes.get_mut(&first).is_some_and(|it| std::mem::take(&mut it.owes_an_edge)) {
+                self.edges.push([low.id, high.id]);
+            }
         } else if low.is_coordinated() {
-            // A segment that is heavy by itself has probes of its own to find its neighbours.
             for (set, other) in [(low, high), (high, low)] {
                 if set.class == Name::PROMOTED {
                     self.note_adjacent(set.id, other.id, out);
                 }
             }
         } else if is_local {
-            let totals = self.give_role(low.id, Role::Child(high)).totals;
-            self.join(high.id, low.id, &totals, out);
+            let node = self.give_role(low.id, Role::Child(high));
+            let hands_over = !high.is_coordinated() && node.children.ids.len() <= MOST_HANDED_OVER;
+            let mut children = Children::one(low.id, node.totals.weight);
+            if hands_over {
+                children = Children::one(low.id, node.weight);
+                children.add(std::mem::take(&mut node.children));
+            }
+            let totals = node.totals;
+            self.join(high.id, children, &totals, out);
         } else {
             out.push(Message::Unite(low, high));
         }
@@ -181,18 +202,18 @@ impl Forest {
     pub fn join(
         &mut self,
         into: SegmentId,
-        child: SegmentId,
+        children: Children,
         totals: &Totals,
         out: &mut Vec<Message>,
     ) {
         let (Name { id: into, .. }, _) =
             self.climb(Name { id: into, class: 0 }).expect("its ring lacks these totals");
         let Some(root) = self.nodes.get_mut(&into) else {
-            return out.push(Message::Join { into, child, totals: *totals });
+            return out.push(Message::Join { into, children, totals: *totals });
         };
         let had_reported_all = root.totals.weight == 0;
         root.totals.add(totals);
-        root.children.add(child, totals.weight);
+        root.children.add(children);
         if root.totals.boundary == 0 {
             self.give_role(into, Role::Whole);
             self.whole.push(into);
@@ -296,17 +317,7 @@ impl Forest {
 
 impl Node {
     fn new(name: Name, kind: Kind, role: Role, totals: Totals) -> Self {
-        Self { name, kind, members: totals.members, role, totals, children: Children::default() }
-    }
-}
-
-impl Children {
-    fn add(&mut self, child: SegmentId, weight: u64) {
-        let last = self.ids.len();
-        self.ids.push(child);
-        if weight > self.most_weight {
-            self.most_weight = weight;
-            self.ids.swap(0, last);
-        }
+        let (Totals { members, weight, .. }, children) = (totals, Children::default());
+        Self { name, kind, members, weight, role, owes_an_edge: false, totals, children }
     }
 }

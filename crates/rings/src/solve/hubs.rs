@@ -13,7 +13,7 @@ use crate::change::mix;
 use crate::ids::{BlockId, SegmentId, key};
 
 /// How many probes for one account leave a worker before it gets a proxy.
-const SENT_AS_THEY_ARE: usize = 2;
+const SENT_AS_THEY_ARE: usize = 3;
 
 /// That number grows by one for so many proxies, so `n` probes make fewer than `4√n` of them.
 const PROXIES_FOR_ONE_MORE: usize = 8;

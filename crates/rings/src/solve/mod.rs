@@ -22,6 +22,7 @@
 //! to be whole.
 
 mod ahead;
+mod children;
 mod coordinator;
 mod forest;
 mod hubs;
@@ -38,7 +39,7 @@ use self::coordinator::Coordinator;
 use self::forest::{Forest, Found};
 pub use self::message::Message;
 use self::message::{Name, Probe, Verdict};
-use self::plan::{MESSAGES_FOR_A_SEGMENT, share_of};
+use self::plan::share_of;
 use self::proxy::is_proxy;
 use self::reporter::Reporter;
 use self::search::{Salts, Search};
@@ -47,6 +48,9 @@ use crate::block::{Answer, Reader, probes_for};
 use crate::ids::{Address, BlockId, SegmentId};
 use crate::phase::{Context, Phase, handle_by_block};
 use crate::settle::Listing;
+
+/// Settling a segment counts as so many messages. That keeps steps short while others wait for answers.
+const MESSAGES_FOR_SETTLING: usize = 32;
 
 #[derive(Default)]
 pub struct Solve {
@@ -91,7 +95,12 @@ impl Solve {
                 if is_anchor {
                     cx.digest = cx.digest.wrapping_add(totals.digest_term());
                 }
-                self.pass_down(target, Verdict::Ring(Answer { is_anchor, ..answer }), cx, out);
+                let answer = Answer { is_anchor, ..answer };
+                if self.has_begun {
+                    self.pass_down(target, Verdict::Ring(answer), cx, out);
+                } else {
+                    self.start.solved.push((target, self.forest.settle(target).0, answer));
+                }
             }
             // The leaf's own probe has crossed that link the other way.
             (Probe::Direct(_) | Probe::Returning(_), Found::Leaf(..)) => {}
@@ -104,6 +113,7 @@ impl Solve {
                 assert!(!matches!(probe, Probe::Totals(..)), "a whole ring lacks no totals");
             }
             (Probe::Direct(source), Found::Set) if self.forest.is_answered(source, target) => {}
+            (Probe::Returning(_), Found::Set) if self.forest.probes_all(target) => {}
             (Probe::Returning(_), Found::Set) => match self.linked_hub((address, block), cx) {
                 Some(proxy) => self.forest.attach(target, proxy, out),
                 None => self.forest.probed(probe, target, out),
@@ -187,7 +197,9 @@ impl Solve {
             Message::Climb(probe, target) => self.forest.probed(probe, target, out),
             Message::Unite(a, b) => self.forest.unite(a, b, out),
             Message::Adjacent(own, other) => self.forest.note_adjacent(own, other, out),
-            Message::Join { into, child, totals } => self.forest.join(into, child, &totals, out),
+            Message::Join { into, children, totals } => {
+                self.forest.join(into, children, &totals, out)
+            }
             Message::Report(from, it) => self.coordinator.receive(from, *it, !self.is_uniting()),
             Message::Itemise(_, group) => {
                 out.push(Message::Report(cx.id, self.reporter.itemise(group).into()));
@@ -259,13 +271,18 @@ impl Phase for Solve {
             self.pass_down(collector, Verdict::Search { collector, salt }, cx, out);
             return Some(1);
         }
-        if !std::mem::replace(&mut self.has_begun, true) {
+        if !self.has_begun {
             let probes = self.ahead.take_probes();
             self.handle(probes, cx, out);
+            self.has_begun = true;
             // That ends the step, so that the messages leave before any other work is done.
             return Some(cx.limits.step);
         }
-        self.start.settle(&mut self.listing, cx).then_some(MESSAGES_FOR_A_SEGMENT)
+        self.start.settle(&mut self.listing, cx).then_some(MESSAGES_FOR_SETTLING)
+    }
+
+    fn is_ready(&self) -> bool {
+        self.has_begun
     }
 
     fn handle(&mut self, messages: Vec<Message>, cx: &mut Context, out: &mut Vec<Message>) {

@@ -3,11 +3,11 @@
 //! The forest needs a number of hops that grows with a ring's segments, so three kinds go round it:
 //!
 //! - A *leaf* is a light segment with one link out. Its totals travel with its probe.
-//! - A light part of a giant ring is *hooked* if nearly all links here lead out of heavy segments. It
-//!   acts as a leaf, on one of its links, since that very likely leads to a heavy segment too. Its other
-//!   links are probed only if some probe reaches it.
-//! - Any other light segment is *promoted* if its worker has few of them. The coordinator then unites
-//!   it as it does a heavy one, in the same few hops however long a chain it is part of.
+//! - A part of a giant ring that has few links out is *hooked*, if nearly all links here lead out of
+//!   other parts. It acts as a leaf, on one of its links, since that very likely leads to such a part too.
+//!   Its other links are probed only if some probe reaches it.
+//! - Any other light segment is *promoted* if its worker has few of them, and had in the last epoch. The
+//!   coordinator then unites it as it does a heavy one, in the same few hops however long its chain is.
 //!
 //! A plan holds until the segment gains or loses a link out or a vertex. So it can be made
 //! [ahead](super::ahead) of the close.
@@ -28,8 +28,11 @@ use crate::phase::Context;
 /// A heavy segment has at most so many times [`Limits::probes`](crate::Limits) direct probes.
 const DIRECT_FOR_EACH_SAMPLED: usize = 2;
 
+/// The most links out that a hooked segment has.
+const MOST_OF_A_HOOKED: u32 = 12;
+
 /// The coordinator hears of few hooked segments, so there may be this many for each promoted probe.
-const HOOKS_FOR_A_PROMOTION: usize = 8;
+const HOOKS_FOR_A_PROMOTION: usize = 128;
 
 /// To plan a segment takes about as long as to handle so many messages.
 pub const MESSAGES_FOR_A_SEGMENT: usize = 4;
@@ -41,13 +44,14 @@ pub struct Planner {
     queue: Vec<SegmentId>,
     /// Whether it has been decided if those are promoted.
     is_weighed: bool,
-    /// The links out of the heavy segments that have been surveyed, and of the light parts of giants.
-    heavy_links: u64,
-    light_links: u64,
+    /// The links out of the parts of giants that have been surveyed: those with many, and those with few.
+    dense_links: u64,
+    sparse_links: u64,
     /// How many more segments may be hooked.
     hooks: usize,
-    /// How many more probes promoted segments may have, unless too many have asked.
+    /// How many probes promoted segments may have, unless too many have asked.
     promotions: Option<usize>,
+    wanted_promotions: usize,
     hubs: Hubs,
     salt: u64,
     /// How many probes have left.
@@ -60,6 +64,8 @@ pub struct Plan {
     pub totals: Totals,
     /// What its accounts added to the last epoch's digest.
     pub old_term: u64,
+    /// How many probes it asked to be promoted with.
+    asked: usize,
     /// The links that it probes, in the order of their far ends.
     links: SmallVec<[(Address, Route); 2]>,
 }
@@ -104,8 +110,9 @@ impl Planner {
         let planned = plans.len();
         plans.clear();
         plans.shrink_to(2 * planned);
-        let most = share_of(cx.limits.promoted, cx);
-        let (hooks, promotions) = (HOOKS_FOR_A_PROMOTION * most, Some(most));
+        let most = cx.limits.promoted / cx.router.workers() as usize;
+        let (hooks, promotions) =
+            (HOOKS_FOR_A_PROMOTION * most, (self.wanted_promotions <= most).then_some(most));
         *self = Self { plans, hooks, promotions, hubs: Hubs::new(salt), salt, ..Self::default() };
     }
 
@@ -125,10 +132,10 @@ impl Planner {
             if segment.links_out == 0 {
                 closed(id);
             } else if !self.plans.contains_key(&id) {
-                if segment.weight >= cx.limits.heavy {
-                    self.heavy_links += u64::from(segment.links_out);
-                } else if was_in_a_giant(block, label, cx.limits.block) {
-                    self.light_links += u64::from(segment.links_out);
+                if was_in_a_giant(block, label, cx.limits.block) {
+                    let is_sparse = segment.links_out <= MOST_OF_A_HOOKED;
+                    *(if is_sparse { &mut self.sparse_links } else { &mut self.dense_links }) +=
+                        u64::from(segment.links_out);
                 }
                 self.enqueue(id);
             }
@@ -148,8 +155,9 @@ impl Planner {
     pub fn next(&mut self, cx: &Context) -> Option<SegmentId> {
         // To promote some segments would load the coordinator, and leave the forest as deep.
         if !std::mem::replace(&mut self.is_weighed, true) {
-            let wanted = || self.queue.iter().map(|&id| self.promotions_for(id, cx)).sum();
-            self.promotions = self.promotions.filter(|&left| left >= wanted());
+            let wanted = || self.queue.iter().map(|&id| self.promotions_for(id, cx)).sum::<usize>();
+            self.promotions =
+                self.promotions.filter(|&most| most >= self.wanted_promotions + wanted());
         }
         self.queue.pop()
     }
@@ -180,28 +188,35 @@ impl Planner {
         let (old, may_hook) = (self.remove(id), self.may_hook(id, cx));
         let block = &mut cx.blocks[id.block];
         let (segment, (totals, old_term)) = (*block.segment(id.label), totals_of(block, id.label));
-        let count = if may_hook { 1 } else { probes_for(&segment, cx.limits.probes) };
-        let ends = self.far_ends(block, id, count);
-
+        let count = probes_for(&segment, cx.limits.probes);
         let is_heavy = segment.weight >= cx.limits.heavy;
-        let old = old.map_or_else(Default::default, |it| (it.name.class == Name::HEAVY, it.links));
+        let (was_heavy, old) =
+            old.map_or_else(Default::default, |it| (it.name.class == Name::HEAVY, it.links));
         let mut links = SmallVec::<[_; 2]>::new();
-        for (far, route) in old.1 {
-            if is_heavy && old.0 && ends.binary_search(&far).is_ok() {
-                links.push((far, route));
-            } else if let Some(withdrawal) = withdrawal((far, route)) {
-                send(withdrawal);
+        let mut new = SmallVec::<[_; 8]>::new();
+        if may_hook {
+            let ends = self.far_ends(&mut cx.blocks[id.block], id, 1).into_iter();
+            new.extend(ends.map(|far| (far, self.proxy_for((id, far), &old, cx, &mut send))));
+            new.retain(|(_, proxy)| proxy.is_none());
+        }
+        let is_hooked = !new.is_empty();
+        if !is_hooked {
+            for far in self.far_ends(&mut cx.blocks[id.block], id, count) {
+                match old.binary_search_by_key(&far, |it| it.0) {
+                    Ok(place) if is_heavy && was_heavy => links.push(old[place]),
+                    _ => new.push((far, self.proxy_for((id, far), &old, cx, &mut send))),
+                }
             }
         }
-        let is_new = |far: &Address| links.binary_search_by_key(far, |it| it.0).is_err();
-        let with_proxy = |far: Address| (far, self.proxy_for(far.account, id, cx, &mut send));
-        let new = SmallVec::<[_; 8]>::from_iter(ends.into_iter().filter(is_new).map(with_proxy));
+        let is_gone = |(far, _): &(Address, _)| links.binary_search_by_key(far, |it| it.0).is_err();
+        old.into_iter().filter(is_gone).filter_map(withdrawal).for_each(&mut send);
 
         let sends_any = new.iter().any(|(_, proxy)| proxy.is_none());
-        let sends_totals = !is_heavy && sends_any && (may_hook || segment.links_out == 1);
+        let sends_totals = !is_heavy && sends_any && (is_hooked || segment.links_out == 1);
+        let asked = if sends_any && !is_heavy && !sends_totals { new.len() } else { 0 };
         let class = if is_heavy {
             Name::HEAVY
-        } else if sends_any && !sends_totals && self.promotes(new.len()) {
+        } else if asked > 0 && self.promotes(asked) {
             Name::PROMOTED
         } else {
             segment.weight.ilog2() as u8
@@ -228,7 +243,7 @@ impl Planner {
             (false, false) => Kind::ProbesSome,
         };
         self.hooks -= usize::from(kind == Kind::Hooked);
-        Plan { name, kind, totals, old_term, links }
+        Plan { name, kind, totals, old_term, asked, links }
     }
 
     /// The far ends of some of a segment's links out, in order. Within an epoch the choice seldom changes.
@@ -247,17 +262,15 @@ impl Planner {
     fn remove(&mut self, id: SegmentId) -> Option<Plan> {
         let plan = self.plans.remove(&id)?;
         self.hooks += usize::from(plan.kind == Kind::Hooked);
-        if plan.name.class == Name::PROMOTED {
-            self.promotions = self.promotions.map(|left| left + plan.links.len());
-        }
+        self.wanted_promotions -= plan.asked;
         Some(plan)
     }
 
     fn may_hook(&self, SegmentId { block, label }: SegmentId, cx: &Context) -> bool {
         let (block, limits) = (&cx.blocks[block], &cx.limits);
         self.hooks > 0
-            && self.heavy_links >= limits.dense * self.light_links
-            && block.segment(label).links_out > 1
+            && self.dense_links >= limits.dense * self.sparse_links
+            && (2..=MOST_OF_A_HOOKED).contains(&block.segment(label).links_out)
             && block.segment(label).weight < limits.heavy
             && was_in_a_giant(block, label, limits.block)
     }
@@ -269,21 +282,25 @@ impl Planner {
     }
 
     fn promotes(&mut self, probes: usize) -> bool {
-        self.promotions = self.promotions.and_then(|left| left.checked_sub(probes));
+        self.wanted_promotions += probes;
+        self.promotions = self.promotions.filter(|&most| most >= self.wanted_promotions);
         self.promotions.is_some()
     }
 
+    /// The far account's proxy, which is made now if the account has had enough probes. A link among the
+    /// `old` ones has been counted.
     fn proxy_for(
         &mut self,
-        account: u64,
-        source: SegmentId,
+        (source, far): (SegmentId, Address),
+        old: &[(Address, Route)],
         cx: &Context,
         send: impl FnMut(Dispatch),
     ) -> Option<SegmentId> {
-        self.hubs.with_key(key(account)).map(|(_, proxy)| proxy).or_else(|| {
-            let proxy = self.hubs.count(account, source.block)?;
+        self.hubs.with_key(key(far.account)).map(|(_, proxy)| proxy).or_else(|| {
+            old.binary_search_by_key(&far, |it| it.0).err()?;
+            let proxy = self.hubs.count(far.account, source.block)?;
             let probe = Probe::Indirect(Name::promoted(proxy));
-            self.dispatch(probe, Address { account, key: 0 }, cx, send);
+            self.dispatch(probe, Address { key: 0, ..far }, cx, send);
             Some(proxy)
         })
     }

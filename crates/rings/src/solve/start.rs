@@ -4,6 +4,7 @@
 use super::forest::Forest;
 use super::message::Message;
 use super::plan::{self, Dispatch, MESSAGES_FOR_A_SEGMENT, Plan, Planner, totals_of};
+use crate::block::{Answer, Members};
 use crate::ids::{BlockId, SegmentId};
 use crate::phase::Context;
 use crate::settle::Listing;
@@ -13,11 +14,13 @@ pub struct Start {
     /// The blocks whose segments have yet to be listed, until all have been.
     blocks: Option<Vec<BlockId>>,
     closed: Vec<SegmentId>,
+    /// The leaves whose rings the probes that were sent ahead have shown.
+    pub solved: Vec<(SegmentId, Members, Answer)>,
 }
 
 impl Start {
     pub fn new(cx: &Context) -> Self {
-        Self { blocks: Some(cx.blocks.ids().collect()), closed: Vec::new() }
+        Self { blocks: Some(cx.blocks.ids().collect()), ..Self::default() }
     }
 
     /// Does a little of all that comes before the first messages, and returns how many messages' worth.
@@ -46,8 +49,12 @@ impl Start {
         Some(MESSAGES_FOR_A_SEGMENT)
     }
 
-    /// Settles a segment that has no link out, if any is left.
+    /// Settles a segment that no message waits for, if any is left.
     pub fn settle(&mut self, listing: &mut Listing, cx: &mut Context) -> bool {
+        if let Some((id, members, answer)) = self.solved.pop() {
+            listing.settle(id, members, answer, &mut cx.blocks);
+            return true;
+        }
         let Some(id) = self.closed.pop() else { return false };
         let (totals, old_term) = totals_of(&mut cx.blocks[id.block], id.label);
         let answer = totals.answer().expect("its boundary has no link");
