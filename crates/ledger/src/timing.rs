@@ -25,11 +25,15 @@ pub const TICK: Duration = Duration::from_secs(1);
 /// the time over which batches that were sent together arrive, which grows with the packets that
 /// their nodes send: for each node, or where there are relays, for each node on a side of the grid.
 pub const LINGER_PER_NODE: Duration = Duration::from_micros(40);
-pub const LINGER_PER_SIDE: Duration = Duration::from_micros(360);
+pub const LINGER_PER_SIDE: Duration = Duration::from_millis(1);
 
 /// The same once every producer has voted, and some last batches are still being stored. That takes
 /// about this long, and an entry that left sooner would be in the way of the one that closes the epoch.
 pub const LINGER_FOR_LAST_BATCHES: Duration = Duration::from_millis(25);
+
+/// Where there are relays, an entry takes about as long as a batch does to store. So there no other entry
+/// leaves for this long after the first producer has voted, which covers the votes of the rest too.
+pub const WAIT_FOR_CLOSING_ENTRY: Duration = Duration::from_millis(45);
 
 /// The same for a command that no epoch waits for. An entry costs every node a sync.
 pub const BACKGROUND_LINGER_PER_NODE: Duration = Duration::from_millis(2);

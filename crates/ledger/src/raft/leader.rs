@@ -31,6 +31,9 @@ const CHEAP_RESEND_BYTES: usize = 256 << 10;
 /// A request for a vote shows no more entries than this, so no more may be in doubt.
 const MOST_IN_FLIGHT: u64 = 2;
 
+/// To tell more nodes than this directly would take longer than the hop through a relay does.
+const MOST_LISTENERS: u32 = 16;
+
 pub(super) struct Leader {
     pub term: u64,
     since: Duration,
@@ -43,6 +46,10 @@ pub(super) struct Leader {
     responsive: NodeSet,
     /// The nodes that wait to hear of what has been applied.
     audience: NodeSet,
+    /// The nodes that have taken batches since the last announcement.
+    takers: NodeSet,
+    /// Those that are to be told of an announcement directly, since their clients probably wait for it.
+    listeners: NodeSet,
     /// The commit that its latest entry records.
     recorded: u64,
     next_tick: Duration,
@@ -81,6 +88,8 @@ impl Leader {
             waiting: GroupCommit::default(),
             responsive: NodeSet::default(),
             audience: NodeSet::default(),
+            takers: NodeSet::default(),
+            listeners: NodeSet::default(),
             recorded: 0,
             next_tick: now + TICK,
             ends: [0; 2],
@@ -226,6 +235,11 @@ impl Leader {
         now: Duration,
         out: &mut Outbox,
     ) {
+        let listeners = mem::take(&mut self.listeners);
+        if self.responsive.len() >= config.relay_from && listeners.len() <= MOST_LISTENERS {
+            let followers = listeners.iter().filter(|&node| node != config.node);
+            self.tell(followers, Kind::Commit(driver.hashed_commit()), out);
+        }
         let audience = mem::take(&mut self.audience);
         let lags = planted!(config, ExtraCommitRound);
         let most_in_flight = if lags { 1 } else { MOST_IN_FLIGHT };
@@ -265,8 +279,11 @@ impl Leader {
             self.audience = self.reachable.clone();
         }
         for event in &changes.events {
-            if let StateEvent::Closed(epoch) = event {
-                self.waiting.closing.open(epoch.next());
+            match event {
+                StateEvent::Batch(batch) => self.takers.insert(batch.blob.node),
+                StateEvent::Closed(epoch) => self.waiting.closing.open(epoch.next()),
+                StateEvent::Announced(_) => self.listeners = mem::take(&mut self.takers),
+                _ => {}
             }
         }
         changes.outcomes.iter().for_each(|(origin, ..)| self.audience.insert(origin.node));
