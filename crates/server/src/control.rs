@@ -118,14 +118,14 @@ impl Control {
             self.report_overflow()?;
             self.step()?;
             inspections.drain(..).for_each(|inspection| self.answer(inspection));
-            recorder.end(turn);
+            recorder.end(trace::Event { cpu: thread_cpu_micros() - turn.cpu, ..turn });
             if self.node.may_stop() {
                 return Ok(());
             }
 
             let timeout = self.node.wake_at().saturating_sub(self.now());
             let first = events.recv_timeout(timeout.min(MEASURE_MACHINE_EVERY)).ok();
-            turn = recorder.begin(Kind::Turn, "turn");
+            turn = trace::Event { cpu: thread_cpu_micros(), ..recorder.begin(Kind::Turn, "turn") };
             if let Some((sent_at, _)) = &first {
                 turn.waited = turn.at.saturating_sub(recorder.time_of(*sent_at));
                 self.metrics.control_delay.observe(sent_at.elapsed().as_secs_f64());

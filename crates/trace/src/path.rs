@@ -123,6 +123,9 @@ pub fn critical_path<'a>(merged: &Merged<'a>) -> Vec<Link<'a>> {
         walk.cross(&event);
 
         let thread = occasion(merged, node, &event).unwrap_or(event);
+        if thread.kind == Kind::Turn && thread.cpu > 0 {
+            walk.back_to(thread.at.saturating_add(thread.cpu), Spent::Descheduled);
+        }
         walk.back_to(thread.at, Spent::Computing);
         let Some(cause) = cause(merged, digest, node, &event) else { break };
         let called_at = thread.at.saturating_sub(thread.waited);
