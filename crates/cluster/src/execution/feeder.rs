@@ -213,7 +213,9 @@ impl Feeder {
                 self.guess = Guess::make(cx, engine, self.cursor, |batch| self.is_ours(batch));
             }
             match self.queue.front()? {
-                Step::Close(_) if self.guess.as_ref().is_some_and(|it| !it.is_confirmed()) => {
+                Step::Close(closed)
+                    if self.guess.as_ref().is_some_and(|it| !it.is_confirmed(closed.at)) =>
+                {
                     self.has_guessed_wrong = true;
                 }
                 &Step::Close(closed) if closed.epoch < horizon => {

@@ -1,10 +1,11 @@
 //! A replica that does not save starts on an epoch's last batches before they are final.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tidewater_cluster::NewBatch;
+use tidewater_cluster::ledger::Timestamp;
 use tidewater_dataflow::{Epoch, Scope, Watch};
 
 use crate::world::{Packet, World};
@@ -12,23 +13,27 @@ use crate::{job, seconds};
 
 const NODES: u32 = 7;
 
+/// An epoch whose input a worker has seen end, and the time of its close as the worker was told it.
+type End = (Epoch, Option<i64>);
+
 struct Story {
     world: World,
-    /// The last epoch whose input any worker has seen end.
-    ended: Arc<AtomicU64>,
+    ended: Arc<Mutex<BTreeSet<End>>>,
     open: Epoch,
 }
 
 impl Story {
     /// Three replicas, of which one has saved a checkpoint.
     fn begin() -> Story {
-        let ended = Arc::new(AtomicU64::new(0));
+        let ended = Arc::new(Mutex::new(BTreeSet::new()));
         let seen = ended.clone();
         let job = move |scope: &Scope| {
             job::counting_by(1)(scope);
-            let seen = seen.clone();
+            let (seen, closed_at) = (seen.clone(), scope.closed_at());
             scope.epochs().unary::<()>("hear", Watch::Nothing, move |input, _, _| {
-                input.for_each(|(capability, _)| _ = seen.fetch_max(capability.epoch().0, Relaxed));
+                for epoch in input.map(|(capability, _)| capability.epoch()) {
+                    seen.lock().unwrap().insert((epoch, closed_at(epoch)));
+                }
             });
         };
         let mut world = World::running(Arc::new(job), NODES, |config| {
@@ -43,7 +48,7 @@ impl Story {
 
     fn has_guessed(&self) -> bool {
         let is_open = |node| self.world.node(node).ledger().state().open_epoch() == self.open;
-        self.ended.load(Relaxed) == self.open.0 && (0..NODES).all(is_open)
+        self.ended.lock().unwrap().last().unwrap().0 == self.open && (0..NODES).all(is_open)
     }
 
     /// The leader logs a batch, if given one, and a close. Only one replica hears of them before it dies.
@@ -103,12 +108,18 @@ impl Story {
 fn workers_finish_with_an_epoch_before_its_close_is_final() {
     let mut story = Story::begin();
     let (epoch, generations) = (story.world.send_rows(0), story.world.generations.clone());
+    (0..NODES)
+        .for_each(|it| story.world.act(it, |node, now| node.set_clock(Timestamp(1 << 40), now)));
+    story.world.run_for(Duration::from_millis(250));
     story.world.slow_syncs(Duration::from_millis(100));
     story.world.act(0, |node, now| node.close(epoch, None, now));
-    story.world.run_until(|_| story.ended.load(Relaxed) == epoch.0);
+    story.world.run_until(|_| story.ended.lock().unwrap().last().unwrap().0 == epoch);
     assert!(story.has_guessed());
     story.world.finish_epochs(0, 2);
     assert_eq!(story.world.generations, generations);
+    let closed_at = story.world.node(0).ledger().state().closed_at(epoch).unwrap();
+    let ended = story.ended.lock().unwrap();
+    assert!(ended.iter().filter(|it| it.0 == epoch).eq([&(epoch, Some(closed_at.0))]), "{ended:?}");
 }
 
 #[test]

@@ -145,7 +145,7 @@ impl Engine {
         }
     }
 
-    /// Gives the job [the time](crate::Scope::closed_at) of an epoch that this rank is about to close.
+    /// Gives the job [the time](crate::Scope::closed_at) of an epoch, before this rank ends its input.
     pub fn set_closed_at(&self, epoch: Epoch, milliseconds: i64) {
         let unfinished = self.core.progress.lock().unfinished();
         let mut times = self.environment.closed_at.lock();

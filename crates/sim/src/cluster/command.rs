@@ -67,6 +67,9 @@ pub struct Arguments {
     /// Follow very slow epochs with lulls, in which workers cut late, and give the job work as epochs start
     #[arg(long, conflicts_with = "overload")]
     pub lulls: bool,
+    /// Have a replica start on closes that are not final, lose some of those, and add each close's time to the digest
+    #[arg(long, conflicts_with_all = ["overload", "releases", "resume", "strangers"])]
+    pub guesses: bool,
     /// Forward every small batch to the leader, as when there are many producers
     #[arg(long)]
     pub forward: bool,
@@ -91,6 +94,7 @@ impl Arguments {
         let Options { machines, workers, .. } = self.options;
         // A machine can be resumed only where one can be spared.
         let machines = machines.or(self.resume.then_some([3, 3, 4, 5, 5, 7][seed as usize % 6]));
+        let machines = machines.or(self.guesses.then_some([5, 6, 7, 9][seed as usize % 4]));
         let mut drawn = match self.overload || self.overrides != Overrides::default() {
             true => Scenario::overloaded(seed, edition, machines, workers, &self.overrides),
             false => Scenario::with_faults(seed, edition, machines, workers),
@@ -123,6 +127,9 @@ impl Arguments {
         if self.lulls {
             drawn.add_lulls();
         }
+        if self.guesses {
+            drawn.add_guesses();
+        }
         if self.sparse {
             drawn.config.ledger.mesh_up_to = 0;
         }
@@ -141,6 +148,7 @@ impl Arguments {
             self.straggler.then(|| " --straggler".to_owned()),
             self.lossy.then(|| " --lossy".to_owned()),
             self.lulls.then(|| " --lulls".to_owned()),
+            self.guesses.then(|| " --guesses".to_owned()),
             self.forward.then(|| " --forward".to_owned()),
             self.slow_disks.then(|| " --slow-disks".to_owned()),
             self.tight_disks.then(|| " --tight-disks".to_owned()),

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use tidewater_cluster::ledger::Timestamp;
 use tidewater_cluster::{Announcement, Effect, EngineHandle, NodeId, Reply};
 use tidewater_dataflow::Epoch;
 
@@ -237,7 +238,9 @@ impl Simulation {
         let disk = &self.world.machines[id.index()].disk;
         let room = if self.now() < disk.full_until { 0 } else { disk.room() };
         let is_starved = self.world.scenario.hardware.starved == Some(id);
+        let time = self.world.scenario.times_seen.is_some().then(|| Timestamp(0) + self.now());
         let process = self.world.process(id);
+        time.into_iter().for_each(|time| process.node.set_clock(time, local));
         process.node.set_free_disk(room);
         process.node.set_stolen_time(if is_starved { 70 } else { 0 });
         let effects = process.node.poll(local);
@@ -305,11 +308,22 @@ impl Simulation {
         if self.history.record_announcement(announcement)? {
             self.world.log(format_args!("node {id} is first with {announcement:?}"));
             self.world.coverage.count("epochs");
+            self.note_time_of_close(id, announcement);
             self.audit.check_bulk_load_is_saved(self.world.node(id).ledger().state(), epoch)?;
             self.notice(Moment::Announced, id);
         }
         let expected = self.world.process(id).unannounced.replace(epoch.next());
         self.history.check_order(id, epoch, expected.unwrap_or(Epoch(0)))
+    }
+
+    fn note_time_of_close(&mut self, id: NodeId, Announcement { epoch, .. }: Announcement) {
+        let Some(seen) = self.world.scenario.times_seen.clone() else { return };
+        let time = self.world.node(id).ledger().state().closed_at(epoch).map(|it| it.0);
+        let workers = u64::from(self.world.scenario.config.workers);
+        self.history.time_salts.insert(epoch, workers * time.unwrap_or(0) as u64);
+        let seen = seen.lock().expect("no holder panics");
+        let wrong = seen.get(&epoch).into_iter().flatten().filter(|&&it| it != time);
+        self.world.coverage.add("wrong guesses", wrong.count() as u64);
     }
 
     fn set_engine(&mut self, id: NodeId, engine: Option<EngineHandle>) {

@@ -62,6 +62,8 @@ pub struct History {
     /// The digest that each new history starts from, and the release that began it, by its first epoch.
     pub new_histories: BTreeMap<Epoch, (u64, Release)>,
     pub retained_epochs: u64,
+    /// What the time of each epoch's close adds to the digest, if the job uses that.
+    pub time_salts: BTreeMap<Epoch, u64>,
 }
 
 impl History {

@@ -35,6 +35,7 @@ pub fn check_outputs(history: &History, cells: u32) -> Verdict {
         }
         salts_before.push(salts);
         salts = salts.wrapping_add(release.salt);
+        salts = salts.wrapping_add(history.time_salts.get(&announced.epoch).copied().unwrap_or(0));
         let is_here = |sent: &&Sent| sent.due_in() == Some(announced.epoch);
         let acknowledged: Vec<&Sent> = history.batches.iter().filter(is_here).collect();
         let mut explained = Err(Correctness.broken(format!("no run computed {announced:?}")));

@@ -1,10 +1,12 @@
 //! The job as the engine runs it.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
-use tidewater_dataflow::{Dataflow, Limit, Notificator, Packing, Placement, Scope, Stream, Watch};
+use tidewater_dataflow::{
+    Dataflow, Epoch, Limit, Notificator, Packing, Placement, Scope, Stream, Watch,
+};
 
 use super::records::{Filler, Slot, Token, Totals};
 use super::release::Release;
@@ -15,6 +17,9 @@ pub const INPUT: &str = "tokens";
 /// The look-up that gives a [`Slot`]'s total as of an epoch.
 pub const TOTAL: &str = "total";
 
+/// Every time of a close that any worker has been given, whether or not that close became final.
+pub type TimesSeen = Arc<Mutex<BTreeMap<Epoch, BTreeSet<Option<i64>>>>>;
+
 /// What differs in the job from one run, or one process, to the next.
 #[derive(Clone)]
 pub struct Variant {
@@ -23,6 +28,8 @@ pub struct Variant {
     pub saves_loop_state: bool,
     /// Whether it has state that changes as each epoch starts.
     pub counts_starts: bool,
+    /// Present if each worker adds the time of each close to the digest.
+    pub times_seen: Option<TimesSeen>,
     /// How much a cell's state grows when a padded token first visits it.
     pub filler_bytes: u64,
     /// Counts the padding of the tokens that workers take in, which is what costs them time.
@@ -42,6 +49,7 @@ pub fn dataflow(variant: Variant, release: Option<Release>) -> Dataflow {
         if counts_starts {
             count_starts(scope);
         }
+        variant.times_seen.iter().for_each(|seen| add_times(scope, seen.clone()));
         let extra_rows = release.as_ref().map(|release| release.attach_to(&tokens));
         let hopped = tokens.iterate("hop", Limit::Unlimited, |tokens| {
             let travelling = tokens.filter(|token| token.hops_left > 0);
@@ -54,6 +62,21 @@ pub fn dataflow(variant: Variant, release: Option<Release>) -> Dataflow {
             .fold(rows, |rows, extra| rows.concat(&extra.map(|row| (row, 1))))
             .output();
     })
+}
+
+fn add_times(scope: &Scope, seen: TimesSeen) {
+    let closed_at = scope.closed_at();
+    scope.epochs().unary::<()>("add times", Watch::Nothing, move |input, _, step| {
+        for (capability, _) in input {
+            let time = closed_at(capability.epoch());
+            seen.lock()
+                .expect("no holder panics")
+                .entry(capability.epoch())
+                .or_default()
+                .insert(time);
+            step.add_to_digest(&capability, time.unwrap_or(0) as u64);
+        }
+    });
 }
 
 /// Leaves the digest alone, unless a checkpoint has missed an epoch's start, or holds that of a later one.

@@ -16,7 +16,7 @@ mod model;
 mod records;
 mod release;
 
-pub use self::dataflow::{INPUT, TOTAL, Variant, dataflow};
+pub use self::dataflow::{INPUT, TOTAL, TimesSeen, Variant, dataflow};
 pub use self::main_job::main_job;
 pub use self::model::Model;
 pub use self::records::{Row, Slot, Token};

@@ -11,6 +11,7 @@ mod budget;
 mod cold_copy;
 mod completion;
 mod disk_replacement;
+mod lost_closes;
 mod lull;
 mod overload;
 mod repair;

@@ -6,6 +6,7 @@ use tidewater_cluster::NodeId;
 
 use super::completion::finish_everything;
 use super::disk_replacement::replace_every_disk;
+use super::lost_closes::lose_some_closes;
 use super::lull::lull_after_a_slow_epoch;
 use super::overload::{backfill_under_shared_caps, catch_up, lift_caps, run_under_uneven_caps};
 use super::repair::repair_everything;
@@ -71,6 +72,7 @@ fn inject_faults(sim: &mut Simulation) -> Verdict {
     let kinds = sim.world.scenario.faults.kinds.clone();
     // The first lull is sure of its cut, and the second meets faults.
     lull_after_a_slow_epoch(sim)?;
+    lose_some_closes(sim)?;
     sim.nemesis.enable(&mut sim.world, &kinds, Duration::MAX);
     lull_after_a_slow_epoch(sim)?;
     if sim.world.scenario.faults.slows_disks {

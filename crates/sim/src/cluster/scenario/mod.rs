@@ -20,7 +20,7 @@ pub use self::faults::{Damage, Ending, FaultKind, FaultPlan};
 pub use self::overload::{NANOS_PER_RECORD_BYTE, Overload, Overrides, RECORD_BYTES, Speeds};
 pub use self::prices::Prices;
 use super::bugs::Bug;
-use super::job::Variant;
+use super::job::{TimesSeen, Variant};
 use super::random::{Random, micros, millis, seconds};
 
 /// The settings of one run.
@@ -49,6 +49,8 @@ pub struct Scenario {
     pub(in crate::cluster) has_strangers: bool,
     /// Whether slow epochs are followed by lulls, and the job has state that shows a cut made too late.
     pub(in crate::cluster) has_lulls: bool,
+    /// Present if the nodes know the time of day, and the job adds the time of each close to its digest.
+    pub(in crate::cluster) times_seen: Option<TimesSeen>,
     pub(in crate::cluster) load: Load,
     pub(in crate::cluster) hardware: Hardware,
     pub(in crate::cluster) faults: FaultPlan,
@@ -148,6 +150,7 @@ impl Scenario {
             has_releases: edition >= 8 && is_small && Random::new(seed, "has releases").one_in(6),
             has_strangers: false,
             has_lulls: false,
+            times_seen: None,
             overload: None,
             prices: None,
             has_small_queues: false,
@@ -190,6 +193,14 @@ impl Scenario {
     pub(in crate::cluster) fn add_lulls(&mut self) {
         self.has_lulls = true;
         (self.load.closers, self.config.ledger.epoch_every) = (self.load.closers.max(1), None);
+    }
+
+    /// A replica guesses only beside another that has saved, in a cluster that has relays.
+    pub(in crate::cluster) fn add_guesses(&mut self) {
+        self.times_seen = Some(TimesSeen::default());
+        (self.has_releases, self.faults.restores_cold_copy) = (false, false);
+        (self.config.replicas, self.config.ledger.relay_from) = (self.machines().min(2), 2);
+        self.config.checkpoints.every_epochs = self.config.checkpoints.every_epochs.min(10);
     }
 
     /// The run with finite resources that `seed` stands for. It has the faults of the run without,
@@ -281,6 +292,7 @@ impl Scenario {
             has_releases: false,
             has_strangers: false,
             has_lulls: false,
+            times_seen: None,
             load,
             hardware,
             faults,
@@ -338,6 +350,7 @@ impl Scenario {
             cells: self.load.cells,
             has_early_input: self.load.has_early_input,
             saves_loop_state: self.bug != Some(Bug::UnsavedLoopState),
+            times_seen: self.times_seen.clone(),
             counts_starts: self.has_lulls,
             filler_bytes: state_bytes / u64::from(self.load.cells),
             handled_bytes: Default::default(),
