@@ -9,13 +9,19 @@ import subprocess
 import urllib.error
 import urllib.request
 from datetime import datetime, timedelta
+from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
+import tomllib
 from cluster import PROGRAM, Cluster, eventually
 from s3_server import KEY_ID, SECRET_KEY, S3Server
 
 # A checkpoint is due after 120 epochs, however little they hold.
 PAST_A_CHECKPOINT = 135
+RELEASES = Path(__file__).parent / "releases"
+# The store that `REPIN=1` writes again. Those of released formats are never touched.
+UNRELEASED_STORE = RELEASES / "store-16.tar.xz"
 
 
 def rows_of(epoch, count=40):
@@ -450,3 +456,54 @@ def test_the_kafka_connector_sends_a_restored_cluster_what_it_lacks_and_nothing_
     topic.connect(new)
     eventually(lambda: 5 in sums(new))
     assert sums(new) == dict.fromkeys(range(1, 6), 1)
+
+
+def test_a_store_that_hangs_holds_up_no_backup_to_another_once_its_own_has_ended(sites, s3, folder):
+    old = sites()
+    last = old.pass_epochs(30)[-1]
+    s3.pause()
+    for prefix in range(4):
+        old.ask("/v1/backups", {"url": f"{s3.url}/{prefix}"})
+    old.kill(0)
+    old.start(0)
+    assert old.begin_backup(folder.as_uri()).wait(timeout=60) == 0
+    sites(empty=True).restore(folder.as_uri(), last)
+
+
+def test_a_cluster_that_grows_from_one_node_goes_on_with_its_archive(sites, folder, tmp_path):
+    old = sites("--archive", folder.as_uri(), "--archive-keep", "30d", nodes=1)
+    old.stop()
+    subprocess.run([PROGRAM, "grow", old.folder, old.folder / "data-0", tmp_path / "grown", "--nodes", "3"], check=True)
+    before, after = (tomllib.loads((it / "cluster.toml").read_text()) for it in (old.folder, tmp_path / "grown"))
+    assert after["archive"] == before["archive"]
+
+
+def pin_store(sites, folder):
+    """Has an archive from before the first epoch, and a later backup with a checkpoint."""
+    old = sites("--archive", folder.as_uri())
+    old.set_bookmark("pinned", 1, "for-good")
+    history = old.pass_epochs(PAST_A_CHECKPOINT)
+    eventually(lambda: old.status()["checkpoint"])
+    old.back_up(folder.as_uri())
+    history += old.pass_epochs(5)
+    old.await_archive(history[-1])
+    old.stop()
+    fields = ["cluster", "epoch", "digest", "chain", "closed_at"]
+    story = [{field: getattr(it, field) for field in fields} for it in history]
+    (folder / "story.json").write_text(json.dumps(story, default=str))
+    subprocess.run(["tar", "-cJf", UNRELEASED_STORE, "--owner=0", "--group=0", "-C", folder, "."], check=True)
+
+
+def test_the_pinned_stores_of_this_format_and_every_earlier_one_are_restored(sites, tmp_path):
+    if os.environ.get("REPIN"):
+        pin_store(sites, tmp_path / "pinned")
+    for pinned in {UNRELEASED_STORE, *RELEASES.glob("store-*.tar.xz")}:
+        print(f"If {pinned.name} is of a format that is not released, see docs/formats.md for how to write it again.")
+        (folder := tmp_path / pinned.stem).mkdir()
+        subprocess.run(["tar", "-xf", pinned, "-C", folder], check=True)
+        history = [SimpleNamespace(**it) for it in json.loads((folder / "story.json").read_text())]
+        for epoch in [20, PAST_A_CHECKPOINT + 2]:
+            new = sites(empty=True).restore(folder.as_uri(), history[epoch], time_of(history[epoch]))
+            assert new.bookmarks() == {"pinned": "for-good"}
+            assert new.client().send(rows_of(7), batch_id=("steady", 7)) == 7
+            assert digests(new.pass_epochs(2)) == digests(history[epoch + 1 : epoch + 3])

@@ -44,6 +44,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | Entry | In short |
 |---|---|
 | [background-budget](background-budget.md) | Start only the checkpoint bytes that will be finished before the next close, by measured speed. |
+| [backups](backups.md) | Pin blobs in the ledger, have every node copy a share, and archive the log itself. |
 | [block-operations](block-operations.md) | Each block logs logical operations on its vertices, so an epoch saves about 1% of the state, and redoing it costs a fifth of a replay. |
 | [builds](builds.md) | Let one build run at a time, named by its file's hash, and hand over behind a fence past which nothing was announced. |
 | [bulk-loads](bulk-loads.md) | Mark a bulk load in the ledger as it closes, so that no restart can cost it its checkpoint. |

@@ -70,12 +70,14 @@ impl Replay {
     }
 
     /// Applies the next entry. One that the backup has already is passed over.
-    pub fn apply(&mut self, LoggedEntry { at, data }: &LoggedEntry) -> Result<(), ReplayError> {
-        let next = self.state.applied() + 1;
+    pub fn apply(&mut self, entry: &LoggedEntry) -> Result<(), ReplayError> {
+        let (LoggedEntry { at, data, .. }, next) = (entry, self.state.applied() + 1);
         if at.index < next {
             return Ok(());
         } else if at.index > next {
             return Err(unreadable(format!("entry {next} is missing")));
+        } else if !self.state.backups().archive().is_some_and(|it| it.goes_on_with(entry)) {
+            return Err(unreadable("it belongs to another history of the cluster"));
         }
         let commands = Command::all_in(data).map_err(unreadable)?;
         for event in self.state.apply(*at, data, commands).events {

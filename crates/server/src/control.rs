@@ -392,6 +392,8 @@ impl Control {
             let mut changed = std::mem::replace(&mut view.health, health) != health;
             self.node.bottlenecks().clone_into(&mut view.bottlenecks);
             view.horizons = self.node.horizons();
+            let is_awaited = ledger.state().unannounced() < ledger.state().open_epoch();
+            view.rhythm.follow(is_awaited, Instant::now());
             for effect in effects {
                 if let Effect::Announce { announcement, timing } = effect {
                     let latency = timing.map(|it| it.announced_at.saturating_sub(it.closed_at));

@@ -5,6 +5,7 @@
 mod admission;
 mod fair_queue;
 mod limits;
+mod rhythm;
 mod view;
 
 use std::time::Duration;

@@ -128,6 +128,12 @@ pub(crate) const USUAL_ARCHIVE_KEEP: Duration = Duration::from_secs(8 * 24 * 360
 pub(crate) const USUAL_BACKUP_EVERY: Duration = Duration::from_secs(3600);
 /// How often a node looks for something to copy, while anything is being copied.
 pub(crate) const LOOK_FOR_COPIES_EVERY: Duration = Duration::from_millis(100);
+/// A backup begins no blob this shortly before a close is expected, so that those in hand are done by then.
+pub(crate) const PAUSE_BEFORE_CLOSE: Duration = Duration::from_millis(400);
+/// While an announcement is awaited, it pauses for the first of these times in each of the second. That is
+/// longer than a timely epoch takes, and still lets a backup finish on a cluster that is always behind.
+pub(crate) const PAUSE_WHILE_AWAITED: Duration = Duration::from_millis(800);
+pub(crate) const PAUSE_WHILE_AWAITED_EVERY: Duration = Duration::from_secs(1);
 /// How often the node that began a backup says that it is still there. Its lease is five times as long.
 pub(crate) const RENEW_BACKUP_EVERY: Duration = Duration::from_secs(3);
 /// For how long a failed request to a store is repeated, before that is reported.

@@ -70,10 +70,8 @@ impl OwnBackup {
 
     async fn finish(&self) {
         let (id, url) = (self.name.index, &self.url);
-        while self.uncopied_shares().await.is_some_and(|shares| shares > 0) {
-            sleep(LOOK_FOR_COPIES_EVERY).await;
-        }
-        if self.uncopied_shares().await.is_none() {
+        until_no_share_is_left(&self.copier, id).await;
+        if uncopied_shares(&self.copier, id).await.is_none() {
             return;
         }
         let step = match self.write_manifest().await {
@@ -83,22 +81,13 @@ impl OwnBackup {
             }
             Err(error) => failure(&self.copier, id, &error),
         };
-        while self.uncopied_shares().await.is_some() {
+        while uncopied_shares(&self.copier, id).await.is_some() {
             self.copier.report(step.clone()).await;
         }
     }
 
-    /// `None` once the backup has ended.
-    async fn uncopied_shares(&self) -> Option<usize> {
-        let id = self.name.index;
-        let count = move |ledger: &Ledger| {
-            Some(ledger.state().backups().running().get(&id)?.shares.uncopied().len())
-        };
-        self.copier.read(count).await
-    }
-
     async fn write_manifest(&self) -> Result<()> {
-        let store = self.copier.store(&self.url)?;
+        let store = self.copier.store(&self.url).await?;
         let mut unseen = BTreeSet::from_iter(self.blobs.iter().copied().map(blob_name));
         let mut files = store.list(BLOBS, "");
         while let Some(file) = files.try_next().await? {
@@ -110,6 +99,19 @@ impl OwnBackup {
         let manifest = Manifest { job: self.copier.job.clone(), state: self.snapshot.clone() };
         layout::write(&store, &self.name.to_string(), &manifest).await?;
         layout::write(&store, LATEST, &self.name.to_string()).await
+    }
+}
+
+/// `None` once the backup has ended.
+async fn uncopied_shares(copier: &Copier, id: u64) -> Option<usize> {
+    copier
+        .read(move |it| Some(it.state().backups().running().get(&id)?.shares.uncopied().len()))
+        .await
+}
+
+async fn until_no_share_is_left(copier: &Copier, id: u64) {
+    while uncopied_shares(copier, id).await.is_some_and(|shares| shares > 0) {
+        sleep(LOOK_FOR_COPIES_EVERY).await;
     }
 }
 
@@ -125,7 +127,12 @@ struct Share {
 pub(super) async fn copy_shares(copier: Arc<Copier>) {
     loop {
         let share = copier.next_work(own_share).await;
-        let step = match copy(&copier, &share).await {
+        // A store that hangs must not keep this node from a later backup to another.
+        let copied = tokio::select! {
+            copied = copy(&copier, &share) => copied,
+            () = until_no_share_is_left(&copier, share.backup) => Ok(None),
+        };
+        let step = match copied {
             Ok(None) => continue,
             Ok(Some(new_bytes)) => BackupStep::Copied {
                 of: Transfer::Backup(share.backup),
@@ -150,12 +157,13 @@ fn own_share(ledger: &Ledger, node: NodeId) -> Option<Share> {
 
 /// Returns how many bytes were new to the store, unless the share is no longer wanted.
 async fn copy(copier: &Copier, share: &Share) -> Result<Option<u64>> {
-    let store = &copier.store(&share.url)?;
+    let store = &copier.store(&share.url).await?;
     let copy_blob = |(blob, len)| async move {
         let name = blob_name(blob);
         if store.len_of(&name).await? == Some(len) {
             return Ok(Some(0));
         }
+        copier.give_way().await;
         let Some(payload) = copier.read_blob(blob).await else { return Ok(None) };
         store.put(&name, payload).await.map(|()| Some(len))
     };

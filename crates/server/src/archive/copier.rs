@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::future::pending;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -11,7 +11,7 @@ use tidewater_cluster as cluster;
 use tidewater_ledger::{Availability, BackupStep, BlobId, Failure, Ledger, NodeId, Reply, Ticket};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::store::Store;
 use crate::events::Events;
@@ -34,11 +34,11 @@ pub(crate) struct Copier {
 /// Once the node has stopped, none of these returns. The tasks are about to be dropped.
 impl Copier {
     /// This cluster's folder of the store at `url`.
-    pub(super) fn store(&self, url: &str) -> Result<Store> {
+    pub(super) async fn store(&self, url: &str) -> Result<Store> {
         let cluster = self.view.borrow().health.cluster.context("this node has no cluster")?;
         let known = self.stores.lock().get(url).cloned();
         let store = known.map_or_else(|| Store::open(&format!("{url}/{cluster}")), Ok)?;
-        store.create()?;
+        store.create().await?;
         let mut stores = self.stores.lock();
         if stores.len() >= MOST_OPEN_STORES {
             stores.clear();
@@ -77,6 +77,17 @@ impl Copier {
     pub(super) async fn until_copying(&self) {
         if self.view.clone().wait_for(|view| view.health.is_copying).await.is_err() {
             pending().await
+        }
+    }
+
+    /// Leaves the cores and the network to an epoch that is closing, until it is announced.
+    pub(super) async fn give_way(&self) {
+        let mut view = self.view.clone();
+        let pause = view.borrow_and_update().rhythm.pause(Instant::now());
+        if let Some(pause) = pause {
+            timeout(pause, view.wait_for(|it| it.rhythm.pause(Instant::now()).is_none()))
+                .await
+                .ok();
         }
     }
 

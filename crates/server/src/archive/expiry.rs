@@ -19,7 +19,7 @@ const DELETED_AT_ONCE: usize = 1000;
 
 /// A failure is only logged. It harms nothing that is kept, and the next backup tries again.
 pub(super) async fn delete_expired(copier: &Copier, url: &str, keep: Duration) {
-    if let Err(error) = async { expire(&copier.store(url)?, keep).await }.await {
+    if let Err(error) = async { expire(&copier.store(url).await?, keep).await }.await {
         tracing::warn!(why = format!("{error:#}"), "cannot delete the archive's old files");
     }
 }

@@ -76,8 +76,8 @@ fn due(ledger: &Ledger, url: &str, every_seconds: u64) -> Option<Due> {
 
 /// Returns whether it finished. The store is tried first, so that an outage pins nothing.
 async fn back_up(copier: &Arc<Copier>, url: &str) -> Result<bool> {
-    let store = copier.store(url)?;
-    let answer = timeout(LATE_ARCHIVE, store.len_of(LATEST)).await;
+    let answer =
+        timeout(LATE_ARCHIVE, async { copier.store(url).await?.len_of(LATEST).await }).await;
     answer.ok().with_context(|| format!("{url} does not answer"))??;
     let Ok((id, task)) = backup::begin(copier.clone(), url.to_owned(), true).await else {
         return Ok(false);

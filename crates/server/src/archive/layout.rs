@@ -8,7 +8,7 @@
 //! CLUSTER/history/SINCE/FIRST.N.input   the blobs of one share of that segment
 //! ```
 //!
-//! Only `latest` is ever written again with other contents.
+//! Within one history of a cluster, only `latest` is ever written again with other contents.
 
 use std::fmt;
 
@@ -28,10 +28,10 @@ pub(super) const HISTORY: &str = "history";
 /// The name of a manifest, which says enough to choose one without reading any.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct BackupName {
-    /// The last entry of the log that it has.
-    pub(super) index: u64,
     /// When it began, by the cluster's clocks.
     pub(super) taken: Timestamp,
+    /// The last entry of the log that it has.
+    pub(super) index: u64,
     /// When its latest announced epoch closed, if it has one with a time.
     pub(super) closed: Option<Timestamp>,
 }

@@ -72,7 +72,7 @@ fn own_work(ledger: &Ledger, node: NodeId) -> Option<Work> {
 }
 
 async fn write(copier: &Copier, Work { url, segment, file }: Work) -> Result<Option<BackupStep>> {
-    let (store, of) = (&copier.store(&url)?, Transfer::Segment(segment.first));
+    let (store, of) = (&copier.store(&url).await?, Transfer::Segment(segment.first));
     match file {
         File::Input(share, blobs) => {
             let mut input = SegmentInput::new();

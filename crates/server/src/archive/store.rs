@@ -3,10 +3,10 @@
 //! A file is `TWBACKUP`, its format, its contents, and a checksum of those and of its name. No error from
 //! here holds a credential, since errors are logged and put in the ledger.
 
-use std::env;
-use std::fs::DirBuilder;
+use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
+use std::{env, io};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
@@ -17,10 +17,12 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, RetryConfig};
+use tokio::time::timeout;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::config::StoreUrl;
 use crate::durable::private;
+use crate::threads::on_spare_thread;
 use crate::timings::{RETRY_STORE_FOR, STORE_TIMEOUT};
 
 const MAGIC: &[u8; 8] = b"TWBACKUP";
@@ -57,15 +59,10 @@ impl Store {
     }
 
     /// If it is a folder that does not exist, makes it so that other users cannot read it.
-    pub(super) fn create(&self) -> Result<()> {
-        let Some(folder) = self.url.folder().filter(|it| !it.is_dir()) else { return Ok(()) };
-        let create = || {
-            DirBuilder::new().recursive(true).mode(0o700).create(folder.with_file_name(""))?;
-            private::create_dir(&folder)
-        };
-        create().with_context(|| format!("cannot create {}", self.url))?;
-        folder.ancestors().for_each(|it| _ = std::fs::File::open(it).and_then(|it| it.sync_all()));
-        Ok(())
+    pub(super) async fn create(&self) -> Result<()> {
+        let Some(folder) = self.url.folder() else { return Ok(()) };
+        let created = self.in_time(on_spare_thread(move || create_private(&folder))).await?;
+        created.flatten().with_context(|| format!("cannot create {}", self.url))
     }
 
     pub(super) fn url_of(&self, name: &str) -> String {
@@ -77,7 +74,7 @@ impl Store {
         let header = Bytes::from([&MAGIC[..], &BACKUP_FORMAT.to_le_bytes()].concat());
         let checksum = checksum(name, &header, &contents).to_vec().into();
         let file = [header, contents, checksum].into_iter().collect();
-        let outcome = self.files.put(&name.into(), file).await;
+        let outcome = self.in_time(self.files.put(&name.into(), file)).await?;
         outcome.map(drop).map_err(|error| self.failure("write", name, error))
     }
 
@@ -86,7 +83,8 @@ impl Store {
     }
 
     pub(super) async fn get_if_present(&self, name: &str) -> Result<Option<Bytes>> {
-        let mut file = match async { self.files.get(&name.into()).await?.bytes().await }.await {
+        let read = async { self.files.get(&name.into()).await?.bytes().await };
+        let mut file = match self.in_time(read).await? {
             Err(Error::NotFound { .. }) => return Ok(None),
             read => read.map_err(|error| self.failure("read", name, error))?,
         };
@@ -105,7 +103,7 @@ impl Store {
 
     /// The length of a file's contents, if it exists.
     pub(super) async fn len_of(&self, name: &str) -> Result<Option<u64>> {
-        match self.files.head(&name.into()).await {
+        match self.in_time(self.files.head(&name.into())).await? {
             Ok(file) => Ok(Some(contents_len(file.size))),
             Err(Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(self.failure("look for", name, error)),
@@ -152,6 +150,11 @@ impl Store {
         anyhow!("{} was written, and is not there{advice}", self.url_of(name))
     }
 
+    /// The library has no timeout for a folder, and a mount can hang.
+    async fn in_time<T>(&self, request: impl Future<Output = T>) -> Result<T> {
+        timeout(STORE_TIMEOUT, request).await.map_err(|_| anyhow!("{} does not answer", self.url))
+    }
+
     fn failure(&self, verb: &str, name: &str, error: Error) -> anyhow::Error {
         let error = anyhow::Error::from(error);
         let (mut why, cause) = (error.to_string(), error.root_cause().to_string());
@@ -160,6 +163,16 @@ impl Store {
         }
         anyhow!("cannot {verb} {}: {}", self.url_of(name), without_reply(&why))
     }
+}
+
+fn create_private(folder: &std::path::Path) -> io::Result<()> {
+    if !folder.is_dir() {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder.with_file_name(""))?;
+        private::create_dir(folder)?;
+        // Those above may be new too, or closed to this user.
+        folder.ancestors().for_each(|it| _ = File::open(it).and_then(|it| it.sync_all()));
+    }
+    Ok(())
 }
 
 fn bucket(name: &str) -> Result<impl ObjectStore + use<>> {

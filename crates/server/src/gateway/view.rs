@@ -10,6 +10,8 @@ use tidewater_dataflow::{Horizons, Reads};
 use tidewater_ledger::{Folder, Timestamp};
 use tidewater_progress::Epoch;
 
+use super::rhythm::Rhythm;
+
 /// More than is promised, so that a burst of announcements does not outrun a subscriber.
 const KEPT_ANNOUNCEMENTS: usize = 4096;
 
@@ -20,6 +22,8 @@ pub(crate) struct View {
     pub(crate) bottlenecks: Vec<Bottleneck>,
     /// The oldest epochs that may be read.
     pub(crate) horizons: Horizons,
+    /// A close changes this, but wakes no watcher.
+    pub(crate) rhythm: Rhythm,
     /// Consecutive epochs, each with how long after its close it came, if this node saw both.
     announcements: VecDeque<(Announcement, Option<Duration>)>,
     /// Those of them that hold only part of a load.

@@ -42,6 +42,11 @@ impl Grow {
         ensure!(layout.name.as_ref() != Some(&old.name), "the new cluster needs another --name");
         layout.epoch_every.get_or_insert(old.epoch_every);
         layout.timing = old.timing;
+        if let Some(archive) = old.archive.as_ref().filter(|_| layout.archive.is_none()) {
+            layout.archive = Some(archive.url.to_string());
+            (layout.archive_keep, layout.backup_every) =
+                (Some(archive.keep), Some(archive.backup_every));
+        }
         let new = layout.open_or_create(&self.new_dir)?;
         ensure!(
             new.name != old.name,

@@ -9,6 +9,7 @@ use std::mem;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_progress::Epoch;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::shares::{Pins, Shares};
 use crate::BlobId;
@@ -26,6 +27,8 @@ const FILES_A_TICK: u32 = 32;
 pub struct LoggedEntry {
     pub(crate) at: Position,
     pub(crate) data: Bytes,
+    /// A hash of the entries before it. Disks that are all put back in time begin a second history.
+    follows: u64,
 }
 
 impl LoggedEntry {
@@ -62,6 +65,8 @@ pub struct Archive {
     has_backup: bool,
     waiting: VecDeque<LoggedEntry>,
     waiting_bytes: u64,
+    /// Of all its entries so far.
+    hash: u64,
     segment: Option<Segment>,
     /// The tick at which the latest segment was cut.
     cut_at: u64,
@@ -81,6 +86,7 @@ impl Archive {
             has_backup,
             waiting,
             waiting_bytes,
+            hash: 0,
             segment,
             cut_at,
             blobs,
@@ -107,6 +113,11 @@ impl Archive {
         self.has_backup
     }
 
+    /// Whether `entry` comes next in this very history.
+    pub(crate) fn goes_on_with(&self, entry: &LoggedEntry) -> bool {
+        entry.follows == self.hash
+    }
+
     /// For how many ticks the segment has been waiting.
     pub(super) fn lag(&self, clock: u64) -> u64 {
         self.segment().map_or(0, |_| clock - self.cut_at)
@@ -127,7 +138,8 @@ impl Archive {
         (clock, voters, unannounced): (u64, u32, Epoch),
         pins: &mut Pins,
     ) {
-        let entry = LoggedEntry { at, data: Bytes::copy_from_slice(data) };
+        let entry = LoggedEntry { at, data: Bytes::copy_from_slice(data), follows: self.hash };
+        self.hash = xxh3_64_with_seed(data, self.hash);
         self.waiting_bytes += entry.bytes();
         self.waiting.push_back(entry);
         // A blob's batches all commit in one entry, and only a later entry can seal their epoch.
