@@ -38,7 +38,7 @@ use tidewater_ledger::{
 use self::files::{RESERVE_BYTES, is_full};
 pub use self::folder::DISK_FORMAT;
 use self::folder::Folder;
-pub(crate) use self::folder::Owner;
+pub(crate) use self::folder::{Owner, check_ids_of};
 use self::fragments::{Fragments, Tail};
 use self::log::Log;
 use self::log_scrub::{ScrubRequest, ScrubbedLog};

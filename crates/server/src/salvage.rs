@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use tidewater_ledger::{NodeId, Salvage, SalvageError, SalvageReport};
 
-use crate::disk::{NewFolder, OldFolder, Owner, released_at};
+use crate::disk::{NewFolder, OldFolder, Owner, check_ids_of, released_at};
 use crate::security::random_bytes;
 use crate::{Config, Job, durable};
 
@@ -73,7 +73,9 @@ fn write(
     options: SalvageOptions,
 ) -> Result<SalvageReport> {
     let open = |path: &PathBuf| {
-        OldFolder::open(path).with_context(|| format!("cannot salvage {}", path.display()))
+        check_ids_of(path, &config.ids)
+            .and_then(|()| OldFolder::open(path))
+            .with_context(|| format!("cannot salvage {}", path.display()))
     };
     let (old, logs): (Vec<_>, Vec<_>) = survivors.iter().map(open).collect::<Result<_>>()?;
     let fingerprint = config.fingerprint(&job.name);
@@ -90,7 +92,12 @@ fn write(
     }
 
     let create = |(id, path): (u32, &PathBuf)| {
-        let owner = Owner { cluster: config.name.clone(), fingerprint, node: NodeId(id) };
+        let owner = Owner {
+            cluster: config.name.clone(),
+            fingerprint,
+            node: NodeId(id),
+            ids: config.ids.clone(),
+        };
         NewFolder::create(path, &owner)
     };
     let mut new: Vec<_> = (0..).zip(drafts).map(create).collect::<Result<_>>()?;

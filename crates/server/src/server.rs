@@ -194,7 +194,8 @@ impl Parts {
         let (gauge, memory) = (MemoryGauge::new()?, options.memory_budget(&config)?);
 
         let (metrics, fingerprint) = (Arc::new(Metrics::new()), config.fingerprint(&job.name));
-        let owner = Owner { cluster: config.name.clone(), fingerprint, node: id };
+        let owner =
+            Owner { cluster: config.name.clone(), fingerprint, node: id, ids: config.ids.clone() };
         let reports = events.clone();
         let report = move |id, result| reports.send(Event::Disk(id, result));
         let staged =

@@ -75,6 +75,13 @@ pub(crate) enum IdType {
 }
 
 impl Layout {
+    /// Gives a new cluster the ids of the one whose data it takes over.
+    pub(crate) fn keep_ids(&mut self, old: &Ids) -> Result<()> {
+        ensure!(!self.contradicts(old), "the cluster has its ids for good; drop --ids and --kinds");
+        (self.ids, self.kinds) = ((!old.are_numbers()).then_some(IdType::Text), old.kinds().into());
+        Ok(())
+    }
+
     fn contradicts(&self, ids: &Ids) -> bool {
         self.ids.is_some_and(|it| (it == IdType::Numbers) != ids.are_numbers())
             || !self.kinds.is_empty() && self.kinds != ids.kinds()

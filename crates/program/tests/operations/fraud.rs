@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use tidewater::client::rings::Id;
 use tidewater_workload::Change;
 
+use crate::program::Site;
 use crate::reads::{Cluster, chain};
 
 /// Loads some CSV, which closes an epoch.
@@ -173,4 +174,24 @@ fn many_alerts_are_paged_and_evidence_is_given_up_to_its_limit() {
     cluster.announce(2, &chain(99_999..100_000));
     let (status, problem) = cluster.get("/v1/rings/5/evidence");
     assert_eq!((status, &problem["code"]), (422, &json!("ring-too-large")));
+}
+
+#[test]
+fn text_ids_move_to_a_new_cluster_only_as_they_are() {
+    let site = Site::new();
+    site.run(
+        "init c --nodes 1 --workers 3 --port PORT --epoch-every manual --ids text --kinds a,b",
+    );
+    let node = site.node(0);
+    site.wait_until_ready(0);
+    std::fs::write(site.path("rows.csv"), "from,to,until\nb:1,a:2,2020-01-02T00:00:00Z\n").unwrap();
+    site.run("load rows.csv --input sightings --at 2020-01-01T00:00:00Z --to 127.0.0.1:PORT");
+    drop(node);
+
+    site.run("init other --nodes 1 --workers 3 --port PORT --ids text --kinds b,a");
+    site.refuse("salvage other data-0", "with --ids text --kinds a,b");
+    site.refuse("grow c data-0 new --nodes 3 --ids numbers", "for good");
+    site.run("grow c data-0 new --nodes 3 --port PORT");
+    let _nodes = site.spawn("up new");
+    assert!(site.run("ring b:1 --to 127.0.0.1:PORT").contains("is in ring a:2, of 2 accounts"));
 }

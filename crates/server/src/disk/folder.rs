@@ -14,6 +14,7 @@ use super::files::{FRAGMENTS, LOG, LOG_FILE, is_bad_block, names_in, read_patien
 use super::quarantine::{self, QUARANTINE};
 use crate::durable;
 use crate::durable::private::{self, GROUP, OTHERS};
+use crate::rows::Ids;
 use crate::timings::RETRY_READS_FOR;
 
 /// The latest format of a data folder that this build opens, and the one that it moves a cluster to.
@@ -30,6 +31,8 @@ pub(crate) struct Owner {
     pub(crate) cluster: String,
     pub(crate) fingerprint: u64,
     pub(crate) node: NodeId,
+    /// They are in the fingerprint too, but a salvage must be able to read them.
+    pub(crate) ids: Ids,
 }
 
 /// A data folder that this process alone has open.
@@ -209,8 +212,11 @@ impl Folder {
 
 impl Owner {
     fn describe(&self, format: u32) -> String {
-        let Owner { cluster, fingerprint, node: NodeId(node) } = self;
-        format!("format {format}\ncluster {cluster}\nsettings {fingerprint:016x}\nnode {node}\n")
+        let Owner { cluster, fingerprint, node: NodeId(node), ids } = self;
+        let ids = ids.flags().map_or(String::new(), |flags| format!("{flags}\n"));
+        format!(
+            "format {format}\ncluster {cluster}\nsettings {fingerprint:016x}\nnode {node}\n{ids}"
+        )
     }
 
     /// Returns the folder's format.
@@ -218,7 +224,7 @@ impl Owner {
         let format = check_format(found)?;
         let advice = [
             "give each cluster its own folders",
-            "the job and the numbers of initial nodes, workers and replicas are fixed for a cluster's life",
+            "the job, its ids, and the numbers of initial nodes, workers and replicas are fixed for a cluster's life",
             "check --id and --data",
         ];
         let ours = self.describe(format);
@@ -235,6 +241,18 @@ impl Owner {
 /// One that says nothing is given up by its node.
 pub(super) fn check_format_of(path: &Path) -> Result<()> {
     owner_of(path).map_or(Ok(()), |found| check_format(&found).map(drop))
+}
+
+/// Fails if the folder at `path` says that it has other ids. Its rows would then be misread.
+pub(crate) fn check_ids_of(path: &Path, ids: &Ids) -> Result<()> {
+    let Some(owner) = owner_of(path) else { return Ok(()) };
+    let found = owner.lines().nth(4);
+    let advice = found.map_or("without --ids".into(), |flags| format!("with {flags}"));
+    ensure!(
+        found == ids.flags().as_deref(),
+        "its cluster had other ids; run `init` again, {advice}"
+    );
+    Ok(())
 }
 
 /// What the folder's file `owner` says, unless that is missing or damaged.
@@ -277,7 +295,12 @@ mod tests {
     #[test]
     fn a_folder_that_is_closed_is_free_though_a_child_process_has_a_copy_of_its_lock() {
         let dir = tempfile::TempDir::new().unwrap();
-        let owner = Owner { cluster: "test".into(), fingerprint: 1, node: NodeId(0) };
+        let owner = Owner {
+            cluster: "test".into(),
+            fingerprint: 1,
+            node: NodeId(0),
+            ids: Default::default(),
+        };
         let _copy = Folder::open(dir.path(), &owner).unwrap().lock.0.try_clone().unwrap();
         Folder::open(dir.path(), &owner).unwrap();
     }

@@ -24,7 +24,7 @@ struct Opened {
 }
 
 fn owner() -> Owner {
-    Owner { cluster: "test".into(), fingerprint: 1, node: NodeId(0) }
+    Owner { cluster: "test".into(), fingerprint: 1, node: NodeId(0), ids: Default::default() }
 }
 
 fn open_as(path: &Path, owner: &Owner) -> Result<Opened> {

@@ -35,13 +35,18 @@ impl Ids {
         *self == Self::Numbers
     }
 
-    /// Names a job together with its ids. Data folders and backups are matched by this, so it may not change.
-    pub(crate) fn describe(&self, job: &str) -> String {
+    /// The flags of `init` that give them, if any. Data folders and backups store this, so it may not change.
+    pub(crate) fn flags(&self) -> Option<String> {
         match self {
-            Self::Numbers => job.to_owned(),
-            Self::Text { kinds } if kinds.is_empty() => format!("{job} --ids text"),
-            Self::Text { kinds } => format!("{job} --ids text --kinds {}", kinds.join(",")),
+            Self::Numbers => None,
+            Self::Text { kinds } if kinds.is_empty() => Some("--ids text".into()),
+            Self::Text { kinds } => Some(format!("--ids text --kinds {}", kinds.join(","))),
         }
+    }
+
+    /// Names a job together with its ids.
+    pub(crate) fn describe(&self, job: &str) -> String {
+        self.flags().map_or(job.into(), |flags| format!("{job} {flags}"))
     }
 
     pub(crate) fn check(&self) -> Result<()> {

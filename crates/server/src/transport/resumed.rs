@@ -213,8 +213,12 @@ async fn an_exposed_node_stops_and_its_next_start_is_as_a_lost_disk() {
     assert!(said.is_err(), "it is exposed before it is heard");
 
     let Pair { dir, config, .. } = pair;
-    let owner =
-        Owner { fingerprint: config.fingerprint("idle"), cluster: config.name, node: NodeId(1) };
+    let owner = Owner {
+        fingerprint: config.fingerprint("idle"),
+        cluster: config.name,
+        node: NodeId(1),
+        ids: config.ids,
+    };
     let opened = Disk::open(&dir.path().join("1"), &owner, &Metrics::new().syncs, |_, _| {});
     assert!(!opened.unwrap().1.log.contains_key(&LogKey(0)), "its identity has gone");
 }

@@ -47,6 +47,7 @@ impl Grow {
             (layout.archive_keep, layout.backup_every) =
                 (Some(archive.keep), Some(archive.backup_every));
         }
+        layout.keep_ids(&old.ids)?;
         let new = layout.open_or_create(&self.new_dir)?;
         ensure!(
             new.name != old.name,
