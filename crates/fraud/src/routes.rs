@@ -2,6 +2,7 @@
 
 mod accounts;
 mod alerts;
+mod batcher;
 mod evidence;
 mod exports;
 mod ids;
@@ -45,7 +46,8 @@ fn job_with<A: AccountId + Exported, C: Row>(ids: &Ids) -> Job {
         .routes(routes!(paths::path))
         .routes(routes!(alerts::follow_alerts))
         .routes(routes!(alerts::alerts_of_epoch))
-        .layer(Extension(Naming(ids.clone())));
+        .layer(Extension(Naming(ids.clone())))
+        .layer(Extension(accounts::LookUps::default()));
     let job = Job::new("rings", move |scope| dataflow(scope, &ids, Limits::default()))
         .input::<C>(LINKS)
         .input::<Sighting<A>>(SIGHTINGS)

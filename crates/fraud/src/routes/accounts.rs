@@ -1,21 +1,27 @@
 //! Reading accounts: the ring of one or of many, an account's links, and the accounts with the most.
 
+use std::sync::Arc;
+
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::response::Response;
 use axum::{Extension, Json};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidewater::{Path, Problem, Query, Workers};
+use tidewater::{Path, Problem, Query, Snapshot, Workers};
 use tidewater_rings::rings_of;
 use utoipa::ToSchema;
 
-use super::ids::{Id, Naming, Number};
+use super::batcher::Batcher;
+use super::ids::{Asked, Id, Naming, Number};
 use super::replies::{Described, Heading, Link, Ring};
 use super::requests::{LARGEST_PAGE, Page, Paging, When, reply};
 use crate::reads;
 
 const HUBS: usize = 100;
+
+/// The single look-ups of the latest epoch that wait on this node.
+pub type LookUps = Arc<Batcher<Asked, Account>>;
 
 /// An account's ring.
 #[derive(Serialize, ToSchema)]
@@ -88,13 +94,25 @@ struct Hub {
 pub async fn account(
     State(workers): State<Workers>,
     Extension(naming): Extension<Naming>,
+    Extension(look_ups): Extension<LookUps>,
     Path(id): Path<String>,
     Query(when): Query<When>,
 ) -> Result<Json<Account>, Problem> {
-    naming.check("id", &id)?;
-    let job = when.snapshot(&workers).await?;
-    let (_, ring) = Described::of_account(&job, &naming, &id).await?;
-    Ok(Json(Account { heading: Heading::new(&job, &naming).await?, ring }))
+    let (asked, is_latest) = ((naming.check("id", &id)?, id), when.is_latest());
+    let read = move |asked: Vec<Asked>| async move {
+        let job = when.snapshot(&workers).await?;
+        let Accounts { heading, accounts } = look_up(&job, &naming, &asked).await?;
+        Ok(accounts
+            .into_iter()
+            .map(|it| Account { heading: heading.clone(), ring: it.ring })
+            .collect())
+    };
+    // A named epoch may have to be waited for, which must not hold up the others.
+    Ok(Json(if is_latest {
+        look_ups.ask(asked, read).await?
+    } else {
+        read(vec![asked]).await?.remove(0)
+    }))
 }
 
 /// The rings of up to 10,000 accounts, all as of one epoch.
@@ -111,22 +129,32 @@ pub async fn lookup(
     Query(when): Query<When>,
     body: Bytes,
 ) -> Result<Response, Problem> {
-    let (numbers, texts): (Vec<Number>, Vec<String>) = match naming.0.are_numbers() {
-        true => (listed_in(&body)?, Vec::new()),
-        false => (Vec::new(), listed_in(&body)?),
+    let of_number = |Number(number)| (number, String::new());
+    let of_text = |(place, id): (usize, String)| {
+        Ok((naming.check(format_args!("accounts[{place}]"), &id)?, id))
     };
-    let job = when.snapshot(&workers).await?;
-    let mut codes = naming.codes(&job, &texts).await?;
-    codes.extend(numbers.iter().map(|number| number.0));
+    let asked: Vec<Asked> = match naming.0.are_numbers() {
+        true => listed_in(&body)?.into_iter().map(of_number).collect(),
+        false => listed_in(&body)?
+            .into_iter()
+            .enumerate()
+            .map(of_text)
+            .collect::<Result<_, Problem>>()?,
+    };
+    reply(asked.len(), look_up(&when.snapshot(&workers).await?, &naming, &asked).await?).await
+}
+
+async fn look_up(job: &Snapshot, naming: &Naming, asked: &[Asked]) -> Result<Accounts, Problem> {
+    let codes = naming.codes(job, asked).await?;
     // It is the workers who say whether an epoch can be read, so they are asked even about nobody.
-    let rings = rings_of(&job, if codes.is_empty() { &[0] } else { &codes }).await?;
-    let mut rings = Described::new(&job, &naming, &rings).await?;
-    let in_ring = |(place, &code): (usize, &u64)| {
-        texts.get(place).into_iter().for_each(|id| rings.names.learn(code, id));
+    let rings = rings_of(job, if codes.is_empty() { &[0] } else { &codes }).await?;
+    let mut rings = Described::new(job, naming, &rings).await?;
+    let in_ring = |(place, code): (usize, u64)| {
+        rings.names.learn(code, &asked[place].1);
         AccountInRing { account: rings.names.of(code), ring: rings.get(place) }
     };
-    let accounts = codes.iter().enumerate().map(in_ring).collect();
-    reply(codes.len(), Accounts { heading: Heading::new(&job, &naming).await?, accounts }).await
+    let accounts = codes.into_iter().enumerate().map(in_ring).collect();
+    Ok(Accounts { heading: Heading::new(job, naming).await?, accounts })
 }
 
 fn listed_in<I: DeserializeOwned>(body: &[u8]) -> Result<Vec<I>, Problem> {

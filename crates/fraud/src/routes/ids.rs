@@ -18,6 +18,9 @@ const LARGEST_EXACT_NUMBER: u64 = (1 << 53) - 1;
 #[derive(Clone)]
 pub struct Naming(pub Arc<Ids>);
 
+/// An id that has been [checked](Naming::check), after what that returned. A number needs no text.
+pub type Asked = (u64, String);
+
 /// An account or a ring. It is a string, because JSON numbers cannot hold 64 bits.
 #[derive(Clone, ToSchema)]
 #[schema(value_type = String)]
@@ -37,7 +40,7 @@ pub struct Number(pub u64);
 
 impl Naming {
     /// Fails unless the request's `parameter` is an id. Returns that number, or a text's first choice.
-    pub fn check(&self, parameter: &str, id: &str) -> Result<u64, Problem> {
+    pub fn check(&self, parameter: impl fmt::Display, id: &str) -> Result<u64, Problem> {
         let no_number = |_| format!("must be a whole number from 0 to {}, not `{id}`", u64::MAX);
         let checked = match &*self.0 {
             Ids::Numbers => id.parse().map_err(no_number),
@@ -48,20 +51,15 @@ impl Naming {
 
     /// The number of the account that the request's `parameter` names.
     pub async fn code(&self, job: &Snapshot, parameter: &str, id: &str) -> Result<u64, Problem> {
-        match self.check(parameter, id)? {
-            number if self.0.are_numbers() => Ok(number),
-            first => Ok(codes_of(job, &[(first, id.to_owned())]).await?[0]),
-        }
+        Ok(self.codes(job, &[(self.check(parameter, id)?, id.to_owned())]).await?[0])
     }
 
-    /// The numbers of the accounts that a request lists as text.
-    pub async fn codes(&self, job: &Snapshot, ids: &[String]) -> Result<Vec<u64>, Problem> {
-        let with_choice = |(place, id): (usize, &String)| match first_choice(id, self.0.kinds()) {
-            Ok(first) => Ok((first, id.clone())),
-            Err(why) => Err(Problem::bad_request(format!("`accounts[{place}]` {why}"))),
-        };
-        let ids: Vec<_> = ids.iter().enumerate().map(with_choice).collect::<Result<_, _>>()?;
-        codes_of(job, &ids).await
+    /// The numbers of some accounts.
+    pub async fn codes(&self, job: &Snapshot, asked: &[Asked]) -> Result<Vec<u64>, Problem> {
+        match self.0.are_numbers() {
+            true => Ok(asked.iter().map(|it| it.0).collect()),
+            false => codes_of(job, asked).await,
+        }
     }
 
     /// The ids of some accounts.

@@ -11,7 +11,7 @@ use crate::reads;
 use crate::tables::{KINDS, KindCounts};
 
 /// What every reply begins with.
-#[derive(Serialize, ToSchema)]
+#[derive(Clone, Serialize, ToSchema)]
 pub struct Heading {
     #[serde(flatten)]
     pub moment: Moment,

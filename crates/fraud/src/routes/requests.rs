@@ -33,6 +33,10 @@ pub struct Page<const N: usize> {
 }
 
 impl When {
+    pub fn is_latest(&self) -> bool {
+        self.epoch.is_none()
+    }
+
     pub async fn snapshot(&self, workers: &Workers) -> Result<Snapshot, Problem> {
         workers.as_of(self.epoch.map(Epoch)).await
     }

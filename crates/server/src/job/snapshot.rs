@@ -39,7 +39,7 @@ pub struct Snapshot {
 }
 
 /// The epoch that a reply is true of. Flatten it into the reply.
-#[derive(Serialize, ToSchema)]
+#[derive(Clone, Serialize, ToSchema)]
 pub struct Moment {
     /// The epoch that this is true of.
     pub epoch: u64,
