@@ -54,4 +54,4 @@ pub use limits::Limits;
 pub use look_up::{Feed, Ring};
 pub use phase::Routed;
 pub use present::Present;
-pub use stage::Stage;
+pub use stage::{Reading, Stage};

@@ -6,8 +6,10 @@
 
 use tidewater::{Epoch, Stream, WorkerId};
 
+use crate::block::Want;
 use crate::history::SavedArchive;
-use crate::phase::{Context, Phase, Routed};
+use crate::ids::{Address, BlockId};
+use crate::phase::{Context, Needs, Phase, Routed, handle_by_block};
 use crate::present::{Memory, Present};
 
 /// The most rounds that a stage may take.
@@ -35,11 +37,24 @@ pub trait Stage: Send + 'static {
     /// was. Once there is none it returns `None`, and only then are messages handled.
     fn work(&mut self, graph: &mut Present, out: &mut Vec<Self::Message>) -> Option<usize>;
 
-    /// Acts on one message.
+    /// What handling a message will read from the graph, so that it can be fetched ahead.
+    fn reads(message: &Self::Message) -> Option<Reading>;
+
+    /// Acts on one message. Those of a round come in any order.
     fn handle(&mut self, message: Self::Message, graph: &mut Present, out: &mut Vec<Self::Message>);
 
     /// Whether this worker must take part in the next round. Only the last answer in a round counts.
     fn needs_next_round(&self) -> bool;
+}
+
+/// Something that a stage reads from the [graph](Present).
+pub enum Reading {
+    /// Which blocks have this account.
+    Blocks(u64),
+    /// This account's segment.
+    Segment(BlockId, u64),
+    /// The sum of the first account's link to the second.
+    Sum(BlockId, u64, u64),
 }
 
 /// A stage, and its input on the workers that are to have it.
@@ -74,8 +89,19 @@ impl<S: Stage> Phase for AsPhase<S> {
     }
 
     fn handle(&mut self, messages: Vec<S::Message>, cx: &mut Context, out: &mut Vec<S::Message>) {
-        let graph = &mut Present::new(cx, &self.archive, &mut self.memory);
-        messages.into_iter().for_each(|message| self.stage.handle(message, graph, out));
+        let needs = |message: &_| match S::reads(message) {
+            Some(Reading::Blocks(account)) => Needs::Owner(account),
+            Some(Reading::Segment(block, account)) => {
+                Needs::Block(block, Want::Label(Address { account, key: 0 }))
+            }
+            Some(Reading::Sum(block, account, far)) => {
+                Needs::Block(block, Want::Change(account, far))
+            }
+            None => Needs::Nothing,
+        };
+        handle_by_block(messages, cx, needs, |message, cx| {
+            self.stage.handle(message, &mut Present::new(cx, &self.archive, &mut self.memory), out);
+        });
     }
 
     fn needs_next_round(&self) -> bool {
@@ -103,6 +129,10 @@ impl Stage for NoStage {
     fn begin(&mut self, _: u32, _: &mut Present, _: &mut Vec<WorkerId>) {}
 
     fn work(&mut self, _: &mut Present, _: &mut Vec<WorkerId>) -> Option<usize> {
+        None
+    }
+
+    fn reads(_: &WorkerId) -> Option<Reading> {
         None
     }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tidewater::{Epoch, Retention, Scope, Stream, Timestamp};
-use tidewater_rings::{BlockId, Present, Stage};
+use tidewater_rings::{BlockId, Present, Reading, Stage};
 
 use super::message::{Finding, Message};
 use super::muting::{Counting, Muting};
@@ -150,6 +150,14 @@ impl Stage for Links {
             self.gather_from(block, graph, out);
         }
         Some(AT_A_TIME.max(out.len() - sent))
+    }
+
+    fn reads(message: &Message) -> Option<Reading> {
+        match *message {
+            Message::Touched(pair, _) => Some(Reading::Blocks(pair.0)),
+            Message::Read(block, Finding { pair, .. }) => Some(Reading::Sum(block, pair.0, pair.1)),
+            _ => None,
+        }
     }
 
     fn handle(&mut self, message: Message, graph: &mut Present, out: &mut Vec<Message>) {

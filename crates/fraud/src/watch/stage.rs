@@ -1,7 +1,7 @@
 //! The order of the rounds, and who handles each message.
 
 use tidewater::{Epoch, Retention, Scope, SecretHasher, SegmentSet, Stream};
-use tidewater_rings::{Present, Stage};
+use tidewater_rings::{Present, Reading, Stage};
 
 use super::holder::{Holder, of_unchanged_ring};
 use super::keeper::Keeper;
@@ -113,6 +113,11 @@ impl Stage for Watch {
             }
         }
         Some(accounts.len())
+    }
+
+    fn reads(message: &Message) -> Option<Reading> {
+        let Message::Flag(block, flag) = message else { return None };
+        Some(Reading::Segment(*block, flag.account))
     }
 
     fn handle(&mut self, message: Message, graph: &mut Present, out: &mut Vec<Message>) {
