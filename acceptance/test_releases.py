@@ -184,6 +184,23 @@ def test_a_stopped_cluster_is_upgraded_with_all_that_it_held(unpack, moment):
     check_history(cluster)
 
 
+def test_links_that_a_release_stored_take_unlinks_limits_and_flags(unpack):
+    cluster = unpack("killed")
+    for node in range(3):
+        cluster.start(node, "--upgrade")
+    client, epoch = cluster.client(), cluster.finish_epoch([(7, 8, 1)]) + 1
+    unlinked, *links = sorted(link for link, total in cluster.sums(epoch).items() if total > 0)
+    client.send([unlinked], input="unlinks")
+    client.send([("*", 2)], input="hub_limits")
+    client.send([(4050, True)], input="flags")
+    client.close(epoch)
+    degrees = Counter(account for link in links for account in link)
+    right = rings({link: 1 for link in links if max(map(degrees.get, link)) <= 2})
+    assert max(degrees.values()) > 2 and client.wait_for(epoch).digest == digest(right)
+    members = sorted(account for account, ring in right.items() if ring == right[4050])
+    assert next(client.alerts(epoch)).rings["joined"].to_pylist() == [members[:1000]]
+
+
 def test_folders_keep_their_format_if_the_new_program_is_started_by_mistake(unpack):
     cluster = unpack("killed")
     cluster.start(0)

@@ -93,7 +93,7 @@ fn two_disks_of_three_are_lost_and_the_third_becomes_a_new_cluster() {
         let closed_at = found["closed_at"].as_str().unwrap();
         assert_eq!(
             found,
-            json!({ "epoch": epoch, "closed_at": closed_at, "ring": "1", "size": size })
+            json!({ "epoch": epoch, "closed_at": closed_at, "ring": "1", "size": size, "flagged": 0 })
         );
     }
 }

@@ -120,7 +120,7 @@ fn an_account_s_links_are_listed_in_pages_as_of_any_retained_epoch() {
         assert!(page.as_object_mut().unwrap().remove("closed_at").unwrap().is_string());
         page
     };
-    let to = |to: &str, sum: u8| json!({"from": "1", "to": to, "sum": sum});
+    let to = |to: &str, sum: u8| json!({"from": "1", "to": to, "sum": sum, "until": null});
     let page = |epoch: u8, links: &[Value], next: Option<&str>| json!({"epoch": epoch, "links": links, "next": next});
     assert_eq!(links("epoch=0&limit=2"), page(0, &[to("2", 1), to("3", 2)], Some("3")));
     assert_eq!(links("epoch=0&limit=2&after=3"), page(0, &[to("4", 1)], None));

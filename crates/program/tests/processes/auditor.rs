@@ -65,8 +65,7 @@ impl Auditor {
         let (epoch, members) = (self.epoch - 1, self.rings.members(account));
         let (ring, size) = (members[0].to_string(), members.len());
         let found = self.get(&format!("/v1/accounts/{account}?epoch={epoch}"));
-        let expected =
-            json!({"epoch": epoch, "closed_at": self.closed_at, "ring": ring, "size": size});
+        let expected = json!({"epoch": epoch, "closed_at": self.closed_at, "ring": ring, "size": size, "flagged": 0});
         assert_eq!(found, expected, "of {account}");
 
         let path = format!("/v1/rings/{ring}/members?epoch={epoch}&limit={}", size / 3 + 1);
