@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Router, WorkerId};
 
+use super::deputies::{Homes, Slice};
 use crate::block::Want;
 use crate::change::Change;
 use crate::ids::{Address, BlockId};
@@ -16,10 +17,15 @@ pub struct End {
     pub delta: i8,
 }
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     ToOwner(End),
     ToHome(BlockId, End),
+    ToDeputy(End),
+    /// From a deputy to the owner: it has held back an end for this vertex, and many like it.
+    Sample(Address),
+    /// From the owner to a deputy.
+    Homes(Box<(Slice, Homes)>),
 }
 
 /// The messages that start a change on its way.
@@ -41,6 +47,7 @@ impl Message {
         match *self {
             Self::ToOwner(end) => Needs::Owner(end.account),
             Self::ToHome(block, end) => Needs::Block(block, Want::Change(end.account, end.far)),
+            Self::ToDeputy(_) | Self::Sample(_) | Self::Homes(_) => Needs::Nothing,
         }
     }
 }
@@ -51,6 +58,9 @@ impl Routed for Message {
         match self {
             Self::ToOwner(end) => router.worker_for(&end.account),
             Self::ToHome(block, _) => block.home(router.workers()),
+            Self::ToDeputy(end) => Slice::of(end.address()).deputy(router),
+            Self::Sample(address) => router.worker_for(&address.account),
+            Self::Homes(homes) => homes.0.deputy(router),
         }
     }
 }

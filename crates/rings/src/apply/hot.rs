@@ -11,13 +11,13 @@ use fastrand::Rng;
 use super::end::End;
 use crate::compact::Spread;
 use crate::directory::Directory;
-use crate::ids::{BlockId, key};
+use crate::ids::{Address, BlockId, key};
 
 /// An account is hot once it has been sampled so often.
 const SAMPLES: u32 = 16;
 
 /// The ends that are held back are spread in pieces so many times smaller than makes an account hot.
-const PIECES: usize = 8;
+pub const PIECES: usize = 8;
 
 #[derive(Default)]
 pub struct HotAccounts {
@@ -50,14 +50,31 @@ impl HotAccounts {
     }
 
     /// How to cut up each hot account so that the pieces will get about equal shares of its ends.
-    pub fn spreads(&self, directory: &Directory, most: u32, random: &mut Rng) -> Vec<Spread> {
-        let spread = |(&(account, block), ends): (_, &Vec<End>)| {
+    /// Each of the `sampled` vertices stands for a piece's worth of the ends that deputies hold.
+    pub fn spreads(
+        &self,
+        sampled: &[Address],
+        directory: &Directory,
+        most: u32,
+        random: &mut Rng,
+    ) -> Vec<Spread> {
+        let mut boundaries = BTreeMap::<_, Vec<u64>>::new();
+        for (at, block) in sampled.iter().filter_map(|&at| Some((at, directory.block_of(at)?))) {
+            boundaries.entry((at.account, block)).or_default().push(at.key);
+        }
+        boundaries.retain(|_, keys| keys.len() >= PIECES.min(most as usize));
+        for (&place, ends) in &self.held_back {
             let cuts = (PIECES * ends.len() / most as usize).min(ends.len());
             let any_key = |_| key(ends[random.usize(..ends.len())].far);
-            let ranges = directory.ranges_in(account, block);
-            Spread { account, block, ranges, boundaries: (0..cuts).map(any_key).collect() }
+            boundaries.entry(place).or_default().extend((0..cuts).map(any_key));
+        }
+        let spread = |((account, block), boundaries)| Spread {
+            account,
+            block,
+            ranges: directory.ranges_in(account, block),
+            boundaries,
         };
-        self.held_back.iter().map(spread).filter(|it| !it.boundaries.is_empty()).collect()
+        boundaries.into_iter().filter(|(_, keys)| !keys.is_empty()).map(spread).collect()
     }
 
     /// Gives up at most `count` of the ends.

@@ -4,13 +4,16 @@
 //! No vertex moves meanwhile, and no segments merge, so the order of changes does not matter.
 //!
 //! One round does all that, unless an account is [`hot`]. Then compaction spreads the account in a
-//! second round, and its remaining ends are applied in a third.
+//! second round, and its remaining ends are applied in a third. If they are very many, [`deputies`] hold them.
 //!
 //! An owner that meets very many new accounts only stages their ends, for a [load](crate::load).
 
+mod deputies;
 mod end;
 mod hot;
 
+pub use self::deputies::dispatch;
+use self::deputies::{Deputy, Samples};
 use self::end::End;
 pub use self::end::{Message, ends};
 use self::hot::HotAccounts;
@@ -35,6 +38,8 @@ pub struct Apply {
     added: Vec<(u64, BlockId)>,
     staging: Staging,
     hot: HotAccounts,
+    deputy: Deputy,
+    samples: Samples,
     /// The segments that have changed, if those are being noted.
     touched: Option<Map<SegmentId, Touch>>,
 }
@@ -63,12 +68,12 @@ impl Apply {
     }
 
     pub fn has_hot_accounts(&self) -> bool {
-        !self.hot.is_empty()
+        !self.hot.is_empty() || !self.samples.addresses().is_empty()
     }
 
     /// What must be spread before the ends that this worker has held back are applied.
     pub fn spreads(&self, cx: &mut Context) -> Vec<Spread> {
-        self.hot.spreads(&cx.directory, cx.limits.hot, cx.random)
+        self.hot.spreads(self.samples.addresses(), &cx.directory, cx.limits.hot, cx.random)
     }
 
     fn add_account(&mut self, account: u64, cx: &mut Context) -> Place {
@@ -106,9 +111,11 @@ impl Apply {
 impl Phase for Apply {
     type Message = Message;
 
-    fn begin(&mut self, round: u32, _: &mut Context, _: &mut Vec<Message>) {
+    fn begin(&mut self, round: u32, cx: &mut Context, out: &mut Vec<Message>) {
         if round == 0 {
-            (self.filling, self.added, self.hot) = Default::default();
+            (self.filling, self.added, self.hot, self.deputy) = Default::default();
+        } else {
+            self.samples.tell_deputies(&cx.directory, out);
         }
         self.round = round;
     }
@@ -124,7 +131,17 @@ impl Phase for Apply {
         let (mut at_home, mut at_owner) = (Vec::with_capacity(messages.len()), messages);
         at_home.extend(at_owner.extract_if(.., |message| matches!(message, Message::ToHome(..))));
         handle_by_block(at_owner, cx, Message::needs, |message, cx| {
-            let Message::ToOwner(end) = message else { return };
+            let end = match message {
+                Message::ToOwner(end) => end,
+                Message::ToHome(..) => return,
+                Message::ToDeputy(end) => return self.deputy.take(end, cx, out),
+                Message::Sample(address) => {
+                    let is_staged =
+                        matches!(cx.directory.place_of(address), Some(Place::Staged(_)));
+                    return self.samples.add(address, is_staged, out);
+                }
+                Message::Homes(homes) => return self.deputy.hear(homes.0, homes.1),
+            };
             let place = cx.directory.place_of(end.address());
             let block = match place.unwrap_or_else(|| self.add_account(end.account, cx)) {
                 Place::Block(block) => block,
@@ -145,6 +162,10 @@ impl Phase for Apply {
         if self.added.len() >= cx.limits.staged() {
             self.begin_staging(cx, out);
         }
+    }
+
+    fn work_between_messages(&mut self, cx: &mut Context, out: &mut Vec<Message>) -> bool {
+        self.deputy.release(cx.limits.step, out)
     }
 
     fn needs_next_round(&self) -> bool {

@@ -49,8 +49,8 @@ use crate::ids::{Address, BlockId, SegmentId};
 use crate::phase::{Context, Phase, handle_by_block};
 use crate::settle::Listing;
 
-/// Settling a segment counts as so many messages. That keeps steps short while others wait for answers.
-const MESSAGES_FOR_SETTLING: usize = 32;
+/// Other workers may be waiting for answers, so steps are kept short.
+const SETTLED_IN_A_STEP: usize = 256;
 
 #[derive(Default)]
 pub struct Solve {
@@ -61,6 +61,8 @@ pub struct Solve {
     searchers: Vec<(SegmentId, u128)>,
     /// Whether the messages that the round begins with have all been sent.
     has_begun: bool,
+    /// Whether the step that sent them has ended.
+    may_settle: bool,
     forest: Forest,
     reporter: Reporter,
     coordinator: Coordinator,
@@ -243,7 +245,7 @@ impl Phase for Solve {
     type Message = Message;
 
     fn begin(&mut self, round: u32, cx: &mut Context, out: &mut Vec<Message>) {
-        (self.round, self.has_begun) = (round, false);
+        (self.round, self.has_begun, self.may_settle) = (round, false, false);
         self.forest.begin_round();
         self.reporter.begin_round();
         if round == 0 {
@@ -278,11 +280,13 @@ impl Phase for Solve {
             // That ends the step, so that the messages leave before any other work is done.
             return Some(cx.limits.step);
         }
-        self.start.settle(&mut self.listing, cx).then_some(MESSAGES_FOR_SETTLING)
+        None
     }
 
-    fn is_ready(&self) -> bool {
-        self.has_begun
+    fn work_between_messages(&mut self, cx: &mut Context, _: &mut Vec<Message>) -> bool {
+        // The step in which the round's first messages leave does no more.
+        !std::mem::replace(&mut self.may_settle, self.has_begun)
+            || (0..SETTLED_IN_A_STEP).all(|_| self.start.settle(&mut self.listing, cx))
     }
 
     fn handle(&mut self, messages: Vec<Message>, cx: &mut Context, out: &mut Vec<Message>) {
