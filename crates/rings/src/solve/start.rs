@@ -2,7 +2,7 @@
 //! it has done so ahead. Segments with no link out are settled last, while the messages are on their way.
 
 use super::forest::Forest;
-use super::message::Message;
+use super::message::{Message, Probe};
 use super::plan::{self, Dispatch, MESSAGES_FOR_A_SEGMENT, Plan, Planner, totals_of};
 use crate::block::{Answer, Members};
 use crate::ids::{BlockId, SegmentId};
@@ -43,8 +43,13 @@ impl Start {
             plans.for_each(|plan| enter(&plan, forest, cx, out));
         }
         let id = planner.next(cx)?;
-        let send = |it: Dispatch| out.extend(it.probe.map(|probe| Message::Find(probe, it.to)));
-        let plan = planner.plan(id, cx, send);
+        let plan = planner.plan(id, cx, |Dispatch { to, probe, .. }| {
+            // Only a hub's new proxy sends one of these.
+            if let Some(Probe::Indirect(proxy)) = probe {
+                forest.add_proxy(proxy.id);
+            }
+            out.extend(probe.map(|probe| Message::Find(probe, to)));
+        });
         enter(&plan, forest, cx, out);
         Some(MESSAGES_FOR_A_SEGMENT)
     }
@@ -68,8 +73,5 @@ impl Start {
 fn enter(plan: &Plan, forest: &mut Forest, cx: &mut Context, out: &mut Vec<Message>) {
     cx.digest = cx.digest.wrapping_sub(plan.old_term);
     forest.add(plan);
-    for proxy in plan.proxies() {
-        forest.add_proxy(proxy);
-        forest.attach(plan.name.id, proxy, out);
-    }
+    plan.proxies().for_each(|proxy| forest.attach(plan.name.id, proxy, out));
 }
