@@ -7,31 +7,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Router, WorkerId};
-
 use super::end::{End, Message, ends};
 use super::hot::PIECES;
+use super::slice::{Homes, Slice};
 use crate::change::Change;
 use crate::directory::Directory;
-use crate::ids::{Address, BlockId, Range};
+use crate::ids::Address;
 use crate::phase::Context;
-
-/// An account has a slice for each value of so many high bits of a key.
-const SLICE_BITS: u32 = 6;
 
 /// An account floods a batch if it is in a quarter of so many of its changes.
 const SAMPLED: usize = 16;
-
-/// A 64th of an account's keys.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Slice {
-    account: u64,
-    number: u8,
-}
-
-/// The low end and the block of each range in a slice. With none, the owner is to be sent every end.
-pub type Homes = Vec<(u64, BlockId)>;
 
 /// One worker as a deputy.
 #[derive(Default)]
@@ -68,22 +53,6 @@ pub fn dispatch(changes: Vec<Change>, hot: u32) -> Vec<Message> {
         other => other,
     }));
     messages
-}
-
-impl Slice {
-    pub fn of(Address { account, key }: Address) -> Self {
-        Self { account, number: (key >> (u64::BITS - SLICE_BITS)) as u8 }
-    }
-
-    pub fn deputy(self, router: &Router) -> WorkerId {
-        let step = (u32::from(self.number) * router.workers()) >> SLICE_BITS;
-        WorkerId((router.worker_for(&self.account).0 + step) % router.workers())
-    }
-
-    fn keys(self) -> Range {
-        let low = u64::from(self.number) << (u64::BITS - SLICE_BITS);
-        Range { low, high: low | u64::MAX >> SLICE_BITS }
-    }
 }
 
 impl Deputy {

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Router, WorkerId};
 
-use super::deputies::{Homes, Slice};
+use super::slice::{Homes, Slice};
 use crate::block::Want;
 use crate::change::Change;
 use crate::ids::{Address, BlockId};

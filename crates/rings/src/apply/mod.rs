@@ -11,6 +11,7 @@
 mod deputies;
 mod end;
 mod hot;
+mod slice;
 
 pub use self::deputies::dispatch;
 use self::deputies::{Deputy, Samples};
