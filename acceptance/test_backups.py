@@ -120,6 +120,11 @@ def digests(announcements):
     return [(it.epoch, it.digest, it.chain) for it in announcements]
 
 
+def with_four_workers(site):
+    settings = site.folder / "cluster.toml"
+    settings.write_text(settings.read_text().replace("workers = 6", "workers = 4"))
+
+
 def time_of(announcement, **later):
     return (datetime.fromisoformat(str(announcement.closed_at)) + timedelta(**later)).isoformat()
 
@@ -244,12 +249,16 @@ def test_a_checkpoint_is_not_restored_for_another_number_of_workers(sites, folde
     old, url = sites(), folder.as_uri()
     old.pass_epochs(PAST_A_CHECKPOINT)
     old.back_up(url)
-
-    def with_four_workers(site):
-        settings = site.folder / "cluster.toml"
-        settings.write_text(settings.read_text().replace("workers = 6", "workers = 4"))
-
     assert "`--workers 6`" in refusal_of(sites(empty=True, prepare=with_four_workers).begin_restore(url))
+
+
+def test_export_and_load_give_the_same_digest_with_another_number_of_workers(sites, tmp_path):
+    old, new, file = sites(), sites(prepare=with_four_workers), tmp_path / "links.parquet"
+    last = old.pass_epochs(5)[-1]
+    subprocess.run([PROGRAM, "export", "links", "--out", file, "--to", old.addresses[0]], check=True)
+    subprocess.run([PROGRAM, "load", file, "--to", new.addresses[0]], check=True)
+    new.client().close(epoch := new.status()["open_epoch"])
+    assert new.client().wait_for(epoch).digest == last.digest
 
 
 def test_a_backup_keeps_its_epoch_while_checkpoints_trim_it_and_another_node_is_killed(sites, s3):
