@@ -125,6 +125,8 @@ pub(crate) const REFUSALS_APART: Duration = seconds(30);
 pub(crate) const LONGEST_UNSAVED: Duration = seconds(10);
 /// How long batches wait to be computed while a cut before them is on offer. It outlasts an election.
 pub(crate) const OFFER_LAPSES_AFTER: Duration = seconds(5);
+/// How long too much work stays unsaved for want of a close, before a replay is spent to save it.
+pub(crate) const STRANDED_AFTER: Duration = seconds(60);
 /// How long input waits for a save. With few nodes left, one can take minutes.
 pub(crate) const WAIT_FOR_SAVE: Duration = seconds(15);
 /// How far input may then run ahead of the workers. The next wait is for that, a few more epochs and a

@@ -6,6 +6,9 @@ use crate::node_set::NodeSet;
 use crate::placement::{Placement, fragments_needed};
 use crate::{Checkpoint, State, Urgency};
 
+/// The changes that a byte of input is assumed to make at most. The main job makes eleven.
+const CHANGES_PER_INPUT_BYTE: u64 = 15;
+
 /// What a fragment is written for.
 #[derive(Clone, Copy)]
 pub(crate) enum Write {
@@ -65,14 +68,14 @@ impl DiskBudget {
                 .min(self.rebuilds_down_to.unwrap_or(u64::MAX)),
             // Copies free room only once all are made, and input may take theirs meanwhile. So they get
             // the checkpoint's only if they all fit, and none is coming that would fit and trim input.
-            Write::Copy { .. }
-                if self.copies_give_way
-                    && to_save > 0
-                    && state.checkpoints().has_input_to_trim() =>
-            {
-                kept
+            // That is coded for both sets of nodes, which can take far more room than is usually kept.
+            Write::Copy { remaining } => {
+                let coding = Placement::for_new_data(state.membership(), up, Urgency::Bulk);
+                let kept = kept.max(bytes_to_reserve(state) / u64::from(coding.needed));
+                let gives_way =
+                    self.copies_give_way && to_save > 0 && state.checkpoints().has_input_to_trim();
+                if gives_way { kept } else { kept.min(remaining) }
             }
-            Write::Copy { remaining } => kept.min(remaining),
         }
     }
 }
@@ -80,17 +83,29 @@ impl DiskBudget {
 /// The room that each disk keeps for the next checkpoint, and so does not give to batches.
 ///
 /// A checkpoint's size is not known until it has been saved. So a disk keeps as much free as the last
-/// checkpoint and the input since take up. Any checkpoint of up to half the disk then fits, and a larger
-/// one would leave no room for its successor.
+/// checkpoint and the input since take up. Any checkpoint of up to half the disk then fits. But it keeps
+/// no more than an increment could need, so a larger state still takes input, a little at a time.
 ///
 /// The room is reckoned for a cluster that has all its nodes. With fewer, each must store more; see
 /// [`Ledger::room_to_save`](crate::Ledger::room_to_save).
 pub fn checkpoint_reserve(state: &State) -> u64 {
+    let voters = state.membership().voter_count();
+    bytes_to_reserve(state) / u64::from(fragments_needed(voters, voters, Urgency::Bulk).unwrap_or(1))
+}
+
+/// The same for the whole cluster, before coding.
+fn bytes_to_reserve(state: &State) -> u64 {
     let bytes = |checkpoint: Option<&Checkpoint>| checkpoint.map_or(0, Checkpoint::bytes);
     let retained = bytes(state.checkpoint()) + state.retained_batch_bytes();
-    let unsaved = retained.saturating_sub(bytes(state.pending_checkpoint()));
-    let voters = state.membership().voter_count();
-    unsaved / u64::from(fragments_needed(voters, voters, Urgency::Bulk).unwrap_or(1))
+    retained.min(largest_increment(state)).saturating_sub(bytes(state.pending_checkpoint()))
+}
+
+/// A generous guess at the changes since the last checkpoint. It has no limit if only a full save will do.
+fn largest_increment(state: &State) -> u64 {
+    let last = state.checkpoint().filter(|_| state.checkpoints().is_extensible());
+    last.map_or(u64::MAX, |last| {
+        (CHANGES_PER_INPUT_BYTE * state.retained_batch_bytes()).max(2 * last.change_bytes())
+    })
 }
 
 /// See [`Ledger::room_to_save`](crate::Ledger::room_to_save).
@@ -106,7 +121,7 @@ pub(crate) fn room_to_save(state: &State, up: &NodeSet, free: u64) -> u64 {
     let freed = last.image_bytes() / coding.map_or(needed, |(_, it)| it.needed.into());
     let never_returned = (last.image_bytes() / needed).saturating_sub(freed);
     let extra = [never_returned, 0].into_iter().find(|it| free >= share(last.image_bytes()) + it);
-    extra.map_or(0, |extra| share(grown) + extra)
+    extra.map_or(0, |extra| share(grown) + extra).min(share(largest_increment(state)))
 }
 
 /// The room that each of the nodes that are `up` needs for copies of so many `stale_bytes`.

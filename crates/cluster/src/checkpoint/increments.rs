@@ -9,7 +9,7 @@ use tidewater_ledger::Cut;
 use tidewater_progress::{SegmentSet, WorkerId};
 
 use super::budget::LEAST_BYTES;
-use super::cost::saved_bytes;
+use super::cost::{saved_bytes, state_bytes};
 use crate::context::Context;
 use crate::timing::SLOW_INCREMENT;
 
@@ -87,6 +87,16 @@ impl Increments {
             (sealed.image_bytes() as f64 * (1.0 + 1.0 / images_per_change.max(1.0))) as u64;
         segments_for(wanted, sealed.bytes().max(settled))
     }
+}
+
+/// The same as [`Increments::segments`] where no full save fits, and the last changes would leave so much
+/// `slack`. The chain is kept as short as that room allows.
+pub(super) fn segments_within(cx: &Context, slack: u64) -> u32 {
+    let (all, state) = (SegmentSet::COUNT as u64, state_bytes(cx).max(1));
+    let input = cx.state().retained_batch_bytes();
+    let wanted = 2 * (saved_bytes(cx).saturating_sub(state) + input);
+    let room = slack.saturating_sub(input) / 2;
+    (wanted * all).div_ceil(state).min(room.saturating_mul(all) / state).min(all - 1) as u32
 }
 
 /// The segments that make up so many `bytes` of a chain, unless that is all of them.

@@ -16,7 +16,7 @@ use super::DiskSpace;
 use super::attempts::Attempts;
 use super::budget::LEAST_BYTES;
 use super::cost::{input_worth_trimming, saved_bytes};
-use super::increments::Increments;
+use super::increments::{Increments, segments_within};
 use crate::announce::Announcer;
 use crate::context::Context;
 use crate::placement::Plan;
@@ -24,6 +24,9 @@ use crate::timing::{LONG_REPLAY, WAIT_FOR_CLOSE};
 
 /// Without input, so many times as many epochs pass between checkpoints. Each is still a record in the ledger.
 const IDLE_FACTOR: u64 = 30;
+
+/// Where only increments fit, one is due before input has to wait for it: at one part in so many of the room.
+const INPUT_OF_TIGHT_ROOM_ONE_IN: u64 = 64;
 
 /// A checkpoint to plan at the open epoch.
 pub(crate) enum Save {
@@ -34,7 +37,7 @@ pub(crate) enum Save {
 /// What the rest of the cluster wants of the next checkpoint.
 #[derive(Clone, Copy)]
 pub(crate) struct Demand {
-    /// A new generation waits for it, or much work is unsaved.
+    /// A new generation or a resize waits for it, or much work is unsaved.
     pub is_wanted: bool,
     pub is_refused_by_disks: bool,
     /// An upgrade is about to be tried on the epochs since the last one.
@@ -49,14 +52,19 @@ pub(crate) struct Scheduler {
     blocking: Option<(Cut, Duration)>,
     /// The generations that have waited long for one read.
     unable_to_read: Vec<Generation>,
+    /// Since when an increment has fitted, and a full save has had no chance.
+    tight_since: Option<Duration>,
 }
 
 impl Scheduler {
     /// Notes how the checkpoints are faring. It comes first in each tick.
-    pub fn follow(&mut self, cx: &Context, space: &DiskSpace, unable_to_read: Vec<Generation>) {
+    pub fn follow(&mut self, cx: &Context, announcer: &Announcer, space: &DiskSpace, unable_to_read: Vec<Generation>) {
         self.attempts.follow(cx, space);
         self.increments.follow(cx);
         self.unable_to_read = unable_to_read;
+        let is_tight =
+            space.slack_of_increment(cx, announcer).is_some() && (!space.may_fit_a_checkpoint(cx) || self.none_fits());
+        self.tight_since = is_tight.then(|| self.tight_since.unwrap_or(cx.now));
     }
 
     /// Whether a checkpoint has been tried in as much room as there is, and has failed.
@@ -103,6 +111,30 @@ impl Scheduler {
         cx.generations().next().filter(|_| is_due)
     }
 
+    /// Whether a full save has no chance, and an increment has. On tight disks a full save is otherwise
+    /// the better, since it leaves more room.
+    pub fn only_increments_fit(&self) -> bool {
+        self.tight_since.is_some()
+    }
+
+    /// The full save that waits for a close, if only an increment fits.
+    pub fn oversized_cut(&self, cx: &Context) -> Option<Cut> {
+        let full = cx.state().pending_checkpoint().filter(|it| !it.is_increment())?.cut();
+        (self.only_increments_fit() && full.epoch == cx.state().open_epoch()).then_some(full)
+    }
+
+    /// The generation that must give way to another, because only an increment fits, and none of them
+    /// knows what has changed since the sealed checkpoint.
+    pub fn unable_to_extend<'a>(&self, cx: &'a Context) -> Option<&'a GenerationRecord> {
+        let view = cx.state().checkpoints();
+        let is_due = cx.now >= self.tight_since? + WAIT_FOR_CLOSE
+            && cx.state().retained_batch_bytes() > 0
+            && cx.state().pending_checkpoint().is_none()
+            && !cx.generations().any(|it| view.can_extend(it.generation))
+            && self.attempts.may_repeat(cx);
+        cx.generations().max_by_key(|it| view.is_owner(it.generation)).filter(|_| is_due)
+    }
+
     /// The checkpoint to give up, because data is unreadable, its saver may never get to the cut, and
     /// another generation can. That one may hold the last copy, and could not save it meanwhile.
     pub fn unreachable_cut(&self, cx: &Context, announcer: &Announcer) -> Option<Cut> {
@@ -143,7 +175,10 @@ impl Scheduler {
             .max_by_key(|it| announcer.unfinished_in(it));
         let segments =
             slack.filter(|_| !input_waits).and_then(|it| self.increments.segments(cx, it));
-        let increment = owner.zip(segments);
+        let tight = space.slack_of_increment(cx, announcer).filter(|_| self.only_increments_fit());
+        let within = |it| if space.can_rewrite_the_state(cx) { segments_within(cx, it) } else { 0 };
+        let increment = owner.zip(segments.or(tight.map(within)));
+        let slack = slack.or(tight.map(|it| it / INPUT_OF_TIGHT_ROOM_ONE_IN));
         // Another replica would have to begin a new chain, so an owner that is behind is given time.
         let is_behind = |owner: &GenerationRecord| {
             !announcer.keeps_up(cx, owner) && announcer.is_covered(cx, owner.generation)
@@ -160,10 +195,11 @@ impl Scheduler {
         if !holds_back_input && !slack.is_some_and(is_due) {
             return None;
         }
-        match increment.filter(|(owner, _)| !is_behind(owner)) {
+        match increment.filter(|(owner, _)| tight.is_some() || !is_behind(owner)) {
             Some((owner, segments)) => {
                 Some(Save::Increment { generation: owner.generation, segments })
             }
+            None if self.only_increments_fit() => None,
             // The disks have room for two full saves, and a slower replica may be holding one of them.
             None if view.first_untrimmed() < view.first_unsaved() => None,
             None => choose_saver(cx, announcer, &self.unable_to_read).map(Save::Full),

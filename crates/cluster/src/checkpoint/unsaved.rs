@@ -18,7 +18,7 @@ use super::speed::Speed;
 use crate::announce::Announcer;
 use crate::context::Context;
 use crate::placement::{Plan, first_epoch};
-use crate::timing::{LONGEST_BACKLOG, LONGEST_UNSAVED, USUAL_PERIOD, WAIT_FOR_SAVE};
+use crate::timing::{LONGEST_BACKLOG, LONGEST_UNSAVED, STRANDED_AFTER, USUAL_PERIOD, WAIT_FOR_SAVE};
 
 #[derive(Default)]
 pub(crate) struct UnsavedWork {
@@ -31,6 +31,8 @@ pub(crate) struct UnsavedWork {
     /// What each computed epoch took, if that was long or the cluster was behind with it.
     slow: BTreeMap<Epoch, Took>,
     wait: Wait,
+    /// The last time that a closed epoch was being computed or saved.
+    busy_at: Duration,
 }
 
 /// The first epoch that no running generation has computed.
@@ -87,6 +89,10 @@ impl UnsavedWork {
         }
         self.follow_front(cx, announcer);
         self.follow_save(cx);
+        let is_computed = self.front.as_ref().is_some_and(|front| front.epoch >= open);
+        if !is_computed || cx.state().checkpoints().closed_cut().is_some() {
+            self.busy_at = cx.now;
+        }
         if cx.state().checkpoints().closed_cut().is_some() && !self.wait.is_too_much {
             self.wait.is_too_much = self.work_behind(cx) > LONGEST_UNSAVED;
             self.wait.is_hurried |=
@@ -202,6 +208,12 @@ impl UnsavedWork {
         let computed: Duration = self.slow.values().map(|it| it.time).sum();
         self.wait.is_hurried
             || computed + self.speed.time_for(cx, uncomputed..Epoch(u64::MAX)) > LONGEST_UNSAVED
+    }
+
+    /// Whether the unsaved epochs have taken too long, and nothing has happened since that would save them.
+    pub fn is_stranded(&self, cx: &Context) -> bool {
+        self.slow.values().map(|it| it.time).sum::<Duration>() > LONGEST_UNSAVED
+            && cx.now > self.busy_at.max(self.open.1) + STRANDED_AFTER + cx.ledger.backoff()
     }
 
     /// Whether input is to wait for the next checkpoint, once that needs no close.

@@ -21,7 +21,7 @@ pub(super) fn gather(
     };
     let (congested, nodes): (Vec<_>, Vec<_>) = cx.generations().filter_map(congestion).unzip();
     let is_saving = cx.state().pending_checkpoint().is_some();
-    let cannot_checkpoint = !is_saving && space.slack(cx, announcer).is_none();
+    let cannot_checkpoint = !is_saving && space.slack(cx, announcer).is_none() && !scheduler.only_increments_fit();
     // Each node judges by its own timings, and one that has just restarted has none.
     let backpressure = admission::verdict(cx, detector, space, cannot_checkpoint, &nodes)
         .or(unsaved.holds_input(cx).then_some(Backpressure::Unsaved));
@@ -29,7 +29,8 @@ pub(super) fn gather(
     // While another attempt's chunks come in, the disks can seem to have their reserve for a moment.
     let was_outgrown = matches!(last.backpressure, Some(Backpressure::Outgrown { .. }));
     let has_chunks = cx.state().pending_checkpoint().is_some_and(|it| it.bytes() > 0);
-    let outgrown = (scheduler.none_fits() && (is_full || (was_outgrown && has_chunks)))
+    let has_failed = scheduler.none_fits() && (is_full || (was_outgrown && has_chunks));
+    let outgrown = (has_failed || space.is_filled_by_the_state(cx))
         .then(|| Backpressure::Outgrown { free: detector.useful_free_disk(cx) });
     let quarantined = detector.heartbeats().filter(|(_, heartbeat)| heartbeat.has_quarantine);
     let saturated = detector.heartbeats().map(|(node, it)| (node, it.saturated.as_slice()));

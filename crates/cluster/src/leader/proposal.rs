@@ -49,9 +49,8 @@ pub(super) fn next(
     news: &HeartbeatReply,
 ) -> Option<Proposal> {
     let cx = situation.cx;
-    let handover = scheduler.stuck_handover(cx);
-    let stuck = situation.awaits_close_in_vain(news).then(|| scheduler.stuck_saver(cx));
-    let stuck = stuck.flatten().or(handover);
+    let restart = restart_to_save(situation, scheduler, news);
+    let stuck = restart.as_ref().map(|it| it.saver);
     // Nodes that are leaving may join no generation, so their workers must move before any can save.
     let is_leaving = |saver: &GenerationRecord| {
         !saver.members.iter().all(|it| cx.state().membership().is_voter(it.node))
@@ -65,11 +64,10 @@ pub(super) fn next(
         let seating = pending.seating().unwrap_or_else(|| Seating::of(&change, situation));
         return Some(start(new_generation(situation, change, seating, evidence)));
     }
-    if let Some(saver) = stuck.filter(|it| !survey.is_broken(it.replica) && !is_leaving(it)) {
-        let (purpose, start): (_, fn(_) -> _) = match handover {
-            Some(_) => ("for the next build", Proposal::StartGeneration),
-            None => ("to make room on the disks", Proposal::CutEarlier),
-        };
+    if let Some(Restart { saver, purpose, start }) = restart
+        && !survey.is_broken(saver.replica)
+        && !is_leaving(saver)
+    {
         let change = Change {
             replica: saver.replica,
             members: saver.members.clone(),
@@ -84,6 +82,32 @@ pub(super) fn next(
     next_for_checkpoints(situation, scheduler, is_awaited)
 }
 
+/// A generation that is to give way to one on the same nodes, since it cannot make the cut that is needed.
+struct Restart<'a> {
+    saver: &'a GenerationRecord,
+    purpose: &'static str,
+    start: fn(NewGeneration) -> Proposal,
+}
+
+fn restart_to_save<'a>(
+    situation: Situation<'a>,
+    scheduler: &Scheduler,
+    news: &HeartbeatReply,
+) -> Option<Restart<'a>> {
+    let cx = situation.cx;
+    let for_room = "to make room on the disks";
+    let (saver, purpose, start): (_, _, fn(_) -> _) = if let Some(it) = scheduler.stuck_handover(cx) {
+        (it, "for the next build", Proposal::StartGeneration)
+    } else if let Some(it) = scheduler.unable_to_extend(cx) {
+        (it, for_room, Proposal::StartGeneration)
+    } else {
+        let it = scheduler.stuck_saver(cx).filter(|_| situation.awaits_close_in_vain(news))?;
+        let is_for_room = situation.input_waits_for_room(news);
+        (it, if is_for_room { for_room } else { "since no close has come" }, Proposal::CutEarlier)
+    };
+    Some(Restart { saver, purpose, start })
+}
+
 /// A checkpoint `is_awaited` if a new generation waits for it.
 fn next_for_checkpoints(
     situation: Situation,
@@ -91,7 +115,7 @@ fn next_for_checkpoints(
     is_awaited: bool,
 ) -> Option<Proposal> {
     let Situation { cx, announcer, unsaved, detector, space } = situation;
-    if let Some(cut) = scheduler.unreachable_cut(cx, announcer) {
+    if let Some(cut) = scheduler.unreachable_cut(cx, announcer).or(scheduler.oversized_cut(cx)) {
         return Some(Proposal::Withdraw(cut));
     }
     let offer = (cx.generations().filter_map(|record| detector.offered_cut(record)))
@@ -100,7 +124,7 @@ fn next_for_checkpoints(
         return Some(Proposal::CutLate(cut));
     }
     let demand = Demand {
-        is_wanted: is_awaited || unsaved.is_due(cx),
+        is_wanted: is_awaited || unsaved.is_due(cx) || space.copies_await_trimming(cx),
         is_refused_by_disks: situation.is_refused_by_disks(),
         needs_unsaved_epochs: detector.heartbeats().any(|(_, it)| it.prepares_upgrade),
     };

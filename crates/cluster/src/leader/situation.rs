@@ -47,7 +47,7 @@ impl Situation<'_> {
     /// Whether input waits for room that a checkpoint has a fair chance of freeing.
     pub fn can_make_room(self, scheduler: &Scheduler) -> bool {
         self.space.has_only_the_reserve(self.cx)
-            && self.space.may_fit_a_checkpoint(self.cx)
+            && (self.space.may_fit_a_checkpoint(self.cx) || self.space.slack_of_increment(self.cx, self.announcer).is_some())
             && !scheduler.none_fits()
             && self.cx.state().checkpoints().has_input_to_trim()
     }
@@ -61,11 +61,16 @@ impl Situation<'_> {
         self.is_refused_by_disks() || news.has_full_disks()
     }
 
-    /// Whether input waits for room, and no close is known to be coming. A timer that waits for the
+    /// Whether much work has long been unsaved, because some member began the open epoch too soon.
+    pub fn is_work_left_unsaved(self) -> bool {
+        self.unsaved.is_stranded(self.cx) && self.has_room_to_save()
+    }
+
+    /// Whether that is so, or input waits for room, and no close is known to be coming. A timer that waits for the
     /// backlog will bring one, and sooner than a replay would.
     pub fn awaits_close_in_vain(self, news: &HeartbeatReply) -> bool {
         let is_close_coming = self.cx.config.ledger.epoch_every.is_some()
             && admission::holds_epoch_timer(self.cx, self.announcer, self.unsaved);
-        self.input_waits_for_room(news) && !is_close_coming
+        (self.input_waits_for_room(news) && !is_close_coming) || self.is_work_left_unsaved()
     }
 }

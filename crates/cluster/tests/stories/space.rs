@@ -349,8 +349,7 @@ fn two_passing_refusals_that_are_far_apart_do_not_show_that_an_epoch_has_outgrow
 }
 
 #[test]
-#[should_panic(expected = "a majority takes no input")]
-fn known_bug_a_bare_majority_that_has_no_room_for_a_whole_checkpoint_takes_no_input() {
+fn a_bare_majority_that_has_no_room_for_a_whole_checkpoint_goes_on_with_increments() {
     let mut world = World::running(job::keeping_cargo(), 7, crate::frequent_checkpoints);
     for batch in (0..4).map(job::cargo) {
         world.request(0, |node, now| node.submit(batch, now)).unwrap();
@@ -366,23 +365,36 @@ fn known_bug_a_bare_majority_that_has_no_room_for_a_whole_checkpoint_takes_no_in
     (4..7).for_each(|node| world.kill(node));
     world.run_for(seconds(120));
     assert_ne!(world.node(0).admission(), Err(Backpressure::Disk), "a majority takes no input");
+    // That is twice as much input as there is room.
+    for sequence in 0..40 {
+        let epoch = world.send_rows(0);
+        insist_with(&mut world, &job::ballast_of(64, sequence));
+        world.close(0, epoch);
+    }
 }
 
 #[test]
-#[should_panic(expected = "input is refused for good")]
-fn known_bug_a_state_that_grows_faster_than_its_input_outgrows_the_disks() {
+fn a_state_can_grow_to_four_fifths_of_the_disks_through_failures_and_is_then_told_why_it_cannot() {
     let mut world = World::running(job::keeping_cargo(), 3, |_| {});
     world.limit_disks(6 << 20);
     for batch in (0..40).map(job::cargo) {
-        world.send_epoch(0);
-        let _ = world.request(0, |node, now| node.submit(batch, now));
-        let began = world.now;
-        world.run_for(seconds(1));
-        while world.node(0).admission().is_err() {
-            assert!(world.now < began + seconds(100), "input is refused for good");
-            world.run_for(seconds(1));
+        let epoch = world.send_rows(0);
+        insist_with(&mut world, &batch);
+        world.close(0, epoch);
+        if epoch.0 % 3 == 1 {
+            world.kill(2);
+            world.start(2);
+            world.limit_disks(6 << 20);
+        }
+        world.run_for(seconds(30));
+        if world.node(0).admission().is_err() {
+            break;
         }
     }
+    assert!(matches!(world.node(0).admission(), Err(Backpressure::Outgrown { .. })));
+    let status = world.node(0).status();
+    assert!(status.checkpoint.as_ref().unwrap().bytes > (6 << 20) * 4 / 5, "{status:?}");
+    look_up(&mut world, 0, status.announced_epoch.unwrap());
 }
 
 #[test]
@@ -1238,8 +1250,7 @@ fn a_halted_job_does_not_hold_up_a_resize_whose_copies_need_the_room_of_its_chec
 /// See `journal/bugs/resize-and-checkpoint-stall-on-full-disks.md`. Each disk has room for the 2 MiB of
 /// state twice over.
 #[test]
-#[should_panic(expected = "input was still refused")]
-fn known_bug_copies_for_a_resize_can_leave_no_room_for_the_first_checkpoint() {
+fn copies_for_a_resize_leave_room_for_the_first_checkpoint() {
     let world = World::running(job::keeping_cargo(), 6, |config| {
         config.checkpoints.replay_budget = seconds(1000);
     });
@@ -1247,8 +1258,7 @@ fn known_bug_copies_for_a_resize_can_leave_no_room_for_the_first_checkpoint() {
 }
 
 #[test]
-#[should_panic(expected = "input was still refused")]
-fn known_bug_copies_for_a_resize_can_leave_no_room_for_a_checkpoint_that_is_far_larger_than_the_last()
+fn copies_for_a_resize_leave_room_for_a_checkpoint_that_is_far_larger_than_the_last()
  {
     let mut world = World::running(job::keeping_cargo(), 6, |config| {
         config.checkpoints.replay_budget = seconds(1000);
@@ -1278,4 +1288,6 @@ fn grow_and_resize_at_a_bare_majority(mut world: World) {
     let batch = ballast.next().unwrap();
     let taken = world.request(0, |node, now| node.submit(batch, now));
     assert!(taken.is_ok(), "input was still refused: {taken:?}");
+    world.finish_epochs(0, 1);
+    world.run_until(|world| world.node(0).status().resizing.is_none());
 }

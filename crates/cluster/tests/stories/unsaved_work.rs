@@ -442,9 +442,13 @@ fn a_cut_that_a_member_hears_of_after_its_offer_has_lapsed_is_given_up() {
 }
 
 #[test]
-#[should_panic(expected = "chores are unsaved")]
-fn known_bug_a_load_stays_unsaved_before_an_open_epoch_once_the_pause_has_lapsed() {
-    expect_little_unsaved(&mut with_a_cut_given_up().0);
+fn a_load_is_saved_in_the_end_though_the_pause_has_lapsed_and_no_close_comes() {
+    let (mut world, _) = with_a_cut_given_up();
+    world.run_for(seconds(120));
+    assert_eq!((unsaved(&world), world.generations.len()), (0, 2));
+    world.kill(2);
+    world.close(0, Epoch(5));
+    world.finish_epochs(0, 1);
 }
 
 /// Were another offer made, it could lapse as well, and so could every one after it.

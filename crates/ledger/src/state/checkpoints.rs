@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_progress::{Epoch, Generation};
+use tidewater_progress::{Epoch, Generation, SegmentSet};
 
 use super::builds::Builds;
 use super::catalog::Catalog;
@@ -121,14 +121,18 @@ impl Checkpoints {
     }
 
     /// Has a new generation save the last closed epoch. A bulk load and a fence each have a cut of
-    /// their own, which comes first.
-    pub fn plan_for_saver(&mut self, generation: Generation, context: &mut Context) {
+    /// their own, which comes first. If it takes the place of an increment with these `images`, it is one too.
+    pub fn plan_for_saver(&mut self, generation: Generation, images: Option<SegmentSet>, context: &mut Context) {
         if let Some(epoch) = self.view(context).last_closed_if_unsaved()
             && self.can_plan(generation, context)
             && context.epochs.unsaved_bulk_load().is_none()
             && context.builds.fence.is_none()
         {
-            self.plan(Cut { generation, epoch }, context);
+            let (cut, can_extend) = (Cut { generation, epoch }, self.view(context).can_extend(generation));
+            self.plan(cut, context);
+            if let Some(images) = images.filter(|&it| it != SegmentSet::ALL && can_extend) {
+                self.pending = self.sealed().map(|sealed| sealed.increment(cut, images.len() as u32));
+            }
         }
     }
 
@@ -334,9 +338,14 @@ impl<'a> CheckpointsView<'a> {
     /// Whether the next save of `generation` can be an increment. Workers know only what has changed
     /// since their latest cut, so that must be the sealed one.
     pub fn can_extend(self, generation: Generation) -> bool {
-        let is_cut = |it: &EpochRecord| it.is_bulk_load || it.cut_for == Some(generation);
-        self.is_owner(generation)
-            && !self.epochs.records().values().any(is_cut)
+        let is_cut = |it: &EpochRecord| it.cut_for == Some(generation);
+        self.is_extensible() && self.is_owner(generation) && !self.epochs.records().values().any(is_cut)
+    }
+
+    /// Whether a generation that started now could save an increment.
+    pub fn is_extensible(self) -> bool {
+        self.checkpoints.sealed().is_some_and(|sealed| sealed.build() == Some(self.builds.current))
+            && !self.epochs.records().values().any(|it| it.is_bulk_load)
             && self.catalog.unreadable().is_empty()
     }
 

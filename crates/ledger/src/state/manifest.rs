@@ -113,7 +113,7 @@ impl Checkpoint {
     /// Once it is sealed, about what a full save at its cut would have taken. After increments, this lags
     /// behind a state that grows.
     pub fn image_bytes(&self) -> u64 {
-        self.image_bytes
+        self.image_bytes.min(self.bytes)
     }
 
     /// Once it is sealed, an estimate of the bytes that the next increment's changes will take.

@@ -921,8 +921,9 @@ impl State {
     }
 
     fn start_saver(&mut self, new: NewGeneration, changes: &mut Changes) -> Result<(), Failure> {
+        let images = self.pending_checkpoint().map(Checkpoint::images);
         let generation = self.start_generation(new, changes)?;
-        self.change_checkpoints(changes, |it, cx| it.plan_for_saver(generation, cx));
+        self.change_checkpoints(changes, |it, cx| it.plan_for_saver(generation, images, cx));
         Ok(())
     }
 
