@@ -57,6 +57,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [flow-control](flow-control.md) | Pace senders by what receivers have finished, probe behind the data, and give up only what has stalled. |
 | [forming](forming.md) | Form a cluster only on command. Lifting the limit on growth then uncovered two forks that it had hidden. |
 | [generations](generations.md) | Cure every failure by restoring a checkpoint and replaying, after 2.5 s of silence. |
+| [increments-on-tight-disks](increments-on-tight-disks.md) | Keep room for an increment where that is less, and save only increments where no full save fits. |
 | [job-failures](job-failures.md) | Catch a job's panic, try again one epoch at a time, and then halt just before the epoch that fails. |
 | [last-stalls](last-stalls.md) | Count only news as a leader's sign of life, move the workers off a node that cannot save, and take no steady input for a bulk load. |
 | [ledger-layout](ledger-layout.md) | Make rejoining one state machine, and keep each of its rules, since taking any out loses data or stalls. |
@@ -68,6 +69,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [overlay](overlay.md) | Above 128 nodes, bundle all control traffic over one grid, and go round a relay that gives no receipt. |
 | [path-to-a-close](path-to-a-close.md) | Linger for company, relay, and send the close along with the last batch. |
 | [quarantine](quarantine.md) | A log that is given up is kept with its fragments, and raises an alarm. |
+| [quicker-increments](quicker-increments.md) | An increment must outrun the changes on its slowest member, within the idle part of each epoch. |
 | [readiness](readiness.md) | A node is ready only when its disk is whole, and data that cannot be read is listed in the ledger. |
 | [replicas](replicas.md) | Two replicas hide a lost machine, at twice the state. They are the default from 16 hosts up. |
 | [restarted-leader](restarted-leader.md) | Store the last term led, so that a resumed leader is exposed even after a restart. |
@@ -77,6 +79,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [slow-disks](slow-disks.md) | Give an election no deadline, and back off every other wait for the disks. |
 | [slow-recoveries](slow-recoveries.md) | Seal a checkpoint before announcing a bulk load, keep queues short, and let catching up come first. |
 | [smaller-checkpoints](smaller-checkpoints.md) | Let the job pack its own tables, and go on saving them whole. |
+| [spares](spares.md) | Keep workers where they are, and give none to a large replica's most burdened nodes. |
 | [stored-formats](stored-formats.md) | A build reads every earlier format, and a command in the log raises the format once the build has passed its trial. |
 | [straggler-rule](straggler-rule.md) | Relieve a node once the lateness that it has caused exceeds the cost of moving, and charge nobody under shared load. |
 | [stragglers](stragglers.md) | Relieve a slow machine by measures that a hot key cannot fake. The next entry replaced its rules. |

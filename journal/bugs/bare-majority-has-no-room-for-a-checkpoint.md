@@ -1,6 +1,6 @@
 # A bare majority that has no room for a whole checkpoint takes no input
 
-**Partly fixed.**
+**Fixed.**
 
 Seeds 540591 and 700651 with `--tight-disks` still refused input 300 s after their faults had stopped. Nothing is lost,
 closed epochs are announced, and `status` warns that [no checkpoint fits](../../docs/runbook.md#no-checkpoint-fits). It
@@ -36,12 +36,12 @@ sent eight epochs to each of 108 clusters of three to seven nodes, with several 
 before and by 40 after, and those include the 35. On [slow disks](recovery-on-slow-and-full-disks-is-late.md) input
 can wait for longer.
 
-**Still open.** A bare majority whose disks cannot hold the whole checkpoint twice, or whose room had gone to input
-before the others failed.
+**A second fix** is for a bare majority whose disks cannot hold the whole checkpoint twice. It saves
+[increments on tight disks](../increments-on-tight-disks.md), until its changes alone have filled the disks.
 
 **Test.** `nodes_that_are_left_take_no_input_into_the_room_that_their_checkpoint_needs` and
-`one_large_batch_cannot_take_the_room_of_the_checkpoint_that_would_trim_it`. For what is open,
-`known_bug_a_bare_majority_that_has_no_room_for_a_whole_checkpoint_takes_no_input`.
+`one_large_batch_cannot_take_the_room_of_the_checkpoint_that_would_trim_it`. For the second fix,
+`a_bare_majority_that_has_no_room_for_a_whole_checkpoint_goes_on_with_increments`.
 
 **Tried.** With 80 s between attempts, 700651 recovered after 317 s, and 540591 never. That would also delay the
 recovery once the disks have grown, so we did not keep it.
@@ -56,5 +56,4 @@ times. The whole state would then have to fit on one or two disks, however many 
 at a bare majority into the same stall with all nodes up, as the last row above shows, and the test, which asks for
 input to be taken in both, would still fail.
 
-**Not tried.** The last assumption is our choice. An incremental checkpoint would need room only for what has changed,
-which in the test is next to nothing.
+The second fix drops the last of those assumptions.

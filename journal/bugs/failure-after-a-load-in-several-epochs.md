@@ -1,6 +1,6 @@
 # A load in several epochs is repeated by a much later failure
 
-**Partly fixed,** in three steps.
+**Fixed.** It took four steps.
 
 20M links were loaded as ten epochs, and all were announced. After 30 s of rest one node was killed, and the next epoch
 took 28 to 59 s.
@@ -88,8 +88,9 @@ it on many machines. With over 10 s unsaved, it waits until its own close, or fo
 Memory is reserved for such input at its dearest, so a node that is short of it may refuse more meanwhile. The rule by
 which the ledger applies a late cut has changed, but no format has.
 
-**What is left.** Once a pause has lapsed, the workers have begun the open epoch, so the load stays unsaved until the
-next close or generation: `known_bug_a_load_stays_unsaved_before_an_open_epoch_once_the_pause_has_lapsed`.
+**A fourth fix.** Once a pause has lapsed, the workers have begun the open epoch, so the load stayed unsaved until the
+next close. After a minute without one, the leader now makes the earlier cut that is rejected below as the first resort:
+`a_load_is_saved_in_the_end_though_the_pause_has_lapsed_and_no_close_comes`.
 
 **What was rejected,** by argument.
 

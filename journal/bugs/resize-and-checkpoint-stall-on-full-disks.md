@@ -1,6 +1,6 @@
 # A resize at a bare majority, on nearly full disks, holds up input
 
-**Partly fixed.**
+**Fixed.**
 
 Seed 9500591 with `--releases --tight-disks` stood at "copying data (10 blobs left)" and refused input when its 30 s
 were up. Nothing was lost. We then set the case up directly, with 2 MiB of state, disks of 5 to 9 MiB and four amounts
@@ -36,12 +36,13 @@ takes that much longer. The test is
 
 **Tried.** The larger reserve alone let the seed pass, but left 12 of the 20 runs over 30 s.
 
-**Still open.** The room that is kept goes by the last checkpoint. With `--releases --resize --tight-disks`, seed
-34000400 had none yet, and 34000405 a small one. Both ended in the middle of the copies, and no checkpoint fitted. The
-tests are `known_bug_copies_for_a_resize_can_leave_no_room_for_the_first_checkpoint` and
-`known_bug_copies_for_a_resize_can_leave_no_room_for_a_checkpoint_that_is_far_larger_than_the_last`. Both set the case
-up directly, since the second seed soon went another way. Neither is new: of 36 variants of the first, 5 stalled before
-the fix, and 4 of those after.
+**A second fix.** The room that was kept went by the last checkpoint. Copies now also leave room for as much as the
+input, coded as a checkpoint is during the change, and the leader plans a checkpoint if they do not fit. With
+`--releases --resize --tight-disks`, seed 34000400 had none yet, and 34000405 a small one. Both ended in the middle of
+the copies, and no checkpoint fitted. The tests are `copies_for_a_resize_leave_room_for_the_first_checkpoint` and
+`copies_for_a_resize_leave_room_for_a_checkpoint_that_is_far_larger_than_the_last`. Both set the case up directly, since
+the second seed soon went another way. Neither is new: of 36 variants of the first, 5 stalled before the fix, and 4 of
+those after.
 
 **Tried, too.** Before the first checkpoint, input waited and no copy was stored unless all would fit. That cured two of
 those four, and stalled two others, so we undid it.

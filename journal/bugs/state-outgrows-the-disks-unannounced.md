@@ -33,7 +33,6 @@ start afresh 31 times in ten minutes, and look-ups wait for each replay. The tes
 **Test.** `a_cluster_whose_state_has_outgrown_the_disks_says_so_and_rests_until_they_grow`,
 `a_checkpoint_that_did_not_fit_is_repeated_as_soon_as_there_is_more_room` and
 `a_disk_is_rebuilt_though_no_checkpoint_fits_on_any`. For what is open,
-`known_bug_a_state_that_grows_faster_than_its_input_outgrows_the_disks` and
 `known_bug_a_disk_is_not_rebuilt_while_no_checkpoint_fits_and_no_majority_is_whole`.
 
 **Cost.** The leader's news has a new reason to refuse input, and a heartbeat says whether its node is whole. Where no
@@ -41,10 +40,9 @@ other majority is whole, as with two nodes, a replaced disk still waits for the 
 twice for a passing reason, while input waits and no epoch closes, is repeated after a minute, and not after 15 s. A new
 leader learns afresh, so it warns only after an attempt of its own.
 
-**Still open.** Input stays refused until the disks grow. Assume that acknowledged input is never
-lost, and that the job's state cannot be compressed. Some disks must then hold that state, or the input that makes it,
-and a job can make either as large as it likes. In the test they are 20 and 10 MiB, and each disk has 6. The limit is
-half of the room and not all of it, because the last checkpoint may be deleted only once the next is whole. So nothing
-can remove the limit, but this shows nothing about a state that takes between half of the room and all of it.
+**The limit** was half of the room, because the last checkpoint could be deleted only once the next was whole.
+With [increments on tight disks](../increments-on-tight-disks.md) it is over four fifths:
+`a_state_can_grow_to_four_fifths_of_the_disks_through_failures_and_is_then_told_why_it_cannot`. Nothing can remove it,
+since a job can make its state as large as it likes.
 
-**Not tried.** Incremental checkpoints, which would keep the chunks that have not changed, could move the limit.
+**Still open.** The replaced disk that is not rebuilt while no other majority is whole.

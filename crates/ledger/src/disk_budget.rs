@@ -90,7 +90,8 @@ impl DiskBudget {
 /// [`Ledger::room_to_save`](crate::Ledger::room_to_save).
 pub fn checkpoint_reserve(state: &State) -> u64 {
     let voters = state.membership().voter_count();
-    bytes_to_reserve(state) / u64::from(fragments_needed(voters, voters, Urgency::Bulk).unwrap_or(1))
+    bytes_to_reserve(state)
+        / u64::from(fragments_needed(voters, voters, Urgency::Bulk).unwrap_or(1))
 }
 
 /// The same for the whole cluster, before coding.

@@ -58,12 +58,18 @@ pub(crate) struct Scheduler {
 
 impl Scheduler {
     /// Notes how the checkpoints are faring. It comes first in each tick.
-    pub fn follow(&mut self, cx: &Context, announcer: &Announcer, space: &DiskSpace, unable_to_read: Vec<Generation>) {
+    pub fn follow(
+        &mut self,
+        cx: &Context,
+        announcer: &Announcer,
+        space: &DiskSpace,
+        unable_to_read: Vec<Generation>,
+    ) {
         self.attempts.follow(cx, space);
         self.increments.follow(cx);
         self.unable_to_read = unable_to_read;
-        let is_tight =
-            space.slack_of_increment(cx, announcer).is_some() && (!space.may_fit_a_checkpoint(cx) || self.none_fits());
+        let is_tight = space.slack_of_increment(cx, announcer).is_some()
+            && (!space.may_fit_a_checkpoint(cx) || self.none_fits());
         self.tight_since = is_tight.then(|| self.tight_since.unwrap_or(cx.now));
     }
 

@@ -45,7 +45,8 @@ impl DiskSpace {
 
     /// Whether a resize's copies do not fit, and a checkpoint would leave less to copy.
     pub fn copies_await_trimming(&self, cx: &Context) -> bool {
-        cx.ledger.room_to_copy() > self.free_on(cx.majority()) && cx.state().retained_batch_bytes() > 0
+        cx.ledger.room_to_copy() > self.free_on(cx.majority())
+            && cx.state().retained_batch_bytes() > 0
     }
 
     /// Whether input waits for a checkpoint, for which there is still some room.
@@ -78,14 +79,18 @@ impl DiskSpace {
     /// save would not.
     pub fn slack_of_increment(&self, cx: &Context, announcer: &Announcer) -> Option<u64> {
         let (state, is_needed) = (cx.state(), self.slack(cx, announcer).is_none());
-        let last = state.checkpoint().filter(|_| is_needed && state.checkpoints().is_extensible())?;
-        self.room(cx).checked_sub(last.change_bytes() + 1).filter(|_| state.builds().fence.is_none())
+        let last =
+            state.checkpoint().filter(|_| is_needed && state.checkpoints().is_extensible())?;
+        self.room(cx)
+            .checked_sub(last.change_bytes() + 1)
+            .filter(|_| state.builds().fence.is_none())
     }
 
     /// Whether the state would fit once increments had rewritten it all. With nodes down, each image
     /// takes more room than the one that it replaces.
     pub(super) fn can_rewrite_the_state(&self, cx: &Context) -> bool {
-        let k_among = |nodes| u64::from(fragments_needed(cx.voters(), nodes, Urgency::Bulk).unwrap_or(1));
+        let k_among =
+            |nodes| u64::from(fragments_needed(cx.voters(), nodes, Urgency::Bulk).unwrap_or(1));
         let freed = saved_bytes(cx) * k_among(self.present) / k_among(cx.voters());
         self.room(cx).saturating_add(freed) >= state_bytes(cx) + state_bytes(cx) / 16
     }

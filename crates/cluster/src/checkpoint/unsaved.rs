@@ -18,7 +18,9 @@ use super::speed::Speed;
 use crate::announce::Announcer;
 use crate::context::Context;
 use crate::placement::{Plan, first_epoch};
-use crate::timing::{LONGEST_BACKLOG, LONGEST_UNSAVED, STRANDED_AFTER, USUAL_PERIOD, WAIT_FOR_SAVE};
+use crate::timing::{
+    LONGEST_BACKLOG, LONGEST_UNSAVED, STRANDED_AFTER, USUAL_PERIOD, WAIT_FOR_SAVE,
+};
 
 #[derive(Default)]
 pub(crate) struct UnsavedWork {

@@ -21,7 +21,8 @@ pub(super) fn gather(
     };
     let (congested, nodes): (Vec<_>, Vec<_>) = cx.generations().filter_map(congestion).unzip();
     let is_saving = cx.state().pending_checkpoint().is_some();
-    let cannot_checkpoint = !is_saving && space.slack(cx, announcer).is_none() && !scheduler.only_increments_fit();
+    let cannot_checkpoint =
+        !is_saving && space.slack(cx, announcer).is_none() && !scheduler.only_increments_fit();
     // Each node judges by its own timings, and one that has just restarted has none.
     let backpressure = admission::verdict(cx, detector, space, cannot_checkpoint, &nodes)
         .or(unsaved.holds_input(cx).then_some(Backpressure::Unsaved));

@@ -96,7 +96,8 @@ fn restart_to_save<'a>(
 ) -> Option<Restart<'a>> {
     let cx = situation.cx;
     let for_room = "to make room on the disks";
-    let (saver, purpose, start): (_, _, fn(_) -> _) = if let Some(it) = scheduler.stuck_handover(cx) {
+    let (saver, purpose, start): (_, _, fn(_) -> _) = if let Some(it) = scheduler.stuck_handover(cx)
+    {
         (it, "for the next build", Proposal::StartGeneration)
     } else if let Some(it) = scheduler.unable_to_extend(cx) {
         (it, for_room, Proposal::StartGeneration)

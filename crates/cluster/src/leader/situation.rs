@@ -47,7 +47,8 @@ impl Situation<'_> {
     /// Whether input waits for room that a checkpoint has a fair chance of freeing.
     pub fn can_make_room(self, scheduler: &Scheduler) -> bool {
         self.space.has_only_the_reserve(self.cx)
-            && (self.space.may_fit_a_checkpoint(self.cx) || self.space.slack_of_increment(self.cx, self.announcer).is_some())
+            && (self.space.may_fit_a_checkpoint(self.cx)
+                || self.space.slack_of_increment(self.cx, self.announcer).is_some())
             && !scheduler.none_fits()
             && self.cx.state().checkpoints().has_input_to_trim()
     }

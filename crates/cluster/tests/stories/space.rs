@@ -1258,8 +1258,7 @@ fn copies_for_a_resize_leave_room_for_the_first_checkpoint() {
 }
 
 #[test]
-fn copies_for_a_resize_leave_room_for_a_checkpoint_that_is_far_larger_than_the_last()
- {
+fn copies_for_a_resize_leave_room_for_a_checkpoint_that_is_far_larger_than_the_last() {
     let mut world = World::running(job::keeping_cargo(), 6, |config| {
         config.checkpoints.replay_budget = seconds(1000);
         config.checkpoints.every_epochs = 8;

@@ -122,16 +122,23 @@ impl Checkpoints {
 
     /// Has a new generation save the last closed epoch. A bulk load and a fence each have a cut of
     /// their own, which comes first. If it takes the place of an increment with these `images`, it is one too.
-    pub fn plan_for_saver(&mut self, generation: Generation, images: Option<SegmentSet>, context: &mut Context) {
+    pub fn plan_for_saver(
+        &mut self,
+        generation: Generation,
+        images: Option<SegmentSet>,
+        context: &mut Context,
+    ) {
         if let Some(epoch) = self.view(context).last_closed_if_unsaved()
             && self.can_plan(generation, context)
             && context.epochs.unsaved_bulk_load().is_none()
             && context.builds.fence.is_none()
         {
-            let (cut, can_extend) = (Cut { generation, epoch }, self.view(context).can_extend(generation));
+            let (cut, can_extend) =
+                (Cut { generation, epoch }, self.view(context).can_extend(generation));
             self.plan(cut, context);
             if let Some(images) = images.filter(|&it| it != SegmentSet::ALL && can_extend) {
-                self.pending = self.sealed().map(|sealed| sealed.increment(cut, images.len() as u32));
+                self.pending =
+                    self.sealed().map(|sealed| sealed.increment(cut, images.len() as u32));
             }
         }
     }
@@ -339,7 +346,9 @@ impl<'a> CheckpointsView<'a> {
     /// since their latest cut, so that must be the sealed one.
     pub fn can_extend(self, generation: Generation) -> bool {
         let is_cut = |it: &EpochRecord| it.cut_for == Some(generation);
-        self.is_extensible() && self.is_owner(generation) && !self.epochs.records().values().any(is_cut)
+        self.is_extensible()
+            && self.is_owner(generation)
+            && !self.epochs.records().values().any(is_cut)
     }
 
     /// Whether a generation that started now could save an increment.

@@ -1,0 +1,41 @@
+# Sticky placement, and spares
+
+**Durability and recovery.** Keep workers where they are, and give none to a large replica's most burdened nodes.
+
+## Sticky placement
+
+Workers were dealt afresh in each generation, so survivors could have reused almost none of their state. A plan now
+lists each worker's node. A replica that is stopped passes its list on, since the merged replica starts one commit
+later.
+
+Replicas used to return to the nodes of their ids modulo two. After losing 63 of 128 nodes, that moved half of the only
+running replica's workers. It now gives up one node. This also replaced the special case that regrouped damped nodes.
+
+## Spares
+
+Traces of ten epochs on 128 machines showed who was on the critical path, in ms an epoch: a machine that lost about a
+core to other tenants (99), the coordinator (48), the leader (40), and two more such machines (20 and 13). No other node
+had over 9.
+
+| Option | Verdict |
+|---|---|
+| Fewer workers for slow machines | It was done already. One of those machines had two workers of the usual eight. A member handles about 12,000 messages a second whatever it holds. |
+| Always 52 members of 64 | It slows the load by a fifth, and wastes that much on machines that are all alike. |
+| **Leave out only the burdened, up to 12 of 64** | Chosen. |
+
+Takers and stolen time show only once there is input. A swap after the load would cost one replica a whole restore, so
+the first swap comes a few seconds into the load, while there is little to replay.
+
+In virtual time on 128 machines, the median fell from 167 ms to 157, and the worst epoch from 180 to 162. The busiest
+machine's packets fell from 5,800 a second to 3,600. That run is too short for a swap, so it shows only the gain from
+leaving out the leader. The earlier figures are from the entry on [chains](chains-of-increments.md), and other changes
+came between.
+
+At first one late save made a member a spare. A story with a few crowded links then had a needless generation, so it now
+takes two running.
+
+## Noticing a mass failure
+
+With 63 of 128 machines frozen, the election took 1.3 s, and the new leader then waited 2.7 s more. It gave every node
+but its predecessor a whole failure timeout. It now counts the election as silence for each node that does not answer
+it. Stopping one replica and starting the merged one are still two commits, which were 135 ms apart.
