@@ -1,0 +1,88 @@
+#!/usr/bin/env python3
+"""Times the slowest epoch while a cluster grows, shrinks and loses one node, on nodes of this machine.
+
+    scripts/planned-changes.py --scale 0.1
+
+`bench` feeds the cluster an epoch a second, and checks every answer. TIDEWATER names a built program.
+"""
+
+import argparse
+import subprocess
+import sys
+import time
+from importlib import import_module
+from pathlib import Path
+from typing import Any
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "reproductions"))
+harness = import_module("harness")
+
+NODES, ADDED = 7, range(7, 10)
+SETTLING_SECONDS = 3
+
+
+def status(cluster: Any) -> Any:
+    return cluster.insist("GET", "/v1/status")
+
+
+def await_members(cluster: Any, count: int) -> None:
+    def has_them() -> bool:
+        return sum(len(generation["nodes"]) for generation in status(cluster)["generations"]) == count
+
+    if harness.within(120, has_them) is None:
+        harness.cannot_tell(f"the job never ran on {count} nodes")
+
+
+def grow(cluster: Any) -> None:
+    hosts = [f"127.0.0.1:{cluster.port + 2 * node}" for node in ADDED]
+    harness.run(cluster.binary, "add-node", cluster.folder / "c", *hosts, "--no-wait")
+    for node in ADDED:
+        cluster.start(node)
+    harness.run(cluster.binary, "add-node", cluster.folder / "c", *hosts)
+    await_members(cluster, NODES + len(ADDED))
+
+
+def shrink(cluster: Any) -> None:
+    harness.run(cluster.binary, "remove-node", cluster.folder / "c", *ADDED)
+    await_members(cluster, NODES)
+
+
+def kill_a_follower(cluster: Any) -> None:
+    cluster.kill((status(cluster)["leader"] + 1) % NODES)
+    await_members(cluster, NODES - 1)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--scale", default="0.04")
+    parser.add_argument("--shape", default="payments")
+    parser.add_argument("--epochs", type=int, default=90)
+    flags = parser.parse_args()
+    spans = {}
+    with harness.Cluster(NODES) as cluster:
+        recipe = ["--scale", flags.scale, "--shape", flags.shape, "--epochs", str(flags.epochs)]
+        record = cluster.folder / "bench.jsonl"
+        with record.open("w") as out:
+            command = [cluster.binary, "bench", "--to", cluster.addresses, "--json", *recipe]
+            bench = subprocess.Popen(command, stdout=out)
+        try:
+            while status(cluster)["open_epoch"] < 6 and bench.poll() is None:
+                time.sleep(0.5)
+            for change in (grow, shrink, kill_a_follower):
+                first = status(cluster)["open_epoch"]
+                change(cluster)
+                time.sleep(SETTLING_SECONDS)
+                spans[change.__name__] = (first, status(cluster)["open_epoch"])
+            bench.wait()
+        finally:
+            bench.kill()
+        took = [line["latency_ms"] for line in harness.json_lines(record.read_text()) if "latency_ms" in line]
+    for name, (first, end) in spans.items():
+        if end >= len(took):
+            harness.cannot_tell(f"the input ended before `{name}` did; give more --epochs")
+        print(f"{name}: the slowest of {end - first} epochs took {max(took[first:end]):.0f} ms")
+    harness.verdict(bench.returncode == 0, f"the median epoch took {harness.quantile(took, 0.5):.0f} ms")
+
+
+if __name__ == "__main__":
+    main()
