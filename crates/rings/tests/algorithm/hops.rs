@@ -24,3 +24,17 @@ fn a_new_chain_of_thousands_is_solved_in_a_few_hops() {
         assert!(usual <= 10 && forest > 2 * usual, "{usual}, and {forest} without promotion");
     }
 }
+
+#[test]
+fn pairs_whose_probes_were_sent_ahead_are_solved_with_no_message() {
+    let hops_of_solving = |limits, seed| {
+        let mut trial = Trial::within(limits, 4, 16, seed);
+        trial.epoch(&[], Ending::Finish);
+        trial.epoch(&chain(&[1, 2]), Ending::Finish);
+        trial.run.wait_for(Epoch(1)).iterations - 5
+    };
+    for seed in 0..10 {
+        assert_eq!(hops_of_solving(Limits::default(), seed), 0);
+        assert!(hops_of_solving(Limits { ahead: 0, ..Limits::default() }, seed) >= 2);
+    }
+}
