@@ -120,7 +120,9 @@ impl Current {
             let event =
                 recorder.begin(Kind::Flush, if Some(due) == deadline { "timer" } else { "call" });
             deadline = self.handle().and_then(|handle| {
-                let flush = handle.engine.flush(started.elapsed());
+                let now = started.elapsed();
+                let flush = handle.engine.flush(now);
+                let bytes = flush.packets.iter().map(|(_, packet)| packet.len()).sum();
                 let trailer = handle.trailer();
                 let queue = |(rank, packet): (_, Bytes)| {
                     let label = (Wire::label(&packet), 0);
@@ -131,6 +133,7 @@ impl Current {
                 let peers: Vec<NodeId> = flush.packets.into_iter().map(queue).collect();
                 peers.iter().for_each(|&peer| transport.flush(peer));
                 if !peers.is_empty() {
+                    handle.engine.sent(peers.len(), bytes, started.elapsed() - now);
                     let waited = event.at.saturating_sub(recorder.time_of(due));
                     recorder.end(trace::Event { waited, count: peers.len() as u64, ..event });
                 }

@@ -267,6 +267,11 @@ impl Engine {
         self.flusher.lock().flush(&self.core, now)
     }
 
+    /// Says how long it took to make and send a flush's packets. The engine sends fewer where they are costly.
+    pub fn sent(&self, packets: usize, bytes: usize, took: Duration) {
+        self.flusher.lock().cost.note(packets, bytes, took);
+    }
+
     /// The epochs that have become complete, in order. Every rank learns of every one.
     pub fn take_completed(&self) -> Vec<Completion> {
         self.core.progress.lock().take_completed()

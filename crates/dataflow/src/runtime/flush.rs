@@ -12,11 +12,15 @@ use parking_lot::Mutex;
 use tidewater_progress::{Generation, Rank};
 
 use super::pacing::Pacing;
+use super::packet_cost::PacketCost;
 use super::progress::Progress;
 use super::schedule::Schedule;
 use super::signals::{Reason, Signals};
 use crate::exchange::Exchange;
 use crate::{Setup, Wire, encode};
+
+/// More packets than a grid needs are sent only when they are full, and to rest for those gains nothing.
+const MOST_RESTED_FOR: u32 = 32;
 
 /// What [`Engine::flush`](crate::Engine::flush) wants done.
 #[derive(Debug, Default)]
@@ -82,13 +86,14 @@ pub(super) struct Flusher {
     is_root: bool,
     timers: Timers,
     traffic: Traffic,
+    pub cost: PacketCost,
 }
 
 impl Flusher {
     pub fn new(setup: &Setup, pacing: Pacing) -> Self {
-        let (timers, traffic) = Default::default();
+        let (timers, traffic, cost) = Default::default();
         let (generation, is_root) = (setup.generation, setup.rank == Rank(0));
-        Self { pacing, generation, is_root, timers, traffic }
+        Self { pacing, generation, is_root, timers, traffic, cost }
     }
 
     pub fn flush(&mut self, core: &Core, now: Duration) -> Flush {
@@ -171,7 +176,8 @@ impl Flusher {
         let (pacing, timers) = (&self.pacing, &mut self.timers);
         match duty {
             Duty::Frames => {
-                let rest = pacing.rest_per_packet * core.exchange.send(pacing.most_direct);
+                let packets = core.exchange.send(pacing.most_direct).min(MOST_RESTED_FOR);
+                let rest = self.cost.rest().max(pacing.rest_per_packet) * packets;
                 (timers.frames_sent_at, timers.rest) = (now, rest.min(pacing.longest_rest));
                 let resumed = core.schedule.lock().resume_if(|| core.exchange.has_room());
                 core.signals.work(resumed);

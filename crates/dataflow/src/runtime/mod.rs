@@ -20,6 +20,7 @@ mod engine;
 mod flush;
 mod note;
 mod pacing;
+mod packet_cost;
 mod progress;
 mod schedule;
 mod signals;

@@ -22,8 +22,9 @@ pub struct Pacing {
     pub most_direct: u32,
     /// The most children that a rank has in the progress tree.
     pub fan_in: u32,
-    /// After sending frames, a rank rests this long for each packet. A lone record then travels
-    /// at once, while a flood is gathered into fewer, fuller packets.
+    /// After sending frames, a rank rests at least this long for each packet, and longer if packets
+    /// [prove costly](crate::Engine::sent). A lone record then travels at once, while
+    /// a flood is gathered into fewer, fuller packets.
     pub rest_per_packet: Duration,
     /// The longest such rest.
     pub longest_rest: Duration,
@@ -50,12 +51,6 @@ impl Pacing {
     /// What suits a generation of this size.
     pub fn for_ranks(ranks: u32) -> Self {
         let children = Tree::new(ranks).children(Rank(0)).len() as u32;
-        // Measured with the main job on 16, 30 and 64 machines. We have no figures for more.
-        let (rest_micros, longest_millis) = match ranks {
-            21..=32 => (250, 6),
-            16..=20 | 33..=64 => (150, 4),
-            _ => (60, 2),
-        };
         let (most_direct, peers) = match ranks {
             ..=32 => (ranks, ranks),
             33..=128 => (grid_neighbours(ranks), ranks),
@@ -69,8 +64,8 @@ impl Pacing {
         Self {
             most_direct,
             fan_in: Tree::MAX_FAN_IN,
-            rest_per_packet: Duration::from_micros(rest_micros),
-            longest_rest: Duration::from_millis(longest_millis),
+            rest_per_packet: Duration::from_micros(60),
+            longest_rest: Duration::from_millis(12),
             background_factor: 4,
             report_gap,
             advance_gap: Duration::from_micros(if children + 1 < ranks { 40 } else { 0 })

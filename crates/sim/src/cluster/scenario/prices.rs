@@ -37,6 +37,8 @@ impl Prices {
 
     /// A packet costs each of its ends 80 µs, which is as long as this many bytes take.
     pub const PACKET_COST_IN_BYTES: u64 = LINK_BYTES_PER_SECOND * 80 / 1_000_000;
+    /// The part of that which the sender can measure.
+    pub const WRITE: Duration = micros(25);
     pub const LARGEST_PACKET_BYTES: u64 = 64 << 10;
 
     /// A hop takes this, and up to so much more.
