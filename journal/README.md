@@ -31,6 +31,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [heavy-roles](heavy-roles.md) | The root of a large replica gets 8 children, and is neither the leader nor a taker of input. |
 | [own-jobs](own-jobs.md) | Give a job's author operators that cannot depend on order, and a kit that names the mistake. |
 | [own-runtime](own-runtime.md) | Write our own runtime, and keep timely as an oracle and a yardstick. Its exchange within one machine is still faster. |
+| [pacing-by-cost](pacing-by-cost.md) | Rest six times as long as a packet is measured to take to send. Waiting for each peer's acknowledgement was slower on real machines. |
 | [pacing](pacing.md) | Gather records by machine, relay them only when that saves packets, and rest after a burst. |
 | [redesign](redesign.md) | Give the crates real modules and the field's words, and pace every sender. It left more lines, not fewer. |
 | [saving-state](saving-state.md) | Cut a checkpoint by changing one number, and copy a key only when it is about to change. |
@@ -112,12 +113,14 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 
 | Entry | In short |
 |---|---|
+| [deputies](deputies.md) | Have 64 workers hold back one account's flood of changes, so that its owner handles only the first few. |
 | [fast-rings](fast-rings.md) | Keep small rings whole in one place, and large ones as ranked trees under a handle. |
 | [fewer-cache-misses](fewer-cache-misses.md) | Tables that are searched in one cache line, and true prefetches, took 28% off the job's CPU for `payments` and 12% for `identity`. |
 | [fewer-hops](fewer-hops.md) | Judge a set as soon as its boundary is zero, and send short cuts round the distributed union-find. An ordinary epoch takes 4 to 7 hops and one wait, where it took up to 21 and two, but real machines show no gain yet. |
 | [first-version](first-version.md) | Start with the smallest id as the label. Renaming the giant ring took seconds. |
 | [hot-account](hot-account.md) | Keep a hot anchor's links on its neighbours' workers. |
 | [large-pieces](large-pieces.md) | Let the larger piece stay put, drop a remembered branch in one hop, and talk to a solver in lists. |
+| [probing-ahead](probing-ahead.md) | Send probes while changes are applied, drop the compaction at the cut-off, and keep the coordinator's input small. |
 | [ranks](ranks.md) | Note neighbours' ranks on links, give hubs slack, and lower a rank only for an orphan. |
 | [reads-and-history](reads-and-history.md) | Reads undo only what has changed since their epoch, and each worker keeps the history that fits in its share of the bytes. |
 | [rings-state](rings-state.md) | Pack the state, page the hubs, and fetch for many messages at once. |

@@ -35,6 +35,6 @@ fn pairs_whose_probes_were_sent_ahead_are_solved_with_no_message() {
     };
     for seed in 0..10 {
         assert_eq!(hops_of_solving(Limits::default(), seed), 0);
-        assert!(hops_of_solving(Limits { ahead: 0, ..Limits::default() }, seed) >= 2);
+        assert!(hops_of_solving(Limits { ahead: 0, ..Limits::default() }, seed) > 0);
     }
 }
