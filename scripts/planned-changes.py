@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Times the slowest epoch while a cluster grows, shrinks and loses one node, on nodes of this machine.
+"""Times the slowest epoch while a cluster grows, shrinks or loses nodes, on nodes of this machine.
 
     scripts/planned-changes.py --scale 0.1
+    scripts/planned-changes.py --scale 0.1 --replicas 2 --changes rolling_restart kill_the_leader
 
 `bench` feeds the cluster an epoch a second, and checks every answer. TIDEWATER names a built program.
 """
@@ -52,14 +53,51 @@ def kill_a_follower(cluster: Any) -> None:
     await_members(cluster, NODES - 1)
 
 
+def await_readiness(cluster: Any) -> None:
+    def are_all_ready() -> bool:
+        return all(cluster.request(node, "GET", "/readyz")[0] == 200 for node in cluster.processes)
+
+    if harness.within(120, are_all_ready) is None:
+        harness.verdict(False, "a node did not become ready")
+
+
+def rolling_restart(cluster: Any) -> None:
+    for node in range(NODES):
+        cluster.processes[node].terminate()
+        cluster.processes[node].wait()
+        cluster.start(node)
+        await_readiness(cluster)
+
+
+def kill_the_leader(cluster: Any) -> None:
+    cluster.kill(leader := status(cluster)["leader"])
+    time.sleep(4)
+    cluster.start(leader)
+    await_readiness(cluster)
+
+
+def crash_loop(cluster: Any) -> None:
+    """Kills and restarts another node every 5 s, for two minutes."""
+    for turn in range(24):
+        cluster.kill(turn % NODES)
+        cluster.start(turn % NODES)
+        time.sleep(5)
+
+
+USUAL = [grow, shrink, kill_a_follower]
+CHANGES = {it.__name__: it for it in [*USUAL, rolling_restart, kill_the_leader, crash_loop]}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--scale", default="0.04")
     parser.add_argument("--shape", default="payments")
     parser.add_argument("--epochs", type=int, default=90)
+    parser.add_argument("--replicas", default="1")
+    parser.add_argument("--changes", nargs="+", choices=CHANGES, default=[it.__name__ for it in USUAL])
     flags = parser.parse_args()
     spans = {}
-    with harness.Cluster(NODES) as cluster:
+    with harness.Cluster(NODES, "--replicas", flags.replicas) as cluster:
         recipe = ["--scale", flags.scale, "--shape", flags.shape, "--epochs", str(flags.epochs)]
         record = cluster.folder / "bench.jsonl"
         with record.open("w") as out:
@@ -68,7 +106,7 @@ def main() -> None:
         try:
             while status(cluster)["open_epoch"] < 6 and bench.poll() is None:
                 time.sleep(0.5)
-            for change in (grow, shrink, kill_a_follower):
+            for change in (CHANGES[name] for name in flags.changes):
                 first = status(cluster)["open_epoch"]
                 change(cluster)
                 time.sleep(SETTLING_SECONDS)
