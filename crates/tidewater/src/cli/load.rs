@@ -21,6 +21,8 @@ use crate::{Job, Target};
 
 /// About as many rows as a worker computes in a few seconds.
 const SLICE_ROWS_PER_WORKER: u64 = 500_000;
+/// Rows cost several times less time and memory while the job has no state for them to rework.
+const FIRST_SLICES_IF_EMPTY: u64 = 8;
 
 #[derive(clap::Args)]
 pub struct Load {
@@ -41,7 +43,8 @@ pub struct Load {
     /// The input is whole, though it is CSV from a pipe with no last line `end`
     #[arg(long)]
     complete: bool,
-    /// With manual epochs, close one after each so many rows [default: 500,000 for each worker]
+    /// With manual epochs, close one after each so many rows [default: 500,000 for each worker, but at
+    /// first 4,000,000 if the output is empty]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     epoch_rows: Option<u64>,
     /// With manual epochs, close them at this time, in RFC 3339, to replay history. `now` ends the replay
@@ -116,8 +119,21 @@ impl Load {
         let slice_rows = self.epoch_rows.unwrap_or(SLICE_ROWS_PER_WORKER * status.workers.max(1));
         let (slice_rows, progress) =
             (is_manual.then_some(slice_rows), progress_bar("loading", Some(rows)));
-        let sender =
-            Sender { client: client.clone(), columns, slice_rows, at: self.at.clone(), progress };
+        let has_no_rows = |it: Announcement| it.digest.bytes().all(|digit| digit == b'0');
+        let is_empty = match status.announced_epoch {
+            Some(epoch) => announcement_from(&client, epoch).await.is_ok_and(has_no_rows),
+            None => true,
+        };
+        let first_slices =
+            if is_empty && self.epoch_rows.is_none() { FIRST_SLICES_IF_EMPTY } else { 1 };
+        let sender = Sender {
+            client: client.clone(),
+            columns,
+            slice_rows,
+            first_slices,
+            at: self.at.clone(),
+            progress,
+        };
         let (mut last_epoch, mut distinct) = (0, BTreeSet::new());
         for file in files {
             let mut record = Record::read(&client, file).await?;

@@ -29,6 +29,8 @@ pub struct Sender {
     /// With manual epochs, one is closed after each so many rows. Only a closed epoch can be saved in a
     /// checkpoint, so a node's failure would otherwise have the whole load computed again.
     pub slice_rows: Option<u64>,
+    /// How many slices the first epoch holds.
+    pub first_slices: u64,
     /// The time at which they close.
     pub at: Option<String>,
     /// Counts rows.
@@ -99,9 +101,9 @@ impl Sender {
     /// Whether the next batch, of so many `rows`, reaches beyond the slice that the last ended in.
     fn begins_slice(&self, rows: u64) -> bool {
         let last_row = self.progress.position().checked_sub(1);
-        self.slice_rows
-            .zip(last_row)
-            .is_some_and(|(slice, last)| last / slice < (last + rows) / slice)
+        self.slice_rows.zip(last_row).is_some_and(|(slice, last)| {
+            (last / slice).max(self.first_slices - 1) < (last + rows) / slice
+        })
     }
 }
 
