@@ -5,6 +5,7 @@
 //! [reserves](reserve) room for the batch, which the ledger holds it to.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tidewater_ledger::{
     self as ledger, Availability, MAX_EPOCHS_AHEAD, NewBatch, NodeId, Objection, Resize, Room,
@@ -17,10 +18,112 @@ use crate::execution::Runtime;
 use crate::health::FailureDetector;
 use crate::placement::fewest_nodes;
 use crate::protocol::{Backpressure, Failure, HeartbeatReply, Shortage, limit_of};
+use crate::timing::SHORTAGE_SHOWN;
 
 /// The epochs after the open one may hold one part in this many of the room in memory, and on disk.
 /// The open epoch does not wait for them, so they come out of the margin that the limit leaves.
 const AHEAD_ONE_IN: u64 = 8;
+
+/// Free memory is given back once less than this part of the limit is left.
+const NEAR_THE_LIMIT_ONE_IN: u64 = 16;
+
+/// What a driver is to do with a batch, which it can know before reading it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Read it, and [submit](crate::Node::submit) it.
+    Take,
+    /// Hold it, since this will pass by itself as the job works.
+    Wait(Backpressure),
+    /// Tell its sender.
+    Refuse(Backpressure),
+}
+
+/// The last batch that did not fit in memory, unless one has fitted since.
+#[derive(Default)]
+pub(crate) struct LastShortage(Option<Unfit>);
+
+#[derive(Clone, Copy)]
+struct Unfit {
+    shortage: Shortage,
+    bytes: u64,
+    at: Duration,
+}
+
+impl Verdict {
+    /// Whether batches are to be held.
+    pub fn is_wait(self) -> bool {
+        matches!(self, Verdict::Wait(_))
+    }
+
+    /// `checked` is what [`check`] says. If the open epoch `is_full`, the node must see which a batch names.
+    pub(crate) fn of(
+        cx: &Context,
+        (checked, last): (Result<(), Backpressure>, &LastShortage),
+        is_full: bool,
+        news: &HeartbeatReply,
+    ) -> Verdict {
+        let lacks_room = |it: &Unfit| {
+            cx.room(news).is_some_and(|room| cx.state().left_of(room) < it.bytes)
+                && awaits_measurement(cx, news)
+        };
+        let unfit =
+            || last.recent(cx).filter(lacks_room).map(|it| Backpressure::Memory(it.shortage));
+        let will_pass = |why: &Backpressure| match why {
+            _ if cx.state().builds().fence.is_some() => false,
+            Backpressure::Memory(_) => awaits_measurement(cx, news),
+            _ => why.is_transient(),
+        };
+        match (checked.err().or_else(unfit).filter(will_pass), checked) {
+            (Some(why), _) => Verdict::Wait(why),
+            (None, Err(why)) if !is_full => Verdict::Refuse(why),
+            (None, _) => Verdict::Take,
+        }
+    }
+}
+
+impl LastShortage {
+    /// Notes what became of the [reservation](reserve) for a batch of so many `bytes`.
+    pub fn note(&mut self, cx: &Context, bytes: u64, reserved: &Result<(), Failure>) {
+        match *reserved {
+            Ok(()) => self.0 = None,
+            Err(Failure::Backpressure(Backpressure::Memory(shortage))) => {
+                self.0 = Some(Unfit { shortage, bytes, at: cx.now });
+            }
+            Err(_) => {}
+        }
+    }
+
+    /// Why it did not fit, if that was recent.
+    pub fn reason(&self, cx: &Context) -> Option<Backpressure> {
+        self.recent(cx).map(|it| Backpressure::Memory(it.shortage))
+    }
+
+    fn recent(&self, cx: &Context) -> Option<Unfit> {
+        self.0.filter(|it| cx.now < it.at + SHORTAGE_SHOWN)
+    }
+}
+
+fn awaits_measurement(cx: &Context, news: &HeartbeatReply) -> bool {
+    cx.memory.knows() && cx.forecast().is_provisional(cx.smallest_budget(news).1)
+}
+
+/// Whether the process should give back its free memory, which the forecast takes for state. It should if
+/// batches of up to so many `bytes` are being refused for want of it, or soon will be. A node that has no
+/// forecast refuses them by the room of the others, and does not tell them so.
+///
+/// To give memory back slows the process, so it is not done for a load that has only got ahead of the workers.
+pub(crate) fn may_lack_memory(
+    cx: &Context,
+    refusal: Option<Backpressure>,
+    bytes: u64,
+    news: &HeartbeatReply,
+) -> bool {
+    let limit = limit_of(cx.smallest_budget(news).1);
+    let is_refusing = matches!(refusal, Some(Backpressure::Memory(_)))
+        || news.room.is_some_and(|room| cx.state().left_of(room) < bytes);
+    is_refusing && !awaits_measurement(cx, news)
+        || cx.forecast().needed_already() > limit - limit / NEAR_THE_LIMIT_ONE_IN
+}
 
 /// Whether this node takes input now.
 pub(crate) fn check(
@@ -30,9 +133,10 @@ pub(crate) fn check(
     runtime: Option<&Runtime>,
     news: &HeartbeatReply,
 ) -> Result<(), Backpressure> {
+    let memory = cx.memory.status(cx.memory.decides(news.room.is_some()).then(|| cx.forecast()));
     if ledger_will_refuse(cx) {
         Ok(())
-    } else if let Some(shortage) = Shortage::among(&[(cx.node(), cx.memory_status())]) {
+    } else if let Some(shortage) = Shortage::among(&[(cx.node(), memory)]) {
         Err(Backpressure::Memory(shortage))
     } else if let Some(why) = too_far_behind(cx, announcer, unsaved) {
         Err(why)
@@ -97,7 +201,7 @@ pub(crate) fn reserve(
     let most = forecast.at_best().room(budget);
     Err(match refusal {
         _ if bytes > most => Failure::TooLarge { bytes, most },
-        ledger::Failure::NoRoom if cx.memory.knows() => {
+        ledger::Failure::NoRoom if cx.memory.decides(news.room.is_some()) => {
             let shortage = Shortage { node, budget, needed: forecast.needed(bytes) };
             Failure::Backpressure(Backpressure::Memory(shortage))
         }

@@ -126,8 +126,9 @@ impl Context {
         fewest_nodes(voters, self.config.replicas)
     }
 
+    /// As this node tells it to others, and so without a mere guess.
     pub fn memory_status(&self) -> MemoryStatus {
-        self.memory.status(self.state(), self.fewest_nodes())
+        self.memory.status(self.memory.knows().then(|| self.forecast()))
     }
 
     pub fn forecast(&self) -> Forecast {

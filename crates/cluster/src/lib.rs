@@ -60,6 +60,7 @@ mod query;
 mod status;
 mod timing;
 
+pub use admission::Verdict;
 pub use builds::BuildStatus;
 pub use config::{CheckpointPolicy, Config};
 pub use driver::{BuildEngine, Effect, EngineHandle, Task, TaskDone};

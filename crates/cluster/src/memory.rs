@@ -7,12 +7,13 @@
 //! it had as many workers as failures can leave it with:
 //!
 //! ```text
-//!   needed = empty + peak(most_workers × (settled + buffers), most_workers × growth)
+//!   needed = empty + ledger + peak(most_workers × (settled + buffers), most_workers × growth)
 //! ```
 //!
 //! - `empty` is what the process takes with no workers.
+//! - `ledger` is what its records of recent batches take, which no failure adds to.
 //! - `settled` is what one worker took when the latest epoch was complete.
-//! - `buffers` is its share of what a young process takes for itself, which no close multiplies.
+//! - `buffers` is its share of the growth that input does not explain, which no close multiplies.
 //! - `growth` is what the unfinished epochs add to one worker. For input that has been computed it is
 //!   measured. The rest is taken to cost as much for each byte as that did, and no less than the
 //!   usual, or than rows that each rework what earlier epochs made. Later epochs are left out, and
@@ -25,9 +26,12 @@
 //! All of this rests on the size of the whole process, as the driver measures it. So it covers any
 //! job's state and its operators' queues, and the node's own, with no help from them.
 //!
+//! A node that has only the checkpoint and the input to go by must assume the worst. So it keeps that guess
+//! to itself, and drops it as soon as it hears from nodes that have measured their workers.
+//!
 //! It is a forecast and not a bound: a job can make any amount of state out of one row.
 
-use tidewater_ledger::State;
+use tidewater_ledger::{self as ledger, State};
 use tidewater_progress::Epoch;
 
 use crate::protocol::{MemoryStatus, limit_of, worker_memory_of};
@@ -63,6 +67,9 @@ const LOW_EXPANSION: u64 = 8;
 /// An idle node may borrow this part of its budget, but little where that is large, and so has less need.
 const BORROWED_ONE_IN: u64 = 6;
 const MOST_BORROWED_BYTES: u64 = 64 << 20;
+/// About what the ledger takes for a batch: until a checkpoint covers it, and while its id is remembered.
+const UNSAVED_BATCH_BYTES: u64 = 500;
+const BATCH_ID_BYTES: u64 = 200;
 /// Room for more than a few terabytes is as good as any.
 const ROOM_BITS: u32 = 42;
 
@@ -85,13 +92,14 @@ pub(crate) enum Activity {
     Idle,
 }
 
-/// The measurements behind the forecast. Sizes are in bytes, and all but the first three are for
+/// The measurements behind the forecast. Sizes are in bytes, and all but the first four are for
 /// one worker.
 pub(crate) struct Memory {
     budget: u64,
     used: u64,
     /// The smallest that the process has been, once it has been measured.
     empty: Option<u64>,
+    ledger: u64,
     /// The workers of one replica.
     workers: u64,
     /// Absent while this node has nothing to go by.
@@ -103,6 +111,7 @@ pub(crate) struct Memory {
 /// What a node would need, as a function of the input that it takes from now on.
 pub(crate) struct Forecast {
     empty: u64,
+    ledger: u64,
     workers: u64,
     most_workers: u64,
     basis: Basis,
@@ -114,6 +123,8 @@ pub(crate) struct Forecast {
 
 #[derive(Clone, Copy, Default)]
 struct Basis {
+    /// Whether this process has seen its workers with all that had been computed.
+    is_measured: bool,
     settled: u64,
     /// The first epoch that `settled` does not include.
     unfinished: Epoch,
@@ -134,12 +145,13 @@ impl Basis {
         Basis { settled, unfinished, expansion: MAX_EXPANSION, ..Basis::default() }
     }
 
-    /// Measures the open epoch, of which so many bytes have been `computed`. The first `own_buffers`
-    /// of a worker's size may be the process's.
-    fn learn(&mut self, computed: u64, own_buffers: u64, activity: Activity) {
+    /// Measures the open epoch, of which so many bytes of `input` have been `computed`. The first
+    /// `own_buffers` of a worker's size may be the process's.
+    fn learn(&mut self, [input, computed]: [u64; 2], own_buffers: u64, activity: Activity) {
         let grown = self.size - self.settled;
         let unexplained = grown.saturating_sub(computed * LOW_EXPANSION);
         self.buffers = unexplained.min(own_buffers.saturating_sub(self.settled));
+        self.buffers = self.buffers.max(grown.saturating_sub(input * MAX_EXPANSION as u64));
         (self.growth, self.computed) = (grown - self.buffers, computed);
         let measured = (self.growth as f64 + USUAL_EXPANSION * GUESS_WEIGHT_BYTES)
             / (computed as f64 + GUESS_WEIGHT_BYTES);
@@ -150,12 +162,21 @@ impl Basis {
 
 impl Memory {
     pub fn new(budget: u64, workers: u32) -> Memory {
-        Memory { budget, used: 0, empty: None, workers: workers.into(), basis: None, defers: false }
+        Memory {
+            budget,
+            used: 0,
+            empty: None,
+            ledger: 0,
+            workers: workers.into(),
+            basis: None,
+            defers: false,
+        }
     }
 
-    pub fn set_used(&mut self, used: u64) {
+    pub fn set_used(&mut self, used: u64, state: &State, config: &ledger::Config) {
         self.used = used;
         self.empty = Some(self.empty().min(used));
+        self.ledger = ledger_bytes(state, config).min(used - self.empty());
     }
 
     fn empty(&self) -> u64 {
@@ -164,13 +185,19 @@ impl Memory {
 
     /// Bases the forecast on this node's own workers, just after the process has been measured.
     pub fn follow_workers(&mut self, holding: &Holding, state: &State) {
-        let size = (self.used - self.empty()) / u64::from(holding.workers);
+        let size = (self.used - self.empty() - self.ledger) / u64::from(holding.workers);
         let Holding { unfinished, activity, .. } = *holding;
         self.defers = false;
         let basis = self.basis.get_or_insert_with(|| Basis::of_checkpoint(state, unfinished));
         if !state.has_had_input() {
             // Whatever the process has grown by, such as to read a batch that it refused, is not state.
-            *basis = Basis { unfinished, size, expansion: USUAL_EXPANSION, ..Basis::default() };
+            *basis = Basis {
+                is_measured: true,
+                unfinished,
+                size,
+                expansion: USUAL_EXPANSION,
+                ..Basis::default()
+            };
             return;
         }
         if std::mem::replace(&mut basis.unfinished, unfinished) < unfinished {
@@ -181,7 +208,7 @@ impl Memory {
             }
         }
         if activity != Activity::Recovering {
-            basis.settled = basis.settled.min(size);
+            (basis.settled, basis.is_measured) = (basis.settled.min(size), true);
         }
         (basis.size, basis.is_idle) = (size, activity == Activity::Idle);
         // What grows after the close has been allowed for already, and must not count twice.
@@ -189,7 +216,7 @@ impl Memory {
             let input = state.batch_bytes_from(unfinished) / self.workers;
             let own_buffers = OWN_BUFFER_BYTES.min(self.budget / OWN_BUFFERS_ONE_IN);
             let own_buffers = own_buffers / u64::from(holding.workers);
-            basis.learn(input.saturating_sub(holding.uncomputed), own_buffers, activity);
+            basis.learn([input, input.saturating_sub(holding.uncomputed)], own_buffers, activity);
         }
     }
 
@@ -199,15 +226,14 @@ impl Memory {
         (self.basis, self.defers) = (Some(Basis::of_checkpoint(state, unannounced)), defers);
     }
 
-    /// Whether this node has a forecast of its own to give.
+    /// Whether this node has a forecast to give to the others.
     pub fn knows(&self) -> bool {
-        self.basis.is_some() && !self.defers
+        self.basis.is_some_and(|basis| basis.is_measured)
     }
 
-    /// Whether a refusal may end by itself: the workers are still computing what the forecast has to
-    /// guess at, and the process has room to spare meanwhile.
-    pub fn awaits_measurement(&self) -> bool {
-        self.knows() && self.used < self.budget / 2 && self.basis.is_some_and(|it| !it.is_idle)
+    /// Whether it goes by its own forecast, given whether it `has_heard` from a node that knows.
+    pub fn decides(&self, has_heard: bool) -> bool {
+        self.knows() || self.basis.is_some() && !self.defers && !has_heard
     }
 
     pub fn budget(&self) -> u64 {
@@ -216,7 +242,7 @@ impl Memory {
 
     /// What one worker takes, for a checkpoint to record.
     pub fn of_one_worker(&self) -> u64 {
-        self.basis.filter(|_| self.knows()).map_or(0, |basis| basis.settled.max(basis.size))
+        self.basis.filter(|_| !self.defers).map_or(0, |basis| basis.settled.max(basis.size))
     }
 
     /// The forecast, if the job may be left with only `fewest_nodes`. Input counts at once, without
@@ -227,6 +253,7 @@ impl Memory {
         let closed = input.saturating_sub(state.computable_bytes_from(state.open_epoch()));
         Forecast {
             empty: self.empty(),
+            ledger: self.ledger,
             workers: self.workers,
             most_workers: self.workers.div_ceil(fewest_nodes.into()),
             input: input / self.workers,
@@ -235,8 +262,8 @@ impl Memory {
         }
     }
 
-    pub fn status(&self, state: &State, fewest_nodes: u32) -> MemoryStatus {
-        let needed = if self.knows() { self.forecast(state, fewest_nodes).needed(0) } else { 0 };
+    pub fn status(&self, forecast: Option<Forecast>) -> MemoryStatus {
+        let needed = forecast.map_or(0, |forecast| forecast.needed(0));
         MemoryStatus { budget: self.budget, used: self.used, needed }
     }
 }
@@ -244,7 +271,7 @@ impl Memory {
 impl Forecast {
     /// The same for a job that has no state and no input.
     pub fn at_best(&self) -> Forecast {
-        Forecast { basis: Basis::default(), input: 0, closed: 0, ..*self }
+        Forecast { basis: Basis::default(), ledger: 0, input: 0, closed: 0, ..*self }
     }
 
     /// What the node would need with so many `more` bytes of input.
@@ -263,12 +290,22 @@ impl Forecast {
             (unseen * MAX_EXPANSION).min(unseen * USUAL_EXPANSION + old_state * MOST_REWORK);
         let growth = likely.max(growth as f64 + dearest) as u64;
         let most = self.most_workers;
-        self.empty + peak(most * (settled + buffers), most * growth).max(most * size)
+        self.empty + self.ledger + peak(most * (settled + buffers), most * growth).max(most * size)
     }
 
     /// What the node would need for its workers as they were last measured, with no guess in it.
     pub fn needed_already(&self) -> u64 {
-        self.empty + peak(self.most_workers * self.basis.size, 0)
+        self.empty + self.ledger + peak(self.most_workers * self.basis.size, 0)
+    }
+
+    /// Whether a lack of room may end by itself: what has been measured fits in `budget`, and the workers
+    /// are computing the input that has only been reserved for.
+    pub fn is_provisional(&self, budget: u64) -> bool {
+        !self.basis.is_idle && !self.has_computed_all() && self.needed_already() <= limit_of(budget)
+    }
+
+    fn has_computed_all(&self) -> bool {
+        self.closed == 0 && self.input <= self.basis.computed
     }
 
     /// The most bytes of further input that a node with this `budget` may take.
@@ -277,8 +314,7 @@ impl Forecast {
         let limit = limit_of(budget);
         // A first batch is the largest, and nothing has yet shown what the process will take for itself.
         let largest = self.at_best().room_within(limit.saturating_sub(own_peak));
-        let has_computed_all = self.closed == 0 && self.input <= self.basis.computed;
-        let may_borrow = self.basis.is_idle && has_computed_all && self.needed(0) <= limit;
+        let may_borrow = self.basis.is_idle && self.has_computed_all() && self.needed(0) <= limit;
         let borrowed =
             if may_borrow { MOST_BORROWED_BYTES.min(budget / BORROWED_ONE_IN) } else { 0 };
         self.room_within(limit.saturating_add(borrowed).min(budget.saturating_sub(own_peak)))
@@ -290,6 +326,15 @@ impl Forecast {
         let bits = (0..ROOM_BITS).rev().map(|bit| 1 << bit);
         bits.fold(0, |room, bit| if self.needed(room + bit) <= limit { room + bit } else { room })
     }
+}
+
+/// An estimate, rounded down to mebibytes.
+fn ledger_bytes(state: &State, config: &ledger::Config) -> u64 {
+    let unsaved: usize = state.epochs().map(|(_, record)| record.batches.len()).sum();
+    let recent = Epoch(state.unannounced().0.saturating_sub(config.retained_epochs));
+    let ids: u64 = state.announcements().since(recent).map(|it| it.batches).sum();
+    let ids = ids.min(config.max_remembered_batches as u64);
+    (unsaved as u64 * UNSAVED_BATCH_BYTES + ids * BATCH_ID_BYTES) >> 20 << 20
 }
 
 /// The most that a node takes when its open epoch closes, or when it restores and replays.

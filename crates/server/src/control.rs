@@ -17,8 +17,8 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use tidewater_cluster::{
-    Availability, Backpressure, Effect, EngineHandle, GenerationStatus, Message, Node, NodeId,
-    NotServing, Resource, Task, Ticket, Unready, Urgency,
+    Availability, Effect, EngineHandle, GenerationStatus, Message, Node, NodeId, NotServing,
+    Resource, Task, Ticket, Unready, Urgency,
 };
 use tidewater_progress::Generation;
 use tidewater_trace::{self as trace, Kind};
@@ -370,7 +370,6 @@ impl Control {
     /// not yet the announcements that made it so, would take an old epoch for the latest.
     fn publish(&self, effects: &[Effect]) {
         let ledger = self.node.ledger();
-        let backpressure = self.node.admission().err();
         let health = Health {
             cluster: ledger.cluster(),
             membership: ledger.state().membership().version(),
@@ -379,11 +378,8 @@ impl Control {
             secret: ledger.incarnation().map(|_| ledger.state().secret()),
             doubt: self.node.serving().err(),
             unready: self.node.ready(self.now()).err(),
-            backpressure,
-            is_behind: backpressure.is_some_and(Backpressure::is_transient)
-                && ledger.state().builds().fence.is_none(),
+            verdict: self.node.verdict(),
             is_copying: ledger.state().backups().is_any_running(),
-            is_epoch_full: self.node.full_epoch().is_some(),
             refusal: self.node.refusal(),
             may_lack_memory: self.node.may_lack_memory(crate::gateway::MAX_BODY_BYTES as u64),
         };
@@ -430,7 +426,7 @@ impl Control {
             None => info!("ready"),
         }
         // While the job is merely behind, this changes several times a second.
-        let lasting = |health: Health| health.refusal.filter(|_| !health.is_behind);
+        let lasting = |health: Health| health.refusal.filter(|_| !health.verdict.is_wait());
         match (lasting(before), lasting(health)) {
             (None, Some(why)) => info!(%why, "refusing input"),
             (Some(_), None) => info!("taking input again"),

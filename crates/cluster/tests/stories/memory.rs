@@ -6,7 +6,9 @@ use std::time::Duration;
 use std::sync::Arc;
 
 use tidewater_cluster::ledger::{self, Availability, Resize};
-use tidewater_cluster::{Ask, Backpressure, Config, Failure, NewBatch, NodeId, Reply, Shortage};
+use tidewater_cluster::{
+    Ask, Backpressure, Config, Failure, NewBatch, NodeId, Reply, Shortage, Verdict,
+};
 use tidewater_dataflow::Scope;
 use tidewater_progress::Epoch;
 
@@ -363,6 +365,68 @@ fn a_load_that_has_only_got_ahead_of_the_workers_is_no_lack_of_memory() {
     world.run_for(seconds(1));
     assert!(submit(&mut world, 0, job::ballast(100)).is_err());
     assert!(!world.node(0).may_lack_memory(MIB));
+    assert!(matches!(world.node(0).verdict(), Verdict::Wait(Backpressure::Memory(_))));
+
+    (0..3).for_each(|node| world.slow_down(node, 1, 1));
+    world.run_until(|world| world.node(0).verdict() == Verdict::Take);
+    insist(&mut world, 256, 100).unwrap();
+}
+
+#[test]
+fn a_state_that_has_been_measured_to_be_too_large_has_input_refused_and_not_held() {
+    let mut world = World::new(5, budget);
+    grow_to(&mut world, 100);
+    assert!(!world.node(0).may_lack_memory(MIB));
+    grow_to(&mut world, 150);
+    assert!(world.node(0).may_lack_memory(MIB) && world.node(0).verdict() == Verdict::Take);
+    grow_to(&mut world, 160);
+    assert!(matches!(world.node(0).verdict(), Verdict::Refuse(Backpressure::Memory(_))));
+}
+
+#[test]
+fn large_nodes_take_input_until_a_majority_would_be_seven_tenths_full() {
+    let mut world = World::new(3, |config| config.memory_budget = 16 << 30);
+    grow_to(&mut world, 2 * (16 << 10) * 7 / 10 / 10);
+    (0..8).for_each(|it| {
+        submit(&mut world, 0, job::ballast_of(1024, it))
+            .map(|()| world.run_for(seconds(1)))
+            .unwrap()
+    });
+}
+
+#[test]
+fn a_restarted_node_believes_those_that_have_computed_the_input() {
+    let mut world = World::new(6, |config| {
+        (config.memory_budget, config.replicas) = (200 * MIB, 2);
+        config.checkpoints.every_bytes_per_node = 1 << 30;
+    });
+    world.finish_epochs(0, 1);
+    (0..6).for_each(|sequence| insist(&mut world, 1024, sequence).unwrap());
+    world.run_for(seconds(2));
+    world.kill(5);
+    world.start(5);
+    let end = world.now + seconds(15);
+    world.run_until(|world| {
+        assert_eq!(shortage(world, 0), None);
+        world.now > end
+    });
+    assert!(world.members(0).contains(&5));
+}
+
+#[test]
+fn the_ledgers_records_of_small_batches_are_not_taken_for_state() {
+    const BATCHES: u64 = 20_000;
+    let mut world = World::new(3, |config| config.memory_budget = 24 * MIB);
+    world.finish_epochs(0, 1);
+    for first in (0..BATCHES).step_by(1000) {
+        let one_row =
+            |it| NewBatch { rows: 1, payload: vec![0; 8].into(), ..job::ballast_of(0, it) };
+        let answers =
+            world.submit_at_once((first..first + 1000).map(|it| (0, one_row(it))).collect());
+        assert_eq!(answers.into_iter().find_map(Result::err), None, "after {first}");
+        world.process_bytes += 1000 * 750;
+        world.finish_epochs(0, 1);
+    }
 }
 
 #[test]

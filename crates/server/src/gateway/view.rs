@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tidewater_cluster::{
-    Announcement, Availability, Backpressure, Bottleneck, ClusterId, NotServing, Unready,
+    Announcement, Availability, Backpressure, Bottleneck, ClusterId, NotServing, Unready, Verdict,
 };
 use tidewater_dataflow::{Horizons, Reads};
 use tidewater_ledger::{Folder, Timestamp};
@@ -46,11 +46,7 @@ pub(crate) struct Health {
     pub(crate) secret: Option<u64>,
     pub(crate) doubt: Option<NotServing>,
     pub(crate) unready: Option<Unready>,
-    pub(crate) backpressure: Option<Backpressure>,
-    /// Whether that backpressure will end by itself, once the job has worked through its input.
-    pub(crate) is_behind: bool,
-    /// Whether it is final for batches that name the open epoch.
-    pub(crate) is_epoch_full: bool,
+    pub(crate) verdict: Verdict,
     /// The backpressure, or else why the latest batch did not fit.
     pub(crate) refusal: Option<Backpressure>,
     /// Whether this node or another may be refusing input for want of memory.
@@ -71,9 +67,7 @@ impl Default for Health {
             secret: None,
             doubt,
             unready,
-            backpressure: None,
-            is_behind: false,
-            is_epoch_full: false,
+            verdict: Verdict::Take,
             refusal: None,
             may_lack_memory: false,
             is_copying: false,

@@ -37,7 +37,8 @@ pub(crate) struct Api {
 impl Api {
     /// Whether this node has input to work through, so that a producer should keep waiting.
     pub(super) fn is_busy(&self) -> bool {
-        Arc::strong_count(&self.batches_in_hand) > 1 || self.gateway.view.borrow().health.is_behind
+        Arc::strong_count(&self.batches_in_hand) > 1
+            || self.gateway.view.borrow().health.verdict.is_wait()
     }
 
     /// The cluster's id. It is known on any node that has something to say.

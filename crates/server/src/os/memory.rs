@@ -1,5 +1,8 @@
 //! How much memory this process takes, and how much it may take unless an operator says otherwise.
 
+use std::fs;
+use std::path::Path;
+
 use anyhow::{Context, Result};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
@@ -34,7 +37,8 @@ impl MemoryGauge {
     }
 
     fn cgroup_limit(&mut self, process: Pid) -> Option<u64> {
-        Some(self.refresh(process)?.cgroup_limits()?.total_memory)
+        let hard = self.refresh(process)?.cgroup_limits().map(|it| it.total_memory);
+        hard.into_iter().chain(throttled_from(format!("/proc/{process}").as_ref())).min()
     }
 
     fn refresh(&mut self, process: Pid) -> Option<&sysinfo::Process> {
@@ -42,6 +46,21 @@ impl MemoryGauge {
         self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&[process]), false, wanted);
         self.system.process(process)
     }
+}
+
+/// The lowest `memory.high` of a process's cgroup and those above it, given its folder in `/proc`. From that
+/// size on the kernel slows the process to a crawl. `sysinfo` reads only the size at which it is killed.
+fn throttled_from(process: &Path) -> Option<u64> {
+    let [groups, mounts] = ["cgroup", "mountinfo"].map(|it| fs::read_to_string(process.join(it)));
+    let (groups, mounts) = (groups.ok()?, mounts.ok()?);
+    let group = Path::new(groups.lines().find_map(|line| line.strip_prefix("0::"))?);
+    mounts.lines().filter(|line| line.contains(" - cgroup2 ")).find_map(|line| {
+        let mut fields = line.split(' ').skip(3);
+        let (root, mounted_at) = (fields.next()?, Path::new(fields.next()?));
+        let read = |group| fs::read_to_string(mounted_at.join(group).join("memory.high")).ok();
+        let texts = group.strip_prefix(root).ok()?.ancestors().filter_map(read);
+        texts.filter_map(|text| text.trim().parse().ok()).min()
+    })
 }
 
 /// How many nodes may need their whole budgets of this machine at once. If it runs the whole cluster,
@@ -76,6 +95,23 @@ mod tests {
         assert_eq!(sharers_of(3, 1, 0), 2);
         assert_eq!(sharers_of(16, 2, 0), 12);
         assert_eq!(sharers_of(5, 1, 2), 3, "all three grow if the other machine fails");
+    }
+
+    #[test]
+    fn the_lowest_memory_high_above_the_process_is_a_limit() {
+        let folder = tempfile::tempdir().unwrap();
+        let write = |name, text: &str| fs::write(folder.path().join(name), text).unwrap();
+        fs::create_dir_all(folder.path().join("slice/node")).unwrap();
+        write("cgroup", "0::/host/slice/node\n");
+        write(
+            "mountinfo",
+            &format!("1 0 0:1 /host {} rw - cgroup2 cgroup2 rw\n", folder.path().display()),
+        );
+        write("slice/node/memory.high", "max\n");
+        assert_eq!(throttled_from(folder.path()), None);
+        write("slice/memory.high", "600\n");
+        write("memory.high", "900\n");
+        assert_eq!(throttled_from(folder.path()), Some(600));
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod backfill;
 
 use std::time::Duration;
 
+use tidewater_cluster::Verdict::{Refuse, Take, Wait};
 use tidewater_cluster::ledger::{self, After, Vote};
 use tidewater_cluster::{Failure, NodeId, Part, Reply};
 use tidewater_dataflow::Epoch;
@@ -195,9 +196,9 @@ impl Clients {
         let call = Call { client, turn, request, open: history.open };
         let sent = &mut history.batches[sequence];
         sent.attempts_in_doubt += 1;
-        match world.awake(node).map(|node| node.admission()) {
-            Some(Ok(())) => world.resources().upload(client, node, sent.bytes(), Input::Call(call)),
-            Some(Err(why)) => {
+        match world.awake(node).map(|node| node.verdict()) {
+            Some(Take) => world.resources().upload(client, node, sent.bytes(), Input::Call(call)),
+            Some(Wait(why) | Refuse(why)) => {
                 self.answered((node, call), Err(Failure::Backpressure(why)), world, history)?
             }
             None => {}
