@@ -7,12 +7,9 @@ use tidewater::WorkerId;
 
 use super::message::Message;
 use super::shard::{Parent, Shard};
-use crate::block::{PREFETCHED, write_new_vertex};
+use crate::block::{CHUNK_BYTES, PREFETCHED, write_new_vertex};
 use crate::ids::BlockId;
 use crate::phase::Context;
-
-/// As large as the chunks of a block's lists, so that those can take their place in memory.
-const CHUNK_BYTES: usize = 32 << 10;
 
 /// The vertices that have arrived for each block that is to be built.
 #[derive(Default)]

@@ -1,21 +1,23 @@
-//! A few thousand staged accounts with their link ends, in two flat arrays.
+//! A few thousand staged accounts with their link ends.
 //!
-//! Ends are appended as they arrive. Whenever their array is full they are sorted, and those of one link are
-//! added up, so memory follows the number of links and not the number of changes.
+//! Ends are appended as they arrive. Whenever they have doubled they are sorted, and those of one link are
+//! added up, so memory follows the number of links and not the number of changes. They lie in chunks as large
+//! as a block's, so that the allocator can build blocks from the very memory that shards give up.
 
 use std::collections::BTreeMap;
-use std::ops;
 
-use crate::block::{Sum, clamp, is_large};
+use crate::block::{Arena, CHUNK_BYTES, Span, Sum, clamp, is_large};
 use crate::ids::{BlockId, Range, account_with_key};
 
 /// The most accounts in a shard.
 pub const ACCOUNTS: u32 = 1 << 12;
 
+const CHUNK: usize = CHUNK_BYTES / size_of::<End>();
+
 /// Marks an end that leads to a child.
 const CHILD: u16 = 1 << 15;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 #[repr(C, packed)]
 pub struct End {
     /// That of the far account.
@@ -35,7 +37,7 @@ pub enum Parent {
     Link,
     PreviousPart,
     NextPart,
-    /// This is no vertex, but an account that has been split. Its `weight` parts begin at `start`.
+    /// This is no vertex, but an account that has been split. Its `weight` parts begin at `via`.
     Split,
 }
 
@@ -44,11 +46,10 @@ pub struct Vertex {
     pub account: u64,
     /// Until it has a parent, this is the XOR of the keys of the links on which it has heard nothing.
     pub via: u64,
-    start: u32,
+    ends: Span,
     /// With that of its children.
     pub weight: u32,
     pub block: BlockId,
-    len: u8,
     /// How many of its ends have had their turn to carry an offer.
     pub offered: u8,
     /// On how many of its links it has heard nothing.
@@ -60,7 +61,10 @@ pub struct Vertex {
 pub struct Shard {
     /// Each account, by its number, and then the parts of those that have been split.
     pub vertices: Vec<Vertex>,
-    ends: Vec<End>,
+    /// The ends until the shard is sealed, and how many chunks they filled when they were last sorted.
+    arrived: Vec<Vec<End>>,
+    sorted: usize,
+    lists: Arena<End>,
     large_sums: BTreeMap<(u16, u64), i64>,
     /// Where the range of each part starts.
     lows: Vec<u64>,
@@ -89,16 +93,17 @@ impl End {
 }
 
 impl Vertex {
-    /// One that has these `ends`, which begin at `start`, and so many chain links.
-    fn new(account: u64, start: usize, ends: &[End], chain_links: u8) -> Self {
+    /// One that has these `ends`, which it puts among the `lists`, and so many chain links.
+    fn new(account: u64, ends: &[End], chain_links: u8, lists: &mut Arena<End>) -> Self {
+        let span = lists.new_list(ends.len());
+        lists.get_mut(span).copy_from_slice(ends);
         let live = || ends.iter().filter(|end| end.is_live());
         Self {
             account,
             via: live().fold(0, |keys, end| keys ^ end.key),
-            start: u32::try_from(start).expect("a shard has room for 2^32 ends"),
+            ends: span,
             weight: 1 + ends.len() as u32 + u32::from(chain_links),
             block: BlockId(u32::MAX),
-            len: ends.len() as u8,
             offered: 0,
             awaited: live().count() as u8 + chain_links,
             parent: Parent::NotYet,
@@ -108,41 +113,44 @@ impl Vertex {
     /// How many ends it has, without chain links.
     #[inline]
     pub fn len(&self) -> u8 {
-        self.len
-    }
-
-    #[inline]
-    fn ends(&self) -> ops::Range<usize> {
-        self.start as usize..self.start as usize + usize::from(self.len)
+        self.ends.len() as u8
     }
 }
 
 impl Shard {
     /// The account's number is how many there were before it.
     pub fn add_account(&mut self, account: u64) {
-        self.vertices.push(Vertex::new(account, 0, &[], 0));
+        self.vertices.push(Vertex::new(account, &[], 0, &mut self.lists));
     }
 
     /// `sum` may be large only if it is the first for its link.
     #[inline]
     pub fn add_end(&mut self, number: u32, key: u64, sum: i64) {
-        if self.ends.len() == self.ends.capacity() {
-            self.sort();
-            self.ends.reserve_exact(self.ends.len() / 2 + self.vertices.len());
+        if self.arrived.last().is_none_or(|last| last.len() == CHUNK) {
+            self.make_room();
         }
         let end = End { key, number: number as u16, sum: clamp(sum) };
         if is_large(end.sum) {
             self.large_sums.insert(end.link(), sum);
         }
-        self.ends.push(end);
+        self.arrived.last_mut().expect("there is room").push(end);
     }
 
     #[cold]
-    fn sort(&mut self) {
+    fn make_room(&mut self) {
+        if self.arrived.len() > 2 * self.sorted.max(1) {
+            self.arrived = self.take_sorted().chunks(CHUNK).map(<[End]>::to_vec).collect();
+            self.sorted = self.arrived.len();
+        }
+        self.arrived.push(Vec::with_capacity(CHUNK));
+    }
+
+    fn take_sorted(&mut self) -> Vec<End> {
+        let mut ends = std::mem::take(&mut self.arrived).concat();
         // The stable sort only merges with the part that is sorted already.
-        self.ends.sort_by_key(|end| u128::from(end.number) << 64 | u128::from(end.key));
+        ends.sort_by_key(|end| u128::from(end.number) << 64 | u128::from(end.key));
         let large_sums = &mut self.large_sums;
-        self.ends.dedup_by(|next, end| {
+        ends.dedup_by(|next, end| {
             if next.link() != end.link() {
                 return false;
             }
@@ -153,48 +161,47 @@ impl Shard {
             }
             true
         });
-        self.ends.retain(|end| end.sum != 0);
+        ends.retain(|end| end.sum != 0);
+        ends
     }
 
     /// Gives each vertex its ends, once all have arrived. An account with more than `degree` is split.
     /// Returns how many ends there are.
     pub fn seal(&mut self, degree: u8) -> usize {
-        self.sort();
         // A part has two chain links, and room to grow.
         let in_a_part = ((usize::from(degree) - 2) * 3 / 4).max(1);
-        let (mut start, mut parts) = (0, Vec::new());
-        for ends in self.ends.chunk_by(|a, b| a.link().0 == b.link().0) {
-            let first_part = (self.vertices.len() + parts.len()) as u32;
+        let (all, mut parts) = (self.take_sorted(), Vec::new());
+        for ends in all.chunk_by(|a, b| a.link().0 == b.link().0) {
+            let first_part = (self.vertices.len() + parts.len()) as u64;
             let vertex = &mut self.vertices[usize::from(ends[0].number)];
             if ends.len() <= degree.into() {
-                *vertex = Vertex::new(vertex.account, start, ends, 0);
+                *vertex = Vertex::new(vertex.account, ends, 0, &mut self.lists);
             } else {
                 let count = ends.len().div_ceil(in_a_part);
-                (vertex.parent, vertex.start, vertex.weight) =
+                (vertex.parent, vertex.via, vertex.weight) =
                     (Parent::Split, first_part, count as u32);
                 for (part, ends) in ends.chunks(in_a_part).enumerate() {
                     let chain_links = u8::from(part > 0) + u8::from(part + 1 < count);
-                    let start = start + part * in_a_part;
-                    parts.push(Vertex::new(vertex.account, start, ends, chain_links));
+                    parts.push(Vertex::new(vertex.account, ends, chain_links, &mut self.lists));
                     self.lows.push(if part > 0 { ends[0].key } else { 0 });
                 }
             }
-            start += ends.len();
         }
         self.vertices.reserve_exact(parts.len());
         self.vertices.append(&mut parts);
-        start
+        all.len()
     }
 
     /// The vertex of the account with that number whose range holds `key`.
     #[inline]
     pub fn find(&self, number: u32, key: u64) -> u32 {
-        let Vertex { parent: Parent::Split, start, weight, .. } = self.vertices[number as usize]
+        let Vertex { parent: Parent::Split, via: start, weight, .. } =
+            self.vertices[number as usize]
         else {
             return number;
         };
         let lows = &self.lows[start as usize - self.accounts()..][..weight as usize];
-        start + lows.partition_point(|&low| low <= key) as u32 - 1
+        start as u32 + lows.partition_point(|&low| low <= key) as u32 - 1
     }
 
     #[inline]
@@ -207,7 +214,7 @@ impl Shard {
 
     #[inline]
     pub fn ends(&self, vertex: u32) -> &[End] {
-        &self.ends[self.vertices[vertex as usize].ends()]
+        self.lists.get(self.vertices[vertex as usize].ends)
     }
 
     /// The far account and the sum of each of a vertex's ends.
@@ -219,12 +226,40 @@ impl Shard {
 
     #[inline]
     pub fn mark_child(&mut self, vertex: u32, key: u64) {
-        let ends = &mut self.ends[self.vertices[vertex as usize].ends()];
+        let ends = self.lists.get_mut(self.vertices[vertex as usize].ends);
         ends[ends.partition_point(|end| { end.key } < key)].number |= CHILD;
     }
 
     #[inline]
     fn accounts(&self) -> usize {
         self.vertices.len() - self.lows.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::key;
+
+    #[test]
+    fn each_vertex_has_the_sums_of_its_range_however_often_they_were_sorted() {
+        let (mut shard, mut model) = (Shard::default(), BTreeMap::<_, i64>::new());
+        let mut random = fastrand::Rng::with_seed(1);
+        (0..40).for_each(|account| shard.add_account(account));
+        for _ in 0..100_000 {
+            let number = random.u32(..40);
+            let far = key(random.u64(..=u64::from(number * number)));
+            let sum = if random.u32(..8) < number % 9 { 1 } else { -1 };
+            shard.add_end(number, key(far), sum);
+            *model.entry((number, far)).or_default() += sum;
+        }
+        assert!(shard.arrived.len() * CHUNK < 3 * model.len(), "repeats are added up");
+        model.retain(|_, sum| *sum != 0);
+        assert_eq!(shard.seal(20), model.len());
+        for ((number, far), sum) in model {
+            let vertex = shard.find(number, key(far));
+            assert!(shard.range(vertex).contains(key(far)) && shard.ends(vertex).len() <= 20);
+            assert!(shard.sums(vertex).any(|end| end == (far, sum)));
+        }
     }
 }
