@@ -38,6 +38,10 @@ use crate::protocol::{MemoryStatus, limit_of, worker_memory_of};
 
 /// What an open epoch's growth comes to once it closes, since operators put off work until then.
 const CLOSE_PERCENT: u64 = 175;
+/// Growth that is too large to be [rework](MOST_REWORK) is a load of new state, and comes to less. In the main
+/// job it was 135% for `payments` and 153% for `identity`. A small load is not told apart.
+const LOAD_CLOSE_PERCENT: u64 = 150;
+const SMALL_LOAD_BYTES: u64 = 1 << 30;
 /// Closes and restores also fill buffers, which grow with the state only until they are full. They
 /// matter on small nodes, where a close was seen to multiply the growth by 3.2.
 const MAX_BUFFER_BYTES: u64 = 256 << 20;
@@ -340,5 +344,6 @@ fn ledger_bytes(state: &State, config: &ledger::Config) -> u64 {
 /// The most that a node takes when its open epoch closes, or when it restores and replays.
 fn peak(settled: u64, growth: u64) -> u64 {
     let buffers = (settled / 5 + growth).min(MAX_BUFFER_BYTES);
-    settled + growth / 100 * CLOSE_PERCENT + buffers
+    let load = growth.saturating_sub(SMALL_LOAD_BYTES.max(settled * MOST_REWORK as u64));
+    settled + (growth - load) / 100 * CLOSE_PERCENT + load / 100 * LOAD_CLOSE_PERCENT + buffers
 }

@@ -394,6 +394,19 @@ fn large_nodes_take_input_until_a_majority_would_be_seven_tenths_full() {
     });
 }
 
+/// One of 16 machines grows by 3,250 MiB before `payments` closes at scale 1, and may have to take twice that.
+#[test]
+fn a_node_of_16_gib_takes_a_load_of_over_7_gib_in_one_epoch() {
+    let mut world = World::new(1, |config| config.memory_budget = 16 << 30);
+    world.run_for(seconds(1));
+    for sequence in 0..16 {
+        insist(&mut world, 8192, sequence).unwrap();
+        world.worker_bytes += 46 * MIB;
+        world.run_for(seconds(1));
+    }
+    insist(&mut world, 1024, 16).unwrap();
+}
+
 #[test]
 fn a_restarted_node_believes_those_that_have_computed_the_input() {
     let mut world = World::new(6, |config| {
