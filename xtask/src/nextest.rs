@@ -7,7 +7,8 @@ use crate::programs::target_dir;
 
 const PACKAGE: &str = "cargo-nextest@0.9.132";
 /// The crates whose tests only compute. They have no deadline on a real clock.
-const CORE: &str = "package(/^tidewater-(progress|dataflow|ledger|cluster|rings|sim|workload)$/)";
+const CORE: &str =
+    "package(/^tidewater-(progress|dataflow|incremental|ledger|cluster|rings|sim|workload)$/)";
 
 /// These take every core that they can get, so they give way to all other steps.
 pub fn core_tests() -> Outcome {

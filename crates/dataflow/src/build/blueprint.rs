@@ -1,7 +1,9 @@
 //! Everything that building a dataflow for one worker leaves behind.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::io;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
@@ -28,7 +30,7 @@ pub enum BuildError {
     /// [`Stream::by_key`](crate::Stream::by_key) was given a state inside a loop.
     #[error(
         "`{0}` is a `by_key` that keeps state inside a loop, so its answers could be wrong after a \
-         removal: use `reduce`, or solve each epoch afresh with `integrate`"
+         removal: use `reduce`, or write the loop with `Collection::iterate`"
     )]
     StateInLoop(String),
     /// The graph depends on which worker it was built for.
@@ -58,6 +60,8 @@ pub(crate) struct Shape {
     pub closes: Vec<InputPort>,
     /// The ports behind [`Scope::epoch_starts`](crate::Scope::epoch_starts).
     pub starts: Vec<InputPort>,
+    /// See [`Scope::run_epochs_singly`](crate::Scope::run_epochs_singly).
+    pub runs_singly: bool,
 }
 
 impl Shape {
@@ -103,6 +107,8 @@ pub(crate) struct Blueprint {
     pub limits: BTreeMap<ScopeId, LoopLimit>,
     /// See [`crate::Scope::trap_loops`].
     pub trap: Option<fn(&crate::Time) -> bool>,
+    /// See [`crate::Scope::shared`].
+    pub shared: Vec<Rc<dyn Any>>,
     pub error: Option<BuildError>,
 }
 
@@ -133,6 +139,7 @@ impl Blueprint {
             watchers: Vec::new(),
             limits: BTreeMap::new(),
             trap: None,
+            shared: Vec::new(),
             error: None,
         }
     }

@@ -76,6 +76,28 @@ impl Scope {
         self.with_id(id)
     }
 
+    /// The scope around this loop, or `None` at the top level.
+    pub fn parent(&self) -> Option<Scope> {
+        let parent = self.blueprint().shape.graph.parent(self.id);
+        parent.map(|id| self.with_id(id))
+    }
+
+    /// Lets no record of an epoch into the dataflow until the epoch before it is complete.
+    pub fn run_epochs_singly(&self) {
+        self.blueprint().shape.runs_singly = true;
+    }
+
+    /// This worker's one value of type `T`, which the first call makes. With it, the operators of a
+    /// library can share something while they are built.
+    pub fn shared<T: 'static>(&self, make: impl FnOnce() -> T) -> Rc<T> {
+        let found = self.blueprint().shared.iter().find_map(|it| it.clone().downcast().ok());
+        found.unwrap_or_else(|| {
+            let made = Rc::new(make());
+            self.blueprint().shared.push(made.clone());
+            made
+        })
+    }
+
     /// This worker's part of a map that lasts from epoch to epoch. The engine saves and restores it.
     ///
     /// It is the only memory that survives a failure. An operator may keep anything else only
@@ -190,6 +212,12 @@ impl Scope {
         let channel = Channel { location, depth, consumers, batches: BTreeMap::new() };
         blueprint.channels.push(Box::new(channel));
         (blueprint.channels.len() - 1, arrivals)
+    }
+}
+
+impl PartialEq for Scope {
+    fn eq(&self, other: &Self) -> bool {
+        Rc::ptr_eq(&self.blueprint, &other.blueprint) && self.id == other.id
     }
 }
 

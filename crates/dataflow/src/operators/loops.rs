@@ -94,8 +94,7 @@ impl<T: Clone + Send + 'static> Stream<T> {
 
     /// Takes this stream out of its loop, forgetting the iteration.
     pub fn leave(&self) -> Stream<T> {
-        let parent = self.scope.blueprint().shape.graph.parent(self.scope.id);
-        let outer = self.scope.with_id(parent.expect("`leave` needs a stream that is in a loop"));
+        let outer = self.scope.parent().expect("`leave` needs a stream that is in a loop");
         let (queue, left) = outer.edge("leave", self.scope.id, ScopeEdge::Leave);
         self.lead_to(&queue);
         left

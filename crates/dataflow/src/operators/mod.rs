@@ -18,5 +18,5 @@ mod zset;
 
 pub use loops::Feedback;
 pub use notificator::Notificator;
-pub use output::{FEED, digest_of_change};
+pub use output::{FEED, digest_of_change, feed_of, is_stored_feed};
 pub use zset::ZSet;

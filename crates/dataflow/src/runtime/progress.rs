@@ -297,7 +297,8 @@ impl Progress {
 
     /// The last epoch whose records may be handled.
     fn admitted(&self) -> Epoch {
-        let admitted = match Some(self.unfinished) <= self.singly_through {
+        let is_single = self.shape.runs_singly || Some(self.unfinished) <= self.singly_through;
+        let admitted = match is_single {
             true => self.unfinished,
             false => self.cuts_ahead.front().map_or(self.open, |cut| cut.epoch),
         };

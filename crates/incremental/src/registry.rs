@@ -1,0 +1,99 @@
+//! What the collections of one worker share while its dataflow is being built.
+//!
+//! Keyed states are numbered in the order in which they are made. A build with other operators would
+//! find a state missing or meant for another operator, and give wrong answers. So the list of states
+//! is saved too, and the job fails if it is restored with another list.
+
+use std::any::Any;
+use std::cell::{OnceCell, RefCell};
+use std::rc::Rc;
+use std::sync::{Arc, Mutex};
+
+use tidewater_dataflow::{Reads, Retention, Scope, Stream, Watch};
+
+pub(crate) struct Registry {
+    names: Arc<Mutex<Vec<String>>>,
+    retention: OnceCell<Retention>,
+    inherited: RefCell<Vec<Inherited>>,
+}
+
+/// A stream that a [predecessor](crate::predecessor) adds to the input or the feed of this name.
+type Inherited = (End, String, Box<dyn Any>);
+
+/// Where changes enter or leave a dataflow.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum End {
+    Input,
+    Feed,
+}
+
+impl Registry {
+    pub fn of(scope: &Scope) -> Rc<Self> {
+        scope.shared(|| {
+            // A trace does not say which epoch a change came in, so it must hold none from the future.
+            scope.run_epochs_singly();
+            let names = Arc::default();
+            check_saved_names(scope, Arc::clone(&names));
+            Self { names, retention: OnceCell::new(), inherited: RefCell::default() }
+        })
+    }
+
+    /// A new name for the state of an operator of this `kind`.
+    pub fn name(&self, kind: &str) -> String {
+        let mut names = self.names.lock().expect("nothing panics with this lock");
+        let name = format!("{kind} {}", names.len() + 1);
+        names.push_mut(name).clone()
+    }
+
+    pub fn bequeath<T: 'static>(&self, end: End, name: &str, changes: &Stream<T>) {
+        self.inherited.borrow_mut().push((end, name.into(), Box::new(changes.clone())));
+    }
+
+    /// These `changes`, and any that were bequeathed to them.
+    pub fn with_inherited<T: Clone + Send + 'static>(
+        &self,
+        end: End,
+        name: &str,
+        changes: Stream<T>,
+    ) -> Stream<T> {
+        let inherited = self.inherited.borrow();
+        inherited.iter().filter(|it| it.0 == end && it.1 == name).fold(
+            changes,
+            |all, (.., more)| {
+                let more = more.downcast_ref();
+                all.concat(more.unwrap_or_else(|| {
+                    panic!("the predecessor's rows for `{name}` are of another type")
+                }))
+            },
+        )
+    }
+
+    /// Says for which past epochs all the outputs keep their rows.
+    pub fn retention(&self, scope: &Scope) -> Retention {
+        let promised = || scope.retention("retention of outputs", Reads::LookUps);
+        self.retention
+            .get_or_init(|| scope.with_longer_history(promised(), "sizes of outputs"))
+            .clone()
+    }
+}
+
+fn check_saved_names(scope: &Scope, names: Arc<Mutex<Vec<String>>>) {
+    let (saved, closes) = (scope.local::<(), Vec<String>>("collections"), scope.epochs());
+    let mut operator = closes.scope().operator("collections");
+    let mut closes = operator.input(&closes, Watch::Nothing);
+    operator.build(move |_| {
+        for _close in &mut closes {
+            let names = names.lock().expect("nothing panics with this lock").clone();
+            let mut saved = saved.lock();
+            match saved.get(&()) {
+                None => drop(saved.insert((), names)),
+                Some(saved) => assert!(
+                    *saved == names,
+                    "the checkpoint holds the collections {saved:?}, but this job has {names:?}: \
+                     go back to the job that wrote it, and load the input into a new cluster for \
+                     this one",
+                ),
+            }
+        }
+    });
+}
