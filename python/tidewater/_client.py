@@ -302,14 +302,17 @@ class Client:
         account, epoch = _account_and_epoch(of, epoch)
         return dict(self.get(f"/v1/rings/{account}/evidence{_at(epoch)}"))
 
-    def export(self, name: str, epoch: int | None = None) -> "pa.Table":
-        """One whole output, such as ``rings`` or ``links``. It is mapped from a temporary file."""
-        return _outputs.snapshot(self._nodes, name, epoch).rows
+    def export(self, name: str, epoch: int | None = None, *, key: int | str | None = None) -> "pa.Table":
+        """One whole output, such as ``rings`` or ``links``. It is mapped from a temporary file.
+
+        With `key`, a collection gives only the rows that have it in their first column.
+        """
+        return _outputs.snapshot(self._nodes, name, epoch, key).rows
 
     def follow(
         self, name: str = "rings", *, after: tuple[int, str] | None = None
     ) -> Iterator[_outputs.Update]:
-        """A snapshot of the output that the feed is about, and then every epoch's changes.
+        """A snapshot of an output that has a feed, and then every epoch's changes.
 
         Another snapshot comes whenever the next changes are no longer kept. To resume in a new
         process, give the last update's epoch and chain as `after`.

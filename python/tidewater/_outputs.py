@@ -41,11 +41,11 @@ class Update:
     rows: pa.Table
 
 
-def snapshot(nodes: Nodes, name: str, epoch: int | None) -> Update:
-    """One whole output. Its rows lie in a temporary file, so they need not fit in memory."""
+def snapshot(nodes: Nodes, name: str, epoch: int | None, key: int | str | None = None) -> Update:
+    """One output, whole or for one key. Its rows lie in a temporary file, so they need not fit in memory."""
     import pyarrow as pa
 
-    path = with_query(f"/v1/outputs/{quote(name, safe='')}", epoch=epoch)
+    path = with_query(f"/v1/outputs/{quote(name, safe='')}", epoch=epoch, key=key)
     for _ in range(ATTEMPTS):
         reply = nodes.request("GET", path, stream=True, accept="application/vnd.apache.arrow.stream")
         with closing(reply), tempfile.TemporaryFile() as file:
@@ -79,7 +79,7 @@ def follow(nodes: Nodes, history: History, name: str, last: Position | None) -> 
         try:
             with closing(history.follow(last[0] + 1, last[1], float("inf"))) as announcements:
                 for heard in announcements:
-                    feed = nodes.request("GET", f"/v1/epochs/{heard.epoch}/changes").data
+                    feed = nodes.request("GET", f"/v1/outputs/{quote(name, safe='')}/changes/{heard.epoch}").data
                     yield Update(heard.epoch, heard.chain, heard.closed_at, False, _table(feed, ids))
         except Rejected as error:
             if error.code != "gone":

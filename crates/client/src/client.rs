@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -14,7 +15,7 @@ use crate::bookmark::{Bookmark, Page};
 use crate::call::{Call, Kind};
 use crate::doubts::Doubts;
 use crate::error::{Error, parse};
-use crate::export::{Exported, Format, export};
+use crate::export::{Exported, Format, export, path_of};
 use crate::failover::fetch;
 use crate::follower::Follower;
 use crate::history::{History, Position};
@@ -218,6 +219,18 @@ impl Client {
         self.get(&format!("/v1/epochs/{epoch}/changes")).await
     }
 
+    /// The rows of an `output` whose first column is `key`, as CSV, as of an announced `epoch` or the latest.
+    pub async fn rows(
+        &self,
+        output: &str,
+        key: impl ToString,
+        epoch: Option<u64>,
+    ) -> Result<Bytes, Error> {
+        let epoch = epoch.map_or(String::new(), |epoch| format!("&epoch={epoch}"));
+        let key = utf8_percent_encode(&key.to_string(), NON_ALPHANUMERIC).to_string();
+        self.get(&format!("{}?key={key}{epoch}", path_of(&self.nodes, output))).await
+    }
+
     /// The rings job's look-ups and lists, as of an announced `epoch`, or each as of the latest.
     pub fn rings(&self, epoch: Option<u64>) -> Rings {
         Rings::new(self.nodes.clone(), epoch)
@@ -241,7 +254,7 @@ impl Client {
         export(&self.nodes, (name, epoch, format), create).await
     }
 
-    /// A snapshot of the `output` that the feed is about, such as `rings`, and then every epoch's changes.
+    /// A snapshot of an `output` that has a feed, such as `rings`, and then every epoch's changes.
     /// A caller that already has a copy says which epoch it comes `after`.
     pub fn follow(&self, output: &str, after: Option<Position>) -> Follower {
         let (nodes, history) = (self.nodes.clone(), self.history.clone());

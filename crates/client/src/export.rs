@@ -35,19 +35,25 @@ pub struct Exported<W> {
     pub output: W,
 }
 
+/// Where the output called `name` is read.
+pub(crate) fn path_of(nodes: &Nodes, name: &str) -> String {
+    let mut url = nodes.any_url();
+    url.path_segments_mut().expect("it is an HTTP address").clear().extend(["v1", "outputs", name]);
+    url.path().to_owned()
+}
+
 pub(crate) async fn export<W: Write>(
     nodes: &Nodes,
     (name, epoch, format): (&str, Option<u64>, Format),
     mut create: impl FnMut() -> io::Result<W>,
 ) -> Result<Exported<W>, Error> {
-    let mut url = nodes.any_url();
-    url.path_segments_mut().expect("it is an HTTP address").clear().extend(["v1", "outputs", name]);
     let query = epoch.map_or(String::new(), |epoch| format!("?epoch={epoch}"));
     let accept = match format {
         Format::Csv => "text/csv",
         Format::Arrow => "application/vnd.apache.arrow.stream",
     };
-    let call = Call { path: format!("{}{query}", url.path()), kind: Kind::Stream { accept } };
+    let call =
+        Call { path: format!("{}{query}", path_of(nodes, name)), kind: Kind::Stream { accept } };
     for _ in 0..ATTEMPTS {
         let mut response = persist(nodes, &call).await.map_err(|it| it.error)?.response;
         let text = |name| header(&response, name).map(str::to_owned);

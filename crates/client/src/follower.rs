@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::announcements::{Announcement, Announcements};
 use crate::call::Call;
 use crate::error::Error;
-use crate::export::{Exported, Format, export};
+use crate::export::{Exported, Format, export, path_of};
 use crate::failover::fetch;
 use crate::history::{History, Position};
 use crate::nodes::Nodes;
@@ -55,7 +55,7 @@ impl Follower {
         let follow = || Announcements::follow(&self.nodes, &self.history, Some(last.epoch + 1));
         let mut announcements = self.announcements.take().unwrap_or_else(follow);
         let announcement = announcements.next().await?;
-        let path = format!("/v1/epochs/{}/changes", announcement.epoch);
+        let path = format!("{}/changes/{}", path_of(&self.nodes, &self.output), announcement.epoch);
         let feed = fetch(&self.nodes, Call::read(&path)).await?;
         (self.position, self.announcements) = (Some(announcement.position()), Some(announcements));
         Ok(Update::Changes(announcement, feed))

@@ -9,7 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chrono::{DateTime, FixedOffset, SecondsFormat, Utc};
 
 /// Milliseconds since 1970 began, in UTC. As text it is RFC 3339.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct Timestamp(pub i64);
 
 /// The time that a request to close an epoch asks for.
@@ -112,12 +114,21 @@ impl fmt::Display for CloseAt {
 }
 
 /// Reads `now`, or RFC 3339 with a `T` or a space. A time with no zone is in UTC.
+impl FromStr for Timestamp {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let time = parse(text).map(|time| Self(time.timestamp_millis()));
+        time.ok_or_else(|| format!("`{text}` is not a time like 2026-03-01T12:00:00Z"))
+    }
+}
+
 impl FromStr for CloseAt {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        match parse(text) {
-            Some(time) => Ok(Self::Time(Timestamp(time.timestamp_millis()))),
+        match text.parse().ok() {
+            Some(time) => Ok(Self::Time(time)),
             None if text == "now" => Ok(Self::Now),
             None => Err(format!("`{text}` is neither `now` nor a time like 2026-03-01T12:00:00Z")),
         }

@@ -65,6 +65,7 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(epochs::ask))
         .routes(routes!(epochs::changes))
         .routes(routes!(outputs::export))
+        .routes(routes!(outputs::changes))
         .routes(routes!(announcements::subscribe))
         .routes(routes!(status::status))
         .routes(routes!(formation::read, formation::form))

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_dataflow::FEED;
+use tidewater_dataflow::is_stored_feed;
 use tidewater_ledger::{GenerationRecord, NodeId, Ticket};
 use tidewater_progress::{Generation, WorkerId};
 
@@ -170,7 +170,8 @@ impl Lookup {
         }
         // The standard feed is rows that the old code stored. Any other answer is worked out anew.
         let builds = cx.state().builds();
-        let since = if self.ask.name == FEED { builds.feed_since } else { builds.job_since };
+        let since =
+            if is_stored_feed(&self.ask.name) { builds.feed_since } else { builds.job_since };
         if self.ask.epoch < since {
             return Err(Failure::JobChanged(since));
         }

@@ -22,7 +22,7 @@ use super::extract::{Path, Query};
 use super::framing::{self, has_chunks};
 use super::panics::catch_in_feed;
 use crate::capacity::Lease;
-use crate::job::Snapshot;
+use crate::job::{Feed, Snapshot};
 use crate::problem::Problem;
 
 const MAX_PARTS: u32 = 4096;
@@ -169,7 +169,17 @@ pub(super) async fn changes(
     Path(epoch): Path<u64>,
     version: Version,
 ) -> Result<Response, Problem> {
-    let feed = api.job.feed.clone().ok_or_else(|| Problem::not_found("this job has no feed"))?;
+    let feed = api.job.feed.as_ref().ok_or_else(|| Problem::not_found("this job has no feed"))?;
+    send_feed(&api, &connection, feed, epoch, version).await
+}
+
+pub(super) async fn send_feed(
+    api: &Api,
+    connection: &Connection,
+    feed: &Feed,
+    epoch: u64,
+    version: Version,
+) -> Result<Response, Problem> {
     let snapshot = Snapshot::new(&api.gateway, Some(Epoch(epoch)), Reads::Feeds).await?;
     let (limits, reader) = (&api.gateway.limits, &connection.holder);
     let turn = limits.feed().await?;
@@ -178,8 +188,7 @@ pub(super) async fn changes(
     let content_type = [(header::CONTENT_TYPE, "text/csv")];
     while csv.len() < WHOLE_FEED_BYTES {
         let Some(piece) = pieces.try_next().await? else {
-            let download = Download { _room: limits.download(reader, csv.len()).await?, csv };
-            return Ok((content_type, Bytes::from_owner(download)).into_response());
+            return Ok((content_type, download(api, connection, csv).await?).into_response());
         };
         csv.extend_from_slice(&piece);
     }
@@ -194,14 +203,24 @@ pub(super) async fn changes(
     Ok((content_type, length, framing::streamed(pieces, lease)).into_response())
 }
 
+/// A whole reply, once the node has room to hold it while it is sent.
+pub(super) async fn download(
+    api: &Api,
+    connection: &Connection,
+    body: Vec<u8>,
+) -> Result<Bytes, Problem> {
+    let room = api.gateway.limits.download(&connection.holder, body.len()).await?;
+    Ok(Bytes::from_owner(Download { body, _room: room }))
+}
+
 /// A reply, and its share of the node's room for them.
 struct Download {
-    csv: Vec<u8>,
+    body: Vec<u8>,
     _room: Lease,
 }
 
 impl AsRef<[u8]> for Download {
     fn as_ref(&self) -> &[u8] {
-        &self.csv
+        &self.body
     }
 }

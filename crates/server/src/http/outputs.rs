@@ -1,10 +1,10 @@
-//! Reading one whole output as of an epoch. It is streamed, so it may have any size.
+//! Reading a named output: its rows as of an epoch, or what an epoch changed.
 
 use std::sync::Arc;
 
 use axum::Extension;
 use axum::extract::State;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, Version, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
@@ -14,6 +14,7 @@ use utoipa::IntoParams;
 
 use super::api::Api;
 use super::connections::Connection;
+use super::epochs::{download, send_feed};
 use super::extract::{Path, Query};
 use super::framing::streamed;
 use super::panics::catch_in_feed;
@@ -25,17 +26,19 @@ const ARROW: &str = "application/vnd.apache.arrow.stream";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct When {
+pub(super) struct Wanted {
     /// An announced epoch. By default, the latest.
     epoch: Option<u64>,
+    /// Only the rows that have this value in their first column.
+    key: Option<String>,
 }
 
-/// Export a whole output
+/// Read an output
 ///
 /// Its rows as of one epoch, in no order. They are CSV, unless `Accept` names Arrow's IPC stream.
 #[utoipa::path(
     get, path = "/v1/outputs/{name}", operation_id = "export",
-    params(("name" = String, Path), When),
+    params(("name" = String, Path), Wanted),
     responses(
         (
             status = 200,
@@ -53,22 +56,30 @@ pub(super) async fn export(
     State(api): State<Arc<Api>>,
     Extension(connection): Extension<Arc<Connection>>,
     Path(name): Path<String>,
-    Query(When { epoch }): Query<When>,
+    Query(Wanted { epoch, key }): Query<Wanted>,
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
-    let export = api.job.exports.get(&name).ok_or_else(|| {
-        let names = Vec::from_iter(api.job.exports.keys().map(|name| format!("`{name}`")));
-        let names = if names.is_empty() { "none".to_owned() } else { names.join(", ") };
-        Problem::not_found(format!("this job has no output `{name}` to export; it has {names}"))
-    })?;
+    let output = api.job.output_called(&name)?;
     let accepted = headers.get(header::ACCEPT).and_then(|it| it.to_str().ok()).unwrap_or("");
     let (format, content_type) =
         if accepted.contains(ARROW) { (Format::Arrow, ARROW) } else { (Format::Csv, "text/csv") };
-    let lease = api.gateway.limits.stream(&connection.holder).await?;
-    let snapshot = Snapshot::new(&api.gateway, epoch.map(Epoch), Reads::LookUps).await?;
-    let mut pieces = catch_in_feed(|| export(snapshot.clone(), format))?;
-    // The first rows show whether the epoch can be read, while a status can still say so.
-    let first = [pieces.try_next().await?, pieces.try_next().await?];
+    let snapshot = Snapshot::new(&api.gateway, epoch.map(Epoch), Reads::LookUps);
+    let (snapshot, body) = if let Some(key) = key {
+        let look_up = output.look_up.as_ref().ok_or_else(|| {
+            Problem::bad_request(format!("the output `{name}` takes no `key`; it is read whole"))
+        })?;
+        let snapshot = snapshot.await?;
+        let table = look_up(snapshot.clone(), &key, format).await?;
+        (snapshot, download(&api, &connection, table).await?.into_response())
+    } else {
+        let lease = api.gateway.limits.stream(&connection.holder).await?;
+        let snapshot = snapshot.await?;
+        let mut pieces = catch_in_feed(|| (output.export)(snapshot.clone(), format))?;
+        // The first rows show whether the epoch can be read, while a status can still say so.
+        let first = [pieces.try_next().await?, pieces.try_next().await?];
+        let pieces = stream::iter(first.into_iter().flatten().map(Ok)).chain(pieces).boxed();
+        (snapshot, streamed(pieces, lease).into_response())
+    };
     let moment = snapshot.moment().await?;
     let headers = [
         ("content-type", content_type.to_owned()),
@@ -76,6 +87,25 @@ pub(super) async fn export(
         ("tidewater-chain", moment.chain),
     ];
     let closed_at = moment.closed_at.map(|at| [("tidewater-closed-at", at)]);
-    let pieces = stream::iter(first.into_iter().flatten().map(Ok)).chain(pieces).boxed();
-    Ok((headers, closed_at, streamed(pieces, lease)).into_response())
+    Ok((headers, closed_at, body).into_response())
+}
+
+/// Read what an epoch changed in an output
+///
+/// Applied to that output as of the epoch before, the changes give this epoch's.
+#[utoipa::path(
+    get, path = "/v1/outputs/{name}/changes/{epoch}", operation_id = "get_output_changes",
+    params(("name" = String, Path), ("epoch" = u64, Path)),
+    responses(
+        (status = 200, body = String, content_type = "text/csv"),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
+)]
+pub(super) async fn changes(
+    State(api): State<Arc<Api>>,
+    Extension(connection): Extension<Arc<Connection>>,
+    Path((name, epoch)): Path<(String, u64)>,
+    version: Version,
+) -> Result<Response, Problem> {
+    send_feed(&api, &connection, api.job.feed_of(&name)?, epoch, version).await
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow_array::{ArrayRef, RecordBatch};
 use arrow_ipc::writer::StreamWriter;
+use futures_util::future::BoxFuture;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use serde::Serialize;
@@ -19,6 +20,11 @@ const PARTS_AHEAD: usize = 2;
 
 pub(crate) type Export =
     Arc<dyn Fn(Snapshot, Format) -> BoxStream<'static, Result<Vec<u8>, Problem>> + Send + Sync>;
+
+/// Gives the table of the rows whose first column is the key, which a client wrote as text.
+pub(crate) type LookUp = Arc<
+    dyn Fn(Snapshot, &str, Format) -> BoxFuture<'static, Result<Vec<u8>, Problem>> + Send + Sync,
+>;
 
 /// One value in a row of an export: an integer, `f64`, `bool`, `String` or [`Timestamp`].
 pub trait ExportValue: Serialize + Send + Sized + 'static {
@@ -83,10 +89,7 @@ where
     F: Stream<Item = Result<Vec<R>, Problem>> + Send + 'static,
 {
     Arc::new(move |snapshot, format| {
-        let encode = move |rows: Vec<R>| match format {
-            Format::Csv => Ok([csv([&names[..]])?, csv(rows)?, Vec::new()]),
-            Format::Arrow => arrow(names, rows).map_err(Problem::bug),
-        };
+        let encode = move |rows: Vec<R>| encode(names, rows, format);
         let [start, end] = [0, 2].map(|piece| Ok(std::mem::take(&mut encode(Vec::new())?[piece])));
         let parts = rows(snapshot.clone()).map_ok(move |rows| {
             snapshot.hold();
@@ -95,6 +98,18 @@ where
         let parts = parts.try_buffered(PARTS_AHEAD);
         stream::iter([start]).chain(parts).chain(stream::iter([end])).boxed()
     })
+}
+
+/// A table in three pieces: its start, the rows, and its end.
+pub(super) fn encode<R: ExportRow<N>, const N: usize>(
+    names: [&str; N],
+    rows: Vec<R>,
+    format: Format,
+) -> Result<[Vec<u8>; 3], Problem> {
+    match format {
+        Format::Csv => Ok([csv([&names[..]])?, csv(rows)?, Vec::new()]),
+        Format::Arrow => arrow(names, rows).map_err(Problem::bug),
+    }
 }
 
 pub(super) fn csv(rows: impl IntoIterator<Item: Serialize>) -> Result<Vec<u8>, Problem> {

@@ -175,17 +175,17 @@ impl Snapshot {
     /// together may not fit in memory.
     pub fn ask_each<Q, A>(
         &self,
-        name: &'static str,
+        name: &str,
         question: Q,
     ) -> impl Stream<Item = Result<A, Problem>> + Send + use<Q, A>
     where
         Q: BorshSerialize,
         A: BorshDeserialize + Send,
     {
-        let (snapshot, question) = (self.clone(), encode(&question));
+        let (snapshot, name, question) = (self.clone(), Arc::<str>::from(name), encode(&question));
         let ask = move |worker| {
-            let (snapshot, question) = (snapshot.clone(), question.clone());
-            async move { snapshot.ask_one(WorkerId(worker), name, question?).await }
+            let (snapshot, name, question) = (snapshot.clone(), name.clone(), question.clone());
+            async move { snapshot.ask_one(WorkerId(worker), &name, question?).await }
         };
         // The first answer settles which generation the others must come from.
         let rest = stream::iter(1..self.workers()).map(ask.clone()).buffered(ASKS_AHEAD);
