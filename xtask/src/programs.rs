@@ -22,8 +22,14 @@ pub fn build_release() -> Outcome {
 /// turns on fewer features of the dependencies, and so would compile the whole product a second time.
 pub fn build() -> Outcome<String> {
     // Naming any one test brings in the features of them all.
-    let targets =
-        ["--bin=tidewater", "--bin=tidewater-migrate", "--example=pass_off", "--test=operations"];
+    let targets = [
+        "--bin=tidewater",
+        "--bin=tidewater-migrate",
+        "--bin=hops",
+        "--bin=cycles",
+        "--example=pass_off",
+        "--test=operations",
+    ];
     run(cargo(&["build", "--quiet", "--workspace", PLANTED_BUGS]).args(targets))?;
     Ok(target_dir().join("debug").display().to_string())
 }

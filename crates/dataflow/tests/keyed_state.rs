@@ -9,12 +9,14 @@ use tidewater_dataflow::*;
 fn the_answer_to_a_yes_or_no_question_survives_a_restore() {
     // The only row is `()`, so the state behind `changes` has an entry that encodes to no bytes.
     let is_any_present = |scope: &Scope| {
-        scope
-            .input::<(u8, i64)>("items")
-            .integrate("items")
-            .map(|_| ())
-            .differentiate("any")
-            .output();
+        let present = scope.keyed::<(), ()>("any");
+        let items = scope.input::<(u8, i64)>("items").exchange(|_| ());
+        let change = move |_: (u8, i64)| {
+            let mut present = present.lock();
+            let was_present = present.remove(&()).or_else(|| present.insert((), ())).is_some();
+            ((), if was_present { -1 } else { 1 })
+        };
+        items.map(change).output();
     };
     let mut run = TestCluster::new(is_any_present, 2, 3, 0).unwrap();
     run.feed("items", &[(7u8, 1i64)]);

@@ -1,5 +1,7 @@
 //! The job as a program, with the standard commands.
 
+mod released;
+
 fn main() -> std::process::ExitCode {
-    tidewater::main(cycles::job())
+    tidewater::main(cycles::job().before(released::take_over))
 }

@@ -10,9 +10,9 @@ use std::net::TcpListener;
 use crate::command::{Outcome, command, output, root};
 
 const DOCUMENTS: [&str; 2] = ["README.md", "docs/guide.md"];
-/// The guide's job, which it promises to be under 60 lines.
-const JOB: [&str; 2] = ["examples/hops/src/lib.rs", "examples/hops/src/main.rs"];
-const QUOTABLE: [&str; 3] = [JOB[0], JOB[1], "examples/hops/tests/oracle.rs"];
+/// The guide's job, which it promises to be under 25 lines, with one more for `main`.
+const JOB: &str = "examples/hops/src/lib.rs";
+const QUOTABLE: [&str; 2] = [JOB, "examples/hops/tests/oracle.rs"];
 const PORT: &str = "7400";
 const SEPARATOR: &str = "=== next command ===";
 
@@ -23,9 +23,9 @@ struct Step {
 }
 
 pub fn check() -> Outcome {
-    let lines = JOB.map(read).into_iter().collect::<Outcome<String>>()?.lines().count();
-    if lines >= 60 {
-        return Err(format!("the guide promises a job in under 60 lines, but it has {lines}"));
+    let lines = read(JOB)?.lines().count() + 1;
+    if lines >= 25 {
+        return Err(format!("the guide promises a job in under 25 lines, but it has {lines}"));
     }
     let sources = QUOTABLE.map(read).into_iter().collect::<Outcome<String>>()?;
     if let Some(stale) = blocks(&read(DOCUMENTS[1])?)

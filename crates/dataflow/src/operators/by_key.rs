@@ -2,7 +2,6 @@
 
 use std::hash::Hash;
 
-use super::side::Side;
 use crate::{BuildError, Record, Stream};
 
 impl<K: Record + Hash + Ord, V: Record + Ord> Stream<(K, V)> {
@@ -44,31 +43,6 @@ impl<K: Record + Hash + Ord, V: Record + Ord> Stream<(K, V)> {
         }
         self.in_order(name, move |time, key, state, values, effects| {
             effects.send(time.clone(), logic(key, state, values));
-        })
-    }
-
-    /// Pairs each value with each of `other`'s that has the same key and the same time: the same
-    /// epoch, and in a loop the same iteration. Nothing is remembered from one time to the next, so
-    /// this suits sets that are sent [`integrate`](Self::integrate). For changes, use [`join`](Self::join).
-    pub fn join_same_time<W: Record + Ord>(
-        &self,
-        other: &Stream<(K, W)>,
-        name: &str,
-    ) -> Stream<(K, (V, W))> {
-        let left = self.map(|(key, value)| (key, Side::Left(value)));
-        let right = other.map(|(key, value)| (key, Side::Right(value)));
-        left.concat(&right).by_key(name, |key, (): &mut (), values| {
-            let (mut lefts, mut pairs) = (Vec::new(), Vec::new());
-            // They are sorted, so every left comes before any right.
-            for value in values {
-                match value {
-                    Side::Left(left) => lefts.push(left),
-                    Side::Right(right) => pairs.extend(
-                        lefts.iter().map(|left| (key.clone(), (left.clone(), right.clone()))),
-                    ),
-                }
-            }
-            pairs
         })
     }
 }

@@ -8,7 +8,6 @@ mod exchange;
 mod in_order;
 mod incremental;
 mod input;
-mod integrate;
 mod loops;
 mod notificator;
 mod output;

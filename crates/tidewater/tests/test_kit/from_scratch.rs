@@ -117,7 +117,11 @@ fn a_join_remembers_earlier_epochs_and_one_that_forgets_them_is_caught() {
 
     let forgetful = script.check::<(u8, Pair)>(|scope| {
         let [left, right] = ["left", "right"].map(|input| links(scope, input).map(|it| it.0));
-        left.join_same_time(&right, "pairs").map(|pair| (pair, 1)).output();
+        let pair = |&key: &u8, (): &mut (), values: Vec<u8>| match values[..] {
+            [left, right] => Some(((key, (left, right)), 1)),
+            _ => None,
+        };
+        left.concat(&right).by_key("pairs", pair).output();
     });
     assert_eq!(forgetful.unwrap_err().strain, Strain::FromScratch);
 }
