@@ -24,6 +24,10 @@ With 6 MiB on each of three disks, the checkpoint now passes 4.8 MiB before inpu
 The first rule for restarting a generation that cannot extend the chain overlooked that a pending increment also makes
 it unable to. It started 300 generations in 20 s. The rule now needs no checkpoint to be pending.
 
+At first a bare majority saved increments whenever one fitted. For the main job that would have filled the disks eleven
+times as fast as saving nothing, since no images could free the changes. It now needs room for 256 of them. So that job,
+on 65 of 128 machines whose disks cannot hold half of its state each, still saves nothing, and `status` warns of it.
+
 ## Why there are still several ways to plan a checkpoint
 
 We meant to choose every cut after the fact, from marks in the undo logs at each epoch. That would have replaced the

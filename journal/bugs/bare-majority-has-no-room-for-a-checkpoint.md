@@ -1,6 +1,6 @@
 # A bare majority that has no room for a whole checkpoint takes no input
 
-**Fixed.**
+**Partly fixed.**
 
 Seeds 540591 and 700651 with `--tight-disks` still refused input 300 s after their faults had stopped. Nothing is lost,
 closed epochs are announced, and `status` warns that [no checkpoint fits](../../docs/runbook.md#no-checkpoint-fits). It
@@ -37,7 +37,8 @@ before and by 40 after, and those include the 35. On [slow disks](recovery-on-sl
 can wait for longer.
 
 **A second fix** is for a bare majority whose disks cannot hold the whole checkpoint twice. It saves
-[increments on tight disks](../increments-on-tight-disks.md), until its changes alone have filled the disks.
+[increments on tight disks](../increments-on-tight-disks.md), if its changes are small beside the room. Otherwise the
+bug is still open: `known_bug_a_bare_majority_with_no_room_for_its_state_or_its_changes_takes_no_input`.
 
 **Test.** `nodes_that_are_left_take_no_input_into_the_room_that_their_checkpoint_needs` and
 `one_large_batch_cannot_take_the_room_of_the_checkpoint_that_would_trim_it`. For the second fix,

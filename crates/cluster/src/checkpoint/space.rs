@@ -11,6 +11,9 @@ use crate::timing::USUAL_PERIOD;
 /// A disk with less room than this has none for input.
 const MIN_FREE_DISK: u64 = 1 << 20;
 
+/// How many increments must fit, if none of them can free an earlier one.
+const INCREMENTS_WITHOUT_IMAGES: u64 = 256;
+
 /// The leader's picture of the voters' disks.
 pub(crate) struct DiskSpace {
     /// The free bytes of each disk that works, the least first.
@@ -76,13 +79,15 @@ impl DiskSpace {
     }
 
     /// The room that the changes since the last checkpoint would leave, if they would fit and a full
-    /// save would not.
+    /// save would not. Changes can be far larger than the input that they trim, and only images free them.
+    /// So where no images fit, there must be room for very many.
     pub fn slack_of_increment(&self, cx: &Context, announcer: &Announcer) -> Option<u64> {
         let (state, is_needed) = (cx.state(), self.slack(cx, announcer).is_none());
         let last =
             state.checkpoint().filter(|_| is_needed && state.checkpoints().is_extensible())?;
+        let increments = if self.can_rewrite_the_state(cx) { 1 } else { INCREMENTS_WITHOUT_IMAGES };
         self.room(cx)
-            .checked_sub(last.change_bytes() + 1)
+            .checked_sub(increments * last.change_bytes() + 1)
             .filter(|_| state.builds().fence.is_none())
     }
 

@@ -373,6 +373,34 @@ fn a_bare_majority_that_has_no_room_for_a_whole_checkpoint_goes_on_with_incremen
     }
 }
 
+/// Four nodes of seven are left, and have room for only four increments like the last.
+fn with_a_bare_majority_and_large_changes() -> World {
+    let mut world = World::running(job::keeping_cargo(), 7, |config| {
+        (config.checkpoints.every_epochs, config.checkpoints.chunk_bytes) = (1, 64 << 10);
+    });
+    for batch in (0..16).map(job::cargo) {
+        insist_with(&mut world, &batch);
+        world.finish_epochs(0, 1);
+        world.run_for(seconds(1));
+    }
+    (0..7).for_each(|node| world.leave_room(node, 2 << 20));
+    (4..7).for_each(|node| world.kill(node));
+    world.run_for(seconds(10));
+    world
+}
+
+#[test]
+fn a_bare_majority_does_not_count_on_increments_that_would_soon_fill_its_disks() {
+    assert!(with_a_bare_majority_and_large_changes().node(0).status().cannot_checkpoint);
+}
+
+#[test]
+#[should_panic(expected = "a majority takes no input")]
+fn known_bug_a_bare_majority_with_no_room_for_its_state_or_its_changes_takes_no_input() {
+    let world = with_a_bare_majority_and_large_changes();
+    assert_eq!(world.node(0).admission(), Ok(()), "a majority takes no input");
+}
+
 #[test]
 fn a_state_can_grow_to_four_fifths_of_the_disks_through_failures_and_is_then_told_why_it_cannot() {
     let mut world = World::running(job::keeping_cargo(), 3, |_| {});
