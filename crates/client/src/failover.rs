@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::call::{Call, Kind, Miss, Next, has_marked_end, is_json_object};
 use crate::error::Error;
-use crate::nodes::{Nodes, Probed};
+use crate::nodes::{Nodes, Probed, SLOW_HEADER};
 use crate::timings::{
     FIRST_BACKOFF, LEAST_PATIENCE, LONGEST_BACKOFF, LONGEST_PROBE_PAUSE, LONGEST_WAIT, UNTIMED_WAIT,
 };
@@ -183,9 +183,13 @@ impl Failover<'_> {
     }
 
     fn answered(&self, node: usize, sent_at: Instant, answer: Answer) -> Answer {
+        let is_slow = answer.response.headers().contains_key(SLOW_HEADER);
         // Those that were turned to meanwhile may all be dead.
-        self.nodes.prefer(node);
+        if !(is_slow && self.nodes.has_just_left_slow()) {
+            self.nodes.prefer(node);
+        }
         if let Some(slot) = self.call.slot() {
+            self.nodes.heed_speed(node, is_slow);
             slot.acknowledged();
             *self.nodes.busy_at(node) = Some(Instant::now());
             self.nodes.budget.acknowledged(sent_at.elapsed());

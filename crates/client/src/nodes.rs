@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::budget::Budget;
 use crate::error::Error;
-use crate::timings::{QUIET, STALL_TIMEOUT, SURVEY_QUIETS};
+use crate::timings::{QUIET, SHORTEST_STAY, STALL_TIMEOUT, SURVEY_QUIETS};
 
 pub(crate) const CLUSTER_HEADER: &str = "tidewater-cluster";
 /// The version of the cluster's membership. A node that is behind the one it is sent does not serve.
@@ -21,6 +21,8 @@ pub(crate) const MEMBERSHIP_HEADER: &str = "tidewater-membership";
 const NAME_HEADER: &str = "tidewater-name";
 /// On a probe's reply or a `429`: the node is working through input.
 pub(crate) const BUSY_HEADER: &str = "tidewater-busy";
+/// On any reply: the node is short of processor time.
+pub(crate) const SLOW_HEADER: &str = "tidewater-slow";
 /// How many nodes are probed together. With half of them gone, all these seldom are.
 const SCOUTED: usize = 8;
 
@@ -66,6 +68,8 @@ pub(crate) struct Nodes {
     pub quiet: Duration,
     /// The node that the next request tries first.
     preferred: Arc<AtomicUsize>,
+    /// When the client last left a slow node, and how long it must stay, unless it has found a quick one.
+    left_slow: Arc<Mutex<Option<(Instant, Duration)>>>,
     /// For each node, when it last showed that it is working through input.
     busy_at: Arc<[Mutex<Option<Instant>>]>,
     pub budget: Arc<Budget>,
@@ -108,6 +112,7 @@ impl Nodes {
             stall_timeout,
             quiet,
             preferred,
+            left_slow: Arc::default(),
             budget,
             cluster,
             membership,
@@ -118,7 +123,7 @@ impl Nodes {
     /// The same nodes, but preferring one that is `steps` further down the list.
     pub fn shifted(&self, steps: usize) -> Self {
         let node = (self.preferred.load(Relaxed) + steps) % self.urls.len();
-        Self { preferred: Arc::new(node.into()), ..self.clone() }
+        Self { preferred: Arc::new(node.into()), left_slow: Arc::default(), ..self.clone() }
     }
 
     /// The same nodes and connections, knowing from now on whatever `other` knows of the cluster.
@@ -160,6 +165,23 @@ impl Nodes {
 
     pub fn prefer(&self, node: usize) {
         self.preferred.store(node, Relaxed);
+    }
+
+    /// `node` has acknowledged a batch. Later calls go elsewhere if it says that it `is_slow`.
+    pub fn heed_speed(&self, node: usize, is_slow: bool) {
+        let mut left = self.left_slow.lock().unwrap_or_else(PoisonError::into_inner);
+        if !is_slow {
+            *left = None;
+        } else if self.preferred() == node && left.is_none_or(|(at, stay)| at.elapsed() >= stay) {
+            *left = Some((Instant::now(), left.map_or(SHORTEST_STAY, |(_, stay)| 2 * stay)));
+            self.pass_over(node);
+        }
+    }
+
+    /// Whether the client has just left a slow node, whose last replies must not draw it back.
+    pub fn has_just_left_slow(&self) -> bool {
+        let left = self.left_slow.lock().unwrap_or_else(PoisonError::into_inner);
+        left.is_some_and(|(at, _)| at.elapsed() < SHORTEST_STAY)
     }
 
     /// The node to try after `node`, which other calls will now prefer too.

@@ -27,6 +27,9 @@ pub const LONGEST_WAIT: Duration = Duration::from_secs(10);
 pub const LEAST_PATIENCE: Duration = Duration::from_secs(20);
 /// Added to twice the usual wait before a hedge, so that a very quick cluster's jitter brings none.
 pub const HEDGE_MARGIN: Duration = Duration::from_millis(10);
+/// The least time between two moves away from nodes that call themselves slow. It doubles for as long as
+/// each next node does too, since all may.
+pub const SHORTEST_STAY: Duration = Duration::from_millis(500);
 /// For this long after a `429`, a producer asks before it uploads a large batch.
 pub const ASK_FIRST_FOR: Duration = Duration::from_secs(30);
 

@@ -240,6 +240,27 @@ async fn a_batch_on_a_dead_connection_is_sent_again_though_its_node_is_busy_for_
 }
 
 #[tokio::test]
+async fn a_producer_leaves_a_node_that_calls_itself_slow_but_does_not_roam_if_all_do() {
+    let slow = async |epoch: u64| {
+        let reply = ([("tidewater-slow", "true")], json!({"epoch": epoch}).to_string());
+        serve(Router::new().fallback(async move || reply)).await
+    };
+    let moves = async |nodes: [String; 2]| {
+        let patient = Options { quiet: Duration::from_secs(10), ..Options::default() };
+        let producer = Client::with_options(nodes, patient).unwrap().producer("links", "test");
+        let mut epochs = Vec::new();
+        for sequence in 0..12 {
+            epochs
+                .push(producer.send(sequence, None, &Batch::csv("from,to,delta\n")).await.unwrap());
+        }
+        epochs.dedup();
+        epochs
+    };
+    assert_eq!(moves([slow(1).await, acknowledging().await]).await, [1, 4]);
+    assert!(moves([slow(1).await, slow(2).await]).await.len() < 8);
+}
+
+#[tokio::test]
 async fn a_close_does_not_wait_for_a_busy_node() {
     let busy =
         Router::new().route("/servingz", get(async || ())).fallback(std::future::pending::<()>);

@@ -387,6 +387,7 @@ impl Control {
         self.view.send_if_modified(|view| {
             let mut changed = std::mem::replace(&mut view.health, health) != health;
             self.node.bottlenecks().clone_into(&mut view.bottlenecks);
+            view.stolen_percent = self.cpu.latest().stolen_percent;
             view.horizons = self.node.horizons();
             let is_awaited = ledger.state().unannounced() < ledger.state().open_epoch();
             view.rhythm.follow(is_awaited, Instant::now());

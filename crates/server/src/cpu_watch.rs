@@ -3,17 +3,19 @@
 
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
 use crate::os::{Priority, Steal, cpu_demand};
+use crate::stalls::Stalls;
 use crate::threads::spawn;
-use crate::timings::MEASURE_MACHINE_EVERY;
+use crate::timings::{MEASURE_MACHINE_EVERY, SHORTEST_STALL};
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct CpuUse {
     pub(crate) demand: Duration,
+    /// The time that the host withholds, or in which the process stands still, whichever is more.
     pub(crate) stolen_percent: u8,
 }
 
@@ -25,10 +27,19 @@ impl CpuWatch {
         let latest = Arc::<Mutex<CpuUse>>::default();
         let (watched, mut steal) = (Arc::downgrade(&latest), Steal::default());
         spawn("cpu-watch", Priority::Prompt, move || {
+            let mut stalls = Stalls::default();
             while let Some(latest) = watched.upgrade() {
-                let measured = CpuUse { demand: cpu_demand(), stolen_percent: steal.measure() };
+                let measured = CpuUse {
+                    demand: cpu_demand(),
+                    stolen_percent: steal.measure().max(stalls.percent()),
+                };
                 *latest.lock() = measured;
-                thread::sleep(MEASURE_MACHINE_EVERY);
+                let measured_at = Instant::now();
+                while measured_at.elapsed() < MEASURE_MACHINE_EVERY {
+                    let asleep_at = Instant::now();
+                    thread::sleep(SHORTEST_STALL);
+                    stalls.slept(SHORTEST_STALL, asleep_at.elapsed());
+                }
             }
         });
         CpuWatch(latest)

@@ -38,6 +38,7 @@ mod salvage;
 mod saturation;
 mod security;
 mod server;
+mod stalls;
 mod strangers;
 mod threads;
 mod timings;

@@ -77,6 +77,12 @@ pub(crate) const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
 pub(crate) const DISK_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often the disk's room, stolen time and saturation are measured. They change slowly.
 pub(crate) const MEASURE_MACHINE_EVERY: Duration = Duration::from_millis(500);
+/// A thread that wakes this late was stalled, and not merely waiting its turn. It also sleeps for this long.
+pub(crate) const SHORTEST_STALL: Duration = Duration::from_millis(20);
+/// One stall counts for no more than this, so that a node which was paused once is not taken for slow.
+pub(crate) const LONGEST_COUNTED_STALL: Duration = Duration::from_millis(200);
+/// Stalls are averaged over about this long. Each second that they go unnoticed may make an epoch late.
+pub(crate) const STALLS_REMEMBERED: Duration = Duration::from_secs(2);
 /// A node that has lost a thread to an overflow is ended if its control thread does not run for so long.
 #[cfg(target_os = "linux")]
 pub(crate) const STUCK_AFTER_OVERFLOW: Duration = Duration::from_secs(5);

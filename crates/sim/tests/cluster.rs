@@ -78,6 +78,13 @@ fn every_promise_holds_when_a_cluster_of_one_grows_and_its_machines_are_restored
 }
 
 #[test]
+fn every_promise_holds_when_workers_have_started_on_closes_that_are_then_lost() {
+    let (failures, coverage) = explore(&Arguments { guesses: true, ..first_seeds(40) }, None);
+    assert_eq!(failures, []);
+    assert!(coverage.runs_with("wrong guesses") >= 10);
+}
+
+#[test]
 fn every_promise_holds_while_a_straggler_is_being_relieved() {
     let (failures, coverage) = explore(&Arguments { straggler: true, ..first_seeds(100) }, None);
     assert_eq!(failures, []);

@@ -31,6 +31,9 @@ const MEMBERSHIP_HEADER: &str = "tidewater-membership";
 const NAME_HEADER: &str = "tidewater-name";
 /// Tells a producer that the node is working through input, so that it should not give up.
 const BUSY_HEADER: &str = "tidewater-busy";
+/// Tells a producer that another node would probably be quicker, since this one loses so much processor time.
+const SLOW_HEADER: &str = "tidewater-slow";
+const SLOW_FROM_PERCENT: u8 = 30;
 
 pub(super) async fn guard(State(api): State<Arc<Api>>, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();
@@ -68,6 +71,9 @@ pub(super) async fn guard(State(api): State<Arc<Api>>, request: Request, next: N
     let may_be_busy = route == "/servingz" || response.status() == StatusCode::TOO_MANY_REQUESTS;
     if is_early || (may_be_busy && api.is_busy()) {
         response.headers_mut().insert(BUSY_HEADER, HeaderValue::from_static("true"));
+    }
+    if api.gateway.view.borrow().stolen_percent >= SLOW_FROM_PERCENT {
+        response.headers_mut().insert(SLOW_HEADER, HeaderValue::from_static("true"));
     }
     api.metrics.replied(route, response.status().as_u16());
     response

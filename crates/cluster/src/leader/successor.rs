@@ -1,0 +1,32 @@
+//! Finds a quicker node to lead, if the leader's machine is short of processor time.
+//!
+//! Each epoch waits for the leader four times, and no second replica hides that. In a small cluster the
+//! leader has too little to do for that to matter.
+
+use std::collections::BTreeSet;
+
+use tidewater_ledger::NodeId;
+
+use super::situation::Situation;
+use crate::health::recent_takers;
+use crate::placement::FEWEST_WITH_SPARES;
+use crate::protocol::Signals;
+
+/// Speeds, as parts of the median node's. The gap between them keeps the office from going to and fro.
+const SLOWEST_LEADER: f64 = 0.75;
+const SLOWEST_SUCCESSOR: f64 = 0.9;
+
+/// The node to hand over to now, if any. That waits until every closed epoch has been announced.
+pub(super) fn quicker_successor(Situation { cx, detector, .. }: Situation) -> Option<NodeId> {
+    let state = cx.state();
+    if (cx.voters() as usize) < FEWEST_WITH_SPARES || state.unannounced() < state.open_epoch() {
+        return None;
+    }
+    let typical = Signals::median(&Vec::from_iter(detector.heartbeats().map(|it| it.1.signals)));
+    let speeds = || detector.heartbeats().map(|(node, it)| (node, it.signals.speed(typical)));
+    speeds().find(|&(node, speed)| node == cx.node() && speed < SLOWEST_LEADER)?;
+    let members = BTreeSet::from_iter(cx.generations().flat_map(|it| &it.members).map(|it| it.node));
+    let takers = recent_takers(state);
+    let able = speeds().filter(|&(node, speed)| speed >= SLOWEST_SUCCESSOR && cx.ledger.reaches(node));
+    able.map(|(node, _)| node).min_by_key(|node| (takers.contains(node), members.contains(node)))
+}
