@@ -22,8 +22,8 @@ const DEPARTURES: [u32; 11] = [100, 200, 300, 400, 500, 600, 700, 800, 900, 970,
 /// What it takes to upload and parse a byte of a batch.
 const NANOS_PER_UPLOADED_BYTE: u64 = 10;
 
-/// How far apart the producers' clocks and threads may be.
-const SKEW: Duration = millis(2);
+/// How far apart the producers' clocks and threads may be. Traces of real runs show 7 to 10 ms.
+const SKEW: Duration = millis(8);
 
 enum Request {
     Batch(NewBatch),
