@@ -26,15 +26,8 @@ const PINGS_TO_GIVE_UP: u32 = 7;
 /// stops reaching it, so that an ordinary failure does not set everyone pinging everyone.
 const PINGS_TO_SUSPECT: u32 = 3;
 
-/// A node with more neighbours than this pings only a few in each round, in turn.
-/// The leader and the takers of input have no workers, and a hundred pings would hold each up for 15 ms.
-const MANY_NEIGHBOURS: usize = 48;
-const NEIGHBOURS_PER_ROUND: usize = 8;
-
 #[derive(Default)]
 pub(super) struct LinkProber {
-    /// How many neighbours have had their turn.
-    turn: usize,
     next_round: Duration,
     /// For each node in the last round.
     unanswered: BTreeMap<NodeId, u32>,
@@ -85,11 +78,7 @@ impl LinkProber {
             targets.extend(&reachable);
         }
         if let Some(awaited) = awaited {
-            let all = Neighbourhood::of(cx).neighbours();
-            let count = if all.len() > MANY_NEIGHBOURS { NEIGHBOURS_PER_ROUND } else { all.len() };
-            let first = (self.turn + cx.node().index()) % all.len().max(1);
-            self.turn += count;
-            targets.extend(all.into_iter().cycle().skip(first).take(count).chain(awaited));
+            targets.extend(Neighbourhood::of(cx).neighbours().into_iter().chain(awaited));
         }
         for node in targets.into_iter().filter(|&node| node != cx.node()) {
             self.unanswered.insert(node, before.get(&node).map_or(1, |count| count + 1));

@@ -74,19 +74,3 @@ fn a_starved_leader_of_a_large_cluster_hands_over_once_to_a_quick_node() {
     world.finish_epochs(31, 2);
     assert_eq!(world.node(0).ledger().term(), term + 1);
 }
-
-#[test]
-fn a_node_without_workers_pings_only_a_few_nodes_of_a_large_cluster_at_a_time() {
-    let mut world = World::new(50, |config| config.replicas = 2);
-    let leader = world.leader(0);
-    world.run_for(seconds(2));
-    world.overheard = Some(Vec::new());
-    world.run_for(seconds(2));
-    let sent = world.overheard.iter().flatten().filter(|it| it.0 == leader);
-    let pings = sent.filter(|it| format!("{:?}", it.2).contains("Ping { sent_micros: None"));
-    let pinged = Vec::from_iter(pings.map(|it| it.1));
-    assert!(
-        pinged.len() < 100 && (0..50).all(|it| it == leader || pinged.contains(&it)),
-        "{pinged:?}"
-    );
-}
