@@ -62,6 +62,12 @@ impl Story {
             .map(|it| Vec::from_iter(it.members.iter().map(|it| it.node.0)))
             .find(|nodes| nodes.len() == 2 && !nodes.contains(&leader))
             .unwrap();
+        let generation_of = |world: &World| {
+            let mut all = world.node(misled[0]).generations_after(None).into_iter();
+            all.find(|it| it.nodes.iter().any(|node| node.0 == misled[0]))
+                .map(|it| (it.generation, it.reason))
+        };
+        let generation = generation_of(world);
         let others = Vec::from_iter((0..NODES).filter(|it| *it != leader && !misled.contains(it)));
         // With one node silent, the leader has too few followers to use relays.
         world.cuts.insert((others[0], leader));
@@ -90,17 +96,16 @@ impl Story {
         });
         world.cuts.clear();
         world.run_for(seconds(2));
+        assert_eq!(generation_of(world), generation, "the workers that guessed are still running");
         misled
     }
 
-    /// The world checks each digest that is announced. A run that gave another would be a failure of the job.
+    /// Closes the epoch with only the misled replica computing. The world checks each digest that is announced.
     fn goes_on_rightly(mut self, misled: &[u32]) {
-        self.world.finish_epochs(misled[0], 3);
-        self.world.run_for(seconds(10));
-        assert_eq!(self.world.node(misled[0]).ledger().state().builds().failure, None);
         let others = (0..NODES).filter(|it| !misled.contains(it));
         others.for_each(|other| self.world.slow_down(other, u64::MAX, 1));
-        self.world.finish_epochs(misled[0], 1);
+        self.world.close(misled[0], self.open);
+        self.world.finish_epochs(misled[0], 2);
     }
 }
 
@@ -126,6 +131,7 @@ fn workers_finish_with_an_epoch_before_its_close_is_final() {
 fn a_batch_that_joins_an_epoch_after_a_lost_close_is_counted() {
     let mut story = Story::begin();
     let misled = story.mislead(None);
+    story.world.send_rows(misled[0]);
     story.goes_on_rightly(&misled);
 }
 
@@ -135,6 +141,5 @@ fn a_batch_that_was_fed_and_never_became_final_is_not_counted() {
     let epoch = story.world.send_rows(0);
     let stray = job::batches(epoch).map(|it| NewBatch { producer: "stray".into(), ..it }).next();
     let misled = story.mislead(stray);
-    story.world.close(misled[0], epoch);
     story.goes_on_rightly(&misled);
 }
