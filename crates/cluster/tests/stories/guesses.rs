@@ -56,6 +56,7 @@ impl Story {
     fn mislead(&mut self, batch: Option<NewBatch>) -> Vec<u32> {
         let (world, open) = (&mut self.world, self.open);
         let (leader, state) = (world.leader(0), world.node(0).ledger().state());
+        let batches = state.epoch(open).unwrap().batches.len() + usize::from(batch.is_some());
         let replicas = (0..3).filter_map(|replica| state.generation(replica));
         let saver = state.checkpoint().unwrap().cut().generation;
         let misled = (replicas.filter(|it| it.generation != saver))
@@ -69,21 +70,29 @@ impl Story {
         };
         let generation = generation_of(world);
         let others = Vec::from_iter((0..NODES).filter(|it| *it != leader && !misled.contains(it)));
-        // With one node silent, the leader has too few followers to use relays.
-        world.cuts.insert((others[0], leader));
+        // The others fall silent first, so that none of them is a relay for the misled.
+        let cuts = BTreeSet::from_iter(others.iter().map(|&other| (leader, other)));
+        world.cuts = cuts.clone();
         world.run_for(Duration::from_millis(400));
         if let Some(batch) = batch {
             world.overheard = Some(Vec::new());
+            world.cuts.clear();
             world.act(leader, |node, now| node.submit(batch, now));
             let is_push =
                 |it: &Packet| matches!(it, Packet::Control(it, _) if it.label().0 == "pushed");
             world.run_until(|world| world.overheard.iter().flatten().any(|it| is_push(&it.2)));
         }
-        world.cuts.extend(others.iter().map(|&other| (leader, other)));
-        world.cuts.remove(&(others[0], leader));
+        world.cuts = cuts;
         world.run_until(|world| world.node(leader).ledger().statistics().pending_bytes == 0);
         world.act(leader, |node, now| node.close(open, None, now));
         world.run_for(Duration::from_millis(100));
+        for &node in &misled {
+            let foreseen = world.node(node).ledger().foreseen().unwrap();
+            assert_eq!(
+                (foreseen.open_epoch(), foreseen.epoch(open).unwrap().batches.len()),
+                (open.next(), batches)
+            );
+        }
         assert!(self.has_guessed());
 
         let world = &mut self.world;
