@@ -12,6 +12,7 @@ mod pending_change;
 mod proposal;
 mod seating;
 mod situation;
+mod successor;
 mod tenure;
 
 use std::collections::BTreeSet;
@@ -116,6 +117,10 @@ impl Leader {
         if self.tenure.should_end(situation, &poorly_linked) {
             return cx.ledger.resign();
         }
+        if !is_needed && let Some(successor) = successor::quicker_successor(situation) {
+            cx.ledger.hand_over_to(successor);
+        }
+        let situation = Situation { cx, announcer, unsaved, detector: &self.detector, space };
         if self.is_proposing {
             return;
         }

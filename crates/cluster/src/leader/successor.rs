@@ -25,8 +25,10 @@ pub(super) fn quicker_successor(Situation { cx, detector, .. }: Situation) -> Op
     let typical = Signals::median(&Vec::from_iter(detector.heartbeats().map(|it| it.1.signals)));
     let speeds = || detector.heartbeats().map(|(node, it)| (node, it.signals.speed(typical)));
     speeds().find(|&(node, speed)| node == cx.node() && speed < SLOWEST_LEADER)?;
-    let members = BTreeSet::from_iter(cx.generations().flat_map(|it| &it.members).map(|it| it.node));
+    let members =
+        BTreeSet::from_iter(cx.generations().flat_map(|it| &it.members).map(|it| it.node));
     let takers = recent_takers(state);
-    let able = speeds().filter(|&(node, speed)| speed >= SLOWEST_SUCCESSOR && cx.ledger.reaches(node));
+    let able =
+        speeds().filter(|&(node, speed)| speed >= SLOWEST_SUCCESSOR && cx.ledger.reaches(node));
     able.map(|(node, _)| node).min_by_key(|node| (takers.contains(node), members.contains(node)))
 }
