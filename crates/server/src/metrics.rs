@@ -41,7 +41,7 @@ pub(crate) struct Metrics {
 #[derive(Clone, Default)]
 pub(crate) struct Traffic {
     lanes: [LaneTraffic; Lane::ALL.len()],
-    disconnections: Counter,
+    pub(crate) disconnections: Counter,
 }
 
 #[derive(Clone, Default)]

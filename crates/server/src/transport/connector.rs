@@ -170,10 +170,12 @@ impl Connector {
         let peer = self.peer();
         peer.open(connection.writer, connection.packets).await;
         let (recorder, mut serials) = (&self.transport.recorder, [0; Lane::ALL.len()]);
+        let mut delivered_at = recorder.now();
         let deliver = |lane: Lane, message: Bytes| -> io::Result<()> {
             traffic.received(lane, message.len());
             serials[lane as usize] += 1;
             let (event, serial) = (recorder.begin(Kind::Received, ""), serials[lane as usize]);
+            delivered_at = event.at;
             self.inbox.receive(self.id, lane, message)?;
             // Any other message is only queued for the control thread.
             let took = if lane == Lane::Dataflow { recorder.now() - event.at } else { 0 };
@@ -189,15 +191,22 @@ impl Connector {
         let arriving = |start: &[u8]| self.inbox.arriving(self.id, start);
         let backed_up = || self.inbox.backed_up(self.id);
         let idle = OptionFuture::from(upkeep.close_idle_after.map(|period| peer.idle_for(period)));
-        let has_failed = tokio::select! {
+        let error = tokio::select! {
             error = peer.serve(connection.reader, upkeep.ping_every, &self.transport.silence, deliver, arriving, backed_up) => {
-                traffic.disconnected();
-                info!(peer = self.id.0, %error, "lost a connection");
-                // The peer may have been the one to find it idle.
-                upkeep.close_idle_after.is_none() || error.kind() != io::ErrorKind::UnexpectedEof
+                Some(error)
             }
-            Some(()) = idle => false,
+            Some(()) = idle => None,
         };
+        // The peer may have been the one to find it idle.
+        let has_failed = error.as_ref().is_some_and(|error| {
+            upkeep.close_idle_after.is_none() || error.kind() != io::ErrorKind::UnexpectedEof
+        });
+        let quiet_for = Duration::from_micros(recorder.now() - delivered_at);
+        let was_idle = !has_failed && upkeep.close_idle_after.is_some_and(|it| quiet_for > it / 2);
+        if let Some(error) = error.filter(|_| !was_idle) {
+            traffic.disconnected();
+            info!(peer = self.id.0, %error, "lost a connection");
+        }
         peer.close();
         self.has_failed = has_failed;
     }

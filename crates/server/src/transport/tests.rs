@@ -395,5 +395,7 @@ async fn in_a_large_cluster_either_end_connects_on_demand_and_keeps_its_first_me
                 sleep(MOMENT).await;
             }
         }
+        let lost = nodes.map(|(transport, _)| transport.traffic.disconnections.get());
+        assert_eq!(lost, [0, 0], "an idle connection is closed, not lost");
     }
 }
