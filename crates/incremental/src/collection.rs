@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_dataflow::{Feedback, Limit, Record, Scope, Stream, Time, Watch};
 
 use crate::change::{Data, consolidate, times};
+use crate::distinct::distinct;
 use crate::index::Index;
 use crate::join::join;
 use crate::output::{OutputRow, output};
@@ -118,6 +119,9 @@ impl<D: Data> Collection<D> {
     pub fn distinct(&self) -> Self {
         match self.form {
             Form::Distinct => self.clone(),
+            _ if self.scope().parent().is_none() => {
+                Self::new(&distinct(&self.changes)).known_as(Form::Distinct)
+            }
             _ => self.distinct_keys().map(|(row, ())| row).known_as(Form::Distinct),
         }
     }
@@ -141,8 +145,10 @@ impl<D: Data> Collection<D> {
     }
 
     fn distinct_keys(&self) -> Collection<(D, ())> {
-        let keys = self.map(|row| (row, ()));
-        if self.form == Form::Distinct { keys } else { keys.first("distinct", |()| ()) }
+        if self.form == Form::Distinct || self.scope().parent().is_none() {
+            return self.distinct().map(|row| (row, ()));
+        }
+        self.map(|row| (row, ())).first("distinct", |()| ())
     }
 
     /// Sums each batch where it is, so that a busy key sends its worker few changes.

@@ -38,13 +38,14 @@
 //! | `registry` | Names for keyed states, and the check that saved state fits the dataflow |
 //! | `trace` | Each key's changes, in keyed state |
 //! | `index` | A trace that operators share, with the stream of what is added to it |
-//! | `join`, `reduce`, `settle`, `output` | The operators |
+//! | `join`, `reduce`, `settle`, `distinct`, `output` | The operators |
 //! | `collection` | What a job's author calls |
 //! | [`graph`] | Algorithms that are written with collections |
 //! | [`predecessor`] | Taking over from a build that was written with streams |
 
 mod change;
 mod collection;
+mod distinct;
 pub mod graph;
 mod index;
 mod join;
