@@ -10,6 +10,8 @@ folder=$(mktemp -d)
 trap 'kill $(jobs -p) 2> /dev/null; wait; rm -rf "$folder"' EXIT
 export TIDEWATER_TO=127.0.0.1:7400
 
+parts=$(awk "BEGIN { print int($scale * 200) + 1 }")
+"$built/tidewater" generate --shape "$shape" --scale "$scale" --epochs 0 --part "0/$parts" > "$folder/sample"
 "$built/tidewater" up "$folder/cluster" --nodes 1 --epoch-every manual > "$folder/up.log" &
 "$built/tidewater" status > /dev/null
 "$built/tidewater" bench --to "$TIDEWATER_TO" --shape "$shape" --scale "$scale" --epochs 10000 \
@@ -23,7 +25,7 @@ main_job() {
         awk '{ ms[NR] = $1 } END { print "main job: p50 " ms[int((NR + 1) / 2)] " ms, worst " ms[NR] " ms" }'
 }
 with_readers() {
-    "$built/examples/readers" "$TIDEWATER_TO" "$seconds" "$@" | tee "$folder/readers"
+    "$built/examples/readers" "$TIDEWATER_TO" "$seconds" "$@" < "$folder/sample" | tee "$folder/readers"
     main_job "$(sed -n 's/^reading from epoch //p' "$folder/readers")"
 }
 echo "== alone"

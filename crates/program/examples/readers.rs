@@ -1,11 +1,12 @@
 //! Plays a fraud team beside `tidewater bench`, and times what it reads.
 //!
-//! `cargo run --release --example readers -- HOST:PORT,… SECONDS FLAGS LOOK_UPS PATHS EXPORTS`
+//! `cargo run --release --example readers -- HOST:PORT,… SECONDS FLAGS LOOK_UPS PATHS EXPORTS < WORKLOAD`
 //!
 //! It flags so many accounts, and follows the alerts of rings of up to 1,000. Meanwhile it makes so many
 //! single look-ups and searches for a flagged account in each second, and keeps so many exports running.
 //! Requests are timed from when they were due. Last, it times a bulk look-up.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufRead, BufReader};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -26,7 +27,7 @@ async fn main() -> Result<()> {
         bail!("give HOST:PORT,… SECONDS FLAGS LOOK_UPS PATHS EXPORTS");
     };
     let client = Client::new(to.split(','))?;
-    let accounts = Arc::new(sample(&client).await?);
+    let accounts = Arc::new(sample());
     let rows =
         String::from_iter(accounts.iter().rev().take(flags).map(|it| format!("{it},true\n")));
     let batch = Batch::csv(format!("account,value\n{rows}"));
@@ -64,17 +65,13 @@ async fn main() -> Result<()> {
     Ok(())
 }
 
-/// Some linked accounts, in a random order.
-async fn sample(client: &Client) -> Result<Vec<u64>> {
-    client.announcements(None).next().await?;
-    let mut file = client.export("rings", None, Format::Csv, tempfile::tempfile).await?.output;
-    io::Seek::rewind(&mut file)?;
-    let lines = BufReader::new(file).lines().map_while(Result::ok);
-    let accounts = lines.filter_map(|line| line.split_once(',')?.0.parse().ok());
-    let mut random = fastrand::Rng::with_seed(1);
-    let mut accounts = random.choose_multiple(accounts, SAMPLE);
-    random.shuffle(&mut accounts);
-    Ok(accounts)
+/// Some of the accounts in the workload on standard input, each once, in a random order.
+fn sample() -> Vec<u64> {
+    let lines = io::stdin().lines().map_while(Result::ok);
+    let accounts = lines.filter_map(|line| line.split(',').nth(1)?.parse().ok());
+    let mut accounts = Vec::from_iter(BTreeSet::from_iter(accounts.take(SAMPLE)));
+    fastrand::Rng::with_seed(1).shuffle(&mut accounts);
+    accounts
 }
 
 /// When each of a stream's first events had arrived whole.
