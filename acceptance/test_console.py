@@ -1,5 +1,6 @@
 """The console in a real browser. Screenshots are left in target/acceptance."""
 
+import csv
 import re
 import shutil
 import subprocess
@@ -65,6 +66,55 @@ def test_it_shows_live_latency_frontiers_nodes_and_a_ring(start_cluster, page):
     page.screenshot(path=TOOLS / "console.png", full_page=True)
     expect(search(page, "18446744073709551615")).to_contain_text("18446744073709551615 has no links")
     expect(search(page, "<b>x")).to_contain_text("<b>x")
+
+
+def test_an_alert_leads_to_its_ring_its_path_and_downloads_in_which_ids_stay_text(start_cluster, page):
+    cluster = start_cluster(more_flags=["--ids", "text"])
+    client, ids = cluster.client(), ["=1+1", "<img src=x onerror=alert(1)>", 'a&b#"c"']
+    client.send([(ids[0], True)], input="flags")
+    client.close(client.send([(ids[0], ids[1], 1)]))
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.locator("#alerts li")).to_have_count(1)
+    client.close(client.send([(ids[1], ids[2], 1)]))
+    expect(page.locator("#alerts li").first).to_contain_text("has 3 accounts, 1 flagged; 1 joined")
+    page.locator("#alerts a").first.click()
+    expect(page.locator("#path a")).to_have_text(ids[::-1])
+    expect(page.locator(".link.on-path")).to_have_count(2)
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Download members").click()
+    rows = sorted(csv.reader(download.value.path().read_text("utf-8-sig").splitlines()[1:]))
+    assert rows == [["'=1+1", "true"], [ids[1], "false"], [ids[2], "false"]]
+    page.screenshot(path=TOOLS / "console-small-ring.png")
+
+    client.close(client.send([(ids[1], ids[2], -1)]))
+    client.wait_for(2)
+    page.reload()
+    expect(page.locator("#path a")).to_have_text(ids[::-1])
+    expect(page.locator("img")).to_have_count(0)
+
+
+def test_a_dense_ring_is_drawn_whole_and_a_huge_one_from_an_account_outwards(start_cluster, page):
+    cluster = start_cluster()
+    client = cluster.client()
+    client.send([(a, b, 1) for a in range(1, 41) for b in range(1, a)])
+    client.send([(1000 + it, 1000 + it // 4, 1) for it in range(1, 110_000)])
+    client.send([(0, 1100, 1)])
+    client.send([(0, True)], input="ignored")
+    client.close(client.send([(1007, True)], input="flags"))
+    page.goto(f"http://{cluster.addresses[0]}/#account=7&epoch=0")
+    expect(page.locator(".link")).to_have_count(780)
+    page.screenshot(path=TOOLS / "console-dense-ring.png")
+    page.get_by_role("button", name="Largest flagged").click()
+    expect(page.locator("#listed")).to_have_text("1000 has 110,000 accounts, 1 flagged")
+
+    expect(search(page, "1100")).to_contain_text("Here are 120 near it")
+    expect(page.locator("#path a")).to_have_text(["1100", "1025", "1006", "1001", "1007"])
+    assert "0" not in page.locator("#ring title").all_text_contents()
+    page.screenshot(path=TOOLS / "console-huge-ring.png")
+    page.locator(".member.flagged").click()
+    expect(page.locator("#path")).to_have_text("This account is flagged.")
+    page.get_by_role("button", name="Download evidence").click()
+    expect(page.locator("#ring")).to_contain_text("evidence is given for up to 100000")
 
 
 def test_it_says_what_is_wrong_as_nodes_fail(start_cluster, page):

@@ -3,7 +3,7 @@
 const ROW = 32;
 const SPINE = 80;
 const INDENT = 14;
-const PLUMBING = new Set(["enter", "leave", "concat", "feedback"]);
+const PLUMBING = new Set(["enter", "leave", "concat", "feedback", "map", "flat_map", "filter", "send_to", "exchange", "broadcast"]);
 
 function showDataflow(operators) {
   const rows = inFlowOrder(withoutPlumbing(operators));
@@ -40,13 +40,13 @@ function describeFrontier(frontier) {
   return frontier.join(" ") || "finished";
 }
 
-// Leaves out operators that only pass records on, and joins up the edges through them.
+// Leaves out operators that only pass records on or reshape them, and joins up the edges through them.
 function withoutPlumbing(operators) {
   const numbered = new Map(operators.map((operator) => [operator.id, operator]));
-  const senders = ({ id }) => operators.filter((it) => [...it.next, ...it.feedback].includes(id));
-  // An input is a source, followed by an operator of the same name that hands its records on.
-  const isSource = (it) => senders(it).length === 0 && it.next.every((id) => numbered.get(id).name === it.name);
-  const hidden = new Set(operators.filter((it) => !it.frontier && (PLUMBING.has(it.name) || isSource(it))));
+  // An input is several operators of one name, of which the last is enough to show.
+  const isSource = (it) => it.next.length > 0 && it.next.every((id) => numbered.get(id).name === it.name);
+  const isUnheard = (it) => it.name === "epochs" && it.next.length === 0;
+  const hidden = new Set(operators.filter((it) => !it.frontier && (PLUMBING.has(it.name) || isSource(it) || isUnheard(it))));
 
   const joinedUp = (operator) => {
     const [next, feedback, seen] = [new Set(), new Set(), new Set()];

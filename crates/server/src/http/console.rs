@@ -22,7 +22,13 @@ const PAGE: &str = concat!(
     include_str!("../../console/index.html"),
     "<style>",
     include_str!("../../console/style.css"),
-    "</style><script type=\"module\">",
+    "</style><script>",
+    // From npm, unchanged. Each names its version in its first line.
+    include_str!("../../console/d3/d3-dispatch.min.js"),
+    include_str!("../../console/d3/d3-quadtree.min.js"),
+    include_str!("../../console/d3/d3-timer.min.js"),
+    include_str!("../../console/d3/d3-force.min.js"),
+    "</script><script type=\"module\">",
     include_str!("../../console/elements.js"),
     include_str!("../../console/latency.js"),
     include_str!("../../console/timeline.js"),
@@ -30,6 +36,8 @@ const PAGE: &str = concat!(
     include_str!("../../console/health.js"),
     include_str!("../../console/history.js"),
     include_str!("../../console/ring.js"),
+    include_str!("../../console/graph.js"),
+    include_str!("../../console/alerts.js"),
     include_str!("../../console/main.js"),
     "</script>",
 );
