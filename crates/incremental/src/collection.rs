@@ -291,7 +291,7 @@ impl<D: Data> Collection<D> {
     /// `body` may use collections from outside the loop, and may have loops of its own.
     pub fn iterate(&self, name: &str, limit: Limit, body: impl FnOnce(&Self) -> Self) -> Self {
         let inner = self.scope().new_loop(name, limit);
-        let (variable, current) = Variable::starting_as(&self.enter(&inner));
+        let (variable, current) = Variable::starting_as(self, &inner);
         let next = body(&current).enter(&inner).consolidate();
         variable.set(&next);
         next.leave()
@@ -382,9 +382,13 @@ impl<D: Data> Variable<D> {
         (Self { scope: inner.clone(), feedback, start: None }, Collection::new(&again))
     }
 
-    /// `start` must be the same at every iteration.
-    fn starting_as(start: &Collection<D>) -> (Self, Collection<D>) {
-        let (variable, again) = Self::new(start.scope());
+    /// Like [`new`](Self::new), but at iteration 0 it holds `start`, which is from outside the loop.
+    pub fn starting_as(start: &Collection<D>, inner: &Scope) -> (Self, Collection<D>) {
+        assert!(
+            start.scope() != inner,
+            "a variable must start as a collection from outside its loop"
+        );
+        let ((variable, again), start) = (Self::new(inner), start.enter(inner));
         (Self { start: Some(start.clone()), ..variable }, start.concat(&again))
     }
 

@@ -57,11 +57,15 @@ pub fn strongly_connected<N: Data + Copy + Into<u64>>(
         let at_target = edges.join_map(&labels, |&from, &to, &label| (to, (from, label)));
         let agree =
             |&to: &N, &(from, label): &(N, N), own: &N| (label == *own).then_some((to, from));
-        at_target.join_flat_map(&labels, agree).consolidate()
+        (at_target.join_flat_map(&labels, agree).consolidate(), labels)
     };
     let edges = edges.filter(|(from, to)| from != to).distinct();
-    let on_cycles = edges.iterate("strongly connected", Limit::Unlimited, |it| trim(&trim(it)));
-    smallest_upstream(&on_cycles, &on_cycles.map(|(_, to)| to))
+    let inner = edges.scope().new_loop("strongly connected", Limit::Unlimited);
+    let (variable, in_doubt) = Variable::starting_as(&edges, &inner);
+    let (reversed, labels) = trim(&in_doubt);
+    variable.set(&trim(&reversed).0);
+    // In the end only edges on cycles are left, so each node is labelled by its own component.
+    labels.leave()
 }
 
 /// An edge for [`payment_cycles`].
