@@ -52,3 +52,13 @@ that follow the load.
   and gains nothing when a worker's changes fit in one chunk. It was not timed alone.
 - **Not built:** one blob for the same segments of all a node's workers. It would shorten the chain by an eighth, but
   double what each survivor fetches when a single node is lost.
+
+## On 128 real machines
+
+One run of `payments` gave an increment every 6 epochs, **which misses the aim of 2 to 4.** The chain was 52 GB, since
+increments that slow get the fewest images. Members sent bursts of 40 MB, which is their four chunks in flight, and some
+holders then took 300 to 600 ms. A chunk needs 120 holders of 128, and about fifteen machines were short of processor
+time. We infer that the slowest holders are now the limit.
+
+**Not tried:** coding chunks so that an eighth of the holders may be slow. It costs a sixth more bytes, and the slow
+holders must still be sent their fragments, or rebuild them.

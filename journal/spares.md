@@ -31,6 +31,16 @@ machine's packets fell from 5,800 a second to 3,600. That run is too short for a
 leaving out the leader. The earlier figures are from the entry on [chains](chains-of-increments.md), and other changes
 came between.
 
+On 128 real machines, with other changes too, `payments` had a median of 276 ms, from 370. Both replicas had 54 members
+after their first swaps. The chain's owner swapped again at about epoch 86, and then took about 155 ms from the close,
+where the other took 200. That run showed three things:
+
+- The owner replayed eight epochs, and was 3 to 5 s behind for twenty. A swap now waits for up to three increments
+  without images, each shorter than the last. That has not been timed.
+- Stolen time moves from machine to machine within a minute or two. So a spare's burden now fades in 2 minutes, not 10.
+- The load was sent to all nodes, so the first swap could not know the steady takers. All eight were in the replica that
+  did not own the chain, and that waits five minutes to swap.
+
 At first one late save made a member a spare. A story with a few crowded links then had a needless generation, so it now
 takes two running.
 
@@ -38,4 +48,4 @@ takes two running.
 
 With 63 of 128 machines frozen, the election took 1.3 s, and the new leader then waited 2.7 s more. It gave every node
 but its predecessor a whole failure timeout. It now counts the election as silence for each node that does not answer
-it. Stopping one replica and starting the merged one are still two commits, which were 135 ms apart.
+it. Stopping one replica and starting the merged one are still two commits, which were 135 ms apart. In a later run the merged replica started 1.5 s after the election, where it had taken 2.8.

@@ -39,6 +39,8 @@ pub(crate) enum Save {
 pub(crate) struct Demand {
     /// A new generation or a resize waits for it, or much work is unsaved.
     pub is_wanted: bool,
+    /// A new generation will replay the epochs that close while it is saved.
+    pub is_to_be_short: bool,
     pub is_refused_by_disks: bool,
     /// An upgrade is about to be tried on the epochs since the last one.
     pub needs_unsaved_epochs: bool,
@@ -181,6 +183,7 @@ impl Scheduler {
             .max_by_key(|it| announcer.unfinished_in(it));
         let segments =
             slack.filter(|_| !input_waits).and_then(|it| self.increments.segments(cx, it));
+        let segments = segments.map(|it| if demand.is_to_be_short { 0 } else { it });
         let tight = space.slack_of_increment(cx, announcer).filter(|_| self.only_increments_fit());
         let within = |it| if space.can_rewrite_the_state(cx) { segments_within(cx, it) } else { 0 };
         let increment = owner.zip(segments.or(tight.map(within)));

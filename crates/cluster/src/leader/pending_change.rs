@@ -9,11 +9,13 @@ use super::seating::Seating;
 use super::situation::Situation;
 use crate::checkpoint::cost;
 use crate::placement::{Change, Survey};
-use crate::protocol::HeartbeatReply;
 use crate::timing::{
     LONG_REPLAY, SHORT_REPLAY, WAIT_FOR_BACKLOG, WAIT_FOR_CHECKPOINT, WAIT_FOR_COVER,
     WAIT_FOR_PREPARATION,
 };
+
+/// How many increments a change lets pass, each shorter than the last, for its replay to become short.
+const MOST_INCREMENTS_AWAITED: usize = 3;
 
 /// A change that the planner has been asking for.
 pub(super) struct PendingChange {
@@ -24,6 +26,10 @@ pub(super) struct PendingChange {
     checkpoint: Option<Cut>,
     /// It is settled ahead unless the change is urgent, so that members can fetch their new workers.
     seating: Option<Seating>,
+    /// Whether they have.
+    is_prepared: bool,
+    /// The checkpoint when they first had, and each since.
+    cuts_since_prepared: Vec<Cut>,
 }
 
 impl PendingChange {
@@ -39,9 +45,18 @@ impl PendingChange {
         let (since, checkpoint) = (cx.now, cx.state().checkpoint().map(|sealed| sealed.cut()));
         let last = last.filter(|it| (it.replica, it.is_urgent) == (replica, is_urgent));
         let mut pending =
-            last.unwrap_or(PendingChange { replica, is_urgent, since, checkpoint, seating: None });
+            last.unwrap_or(PendingChange { replica, is_urgent, since, checkpoint, seating: None, is_prepared: false, cuts_since_prepared: Vec::new() });
         if !is_urgent && !pending.seating.as_ref().is_some_and(|it| it.will_do_for(change)) {
             pending.seating = Some(Seating::of(change, situation));
+        }
+        let moves = pending.moves();
+        let incoming = |node| moves.iter().filter(|it| it.1 == node).count();
+        pending.is_prepared = cx.now >= pending.since + WAIT_FOR_PREPARATION
+            || (situation.detector.heartbeats())
+                .all(|(node, it)| it.prepared_workers.is_none_or(|it| it as usize >= incoming(node)));
+        let cuts = &mut pending.cuts_since_prepared;
+        if (pending.is_prepared || !cuts.is_empty()) && cuts.len() <= MOST_INCREMENTS_AWAITED {
+            cuts.extend(checkpoint.filter(|cut| cuts.last() != Some(cut)));
         }
         Some(pending)
     }
@@ -63,9 +78,20 @@ impl PendingChange {
         !self.is_urgent && !self.is_cheap(situation)
     }
 
+    /// Whether that is all that it waits for, so that the next increment should be as short as can be.
+    pub fn awaits_short_increment(&self, situation: Situation) -> bool {
+        self.rolls_back(situation) && self.is_prepared && self.awaits_checkpoint(situation)
+    }
+
+    /// Whether its replay will be nearly all that it costs.
+    fn rolls_back(&self, Situation { cx, .. }: Situation) -> bool {
+        self.seating.as_ref().is_some_and(|it| !it.moves.is_empty())
+            && cx.state().checkpoint().is_some_and(|sealed| sealed.is_increment())
+    }
+
     /// A generation is expensive, so even an urgent one waits a moment for a node that may be
     /// failing or returning along with the first. An optional one waits until it is cheap.
-    pub fn is_due(&self, situation: Situation, survey: &Survey, news: &HeartbeatReply) -> bool {
+    pub fn is_due(&self, situation: Situation, survey: &Survey) -> bool {
         let Situation { cx, announcer, detector, .. } = situation;
         let (state, waited) = (cx.state(), cx.now - self.since);
         // A broken replica may be waiting for a sound one's nodes. That is no hurry, unless it is
@@ -93,19 +119,19 @@ impl PendingChange {
             true => waited >= WAIT_FOR_BACKLOG && !detector.is_any_recovering(cx),
             false => is_covered || waited >= WAIT_FOR_COVER,
         };
-        let is_prepared = waited >= WAIT_FOR_PREPARATION
-            || detector.heartbeats().all(|(node, it)| {
-                it.prepared_workers
-                    .is_none_or(|it| it as usize >= news.incoming_workers(node).len())
-            });
-        waited >= cx.config.failure_timeout && is_prepared && may_disturb && is_cheap && !is_saving
+        waited >= cx.config.failure_timeout && self.is_prepared && may_disturb && is_cheap && !is_saving
     }
 
     /// Whether there is little to replay, or as little as one more checkpoint could make it.
     /// Before the first announcement, a longer replay delays nothing but the load.
-    fn is_cheap(&self, Situation { cx, announcer, .. }: Situation) -> bool {
+    fn is_cheap(&self, situation @ Situation { cx, announcer, .. }: Situation) -> bool {
+        let replay = cost::replay_time(cx, announcer);
+        if self.rolls_back(situation) {
+            return replay <= SHORT_REPLAY / 2
+                || self.cuts_since_prepared.len() > MOST_INCREMENTS_AWAITED;
+        }
         let is_loading = cx.state().unannounced() == Epoch(0);
-        cost::replay_time(cx, announcer) <= if is_loading { LONG_REPLAY } else { SHORT_REPLAY }
+        replay <= if is_loading { LONG_REPLAY } else { SHORT_REPLAY }
             || cx.state().checkpoint().map(|sealed| sealed.cut()) != self.checkpoint
     }
 }

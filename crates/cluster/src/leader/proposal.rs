@@ -55,9 +55,9 @@ pub(super) fn next(
     let is_leaving = |saver: &GenerationRecord| {
         !saver.members.iter().all(|it| cx.state().membership().is_voter(it.node))
     };
-    let is_awaited = change.as_ref().is_some_and(|(_, it)| it.awaits_checkpoint(situation));
+    let waiting = change.as_ref().map(|&(_, pending)| pending);
     if let Some((change, pending)) = change
-        && (stuck.is_some_and(is_leaving) || pending.is_due(situation, survey, news))
+        && (stuck.is_some_and(is_leaving) || pending.is_due(situation, survey))
     {
         let saves = must_save_first(situation, survey, change.replica, news);
         let start = if saves { Proposal::StartSaver } else { Proposal::StartGeneration };
@@ -79,7 +79,7 @@ pub(super) fn next(
         let seating = Seating::of(&change, situation);
         return Some(start(new_generation(situation, change, seating, None)));
     }
-    next_for_checkpoints(situation, scheduler, is_awaited)
+    next_for_checkpoints(situation, scheduler, waiting)
 }
 
 /// A generation that is to give way to one on the same nodes, since it cannot make the cut that is needed.
@@ -109,11 +109,11 @@ fn restart_to_save<'a>(
     Some(Restart { saver, purpose, start })
 }
 
-/// A checkpoint `is_awaited` if a new generation waits for it.
+/// A `change` may be waiting for a checkpoint.
 fn next_for_checkpoints(
     situation: Situation,
     scheduler: &Scheduler,
-    is_awaited: bool,
+    change: Option<&PendingChange>,
 ) -> Option<Proposal> {
     let Situation { cx, announcer, unsaved, detector, space } = situation;
     if let Some(cut) = scheduler.unreachable_cut(cx, announcer).or(scheduler.oversized_cut(cx)) {
@@ -125,7 +125,8 @@ fn next_for_checkpoints(
         return Some(Proposal::CutLate(cut));
     }
     let demand = Demand {
-        is_wanted: is_awaited || unsaved.is_due(cx) || space.copies_await_trimming(cx),
+        is_to_be_short: change.is_some_and(|it| it.awaits_short_increment(situation)),
+        is_wanted: change.is_some_and(|it| it.awaits_checkpoint(situation)) || unsaved.is_due(cx) || space.copies_await_trimming(cx),
         is_refused_by_disks: situation.is_refused_by_disks(),
         needs_unsaved_epochs: detector.heartbeats().any(|(_, it)| it.prepares_upgrade),
     };

@@ -244,6 +244,23 @@ fn the_first_chunks_of_an_increment_are_freed_before_its_images_are() {
 }
 
 #[test]
+fn a_planned_move_waits_for_increments_without_images_but_not_for_ever() {
+    let mut world = with_cargo(5, with_dear_epochs);
+    world.stop(4);
+    (0..4).for_each(|node| world.slow_saves(node, seconds(1)));
+    (0..4).for_each(|node| world.slow_down(node, 100, 1));
+    steady_epochs(&mut world, 12);
+    world.start(4);
+    let (began, mut has_waited) = (world.now, false);
+    while world.members(0).len() < 5 {
+        assert!(world.now < began + seconds(30));
+        steady_epochs(&mut world, 1);
+        has_waited |= sealed(&world).images().is_empty();
+    }
+    assert!(has_waited);
+}
+
+#[test]
 fn an_upgrade_is_tried_on_twenty_epochs_however_often_increments_are_saved() {
     let mut world = with_cargo(3, with_dear_epochs);
     steady_epochs(&mut world, 6);
