@@ -11,6 +11,10 @@ later.
 Replicas used to return to the nodes of their ids modulo two. After losing 63 of 128 nodes, that moved half of the only
 running replica's workers. It now gives up one node. This also replaced the special case that regrouped damped nodes.
 
+On real machines the survivors of the chain's owner held ten workers each, and even shares on 65 nodes cut them to
+eight. The other nodes then fetched eight each, for up to 13.7 s. Survivors now keep theirs, and the others fetch seven.
+That has not been timed.
+
 ## Spares
 
 Traces of ten epochs on 128 machines showed who was on the critical path, in ms an epoch: a machine that lost about a
@@ -48,4 +52,5 @@ takes two running.
 
 With 63 of 128 machines frozen, the election took 1.3 s, and the new leader then waited 2.7 s more. It gave every node
 but its predecessor a whole failure timeout. It now counts the election as silence for each node that does not answer
-it. Stopping one replica and starting the merged one are still two commits, which were 135 ms apart. In a later run the merged replica started 1.5 s after the election, where it had taken 2.8.
+it. Stopping one replica and starting the merged one are still two commits, which were 135 ms apart. In a later run the
+merged replica started 1.5 s after the election, where it had taken 2.8.

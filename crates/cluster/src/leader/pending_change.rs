@@ -44,16 +44,24 @@ impl PendingChange {
         let cx = situation.cx;
         let (since, checkpoint) = (cx.now, cx.state().checkpoint().map(|sealed| sealed.cut()));
         let last = last.filter(|it| (it.replica, it.is_urgent) == (replica, is_urgent));
-        let mut pending =
-            last.unwrap_or(PendingChange { replica, is_urgent, since, checkpoint, seating: None, is_prepared: false, cuts_since_prepared: Vec::new() });
+        let mut pending = last.unwrap_or(PendingChange {
+            replica,
+            is_urgent,
+            since,
+            checkpoint,
+            seating: None,
+            is_prepared: false,
+            cuts_since_prepared: Vec::new(),
+        });
         if !is_urgent && !pending.seating.as_ref().is_some_and(|it| it.will_do_for(change)) {
             pending.seating = Some(Seating::of(change, situation));
         }
         let moves = pending.moves();
         let incoming = |node| moves.iter().filter(|it| it.1 == node).count();
         pending.is_prepared = cx.now >= pending.since + WAIT_FOR_PREPARATION
-            || (situation.detector.heartbeats())
-                .all(|(node, it)| it.prepared_workers.is_none_or(|it| it as usize >= incoming(node)));
+            || (situation.detector.heartbeats()).all(|(node, it)| {
+                it.prepared_workers.is_none_or(|it| it as usize >= incoming(node))
+            });
         let cuts = &mut pending.cuts_since_prepared;
         if (pending.is_prepared || !cuts.is_empty()) && cuts.len() <= MOST_INCREMENTS_AWAITED {
             cuts.extend(checkpoint.filter(|cut| cuts.last() != Some(cut)));
@@ -119,7 +127,11 @@ impl PendingChange {
             true => waited >= WAIT_FOR_BACKLOG && !detector.is_any_recovering(cx),
             false => is_covered || waited >= WAIT_FOR_COVER,
         };
-        waited >= cx.config.failure_timeout && self.is_prepared && may_disturb && is_cheap && !is_saving
+        waited >= cx.config.failure_timeout
+            && self.is_prepared
+            && may_disturb
+            && is_cheap
+            && !is_saving
     }
 
     /// Whether there is little to replay, or as little as one more checkpoint could make it.

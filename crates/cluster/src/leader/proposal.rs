@@ -126,7 +126,9 @@ fn next_for_checkpoints(
     }
     let demand = Demand {
         is_to_be_short: change.is_some_and(|it| it.awaits_short_increment(situation)),
-        is_wanted: change.is_some_and(|it| it.awaits_checkpoint(situation)) || unsaved.is_due(cx) || space.copies_await_trimming(cx),
+        is_wanted: change.is_some_and(|it| it.awaits_checkpoint(situation))
+            || unsaved.is_due(cx)
+            || space.copies_await_trimming(cx),
         is_refused_by_disks: situation.is_refused_by_disks(),
         needs_unsaved_epochs: detector.heartbeats().any(|(_, it)| it.prepares_upgrade),
     };

@@ -38,7 +38,7 @@ impl Seating {
             // The last release must be able to read the plans of an upgrade that is undone.
             ..16 => Vec::new(),
             _ if members.is_empty() => before.clone(),
-            _ => place_workers(&members, &slow_nodes, &held),
+            _ => place_workers(&members, &slow_nodes, &held, change.is_urgent),
         };
         let workers = (0..).map(WorkerId).zip(holders.iter().copied());
         let moves =

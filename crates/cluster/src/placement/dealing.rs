@@ -31,6 +31,26 @@ pub(super) fn deal_around(limits: &[u32], holders: &[Vec<Rank>]) -> Vec<Rank> {
     placed.into_iter().map(|place| place.unwrap_or_else(&mut next)).collect()
 }
 
+/// Less even, so that each member has less to fetch: a holder keeps up to a quarter more than an even
+/// share. Worker 0, unless it is kept, goes to the last rank, and each other to the member with the fewest.
+pub(super) fn deal_what_is_lost(limits: &[u32], holders: &[Vec<Rank>]) -> Vec<Rank> {
+    let most = (5 * holders.len()).div_ceil(4 * limits.len()) as u32;
+    let mut counts = vec![0; limits.len()];
+    let keep = |holders: &Vec<Rank>| {
+        let ranks = holders.iter().map(|rank| rank.index());
+        let with_room = ranks.filter(|&it| counts[it] < most.min(limits[it]));
+        with_room.min_by_key(|&it| counts[it]).inspect(|&it| counts[it] += 1)
+    };
+    let kept = Vec::from_iter(holders.iter().map(keep));
+    let place = |(worker, kept): (usize, Option<usize>)| {
+        let load = |it: usize| (counts[it] >= limits[it], if worker == 0 { 0 } else { counts[it] });
+        let emptiest = (0..limits.len()).rev().min_by_key(|&it| load(it));
+        let rank = kept.or_else(|| emptiest.inspect(|&it| counts[it] += 1));
+        Rank(rank.expect("a generation with workers has members") as u32)
+    };
+    kept.into_iter().enumerate().map(place).collect()
+}
+
 /// The room that the members have left. There is exactly one seat for each worker.
 struct Seats {
     /// By rank: the seats that are its own, and whether it may yet take one of the `extra`.
@@ -95,6 +115,18 @@ mod tests {
         for limits in [&[13; 5][..], &[13, 13, 1, 13], &[13; 20]] {
             assert_eq!(deal_around(limits, &vec![Vec::new(); 13]), deal(limits, 13));
         }
+    }
+
+    #[test]
+    fn after_a_large_loss_the_survivors_keep_more_than_their_share_so_that_the_rest_fetch_less() {
+        let survivor = |rank: Rank| Vec::from_iter((rank.0 < 26).then_some(rank));
+        let holders = Vec::from_iter(deal(&[512; 52], 512).into_iter().map(survivor));
+        let mut limits = [512; 65];
+        limits[30] = 2;
+        let new = deal_what_is_lost(&limits, &holders);
+        assert!(new.iter().zip(&holders).all(|(rank, held)| held.iter().all(|it| it == rank)));
+        let counts = counts(&new, 65);
+        assert_eq!((counts[26..].iter().max(), counts[30], new[0]), (Some(&7), 2, Rank(64)));
     }
 
     #[test]

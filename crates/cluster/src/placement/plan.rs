@@ -7,7 +7,8 @@ use bytes::Bytes;
 use tidewater_ledger::{GenerationRecord, Member, NodeId, State};
 use tidewater_progress::{Epoch, Rank};
 
-use super::dealing::{deal, deal_around};
+use super::dealing::{deal, deal_around, deal_what_is_lost};
+use super::spares::FEWEST_WITH_SPARES;
 use crate::config::Config;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -103,16 +104,20 @@ pub(crate) fn holders_in(state: &State, replica: u32, workers: u32) -> Vec<NodeI
     }
 }
 
-/// The member that is to hold each worker, given the nodes that hold it now.
+/// The member that is to hold each worker, given the nodes that hold it now. If that `is_urgent`, a large
+/// replica gives up some balance for a shorter restore.
 pub(crate) fn place_workers(
     members: &[Member],
     slow_nodes: &[SlowNode],
     holders: &[Vec<NodeId>],
+    is_urgent: bool,
 ) -> Vec<NodeId> {
     let (ranks, limits) = (ranks(members), limits(members, slow_nodes, holders.len() as u32));
     let as_ranks =
         |nodes: &Vec<NodeId>| nodes.iter().filter_map(|it| ranks.get(it)).copied().collect();
-    nodes_of(deal_around(&limits, &Vec::from_iter(holders.iter().map(as_ranks))), members)
+    let is_hasty = is_urgent && members.len() >= FEWEST_WITH_SPARES;
+    let deal = if is_hasty { deal_what_is_lost } else { deal_around };
+    nodes_of(deal(&limits, &Vec::from_iter(holders.iter().map(as_ranks))), members)
 }
 
 fn ranks(members: &[Member]) -> BTreeMap<NodeId, Rank> {
