@@ -155,8 +155,13 @@ impl Flusher {
             return None;
         }
         let held_since = *self.timers.sum_held_since.get_or_insert(now);
-        let held_until =
-            if schedule.is_idle() { now } else { held_since + self.pacing.longest_hold };
+        let latest = held_since + self.pacing.longest_hold;
+        // No frontier can pass frames that have yet to leave, or have only just left.
+        let held_until = match schedule.is_idle() {
+            true if self.is_root => now,
+            true if !core.exchange.has_frames() => self.rested_at(&progress).min(latest),
+            _ => latest,
+        };
         core.signals.mute(Reason::Sum);
         if held_until <= self.timers.next_report {
             core.signals.mute(Reason::Idle);

@@ -36,7 +36,7 @@ pub struct Pacing {
     /// The least time between two advances, so that a rank's work in passing them down does not
     /// grow with the number of its children. One that follows a pause goes at once.
     pub advance_gap: Duration,
-    /// The longest that a sum is held because local workers are still busy.
+    /// The longest that a sum is held because local workers are still busy, or frames are leaving.
     pub longest_hold: Duration,
     /// How often a rank acknowledges packets, and looks for lost ones.
     pub tick: Duration,
@@ -53,7 +53,7 @@ impl Pacing {
         let children = Tree::new(ranks).children(Rank(0)).len() as u32;
         let (most_direct, peers) = match ranks {
             ..=32 => (ranks, ranks),
-            33..=128 => (grid_neighbours(ranks), ranks),
+            33..=128 => (grid_neighbours(ranks) / 2, ranks),
             _ => (0, grid_neighbours(ranks)),
         };
         // The first was timed on 64 machines. Larger trees have only had their packets counted.
@@ -66,11 +66,11 @@ impl Pacing {
             fan_in: Tree::MAX_FAN_IN,
             rest_per_packet: Duration::from_micros(60),
             longest_rest: Duration::from_millis(12),
-            background_factor: 4,
+            background_factor: 3,
             report_gap,
             advance_gap: Duration::from_micros(if children + 1 < ranks { 40 } else { 0 })
                 * children,
-            longest_hold: Duration::from_millis(5),
+            longest_hold: Duration::from_millis(40),
             tick: Duration::from_millis(200),
             queue_bytes: 16 << 20,
             window_bytes: (ALL_WINDOWS_BYTES / peers as usize)

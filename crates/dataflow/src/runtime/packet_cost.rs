@@ -10,7 +10,7 @@ const FEWEST_PACKETS: usize = 4;
 const MOST_BYTES_A_PACKET: usize = 16 << 10;
 
 /// A rank rests so many times as long as it took to send. See `journal/pacing-by-cost.md`.
-const REST_FOR_EACH: u32 = 6;
+const REST_FOR_EACH: u32 = 10;
 const LONGEST_REST: Duration = Duration::from_micros(600);
 
 /// Each measurement moves the estimate by one part in so many, so it follows the median and no hiccup.
@@ -40,12 +40,12 @@ mod tests {
     #[test]
     fn rests_follow_the_usual_cost_of_small_packets() {
         let (mut cost, micros) = (PacketCost::default(), Duration::from_micros);
-        for usual in [25, 80, 10] {
+        for usual in [25, 55, 10] {
             (0..50).for_each(|_| cost.note(10, 10_000, micros(10 * usual)));
-            assert_eq!(cost.rest(), micros(6 * usual));
+            assert_eq!(cost.rest(), micros(10 * usual));
         }
         cost.note(10, 10_000, Duration::from_secs(1));
         (0..50).for_each(|_| cost.note(10, 10 << 20, micros(5000)));
-        assert!(cost.rest() < micros(72));
+        assert!(cost.rest() < micros(120));
     }
 }
