@@ -5,12 +5,17 @@ use super::link_log::Event;
 use super::past_ends::End;
 use super::sums::is_large;
 use super::{Block, search};
-use crate::ids::{Address, Slot};
+use crate::ids::{Address, Label, Slot};
 
 #[derive(Clone, Copy)]
 pub struct Reader<'a>(pub &'a Block);
 
 impl<'a> Reader<'a> {
+    /// Whether a segment still has every link out that it last gave as a far end, and is connected.
+    pub fn is_as_probed(self, label: Label) -> bool {
+        self.0.cache.is_as_probed(label) && !self.0.segments[label].is_unverified
+    }
+
     pub fn sum(self, account: u64, far: u64) -> i64 {
         let graph = &self.0.graph;
         let slot = graph.find(Address::of_end(account, far)).expect("the directory is right");

@@ -47,15 +47,18 @@ impl Sample {
         self.links.len()
     }
 
+    /// Returns whether that has changed the sample.
     #[inline]
-    pub fn toggle(&mut self, hash: u128, end: (Link, Address)) {
-        if draw(hash, self.salt) <= self.threshold && self.links.remove(&hash).is_none() {
+    pub fn toggle(&mut self, hash: u128, end: (Link, Address)) -> bool {
+        let is_drawn = draw(hash, self.salt) <= self.threshold;
+        if is_drawn && self.links.remove(&hash).is_none() {
             self.links.insert(hash, end);
             if self.links.len() > self.most as usize {
                 self.threshold = thinned(self.threshold, self.most);
                 self.links.retain(|&hash, _| draw(hash, self.salt) <= self.threshold);
             }
         }
+        is_drawn
     }
 
     /// Each link, with its hash.

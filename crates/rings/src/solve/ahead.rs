@@ -117,12 +117,12 @@ impl Phase for Ahead {
         let mut send = |dispatch| out.push(Message::ToOwner(dispatch));
         for (id, touch) in std::mem::take(&mut self.touched) {
             let segment = cx.blocks[id.block].segment(id.label);
+            let is_heavy = segment.weight >= cx.limits.heavy;
             // A heavy segment keeps most of its probes, and a light one would send them all again.
-            if segment.links_out > 0 && (touch == Touch::Whole || segment.weight >= cx.limits.heavy)
-            {
-                self.planner.enqueue(id);
-            } else {
+            if segment.links_out == 0 || touch == Touch::Half && !is_heavy {
                 self.planner.withdraw(id, &mut send);
+            } else if !is_heavy || !self.planner.keeps_probes(id, cx) {
+                self.planner.enqueue(id);
             }
         }
         if let Some(id) = self.planner.next(cx) {

@@ -145,7 +145,7 @@ impl Forest {
     /// A probe has reached the local segment `target`, which has kept its totals.
     pub fn probed(&mut self, probe: Probe, target: SegmentId, out: &mut Vec<Message>) {
         let source = match probe {
-            Probe::Direct(source) | Probe::Indirect(source) => source,
+            Probe::Direct(source) | Probe::Indirect(source) | Probe::Bridge(source, _) => source,
             Probe::Returning(id) => Name { id, class: Name::HEAVY },
             Probe::Totals(id, totals) => {
                 return self.join(target, Children::one(id, totals.weight), &totals, out);

@@ -22,6 +22,7 @@
 //! to be whole.
 
 mod ahead;
+mod bridges;
 mod children;
 mod coordinator;
 mod forest;
@@ -46,6 +47,7 @@ use self::search::{Salts, Search};
 use self::start::Start;
 use crate::block::{Answer, Reader, probes_for};
 use crate::ids::{Address, BlockId, SegmentId};
+use crate::link::Link;
 use crate::phase::{Context, Phase, handle_by_block};
 use crate::settle::Listing;
 
@@ -79,13 +81,17 @@ impl Solve {
     /// A probe has reached the block that has its vertex.
     fn probed(
         &mut self,
-        probe: Probe,
+        mut probe: Probe,
         (address, block): (Address, BlockId),
         cx: &mut Context,
         out: &mut Vec<Message>,
     ) {
         let label = cx.blocks[block].segment_at(address).expect("the directory is right");
         let target = SegmentId { block, label };
+        if let Probe::Bridge(source, far) = probe {
+            self.ahead.planner.bridges.remember(block, address.account, far);
+            probe = Probe::Indirect(source);
+        }
         match (probe, self.forest.find(target)) {
             // Two leaves are a whole ring, and each is sent the other's totals.
             (Probe::Totals(source, mut totals), Found::Leaf(own, _))
@@ -256,8 +262,12 @@ impl Phase for Solve {
         } else if self.is_uniting() {
             // A sketch does not say which end of a link is outside the set, so both are probed.
             self.search.decode(&cx.keys, |collector, link| {
-                let probe = Probe::Indirect(self.forest.collector(collector));
-                out.extend(link.ends().map(|end| Message::Find(probe, end)));
+                let source = self.forest.collector(collector);
+                let probes = match link {
+                    Link::Accounts(a, b) => [b, a].map(|far| Probe::Bridge(source, far)),
+                    Link::Chain { .. } => [Probe::Indirect(source); 2],
+                };
+                out.extend(probes.into_iter().zip(link.ends()).map(|it| Message::Find(it.0, it.1)));
             });
         } else {
             self.searchers = self.forest.open_sets();

@@ -17,16 +17,21 @@ use fastrand::Rng;
 use smallvec::SmallVec;
 use tidewater::varint;
 
+use super::bridges::Bridges;
 use super::hubs::Hubs;
 use super::message::{Name, Probe};
 use super::totals::Totals;
-use crate::block::{Block, Members, probes_for};
+use crate::block::{Block, Members, Reader, probes_for};
 use crate::ids::{Address, BlockId, Label, SegmentId, key};
 use crate::map::{Map, OwnKey};
 use crate::phase::Context;
 
 /// A heavy segment has at most so many times [`Limits::probes`](crate::Limits) direct probes.
 const DIRECT_FOR_EACH_SAMPLED: usize = 2;
+
+/// A heavy segment with fewer links out than one for so much weight samples that many, since more of them
+/// lead nowhere.
+const SPARSE_BELOW_ONE_IN: u32 = 8;
 
 /// The most links out that a hooked segment has.
 const MOST_OF_A_HOOKED: u32 = 12;
@@ -53,6 +58,7 @@ pub struct Planner {
     promotions: Option<usize>,
     wanted_promotions: usize,
     hubs: Hubs,
+    pub bridges: Bridges,
     salt: u64,
     /// How many probes have left.
     sent: usize,
@@ -64,6 +70,8 @@ pub struct Plan {
     pub totals: Totals,
     /// What its accounts added to the last epoch's digest.
     pub old_term: u64,
+    /// Whether it is heavy, and probes only links of its sample. Most changes leave such a plan as it is.
+    is_lasting: bool,
     /// How many probes it asked to be promoted with.
     asked: usize,
     /// The links that it probes, in the order of their far ends.
@@ -113,7 +121,16 @@ impl Planner {
         let most = cx.limits.promoted / cx.router.workers() as usize;
         let (hooks, promotions) =
             (HOOKS_FOR_A_PROMOTION * most, (self.wanted_promotions <= most).then_some(most));
-        *self = Self { plans, hooks, promotions, hubs: Hubs::new(salt), salt, ..Self::default() };
+        let bridges = std::mem::take(&mut self.bridges);
+        *self = Self {
+            plans,
+            bridges,
+            hooks,
+            promotions,
+            hubs: Hubs::new(salt),
+            salt,
+            ..Self::default()
+        };
     }
 
     pub fn hubs(&self) -> &Hubs {
@@ -145,6 +162,12 @@ impl Planner {
     pub fn enqueue(&mut self, id: SegmentId) {
         self.queue.push(id);
         self.is_weighed = false;
+    }
+
+    /// Whether a segment that has changed can keep its probes. Its totals are read when solving starts.
+    pub fn keeps_probes(&self, id: SegmentId, cx: &Context) -> bool {
+        Reader(&cx.blocks[id.block]).is_as_probed(id.label)
+            && self.plans.get(&id).is_some_and(|plan| plan.is_lasting)
     }
 
     pub fn queued(&self) -> usize {
@@ -188,8 +211,12 @@ impl Planner {
         let (old, may_hook) = (self.remove(id), self.may_hook(id, cx));
         let block = &mut cx.blocks[id.block];
         let (segment, (totals, old_term)) = (*block.segment(id.label), totals_of(block, id.label));
-        let count = probes_for(&segment, cx.limits.probes);
         let is_heavy = segment.weight >= cx.limits.heavy;
+        let mut count = probes_for(&segment, cx.limits.probes);
+        if is_heavy && segment.links_out < segment.weight / SPARSE_BELOW_ONE_IN {
+            count = count
+                .max((DIRECT_FOR_EACH_SAMPLED * cx.limits.probes).min(segment.links_out as usize));
+        }
         let (was_heavy, old) =
             old.map_or_else(Default::default, |it| (it.name.class == Name::HEAVY, it.links));
         let mut links = SmallVec::<[_; 2]>::new();
@@ -200,8 +227,15 @@ impl Planner {
             new.retain(|(_, proxy)| proxy.is_none());
         }
         let is_hooked = !new.is_empty();
+        let mut bridges = 0;
         if !is_hooked {
-            for far in self.far_ends(&mut cx.blocks[id.block], id, count) {
+            let mut ends = self.far_ends(&mut cx.blocks[id.block], id, count);
+            if count < segment.links_out as usize && segment.links_out > 1 {
+                ends.extend(self.bridges.of(id, &cx.blocks[id.block]).inspect(|_| bridges += 1));
+                ends.sort_unstable();
+                ends.dedup();
+            }
+            for far in ends {
                 match old.binary_search_by_key(&far, |it| it.0) {
                     Ok(place) if is_heavy && was_heavy => links.push(old[place]),
                     _ => new.push((far, self.proxy_for((id, far), &old, cx, &mut send))),
@@ -229,7 +263,7 @@ impl Planner {
             let route = match proxy {
                 Some(proxy) => Route::Combined(proxy),
                 None if sends_totals => Route::Direct(probe(Probe::Totals(id, totals))),
-                None if direct < most_direct => Route::Direct(probe(Probe::Direct(name))),
+                None if direct < most_direct + bridges => Route::Direct(probe(Probe::Direct(name))),
                 None => Route::Returning(probe(Probe::Returning(id))),
             };
             direct += usize::from(matches!(route, Route::Direct(_)));
@@ -243,7 +277,7 @@ impl Planner {
             (false, false) => Kind::ProbesSome,
         };
         self.hooks -= usize::from(kind == Kind::Hooked);
-        Plan { name, kind, totals, old_term, asked, links }
+        Plan { name, kind, totals, old_term, is_lasting: is_heavy && bridges == 0, asked, links }
     }
 
     /// The far ends of some of a segment's links out, in order. Within an epoch the choice seldom changes.

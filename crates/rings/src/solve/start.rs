@@ -2,7 +2,7 @@
 //! it has done so ahead. Segments with no link out are settled last, while the messages are on their way.
 
 use super::forest::Forest;
-use super::message::{Message, Probe};
+use super::message::{Message, Name, Probe};
 use super::plan::{self, Dispatch, MESSAGES_FOR_A_SEGMENT, Plan, Planner, totals_of};
 use crate::block::{Answer, Members};
 use crate::ids::{BlockId, SegmentId};
@@ -40,7 +40,13 @@ impl Start {
             let plans = planner.take_plans();
             forest.begin_epoch(plans.len() + queued, cx.limits.heavy, plan::salt(cx));
             proxies.into_iter().for_each(|proxy| _ = forest.add_proxy(proxy));
-            plans.for_each(|plan| enter(&plan, forest, cx, out));
+            for mut plan in plans {
+                if plan.name.class == Name::HEAVY {
+                    let SegmentId { block, label } = plan.name.id;
+                    (plan.totals, plan.old_term) = totals_of(&mut cx.blocks[block], label);
+                }
+                enter(&plan, forest, cx, out);
+            }
         }
         let id = planner.next(cx)?;
         let plan = planner.plan(id, cx, |Dispatch { to, probe, .. }| {
