@@ -31,7 +31,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [heavy-roles](heavy-roles.md) | The root of a large replica gets 8 children, and is neither the leader nor a taker of input. |
 | [own-jobs](own-jobs.md) | Give a job's author operators that cannot depend on order, and a kit that names the mistake. |
 | [own-runtime](own-runtime.md) | Write our own runtime, and keep timely as an oracle and a yardstick. Its exchange within one machine is still faster. |
-| [pacing-by-cost](pacing-by-cost.md) | Rest six times as long as a packet is measured to take to send. Waiting for each peer's acknowledgement was slower on real machines. |
+| [pacing-by-cost](pacing-by-cost.md) | Rest ten times as long as a packet is measured to take to send. Waiting for each peer's acknowledgement was slower on real machines. |
 | [pacing](pacing.md) | Gather records by machine, relay them only when that saves packets, and rest after a burst. |
 | [redesign](redesign.md) | Give the crates real modules and the field's words, and pace every sender. It left more lines, not fewer. |
 | [saving-state](saving-state.md) | Cut a checkpoint by changing one number, and copy a key only when it is about to change. |

@@ -6,6 +6,8 @@ done by then.
 Each node ends the *early part* of an epoch's input a little before it expects the close, so that work which needs a
 frontier can be done on most of the changes while nobody is waiting.
 
+The rings job [no longer uses it](probing-ahead.md).
+
 ## The problem
 
 Our first run of the full load on real machines (64 of 4 cores, 512 workers) gave these medians, in milliseconds. Each

@@ -1,6 +1,6 @@
 # Pacing by what a packet costs
 
-**Progress and the engine.** Rest six times as long as a packet is measured to take to send. Waiting for each peer's
+**Progress and the engine.** Rest ten times as long as a packet is measured to take to send. Waiting for each peer's
 acknowledgement was slower on real machines.
 
 ## The problem
@@ -35,12 +35,30 @@ A run of 80 epochs of `identity-skewed` agreed within its noise.
 eight dependent packets, and each then waits for a round trip. The same build also [probed ahead](probing-ahead.md),
 which had removed most of the flood by itself.
 
+A second pair of runs, with the coordinator no longer in the way, drew milder settings. These are the ms added to apply
+and solve together, each with a standard error of about 5:
+
+| Setting | In place of | `payments` | `identity-skewed` |
+|---|---|--:|--:|
+| Rests of 150 µs | 100 | −1 | +9 |
+| 300 | | −19 | −1 |
+| Rests of 600 µs while the epoch is open | 300 | −5 | −4 |
+| 900 | | −6 | +1 |
+| The grid for more than 7 destinations | More than 14 | −8 | −8 |
+| For more than 26 | | +4 | +5 |
+| Reports that wait until frames have left, for up to 40 ms | Reports when idle | −6 | −18 |
+| Reports 0.6 ms apart | 1.5 ms | +6 | 0 |
+
+The longer rests in an open epoch also brought the close 5 to 10 ms sooner.
+
 ## What we chose
 
-Rests from 150 to 450 µs are equally good there, so the rule need not be exact. The median machine took 20 to 30 µs to
-encrypt and write a small packet. Each rank now follows the median of that time, and rests six times as long, between 60
-and 600 µs. That gives those machines about what the table did, so it is meant to gain nothing on them. It should
-lengthen the rests on machines of one core, where the tunnel runs inside the write. We have not measured that.
+The median machine took 20 to 30 µs to encrypt and write a small packet. Each rank now follows the median of that time,
+and rests ten times as long, between 60 and 600 µs. That should also lengthen the rests on machines of one core, where
+the tunnel runs inside the write. We have not measured those.
+
+The grid is used from half as many destinations, and reports wait for frames. We bounded that wait by 5 ms times the
+growth of the rest, or about 20 ms there. A fixed 40 would slow a job that is never idle, even on loopback.
 
 The work at the start of an epoch is now paced as background work. It begins just when the last epoch's digest is being
 recorded.

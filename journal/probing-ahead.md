@@ -54,7 +54,18 @@ under 2% of all links after 4,000 epochs, and a run at scale 0.4 did not load in
 - A group's growth is reported as one sum, without its ids.
 - Segments that no message waits for are settled after the first messages have left, in short steps.
 
-These landed together, and we have no figure for each alone.
+These landed together, and we have no figure for each alone. One run of each graph on 128 machines, with other changes
+to the ledger and the placement, then gave these medians in ms:
+
+| Graph | Solve before this work | In the first version | In the second | Latency then, p50 / worst |
+|---|--:|--:|--:|--:|
+| `payments` | 141 to 149 | 142 | about 85, with little drift | 276 / 498 |
+| `identity-skewed` | 215 | 267 | about 157 | 343 / 501 |
+
+Apply took another 75 to 110 ms, counted from when the close was logged. **So the aim of 80 ms for both is missed by
+more than half.** A hop among all machines costs 10 to 15 ms however few its messages, because it ends with the slowest,
+whose workers get about a third of a core each while packets move. The forest takes about ten such hops over the new
+chains.
 
 ## Searches in ordinary epochs
 
@@ -64,7 +75,12 @@ These landed together, and we have no figure for each alone.
 | A heavy segment whose probes all reach light ones finds no neighbour. | By reading. It fits a tenth or more of real `payments` epochs. | Each such light segment reports one edge for it. |
 | A hook to an account with a proxy never left the worker. | In the first version, a fifth of `identity-skewed` epochs searched at scale 1/32. | That segment probes its other links too. |
 
-After those, no set searched in 220 epochs of `identity-skewed` at scale 1/32, or in 250 of `payments` at 1/50.
+After those, no set searched in 220 epochs of `identity-skewed` at scale 1/32, or in 250 of `payments` at 1/50. At scale
+1, few epochs of `payments` did, but both traces that we read of `identity-skewed` still had a search, of about 45 ms.
+
+Scale 1/8 with limits an eighth as large showed two more causes, in 4 of the 35 epochs that we looked at. A sparse heavy
+segment's three probes can all lead nowhere, so it now sends six. And a dense cluster of a few blocks has a few lasting
+links to the rest, so the links that a search finds are now remembered.
 
 ## What went wrong
 

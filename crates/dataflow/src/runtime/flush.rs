@@ -155,7 +155,9 @@ impl Flusher {
             return None;
         }
         let held_since = *self.timers.sum_held_since.get_or_insert(now);
-        let latest = held_since + self.pacing.longest_hold;
+        let costliness =
+            self.cost.rest().as_micros() / self.pacing.rest_per_packet.as_micros().max(1);
+        let latest = held_since + self.pacing.longest_hold * (costliness as u32).max(1);
         // No frontier can pass frames that have yet to leave, or have only just left.
         let held_until = match schedule.is_idle() {
             true if self.is_root => now,

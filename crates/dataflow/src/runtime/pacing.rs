@@ -37,6 +37,7 @@ pub struct Pacing {
     /// grow with the number of its children. One that follows a pause goes at once.
     pub advance_gap: Duration,
     /// The longest that a sum is held because local workers are still busy, or frames are leaving.
+    /// It grows as the rests do where packets are costly.
     pub longest_hold: Duration,
     /// How often a rank acknowledges packets, and looks for lost ones.
     pub tick: Duration,
@@ -70,7 +71,7 @@ impl Pacing {
             report_gap,
             advance_gap: Duration::from_micros(if children + 1 < ranks { 40 } else { 0 })
                 * children,
-            longest_hold: Duration::from_millis(40),
+            longest_hold: Duration::from_millis(5),
             tick: Duration::from_millis(200),
             queue_bytes: 16 << 20,
             window_bytes: (ALL_WINDOWS_BYTES / peers as usize)
