@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
+use reed_solomon_simd::ReedSolomonEncoder;
+use reed_solomon_simd::engine::DefaultEngine;
+use reed_solomon_simd::rate::{DefaultRateDecoder, LowRateDecoder, RateDecoder};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{BlobId, NodeId};
@@ -169,10 +171,30 @@ impl Coding {
         if shards.range(..plain).count() == plain {
             return padded;
         }
-        let mut decoder = ReedSolomonDecoder::new(plain, parity, BLOCK_BYTES).expect(SUPPORTED);
+        if plain.next_power_of_two() < parity.next_power_of_two() {
+            // The library then uses its low-rate code, in which no parity shard depends on how many follow
+            // it. Leaving out those after the last one that is needed can halve the size of the transform.
+            let last = shards.keys().nth(plain - 1).expect("enough fragments were fetched");
+            self.fill_gaps::<LowRateDecoder<_>>(shards, last + 1 - plain, &mut padded);
+        } else {
+            self.fill_gaps::<DefaultRateDecoder<_>>(shards, parity, &mut padded);
+        }
+        padded
+    }
+
+    /// Computes the plain shards that are missing from the first `needed` shards.
+    fn fill_gaps<Decoder: RateDecoder<DefaultEngine>>(
+        self,
+        shards: &BTreeMap<usize, Bytes>,
+        parity: usize,
+        padded: &mut [u8],
+    ) {
+        let (plain, shard_len) = (self.needed as usize, self.shard_len());
+        let decoder = Decoder::new(plain, parity, BLOCK_BYTES, DefaultEngine::new(), None);
+        let mut decoder = decoder.expect(SUPPORTED);
         for stripe in self.stripes() {
             decoder.reset(plain, parity, stripe.len()).expect(SUPPORTED);
-            for (&index, shard) in shards {
+            for (&index, shard) in shards.iter().take(plain) {
                 let piece = &shard[stripe.clone()];
                 let added = match index.checked_sub(plain) {
                     None => decoder.add_original_shard(index, piece),
@@ -185,7 +207,6 @@ impl Coding {
                 padded[index * shard_len..][stripe.clone()].copy_from_slice(piece);
             }
         }
-        padded
     }
 
     fn checksum(self, blob: BlobId, number: usize, shard: &[u8]) -> [u8; CHECKSUM_BYTES] {
@@ -239,6 +260,26 @@ mod tests {
                     let some =
                         by_node(fragments.clone()).choose_multiple(&mut rng, needed as usize);
                     assert!(coding.decode(blob, &some.into_iter().collect()).unwrap() == payload);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn every_coding_decodes_whichever_shard_is_the_last_one_used() {
+        let (mut rng, blob) = (StdRng::seed_from_u64(2), BlobId::default());
+        for nodes in (3..=20).chain([64, 65, 128, 129]) {
+            for needed in 2..=nodes / 2 + 1 {
+                let mut payload = vec![0; 64 * needed as usize];
+                rng.fill_bytes(&mut payload);
+                let coding = Coding { len: payload.len() as u64, needed, nodes, digest: 1 };
+                let (payload, fragments) = coding.encode(blob, &[payload.into()]);
+                for first in [needed + 1, 2 * needed, nodes] {
+                    let holders = coding.holders_in_order(blob).take(first as usize);
+                    let count = (needed + rng.next_u32() % 2) as usize;
+                    let some = holders.map(|node| (node, fragments[node.0 as usize].clone()));
+                    let some = some.choose_multiple(&mut rng, count).into_iter().collect();
+                    assert!(coding.decode(blob, &some).unwrap() == payload, "{needed} of {nodes}");
                 }
             }
         }

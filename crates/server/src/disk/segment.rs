@@ -26,6 +26,7 @@ pub(super) struct Segment {
     is_altered: AtomicBool,
     /// Whether some of it could not be read at the start. It is then kept for the next start to try.
     is_unread: AtomicBool,
+    is_uncached: AtomicBool,
 }
 
 #[derive(Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,12 +38,13 @@ pub(super) struct Header {
 
 impl Segment {
     pub(super) fn at(path: PathBuf) -> Arc<Segment> {
-        let (is_altered, is_unread) = Default::default();
+        let (is_altered, is_unread, is_uncached) = Default::default();
         Arc::new(Segment {
             left_as: Mutex::new(Fingerprint::of(&path)),
             path,
             is_altered,
             is_unread,
+            is_uncached,
         })
     }
 
@@ -115,12 +117,17 @@ impl Segment {
         Ok(())
     }
 
+    /// A chunk is seldom read twice, and to find pages to cache it in costs more than the read itself.
     pub(super) fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        files::read(&self.path, offset, len)
+        match self.is_uncached.load(Relaxed) {
+            true => files::read_past_cache(&self.path, offset, len),
+            false => files::read(&self.path, offset, len),
+        }
     }
 
     /// Only a hint, so a failure does not matter.
     pub(super) fn uncache(&self) {
+        self.is_uncached.store(true, Relaxed);
         #[cfg(target_os = "linux")]
         if let Ok(file) = File::open(&self.path) {
             rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).ok();
