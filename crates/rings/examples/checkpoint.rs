@@ -4,7 +4,7 @@
 //!
 //! The full save is made after `BEFORE` epochs, and restored into three engines. Those take turns to run
 //! `AFTER` more epochs: one replays them, one also saves each as an increment with no images, and one
-//! keeps undo logs as well. That one is then rolled back, and runs its first epoch again. The whole chain
+//! keeps undo logs as well. That one is then rolled back four epochs, and runs one again. The whole chain
 //! is restored into another engine, which runs one more epoch. Every digest is checked.
 
 mod cpu;
@@ -23,6 +23,7 @@ use self::cpu::cpu;
 
 const BACKLOG_BYTES: usize = 64 << 20;
 const THREADS: usize = 4;
+const UNDONE_EPOCHS: u64 = 4;
 
 /// The CPU time that each kind of step took, each time that it was taken.
 #[derive(Default)]
@@ -62,6 +63,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let done = costs.of("replay an epoch, logging", || replay_and_cut(&logging));
         assert_eq!(done, costs.of("replay an epoch, with undo", || replay_and_cut(&undoing)));
         save(&undoing, epoch);
+        undoing.engine().keep_undo(Epoch(epoch.saturating_sub(UNDONE_EPOCHS)), usize::MAX);
         chain.push(costs.of("save an increment", || save(&logging, epoch)));
         assert_eq!(done, costs.of("replay an epoch", || replay(&replaying, epoch, &changes)));
         digest_changes.push(done);
@@ -69,8 +71,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     drop(replaying);
 
     println!("the undo logs are {:.2} MB", undoing.engine().undo_bytes() as f64 / 1e6);
-    let (rolled_back, again) = (roll_back(undoing, cut, &mut costs), changes(&workload, cut + 1));
-    assert_eq!(replay(&rolled_back, cut + 1, &again), digest_changes[cut as usize + 1]);
+    let base = last.saturating_sub(UNDONE_EPOCHS).max(cut);
+    let (rolled_back, again) = (roll_back(undoing, base, &mut costs), changes(&workload, base + 1));
+    assert_eq!(replay(&rolled_back, base + 1, &again), digest_changes[base as usize + 1]);
     drop(rolled_back);
 
     let (restored, changes) =
@@ -147,7 +150,7 @@ fn restore(
 
 fn roll_back(run: Standalone, cut: u64, costs: &mut Costs) -> Standalone {
     run.successor(Epoch(cut), |engine| {
-        costs.of("roll all epochs back", || {
+        costs.of("a rollback", || {
             for worker in (0..engine.setup().placement.len() as u32).map(WorkerId) {
                 let state = run.engine().retire(worker).expect("the engine is idle");
                 engine.adopt(state.roll_back(Epoch(cut)).expect("undo logs were kept"));
