@@ -65,7 +65,7 @@ to the ledger and the placement, then gave these medians in ms:
 Apply took another 75 to 110 ms, counted from when the close was logged. **So the aim of 80 ms for both is missed by
 more than half.** A hop among all machines costs 10 to 15 ms however few its messages, because it ends with the slowest,
 whose workers get about a third of a core each while packets move. The forest takes about ten such hops over the new
-chains.
+chains, and the coordinator still computes for about 30 ms meanwhile.
 
 ## Searches in ordinary epochs
 
