@@ -58,6 +58,15 @@ impl Trace {
         epochs.retain(|&it| self.epoch.is_none_or(|wanted| wanted == it));
         ensure!(!epochs.is_empty(), "there is no such trace; the epochs that have one are {found}");
 
+        // A path is lost at the first node whose trace is missing.
+        let nodes_of = |epoch: u64| traces.iter().filter(|it| it.epoch == epoch).count();
+        let most = epochs.iter().map(|&it| nodes_of(it)).max().unwrap_or(0);
+        let partial = Vec::from_iter(epochs.extract_if(.., |&it| nodes_of(it) < most));
+        if !partial.is_empty() {
+            eprintln!(
+                "warning: leaving out epochs {partial:?}, of which some nodes' traces are missing"
+            );
+        }
         let mut out = BufWriter::new(io::stdout().lock());
         let (mut summary, mut slowest) = (Summary::default(), (0, String::new()));
         for merged in epochs.iter().map(|&epoch| Merged::new(epoch, &traces)) {
