@@ -31,10 +31,6 @@ pub const LINGER_PER_SIDE: Duration = Duration::from_millis(1);
 /// about this long, and an entry that left sooner would be in the way of the one that closes the epoch.
 pub const LINGER_FOR_LAST_BATCHES: Duration = Duration::from_millis(25);
 
-/// Where there are relays, an entry takes about as long as a batch does to store. So there no other entry
-/// leaves for this long after the first producer has voted, which covers the votes of the rest too.
-pub const WAIT_FOR_CLOSING_ENTRY: Duration = Duration::from_millis(45);
-
 /// The same for a command that no epoch waits for. An entry costs every node a sync.
 pub const BACKGROUND_LINGER_PER_NODE: Duration = Duration::from_millis(2);
 

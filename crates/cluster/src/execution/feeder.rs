@@ -65,8 +65,7 @@ pub(super) struct Feeder {
     queued_blobs: BTreeMap<BlobId, (u64, usize)>,
     queued_blob_bytes: u64,
     held: Held,
-    /// Present from when the input of the engine's open epoch is ended early, until that epoch closes.
-    guess: Option<Guess>,
+    guess: Guess,
     has_guessed_wrong: bool,
 }
 
@@ -83,7 +82,7 @@ impl Feeder {
             queued_blobs: BTreeMap::new(),
             queued_blob_bytes: 0,
             held: Held::default(),
-            guess: None,
+            guess: Guess::default(),
             has_guessed_wrong: false,
         }
     }
@@ -93,7 +92,7 @@ impl Feeder {
         if self.has_guessed_wrong {
             return Err(Overtaken);
         }
-        cx.ledger.foresee(Guess::is_allowed(cx, self.generation));
+        cx.ledger.foresee(Guess::is_allowed(cx));
         while self.queued_blob_bytes < MAX_QUEUED_BYTES && self.queue.len() < MAX_QUEUED_STEPS {
             let place @ Place { epoch, index } = self.cursor;
             if cx.state().builds().is_fenced(epoch) {
@@ -209,26 +208,27 @@ impl Feeder {
         while !self.has_guessed_wrong {
             self.held.release(oldest, read_to);
             let is_idle = self.queue.is_empty() && self.cursor.epoch == oldest;
-            if is_idle && paused_after.is_none() && self.guess.is_none() {
-                self.guess = Guess::make(cx, engine, self.cursor, |batch| self.is_ours(batch));
+            let has_room = || {
+                engine.queued_bytes() as u64 <= cx.config.max_backlog_bytes.min(MAX_QUEUED_BYTES)
+            };
+            if is_idle && paused_after.is_none() && has_room() {
+                let mut guess = std::mem::take(&mut self.guess);
+                guess.extend(cx, engine, self.cursor, |batch| self.is_ours(batch));
+                self.guess = guess;
             }
             match self.queue.front()? {
-                Step::Close(closed)
-                    if self.guess.as_ref().is_some_and(|it| !it.is_confirmed(closed.at)) =>
-                {
-                    self.has_guessed_wrong = true;
-                }
                 &Step::Close(closed) if closed.epoch < horizon => {
+                    let Ok(guessed_at) = std::mem::take(&mut self.guess).confirm(closed.at) else {
+                        self.has_guessed_wrong = true;
+                        return None;
+                    };
                     self.queue.pop_front();
                     closed.at.into_iter().for_each(|at| engine.set_closed_at(closed.epoch, at.0));
                     match closed.increment {
                         Some(increment) => engine.close_as_increment(closed.epoch, increment),
                         None => engine.close(closed.epoch, closed.is_cut),
                     }
-                    return Some(Closed {
-                        guessed_at: self.guess.take().map(|it| it.made_at),
-                        ..closed
-                    });
+                    return Some(Closed { guessed_at, ..closed });
                 }
                 Step::Feed { batch, place, payload: Some(payload), .. }
                     if batch.epoch < horizon =>
@@ -252,12 +252,7 @@ impl Feeder {
                         self.queued_blob_bytes -= blob_bytes;
                     }
                     self.held.add(*place, batch.blob, blob_bytes, payload.clone());
-                    match &mut self.guess {
-                        Some(guess) => {
-                            self.has_guessed_wrong = !guess.confirm(&batch.input, payload)
-                        }
-                        None => engine.feed(&batch.input, batch.epoch, payload.clone()),
-                    }
+                    self.has_guessed_wrong = self.guess.feed(engine, batch, payload).is_err();
                     self.queued_bytes -= batch.len;
                     self.queue.pop_front();
                 }

@@ -1,70 +1,91 @@
-//! Starts on an epoch's last batches when its close is logged, two rounds of Raft before that is final.
+//! Starts on batches and closes as soon as they are logged, two rounds of Raft before they are final.
 //!
 //! A member feeds its share of the batches that [the log foretells](tidewater_ledger::Ledger::foreseen),
-//! and ends the epoch's input. But no epoch completes until every member has also closed it. The invariant:
+//! and at a close ends the input. But no epoch completes until every member has also closed it. The invariant:
 //! a member closes an epoch only if the rows that it fed are, byte for byte, its share of the final ones,
 //! and it gave the job the final time of the close. Those are all that a job can learn of an epoch.
 //!
-//! A guess can be wrong only after a change of leader, and its replica must then start again. So the
-//! replica that saves the checkpoints never guesses, and no last copy of anything rests on one.
+//! A guess can be wrong only after a change of leader, and its replica must then start again. So there
+//! is none before the first checkpoint, nor while the workers may hold the last copy of anything.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_dataflow::Engine;
 use tidewater_ledger::{Batch, Timestamp};
-use tidewater_progress::Generation;
 
 use crate::context::Context;
 use crate::protocol::Place;
 
+/// What a member has guessed of its engine's open epoch.
+#[derive(Default)]
 pub(super) struct Guess {
-    pub made_at: Duration,
-    closed_at: Option<Timestamp>,
-    /// The input and the rows of each batch that was fed, and has yet to be found among the final ones.
-    batches: Vec<(String, Bytes)>,
+    /// Each batch that has been fed, and has yet to be found among the final ones, with its rows.
+    batches: Vec<(Batch, Bytes)>,
+    /// When the input was ended, if it has been, and the time of the close that the job was given.
+    end: Option<(Duration, Option<Timestamp>)>,
+}
+
+/// The final epoch is not the one that the engine has been given.
+pub(super) struct Wrong;
+
+fn is_same(one: &Batch, other: &Batch) -> bool {
+    (one.blob, one.offset, &one.input) == (other.blob, other.offset, &other.input)
 }
 
 impl Guess {
-    /// Whether the cluster could do without this generation for a while.
-    pub fn is_allowed(cx: &Context, ours: Generation) -> bool {
+    /// Whether workers that guessed wrongly could be restored from the disks.
+    pub fn is_allowed(cx: &Context) -> bool {
         let state = cx.state();
-        let is_another = |saver: Generation| saver != ours && cx.generation(saver).is_some();
-        state.checkpoint().is_some_and(|it| is_another(it.cut().generation))
-            && state.pending_checkpoint().is_none_or(|it| is_another(it.cut().generation))
+        state.checkpoint().is_some()
+            && !cx.ledger.has_damage()
             && state.unreadable_blobs() == 0
             && state.builds().failure.is_none()
             && state.builds().fence.is_none()
     }
 
-    /// Feeds the rest of this member's share from `next` on, if that epoch's close has been logged and
-    /// all of the share is in memory.
-    pub fn make(
+    /// Feeds what has been logged of this member's share from `next` on, as far as that is in memory. Ends
+    /// the input once that is all of it, and the close has been logged too.
+    pub fn extend(
+        &mut self,
         cx: &Context,
         engine: &Engine,
         next: Place,
         is_ours: impl Fn(&Batch) -> bool,
-    ) -> Option<Guess> {
-        let foreseen = cx.ledger.foreseen().filter(|it| next.epoch < it.open_epoch())?;
-        let share =
-            foreseen.epoch(next.epoch)?.batches.get(next.index..)?.iter().filter(|it| is_ours(it));
-        let read = |batch: &Batch| Some((batch.input.clone(), cx.ledger.foreseen_payload(batch)?));
-        let batches: Vec<_> = share.map(read).collect::<Option<_>>()?;
-        batches.iter().for_each(|(input, rows)| engine.feed(input, next.epoch, rows.clone()));
-        let closed_at = foreseen.closed_at(next.epoch);
-        closed_at.into_iter().for_each(|at| engine.set_closed_at(next.epoch, at.0));
-        engine.end_input();
-        Some(Guess { made_at: cx.now, closed_at, batches })
+    ) {
+        let Some(foreseen) = cx.ledger.foreseen().filter(|_| self.end.is_none()) else { return };
+        let logged = foreseen.epoch(next.epoch).and_then(|it| it.batches.get(next.index..));
+        for batch in logged.unwrap_or_default().iter().filter(|it| is_ours(it) && it.len > 0) {
+            if !self.batches.iter().any(|(fed, _)| is_same(fed, batch)) {
+                let Some(rows) = cx.ledger.foreseen_payload(batch) else { return };
+                engine.feed(&batch.input, next.epoch, rows.clone());
+                self.batches.push((batch.clone(), rows));
+            }
+        }
+        if next.epoch < foreseen.open_epoch() {
+            let closed_at = foreseen.closed_at(next.epoch);
+            closed_at.into_iter().for_each(|at| engine.set_closed_at(next.epoch, at.0));
+            engine.end_input();
+            self.end = Some((cx.now, closed_at));
+        }
     }
 
-    /// Takes a final batch of this member's share, and returns whether it has been fed.
-    pub fn confirm(&mut self, input: &str, rows: &Bytes) -> bool {
-        let place = self.batches.iter().position(|fed| fed.0 == input && fed.1 == rows);
-        place.map(|place| self.batches.swap_remove(place)).is_some()
+    /// Feeds a final batch of this member's share, unless it has been fed already.
+    pub fn feed(&mut self, engine: &Engine, batch: &Batch, rows: &Bytes) -> Result<(), Wrong> {
+        match self.batches.iter().position(|fed| is_same(&fed.0, batch) && fed.1 == rows) {
+            Some(place) => drop(self.batches.swap_remove(place)),
+            None if self.end.is_none() => engine.feed(&batch.input, batch.epoch, rows.clone()),
+            None if rows.is_empty() => {}
+            None => return Err(Wrong),
+        }
+        Ok(())
     }
 
-    /// Whether every batch that was fed has been confirmed, and the job was given this time of the close.
-    pub fn is_confirmed(&self, closed_at: Option<Timestamp>) -> bool {
-        self.batches.is_empty() && self.closed_at == closed_at
+    /// Takes the final close, after all final batches. Returns when the input was ended, if it has been.
+    pub fn confirm(self, closed_at: Option<Timestamp>) -> Result<Option<Duration>, Wrong> {
+        match self.batches.is_empty() && self.end.is_none_or(|(_, given)| given == closed_at) {
+            true => Ok(self.end.map(|(at, _)| at)),
+            false => Err(Wrong),
+        }
     }
 }

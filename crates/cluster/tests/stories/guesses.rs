@@ -1,4 +1,4 @@
-//! A replica that does not save starts on an epoch's last batches before they are final.
+//! A replica starts on an epoch's last batches before they are final.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};

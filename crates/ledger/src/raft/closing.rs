@@ -54,11 +54,6 @@ impl Closing {
         self.role()
     }
 
-    /// The open epoch, if some vote for its close is waiting for a batch.
-    pub fn imminent(&self) -> Option<Epoch> {
-        (!self.awaited.is_empty()).then_some(self.open)
-    }
-
     pub fn batch(&mut self, epoch: Option<Epoch>, producer: u128) -> Role {
         if self.batches.len() >= MAX_COUNTS {
             self.batches.clear();

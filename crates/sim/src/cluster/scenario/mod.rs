@@ -195,7 +195,7 @@ impl Scenario {
         (self.load.closers, self.config.ledger.epoch_every) = (self.load.closers.max(1), None);
     }
 
-    /// A replica guesses only beside another that has saved, in a cluster that has relays.
+    /// A replica guesses only once there is a checkpoint, in a cluster that has relays.
     pub(in crate::cluster) fn add_guesses(&mut self) {
         self.times_seen = Some(TimesSeen::default());
         (self.has_releases, self.faults.restores_cold_copy) = (false, false);
