@@ -6,7 +6,8 @@ use tidewater_progress::WorkerId;
 use super::situation::Situation;
 use crate::health::{recent_takers, shares};
 use crate::placement::{
-    Burdens, Change, SlowNode, assign_ranks, holders_in, holders_of_checkpoint, place_workers,
+    Burdens, Change, SlowNode, assign_ranks, give_the_root_a_share, holders_in,
+    holders_of_checkpoint, place_workers,
 };
 
 #[derive(Clone)]
@@ -40,6 +41,7 @@ impl Seating {
             _ if members.is_empty() => before.clone(),
             _ => place_workers(&members, &slow_nodes, &held, change.is_urgent),
         };
+        give_the_root_a_share(&mut members, &holders);
         let workers = (0..).map(WorkerId).zip(holders.iter().copied());
         let moves =
             workers.zip(before).filter(|&((_, to), from)| to != from).map(|it| it.0).collect();

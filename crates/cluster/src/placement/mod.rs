@@ -16,5 +16,5 @@ pub(crate) use self::plan::{
     Cause, Plan, SlowNode, first_epoch, holders_in, holders_of_checkpoint, place_workers, placement,
 };
 pub(crate) use self::planner::{Change, NodeHealth, Presence, Running, Survey, next_change};
-pub(crate) use self::ranks::{Burdens, assign_ranks};
+pub(crate) use self::ranks::{Burdens, assign_ranks, give_the_root_a_share};
 pub(crate) use self::spares::FEWEST_WITH_SPARES;

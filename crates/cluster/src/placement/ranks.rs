@@ -52,6 +52,14 @@ pub(crate) fn assign_ranks(
     }
 }
 
+/// The root measures a worker's memory for each checkpoint, which it cannot with less than an even share.
+pub(crate) fn give_the_root_a_share(members: &mut [Member], holders: &[NodeId]) {
+    let held = |member: &Member| holders.iter().filter(|&&node| node == member.node).count();
+    if let Some(place) = members.iter().position(|it| held(it) >= holders.len() / members.len()) {
+        members.swap(0, place);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tidewater_ledger::Incarnation;
@@ -77,6 +85,14 @@ mod tests {
         assert_eq!(nodes[parents..][..5], [61, 63, 0, 50, 62]);
         assert_eq!(nodes[0], 60);
         assert_eq!(BTreeSet::from_iter(nodes), (0..64).collect());
+    }
+
+    #[test]
+    fn a_member_with_few_workers_is_not_the_root() {
+        let mut members =
+            [0, 1, 2].map(|node| Member { node: NodeId(node), incarnation: Incarnation(1) });
+        give_the_root_a_share(&mut members, &[2, 2, 2, 1, 1, 0].map(NodeId));
+        assert_eq!(members.map(|it| it.node.0), [1, 0, 2]);
     }
 
     #[test]
