@@ -4,11 +4,12 @@
 //! leaves them with the [`Survivors`]. After a later seal, the next round or generation takes them from
 //! there, and so fetches only the increments since.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_dataflow::Setup;
-use tidewater_ledger::{self as ledger, Chunk, Cut, Ticket};
+use tidewater_ledger::{self as ledger, BlobId, Chunk, Cut, Ticket};
 use tidewater_progress::{Generation, Rank, WorkerId};
 
 use super::restorer::{Haste, Restorer};
@@ -30,6 +31,7 @@ pub(crate) struct Standby {
 struct Round {
     handle: EngineHandle,
     cut: Cut,
+    blobs: BTreeSet<BlobId>,
     workers: Vec<WorkerId>,
     restorer: Restorer,
     /// When it last read or loaded a chunk, and when its workers were last all expected here.
@@ -66,11 +68,11 @@ impl Standby {
             let haste = if is_awaited { Haste::Awaited } else { Haste::Background };
             return round.restorer.advance(cx, &round.handle, announcer, haste);
         }
-        let Round { handle, cut, mut workers, restorer, .. } =
+        let Round { handle, cut, blobs, mut workers, restorer, .. } =
             self.round.take().expect("it is there");
         workers.retain(|&worker| restorer.is_whole(worker));
         self.fetched.clone_from(&workers);
-        survivors.keep(cx, (handle, Some(cut)), workers);
+        survivors.keep(cx, (handle, Some(cut)), workers, blobs.into());
     }
 
     fn begin(
@@ -101,6 +103,7 @@ impl Standby {
             handle: EngineHandle { engine, generation, nodes: [].into(), nonces: [].into() },
             restorer: Restorer::new(cx, Some(sealed), incoming),
             workers: incoming.into(),
+            blobs: incoming.iter().flat_map(|&it| sealed.chunks(it)).map(|it| it.blob).collect(),
             progressed_at: cx.now,
             wanted_at: cx.now,
             cut,

@@ -5,11 +5,12 @@
 //! cut that its own engine made, or started from.** If later increments have been sealed since, only those
 //! are fetched. Each node decides this alone, and any doubt costs only a fetch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_dataflow::Retired;
-use tidewater_ledger::{Chunk, Cut};
+use tidewater_ledger::{BlobId, Chunk, Cut};
 use tidewater_progress::{Epoch, Generation, SegmentSet, WorkerId};
 
 use crate::config::planted;
@@ -23,6 +24,8 @@ pub(crate) struct Survivors(BTreeMap<WorkerId, Survivor>);
 struct Survivor {
     generation: Generation,
     base: Option<Cut>,
+    /// The blobs that its state at the base came from, if it was fetched ahead.
+    base_blobs: Arc<BTreeSet<BlobId>>,
     /// When it last ran, or was expected to run again.
     wanted_at: Duration,
     stage: Stage,
@@ -52,14 +55,16 @@ impl Survivors {
         cx: &mut Context,
         (handle, base): (EngineHandle, Option<Cut>),
         workers: Vec<WorkerId>,
+        base_blobs: Arc<BTreeSet<BlobId>>,
     ) {
         self.free(cx, |worker| workers.contains(&worker));
         for worker in workers {
-            let (generation, wanted_at) = (handle.generation, cx.now);
+            let (generation, base_blobs, wanted_at) =
+                (handle.generation, base_blobs.clone(), cx.now);
             let stage = Stage::Stopping(handle.clone(), cx.now + LAST_STEP);
             self.0.insert(
                 worker,
-                Survivor { generation, base, wanted_at, stage, prepared_for: None },
+                Survivor { generation, base, base_blobs, wanted_at, stage, prepared_for: None },
             );
         }
         self.advance(cx, |_| false);
@@ -150,9 +155,10 @@ impl Survivor {
         if self.generation == cut.generation || self.base == Some(cut) {
             return Some((cut.epoch, SegmentSet::NONE));
         }
-        // Checkpoints are sealed one after another, so chunks that are this old were the base's too.
         let base = self.base.filter(|base| base.epoch < cut.epoch)?;
         let shared = chunks.iter().filter(|chunk| chunk.epoch <= base.epoch);
+        // Only a checkpoint that extends the base can have the base's own chunks.
+        shared.clone().all(|chunk| self.base_blobs.contains(&chunk.blob)).then_some(())?;
         let kept = shared.map(|chunk| chunk.segments).reduce(SegmentSet::union)?;
         Some((base.epoch, SegmentSet::ALL.without(kept)))
     }

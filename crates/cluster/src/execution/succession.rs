@@ -57,7 +57,7 @@ impl Succession {
         }
         cx.effects.push(Effect::Engine(None));
         let whole = old.whole_workers(cx);
-        self.survivors.keep(cx, (old.handle, old.base), whole);
+        self.survivors.keep(cx, (old.handle, old.base), whole, Default::default());
     }
 
     fn join(&mut self, cx: &mut Context) -> Option<Runtime> {
