@@ -56,6 +56,22 @@ The second build also notices a mass failure about 1.6 s sooner, so the rollback
 once a second, so the slowest shows only the part of a pause that follows a close. The pause of a return may therefore
 exceed half a second.
 
+## What the logs cost
+
+These are from `checkpoint SHAPE 0.005 4 22 50 SEED`, an example of the rings crate, with seeds 7 to 9. Three engines
+take turns on four cores of a very busy machine, without link-time optimisation. Each figure is a median of 50 epochs.
+
+| CPU of an epoch, ms | `payments` | `identity` |
+|---|--:|--:|
+| With no logs | 76, 66, 75 | 66, 71, 74 |
+| With the log of operations | 79, 72, 80 | 73, 77, 81 |
+| With undo logs too | 85, 76, 81 | 78, 86, 90 |
+| Rolling back four epochs, once | 63, 38, 69 | 39, 37, 29 |
+
+**All logging was to cost under 10%, and costs 8 to 15% on `payments` and 19 to 22% on `identity`.** That is with a cut
+after every epoch, which is the dearest case. Only the replica that owns the chain pays it. Four epochs' undo logs took
+14 MB, or about a tenth of a full save.
+
 ## Where a restore's time went
 
 We guessed at frozen holders, at slow disks and at decoding. The traces of 14 survivors of the second run said
