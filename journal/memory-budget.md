@@ -79,3 +79,16 @@ the budget for a while. Adding two nodes to three cleared a refusal as soon as t
 
 Admission is a promise about the future, so it needs a forecast and not a reading. And a limit has to be tested with a
 producer that never gives up: every hole that we found was a moment in a recovery when the node seemed to have room.
+
+## Believing measurements
+
+Sixteen machines refused the target's load with a fifth of their memory in use. Most of the forecast was reserved for
+input that was still queued, and a client that met it was sent away for a second. Such a batch now waits in the node.
+
+Once the job [loaded by sorting](loading-by-sorting.md), a close multiplied a large load by 1.28 to 1.53, over four
+shapes. One node with a sixteenth of `payments` had grown to 3,318 MiB at its close, and an allowance of 1.75 gave it
+room for about 3,400. So growth beyond 1 GiB, and beyond what reworking the old state could explain, is now allowed 1.5.
+
+We weighed raising the limit from 75% to 85%, so that small nodes could also fill 70% of a majority's budgets. But a full
+save adds a fifth or more to a node, and 85% and a fifth is over the budget. By the formula, a node of 16 GiB fills 73%,
+and one of 2 GiB about 62%.

@@ -74,6 +74,8 @@ const MOST_BORROWED_BYTES: u64 = 64 << 20;
 /// About what the ledger takes for a batch: until a checkpoint covers it, and while its id is remembered.
 const UNSAVED_BATCH_BYTES: u64 = 500;
 const BATCH_ID_BYTES: u64 = 200;
+/// A snapshot of the ledger takes up to half as much again, and is over within so many measurements.
+const SNAPSHOT_MEASUREMENTS: usize = 20;
 /// Room for more than a few terabytes is as good as any.
 const ROOM_BITS: u32 = 42;
 
@@ -96,7 +98,7 @@ pub(crate) enum Activity {
     Idle,
 }
 
-/// The measurements behind the forecast. Sizes are in bytes, and all but the first four are for
+/// The measurements behind the forecast. Sizes are in bytes, and all but the first five are for
 /// one worker.
 pub(crate) struct Memory {
     budget: u64,
@@ -104,6 +106,8 @@ pub(crate) struct Memory {
     /// The smallest that the process has been, once it has been measured.
     empty: Option<u64>,
     ledger: u64,
+    /// The latest sizes of the process.
+    recent: [u64; SNAPSHOT_MEASUREMENTS],
     /// The workers of one replica.
     workers: u64,
     /// Absent while this node has nothing to go by.
@@ -171,6 +175,7 @@ impl Memory {
             used: 0,
             empty: None,
             ledger: 0,
+            recent: [u64::MAX; SNAPSHOT_MEASUREMENTS],
             workers: workers.into(),
             basis: None,
             defers: false,
@@ -180,7 +185,11 @@ impl Memory {
     pub fn set_used(&mut self, used: u64, state: &State, config: &ledger::Config) {
         self.used = used;
         self.empty = Some(self.empty().min(used));
-        self.ledger = ledger_bytes(state, config).min(used - self.empty());
+        self.recent.rotate_right(1);
+        self.recent[0] = used;
+        let sudden = used - self.recent.into_iter().fold(used, u64::min);
+        let records = ledger_bytes(state, config);
+        self.ledger = (records + sudden.min(records / 2)).min(used - self.empty());
     }
 
     fn empty(&self) -> u64 {

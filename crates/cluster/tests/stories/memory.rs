@@ -440,6 +440,10 @@ fn the_ledgers_records_of_small_batches_are_not_taken_for_state() {
         world.process_bytes += 1000 * 750;
         world.finish_epochs(0, 1);
     }
+    // A snapshot is being written.
+    world.process_bytes += 2 * MIB;
+    world.run_for(Duration::from_millis(30));
+    assert_eq!(shortage(&world, 0), None);
 }
 
 #[test]
