@@ -115,6 +115,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 
 | Entry | In short |
 |---|---|
+| [cost-of-a-change](cost-of-a-change.md) | Keep the huge pages, and handle an open epoch's messages in instalments. |
 | [deputies](deputies.md) | Have 64 workers hold back one account's flood of changes, so that its owner handles only the first few. |
 | [fast-rings](fast-rings.md) | Keep small rings whole in one place, and large ones as ranked trees under a handle. |
 | [fewer-cache-misses](fewer-cache-misses.md) | Tables that are searched in one cache line, and true prefetches, took 28% off the job's CPU for `payments` and 12% for `identity`. |
@@ -122,6 +123,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [first-version](first-version.md) | Start with the smallest id as the label. Renaming the giant ring took seconds. |
 | [hot-account](hot-account.md) | Keep a hot anchor's links on its neighbours' workers. |
 | [large-pieces](large-pieces.md) | Let the larger piece stay put, drop a remembered branch in one hop, and talk to a solver in lists. |
+| [loading-by-sorting](loading-by-sorting.md) | Collect a load's ends at their owners, cut it into segments by sending addresses, and move each vertex once. |
 | [probing-ahead](probing-ahead.md) | Send probes while changes are applied, drop the compaction at the cut-off, and keep the coordinator's input small. |
 | [ranks](ranks.md) | Note neighbours' ranks on links, give hubs slack, and lower a rank only for an orphan. |
 | [reads-and-history](reads-and-history.md) | Reads undo only what has changed since their epoch, and each worker keeps the history that fits in its share of the bytes. |

@@ -9,8 +9,8 @@ A change cost 17 µs of CPU at `edfac79`, and the aim was 6. That aim is missed:
 ## The stages
 
 The first column is `edfac79` on two nodes of 4 cores, at scale 0.125. The second is one node of ten workers at scale
-0.02, before instalments, without link-time optimisation, and on cores that other work was using. Both are single runs of
-`payments`, so compare the shares more than the totals.
+0.02, before instalments, without link-time optimisation, and on cores that other work was using. Both are single runs
+of `payments`, so compare the shares more than the totals.
 
 | µs a change | `edfac79` | Now |
 |---|--:|--:|

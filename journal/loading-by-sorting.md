@@ -1,6 +1,7 @@
 # Loading by sorting
 
-**The rings job.** Collect a load's ends at their owners, cut it into segments by sending addresses, and move each vertex once.
+**The rings job.** Collect a load's ends at their owners, cut it into segments by sending addresses, and move each
+vertex once.
 
 ## The problem
 
@@ -47,13 +48,13 @@ With room to spare, at scale 0.02, `payments` took 1.7 to 2.1 µs, `identity` 2.
   checkpoint, and in `identity` the last third. We guessed that blocks could not reuse the memory of staged arrays, and
   put those in chunks of the blocks' size. At scale 0.02 that took `identity` from 1,686 to 1,594 MiB, and `payments`
   from 1,663 to 1,718.
-- **On 128 machines the load went only from 110 to 99 s.** The upload took 50 s, and both replicas began again during it,
-  to rebalance. The loader's rounds took 30 s, and the checkpoint 10. On the three nodes that we looked at, the workers
-  used under a third of the cores.
+- **On 128 machines the load went only from 110 to 99 s.** The upload took 50 s, and both replicas began again during
+  it, to rebalance. The loader's rounds took 30 s, and the checkpoint 10. On the three nodes that we looked at, the
+  workers used under a third of the cores.
 - **On 16 machines it took 254 s,** of which 132 were the upload. Before, it was refused.
 
 ## A load in several epochs
 
 Later slices are mostly links among accounts that exist, so they are applied and logged one by one. Their new accounts
-cannot join old segments until they have been solved. That still takes about three times the memory. `load` now avoids it
-up to 4M rows for each worker, by making the first slice of an empty job eight times as large.
+cannot join old segments until they have been solved. That still takes about three times the memory. `load` now avoids
+it up to 4M rows for each worker, by making the first slice of an empty job eight times as large.

@@ -89,6 +89,6 @@ Once the job [loaded by sorting](loading-by-sorting.md), a close multiplied a la
 shapes. One node with a sixteenth of `payments` had grown to 3,318 MiB at its close, and an allowance of 1.75 gave it
 room for about 3,400. So growth beyond 1 GiB, and beyond what reworking the old state could explain, is now allowed 1.5.
 
-We weighed raising the limit from 75% to 85%, so that small nodes could also fill 70% of a majority's budgets. But a full
-save adds a fifth or more to a node, and 85% and a fifth is over the budget. By the formula, a node of 16 GiB fills 73%,
-and one of 2 GiB about 62%.
+We weighed raising the limit from 75% to 85%, so that small nodes could also fill 70% of a majority's budgets. But a
+full save adds a fifth or more to a node, and 85% and a fifth is over the budget. By the formula, a node of 16 GiB fills
+73%, and one of 2 GiB about 62%.
