@@ -19,6 +19,9 @@ and so did a bare majority, each of whose disks must hold half of every write or
 
 With 6 MiB on each of three disks, the checkpoint now passes 4.8 MiB before input is refused, through restarts.
 
+Of 2,100 fresh seeds with `--tight-disks`, 500 of them with resizes and releases, one failed. Seed 910099 has an
+[open epoch that outgrows the disks](bugs/open-epoch-outgrows-tight-disks.md), and fails without this change too.
+
 ## What failed
 
 The first rule for restarting a generation that cannot extend the chain overlooked that a pending increment also makes
