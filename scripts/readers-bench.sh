@@ -32,5 +32,7 @@ echo "== alone"
 main_job 10
 echo "== flags and alerts"
 with_readers 100000 0 0 0
-echo "== and look-ups, paths and an export"
+echo "== and look-ups"
+with_readers 0 "$look_ups" 0 0
+echo "== and paths and an export"
 with_readers 0 "$look_ups" 20 1

@@ -4,7 +4,8 @@
 //!
 //! It flags so many accounts, and follows the alerts of rings of up to 1,000. Meanwhile it makes so many
 //! single look-ups and searches for a flagged account in each second, and keeps so many exports running.
-//! Requests are timed from when they were due. Last, it times a bulk look-up.
+//! Requests are timed from when they were due, and those that are not sent in time are not counted.
+//! Last, it times a bulk look-up.
 
 use std::collections::BTreeSet;
 use std::io::{self, BufRead, BufReader};
@@ -17,6 +18,8 @@ use tokio::task::JoinSet;
 
 /// The most accounts that are kept to ask about.
 const SAMPLE: usize = 2_000_000;
+/// As in a service's pool of connections, the requests under way are at most those of this part of a second.
+const UNDER_WAY_ONE_IN: usize = 20;
 
 #[tokio::main]
 async fn main() -> Result<()> {
@@ -76,8 +79,12 @@ fn sample() -> Vec<u64> {
 
 /// When each of a stream's first events had arrived whole.
 fn arrivals(url: &str, count: usize) -> Result<Vec<Instant>> {
-    let lines = BufReader::new(reqwest::blocking::get(url)?).lines().map_while(Result::ok);
-    Ok(lines.filter(|line| line.starts_with("data:")).take(count).map(|_| Instant::now()).collect())
+    let lines = BufReader::with_capacity(1 << 20, reqwest::blocking::get(url)?).lines();
+    let events = lines.map_while(Result::ok).filter(|line| line.starts_with("data:"));
+    let (times, sizes): (Vec<_>, Vec<_>) =
+        events.take(count).map(|it| (Instant::now(), it.len())).unzip();
+    println!("{url}: {} bytes an event", sizes.iter().sum::<usize>() / count);
+    Ok(times)
 }
 
 async fn paced(
@@ -87,12 +94,20 @@ async fn paced(
     path: fn(u64) -> String,
 ) -> Vec<Result<Duration, Error>> {
     let (began, mut requests) = (Instant::now(), JoinSet::new());
+    let pool = Arc::new(tokio::sync::Semaphore::new(4.max(rate / UNDER_WAY_ONE_IN)));
     let clients = Vec::from_iter((0..client.node_count()).map(|steps| client.shifted(steps)));
     for (number, &account) in accounts.iter().cycle().take(rate * seconds).enumerate() {
         let due = began + Duration::from_secs_f64(number as f64 / rate as f64);
         tokio::time::sleep_until(due.into()).await;
         let client = clients[number % clients.len()].clone();
-        requests.spawn(async move { client.get(&path(account)).await.map(|_| due.elapsed()) });
+        let connection = pool.clone().acquire_owned().await;
+        requests.spawn(async move {
+            let _connection = connection;
+            client.get(&path(account)).await.map(|_| due.elapsed())
+        });
+        if began.elapsed().as_secs() >= seconds as u64 {
+            break;
+        }
     }
     requests.join_all().await
 }
