@@ -31,6 +31,11 @@ pub trait AsOf: Sync {
         question: &Q,
     ) -> impl Future<Output = Result<Vec<A>, Self::Error>> + Send;
 
+    /// Whether it is already settled which replica the answers come from.
+    fn has_replica(&self) -> bool {
+        false
+    }
+
     /// The error for an epoch that a worker no longer remembers.
     fn forgotten(&self) -> Self::Error;
 
@@ -67,6 +72,9 @@ pub trait AsOf: Sync {
         let ask = |(worker, question)| self.ask_retained(worker, name, question);
         let mut asks = questions.into_iter().map(ask).collect::<Vec<_>>();
         async move {
+            if self.has_replica() {
+                return try_join_all(asks).await;
+            }
             // The first answer settles which replica the others must come from.
             let Some(last) = asks.pop() else { return Ok(Vec::new()) };
             let last = last.await?;
@@ -97,6 +105,10 @@ impl AsOf for Snapshot {
         question: &Q,
     ) -> Result<Vec<A>, Problem> {
         Snapshot::ask_all(self, name, question).await
+    }
+
+    fn has_replica(&self) -> bool {
+        Snapshot::has_replica(self)
     }
 
     fn forgotten(&self) -> Problem {

@@ -93,7 +93,9 @@ impl Alerts {
         let Body { size, kinds, flagged, flagged_members, was, joined, broken, truncated, .. } =
             self.bodies[body].clone();
         let mut left = broken.iter().flat_map(|old| self.remains[&old.0].lacked_by(ring)).collect();
-        keep_smallest(&mut left);
+        if broken.len() > 1 {
+            keep_smallest(&mut left);
+        }
         Some(Alert { ring, size, kinds, flagged, flagged_members, was, joined, left, truncated })
     }
 

@@ -3,8 +3,6 @@
 //! Only the slots that have changed since are kept here, and the rest are read from the block. So a
 //! look-up costs what has happened since its epoch, and not the size of the block.
 
-use std::collections::BTreeMap;
-
 use super::Block;
 use super::fetch::{Fetcher, Want};
 use super::journal::{Before, Journal};
@@ -13,7 +11,7 @@ use crate::look_up::Ring;
 use crate::map::Map;
 
 /// Reading so many slots in order costs about as much as following one link end.
-const SLOTS_FOR_AN_END: u32 = 4;
+const SLOTS_FOR_AN_END: u32 = 32;
 /// The total of no accounts.
 const NOBODY: Ring = Ring { id: u64::MAX, size: 0 };
 
@@ -71,27 +69,52 @@ impl PastMembers {
             .iter()
             .for_each(|&account| fetcher.add(block, Want::Label(Address { account, key: 0 })));
         fetcher.finish();
-        let changed: BTreeMap<u64, Label> = self.changed(block).collect();
+        let departed = self.0.values().filter_map(|held| held.departed.zip(held.label));
+        let mut departed = Vec::from_iter(departed);
+        departed.sort_unstable();
+        let label_then = |slot| match self.0.get(&slot) {
+            Some(held) => held.label.filter(|_| held.departed.is_none()),
+            None => Some(block.graph.label(slot)),
+        };
         let label_of = |&account: &u64| {
             let slot = block.graph.find(Address { account, key: 0 });
-            let slot = slot.filter(|&slot| self.unchanged_member(block, slot).is_some());
-            slot.map(|slot| block.graph.label(slot)).or_else(|| changed.get(&account).copied())
+            let place = || departed.binary_search_by_key(&account, |it| it.0).ok();
+            slot.and_then(label_then).or_else(|| Some(departed[place()?].1))
         };
         let labels: Vec<Option<Label>> = accounts.iter().map(label_of).collect();
 
         let open: Map<Label, Ring> = then.rings.iter().copied().collect();
         let closed = labels.iter().flatten().filter(|&label| !open.contains_key(label));
         let mut closed: Map<Label, Ring> = closed.map(|&label| (label, NOBODY)).collect();
-        let members = match self.search(block, &closed) {
-            Some(unchanged) => unchanged.into_iter().chain(changed).collect(),
-            None => self.members(block),
-        };
-        for (account, label) in members {
-            closed.get_mut(&label).into_iter().for_each(|ring| count(account, ring));
+        match self.search(block, &closed) {
+            Some(unchanged) => unchanged.into_iter().for_each(|(account, label)| {
+                count(account, closed.get_mut(&label).expect("it was searched"));
+            }),
+            None => self.count_unchanged(block, &mut closed),
+        }
+        for (&slot, held) in &self.0 {
+            if let Some(ring) = held.label.and_then(|label| closed.get_mut(&label)) {
+                count(held.departed.unwrap_or_else(|| block.graph.account(slot)), ring);
+            }
         }
         let ring_of =
             |label| open.get(&label).map_or_else(|| (closed[&label], true), |&it| (it, false));
         labels.into_iter().map(|label| label.map(ring_of)).collect()
+    }
+
+    /// Counts the unchanged members of some segments, in one pass over the block.
+    fn count_unchanged(&self, block: &Block, segments: &mut Map<Label, Ring>) {
+        let (graph, mut is_wanted) = (&block.graph, vec![false; block.segments.labels().len()]);
+        for &label in segments.keys() {
+            is_wanted.get_mut(label as usize).into_iter().for_each(|it| *it = true);
+        }
+        for slot in 0..graph.slots() {
+            if is_wanted.get(graph.label(slot) as usize) == Some(&true)
+                && let Some(account) = self.unchanged_member(block, slot)
+            {
+                count(account, segments.get_mut(&graph.label(slot)).expect("it is wanted"));
+            }
+        }
     }
 
     /// The unchanged members of some segments, found by following their links. Returns `None` if a pass

@@ -141,6 +141,11 @@ impl Snapshot {
         }
     }
 
+    /// Whether an answer has come, and so has settled which replica the others must come from.
+    pub fn has_replica(&self) -> bool {
+        self.generation.get().is_some()
+    }
+
     /// How many workers the job has.
     pub fn workers(&self) -> u32 {
         self.gateway.workers
