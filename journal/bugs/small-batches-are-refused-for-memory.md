@@ -10,7 +10,7 @@ its workers, and multiplied that by the workers that failures could add. Growth 
 again for its close, however little input that epoch had.
 
 **Fix.** The forecast estimates the ledger's part from the numbers of batches, and counts it once. So it does, for two
-seconds, with sudden growth of up to half that part, which is what a snapshot of the ledger takes. An open epoch's
+seconds, with sudden growth of up to that size, which is what a snapshot of the ledger takes. An open epoch's
 growth beyond 64 times its input is not multiplied for the close. The 750 bytes remain, so a high enough rate of batches
 still fills a node until a checkpoint trims them.
 

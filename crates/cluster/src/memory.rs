@@ -74,7 +74,7 @@ const MOST_BORROWED_BYTES: u64 = 64 << 20;
 /// About what the ledger takes for a batch: until a checkpoint covers it, and while its id is remembered.
 const UNSAVED_BATCH_BYTES: u64 = 500;
 const BATCH_ID_BYTES: u64 = 200;
-/// A snapshot of the ledger takes up to half as much again, and is over within so many measurements.
+/// A snapshot of the ledger takes up to as much again, and is over within so many measurements.
 const SNAPSHOT_MEASUREMENTS: usize = 20;
 /// Room for more than a few terabytes is as good as any.
 const ROOM_BITS: u32 = 42;
@@ -189,7 +189,7 @@ impl Memory {
         self.recent[0] = used;
         let sudden = used - self.recent.into_iter().fold(used, u64::min);
         let records = ledger_bytes(state, config);
-        self.ledger = (records + sudden.min(records / 2)).min(used - self.empty());
+        self.ledger = (records + sudden.min(records)).min(used - self.empty());
     }
 
     fn empty(&self) -> u64 {

@@ -415,9 +415,11 @@ fn a_restarted_node_believes_those_that_have_computed_the_input() {
     });
     world.finish_epochs(0, 1);
     (0..6).for_each(|sequence| insist(&mut world, 1024, sequence).unwrap());
+    world.finish_epochs(0, 1);
     world.run_for(seconds(2));
     world.kill(5);
     world.start(5);
+    world.slow_down(5, 50, 1);
     let end = world.now + seconds(15);
     world.run_until(|world| {
         assert_eq!(shortage(world, 0), None);
