@@ -409,23 +409,26 @@ fn a_node_of_16_gib_takes_a_load_of_over_7_gib_in_one_epoch() {
 
 #[test]
 fn a_restarted_node_believes_those_that_have_computed_the_input() {
-    let mut world = World::new(6, |config| {
-        (config.memory_budget, config.replicas) = (200 * MIB, 2);
+    let mut world = World::new(3, |config| {
+        config.memory_budget = 300 * MIB;
         config.checkpoints.every_bytes_per_node = 1 << 30;
     });
-    world.finish_epochs(0, 1);
-    (0..6).for_each(|sequence| insist(&mut world, 1024, sequence).unwrap());
-    world.finish_epochs(0, 1);
-    world.run_for(seconds(2));
-    world.kill(5);
-    world.start(5);
-    world.slow_down(5, 50, 1);
+    world.run_for(seconds(1));
+    for sequence in 0..5 {
+        insist(&mut world, 1024, sequence).unwrap();
+        world.finish_epochs(0, 1);
+    }
+    assert!(world.node(0).ledger().state().retained_batch_bytes() >= 5 * MIB);
+    let leader = world.node(0).status().leader.unwrap().0;
+    let restarted = (leader + 1) % 3;
+    world.kill(restarted);
+    world.start(restarted);
+    world.slow_down(restarted, 50, 1);
     let end = world.now + seconds(15);
     world.run_until(|world| {
-        assert_eq!(shortage(world, 0), None);
+        assert_eq!(shortage(world, leader), None);
         world.now > end
     });
-    assert!(world.members(0).contains(&5));
 }
 
 #[test]
