@@ -32,13 +32,13 @@ const ON_16: Bounds = Bounds {
 
 const ON_128: Bounds = Bounds {
     machines: 128,
-    in_all: 190,
-    worst: 240,
-    to_close: 55,
-    to_compute: 85,
+    in_all: 142,
+    worst: 175,
+    to_close: 35,
+    to_compute: 70,
     to_announce: 39,
-    checkpoint_age: 11,
-    busiest_packets: 6600,
+    checkpoint_age: 10,
+    busiest_packets: 4200,
 };
 
 const ON_1000: Bounds = Bounds {
