@@ -37,6 +37,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [redesign](redesign.md) | Give the crates real modules and the field's words, and pace every sender. It left more lines, not fewer. |
 | [saving-state](saving-state.md) | Cut a checkpoint by changing one number, and copy a key only when it is about to change. |
 | [stable-placement](stable-placement.md) | Place a key by a hash of its encoding, and check its owner when it is added and restored. |
+| [starting-early](starting-early.md) | A large cluster computes on batches and closes as soon as they are logged, and checks later. |
 | [times-and-scopes](times-and-scopes.md) | One type of time, and nothing but keyed state passes from one epoch to the next. |
 | [tree-of-sums](tree-of-sums.md) | Sum progress up a tree and send only frontiers down, instead of telling every worker. |
 | [workers-and-threads](workers-and-threads.md) | A worker is a shard that any thread may run, not a thread. |
@@ -107,6 +108,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [producer-names](producer-names.md) | Ration names that are kept for good, and let a session's name carry its age so that it can be dropped. |
 | [security](security.md) | TLS between hosts by default, since it costs 1 to 4% of the CPU. |
 | [slow-clients](slow-clients.md) | When connections or buffers run out, evict a client that keeps the node waiting, but never from the older half. |
+| [slow-machines](slow-machines.md) | Move each role that an epoch waits for away from a machine that is short of CPU. |
 | [threads](threads.md) | Threads that pass messages on ask for short time slices. |
 | [transport](transport.md) | One connection for each pair, with four lanes, given up after two seconds of silence. |
 | [unknown-parameters](unknown-parameters.md) | Check every query against the API's description, so that a misspelt parameter is never ignored. |
@@ -155,6 +157,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [checking-progress](checking-progress.md) | Hold every frontier against the truth, and plant bugs to test the test. |
 | [checks-of-the-fixes](checks-of-the-fixes.md) | Not a decision: each independent check of the promises since cef0337, with its violations. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Add up what the fixes for lost data and stalls cost in latency, disk and formats. |
+| [epoch-trace](epoch-trace.md) | Every node always records what it does, and one command finds an epoch's critical path. |
 | [finite-resources](finite-resources.md) | Give the simulator links, disks and processors that run out, and check that they are busy with work that is needed. |
 | [latency-guard](latency-guard.md) | The real nodes run the real job on a small graph in virtual time, with each record charged as many. |
 | [measuring-latency](measuring-latency.md) | Fix every due instant in advance, and let skew count against us. |

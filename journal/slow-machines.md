@@ -1,0 +1,38 @@
+# A slow relay, leader or taker of input
+
+**The real machine.** Move each role that an epoch waits for away from a machine that is short of CPU.
+
+## The problem
+
+A second replica covers for a slow member. Nothing covered for a slow relay, leader or taker of input, and
+[the trace](epoch-trace.md) found a slow relay and a slow taker on the critical path of an ordinary run.
+
+## What we chose
+
+- **A relay** is passed over for five minutes once it answers in over twice the median relay's time.
+- **The leader** hands over between two epochs once it runs at under three quarters of the median node's speed. It does
+  so only with 24 nodes or more.
+- **A taker** says in its replies that it is slow, and the Rust client moves to another node. The Python client does
+  not.
+
+Each of these moves a role after the fact. Sending everything by two paths would also save the first epochs, but
+packets are what a large cluster is short of. That was argued, not measured.
+
+## What we measured
+
+We ran 24 processes on 4 cores of a busy machine, and stopped one of them for three quarters of the time.
+
+| The slow node | Before | After |
+|---|---|---|
+| The leader | 350 to 600 ms for every epoch | 478 and 361 ms, and then mostly 150 to 250, as with no slow node |
+| A taker, or a root | | No effect that showed above the noise |
+
+The noise was large: single epochs took up to 424 ms after the handover. Every digest was right. **We have not shown on
+real machines that epochs stay within 300 ms with a slow machine,** and the first one or two of a slow spell do not.
+
+## A checkpoint's traffic
+
+With 127 connections, even the smallest packets of fragments made a longer queue than the window's target, so none grew
+beyond 4 KiB. The target is now at least 0.5 ms for each sender. In a model of a link that is bound by packets, the
+share of it that fragments used rose from 20% to 57%. The queue there reached 86 ms, so a checkpoint can still delay an
+epoch.
