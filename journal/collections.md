@@ -76,7 +76,8 @@ so `cycles` was refused until it declared five of them.
 
 ## Not built: rebuilding after a change of logic
 
-`change-job` restores indexes that the old functions made. The list of states is saved and checked, but a changed
-function cannot be seen. The way out would be to keep each input's sums, to put the build's hash in the names of all
-other states, and to fill those again from the inputs after a handover. That would make every upgrade cost a load, and
-an operator that reads `changes` would be sent every row again.
+`change-job` would restore indexes that the old functions made, so it is
+[refused](bugs/a-job-change-kept-stale-collections.md). The list of states is saved and checked, but a changed function
+cannot be seen. The way out would be to keep each input's sums, to put the build's hash in the names of all other
+states, and to fill those again from the inputs after a handover. That would make every upgrade cost a load, and an
+operator that reads `changes` would be sent every row again.

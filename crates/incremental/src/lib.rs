@@ -61,3 +61,4 @@ pub use change::Data;
 pub use collection::{Collection, Variable};
 pub use output::{OutputRow, Page, Question, rows_of};
 pub use reduce::Values;
+pub use registry::keeps_derived_state;

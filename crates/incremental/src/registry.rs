@@ -7,9 +7,27 @@
 use std::any::Any;
 use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use tidewater_dataflow::{Reads, Retention, Scope, Stream, Watch};
+use tidewater_dataflow::{
+    BuildError, Dataflow, Reads, Retention, Scope, Stream, TestCluster, Watch,
+};
+
+/// Whether `dataflow` has collections that keep what its functions made of earlier epochs' rows, as
+/// indexes, aggregates and outputs do. It is built once more to find out.
+pub fn keeps_derived_state(dataflow: Dataflow) -> Result<bool, BuildError> {
+    let keeps = Arc::new(AtomicBool::new(false));
+    let found = Arc::clone(&keeps);
+    let inspect = move |scope: &Scope| {
+        dataflow(scope);
+        let registry = Registry::of(scope);
+        let names = registry.names.lock().expect("nothing panics with this lock");
+        found.store(!names.is_empty(), Ordering::Relaxed);
+    };
+    TestCluster::new(inspect, 1, 2, 0)?;
+    Ok(keeps.load(Ordering::Relaxed))
+}
 
 pub(crate) struct Registry {
     names: Arc<Mutex<Vec<String>>>,

@@ -70,7 +70,7 @@ pub enum Command {
     /// Write a cluster's configuration again, with new keys and tokens
     ReplaceKeys(replace_keys::ReplaceKeys),
     /// Hand a running cluster over to this build, whose answers may differ from now on
-    ChangeJob(handover::Handover),
+    ChangeJob(handover::ChangeJob),
     /// Hand a running cluster over to this build, which must give the old one's answers
     Upgrade(handover::Handover),
     /// Call off a job change or an upgrade, and try a failed epoch again
@@ -108,8 +108,8 @@ impl Command {
             Command::Grow(grow) => grow.run(job),
             Command::RemoveNode(remove) => block_on(remove.run()),
             Command::ReplaceKeys(replace) => replace.run(),
-            Command::ChangeJob(handover) => block_on(handover.run(job, false)),
-            Command::Upgrade(handover) => block_on(handover.run(job, true)),
+            Command::ChangeJob(change) => block_on(change.run(job)),
+            Command::Upgrade(handover) => block_on(handover.upgrade(job)),
             Command::Resume(resume) => block_on(resume.run()),
             Command::Backup(backup) => block_on(backup.run()),
             Command::Salvage(salvage) => salvage.run(job),

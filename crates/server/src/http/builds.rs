@@ -6,9 +6,11 @@ use axum::Json;
 use axum::extract::State;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_cluster::ledger::{self, NewBuild};
+use tidewater_cluster::ledger::{self, Build, NewBuild};
 use tidewater_cluster::{BuildStatus, Failure, Node, NotServing};
+use tidewater_incremental::keeps_derived_state;
 use tidewater_progress::Epoch;
+use tokio::task::spawn_blocking;
 use utoipa::ToSchema;
 
 use super::api::Api;
@@ -56,6 +58,10 @@ pub(super) struct Handover {
     disk_format: Option<u32>,
     /// True for an upgrade, whose digests are compared. False for a job change.
     equal_answers: bool,
+    /// Declares that the new build's functions give the old one's results for all rows of the epochs that
+    /// the old one finishes. Without this, a job change is refused if the running job's collections keep state.
+    #[serde(default)]
+    same_so_far: bool,
     /// A closed epoch that the old build will never finish.
     give_up: Option<u64>,
     /// What `GET /v1/build/resume` said before the first attempt. Any later resume or handover
@@ -124,7 +130,7 @@ pub(super) async fn change(
     State(api): State<Arc<Api>>,
     body: Bytes,
 ) -> Result<Json<Builds>, Problem> {
-    let Handover { build, job, disk_format, equal_answers, give_up, resumes } =
+    let Handover { build, job, disk_format, equal_answers, same_so_far, give_up, resumes } =
         serde_json::from_slice(&body)
             .map_err(|error| Problem::bad_request(format!("this is not a handover: {error}")))?;
     if job.is_some_and(|it| it != api.job.name) || disk_format.is_some_and(|it| it != DISK_FORMAT) {
@@ -136,7 +142,31 @@ pub(super) async fn change(
     }
     let (build, give_up) = (build.parse().map_err(Problem::bad_request)?, give_up.map(Epoch));
     let new = NewBuild { build, gives_equal_answers: equal_answers, give_up };
+    if !equal_answers && !same_so_far {
+        refuse_stale_collections(&api, build).await?;
+    }
     change_build(api, Some(new), resumes).await
+}
+
+/// Refuses a job change that would give the `new` build collections that this one's functions made.
+/// It would add its own results to those, and get answers that neither build gives from scratch.
+async fn refuse_stale_collections(api: &Api, new: Build) -> Result<(), Problem> {
+    let dataflow = api.job.dataflow().clone();
+    if matches!(spawn_blocking(move || keeps_derived_state(dataflow)).await, Ok(Ok(false))) {
+        return Ok(());
+    }
+    api.gateway.request(Node::refresh).await?;
+    let status = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?.status;
+    // To repeat a handover that has ended changes nothing.
+    if status.builds.build == new {
+        return Ok(());
+    }
+    Err(Problem::conflict(
+        "this job's collections hold what its functions made of earlier rows, and a job change does \
+         not rebuild them, so nothing was changed. If the logic has changed, load the input into a \
+         new cluster. If the new build gives the same results for all rows of the finished epochs, \
+         as one that only mends a failure does, run `upgrade` or `change-job --same-so-far`",
+    ))
 }
 
 async fn change_build(

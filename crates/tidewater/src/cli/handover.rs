@@ -35,6 +35,24 @@ pub struct Handover {
 }
 
 #[derive(clap::Args)]
+pub struct ChangeJob {
+    #[command(flatten)]
+    handover: Handover,
+    /// Declare that this build's functions give the old one's results for all rows of the epochs that
+    /// the old one finishes. A job with collections keeps those results, and is refused without this
+    #[arg(long)]
+    same_so_far: bool,
+}
+
+/// How the operator says that the new build's results compare with the old one's.
+#[derive(Clone, Copy, PartialEq)]
+enum Results {
+    Same,
+    SameSoFar,
+    MayDiffer,
+}
+
+#[derive(clap::Args)]
 pub struct Resume {
     /// The folder that `init` wrote, with cluster.toml and any credentials
     dir: PathBuf,
@@ -68,8 +86,20 @@ impl Builds {
     }
 }
 
+impl ChangeJob {
+    pub(super) async fn run(self, job: &Job) -> Result<()> {
+        let results = if self.same_so_far { Results::SameSoFar } else { Results::MayDiffer };
+        self.handover.run(job, results).await
+    }
+}
+
 impl Handover {
-    pub(super) async fn run(self, job: &Job, equal_answers: bool) -> Result<()> {
+    pub(super) async fn upgrade(self, job: &Job) -> Result<()> {
+        self.run(job, Results::Same).await
+    }
+
+    async fn run(self, job: &Job, results: Results) -> Result<()> {
+        let equal_answers = results == Results::Same;
         // Once the old build has gone, only nodes of this one can take a request to go back.
         let dataflow = job.dataflow().clone();
         TestCluster::new(move |scope| dataflow(scope), 1, 2, 0)
@@ -85,6 +115,10 @@ impl Handover {
             "equal_answers": equal_answers,
             "give_up": self.give_up,
         });
+        // Builds of format 15 have no collections, and would refuse this field.
+        if results == Results::SameSoFar && theirs > 15 {
+            request["same_so_far"] = true.into();
+        }
         // A `resume` or handover from now on calls off every attempt, however late a node reads it.
         match client.get_json::<Resumes>("/v1/build/resume").await {
             // An older Tidewater, which will refuse this disk format, and say so.

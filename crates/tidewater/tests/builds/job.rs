@@ -7,7 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::axum::extract::State;
 use tidewater::axum::routing::get;
 use tidewater::utoipa_axum::router::OpenApiRouter;
-use tidewater::{Epoch, Job, Limit, Path, Problem, Scope, WorkerId, Workers, digest_of_change};
+use tidewater::{
+    Collection, Epoch, Job, Limit, Path, Problem, Scope, WorkerId, Workers, digest_of_change,
+};
 
 tidewater::row! { struct Payment { cents: u64 } }
 
@@ -44,6 +46,12 @@ pub enum Version {
     Latest,
     /// The same, but it adds the time to each amount.
     ClockedLatest,
+    /// Its output is the total of all amounts, as a collection. It fails where the first version does.
+    Total,
+    /// The same, but it takes every amount.
+    MendedTotal,
+    /// The same, but it doubles every amount.
+    DoubledTotal,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -91,13 +99,16 @@ impl Version {
             Recursive,
             Latest,
             ClockedLatest,
+            Total,
+            MendedTotal,
+            DoubledTotal,
         ];
         all.into_iter().find(|version| format!("{version:?}") == name).unwrap()
     }
 
     pub fn job(self) -> Job {
         let dataflow = move |scope: &Scope| {
-            let is_flawed = self == Version::First;
+            let is_flawed = matches!(self, Version::First | Version::Total);
             let amounts = scope.input::<Payment>("payments").map(move |Payment { cents }| {
                 assert!(!is_flawed || cents != POISON, "{cents} is unlucky");
                 if is_flawed && cents == LOUD {
@@ -108,7 +119,8 @@ impl Version {
             amounts.iterate("for ever", Limit::Unlimited, |it| {
                 it.filter(move |&it| is_flawed && it == ENDLESS && !fs::exists(ENOUGH).unwrap())
             });
-            let factor = if self == Version::Doubled { 2 } else { 1 };
+            let factor =
+                if matches!(self, Version::Doubled | Version::DoubledTotal) { 2 } else { 1 };
             scope.answer("share", move |_, people: u64| 60 * factor / people);
             let now = || UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
             let keep = |&cents: &u64, kept: &mut Kept, _| {
@@ -130,6 +142,11 @@ impl Version {
                 | Version::Unreadable
                 | Version::Recursive => {
                     amounts.map(|cents| (cents, ())).by_key("kept", keep).output()
+                }
+                Version::Total | Version::MendedTotal | Version::DoubledTotal => {
+                    let amounts = Collection::new(&amounts.map(|cents| (cents, 1)));
+                    let total = amounts.map(move |cents| ((), (factor * cents) as i64)).sum();
+                    total.map(|((), cents)| cents as u64).changes().output()
                 }
                 _ => amounts.map(move |cents| (factor * cents, 1)).output(),
             }

@@ -1,5 +1,6 @@
 //! What an operator sees when the job's code changes or fails, on real processes.
 
+mod collections;
 mod histories;
 mod job;
 mod replays;

@@ -1,0 +1,60 @@
+//! Handovers of a job whose collections hold what its functions made of earlier rows.
+
+use crate::job::Version::{DoubledTotal, First, MendedTotal, Total};
+use crate::job::{POISON, digests};
+use crate::site::{Site, wait_until};
+
+/// Requires the first epochs to have these totals as their only rows.
+fn expect_totals(site: &Site, totals: &[u64]) {
+    let expected = Vec::from_iter(totals.iter().flat_map(|&total| digests(&[total])));
+    assert_eq!(site.digests(totals.len()), expected);
+}
+
+fn expect_other_logic_to_be_refused(site: &Site) {
+    let mut change = site.spawn(DoubledTotal, "change-job c --close");
+    assert!(!change.succeeds(), "the new build was given the old one's sums");
+    assert!(change.output().contains("load the input into a new cluster"), "{}", change.output());
+}
+
+#[test]
+fn a_job_change_that_would_keep_stale_collections_is_refused_and_an_upgrade_is_not() {
+    let site = Site::new();
+    let nodes = site.form(Total);
+    site.pay(0, 5);
+    expect_other_logic_to_be_refused(&site);
+    site.pay(1, 7);
+    expect_totals(&site, &[5, 12]);
+
+    site.run(MendedTotal, "upgrade c --keep-open");
+    drop(nodes);
+    let _nodes = site.start(MendedTotal);
+    site.pay(2, POISON);
+    expect_totals(&site, &[5, 12, 12 + POISON]);
+}
+
+#[test]
+fn a_halted_job_keeps_its_collections_only_for_a_build_that_is_the_same_so_far() {
+    let site = Site::new();
+    let nodes = site.form(Total);
+    site.pay(0, 5);
+    site.pay(1, POISON);
+    wait_until("the failure is reported", || site.status()["job_failure"].is_object());
+    expect_other_logic_to_be_refused(&site);
+
+    site.run(MendedTotal, "change-job c --same-so-far --keep-open");
+    drop(nodes);
+    let _nodes = site.start(MendedTotal);
+    expect_totals(&site, &[5, 5 + POISON]);
+}
+
+#[test]
+fn a_job_change_from_streams_to_collections_is_taken_and_can_be_repeated() {
+    let site = Site::new();
+    let nodes = site.form(First);
+    site.run(Total, "change-job c --keep-open");
+    drop(nodes);
+    let _nodes = site.start(Total);
+    site.send_payment(0, 5);
+    site.run(Total, "change-job c --close");
+    expect_totals(&site, &[5]);
+}
