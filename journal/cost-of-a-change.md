@@ -4,7 +4,8 @@
 
 ## The problem
 
-A change cost 17 µs of CPU at `edfac79`, and the aim was 6. That aim is missed: it still costs 11 to 13.
+A change cost 17 µs of CPU at `edfac79`, and the aim was 6. That aim is missed: it still costs 11 to 13 on one node, and
+20 on two small ones.
 
 ## The stages
 
@@ -28,6 +29,23 @@ of `payments`, so compare the shares more than the totals.
 | **In all** | **17.2** | **13.3** |
 
 With four workers at scale 0.03 the total was 10.7. No line of the job has more than 2% of the samples.
+
+## Beside `edfac79`
+
+These are single runs on four shared cores, with instalments. The new build had no link-time optimisation. `payments`
+ran on two nodes, one version after the other. The rest ran on one node, both versions at once. Every digest was right.
+
+| Shape and scale | Load, µs a row | µs a change | p50, ms | Peak, MiB |
+|---|--:|--:|--:|--:|
+| `payments`, 0.02 | 7.1 → 2.4 | **13.8 → 20.0** | 52 → 39 | **1,688 → 2,187** |
+| `cycles`, 0.005 | 10.2 → 5.1 | **121 → 150** | 58 → 36 | **533 → 593** |
+| `path-storm`, 0.005 | 8.2 → 3.6 | **36 → 47** | 98 → 84 | **779 → 862** |
+| `grid`, 0.005, over only three epochs | 6.1 → 3.3 | **13 → 25** | 24 → 27 | 568 → 586 |
+| `late-graph`, 0.004, whose timed epochs differed | | | | **1,263 → 1,562** |
+
+So at these sizes a change costs more than it did. The runs are short, so `edfac79` probably saved nothing after its
+load, while increments are saved all the time. In a profile of the two nodes, the workers' threads had 53% of the CPU,
+and the threads for saving and for the disks 21%. We have not separated the causes further.
 
 ## Huge pages
 
