@@ -11,4 +11,5 @@ have neither the cost of packets nor the stolen time of virtual machines. So, wi
 2. How long are the machines themselves stalled, which sets a floor under the tail?
 3. Do busy workers keep other programs that carry packets waiting for a core?
 
-One replica of 64 machines has the target's share of the job, so that is the smallest cluster that can say.
+Sixty-four machines would give the job its share. But a third of the time is in the ledger, where all 128 vote and hold
+fragments, so the run needs all 128.
