@@ -13,3 +13,10 @@ have neither the cost of packets nor the stolen time of virtual machines. So, wi
 
 Sixty-four machines would give the job its share. But a third of the time is in the ledger, where all 128 vote and hold
 fragments, so the run needs all 128.
+
+## The second question
+
+The trace shows slow machines flooded by small packets, and compaction and the coordinator on the critical path. The
+solver now does less after the close. Which pacing gives the least latency with it, and does pinning workers to cores
+help? The settings rotate by epoch within one run. It needs 128 machines again: a lone replica would also be the one
+that saves, and that one was seconds behind.
