@@ -20,3 +20,9 @@ The trace shows slow machines flooded by small packets, and compaction and the c
 solver now does less after the close. Which pacing gives the least latency with it, and does pinning workers to cores
 help? The settings rotate by epoch within one run. It needs 128 machines again: a lone replica would also be the one
 that saves, and that one was seconds behind.
+
+## The third question
+
+The coordinator now gets a fifth of the bytes, burdened machines have no workers, members start on a close before it is
+final, loads are sorted, and restores use a faster lane. Are 300 ms and 30 s met on the target's cluster, and if not,
+what is now on the critical path?
