@@ -26,3 +26,8 @@ that saves, and that one was seconds behind.
 The coordinator now gets a fifth of the bytes, burdened machines have no workers, members start on a close before it is
 final, loads are sorted, and restores use a faster lane. Are 300 ms and 30 s met on the target's cluster, and if not,
 what is now on the critical path?
+
+## Sixteen machines
+
+Admission now goes by measurements. Do 16 machines of 16 GiB take scale 1 with one replica, keep up, and get over losing
+seven? One machine has neither their cores nor their memory and links.
