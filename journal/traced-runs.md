@@ -31,3 +31,8 @@ what is now on the critical path?
 
 Admission now goes by measurements. Do 16 machines of 16 GiB take scale 1 with one replica, keep up, and get over losing
 seven? One machine has neither their cores nor their memory and links.
+
+## The fourth question
+
+Batches are now fed as they are logged, packets are paced by their cost, and planned moves wait for a short replay. With
+default settings and nothing rotating, is p99 within 300 ms over 300 epochs on 128 machines? Would a third replica help?
