@@ -124,7 +124,8 @@ impl Survivors {
             if planted!(cx, WrongCut) {
                 let mut later = (epoch.0..cx.state().open_epoch().0).map(Epoch);
                 epoch = later.rfind(|&it| state.reaches(it)).unwrap_or(epoch);
-            } else if planted!(cx, KeepsReplacedSegments) {
+            }
+            if planted!(cx, KeepsReplacedSegments) {
                 replaced = SegmentSet::NONE;
             }
             cx.run(Work::RollBack { generation: survivor.generation, state, epoch, replaced });
