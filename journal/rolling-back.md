@@ -56,6 +56,18 @@ The second build also notices a mass failure about 1.6 s sooner, so the rollback
 once a second, so the slowest shows only the part of a pause that follows a close. The pause of a return may therefore
 exceed half a second.
 
+`scripts/planned-changes.py --scale 0.1 --epochs 52` ran in the same way. A dash means that the input ended before that
+change did. Those runs stopped before their verdict on the answers, and the others were right.
+
+| The slowest epoch, ms | Before (349f3423) | After (547ad7db) |
+|---|--:|--:|
+| Growing from 7 nodes to 10 | 1,640, 1,830, 1,532 | 409, 385, 528 |
+| Shrinking to 7 again | –, 2,032, – | 697, 383, 533 |
+| One follower killed | –, 2,607, – | 1,519, 1,222, – |
+
+**So half of the resizes missed the aim of 500 ms.** The copying of a resize also slows the other epochs: their median
+was 78 ms before, and 99 and 102 after.
+
 ## What the logs cost
 
 These are from `checkpoint SHAPE 0.005 4 22 50 SEED`, an example of the rings crate, with seeds 7 to 9. Three engines
