@@ -72,3 +72,14 @@ def test_any_text_is_an_id_and_comes_back_as_it_was_sent(start_cluster):
     for bad in ("", "x" * 256):
         with pytest.raises(tidewater.Refused, match="1 to 255 bytes"):
             client.send([(bad, "7", 1)])
+
+
+def test_pages_of_several_megabytes_are_read(start_cluster):
+    client = start_cluster(more_flags=["--ids", "text"]).client()
+    hub, *spokes = (f"{number:0255}" for number in range(5001))
+    client.send([(hub, True)], input="flags")
+    announce(client, 0, [(hub, spoke, 1) for spoke in spokes])
+    announce(client, 1, [(hub, spoke, -1) for spoke in spokes[:200]])
+    assert len(next(client.alerts(1)).rings) == 201
+    assert len(client.links(hub, epoch=0)) == 5000
+    assert client.lookup(spokes)["size"].to_pylist() == [1] * 200 + [4801] * 4800

@@ -105,11 +105,10 @@ def epoch_of(rows: pa.Table) -> int:
 def read_page(reply: bytes, name: str, columns: dict[str, str] | None = None) -> tuple[pa.Table, str | None]:
     """The list with that name in a reply, and the reply's `next`."""
     import pyarrow as pa
-    from pyarrow import json as arrow_json
 
-    # Whatever says how to read the list comes before it.
-    heading = json.loads(reply[: reply.index(f'"{name}":'.encode())] + b'"":0}')
-    ids = heading.get("ids")
+    # Arrow's own reader of JSON refuses a document of more than about a megabyte.
+    page = json.loads(reply)
+    ids = page.get("ids")
     account = pa.string() if ids else pa.uint64()
     in_json = {"id": pa.string(), "ids": pa.list_(pa.string()), "time": pa.string()}
     wanted = {"id": account, "ids": pa.list_(account), "time": pa.timestamp("ms", "UTC")}
@@ -120,15 +119,9 @@ def read_page(reply: bytes, name: str, columns: dict[str, str] | None = None) ->
         has_kinds = kinds and name in ("accounts", "rings")
         return pa.schema(fields + [("kinds", pa.struct(kinds))] if has_kinds else fields)
 
-    fields = {"next": "string", name: pa.list_(pa.struct(schema(in_json)))}
-    page = arrow_json.read_json(
-        pa.BufferReader(reply),
-        arrow_json.ReadOptions(use_threads=False, block_size=len(reply) + 1),
-        arrow_json.ParseOptions(pa.schema(fields.items()), unexpected_field_behavior="ignore"),
-    )
-    rows = pa.Table.from_struct_array(page[name].chunk(0).flatten()).cast(schema(wanted))
+    rows = pa.Table.from_struct_array(pa.array(page[name], pa.struct(schema(in_json)))).cast(schema(wanted))
     if "kinds" in rows.column_names:
         counts = [count.combine_chunks().fill_null(0) for count in rows["kinds"].flatten()]
         filled = pa.StructArray.from_arrays(counts, ids["kinds"])
         rows = rows.set_column(rows.num_columns - 1, "kinds", filled)
-    return dated(rows, heading["epoch"], heading["closed_at"], heading.get("chain")), page["next"][0].as_py()
+    return dated(rows, page["epoch"], page["closed_at"], page.get("chain")), page.get("next")
