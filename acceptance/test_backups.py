@@ -467,6 +467,37 @@ def test_the_kafka_connector_sends_a_restored_cluster_what_it_lacks_and_nothing_
     assert sums(new) == dict.fromkeys(range(1, 6), 1)
 
 
+def test_the_kafka_connector_writes_the_alerts_that_a_restored_cluster_raised_before_it_came(sites, folder, topic):
+    def flag(site, *accounts):
+        client = site.client()
+        for account in accounts:
+            client.close(epoch := client.send([(account, True)], input="flags"))
+            client.wait_for(epoch)
+
+    def is_linked(site):
+        client = site.client()
+        client.close(epoch := client.status()["open_epoch"])
+        return client.ring(100, client.wait_for(epoch).epoch).size == 2
+
+    def alerted():
+        return [int(alert["ring"]) for alert in topic.alerts()]
+
+    topic.connect(old := sites(), "--alerts")
+    # The connector knows a restored cluster by a batch of its own.
+    topic.write([b"100,101,1"])
+    eventually(lambda: is_linked(old))
+    flag(old, 1, 2)
+    old.back_up(folder.as_uri())
+    flag(old, 3, 4, 5)
+    eventually(lambda: 5 in alerted())
+    topic.disconnect()
+    result_of((new := sites(empty=True)).begin_restore(folder.as_uri()))
+    flag(new, 6, 7, 8, 9)
+    topic.connect(new, "--alerts")
+    eventually(lambda: 9 in alerted())
+    assert alerted() == list(range(1, 10))
+
+
 def test_a_store_that_hangs_holds_up_no_backup_to_another_once_its_own_has_ended(sites, s3, folder):
     old = sites()
     last = old.pass_epochs(30)[-1]

@@ -114,6 +114,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kafka-malformed-records-hold-up-the-rest](kafka-malformed-records-hold-up-the-rest.md) | Malformed Kafka records held up the rest |
 | [kafka-misses-restore-from-copy](kafka-misses-restore-from-copy.md) | The Kafka connector carried on over a cluster that was restored from a copy |
 | [kafka-progress-outgrows-the-topic](kafka-progress-outgrows-the-topic.md) | The Kafka connector's progress outgrew its input |
+| [kafka-skips-alerts-of-a-restored-cluster](kafka-skips-alerts-of-a-restored-cluster.md) | The Kafka connector skipped the alerts of a restored cluster |
 | [kafka-skips-announcements-after-an-absence](kafka-skips-announcements-after-an-absence.md) | The Kafka connector skipped announcements after an absence |
 | [kafka-skips-expired-records-of-new-partition](kafka-skips-expired-records-of-new-partition.md) | The Kafka connector skipped the expired records of a new partition |
 | [kafka-skips-records-of-recreated-topic](kafka-skips-records-of-recreated-topic.md) | The Kafka connector skipped the first records of a topic that was made again |
@@ -169,6 +170,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [python-client-is-shared-by-forked-processes](python-client-is-shared-by-forked-processes.md) | After `fork`, the Python client loses batches and gives other accounts' rings |
 | [python-doubles-batch-after-410](python-doubles-batch-after-410.md) | Python sent a batch again under a new id after a `410`, and doubled it |
 | [python-errors-hang-a-pool-of-processes](python-errors-hang-a-pool-of-processes.md) | An `Unknown` or a `Rejected` hung a Python pool of processes |
+| [python-fails-on-a-large-page](python-fails-on-a-large-page.md) | Python failed on a page of more than a megabyte |
 | [python-resend-after-unknown-goes-wrong](python-resend-after-unknown-goes-wrong.md) | Sending a batch again after `Unknown` misreported its fate |
 | [python-send-hangs-on-dead-connection](python-send-hangs-on-dead-connection.md) | `send` waited for hours on a dead connection, while its node was busy for others |
 | [queues-on-the-grid-outgrow-their-bound](queues-on-the-grid-outgrow-their-bound.md) | A machine's queues outgrow their bound |

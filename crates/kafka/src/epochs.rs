@@ -7,6 +7,8 @@ use tidewater_client::{Announcement, Announcements, Client, Error};
 use crate::advice::START_AFRESH;
 use crate::broker::Partition;
 
+const RECORDS_AT_A_TIME: i64 = 4096;
+
 pub struct Epochs<'a> {
     client: &'a Client,
     first: u64,
@@ -18,8 +20,10 @@ impl<'a> Epochs<'a> {
     pub async fn resume(client: &'a Client, topic: &Partition<'_>) -> Result<Self> {
         let from = |first| Self { client, first, announcements: None };
         let Some(record) = topic.last().await? else { return Ok(from(0)) };
-        let last: Announcement = serde_json::from_slice(&record.value)
-            .with_context(|| format!("{topic} was not written by this connector"))?;
+        let last = parse(&record.value, topic)?;
+        if client.cluster() != Some(&last.cluster) {
+            return first_not_inherited(client, topic).await.map(from);
+        }
         loop {
             match first_after(client, &last).await {
                 Err(error @ Error::Unavailable { .. }) => eprintln!("still trying: {error}"),
@@ -57,11 +61,45 @@ impl<'a> Epochs<'a> {
     }
 }
 
-async fn first_after(client: &Client, last: &Announcement) -> Result<u64, Error> {
-    if client.cluster() != Some(&last.cluster) {
-        // The intake goes on only if this one was salvaged from that, and so has its epochs.
-        return Ok(client.status().await?.open_epoch.min(last.epoch + 1));
+fn parse(record: &[u8], topic: &Partition<'_>) -> Result<Announcement> {
+    serde_json::from_slice(record)
+        .with_context(|| format!("{topic} was not written by this connector"))
+}
+
+/// A cluster that was salvaged or restored shares the topic's history only up to some epoch, and has closed
+/// the later ones afresh. Returns the epoch after the last in `topic` that has the same chain in both.
+async fn first_not_inherited(client: &Client, topic: &Partition<'_>) -> Result<u64> {
+    let open = loop {
+        match client.status().await {
+            Err(error @ Error::Unavailable { .. }) => eprintln!("still trying: {error}"),
+            status => break status?.open_epoch,
+        }
+    };
+    let mut unread = topic.offsets().await?;
+    while !unread.is_empty() {
+        let first = unread.start.max(unread.end - RECORDS_AT_A_TIME);
+        for record in topic.read(first..unread.end).await?.iter().flatten().rev() {
+            let written = parse(&record.value, topic)?;
+            if written.epoch >= open {
+                continue;
+            }
+            loop {
+                match client.announcements(Some(written.epoch)).next().await {
+                    Ok(heard) if heard.chain == written.chain => return Ok(written.epoch + 1),
+                    Ok(_) => break,
+                    // Nobody can tell now where the two parted, so a gap is recorded from here.
+                    Err(error) if error.code() == Some("gone") => return Ok(written.epoch),
+                    Err(error @ Error::Unavailable { .. }) => eprintln!("still trying: {error}"),
+                    Err(error) => return Err(explain(error)),
+                }
+            }
+        }
+        unread.end = first;
     }
+    Ok(0)
+}
+
+async fn first_after(client: &Client, last: &Announcement) -> Result<u64, Error> {
     client.remember(&last.position())?;
     match client.check_history().await {
         // Whether the cluster still has every record is for the intake to prove.
