@@ -221,7 +221,8 @@ impl Parts {
         let read_threads = threads.clamp(4, 8);
         let settings = node_settings(&job, &config, options, memory, read_threads)?;
         let restorer = Arc::new(Restorer::new(
-            &config.ids.describe(&job.name),
+            Job::clone(&job),
+            config.ids.describe(&job.name),
             config.workers,
             settings.ledger.clone(),
             staged.clone(),

@@ -19,6 +19,7 @@ use super::store::Store;
 use crate::config::StoreUrl;
 use crate::disk::Staged;
 use crate::gateway::View;
+use crate::job::Job;
 
 /// How many files are read at once, and so held in memory.
 const FILES_AT_ONCE: usize = 8;
@@ -34,6 +35,10 @@ pub struct RestoreRequest {
     pub from: StoreUrl,
     /// Restore the last epoch that closed by this time, and not the latest.
     pub at: Option<String>,
+    /// Declares that this build's functions give the results that the backup's collections hold. Without
+    /// it, a job with collections restores only its own build's backups.
+    #[serde(default)]
+    pub same_so_far: bool,
     /// Read no later entry of an archive than this, so as to agree with a node that has read it earlier.
     pub through: Option<u64>,
     /// The `empty_folder` of every node, in order.
@@ -72,7 +77,9 @@ pub struct RestorePoint {
 }
 
 pub(crate) struct Restorer {
-    job: String,
+    job: Job,
+    /// The job's name, as backups give it.
+    name: String,
     workers: u32,
     settings: ledger::Config,
     staged: Arc<Staged>,
@@ -93,12 +100,13 @@ struct Outcome {
 
 impl Restorer {
     pub(crate) fn new(
-        job: &str,
+        job: Job,
+        name: String,
         workers: u32,
         settings: ledger::Config,
         staged: Arc<Staged>,
     ) -> Self {
-        Restorer { job: job.to_owned(), workers, settings, staged, wanted: Default::default() }
+        Restorer { job, name, workers, settings, staged, wanted: Default::default() }
     }
 
     /// Begins that restore unless it has begun, and says how far it has come, or why it has failed.
@@ -149,7 +157,16 @@ impl Restorer {
         let Found { store, backup, job, replay, blobs, inputs } =
             find(&request.from, at, request.through.unwrap_or(u64::MAX), self.settings.build)
                 .await?;
-        ensure!(job == self.job, "it is a backup of the job `{job}`, and this is `{}`", self.job);
+        ensure!(job == self.name, "it is a backup of the job `{job}`, and this is `{}`", self.name);
+        let build = replay.builds().current;
+        ensure!(
+            build == self.settings.build
+                || request.same_so_far
+                || !self.job.keeps_derived_state().await,
+            "it is a backup of build {build}, and its collections hold what that build's functions made; \
+             restore with that build, or add `--same-so-far` if this one gives the same results for \
+             all rows so far"
+        );
         if let Some(workers) = replay.workers().filter(|&it| it != self.workers) {
             anyhow::bail!(
                 "it was saved by {workers} workers, and this cluster has {}; run `init` again with \

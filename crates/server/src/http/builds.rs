@@ -8,9 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_cluster::ledger::{self, Build, NewBuild};
 use tidewater_cluster::{BuildStatus, Failure, Node, NotServing};
-use tidewater_incremental::keeps_derived_state;
 use tidewater_progress::Epoch;
-use tokio::task::spawn_blocking;
 use utoipa::ToSchema;
 
 use super::api::Api;
@@ -151,8 +149,7 @@ pub(super) async fn change(
 /// Refuses a job change that would give the `new` build collections that this one's functions made.
 /// It would add its own results to those, and get answers that neither build gives from scratch.
 async fn refuse_stale_collections(api: &Api, new: Build) -> Result<(), Problem> {
-    let dataflow = api.job.dataflow().clone();
-    if matches!(spawn_blocking(move || keeps_derived_state(dataflow)).await, Ok(Ok(false))) {
+    if !api.job.keeps_derived_state().await {
         return Ok(());
     }
     api.gateway.request(Node::refresh).await?;

@@ -2,6 +2,7 @@
 
 use crate::job::Version::{DoubledTotal, First, MendedTotal, Total};
 use crate::job::{POISON, digests};
+use crate::restores::{restore, store_of};
 use crate::site::{Site, wait_until};
 
 /// Requires the first epochs to have these totals as their only rows.
@@ -57,4 +58,27 @@ fn a_job_change_from_streams_to_collections_is_taken_and_can_be_repeated() {
     site.send_payment(0, 5);
     site.run(Total, "change-job c --close");
     expect_totals(&site, &[5]);
+}
+
+#[test]
+fn another_build_restores_collections_only_if_it_is_the_same_so_far() {
+    let old = Site::new();
+    let (nodes, store) = (old.form(Total), store_of(&old));
+    old.pay(0, 5);
+    expect_totals(&old, &[5]);
+    old.run(Total, &format!("backup {store} --to 127.0.0.1:{}", old.port));
+    drop(nodes);
+
+    let other = Site::new();
+    let nodes = other.start(DoubledTotal);
+    let mut form = other.spawn(DoubledTotal, &format!("form c --from {store}"));
+    assert!(!form.succeeds(), "the new build was given the old one's backup");
+    assert!(form.output().contains("restore with that build"), "{}", form.output());
+    drop(nodes);
+
+    for (version, flag) in [(Total, ""), (MendedTotal, " --same-so-far")] {
+        let (site, _nodes) = restore(version, &format!("{store}{flag}"));
+        site.pay(1, 7);
+        expect_totals(&site, &[5, 12]);
+    }
 }

@@ -4,11 +4,11 @@ use crate::job::Version::{self, Doubled, First, Mended};
 use crate::job::{POISON, digests};
 use crate::site::{Running, Site, wait_until};
 
-fn store_of(site: &Site) -> String {
+pub fn store_of(site: &Site) -> String {
     format!("file://{}/store", site.dir().display())
 }
 
-fn restore(version: Version, flags: &str) -> (Site, Vec<Running>) {
+pub fn restore(version: Version, flags: &str) -> (Site, Vec<Running>) {
     let site = Site::new();
     let nodes = site.start(version);
     site.run(version, &format!("form c --from {flags}"));
