@@ -14,7 +14,8 @@ state. The running job decides, so a job that was written with streams can still
 halted job may have no digest for an `upgrade` to compare, so `change-job --same-so-far` lets the operator declare that
 the kept results still hold. That declaration is not checked.
 
-A restore from a backup also gave the old states to any build. It now takes the same flag, and refuses another build without it.
+A restore from a backup also gave the old states to any build. It now takes the same flag, and refuses another build
+without it.
 
 Rebuilding was the other option. It needs all input as it was sent, since the function that makes a row of a record may
 be the one that changed, and records do not cancel as rows do.

@@ -12,7 +12,7 @@ fn iterations_for_a_new_chain(limits: Limits, seed: u64) -> u64 {
     // With no effort, no compaction can shorten the chain.
     let mut trial = Trial::within(Limits { effort: 0, ..limits }, 4, 16, seed);
     trial.epoch(&[], Ending::Finish);
-    trial.epoch(&chain(&Vec::from_iter(0..2000)), Ending::Finish);
+    trial.epoch(&chain(&Vec::from_iter(0..4000)), Ending::Finish);
     trial.run.wait_for(Epoch(1)).iterations
 }
 
@@ -21,7 +21,7 @@ fn a_new_chain_of_thousands_is_solved_in_a_few_hops() {
     for seed in 0..10 {
         let usual = iterations_for_a_new_chain(Limits::default(), seed);
         let forest = iterations_for_a_new_chain(Limits { promoted: 0, ..Limits::default() }, seed);
-        assert!(usual <= 10 && forest > 2 * usual, "{usual}, and {forest} without promotion");
+        assert!(usual <= 10 && forest > 20, "{usual}, and {forest} without promotion");
     }
 }
 
