@@ -36,3 +36,38 @@ seven? One machine has neither their cores nor their memory and links.
 
 Batches are now fed as they are logged, packets are paced by their cost, and planned moves wait for a short replay. With
 default settings and nothing rotating, is p99 within 300 ms over 300 epochs on 128 machines? Would a third replica help?
+
+## The runs
+
+All ran at scale 1 on virtual machines of 4 cores, with TLS, and with seed 8101 for `payments` and 8102 for
+`identity-skewed`. Each question had a fresh set of machines, so rows with different numbers were not timed side by
+side, and runs differ by about a fifth. Latency is as the slowest of eight producers saw it. It leaves out the five
+epochs before a freeze, while traces were being saved. In all they took 428 core-hours.
+
+| Question | Code | Graph | Load, s | Epochs | p50 / p90 / worst, ms | Over 300 ms | Close | Solve | 63 frozen, s |
+|--:|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 0be6f20c: only the trace is new | `payments` | 107 | 100 | 361 / 449 / 524 | 93 | 108 | 149 | |
+| 2 | Probes sent ahead; six settings rotating | `payments` | 117 | 160 | 370 / 472 / 555 | 136 | 96 | 142 | 24.2 |
+| | | `identity-skewed` | 52 | 80 | 483 / 581 / 650 | 80 | 84 | 267 | |
+| 3 | fb9a986a; five settings rotating | `payments` | 99 | 145 | 276 / 315 / 498 | 28 | 93 | 81 | 20.2 |
+| | | `identity-skewed` | 55 | 70 | 343 / 396 / 501 | 66 | 90 | 161 | |
+| 4 | 25cb7745, as it ships | `payments` | 84 | 300 | 217 / 244 / 322 | 4 | 75 | 62 | 18.5 |
+| | | `identity-skewed` | 53 | 150 | 326 / 373 / 433 | 122 | 77 | 159 | 16.1 |
+
+## What they say
+
+- **`payments` misses the target by one epoch.** Its p99 was 302 ms. Three of its four late epochs came in the first 22.
+- **`identity-skewed` misses it by far.** We expected 275 ms at the median, once links found by a search were
+  remembered. Solving did not move from 160 ms, and epochs that are 50 ms slower tend to alternate with the others.
+- **The scheduler was a wrong guess.** Workers with the default, long slices, nice 5 and idle priority gave medians of
+  355, 349, 319 and 360 ms, in 10 to 25 epochs each. Pinning them to cores gave 382 to 400 ms against 365 to 367.
+- **Stalls of whole machines do not set the tail.** On nine machines in ten, a sleeping thread never woke 20 ms late.
+- **Recovery is within 30 s, and not within 12.** In the third run it was 1.8 s to notice, 13.7 s to restore, and seven
+  epochs to replay. The 65 survivors then take 0.6 s an epoch, so the last runs were still 4 s behind after 35 epochs,
+  and 7 s after 30. The moment of the fault was not chosen to be the worst.
+- **A load that takes a third of the CPU is only a fifth quicker.** It waits for the upload and for barriers.
+- **TCP's timers may be in the tail.** In the 300 epochs and their load and fault, the median machine had 14 timeouts
+  and 1,570 loss probes. We did not try other timers, and had no time for a third replica.
+- **Sixteen machines take the load, and do not keep up.** At c503df40 they loaded `payments` in 254 s, with a peak of
+  5.5 GiB each. An epoch then took 1.2 to 1.6 s, input stopped twice for saves, and epoch 60 was 45 s late. The run
+  ended before it had got over losing seven.
