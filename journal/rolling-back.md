@@ -133,3 +133,6 @@ The test cluster compares every rollback with a full image of its cut. `TestClus
 all shapes and under the audit. The simulator catches four planted bugs: `wrong-cut`, `keeps-half-restored`,
 `kept-added-keys` and `keeps-replaced-segments`. Of about 5,900 fresh seeds in ten modes, one failed, for
 [an older bug](bugs/late-member-starts-from-no-digest.md).
+
+Another 3,900 ran at 547ad7db. In `--tight-disks --seed 940172`, four nodes of seven announced every epoch, but still
+refused input for want of disk 30 s after the faults. Its cause has not been found.
