@@ -268,6 +268,18 @@ fn the_epoch_timer_outlives_its_leader() {
     assert!((16..=20).contains(&(open(&world) - before)));
 }
 
+#[test]
+fn the_epoch_timer_waits_for_the_clocks_of_a_majority() {
+    let mut world = World::with(3, 0, |config| config.epoch_every = Some(seconds(10)));
+    let nodes = world.leader_first();
+    world.machines[nodes[0]].clock_ahead = Some(seconds(0));
+    world.run_for(seconds(20));
+    assert_eq!(world.ledger(nodes[0]).state().open_epoch(), Epoch(0));
+    world.machines[nodes[1]].clock_ahead = Some(seconds(0));
+    world.run_for(seconds(20));
+    assert!(world.ledger(nodes[0]).state().closed_at(Epoch(0)).is_some());
+}
+
 /// It takes fourteen hops of 1 ms and five syncs, and the batch lingers for less than a hop.
 #[test]
 fn nothing_waits_for_a_timer_between_a_batch_and_every_node_knowing_its_close() {
