@@ -269,6 +269,19 @@ fn the_epoch_timer_outlives_its_leader() {
 }
 
 #[test]
+fn a_new_clusters_first_epoch_has_a_time_however_quick_the_timer() {
+    let mut world = World::switched_off(5, 0);
+    world.config.epoch_every = Some(seconds(1) / 200);
+    for node in 0..5 {
+        world.machines[node].clock_ahead = Some(seconds(0));
+        world.start(node);
+    }
+    world.form();
+    world.run_until("an epoch closes", |it| it.ledger(0).state().open_epoch() > Epoch(0));
+    assert!(world.ledger(0).state().closed_at(Epoch(0)).is_some());
+}
+
+#[test]
 fn the_epoch_timer_waits_for_the_clocks_of_a_majority() {
     let mut world = World::with(3, 0, |config| config.epoch_every = Some(seconds(10)));
     let nodes = world.leader_first();
