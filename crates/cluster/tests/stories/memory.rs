@@ -429,6 +429,7 @@ fn a_restarted_node_believes_those_that_have_computed_the_input() {
         assert_eq!(shortage(world, leader), None);
         world.now > end
     });
+    assert!(world.members(leader).contains(&restarted));
 }
 
 #[test]
