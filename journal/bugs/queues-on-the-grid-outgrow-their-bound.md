@@ -40,3 +40,8 @@ keeps its own time and its place in the queue.
 
 **The cost.** A fetch has 8 more bytes, which changes the protocol. While few nodes are usable, or budgets are small,
 fewer batches share a blob, so the same input takes more packets and descriptors.
+
+**It came back,** at 103% of the bound, once checkpoints had larger fragments and restores used the urgent lane. The
+fullest machine was a relay, and nothing bounded what that held for others. Keeping restores in the bulk lane gave 100.1%,
+and fewer reads at once changed nothing. A relay now drops fragments while `max_pending_bytes` of those that it has passed
+on await their receipts.
