@@ -52,6 +52,6 @@ fn a_link_that_took_a_search_to_find_is_not_searched_for_again() {
         trial.epoch(&chain(&[50, 150]), Ending::Finish);
         trial.epoch(&[], Ending::Finish);
         let [first, next] = [4, 5].map(|epoch| trial.run.wait_for(Epoch(epoch)).iterations);
-        assert!(first > 10 && next <= 10, "{first}, and then {next}");
+        assert!(first >= 10 && next < 10, "{first}, and then {next}");
     }
 }
