@@ -42,6 +42,6 @@ keeps its own time and its place in the queue.
 fewer batches share a blob, so the same input takes more packets and descriptors.
 
 **It came back,** at 103% of the bound, once checkpoints had larger fragments and restores used the urgent lane. The
-fullest machine was a relay, and nothing bounded what that held for others. Keeping restores in the bulk lane gave 100.1%,
-and fewer reads at once changed nothing. A relay now drops fragments while `max_pending_bytes` of those that it has passed
-on await their receipts.
+fullest machine was a relay, and nothing bounded what that held for others. Keeping restores in the bulk lane gave
+100.1%, and fewer reads at once changed nothing. A relay now drops fragments while `max_pending_bytes` of those that it
+has passed on await their receipts.
