@@ -1,6 +1,6 @@
 # A machine's queues outgrow their bound
 
-**Fixed.**
+**Partly fixed.**
 
 **How it showed,** in the simulator only, and first with `--overload --sparse`, which keeps a small cluster to the grid
 of one of over 128. While caps differed and machines crashed, one had up to a third more queued than twice
@@ -41,7 +41,11 @@ keeps its own time and its place in the queue.
 **The cost.** A fetch has 8 more bytes, which changes the protocol. While few nodes are usable, or budgets are small,
 fewer batches share a blob, so the same input takes more packets and descriptors.
 
-**It came back,** at 103% of the bound, once checkpoints had larger fragments and restores used the urgent lane. The
-fullest machine was a relay, and nothing bounded what that held for others. Keeping restores in the bulk lane gave
-100.1%, and fewer reads at once changed nothing. A relay now drops fragments while `max_pending_bytes` of those that it
-has passed on await their receipts.
+**It came back** in one seed on the grid, at 103% of the bound, once checkpoints had fragments of 64 KiB. Most of the
+fullest machine's bytes were in the payload lane. Keeping restores in the bulk lane gave 100.1%, and fewer reads at once
+changed nothing. We guessed that the machine was a relay, and bounded what a relay holds for others. That bound was
+never reached, so it was taken out again. The bytes are therefore the machine's own, probably its answers to many
+readers.
+
+On a sparse grid, fragments are back at 32 KiB, with which the test passes. That removes the trigger, and perhaps not
+the cause. A bound on a holder's answers is left to try.

@@ -9,7 +9,6 @@ mod aggregator;
 mod detours;
 mod hop;
 mod neighbourhood;
-mod relayed;
 mod router;
 
 pub(crate) use self::aggregator::Aggregator;

@@ -22,7 +22,6 @@ use std::time::Duration;
 use tidewater_ledger::{Grid, Ledger, NodeId};
 
 use super::hop::Hop;
-use super::relayed::Relayed;
 use crate::driver::Effect;
 use crate::protocol::{Bundle, Content, Envelope, Lane, Message, Wire};
 use crate::timing::{LATE_NEIGHBOUR_REMEMBERED, MOST_SLACK, SLACK_PER_LATE_NEIGHBOUR};
@@ -75,25 +74,13 @@ pub(crate) struct Router {
     detours: BTreeMap<NodeId, Way>,
     /// The neighbour, sender and receiver of each hello that has come over a present connection.
     hellos: BTreeSet<[NodeId; 3]>,
-    relayed: Relayed,
     effects: Vec<Effect>,
 }
 
 impl Router {
-    pub fn new(us: NodeId, seed: u64, most_relayed_bytes: usize) -> Router {
-        let relayed = Relayed::within(most_relayed_bytes);
+    pub fn new(us: NodeId, seed: u64) -> Router {
         let (hops, agenda, late_neighbours, detours, hellos, effects) = Default::default();
-        Router {
-            us,
-            hops,
-            first_number: seed,
-            agenda,
-            late_neighbours,
-            detours,
-            hellos,
-            relayed,
-            effects,
-        }
+        Router { us, hops, first_number: seed, agenda, late_neighbours, detours, hellos, effects }
     }
 
     pub(super) fn detour(&mut self, to: NodeId, way: Way) {
@@ -176,7 +163,6 @@ impl Router {
         now: Duration,
     ) -> Vec<(NodeId, Content)> {
         let lane = bundle.lane;
-        bundle.receipts.iter().for_each(|&number| self.relayed.confirmed((from, number)));
         if self.hop(from).was_only_late(&bundle) {
             self.late_neighbours.insert(from, now + LATE_NEIGHBOUR_REMEMBERED);
         }
@@ -192,7 +178,6 @@ impl Router {
                 (true, false) => self.send_direct(envelope, lane),
                 // The receiver takes a relay's word for who sent it.
                 (false, false) if envelope.from != from => {}
-                (false, false) if lane != Lane::Control && self.relayed.is_full(now) => {}
                 (false, false) if self.hop(envelope.to).may_take(lane, now) => {
                     self.hop(envelope.to).queue(envelope, lane);
                 }
@@ -256,10 +241,6 @@ impl Router {
         let hop = self.hops.get_mut(&to).expect("hops are never dropped");
         let undelivered = hop.give_up(now);
         while let Some(bundle) = hop.next_bundle(now, slack) {
-            if let Some(number) = bundle.number.filter(|_| bundle.lane != Lane::Control) {
-                let of_others = bundle.envelopes.iter().filter(|it| it.from != self.us);
-                self.relayed.sent((to, number), of_others.map(Envelope::size).sum(), now);
-            }
             let (urgency, message) = (bundle.lane.urgency(), Message(Wire::Bundle(bundle)));
             self.effects.push(Effect::Send { to, message, urgency });
         }

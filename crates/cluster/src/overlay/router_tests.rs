@@ -45,7 +45,7 @@ impl Network {
     fn new(nodes: u32) -> Network {
         let ids = || (0..nodes).map(NodeId);
         let (now, delay, in_flight, cut, packets, delivered) = Default::default();
-        let overlays = ids().map(|id| Router::new(id, 7, usize::MAX)).collect();
+        let overlays = ids().map(|id| Router::new(id, 7)).collect();
         let unsent = ids().map(|_| Vec::new()).collect();
         Network {
             chart: Chart { grid: Grid::new(ids(), 0), poorly_linked: Vec::new() },
