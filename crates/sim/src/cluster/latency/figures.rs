@@ -1,5 +1,6 @@
 //! What a timed run found.
 
+use std::cmp::Reverse;
 use std::fmt;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use tidewater_dataflow::{Epoch, Milestone, Rank};
 
 use crate::cluster::scenario::Prices;
 use crate::cluster::stopwatch::Splits;
-use crate::cluster::world::World;
+use crate::cluster::world::{Kinds, World};
 
 /// The phase in which the main job solves.
 const SOLVE: u32 = 5;
@@ -85,13 +86,50 @@ impl EpochFigures {
     }
 }
 
+/// What one machine did in a second, on average.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct MachineFigures {
+    pub node: NodeId,
+    /// Its rank, unless it has no workers.
+    pub rank: Option<Rank>,
+    /// The messages that it sent and received.
+    pub kinds: Kinds,
+    /// How many others it talked to in the whole run.
+    pub peers: usize,
+    /// For how long its busiest device worked.
+    pub busy: Duration,
+}
+
+impl MachineFigures {
+    pub fn messages(&self) -> u64 {
+        self.kinds.values().sum()
+    }
+}
+
+impl fmt::Display for MachineFigures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let MachineFigures { node, rank, kinds, peers, busy } = self;
+        write!(f, "node {node}")?;
+        rank.iter().try_for_each(|rank| write!(f, ", rank {rank}"))?;
+        let (percent, messages) = (busy.as_millis() / 10, self.messages());
+        write!(f, ": {percent}% busy, {peers} peers, {messages} messages a second")?;
+        let mut kinds = Vec::from_iter(kinds.iter().filter(|it| *it.1 > 0));
+        kinds.sort_by_key(|it| Reverse(it.1));
+        kinds.into_iter().enumerate().try_for_each(|(index, (&(is_bulk, label), count))| {
+            let (gap, lane) =
+                (if index == 0 { "\n   " } else { "," }, if is_bulk { "bulk " } else { "" });
+            write!(f, "{gap} {count} {lane}{label}")
+        })
+    }
+}
+
 /// What a timed run found. Its alternate form, `{:#}`, shows every epoch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Figures {
     pub(super) epochs: Vec<EpochFigures>,
-    /// The packets that each machine sent and received in a second, the busiest machine last: those of
-    /// progress, of records, and all others.
-    pub(super) packets: Vec<(NodeId, [u64; 3])>,
+    /// The machine with the most messages is last.
+    pub(super) machines: Vec<MachineFigures>,
+    pub(super) takers: Vec<NodeId>,
     pub(super) leader: Option<NodeId>,
 }
 
@@ -113,7 +151,12 @@ impl Figures {
 
     /// The most packets that any machine sent and received in a second, on average.
     pub fn busiest_packets(&self) -> u64 {
-        self.packets.last().map_or(0, |(_, counts)| counts.iter().sum())
+        self.machines.last().map_or(0, MachineFigures::messages)
+    }
+
+    /// The same for the median machine.
+    pub fn median_packets(&self) -> u64 {
+        self.machines[self.machines.len() / 2].messages()
     }
 
     fn sorted(&self, steps: &[Step]) -> Vec<Duration> {
@@ -151,15 +194,16 @@ impl fmt::Display for Figures {
             "The last checkpoint was sealed at most {} epochs before.",
             self.checkpoint_age()
         )?;
-        let machines = self.packets.len();
-        for (which, place) in [("busiest", machines - 1), ("median", machines / 2)] {
-            let (node, [progress, records, others]) = self.packets[place];
-            let all = progress + records + others;
-            writeln!(
-                f,
-                "The {which} machine, {node}, had {all} packets a second: {progress} of progress, {records} of records."
-            )?;
-        }
-        self.leader.iter().try_for_each(|leader| writeln!(f, "Node {leader} led the ledger."))
+        let mut show = |which: &str, percent: usize, is_one: &dyn Fn(&MachineFigures) -> bool| {
+            let all = Vec::from_iter(self.machines.iter().filter(|it| is_one(it)));
+            let chosen = all.get(all.len().saturating_sub(1) * percent / 100);
+            chosen.iter().try_for_each(|it| writeln!(f, "The {which} is {it}"))
+        };
+        show("busiest machine", 100, &|_| true)?;
+        show("median member", 50, &|it| it.rank.is_some())?;
+        show("busiest spare", 100, &|it| it.rank.is_none())?;
+        show("median spare", 50, &|it| it.rank.is_none())?;
+        show("median taker", 50, &|it| self.takers.contains(&it.node))?;
+        show("leader", 50, &|it| Some(it.node) == self.leader)
     }
 }

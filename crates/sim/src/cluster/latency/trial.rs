@@ -7,7 +7,7 @@ use tidewater_cluster::NodeId;
 use tidewater_dataflow::Epoch;
 use tidewater_workload::{Recipe, Shape, Workload, oracle};
 
-use super::figures::{EpochFigures, Figures};
+use super::figures::{EpochFigures, Figures, MachineFigures};
 use super::producers::{PERIOD, Producers};
 use crate::cluster::bugs::Bug;
 use crate::cluster::phases::form;
@@ -17,20 +17,23 @@ use crate::cluster::scenario::{Prices, Scenario, Trace};
 use crate::cluster::simulation::Simulation;
 use crate::cluster::world::{Meter, World};
 
-/// The machines that carry the main job at scale 1. Fewer get their share of it, and more get no more.
-const MACHINES_AT_FULL_SCALE: u32 = 128;
-
 /// The nodes take so many epochs to learn the rhythm of the closes.
 const UNTIMED_EPOCHS: u64 = 2;
 
 /// The settings of a timed run.
 #[derive(Clone, Debug, Parser)]
 pub struct Trial {
-    /// How many machines, each of 4 cores
+    /// How many machines
     #[arg(long, default_value_t = 16, value_parser = value_parser!(u32).range(3..))]
     pub machines: u32,
+    /// The cores of each. A machine with one handles its packets on that too
+    #[arg(long, default_value_t = 4, value_parser = value_parser!(u64).range(1..=4))]
+    pub cores: u64,
+    /// The workers of one replica. More take longer to simulate [default: 4 a machine, up to 512]
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    pub workers: Option<u32>,
     /// How many copies of the job race each other
-    #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(1..=3))]
+    #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(1..=8))]
     pub replicas: u32,
     /// How many epochs to time
     #[arg(long, default_value_t = 20, value_parser = value_parser!(u64).range(1..=500))]
@@ -44,7 +47,7 @@ pub struct Trial {
     /// The kind of graph
     #[arg(long, default_value = "identity")]
     pub shape: Shape,
-    /// The load, where 1 is 2M changes a second [default: 1 for 128 machines or more, and less for fewer]
+    /// The load, where 1 is 2M changes a second [default: 1 from 128 machines, or 1,000 of one core, and less for fewer]
     #[arg(long)]
     pub scale: Option<f64>,
     /// How many real records each simulated one stands for. Less is truer, and slower [default: 8 a machine, up to 512]
@@ -53,9 +56,12 @@ pub struct Trial {
     /// The node that each producer sends to [default: eight, evenly spread from node 0]
     #[arg(long, value_name = "A,B,…", value_delimiter = ',')]
     pub takers: Vec<u32>,
-    /// The machine that runs at half speed, if there is such a machine [default: the first with no special role]
+    /// The machine that is slow, if there is such a machine [default: the first with no special role]
     #[arg(long, value_name = "NODE")]
     pub slow: Option<u32>,
+    /// How many times as long that machine takes
+    #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(1..=100))]
+    pub slowdown: u32,
     /// Decides the graph, the leader and all jitter
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -75,7 +81,7 @@ impl Trial {
 
     /// Runs it. It fails if a request is refused, a digest is wrong or an epoch is never announced.
     pub fn run(&self) -> Result<Figures, String> {
-        let share = f64::from(self.machines) / f64::from(MACHINES_AT_FULL_SCALE);
+        let share = f64::from(self.machines) / if self.cores == 1 { 1000.0 } else { 128.0 };
         let scale = self.scale.unwrap_or(share.min(1.0)) / self.weight() as f64;
         let workload = Workload::new(Recipe::new(self.shape, scale, self.seed));
         let takers = match self.takers.as_slice() {
@@ -114,14 +120,12 @@ impl Trial {
             ));
             if epoch.0 == UNTIMED_EPOCHS {
                 sim.world.meter = Some(Meter::new(self.machines));
+                sim.world.resources().reset_counts();
             } else if epoch.0 > UNTIMED_EPOCHS {
                 timed.push((epoch, due, checkpoint_age));
             }
         }
-        let meter = sim.world.meter.take().expect("it was set above");
-        let rates = meter.messages().map(|counts| counts.map(|count| count / self.epochs));
-        let mut packets = Vec::from_iter(sim.world.scenario.nodes().zip(rates));
-        packets.sort_by_key(|(_, counts)| counts.iter().sum::<u64>());
+        let machines = self.read_meters(&mut sim.world);
         wait_for_announcement(sim, Epoch(last))?;
         sim.wait_until(sim.now() + seconds(120), "the saved epochs to be trimmed", |sim| {
             sim.world.node(NodeId(0)).ledger().state().checkpoints().first_untrimmed()
@@ -141,20 +145,40 @@ impl Trial {
         let epochs = timed.into_iter().map(of).collect::<Option<_>>();
         let epochs =
             epochs.ok_or_else(|| Promise::Overload.broken("the workers were moved".to_owned()))?;
-        Ok(Figures { epochs, packets, leader: sim.world.leader() })
+        Ok(Figures { epochs, machines, takers: producers.nodes, leader: sim.world.leader() })
+    }
+
+    fn read_meters(&self, world: &mut World) -> Vec<MachineFigures> {
+        let meter = world.meter.take().expect("it is set before the first timed epoch");
+        let busy = Vec::from_iter(world.resources().take_busy_times());
+        let tallies = world.scenario.nodes().zip(meter.messages());
+        let mut machines = Vec::from_iter(tallies.map(|(node, (mut kinds, peers))| {
+            kinds.values_mut().for_each(|count| *count /= self.epochs);
+            let rank = world.process(node).engine.as_ref().map(|it| it.engine.setup().rank);
+            MachineFigures {
+                node,
+                rank,
+                kinds,
+                peers,
+                busy: busy[node.index()] / self.epochs as u32,
+            }
+        }));
+        machines.sort_by_key(MachineFigures::messages);
+        machines
     }
 
     /// A cluster that has computed and saved the initial graph.
     fn load(&self, producers: &mut Producers) -> Result<Simulation, Violation> {
-        let prices = Prices { weight: self.weight(), batch_fragment_bytes: 0 };
-        let mut scenario = Scenario::timed(self.machines, self.replicas, prices);
+        let prices = Prices { weight: self.weight(), batch_fragment_bytes: 0, cores: self.cores };
+        let workers = self.workers.unwrap_or((4 * self.machines).min(512));
+        let mut scenario = Scenario::timed(self.machines, self.replicas, workers, prices);
         scenario.config.checkpoints.every_epochs = self.checkpoint_every;
         if self.full_saves {
             scenario.config.checkpoints.changes_one_in = u64::MAX;
         }
         let (seed, bug, trace) = (self.seed, self.plant, self.trace);
         let mut sim = Simulation::new(Scenario { seed, bug, trace, ..scenario });
-        sim.world.scenario.prices = Some(Prices::WHILE_LOADING);
+        sim.world.scenario.prices = Some(prices.while_loading());
         form(&mut sim)?;
         let leader = sim.world.leader();
         let is_plain = |node: &NodeId| {
@@ -162,8 +186,8 @@ impl Trial {
         };
         let slow = self.slow.map(NodeId).or(sim.world.scenario.nodes().find(is_plain));
         for node in sim.world.scenario.nodes() {
-            let slowdown = if Some(node) == slow { 2 } else { 1 };
-            sim.world.resources().set_speeds(node, Prices::speeds(slowdown.into()));
+            let slowdown = if Some(node) == slow { self.slowdown } else { 1 };
+            sim.world.resources().set_speeds(node, prices.speeds(slowdown.into()));
             let sync = Prices::SYNC.0 * slowdown;
             sim.world.machines[node.index()].disk.slow_syncs = Some((Duration::ZERO, sync));
         }

@@ -304,9 +304,12 @@ impl Scenario {
 
     /// A timed run. It has the settings that `init` gives so many hosts, with their sizes in bytes
     /// shrunk as the graph is.
-    pub(in crate::cluster) fn timed(machines: u32, replicas: u32, prices: Prices) -> Scenario {
-        // Each worker's chunk is a fragment for every machine, and millions would take an hour.
-        let workers = (machines * Prices::CORES as u32).min(512);
+    pub(in crate::cluster) fn timed(
+        machines: u32,
+        replicas: u32,
+        workers: u32,
+        prices: Prices,
+    ) -> Scenario {
         let mut config = Config { replicas, ..Config::new(NodeId(0), machines, workers) };
         let Config { ledger, checkpoints, .. } = &mut config;
         // At their real size, the batches would be too large to forward.

@@ -26,15 +26,18 @@ pub struct Prices {
     pub weight: u64,
     /// The real size of a fragment of the latest batches. A simulated one is nearly all padding.
     pub batch_fragment_bytes: u64,
+    /// Each machine's cores. A machine with only one handles its packets on that too.
+    pub cores: u64,
 }
 
 impl Prices {
     /// What holds while a cluster forms and loads its graph. That is not timed, and at full price it
     /// would take minutes. Packets are then free too.
-    pub const WHILE_LOADING: Prices = Prices { weight: 1, batch_fragment_bytes: 0 };
+    pub fn while_loading(self) -> Prices {
+        Prices { weight: 1, ..self }
+    }
 
-    pub const CORES: u64 = 4;
-
+    pub const NANOS_PER_BYTE: u64 = 1_000_000_000 / LINK_BYTES_PER_SECOND;
     /// A packet costs each of its ends 80 µs, which is as long as this many bytes take.
     pub const PACKET_COST_IN_BYTES: u64 = LINK_BYTES_PER_SECOND * 80 / 1_000_000;
     /// The part of that which the sender can measure.
@@ -47,16 +50,16 @@ impl Prices {
     pub const SYNC: (Duration, Duration) = (micros(2500), millis(1));
 
     pub fn are_packets_free(&self) -> bool {
-        self.weight == Self::WHILE_LOADING.weight
+        self.weight == self.while_loading().weight
     }
 
     /// The speeds of a machine that takes so many times as long as usual.
-    pub fn speeds(slowdown: u64) -> Speeds {
+    pub fn speeds(&self, slowdown: u64) -> Speeds {
         let Speeds { disk, processor, .. } = Speeds::UNCAPPED;
         Speeds {
             link: LINK_BYTES_PER_SECOND / slowdown,
             disk: disk / slowdown,
-            processor: processor * Self::CORES / slowdown,
+            processor: processor * self.cores / slowdown,
         }
     }
 

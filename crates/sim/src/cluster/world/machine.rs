@@ -13,7 +13,7 @@ use tidewater_cluster::{
     BuildEngine, Config, DiskId, EngineHandle, Lane, Message, Node, NodeId, StartError, Task,
     Ticket,
 };
-use tidewater_dataflow::{Dataflow, Engine, Epoch, Generation, Rank, Scratch, Wake};
+use tidewater_dataflow::{Dataflow, Engine, Epoch, Generation, Rank, Scratch, Wake, Wire};
 
 use super::clock::Clock;
 use super::disk::Disk;
@@ -35,6 +35,14 @@ impl Packet {
         match self {
             Packet::Control(message) => message.size(),
             Packet::Dataflow(bytes) => bytes.len(),
+        }
+    }
+
+    /// What a trace would call it.
+    pub fn label(&self) -> &'static str {
+        match self {
+            Packet::Control(message) => message.label().0,
+            Packet::Dataflow(bytes) => Wire::label(bytes),
         }
     }
 
@@ -267,7 +275,7 @@ impl Process {
             let has_worked = handle.engine.work(&mut self.scratch);
             has_worked.then(|| prices.step(self.scratch.take_record_counts(), workers))
         };
-        let nanos = (0..Prices::CORES).map_while(step).reduce(|sum, it| sum + it)?;
+        let nanos = (0..prices.cores).map_while(step).reduce(|sum, it| sum + it)?;
         self.wakeups.work();
         self.wakeups.flush();
         (self.is_in_steps, self.flush_at) = (true, None);

@@ -1,9 +1,9 @@
 //! Counts what each machine sends and receives, to find the busiest.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Map, Value, json};
-use tidewater_cluster::NodeId;
+use tidewater_cluster::{Lane, NodeId};
 
 use super::machine::Packet;
 
@@ -32,12 +32,16 @@ pub struct Traffic {
     pub connections_to_start: usize,
 }
 
+/// Counts of messages, by whether they are bulk ones and by their label.
+pub type Kinds = BTreeMap<(bool, &'static str), u64>;
+
 #[derive(Clone, Default)]
 struct Tally {
     /// Messages and bytes.
     progress: (u64, u64),
     data: (u64, u64),
     control: (u64, u64),
+    kinds: Kinds,
     peers: BTreeSet<NodeId>,
 }
 
@@ -48,10 +52,12 @@ impl Meter {
         Meter(vec![Tally::default(); machines as usize])
     }
 
-    pub fn count(&mut self, from: NodeId, to: NodeId, packet: &Packet) {
+    pub fn count(&mut self, from: NodeId, to: NodeId, lane: Lane, packet: &Packet) {
+        let kind = (lane == Lane::Bulk, packet.label());
         for (machine, peer) in [(from, to), (to, from)] {
             let tally = &mut self.0[machine.index()];
             tally.peers.insert(peer);
+            *tally.kinds.entry(kind).or_default() += 1;
             let (counts, bytes) = match packet {
                 Packet::Control(message) => (&mut tally.control, message.size()),
                 // The first byte is the tag of the engine's wire format.
@@ -62,9 +68,9 @@ impl Meter {
         }
     }
 
-    /// How many messages each machine has sent and received: of progress, of records, and all others.
-    pub fn messages(&self) -> impl Iterator<Item = [u64; 3]> {
-        self.0.iter().map(|tally| [tally.progress.0, tally.data.0, tally.control.0])
+    /// The messages that each machine has sent and received, and how many others it has talked to.
+    pub fn messages(self) -> impl Iterator<Item = (Kinds, usize)> {
+        self.0.into_iter().map(|tally| (tally.kinds, tally.peers.len()))
     }
 
     fn ranked(&self, measure: fn(&Tally) -> u64, percent: usize) -> u64 {

@@ -26,7 +26,7 @@ use self::connection::{Connections, Frame};
 use self::disk_thread::{DiskThread, Role};
 use self::fair_queue::{FairQueue, Flow};
 use self::network_core::{NetworkCore, Transit};
-use crate::cluster::scenario::{NANOS_PER_RECORD_BYTE, Speeds};
+use crate::cluster::scenario::{NANOS_PER_RECORD_BYTE, Prices, Speeds};
 use crate::event_queue::EventQueue;
 
 /// What TCP, TLS and the frame's header add to each message.
@@ -135,10 +135,12 @@ pub struct Resources<Packet, Input> {
     /// The devices that may have a slice to begin.
     touched: Vec<SliceEnd>,
     now: Duration,
+    /// Whether the messages of a timed run take their turns on the processor.
+    has_one_core: bool,
 }
 
 impl<Packet, Input> Resources<Packet, Input> {
-    pub fn new(count: usize) -> Self {
+    pub fn new(count: usize, has_one_core: bool) -> Self {
         let Speeds { link, disk, processor } = Speeds::UNCAPPED;
         let machine = |_| Machine {
             devices: [link, link, disk, processor].map(FairQueue::new),
@@ -147,7 +149,7 @@ impl<Packet, Input> Resources<Packet, Input> {
             disk_threads: Default::default(),
         };
         let (usage, touched, now) = Default::default();
-        Resources { machines: (0..count).map(machine).collect(), usage, touched, now }
+        Resources { machines: (0..count).map(machine).collect(), usage, touched, now, has_one_core }
     }
 
     /// Call it before every event.
@@ -179,7 +181,11 @@ impl<Packet, Input> Resources<Packet, Input> {
 
     fn enter_network_core(&mut self, id: NodeId, transit: Transit, packet: Box<Packet>) {
         let (flow, work) = self.machines[id.index()].network_core.enter(transit);
-        self.push(id, Device::Uplink, flow, work, Job::Transit(transit, packet));
+        let (device, work) = match self.has_one_core {
+            true => (Device::Processor, work * Prices::NANOS_PER_BYTE),
+            false => (Device::Uplink, work),
+        };
+        self.push(id, device, flow, work, Job::Transit(transit, packet));
     }
 
     /// A client sends a body of this size on a connection of its own, and the server parses it.
@@ -309,8 +315,13 @@ impl<Packet, Input> Resources<Packet, Input> {
 
     /// For how long the busiest device of any machine has worked since this was last called.
     pub fn take_busiest_time(&mut self) -> Duration {
-        let devices = self.machines.iter_mut().flat_map(|machine| &mut machine.devices);
-        devices.map(FairQueue::take_busy_time).max().unwrap_or_default()
+        self.take_busy_times().max().unwrap_or_default()
+    }
+
+    /// The same for each machine.
+    pub fn take_busy_times(&mut self) -> impl Iterator<Item = Duration> {
+        let machines = self.machines.iter_mut();
+        machines.filter_map(|it| it.devices.iter_mut().map(FairQueue::take_busy_time).max())
     }
 
     fn send_frames(&mut self, from: NodeId, to: NodeId) {
