@@ -244,6 +244,9 @@ pub enum Failure {
     /// There is no room for another bookmark.
     #[error("the cluster has as many bookmarks as it keeps; delete some that are no longer needed")]
     TooManyBookmarks,
+    /// The token will not be added.
+    #[error(transparent)]
+    Token(TokenObjection),
     /// The generation or checkpoint is not the current one.
     #[error("a newer generation or checkpoint has taken this one's place")]
     Superseded,
@@ -266,6 +269,20 @@ impl Failure {
     pub fn is_refusal(&self) -> bool {
         !matches!(self, Self::TimedOut | Self::Forgotten)
     }
+}
+
+/// Why a token will not be added.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TokenObjection {
+    /// Another token that is in force has its name.
+    #[error("a token already has this name; choose another name, or revoke that token first")]
+    NameTaken,
+    /// Its secret is, or was, another token's.
+    #[error("this secret has been used before; make a new one")]
+    SecretUsed,
+    /// There is no room for it.
+    #[error("the cluster has as many tokens as it keeps; revoke some that are no longer needed")]
+    TooMany,
 }
 
 /// Why the cluster will not be resized.

@@ -228,6 +228,7 @@ impl From<Failure> for Problem {
             Failure::Ledger(
                 Ledger::PartsDisagree { .. }
                 | Ledger::BookmarkMoved { .. }
+                | Ledger::Token(_)
                 | Ledger::Resize(_)
                 | Ledger::Build(_),
             ) => Code::Conflict,

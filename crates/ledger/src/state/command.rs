@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_progress::{Epoch, Generation, SegmentSet, WorkerId};
 
+use super::access::AccessStep;
 use super::backup_step::BackupStep;
 use super::batch_ids::BatchId;
 use super::bookmarks::Bookmark;
@@ -171,6 +172,7 @@ pub(crate) enum Action {
         at: CloseAt,
     } = 30,
     Backup(BackupStep) = 40,
+    Access(AccessStep) = 70,
 }
 
 impl Action {
@@ -209,7 +211,7 @@ impl Action {
             | Self::CutLate(_)
             | Self::Shorten { .. }
             | Self::GiveUpKept(_) => 15,
-            Self::SetBookmark(_) => 16,
+            Self::SetBookmark(_) | Self::Access(_) => 16,
         }
     }
 }

@@ -6,6 +6,7 @@
 //! that it concerns, and keeps the rules that span them: only a running generation has an epoch recorded,
 //! and no epoch is trimmed until it is announced.
 
+mod access;
 mod announcements;
 mod backup_step;
 mod backups;
@@ -37,6 +38,9 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::{Epoch, Generation};
 
+pub use self::access::{
+    Access, AccessStep, Attribution, AuditEntry, Rights, Token, TokenHash, Tokens,
+};
 pub use self::announcements::{Announcement, Announcements};
 pub use self::backup_step::{BackupStep, Transfer};
 use self::backups::Pins;
@@ -100,6 +104,7 @@ pub struct State {
     catalog: Catalog,
     read_back: ReadBack,
     lifetimes: Lifetimes,
+    access: Access,
     bookmarks: Bookmarks,
     times: Times,
     earlier_bookmarks: EarlierBookmarks,
@@ -134,6 +139,7 @@ impl BorshDeserialize for State {
             catalog: read(from)?,
             read_back: read(from)?,
             lifetimes: read(from)?,
+            access: if format >= 16 { read(from)? } else { Access::default() },
             bookmarks: if format >= 16 { read(from)? } else { Bookmarks::default() },
             times: if format >= 16 { read(from)? } else { Times::default() },
             earlier_bookmarks: if format >= 16 { read(from)? } else { Default::default() },
@@ -194,6 +200,11 @@ impl State {
     /// Whether the open epoch could close `at` that time, or with none given.
     pub fn check_close_at(&self, at: Option<crate::CloseAt>) -> Result<(), Failure> {
         self.times.check(self.open_epoch(), at, self.open_epoch()).map_err(Failure::Time)
+    }
+
+    /// The tokens, and what administrators have done.
+    pub fn access(&self) -> &Access {
+        &self.access
     }
 
     /// What producers have recorded of their progress.
@@ -569,6 +580,7 @@ impl State {
             catalog: Catalog::default(),
             read_back: ReadBack::default(),
             lifetimes: Lifetimes::default(),
+            access: Access::default(),
             bookmarks: Bookmarks::default(),
             times: Times::default(),
             earlier_bookmarks: EarlierBookmarks::default(),
@@ -685,6 +697,7 @@ impl State {
             }
             Action::Close { epoch, part } => self.close(epoch, part, None, changes),
             Action::CloseAt { epoch, part, at } => self.close(epoch, part, Some(at), changes),
+            Action::Access(step) => self.access.take_step(step).map_err(Failure::Token),
             Action::SetBookmark(bookmark) => {
                 let oldest = self.announcements.oldest().map_or(Epoch(0), |it| it.epoch);
                 let name = bookmark.name.clone();

@@ -110,9 +110,10 @@ impl SalvagedState {
     /// A state with nothing but this one's batches, all in the open epoch 0. Without the checkpoint
     /// their epochs would mean nothing, and the ids of the batches behind it must not count as applied.
     pub fn into_one_epoch(self) -> Self {
-        let State { applied, clock, settings, epochs, .. } = self.0;
+        let State { applied, clock, settings, epochs, access, .. } = self.0;
         let settings = ClusterSettings { secret: settings.secret, ..Default::default() };
-        Self(State { applied, clock, settings, epochs: epochs.into_one_epoch(), ..State::new(1) })
+        let epochs = epochs.into_one_epoch();
+        Self(State { applied, clock, settings, epochs, access, ..State::new(1) })
     }
 
     /// Forgets the old nodes and all that they were in the middle of. Every blob that is still
@@ -123,6 +124,7 @@ impl SalvagedState {
         self.follow_builds();
         (self.0.members, self.0.runs) = (Members::initial(nodes), Runs::default());
         self.0.backups = Default::default();
+        self.0.access.forget_named_tokens();
         self.0.catalog = Catalog::of(self.references_to_recover().map(|it| (it, codings[&it])));
     }
 
