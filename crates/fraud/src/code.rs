@@ -31,14 +31,19 @@ pub fn first_choice(text: &str, kinds: &[String]) -> Result<u64, String> {
     Ok(kind << HASH_BITS | u64::from_be_bytes(hash) >> (64 - HASH_BITS))
 }
 
-/// The code to try after one that is taken. It has the same kind and the same registrar.
+/// What all of an id's choices share. It decides their kind and their registrar.
+pub fn neighbourhood(code: u64) -> u64 {
+    code >> 32
+}
+
+/// The code to try after one that is taken.
 pub fn next_choice(code: u64) -> u64 {
-    code >> 32 << 32 | u64::from((code as u32).wrapping_add(1))
+    neighbourhood(code) << 32 | u64::from((code as u32).wrapping_add(1))
 }
 
 /// The worker that knows which id has a code.
 pub fn registrar(router: &Router, code: &u64) -> WorkerId {
-    router.worker_for(&(code >> 32))
+    router.worker_for(&neighbourhood(*code))
 }
 
 pub fn kind_of(code: u64) -> usize {

@@ -11,19 +11,22 @@
 use tidewater::{Ids, Scope};
 use tidewater_rings::{Change, LINKS, Limits, dataflow_with_stages};
 
+use crate::alerts::Store;
 use crate::inputs::{Fact, Says, TextChange, facts};
 use crate::links::Links;
-use crate::names;
+use crate::names::{self, Registrar};
 use crate::watch::Watch;
 
 /// Builds one worker's copy of the job.
 pub fn dataflow(scope: &Scope, ids: &Ids, limits: Limits) {
-    let (changes, facts) = match ids {
-        Ids::Numbers => (scope.input(LINKS), facts(scope)),
-        Ids::Text { kinds } => {
+    let store = Store::new(scope);
+    let registrar = (!ids.are_numbers()).then(|| Registrar::new(scope, store.retention()));
+    let (changes, facts) = match &registrar {
+        None => (scope.input(LINKS), facts(scope)),
+        Some(registrar) => {
             let change = |it: TextChange| Fact::of_pair(it.from, it.to, Says::Delta(it.delta));
-            let facts =
-                names::encode(scope, &scope.input(LINKS).map(change).concat(&facts(scope)), kinds);
+            let facts = scope.input(LINKS).map(change).concat(&facts(scope));
+            let facts = names::encode(&facts, ids.kinds(), registrar);
             let changes = facts.flat_map(|fact| match fact.says {
                 Says::Delta(delta) => Some(Change { from: fact.account, to: fact.other?, delta }),
                 _ => None,
@@ -32,7 +35,9 @@ pub fn dataflow(scope: &Scope, ids: &Ids, limits: Limits) {
         }
     };
     dataflow_with_stages(scope, limits, changes, |retention| {
-        let before = (Links::new(scope, retention, ids.kinds()), Some(Links::rows(scope, &facts)));
-        (before, (Watch::new(scope, retention, ids.kinds().len()), Some(Watch::rows(&facts))))
+        let links = Links::new(scope, retention, ids.kinds());
+        let names = registrar.map(|it| (it, links.ignored()));
+        let watch = Watch::new(scope, retention, store, ids.kinds().len(), names);
+        ((links, Some(Links::rows(scope, &facts))), (watch, Some(Watch::rows(&facts))))
     });
 }

@@ -1,12 +1,12 @@
 //! The main job as a fraud team uses it: all that comes before the rings are solved, and after.
 //!
 //! The crate `rings` has the algorithm. This one decides which links connect, watches the rings of flagged
-//! accounts, and serves all of it over HTTP. `docs/fraud.md` explains how.
+//! accounts, and serves all of it over HTTP. `docs/inputs.md` explains how.
 //!
 //! | To see | Read |
 //! |---|---|
 //! | The inputs, and how they reach the rings | `inputs`, `dataflow` |
-//! | Text ids | `code`, `names` |
+//! | Text ids | `code`, `register`, `names` |
 //! | Sightings, unlinks, ignored accounts and hub limits | `pair`, `links` |
 //! | Flags, alerts and counts of kinds | `watch`, `alerts` |
 //! | State that can be read as of a past epoch | `dated`, `tables` |
@@ -22,6 +22,7 @@ mod links;
 mod names;
 mod pair;
 pub mod reads;
+mod register;
 mod routes;
 mod tables;
 mod watch;
@@ -33,5 +34,5 @@ pub use inputs::{
     AccountId, FLAGS, HUB_LIMITS, HubLimit, IGNORED, Mark, SIGHTINGS, Sighting, TextChange,
     UNLINKS, Unlink,
 };
-pub use names::texts_of;
+pub use names::{codes_of, texts_kept, texts_of};
 pub use routes::job;

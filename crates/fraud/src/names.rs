@@ -4,23 +4,38 @@
 //!  rows ─▶ the first id's registrar ─▶ the second id's registrar ─▶ rows with codes
 //! ```
 //!
-//! An id keeps its code for good, so a row whose ids are known passes at once. A new id waits until all
-//! that could compete with it have come. They then take codes in the order of their texts, so no two ids
-//! share a code, and the codes depend only on the input.
+//! A row whose ids have codes passes at once. A new id waits until all that could compete with it have
+//! come. They then take codes in the order of their texts, so no two ids share a code, and the codes depend
+//! only on the input. An epoch ends by releasing the codes of unused ids, so the next one's rows wait for that.
+
+use std::sync::{Arc, Mutex};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{AsOf, Capability, Keyed, Limit, Notificator, Output, Scope, Stream, Watch};
+use tidewater::{
+    AsOf, Capability, Epoch, Limit, Notificator, Output, Retention, Scope, Stream, Watch, feed_of,
+};
 
-use crate::code::{first_choice, next_choice, registrar};
+use crate::code::{first_choice, registrar};
 use crate::dated::ask_by_key;
 use crate::inputs::{Fact, Says};
+use crate::register::{Register, SavedRegister};
 
 const CODES_OF: &str = "codes of";
-const TEXTS_OF: &str = "texts of";
+/// It is asked as a feed, so that alerts can still be read after an upgrade.
+const TEXTS_OF: &str = "text ids";
+const TEXTS_KEPT: &str = "texts kept";
 /// How many rows with new ids are handled in one step.
 const STEP: usize = 8192;
+/// How many ids are fetched from memory together.
+const AT_A_TIME: usize = 64;
 
-type Texts = Keyed<u64, Box<str>>;
+/// One worker's share of the ids.
+#[derive(Clone)]
+pub struct Registrar {
+    pub register: SavedRegister,
+    /// The codes that this epoch's rows may leave unused with no change to the rings.
+    candidates: Arc<Mutex<Vec<u64>>>,
+}
 
 /// A row on its way to the registrar of `text`.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -41,23 +56,57 @@ enum Other {
 /// Where rows go once an id has its code.
 struct Exits {
     kinds: Vec<String>,
+    candidates: (Registrar, Vec<u64>),
     again: (Output<Traveller>, Vec<Traveller>),
     done: (Output<Fact<u64>>, Vec<Fact<u64>>),
 }
 
-/// The same rows, with codes.
-pub fn encode(scope: &Scope, facts: &Stream<Fact<String>>, kinds: &[String]) -> Stream<Fact<u64>> {
-    let texts = scope.local::<u64, Box<str>>("text ids");
-    let (by_text, by_code) = (texts.clone(), texts.clone());
-    scope.answer(CODES_OF, move |_, asked: Vec<(u64, String)>| {
-        let texts = by_text.lock();
-        Some(Vec::from_iter(asked.iter().map(|(first, text)| find(&texts, *first, text).0)))
-    });
-    scope.answer(TEXTS_OF, move |_, codes: Vec<u64>| {
-        let texts = by_code.lock();
-        Some(Vec::from_iter(codes.iter().map(|code| texts.get(code).cloned())))
-    });
+impl Registrar {
+    /// No read may outlast `retention`.
+    pub fn new(scope: &Scope, retention: &Retention) -> Self {
+        let register = SavedRegister::new(scope, retention);
+        let [by_text, by_code, all] = [(); 3].map(|()| register.clone());
+        scope.answer(CODES_OF, move |epoch, ids: Vec<(u64, String)>| {
+            read(&by_text, epoch, &ids, |id| id.0, |it, id| it.find(id.0, &id.1, epoch).0)
+        });
+        scope.answer(&feed_of(TEXTS_OF), move |epoch, codes: Vec<u64>| {
+            let text = |it: &Register, code: &u64| it.holder(*code, epoch).map(Box::<str>::from);
+            read(&by_code, epoch, &codes, |code| *code, text)
+        });
+        scope.answer(TEXTS_KEPT, move |_, (): ()| all.lock().len());
+        Self { register, candidates: Arc::default() }
+    }
 
+    pub fn take_candidates(&self) -> Vec<u64> {
+        std::mem::take(&mut self.candidates.lock().expect("nothing panics there"))
+    }
+}
+
+/// Reads each item's entry, and holds the lock for only a few at a time.
+fn read<T, A>(
+    register: &SavedRegister,
+    epoch: Epoch,
+    items: &[T],
+    code: fn(&T) -> u64,
+    answer: impl Fn(&Register, &T) -> A,
+) -> Option<Vec<A>> {
+    let mut answers = Vec::with_capacity(items.len());
+    for some in items.chunks(AT_A_TIME) {
+        let register = Some(register.lock()).filter(|it| it.keeps(epoch))?;
+        register.prefetch(some.iter().map(code));
+        answers.extend(some.iter().map(|item| answer(&register, item)));
+    }
+    Some(answers)
+}
+
+/// The same rows, with codes.
+pub fn encode(
+    facts: &Stream<Fact<String>>,
+    kinds: &[String],
+    own: &Registrar,
+) -> Stream<Fact<u64>> {
+    let (scope, register) = (facts.scope(), own.register.clone());
+    scope.run_epochs_singly();
     let (ids, router, own_kinds) =
         (scope.new_loop("ids", Limit::Unlimited), scope.router(), kinds.to_vec());
     let entering = facts.map(move |Fact { account, other, says }| {
@@ -71,17 +120,24 @@ pub fn encode(scope: &Scope, facts: &Stream<Fact<String>>, kinds: &[String]) -> 
     let ((again, sent), (done, encoded)) = (operator.output(), operator.output());
     feedback.connect(&sent);
 
-    let mut exits =
-        Exits { kinds: kinds.to_vec(), again: (again, Vec::new()), done: (done, Vec::new()) };
+    let mut exits = Exits {
+        kinds: kinds.to_vec(),
+        candidates: (own.clone(), Vec::new()),
+        again: (again, Vec::new()),
+        done: (done, Vec::new()),
+    };
     let (mut waiting, mut due) = (Notificator::<Vec<Traveller>>::default(), None);
     operator.build(move |step| {
-        let mut texts = texts.lock();
         for (capability, travellers) in input.by_ref() {
-            let mut new = Vec::new();
-            for traveller in travellers {
-                match find(&texts, traveller.first_choice, &traveller.text) {
-                    (code, true) => exits.pass(code, traveller.other, traveller.says),
-                    (_, false) => new.push(traveller),
+            let (mut new, mut travellers) = (Vec::new(), travellers.into_iter());
+            while travellers.len() > 0 {
+                let (register, next) = (register.lock(), travellers.as_slice().iter());
+                register.prefetch(next.take(AT_A_TIME).map(|it| it.first_choice));
+                for it in travellers.by_ref().take(AT_A_TIME) {
+                    match register.find(it.first_choice, &it.text, capability.epoch()) {
+                        (code, true) => exits.pass((code, true), it.other, it.says),
+                        (_, false) => new.push(it),
+                    }
                 }
             }
             exits.send(&capability);
@@ -98,10 +154,13 @@ pub fn encode(scope: &Scope, facts: &Stream<Fact<String>>, kinds: &[String]) -> 
             });
         }
         if let Some((capability, new)) = &mut due {
-            for it in new.drain(new.len().saturating_sub(STEP)..).rev() {
-                let (code, _) = find(&texts, it.first_choice, &it.text);
-                texts.get_or_insert_with(code, || it.text.into());
-                exits.pass(code, it.other, it.says);
+            for _ in 0..new.len().min(STEP).div_ceil(AT_A_TIME) {
+                let (mut register, rest) = (register.lock(), new.len().saturating_sub(AT_A_TIME));
+                register.prefetch(new[rest..].iter().map(|it| it.first_choice));
+                for it in new.drain(rest..).rev() {
+                    let found = register.enter(it.first_choice, it.text, capability.epoch());
+                    exits.pass(found, it.other, it.says);
+                }
             }
             exits.send(capability);
             due.take_if(|(_, new)| new.is_empty());
@@ -109,17 +168,6 @@ pub fn encode(scope: &Scope, facts: &Stream<Fact<String>>, kinds: &[String]) -> 
         }
     });
     encoded.leave()
-}
-
-/// An id's code and `true`, or else the code that it would get and `false`.
-fn find(texts: &Texts, mut code: u64, text: &str) -> (u64, bool) {
-    while let Some(holder) = texts.get(&code) {
-        if **holder == *text {
-            return (code, true);
-        }
-        code = next_choice(code);
-    }
-    (code, false)
 }
 
 impl Traveller {
@@ -130,7 +178,10 @@ impl Traveller {
 }
 
 impl Exits {
-    fn pass(&mut self, code: u64, other: Other, says: Says) {
+    fn pass(&mut self, (code, is_known): (u64, bool), other: Other, says: Says) {
+        if !is_known || matches!(says, Says::Flag(false) | Says::Ignore(false)) {
+            self.candidates.1.push(code);
+        }
         match other {
             Other::Text(text) => {
                 self.again.1.push(Traveller::new(text, Other::Code(code), says, &self.kinds))
@@ -141,12 +192,14 @@ impl Exits {
     }
 
     fn send(&mut self, capability: &Capability) {
+        let (Registrar { candidates, .. }, more) = &mut self.candidates;
+        candidates.lock().expect("nothing panics there").append(more);
         self.again.0.send(capability, std::mem::take(&mut self.again.1));
         self.done.0.send(capability, std::mem::take(&mut self.done.1));
     }
 }
 
-/// The code of each id, which is given with its first choice. An id that no row has named gets a code that
+/// The code of each id, which is given with its first choice. An id that is unused gets a code that
 /// no account has, though another such id may get the same.
 pub async fn codes_of<J: AsOf>(job: &J, ids: &[(u64, String)]) -> Result<Vec<u64>, J::Error> {
     ask_by_key(job, CODES_OF, ids, |router, id| registrar(router, &id.0)).await
@@ -154,5 +207,10 @@ pub async fn codes_of<J: AsOf>(job: &J, ids: &[(u64, String)]) -> Result<Vec<u64
 
 /// The id that has each code.
 pub async fn texts_of<J: AsOf>(job: &J, codes: &[u64]) -> Result<Vec<Option<Box<str>>>, J::Error> {
-    ask_by_key(job, TEXTS_OF, codes, registrar).await
+    ask_by_key(job, &feed_of(TEXTS_OF), codes, registrar).await
+}
+
+/// How many ids are in memory now, whether they are in use or only named by past epochs.
+pub async fn texts_kept<J: AsOf>(job: &J) -> Result<usize, J::Error> {
+    Ok(job.ask_all::<_, usize>(TEXTS_KEPT, &()).await?.into_iter().sum())
 }

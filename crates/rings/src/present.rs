@@ -90,6 +90,16 @@ impl<'a, 'c> Present<'a, 'c> {
         archive.logs(id, block, self.cx.epoch).flat_map(logged_changes).for_each(each);
     }
 
+    /// The accounts whose ends this epoch has changed in a block, each once, except for new accounts.
+    pub fn changed_accounts(&self, id: BlockId) -> Vec<u64> {
+        let archive = self.archive.lock();
+        let changes = archive.logs(id, &self.cx.blocks[id], self.cx.epoch).flat_map(logged_changes);
+        let mut accounts = Vec::from_iter(changes.map(|end| end.0));
+        accounts.sort_unstable();
+        accounts.dedup();
+        accounts
+    }
+
     /// Has a change applied once this stage has ended. Only the stage before solving may do that.
     pub fn change(&mut self, change: Change) {
         self.memory.changes.push(change);

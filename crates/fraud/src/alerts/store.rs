@@ -62,6 +62,11 @@ impl Store {
         store
     }
 
+    /// No other read outlasts it.
+    pub fn retention(&self) -> &Retention {
+        &self.retention
+    }
+
     pub fn expire(&self) {
         for epoch in self.retention.expire() {
             for Pages(pages) in [&self.alerts, &self.remains] {

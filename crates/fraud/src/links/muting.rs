@@ -22,7 +22,7 @@ pub enum Counting {
 
 pub struct Muting {
     kinds: Vec<String>,
-    ignored: Dated<u64, ()>,
+    pub ignored: Dated<u64, ()>,
     muted: Dated<u64, ()>,
     limits: Dated<String, u64>,
     cut_links: Dated<u64, u64>,

@@ -8,6 +8,7 @@ use tidewater_rings::{BlockId, Present, Reading, Stage};
 use super::message::{Finding, Message};
 use super::muting::{Counting, Muting};
 use super::pairs::{Cause, Pairs, Touched};
+use crate::dated::Dated;
 use crate::inputs::{Fact, HUB_LIMITS, HubLimit, Says};
 use crate::pair::{HELD_WHILE_CUT, Pair};
 
@@ -52,6 +53,10 @@ impl Links {
             blocks: Vec::new(),
             corrections: Vec::new(),
         }
+    }
+
+    pub fn ignored(&self) -> Dated<u64, ()> {
+        self.muting.ignored.clone()
     }
 
     /// Sends a pair's rows to its keeper, an account's to its owner, and limits to every worker.

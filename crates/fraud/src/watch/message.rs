@@ -5,6 +5,7 @@ use tidewater::{Router, WorkerId};
 use tidewater_rings::{BlockId, Routed};
 
 use crate::alerts::{Remains, Share};
+use crate::code::registrar;
 use crate::tables::KindCounts;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -14,6 +15,20 @@ pub enum Message {
     ToKeeper(u64, ToKeeper),
     ToHolder(WorkerId, u64, ToHolder),
     Kinds(u64, KindsNews),
+    /// This account's text id may be unused.
+    Unused(u64, Check),
+}
+
+/// What has yet to be checked before an id is released.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Check {
+    /// Everything, beginning with a block in which its ends have changed.
+    Changed(BlockId),
+    /// Its marks, and then all its blocks.
+    Marks,
+    /// This block, and then those.
+    Ends(BlockId, Box<[BlockId]>),
+    Passed,
 }
 
 /// An account that is flagged, or was in the last epoch.
@@ -73,7 +88,12 @@ impl Fate {
 impl Routed for Message {
     fn worker(&self, router: &Router) -> WorkerId {
         match self {
-            Self::Flag(block, _) => block.home(router.workers()),
+            Self::Flag(block, _)
+            | Self::Unused(_, Check::Changed(block) | Check::Ends(block, _)) => {
+                block.home(router.workers())
+            }
+            Self::Unused(account, Check::Marks) => router.worker_for(account),
+            Self::Unused(code, Check::Passed) => registrar(router, code),
             Self::ToKeeper(ring, _) | Self::Kinds(ring, _) => router.worker_for(ring),
             Self::ToHolder(holder, ..) => *holder,
         }

@@ -8,11 +8,14 @@
 //! | 0 | Owners tell holders of their flagged accounts. Holders ask keepers which old rings had flags. |
 //! | 1 | Holders send their shares of each ring that has an alert, and of each flagged ring that broke up. |
 //! | 2 | Keepers add the shares up, and store them. |
+//!
+//! In round 0 it also releases the text ids that are [`unused`].
 
 mod holder;
 mod keeper;
 mod kinds;
 mod message;
 mod stage;
+mod unused;
 
 pub use stage::Watch;

@@ -6,11 +6,13 @@ use tidewater_rings::{Present, Reading, Stage};
 use super::holder::{Holder, of_unchanged_ring};
 use super::keeper::Keeper;
 use super::kinds::Kinds;
-use super::message::{Flag, Message};
+use super::message::{Check, Flag, Message};
+use super::unused::Unused;
 use crate::alerts::Store;
 use crate::dated::Dated;
 use crate::flagged_rings;
 use crate::inputs::{Fact, Says};
+use crate::names::Registrar;
 use crate::tables::{FLAGGED, FLAGGED_RINGS};
 
 pub struct Watch {
@@ -19,6 +21,7 @@ pub struct Watch {
     flagged_rings: Dated<u64, (u64, u64)>,
     store: Store,
     kinds: Option<Kinds>,
+    unused: Option<Unused>,
     holder: Holder,
     keeper: Keeper,
     round: u32,
@@ -29,14 +32,23 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn new(scope: &Scope, retention: &Retention, kinds: usize) -> Self {
+    /// With text ids, it needs their registrar and the ignored accounts.
+    pub fn new(
+        scope: &Scope,
+        retention: &Retention,
+        store: Store,
+        kinds: usize,
+        names: Option<(Registrar, Dated<u64, ()>)>,
+    ) -> Self {
+        let flagged = FLAGGED.open(scope, retention);
         let flagged_rings = FLAGGED_RINGS.open(scope, retention);
         flagged_rings::register(scope, flagged_rings.clone());
         Self {
             hasher: scope.hasher(),
-            flagged: FLAGGED.open(scope, retention),
+            unused: names.map(|(it, ignored)| Unused::new(it, [flagged.clone(), ignored])),
+            flagged,
             flagged_rings,
-            store: Store::new(scope),
+            store,
             kinds: (kinds > 0).then(|| Kinds::new(scope, retention, kinds)),
             holder: Holder::new(scope.hasher()),
             keeper: Keeper::default(),
@@ -68,13 +80,14 @@ impl Stage for Watch {
     type Row = (u64, bool);
     type Message = Message;
 
-    fn begin_epoch(&mut self, _: Epoch) -> bool {
+    fn begin_epoch(&mut self, epoch: Epoch) -> bool {
         (self.holder, self.keeper) = (Holder::new(self.hasher), Keeper::default());
         self.flagged.expire();
         self.flagged_rings.expire();
         self.store.expire();
         self.kinds.iter().for_each(Kinds::expire);
-        self.kinds.is_some() || !self.flagged.now().is_empty()
+        self.unused.iter_mut().for_each(|it| it.begin_epoch(epoch));
+        self.unused.is_some() || !self.flagged.now().is_empty()
     }
 
     fn start(&mut self, rows: Vec<(u64, bool)>, graph: &mut Present, out: &mut Vec<Message>) {
@@ -85,6 +98,7 @@ impl Stage for Watch {
         let mut segments = graph.take_settled();
         self.kinds.iter().for_each(|kinds| kinds.start(&mut segments, graph, out));
         self.holder.start(segments, graph, out);
+        self.unused.iter_mut().for_each(|it| it.start(graph));
         (self.round, self.untold) = (0, 0..SegmentSet::COUNT);
     }
 
@@ -104,7 +118,8 @@ impl Stage for Watch {
     }
 
     fn work(&mut self, graph: &mut Present, out: &mut Vec<Message>) -> Option<usize> {
-        let accounts = Vec::from_iter(self.flagged.now().part(self.untold.next()?).map(|it| *it.0));
+        let Some(part) = self.untold.next() else { return self.unused.as_mut()?.work(graph, out) };
+        let accounts = Vec::from_iter(self.flagged.now().part(part).map(|it| *it.0));
         for some in accounts.chunks(32) {
             graph.prefetch(some);
             for &account in some {
@@ -116,8 +131,14 @@ impl Stage for Watch {
     }
 
     fn reads(message: &Message) -> Option<Reading> {
-        let Message::Flag(block, flag) = message else { return None };
-        Some(Reading::Segment(*block, flag.account))
+        match *message {
+            Message::Flag(block, Flag { account, .. })
+            | Message::Unused(account, Check::Changed(block) | Check::Ends(block, _)) => {
+                Some(Reading::Segment(block, account))
+            }
+            Message::Unused(account, Check::Marks) => Some(Reading::Blocks(account)),
+            _ => None,
+        }
     }
 
     fn handle(&mut self, message: Message, graph: &mut Present, out: &mut Vec<Message>) {
@@ -127,6 +148,10 @@ impl Stage for Watch {
             Message::ToKeeper(ring, it) => self.keeper.handle((ring, it), &self.flagged_rings, out),
             Message::Kinds(ring, news) => {
                 self.kinds.as_mut().expect("all workers count kinds, or none").handle(ring, news);
+            }
+            Message::Unused(account, check) => {
+                let unused = self.unused.as_ref().expect("all workers have text ids, or none");
+                unused.handle(account, check, graph, out);
             }
         }
     }

@@ -4,4 +4,5 @@
 
 mod histories;
 mod model;
+mod text_ids;
 mod trial;

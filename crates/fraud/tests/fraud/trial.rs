@@ -1,7 +1,7 @@
 //! Feeds the job and the model the same rows, and compares all that they say.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
 use futures_util::{FutureExt, Stream, TryStreamExt};
@@ -27,6 +27,11 @@ pub struct Trial {
     unchecked: usize,
 }
 
+/// The first choice of an id of the first kind.
+pub fn hash(text: &str) -> u64 {
+    u64::from_be_bytes(*Sha256::digest(text).first_chunk().unwrap()) >> 4
+}
+
 impl Trial {
     pub fn new(seed: u64, ids: Ids, limits: impl FnOnce(&mut Rng) -> Limits) -> Self {
         println!("seed {seed}");
@@ -43,8 +48,7 @@ impl Trial {
             (self.random.u64(..), self.random.usize(..self.blank.kinds.len().max(1)));
         let Some(texts) = &mut self.texts else { return number };
         let text = format!("{}:{number}", self.blank.kinds.get(kind).map_or("", |it| it));
-        let code = (kind as u64) << 60
-            | u64::from_be_bytes(*Sha256::digest(&text).first_chunk().unwrap()) >> 4;
+        let code = (kind as u64) << 60 | hash(&text);
         texts.insert(code, text);
         code
     }
@@ -96,6 +100,20 @@ impl Trial {
         for epoch in std::mem::replace(&mut self.unchecked, self.models.len())..self.unchecked {
             self.check(epoch).unwrap();
         }
+        self.check_releases();
+    }
+
+    /// Exactly the ids that are in use take their codes into the open epoch.
+    fn check_releases(&self) {
+        let (Some(texts), model) = (&self.texts, self.model()) else { return };
+        let pairs = model.sums.keys().chain(model.sightings.keys());
+        let marked = model.flagged.iter().chain(&model.ignored).copied();
+        let in_use = BTreeSet::from_iter(pairs.flat_map(|it| [it.0, it.1]).chain(marked));
+        let (open, codes) =
+            (Epoch(self.models.len() as u64), Vec::from_iter(texts.keys().copied()));
+        let found = fraud::texts_of(&TestSnapshot(&self.run, open), &codes).now_or_never();
+        let held = codes.iter().zip(found.unwrap().unwrap()).filter_map(|it| it.1.map(|_| *it.0));
+        assert_eq!(BTreeSet::from_iter(held), in_use, "codes before epoch {open}");
     }
 
     fn feed<A: Record>(&mut self, rows: &[Row], id: impl Fn(u64) -> A) {
@@ -148,7 +166,10 @@ impl Trial {
                 check_account(model, job, account).await?;
             }
             if let Some(texts) = &self.texts {
-                let linked = Vec::from_iter(model.links.keys().copied());
+                // The feed and the alerts also name accounts of the epoch before.
+                let both = [model, &self.models[epoch.saturating_sub(1)]];
+                let named = both.into_iter().flat_map(|it| it.links.keys().chain(&it.flagged));
+                let linked = Vec::from_iter(named.copied());
                 let right =
                     Vec::from_iter(linked.iter().map(|code| Some(texts[code].as_str().into())));
                 assert_eq!(fraud::texts_of(&job, &linked).await?, right);

@@ -1,0 +1,198 @@
+//! One registrar's record of which text id has which [code](crate::code), in every epoch that can be read.
+//!
+//! An id's *tenure* of a code lasts through the epoch in which it is released. That depends only on the
+//! input. Its text is kept for as long as that epoch can be read, which differs between replicas, and so
+//! must never affect a later code.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater::{Epoch, Locked, Retention, Scope, SegmentSet, State};
+
+use crate::code::{neighbourhood, next_choice};
+
+/// The last epoch of a tenure that has not ended.
+const FOR_NOW: Epoch = Epoch(u64::MAX);
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Tenure {
+    text: Box<str>,
+    last: Epoch,
+}
+
+/// What a collision leaves: the tenure of an id that lacks its first choice, or one that another has followed.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Exception {
+    code: u64,
+    /// The first epoch, unless the code is the id's first choice.
+    displaced_since: Option<Epoch>,
+    tenure: Tenure,
+}
+
+#[derive(Clone)]
+pub struct SavedRegister {
+    first_choices: State<u64, Tenure>,
+    exceptions: State<u64, Vec<Exception>>,
+    retention: Retention,
+}
+
+pub struct Register<'a> {
+    /// By code, the latest id that has had it as its first choice.
+    first_choices: Locked<'a, u64, Tenure>,
+    /// By neighbourhood.
+    exceptions: Locked<'a, u64, Vec<Exception>>,
+    retention: &'a Retention,
+}
+
+impl SavedRegister {
+    /// No read may outlast `retention`.
+    pub fn new(scope: &Scope, retention: &Retention) -> Self {
+        Self {
+            first_choices: scope.local("text ids"),
+            exceptions: scope.local("colliding text ids"),
+            retention: retention.clone(),
+        }
+    }
+
+    pub fn lock(&self) -> Register<'_> {
+        let Self { first_choices, exceptions, retention } = self;
+        Register { first_choices: first_choices.lock(), exceptions: exceptions.lock(), retention }
+    }
+}
+
+impl Register<'_> {
+    /// Whether it can still be asked about `epoch`.
+    pub fn keeps(&self, epoch: Epoch) -> bool {
+        self.retention.keeps(epoch)
+    }
+
+    /// Makes it quicker to ask about a few dozen codes or first choices next.
+    pub fn prefetch(&self, codes: impl Iterator<Item = u64>) {
+        self.first_choices.prefetch(&Vec::from_iter(codes));
+    }
+
+    /// The id that had a code in `epoch`. If none did, this may name one that took it later.
+    pub fn holder(&self, code: u64, epoch: Epoch) -> Option<&str> {
+        let others = self.exceptions_in(code, epoch).filter(|it| it.code == code);
+        let usual = self.first_choices.get(&code).filter(|it| epoch <= it.last);
+        others.map(|it| &it.tenure).chain(usual).min_by_key(|it| it.last).map(|it| &*it.text)
+    }
+
+    /// An id's code in `epoch` and `true`, or else the code that it would have got and `false`.
+    pub fn find(&self, first_choice: u64, text: &str, epoch: Epoch) -> (u64, bool) {
+        let is_own = |it: &&Exception| it.displaced_since.is_some() && *it.tenure.text == *text;
+        if let Some(displaced) = self.exceptions_in(first_choice, epoch).find(is_own) {
+            return (displaced.code, true);
+        }
+        let mut code = first_choice;
+        while let Some(holder) = self.holder(code, epoch) {
+            if holder == text {
+                return (code, true);
+            }
+            code = next_choice(code);
+        }
+        (code, false)
+    }
+
+    /// Gives an id a code from `epoch` on, unless it has one. Returns what [`Self::find`] would have.
+    pub fn enter(&mut self, first_choice: u64, text: String, epoch: Epoch) -> (u64, bool) {
+        let (code, is_known) = self.find(first_choice, &text, epoch);
+        if is_known {
+            return (code, true);
+        }
+        let tenure = Tenure { text: text.into(), last: FOR_NOW };
+        let exception = if code == first_choice {
+            let is_back = self.first_choices.get(&code).is_some_and(|it| it.text == tenure.text);
+            let former = self.first_choices.insert(code, tenure).filter(|_| !is_back);
+            former.map(|tenure| Exception { code, displaced_since: None, tenure })
+        } else {
+            Some(Exception { code, displaced_since: Some(epoch), tenure })
+        };
+        if let Some(exception) = exception {
+            self.exceptions.get_or_insert_with(neighbourhood(code), Vec::new).push(exception);
+        }
+        (code, false)
+    }
+
+    /// Frees a code for the epochs after this one.
+    pub fn release(&mut self, code: u64, epoch: Epoch) {
+        let others = self.exceptions.get_mut(&neighbourhood(code)).into_iter().flatten();
+        let others = others.filter(|it| it.code == code).map(|it| &mut it.tenure);
+        for tenure in others.chain(self.first_choices.get_mut(&code)) {
+            tenure.last = tenure.last.min(epoch);
+        }
+    }
+
+    /// Drops the texts that no read needs any longer, from the part of the register whose turn it is.
+    pub fn sweep(&mut self, epoch: Epoch) {
+        let (part, retention) = (epoch.0 as usize % SegmentSet::COUNT, self.retention);
+        let is_over = |tenure: &Tenure| tenure.last != FOR_NOW && !retention.keeps(tenure.last);
+        let over = self.first_choices.part(part).filter(|it| is_over(it.1));
+        for code in Vec::from_iter(over.map(|it| *it.0)) {
+            self.first_choices.remove(&code);
+        }
+        let over =
+            self.exceptions.part(part).filter(|it| it.1.iter().any(|it| is_over(&it.tenure)));
+        for key in Vec::from_iter(over.map(|it| *it.0)) {
+            let mut exceptions = self.exceptions.remove(&key).expect("it was listed");
+            exceptions.retain(|it| !is_over(&it.tenure));
+            if !exceptions.is_empty() {
+                self.exceptions.insert(key, exceptions);
+            }
+        }
+    }
+
+    /// How many texts it keeps.
+    pub fn len(&self) -> usize {
+        self.first_choices.len() + self.exceptions.iter().map(|it| it.1.len()).sum::<usize>()
+    }
+
+    fn exceptions_in(&self, near: u64, epoch: Epoch) -> impl Iterator<Item = &Exception> {
+        let all = self.exceptions.get(&neighbourhood(near)).into_iter().flatten();
+        all.filter(move |it| it.displaced_since <= Some(epoch) && epoch <= it.tenure.last)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use tidewater::{Reads, TestCluster};
+
+    use super::*;
+
+    /// Nine ids have three first choices, which follow each other.
+    fn collide(register: &mut Register, random: &mut fastrand::Rng) {
+        let mut codes = BTreeMap::<u64, u64>::new();
+        let mut history = Vec::new();
+        for epoch in (0..40).map(Epoch) {
+            for id in (0..9).filter(|_| random.u8(..4) == 0) {
+                let free = (id % 3..).find(|code| codes.values().all(|it| it != code)).unwrap();
+                let right = codes.get(&id).map_or((free, false), |&code| (code, true));
+                assert_eq!(register.enter(id % 3, id.to_string(), epoch), right);
+                codes.insert(id, right.0);
+            }
+            history.push((epoch, codes.clone()));
+            for (_, code) in codes.extract_if(.., |_, _| random.bool()) {
+                register.release(code, epoch);
+            }
+        }
+        for ((epoch, codes), id) in history.iter().flat_map(|it| (0..9).map(move |id| (it, id))) {
+            let (code, _) = register.find(id % 3, &id.to_string(), *epoch);
+            if let Some(&right) = codes.get(&id) {
+                assert_eq!((code, register.holder(right, *epoch)), (right, Some(&*id.to_string())));
+            } else {
+                assert!(codes.values().all(|&it| it != code));
+            }
+        }
+    }
+
+    #[test]
+    fn ids_that_collide_come_and_go_and_every_past_epoch_keeps_its_codes() {
+        for seed in 0..200 {
+            let job = move |scope: &Scope| {
+                let register = SavedRegister::new(scope, &scope.retention("all", Reads::Feeds));
+                collide(&mut register.lock(), &mut fastrand::Rng::with_seed(seed));
+            };
+            TestCluster::new(job, 1, 1, seed).unwrap();
+        }
+    }
+}

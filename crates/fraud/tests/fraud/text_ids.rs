@@ -1,0 +1,87 @@
+//! Text ids that go out of use.
+
+use futures_util::FutureExt;
+use tidewater::{Epoch, Ids, TestCluster, TestSnapshot, Timestamp};
+use tidewater_fraud::{self as fraud, Mark, Sighting};
+use tidewater_rings::{Limits, ring_of};
+
+use crate::trial::hash;
+
+/// They have the same first choice.
+const TWINS: [&str; 2] = [":c990f7f79cb4c22", ":c2b96592581a7c0"];
+
+fn cluster() -> TestCluster {
+    let ids = Ids::Text { kinds: Vec::new() };
+    TestCluster::new(move |scope| fraud::dataflow(scope, &ids, Limits::default()), 2, 3, 0).unwrap()
+}
+
+/// Runs an epoch, whose time is its number.
+fn sight(run: &mut TestCluster, epoch: i64, pairs: &[(&str, &str, i64)]) {
+    let row = |&(from, to, until): &(&str, &str, i64)| Sighting {
+        from: from.to_owned(),
+        to: to.to_owned(),
+        until: Timestamp(until),
+    };
+    run.feed(fraud::SIGHTINGS, &Vec::from_iter(pairs.iter().map(row)));
+    run.set_closed_at(epoch);
+    if epoch % 50 == 3 {
+        run.finish_epoch_and_restart()
+    } else {
+        run.finish_epoch()
+    };
+}
+
+fn now<T, E: std::fmt::Debug>(read: impl Future<Output = Result<T, E>>) -> T {
+    read.now_or_never().unwrap().unwrap()
+}
+
+#[test]
+fn ids_whose_sightings_have_lapsed_leave_memory_once_no_alert_names_them() {
+    let mut run = cluster();
+    run.feed(fraud::FLAGS, &[Mark { account: "thief".to_owned(), value: true }]);
+    for epoch in 0..500 {
+        let card = format!("card {epoch}");
+        sight(&mut run, epoch, &[("thief", &*card, epoch + 2)][..usize::from(epoch < 40)]);
+        // This is the oldest alert that is promised, in which a card has left.
+        if let old @ 2..42 = epoch - 300 {
+            let job = TestSnapshot(&run, Epoch(old as u64));
+            let alerts = now(fraud::alerts(&job, u64::MAX, None, 10));
+            let texts = now(fraud::texts_of(&job, &Vec::from_iter(alerts.ids())));
+            assert!(!texts.contains(&None));
+            assert!(texts.contains(&Some(format!("card {}", old - 2).into())));
+        }
+    }
+    assert_eq!(now(fraud::texts_kept(&TestSnapshot(&run, Epoch(499)))), 1);
+}
+
+#[test]
+fn a_code_that_passes_to_another_id_is_still_the_first_ones_in_past_epochs() {
+    let ([first, second], code, mut run) = (TWINS, hash(TWINS[0]), cluster());
+    assert_eq!(hash(second), code);
+    sight(&mut run, 0, &[(first, "a", 2), (first, "b", 2)]);
+    sight(&mut run, 1, &[(second, "c", 4)]);
+    (2..5).for_each(|epoch| sight(&mut run, epoch, &[]));
+    sight(&mut run, 5, &[(second, "c", 9)]);
+    sight(&mut run, 6, &[(first, "a", 9), (first, "b", 9)]);
+    // For each of the two, the size of its ring, and how far its code is from their first choice.
+    let right = [
+        [Some((3, 0)), None],
+        [Some((3, 0)), Some((2, 1))],
+        [Some((1, 0)), Some((2, 1))],
+        [None, Some((2, 1))],
+        [None, Some((1, 1))],
+        [None, Some((2, 0))],
+        [Some((3, 1)), Some((2, 0))],
+    ];
+    for (epoch, right) in (0..).zip(right) {
+        let job = TestSnapshot(&run, Epoch(epoch));
+        for (text, right) in TWINS.into_iter().zip(right) {
+            let found = now(fraud::codes_of(&job, &[(code, text.to_owned())]))[0];
+            assert_eq!(now(ring_of(&job, found)).size, right.map_or(1, |it| it.0), "{epoch}");
+            if let Some((_, distance)) = right {
+                assert_eq!(found, code + distance, "epoch {epoch}");
+                assert_eq!(now(fraud::texts_of(&job, &[found])), [Some(text.into())]);
+            }
+        }
+    }
+}
