@@ -349,6 +349,19 @@ def test_every_compression_is_read(start_cluster, topic):
     Tally(cluster).reaches(15_000)
 
 
+def test_the_connector_can_write_its_own_topics_with_snappy(start_cluster, topic, tmp_path):
+    (properties := tmp_path / "client.properties").write_text(
+        f"bootstrap.servers={topic.broker.address}\ncompression.type=snappy\n"
+    )
+    topic.write([b"malformed " * 100, *star(1, 1)], partition=0)
+    topic.connect(cluster := start_cluster(), properties=properties)
+    Tally(cluster).reaches(1)
+    batch = topic.segment(".rejected").read_bytes()
+    assert batch[22] & 7 == 2
+    length = batch[61] % 128 + 128 * batch[62]
+    assert b"malformed " * 100 in pyarrow.decompress(batch[61:], length, "snappy", asbytes=True)
+
+
 def snappy(data):
     return pyarrow.compress(data, "snappy", asbytes=True)
 
@@ -389,9 +402,7 @@ def write_framed(topic, monkeypatch, framing):
 
 
 @pytest.mark.parametrize("framing", FRAMINGS)
-def test_whatever_framing_a_broker_takes_is_read(start_cluster, topic, monkeypatch, framing, request):
-    if framing == "snappy-in-two-streams":
-        request.applymarker(pytest.mark.xfail(reason="librdkafka cannot read it", strict=True))
+def test_whatever_framing_a_broker_takes_is_read(start_cluster, topic, monkeypatch, framing):
     write_framed(topic, monkeypatch, framing)
     tally, connector = Tally(cluster := start_cluster()), topic.connect(cluster)
     eventually(lambda: tally.count() >= 200 or connector.poll())
@@ -400,6 +411,13 @@ def test_whatever_framing_a_broker_takes_is_read(start_cluster, topic, monkeypat
 
 def test_records_that_cannot_be_decompressed_are_never_skipped(start_cluster, topic, monkeypatch):
     write_framed(topic, monkeypatch, "snappy-in-two-streams")
+    # The second stream's header is damaged where the broker keeps it, under a checksum that is right.
+    with topic.segment().open("r+b") as segment:
+        batch = bytearray(segment.read(12))
+        batch += segment.read(int.from_bytes(batch[8:]))
+        batch[batch.rindex(b"SNAPPY")] = 0
+        batch[17:21] = default_records.calc_crc32c(batch[21:]).to_bytes(4)
+        os.pwrite(segment.fileno(), batch, 0)
     topic.open()
     topic.write(star(201, 1), partition=0)
     assert "from offset 0: BadCompression" in refusal(topic, cluster := start_cluster())

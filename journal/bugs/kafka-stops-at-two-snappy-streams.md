@@ -1,14 +1,13 @@
 # A record batch of two Snappy streams stops the Kafka connector
 
-**Open.**
+**Fixed.**
 
-A broker takes a record batch that holds two framed Snappy streams, end to end. The connector stops before it at every
-start, and names its offset. It skips nothing.
+A broker takes a record batch that holds two framed Snappy streams, end to end. The connector stopped before it at every
+start, and named its offset. It skipped nothing.
 
-**Cause.** librdkafka takes the second stream's header for a block's length. Our own client read such batches.
+**Cause.** librdkafka takes the second stream's header for a block's length. Our own client had read such batches.
 
-**Why it is open.** We [replace librdkafka's gzip function](../kafka-client.md), which is alone in its object file. Its
-Snappy function shares one with others, so all would have to be replaced. We know of no producer that writes this.
+**Fix.** We define librdkafka's Snappy functions on the `snap` crate, [as we do its gzip function](../kafka-client.md).
+Seven share one object file, so all are replaced, those that compress too.
 
-**Tests.** One case of `test_whatever_framing_a_broker_takes_is_read` is expected to fail.
-`test_records_that_cannot_be_decompressed_are_never_skipped` passes.
+**Tests.** `test_whatever_framing_a_broker_takes_is_read` and `test_the_connector_can_write_its_own_topics_with_snappy`.

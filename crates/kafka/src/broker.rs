@@ -16,6 +16,7 @@ mod native;
 mod partition;
 mod properties;
 mod session;
+mod snappy;
 mod transactions;
 mod witnesses;
 

@@ -25,10 +25,15 @@ unsafe extern "C" fn rd_gz_decompress(
     plain_length: &mut u64,
 ) -> *mut c_void {
     let plain = gunzip(unsafe { slice::from_raw_parts(compressed, length as usize) });
+    *plain_length = plain.len() as u64;
+    for_librdkafka(&plain)
+}
+
+/// A copy of some decompressed records that librdkafka can free, or null if there are none.
+pub fn for_librdkafka(plain: &[u8]) -> *mut c_void {
     if plain.is_empty() {
         return ptr::null_mut();
     }
-    *plain_length = plain.len() as u64;
     // SAFETY: librdkafka aborts if it cannot allocate.
     unsafe {
         let copy = rd_kafka_mem_malloc(ptr::null_mut(), plain.len());
