@@ -46,6 +46,9 @@ pub struct Status {
     /// How many workers one replica has.
     #[serde(default)]
     pub workers: u64,
+    /// What the cluster shares with those that it was salvaged or restored from.
+    #[serde(default)]
+    pub lineage: Option<String>,
 }
 
 impl Client {

@@ -90,7 +90,7 @@ impl Kafka {
         let properties = Properties::read(self.properties.as_deref(), &self.brokers)?;
         let registry = Registry::new(self.schema_registry.as_deref(), &properties)?;
         let client = &self.target.client()?;
-        client.status().await.context("cannot reach the Tidewater cluster")?;
+        let status = client.status().await.context("cannot reach the Tidewater cluster")?;
         let job = job.for_ids(&tidewater::ids_of(client).await?)?;
         let mapping = Mapping::new(&job, self.input.as_deref(), &self.columns, registry.is_some())?;
         let input = &job.inputs()[&mapping.input];
@@ -102,6 +102,7 @@ impl Kafka {
         let group = self.group.clone().unwrap_or(format!("tidewater-{name}"));
         let delivery = Delivery {
             cluster: client.cluster().context("the cluster did not give its id")?,
+            lineage: status.lineage,
             batches: Batches { client, input_name: &mapping.input, input, name },
             rejected: own("rejected").await?,
             settled: watch::Sender::new(None),

@@ -12,6 +12,7 @@ use crate::sieve::Sifted;
 
 pub struct Delivery<'a> {
     pub cluster: &'a str,
+    pub lineage: Option<String>,
     pub batches: Batches<'a>,
     pub rejected: Partition<'a>,
     /// These two are told of each round that is applied.

@@ -112,6 +112,7 @@ impl<'a> Intake<'a> {
     async fn begin(&mut self) -> Result<()> {
         let mut round =
             self.supply.source.first_round(self.cluster, self.supply.mapping.clone()).await?;
+        round.lineage.clone_from(&self.delivery.lineage);
         if let Some(name) = self.continues_from {
             let batches = Batches { name, ..self.delivery.batches };
             offsets_only::skip_applied(&mut round, name, self.brokers, &batches).await?;
@@ -139,6 +140,7 @@ impl<'a> Intake<'a> {
         let Self { supply, progress, delivery, .. } = self;
         let round =
             head.successor(self.cluster, self.client.membership(), applied, &supply.mapping, spans);
+        let round = Round { lineage: delivery.lineage.clone(), ..round };
         // An empty round records that the batch before it is applied, so a restart need not ask.
         if !is_due && !head.round.has_batch() && round == head.repeat() {
             return Ok(());
@@ -182,6 +184,7 @@ impl<'a> Intake<'a> {
         let absent = self.delivery.batches.absent(round, recent.clone()).await?;
         ensure!(
             absent.len() < recent.clone().count()
+                || round.lineage.is_some() && round.lineage == self.delivery.lineage
                 || self.delivery.batches.is_used(round, 0).await?,
             "this connector has fed `{}` to cluster {old}, and this cluster has none of that; to feed it from the start, give a new --name",
             round.topic
@@ -205,7 +208,9 @@ impl<'a> Intake<'a> {
             ensure!(matches!(verdict, Verdict::Applied(_)), cannot_tell);
             earlier = Some(entry);
         }
-        eprintln!("this cluster was salvaged from {old}, and now has every batch that it lacked");
+        eprintln!(
+            "this cluster was salvaged or restored from {old}, and now has every batch that it lacked"
+        );
         Ok(())
     }
 }

@@ -88,7 +88,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Adds to the queue if it is short. Returns false if it is empty, or Kafka no longer holds it.
-    async fn top_up(
+    pub async fn top_up(
         &mut self,
         end: i64,
         leader_epoch: i32,

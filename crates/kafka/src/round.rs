@@ -27,6 +27,9 @@ pub struct Round {
     pub membership: u64,
     /// The one that was fed first. It differs after a salvage.
     pub first_cluster: String,
+    /// What `cluster` shares with every cluster that is salvaged or restored from it.
+    #[serde(default)]
+    pub lineage: Option<String>,
     pub topic: String,
     pub topic_id: String,
     #[serde(default)]

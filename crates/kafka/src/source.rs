@@ -7,7 +7,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep_until};
 
 use crate::advice::START_AFRESH;
-use crate::broker::{Brokers, Partition};
+use crate::broker::{Brokers, Mark, Partition};
 use crate::input::Mapping;
 use crate::merge;
 use crate::overrides::Election;
@@ -27,6 +27,8 @@ pub struct Source<'a> {
     readers: Vec<Reader<'a>>,
     /// How many polls have reached every partition.
     polls: u64,
+    /// The ends that the last of them found.
+    ends: Vec<Mark>,
     /// When to poll again, unless there is a backlog.
     next_poll: Option<Instant>,
     /// Whether the topic has been found not to be compacted, since the last refresh.
@@ -39,9 +41,18 @@ impl<'a> Source<'a> {
         topic: &'a str,
         vouched: &'a [Election],
     ) -> Result<Self> {
-        let (id, readers, polls, next_poll, keeps_every_record) = Default::default();
-        let mut source =
-            Self { brokers, topic, id, vouched, readers, polls, next_poll, keeps_every_record };
+        let (id, readers, polls, ends, next_poll, keeps_every_record) = Default::default();
+        let mut source = Self {
+            brokers,
+            topic,
+            id,
+            vouched,
+            readers,
+            polls,
+            ends,
+            next_poll,
+            keeps_every_record,
+        };
         source.refresh().await?;
         Ok(source)
     }
@@ -80,6 +91,7 @@ impl<'a> Source<'a> {
             cluster: cluster.to_owned(),
             membership: 0,
             first_cluster: cluster.to_owned(),
+            lineage: None,
             topic: self.topic.to_owned(),
             topic_id: self.id.clone(),
             mapping,
@@ -129,6 +141,15 @@ impl<'a> Source<'a> {
         Ok(())
     }
 
+    /// Fetches more of what the last poll found, so that the next has less to wait for.
+    pub async fn fetch_ahead(&mut self, most: usize) {
+        let (poll, share) = (self.polls, most.div_ceil(self.readers.len()));
+        let readers = self.readers.iter_mut().zip(&self.ends);
+        let fetches = readers.map(|(it, end)| it.top_up(end.offset, end.leader_epoch, poll, share));
+        // One that fails leaves its queue as it was, and the next poll finds out why.
+        stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE).count().await;
+    }
+
     /// Polls the topic, and gives up to `most` records that may follow `round`, and their spans.
     pub async fn read_after(&mut self, round: &Round, most: usize) -> Result<(Vec<Span>, Records)> {
         if let Some(due) = self.next_poll {
@@ -151,9 +172,10 @@ impl<'a> Source<'a> {
         let mut queues = Vec::from_iter(self.readers.iter_mut().map(Reader::queue));
         let counts = merge::cut(&mut queues, poll, most);
         let taken: usize = counts.iter().sum();
-        let has_unfetched = queues.iter().zip(ends).any(|(queue, end)| queue.next() < end.offset);
+        let has_unfetched = queues.iter().zip(&ends).any(|(queue, end)| queue.next() < end.offset);
         let has_backlog = taken > most / 2 || taken > 0 && has_unfetched;
         (self.polls, self.next_poll) = (poll, (!has_backlog).then_some(began + POLL_EVERY));
+        self.ends = ends;
         let parts = self.readers.iter_mut().zip(spans).zip(counts);
         let (spans, records): (Vec<_>, _) =
             parts.map(|((reader, span), count)| reader.take(span, count)).collect();

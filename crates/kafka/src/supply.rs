@@ -47,7 +47,8 @@ impl<'a> Supply<'a> {
         loop {
             let (spans, records) = self.source.read_after(round, self.room).await?;
             let count: usize = records.iter().map(Vec::len).sum();
-            let sifted = self.sieve.sift(FORMAT, &self.mapping, records).await?;
+            let sift = self.sieve.sift(FORMAT, &self.mapping, records);
+            let sifted = tokio::join!(sift, self.source.fetch_ahead(self.room)).0?;
             if let Some(fitting) = (count * BATCH_BYTES).checked_div(sifted.bytes) {
                 self.room = (fitting * 15 / 16).clamp(1, BATCH_RECORDS);
             }

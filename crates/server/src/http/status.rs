@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use serde::Serialize;
+use sha2::{Digest, Sha256};
 use tidewater_cluster::ledger::Role;
 use tidewater_cluster::{self as cluster, NodeId, Unready};
 use utoipa::ToSchema;
@@ -29,6 +30,8 @@ const TOO_MUCH_UNSAVED: &str = "checkpoints are failing or are too slow for the 
 pub(super) struct Status {
     /// The cluster's id.
     cluster: String,
+    /// The same for a cluster and all that are salvaged or restored from it.
+    lineage: Option<String>,
     job: String,
     /// What the cluster's ids are, unless they are numbers.
     #[serde(skip_serializing_if = "Ids::are_numbers")]
@@ -187,6 +190,12 @@ pub(super) async fn status(State(api): State<Arc<Api>>) -> Result<Json<Status>, 
     Err(Problem::unavailable(format!("{doubt}{}", blocker.unwrap_or_default())))
 }
 
+/// A successor inherits the secret by which keys are placed, and that must not be revealed.
+fn lineage(api: &Api) -> Option<String> {
+    let secret = api.gateway.view.borrow().health.secret?;
+    Some(hex::encode(&Sha256::digest(format!("lineage {secret}"))[..8]))
+}
+
 async fn archive_report(api: &Api) -> Option<ArchiveReport> {
     let settings = api.config.archive.clone()?;
     api.gateway.events.read(move |node| ArchiveReport::of(node.ledger().state(), &settings)).await
@@ -248,6 +257,7 @@ fn describe(api: &Api, status: cluster::Status, next_node_id: u32, producer_name
     };
     Status {
         cluster: api.cluster(),
+        lineage: lineage(api),
         job: api.job.name.clone(),
         ids: api.config.ids.clone(),
         builds: status.builds.into(),
