@@ -190,6 +190,13 @@ def test_a_backup_is_restored_on_any_number_of_nodes_and_goes_on_as_the_original
     third.restore(f"{s3.url}/{later[-1].cluster}", later[-1])
 
 
+def test_each_node_reads_only_its_share_of_a_backup(sites, folder, capfd):
+    last = (old := sites()).pass_epochs(30)[-1]
+    old.back_up(folder.as_uri())
+    sites(empty=True).restore(folder.as_uri(), last).pass_epochs(1)
+    assert re.findall(r"restored files=(\d+) from_store=(\d+)", capfd.readouterr().err) == [("30", "10")] * 3
+
+
 def test_a_backup_has_the_batches_and_bookmarks_of_its_epoch_and_none_that_came_later(sites, folder):
     old = sites()
     assert "nothing to back up" in refusal_of(old.begin_backup(folder.as_uri()))
@@ -445,7 +452,8 @@ def test_the_archive_deletes_only_what_is_older_than_it_is_to_keep(sites, folder
     new.restore(url, kept[0], time_of(kept[0])).pass_epochs(1)
 
 
-def test_the_kafka_connector_sends_a_restored_cluster_what_it_lacks_and_nothing_twice(sites, folder, topic):
+@pytest.mark.parametrize("read", [0, 2])
+def test_the_kafka_connector_sends_a_restored_cluster_what_it_lacks_and_nothing_twice(sites, folder, topic, read):
     def sums(site):
         client = site.client()
         client.close(epoch := client.status()["open_epoch"])
@@ -453,14 +461,15 @@ def test_the_kafka_connector_sends_a_restored_cluster_what_it_lacks_and_nothing_
         return {int(link["to"]): link["sum"] for link in links}
 
     topic.connect(old := sites())
+    assert sums(old) == {}
     for leaf in range(1, 5):
+        if leaf == read + 1:
+            old.back_up(folder.as_uri())
         topic.write([b"0,%d,1" % leaf])
         eventually(lambda leaf=leaf: leaf in sums(old))
-        if leaf == 2:
-            old.back_up(folder.as_uri())
     topic.disconnect()
     result_of((new := sites(empty=True)).begin_restore(folder.as_uri()))
-    assert sums(new) == {1: 1, 2: 1}
+    assert sums(new) == dict.fromkeys(range(1, read + 1), 1)
     topic.write([b"0,5,1"])
     topic.connect(new)
     eventually(lambda: 5 in sums(new))

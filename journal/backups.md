@@ -16,7 +16,7 @@ Only the pacing below was decided by measurement. The other options were weighed
 | How does a backup keep its blobs? | References in the ledger's catalog, let go of share by share | Chasing the chain with no pin. A slow store would never catch up, and any restart would leave a gap in the archive. |
 | What does the archive hold? | The log's entries, and the blobs of their batches | A record for each epoch. It would need a second format for batch ids, bookmarks, times and builds. Old logs must be replayable anyway. |
 | Where do entries wait for the store? | In the replicated state, up to 16 MiB | In each node's memory, which a restart of the whole cluster loses |
-| How does a restore fill the disks? | Each node reads everything, and keeps its own fragment | Each reads a share and sends out fragments. That reads far less, but nodes exchange nothing before they have a cluster, and a damaged file would be found only after it had formed. It is the next step if restores of large clusters prove too slow. |
+| How does a restore fill the disks? | Each node reads its share, and the others ask it for their fragments over the peers' port, before the cluster forms | Each node reads everything, as it first did: 128 nodes would fetch 5 TB for a backup of 40 GB. It remains the way round a lost message or a restarted node. Passing fragments through the store would need the right to write there. |
 
 The bookmarks needed care. A backup is of the latest announced epoch, but by then a producer may have set a bookmark
 that vouches for a batch of the next. So the state keeps what each bookmark was when each unannounced epoch opened, and

@@ -14,7 +14,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
 | [four-of-seven-on-tight-disks-refuse-input](four-of-seven-on-tight-disks-refuse-input.md) | Four nodes of seven on tight disks went on refusing input |
 | [frozen-workers-stall-every-epoch](frozen-workers-stall-every-epoch.md) | Frozen workers, on a node that has under three, stall every epoch |
-| [kafka-stops-at-two-snappy-streams](kafka-stops-at-two-snappy-streams.md) | A record batch of two Snappy streams stops the Kafka connector |
 | [links-too-slow-for-heartbeats](links-too-slow-for-heartbeats.md) | Links that are too slow for heartbeats cause elections and generations |
 | [quota-leaves-no-room-for-a-checkpoint](quota-leaves-no-room-for-a-checkpoint.md) | Under a quota, input takes the room for a checkpoint, and is then refused for good |
 | [recovery-is-late-on-a-busy-machine](recovery-is-late-on-a-busy-machine.md) | Recovery from restarts in every checkpoint is late on a busy machine |
@@ -116,12 +115,14 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kafka-malformed-records-hold-up-the-rest](kafka-malformed-records-hold-up-the-rest.md) | Malformed Kafka records held up the rest |
 | [kafka-misses-restore-from-copy](kafka-misses-restore-from-copy.md) | The Kafka connector carried on over a cluster that was restored from a copy |
 | [kafka-progress-outgrows-the-topic](kafka-progress-outgrows-the-topic.md) | The Kafka connector's progress outgrew its input |
+| [kafka-refuses-a-backup-from-before-its-first-record](kafka-refuses-a-backup-from-before-its-first-record.md) | The Kafka connector refuses a cluster that was restored to before its first record |
 | [kafka-skips-alerts-of-a-restored-cluster](kafka-skips-alerts-of-a-restored-cluster.md) | The Kafka connector skipped the alerts of a restored cluster |
 | [kafka-skips-announcements-after-an-absence](kafka-skips-announcements-after-an-absence.md) | The Kafka connector skipped announcements after an absence |
 | [kafka-skips-expired-records-of-new-partition](kafka-skips-expired-records-of-new-partition.md) | The Kafka connector skipped the expired records of a new partition |
 | [kafka-skips-records-of-recreated-topic](kafka-skips-records-of-recreated-topic.md) | The Kafka connector skipped the first records of a topic that was made again |
 | [kafka-skips-records-that-replace-lost-ones-and-expire](kafka-skips-records-that-replace-lost-ones-and-expire.md) | The Kafka connector skipped records that replaced lost ones and then expired |
 | [kafka-stops-at-a-long-topic-name](kafka-stops-at-a-long-topic-name.md) | A long topic name stopped the Kafka connector |
+| [kafka-stops-at-two-snappy-streams](kafka-stops-at-two-snappy-streams.md) | A record batch of two Snappy streams stops the Kafka connector |
 | [kafka-stops-for-good-at-an-unusual-framing](kafka-stops-for-good-at-an-unusual-framing.md) | Valid gzip and Snappy records stopped the Kafka connector at every start |
 | [kafka-stops-for-good-at-null-header](kafka-stops-for-good-at-null-header.md) | One valid record with a null header stopped the Kafka connector at every start |
 | [kafka-takes-a-replaced-leader-for-lost-records](kafka-takes-a-replaced-leader-for-lost-records.md) | The Kafka connector took a replaced leader for a loss of records |
@@ -243,6 +244,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [test-of-stalled-uploads-is-flaky](test-of-stalled-uploads-is-flaky.md) | The test of unfinished uploads failed one run in 33 |
 | [tests-of-the-disk-find-their-folder-in-use](tests-of-the-disk-find-their-folder-in-use.md) | The disk's tests now and then found their own folder in use |
 | [tests-of-the-server-draw-the-same-port](tests-of-the-server-draw-the-same-port.md) | Two of the server's tests now and then drew the same port |
+| [text-ids-are-never-freed](text-ids-are-never-freed.md) | Text ids are never freed |
 | [the-readmes-first-commands-failed](the-readmes-first-commands-failed.md) | The README's first commands failed |
 | [tight-disks-stall-a-bare-majority](tight-disks-stall-a-bare-majority.md) | On tight disks, a bare majority refuses input for good though a checkpoint would fit |
 | [tight-disks-stall-an-epoch-for-good](tight-disks-stall-an-epoch-for-good.md) | On tight disks, input waits for a checkpoint, that for a close, and the close for that input |

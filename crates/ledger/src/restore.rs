@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,7 +18,7 @@ use crate::strong_hash::strong_hash;
 use crate::successor::Successor;
 use crate::{BlobId, ClusterId, Config, LogKey, NodeId, State};
 
-/// A restore under way: [`begin`](Restore::begin), [`code`](Restore::code) each of the state's
+/// A restore under way: [`begin`](Restore::begin), [`add`](Restore::add) each of the state's
 /// [blobs](State::blobs_to_recover), and [`finish`](Restore::finish).
 pub struct Restore {
     node: NodeId,
@@ -25,6 +26,14 @@ pub struct Restore {
     formation: Formation,
     state: SalvagedState,
     end: Position,
+}
+
+/// One node's fragment of a blob, on its way to that node.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct RestoredFragment {
+    blob: BlobId,
+    coding: Coding,
+    bytes: Bytes,
 }
 
 impl Restore {
@@ -49,11 +58,22 @@ impl Restore {
         &self.state
     }
 
-    /// This node's fragment of `blob`.
-    pub fn code(&mut self, blob: BlobId, payload: Bytes) -> Bytes {
+    /// Each node's fragment of `blob`. Any node of the restore may make them.
+    pub fn code(&self, blob: BlobId, payload: Bytes) -> Vec<RestoredFragment> {
         let (len, digest) = (payload.len() as u64, xxh3_64(&payload));
-        let whole = Coding { len, needed: 1, nodes: 1, digest };
-        self.successor.code(blob, (blob, whole), payload).swap_remove(self.node.index())
+        let coding =
+            self.successor.coding(blob, (blob, Coding { len, needed: 1, nodes: 1, digest }));
+        let fragments = coding.encode(blob, &[payload]).1.into_iter();
+        fragments.map(|bytes| RestoredFragment { blob, coding, bytes }).collect()
+    }
+
+    /// Takes one of this node's fragments, and returns what to store.
+    pub fn add(
+        &mut self,
+        RestoredFragment { blob, coding, bytes }: RestoredFragment,
+    ) -> (BlobId, Bytes) {
+        self.successor.add(blob, coding);
+        (blob, bytes)
     }
 
     /// This node's log.

@@ -37,11 +37,21 @@ impl Successor {
         (copy, old): (BlobId, Coding),
         payload: Bytes,
     ) -> Vec<Bytes> {
+        let coding = self.coding(blob, (copy, old));
+        self.add(blob, coding);
+        coding.encode(blob, &[payload]).1
+    }
+
+    /// How its nodes are to hold such a blob.
+    pub fn coding(&self, blob: BlobId, (copy, old): (BlobId, Coding)) -> Coding {
         let nodes = self.config.nodes;
         let needed = fragments_needed(nodes, nodes, Urgency::Bulk).expect("all are a majority");
-        let coding = old.changed_to((needed, nodes), copy, blob);
+        old.changed_to((needed, nodes), copy, blob)
+    }
+
+    /// Notes that `blob` has been coded.
+    pub fn add(&mut self, blob: BlobId, coding: Coding) {
         self.codings.insert(blob, coding);
-        coding.encode(blob, &[payload]).1
     }
 
     /// Whether `blob` has been coded.

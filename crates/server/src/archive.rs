@@ -11,6 +11,7 @@
 //! | `segments` | Copies this node's part of the archive's log and input. |
 //! | `keeper`, `expiry` | One node's duties: periodic backups, room on the disks, deleting old files. |
 //! | `search`, `restore` | Finds an epoch in a store, and makes this node's folder from it. |
+//! | `sharing` | Divides a restore's reading between the nodes. |
 
 mod backup;
 mod copier;
@@ -21,6 +22,7 @@ mod report;
 mod restore;
 mod search;
 mod segments;
+mod sharing;
 mod store;
 mod tasks;
 
@@ -29,4 +31,5 @@ pub(crate) use self::copier::Copier;
 pub(crate) use self::report::ArchiveReport;
 pub(crate) use self::restore::Restorer;
 pub use self::restore::{RestorePoint, RestoreProgress, RestoreRequest};
+pub(crate) use self::sharing::Sharing;
 pub(crate) use self::tasks::ArchiveTasks;

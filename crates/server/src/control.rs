@@ -25,6 +25,7 @@ use tidewater_trace::{self as trace, Kind};
 use tokio::sync::{oneshot, watch};
 use tracing::{debug, error, info, warn};
 
+use crate::archive::Sharing;
 use crate::build::BuildLog;
 use crate::control_trace::ControlTrace;
 use crate::cpu_watch::CpuWatch;
@@ -59,6 +60,7 @@ pub(crate) struct Control {
     pub(crate) state: ThreadPool,
     pub(crate) disk: Disk,
     pub(crate) staged: Arc<Staged>,
+    pub(crate) sharing: Arc<Sharing>,
     pub(crate) gauge: MemoryGauge,
     pub(crate) cpu: CpuWatch,
     pub(crate) snapshots: SnapshotWatch,
@@ -135,7 +137,10 @@ impl Control {
                 turn.count += 1;
                 let now = self.now();
                 match event {
-                    Event::Message(from, message, _room) => self.node.receive(from, message, now),
+                    Event::Message(from, message, _room) => match message.for_restore() {
+                        Some(letter) => self.sharing.receive(from, letter),
+                        None => self.node.receive(from, message, now),
+                    },
                     Event::Arriving(from, answer) => {
                         self.node.answer_is_arriving(from, answer, now)
                     }

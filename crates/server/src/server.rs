@@ -226,6 +226,7 @@ impl Parts {
             config.workers,
             settings.ledger.clone(),
             staged.clone(),
+            transport.clone(),
         ));
         let control = Control {
             node: build_node(&job, settings, stored, &runner)?,
@@ -239,6 +240,7 @@ impl Parts {
             state: ThreadPool::spawn("state", threads, Priority::Background),
             disk,
             staged,
+            sharing: restorer.sharing.clone(),
             gauge,
             cpu: CpuWatch::spawn(),
             snapshots,

@@ -152,3 +152,6 @@ pub(crate) const RETRY_ARCHIVE_AFTER: Duration = Duration::from_secs(3);
 pub(crate) const PASS_ON_SEGMENT_EVERY: Duration = Duration::from_secs(10);
 /// An archive that is this far behind is reported as failing, and is ended if the disks run short.
 pub(crate) const LATE_ARCHIVE: Duration = Duration::from_secs(10);
+
+/// How often a node that restores a backup asks again for fragments, in case its request was lost.
+pub(crate) const ASK_FOR_FRAGMENTS_EVERY: Duration = Duration::from_secs(1);

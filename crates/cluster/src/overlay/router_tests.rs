@@ -91,6 +91,7 @@ impl Network {
         let messages = match message.0 {
             _ if self.cut.contains(&(from.0, to.0)) => Vec::new(),
             Wire::Direct(content) => vec![(from, content)],
+            Wire::Restore(_) => unreachable!("only a host sends that"),
             Wire::Bundle(bundle) => self.overlays[to.index()].receive(from, bundle, self.now),
         };
         self.delivered.extend(messages.iter().map(|(sender, _)| (sender.0, to.0)));

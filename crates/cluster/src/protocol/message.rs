@@ -23,6 +23,8 @@ pub struct Message(pub(crate) Wire);
 pub(crate) enum Wire {
     Direct(Content),
     Bundle(Bundle),
+    /// Between the hosts of nodes that are restoring a backup, and so have no cluster yet.
+    Restore(Bytes),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -145,11 +147,22 @@ impl ArrivingAnswer {
 }
 
 impl Message {
+    /// A message for the host of another node that restores the same backup.
+    pub fn of_restore(bytes: Bytes) -> Message {
+        Message(Wire::Restore(bytes))
+    }
+
+    /// The bytes of such a message. A node ignores it.
+    pub fn for_restore(&self) -> Option<&Bytes> {
+        if let Wire::Restore(bytes) = &self.0 { Some(bytes) } else { None }
+    }
+
     /// About how many bytes it takes, without encoding it.
     pub fn size(&self) -> usize {
         match &self.0 {
             Wire::Direct(content) => content.size(),
             Wire::Bundle(bundle) => bundle.size(),
+            Wire::Restore(bytes) => bytes.len(),
         }
     }
 
@@ -158,6 +171,7 @@ impl Message {
         match &self.0 {
             Wire::Direct(content) => content.label(),
             Wire::Bundle(it) => it.envelopes.last().map_or(("receipt", 0), |it| it.content.label()),
+            Wire::Restore(_) => ("restore", 0),
         }
     }
 
@@ -169,6 +183,7 @@ impl Message {
         };
         match &self.0 {
             Wire::Direct(content) => lengths(content),
+            Wire::Restore(_) => Vec::new(),
             Wire::Bundle(bundle) => {
                 bundle.envelopes.iter().flat_map(|it| lengths(&it.content)).collect()
             }

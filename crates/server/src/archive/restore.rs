@@ -4,25 +4,29 @@
 //! decided here: a node that fails or is killed is still empty, and the request can be made again.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tidewater_cluster::{Lane, Message};
 use tidewater_ledger::{self as ledger, BlobId, CloseAt, Restore, Timestamp};
 use tokio::sync::watch;
 use utoipa::ToSchema;
 
 use super::layout::{self, SegmentInput, blob_name};
 use super::search::{Found, find};
+use super::sharing::Sharing;
 use super::store::Store;
 use crate::config::StoreUrl;
 use crate::disk::Staged;
 use crate::gateway::View;
 use crate::job::Job;
+use crate::timings::ASK_FOR_FRAGMENTS_EVERY;
+use crate::transport::Transport;
 
-/// How many files are read at once, and so held in memory.
-const FILES_AT_ONCE: usize = 8;
 /// How many bytes of fragments share one sync.
 const GROUP_BYTES: usize = 16 << 20;
 
@@ -52,7 +56,7 @@ pub struct RestoreRequest {
 pub struct RestoreProgress {
     /// Null until the node has found the epoch.
     pub point: Option<RestorePoint>,
-    /// How many files it has read.
+    /// Of how many files it has its fragments.
     pub files_read: usize,
     /// How many there are.
     pub files: usize,
@@ -83,6 +87,7 @@ pub(crate) struct Restorer {
     workers: u32,
     settings: ledger::Config,
     staged: Arc<Staged>,
+    pub(crate) sharing: Arc<Sharing>,
     /// Replacing this abandons the restore that is under way.
     wanted: watch::Sender<Option<Arc<Attempt>>>,
 }
@@ -105,8 +110,16 @@ impl Restorer {
         workers: u32,
         settings: ledger::Config,
         staged: Arc<Staged>,
+        transport: Arc<Transport>,
     ) -> Self {
-        Restorer { job, name, workers, settings, staged, wanted: Default::default() }
+        let send = move |to, bytes| {
+            let message = Message::of_restore(bytes);
+            transport.queue_parts(to, Lane::Bulk, message.encode(), message.label());
+            transport.flush(to);
+        };
+        let place = (settings.node, settings.nodes as usize);
+        let sharing = Arc::new(Sharing::new(place, ASK_FOR_FRAGMENTS_EVERY, send));
+        Restorer { job, name, workers, settings, staged, sharing, wanted: Default::default() }
     }
 
     /// Begins that restore unless it has begun, and says how far it has come, or why it has failed.
@@ -194,7 +207,9 @@ impl Restorer {
         };
         show(0, None);
         // Node 0 may have formed that very cluster since, and counts on this folder.
-        if self.staged.cluster() != Some(cluster) {
+        let is_whole = self.staged.cluster() == Some(cluster);
+        self.sharing.begin(cluster, if is_whole { files.len() } else { 0 });
+        if !is_whole {
             self.write_folder(restore, &store, files, |files_read| show(files_read, None)).await?;
         }
         show(progress.files, Some(cluster.to_string()));
@@ -203,21 +218,36 @@ impl Restorer {
 
     async fn write_folder(
         &self,
-        mut restore: Restore,
+        restore: Restore,
         store: &Store,
         files: Vec<File>,
         show: impl Fn(usize),
     ) -> Result<()> {
         const CANNOT_WRITE: &str = "cannot write to this node's data folder";
         let mut folder = self.staged.begin().context(CANNOT_WRITE)?;
-        let (mut needed, mut files_read, mut unwritten) =
-            (restore.state().blobs_to_recover(), 0, 0);
-        let mut files = stream::iter(files).map(|it| it.read(store)).buffered(FILES_AT_ONCE);
-        while let Some(blobs) = files.try_next().await? {
-            for (blob, payload) in blobs.into_iter().filter(|(blob, _)| needed.remove(blob)) {
-                let fragment = restore.code(blob, payload);
-                unwritten += fragment.len();
-                folder.add(blob, fragment);
+        let (blobs, from_store) = (restore.state().blobs_to_recover(), AtomicUsize::new(0));
+        let restore = Mutex::new(restore);
+        let read = async |file: File| {
+            let mut parts = Vec::from_iter((0..self.settings.nodes).map(|_| Vec::new()));
+            for (blob, payload) in
+                file.read(store).await?.into_iter().filter(|it| blobs.contains(&it.0))
+            {
+                let fragments = restore.lock().code(blob, payload);
+                parts.iter_mut().zip(fragments).for_each(|(part, fragment)| part.push(fragment));
+            }
+            from_store.fetch_add(1, Ordering::Relaxed);
+            parts.into_iter().map(|part| Ok(Bytes::from(borsh::to_vec(&part)?))).collect()
+        };
+        let parts = stream::iter(files).enumerate().map(|(n, it)| self.sharing.part(n, read(it)));
+        let mut parts = parts.buffered(self.sharing.window());
+        let (mut needed, mut files_read, mut unwritten) = (blobs.clone(), 0, 0);
+        while let Some(part) = parts.try_next().await? {
+            for fragment in borsh::from_slice::<Vec<_>>(&part)? {
+                let (blob, fragment) = restore.lock().add(fragment);
+                if needed.remove(&blob) {
+                    unwritten += fragment.len();
+                    folder.add(blob, fragment);
+                }
             }
             if unwritten >= GROUP_BYTES {
                 folder.flush().context(CANNOT_WRITE)?;
@@ -229,6 +259,9 @@ impl Restorer {
         if let Some(&blob) = needed.first() {
             return Err(store.missing(&blob_name(blob)));
         }
+        drop(parts);
+        tracing::info!(files = files_read, from_store = from_store.into_inner(), "restored");
+        let restore = restore.into_inner();
         let cluster = restore.cluster();
         folder
             .finish(restore.finish())
