@@ -50,7 +50,7 @@ class Cluster:
 
     def __init__(self, folder, epoch_every, secure=False, port=None, keep=None, nodes=3, more_flags=()):
         self.folder, self.secure, self.port = folder, secure, port or free_ports(12)
-        self.addresses = [f"127.0.0.1:{self.port + node}" for node in range(nodes)]
+        self.addresses = [f"127.0.0.1:{self.port + (2 if secure else 1) * node}" for node in range(nodes)]
         self.processes = {}
         where = ["--hosts", ",".join(["127.0.0.1"] * nodes)] if secure else ["--nodes", str(nodes)]
         flags = ["--port", str(self.port), "--workers", "6", "--epoch-every", epoch_every]

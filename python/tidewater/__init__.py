@@ -12,6 +12,7 @@ from ._client import Client, Receipt, Ring
 from ._doubts import BatchId
 from ._errors import ClusterChanged, Error, HistoryChanged, Refused, Rejected, Unavailable, Unknown
 from ._outputs import Update
+from ._tokens import Tokens
 
 __all__ = [
     "Alerts",
@@ -25,6 +26,7 @@ __all__ = [
     "Refused",
     "Rejected",
     "Ring",
+    "Tokens",
     "Unavailable",
     "Unknown",
     "Update",

@@ -21,6 +21,7 @@ from ._lists import LARGEST_PAGE, escaped, with_query
 from ._process import PerProcess
 from ._rows import Content, Rows, encode
 from ._session import Session
+from ._tokens import Tokens
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -86,6 +87,8 @@ class Client:
         addresses = addresses.split(",") if isinstance(addresses, str) else addresses
         self._nodes = Nodes(addresses, ca, token, stall_timeout, quiet)
         self._history = History(self._nodes)
+        #: The cluster's tokens and its audit log.
+        self.tokens = Tokens(self._nodes)
         self._quiet = quiet
         self._doubts = Doubts()
         self._own_sessions: PerProcess[dict[str, Session]] = PerProcess(dict)

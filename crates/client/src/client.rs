@@ -22,6 +22,7 @@ use crate::history::{History, Position};
 use crate::nodes::{Nodes, Options};
 use crate::producer::Producer;
 use crate::rings::{Alerts, Rings};
+use crate::tokens::Tokens;
 
 /// A connection to a cluster through any of its nodes. Clones share their connections.
 #[derive(Clone)]
@@ -262,6 +263,11 @@ impl Client {
     pub fn follow(&self, output: &str, after: Option<Position>) -> Follower {
         let (nodes, history) = (self.nodes.clone(), self.history.clone());
         Follower { nodes, history, output: output.to_owned(), position: after, announcements: None }
+    }
+
+    /// The cluster's tokens and its audit log.
+    pub fn tokens(&self) -> Tokens {
+        Tokens(self.nodes.clone())
     }
 
     /// The body at any path, such as `/metrics`.

@@ -32,6 +32,7 @@ mod nodes;
 mod producer;
 pub mod rings;
 mod timings;
+mod tokens;
 mod window;
 
 pub use announcements::{Announcement, Announcements};
@@ -44,3 +45,4 @@ pub use follower::{Follower, Update};
 pub use history::Position;
 pub use nodes::Options;
 pub use producer::Producer;
+pub use tokens::{Audit, AuditEntry, Rights, Token, Tokens};

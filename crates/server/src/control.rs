@@ -394,6 +394,7 @@ impl Control {
             self.node.bottlenecks().clone_into(&mut view.bottlenecks);
             view.stolen_percent = self.cpu.latest().stolen_percent;
             view.horizons = self.node.horizons();
+            view.follow_tokens(ledger.state().access().tokens());
             let is_awaited = ledger.state().unannounced() < ledger.state().open_epoch();
             view.rhythm.follow(is_awaited, Instant::now());
             for effect in effects {

@@ -2,10 +2,12 @@
 
 mod announcements;
 mod api;
+mod audit;
 mod backups;
 mod batches;
 mod bookmarks;
 mod builds;
+mod caller;
 mod connections;
 mod console;
 mod epochs;
@@ -14,6 +16,7 @@ mod formation;
 mod framing;
 mod guard;
 mod metered;
+mod needs;
 mod nodes;
 mod oldest_epoch;
 mod other_sites;
@@ -23,6 +26,7 @@ mod parameters;
 mod questions;
 mod replier;
 mod status;
+mod tokens;
 mod trace;
 mod upload;
 
@@ -73,6 +77,9 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(backups::begin))
         .routes(routes!(backups::read))
         .routes(routes!(nodes::change))
+        .routes(routes!(tokens::list, tokens::add))
+        .routes(routes!(tokens::revoke))
+        .routes(routes!(audit::read))
         .routes(routes!(builds::read, builds::change))
         .routes(routes!(builds::count_resumes, builds::resume))
         .routes(routes!(console::timings))

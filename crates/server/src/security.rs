@@ -8,8 +8,12 @@
 //! read.token, write.token     for clients; nodes know only their hashes
 //! admin.token, ca.key         for the operator
 //! ```
+//!
+//! More tokens can be added while it runs: see `keyring`.
 
+mod audit;
 mod authority;
+mod keyring;
 mod tls;
 
 use std::path::Path;
@@ -17,10 +21,15 @@ use std::path::Path;
 use anyhow::Result;
 use sha2::{Digest, Sha256};
 
+pub(crate) use self::audit::{AuditLog, fit_for_log, take_step};
 pub use self::authority::{NodeKey, certify};
+pub(crate) use self::keyring::{Identity, Keyring, NAMED_PREFIX, hash_of};
 pub(crate) use self::tls::{Stream, Tls};
 use crate::config::{Config, Role, TokenHashes};
 use crate::durable::write_private;
+
+/// How much of a token's secret is random.
+pub(crate) const SECRET_BYTES: usize = 24;
 
 /// Makes a certificate authority, a certificate for each node and a token for each role, in the
 /// configuration's folder, and makes the configuration require them.
@@ -31,7 +40,7 @@ pub fn secure(config: &mut Config) -> Result<()> {
 }
 
 fn issue_token(dir: &Path, role: Role) -> Result<String> {
-    let token = format!("tw-{}-{}", role.name(), hex::encode(random_bytes::<24>()));
+    let token = format!("tw-{}-{}", role.name(), hex::encode(random_bytes::<SECRET_BYTES>()));
     write_private(&dir.join(format!("{}.token", role.name())), &format!("{token}\n"))?;
     Ok(token)
 }

@@ -29,7 +29,7 @@ use crate::http::{self, Api};
 use crate::metrics::Metrics;
 use crate::os::MemoryGauge;
 use crate::os::Priority;
-use crate::security::{Tls, random_bytes};
+use crate::security::{AuditLog, Keyring, Tls, random_bytes};
 use crate::strangers::StrangersRoom;
 use crate::threads::{self, ThreadPool};
 use crate::timings::SHORTEST_TRACED_WAIT;
@@ -285,7 +285,12 @@ impl Parts {
             restorer.clone(),
             to_node,
         )?;
+        let inputs = Vec::from_iter(job.inputs.keys().cloned());
+        let keyring = (config.tokens.as_ref().zip(tls.as_ref()))
+            .map(|(hashes, tls)| Keyring::new(hashes, &inputs, tls.authority, gateway.clone()));
         let api = Arc::new(Api {
+            keyring: keyring.map(Arc::new),
+            audit: AuditLog::new(gateway.clone()),
             copier: archive.copier.clone(),
             restorer,
             job,

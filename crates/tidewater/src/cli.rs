@@ -1,5 +1,6 @@
 //! The commands that every job's program has.
 
+mod audit;
 mod backup;
 mod export;
 mod form;
@@ -16,6 +17,7 @@ mod salvage;
 mod signals;
 mod status;
 mod ticket;
+mod token;
 mod trace;
 mod up;
 mod vouch;
@@ -69,6 +71,11 @@ pub enum Command {
     RemoveNode(resize::RemoveNode),
     /// Write a cluster's configuration again, with new keys and tokens
     ReplaceKeys(replace_keys::ReplaceKeys),
+    /// Add, revoke or list a running cluster's tokens
+    #[command(subcommand)]
+    Token(token::Token),
+    /// Show what administrators have done, and which requests were refused for their tokens
+    Audit(audit::Audit),
     /// Hand a running cluster over to this build, whose answers may differ from now on
     ChangeJob(handover::ChangeJob),
     /// Hand a running cluster over to this build, which must give the old one's answers
@@ -108,6 +115,8 @@ impl Command {
             Command::Grow(grow) => grow.run(job),
             Command::RemoveNode(remove) => block_on(remove.run()),
             Command::ReplaceKeys(replace) => replace.run(),
+            Command::Token(token) => block_on(token.run()),
+            Command::Audit(audit) => unless_reader_left(block_on(audit.run())),
             Command::ChangeJob(change) => block_on(change.run(job)),
             Command::Upgrade(handover) => block_on(handover.upgrade(job)),
             Command::Resume(resume) => block_on(resume.run()),

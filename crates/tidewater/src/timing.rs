@@ -24,6 +24,9 @@ pub(crate) const LONGEST_PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long `status` and `watch` try to reach a cluster, so that a mistyped address is soon reported.
 pub(crate) const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// How long `audit` tries each node for its refusals, before it goes on without them.
+pub(crate) const AUDIT_PATIENCE: Duration = Duration::from_secs(5);
+
 /// How long `status` waits for nodes that are up to form their cluster, or to elect a leader.
 pub(crate) const WAIT_FOR_MAJORITY: Duration = Duration::from_secs(15);
 

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use tidewater_ledger::{Rights, TokenHash};
 
 /// What a token allows. Each role includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -15,6 +16,13 @@ pub(crate) enum Role {
 }
 
 impl Role {
+    /// For a job with these `inputs`.
+    pub(crate) fn rights(self, inputs: &[String]) -> Rights {
+        let writes = self >= Role::Write;
+        let send = inputs.iter().filter(|_| writes).cloned().collect();
+        Rights { read: true, send, close: writes, admin: self == Role::Admin }
+    }
+
     pub(crate) fn name(self) -> &'static str {
         match self {
             Role::Read => "read",
@@ -61,13 +69,12 @@ impl TokenHashes {
         })
     }
 
-    /// The role of a token, if it has one.
-    pub(crate) fn role(&self, token: &str) -> Option<Role> {
-        // Timing can reveal at most a prefix of a hash, which says nothing about its token.
-        let hash = hash(token);
+    /// Every hash with its role, the highest role first.
+    pub(crate) fn all(&self) -> impl Iterator<Item = (Role, TokenHash)> {
+        let bytes = |Hash(digits): &Hash| hex::FromHex::from_hex(digits).expect("it was checked");
         [(Role::Admin, &self.admin), (Role::Write, &self.write), (Role::Read, &self.read)]
             .into_iter()
-            .find_map(|(role, hashes)| hashes.contains(&hash).then_some(role))
+            .flat_map(move |(role, hashes)| hashes.iter().map(move |it| (role, bytes(it))))
     }
 }
 
@@ -86,7 +93,8 @@ mod tests {
         };
         let Hash(digits) = hash("secret");
         for printed in [digits.to_uppercase(), format!("{digits}  -")] {
-            assert_eq!(listing(&printed).unwrap().role("secret"), Some(Role::Read));
+            let expected = (Role::Read, Sha256::digest("secret").into());
+            assert!(listing(&printed).unwrap().all().eq([expected]));
         }
         assert!(["secret", &digits[2..], ""].iter().all(|it| listing(it).is_err()));
     }

@@ -1,13 +1,14 @@
 //! What the control thread publishes for HTTP handlers, so that most need not ask it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tidewater_cluster::{
     Announcement, Availability, Backpressure, Bottleneck, ClusterId, NotServing, Unready, Verdict,
 };
 use tidewater_dataflow::{Horizons, Reads};
-use tidewater_ledger::{Folder, Timestamp};
+use tidewater_ledger::{Folder, Timestamp, Tokens};
 use tidewater_progress::Epoch;
 
 use super::rhythm::Rhythm;
@@ -26,6 +27,9 @@ pub(crate) struct View {
     pub(crate) horizons: Horizons,
     /// A close changes this, but wakes no watcher.
     pub(crate) rhythm: Rhythm,
+    pub(crate) tokens: Arc<Tokens>,
+    /// When those last changed here.
+    pub(crate) tokens_heard_at: Option<Instant>,
     /// Consecutive epochs, each with how long after its close it came, if this node saw both.
     announcements: VecDeque<(Announcement, Option<Duration>)>,
     /// Those of them that hold only part of a load.
@@ -78,6 +82,12 @@ impl Default for Health {
 }
 
 impl View {
+    pub(crate) fn follow_tokens(&mut self, tokens: &Tokens) {
+        if tokens.version() != self.tokens.version() {
+            (self.tokens, self.tokens_heard_at) = (Arc::new(tokens.clone()), Some(Instant::now()));
+        }
+    }
+
     pub(crate) fn announce(
         &mut self,
         announcement: Announcement,

@@ -11,6 +11,8 @@ use crate::config::Config;
 use crate::gateway::Gateway;
 use crate::job::Job;
 use crate::metrics::Metrics;
+use crate::problem::Problem;
+use crate::security::{AuditLog, Keyring};
 use crate::strangers::StrangersRoom;
 
 /// What every handler can reach.
@@ -24,6 +26,9 @@ pub(crate) struct Api {
     pub(crate) copier: Arc<Copier>,
     pub(crate) restorer: Arc<Restorer>,
     pub(crate) metrics: Arc<Metrics>,
+    /// A cluster that has no tokens has none.
+    pub(crate) keyring: Option<Arc<Keyring>>,
+    pub(crate) audit: AuditLog,
     pub(crate) strangers_room: StrangersRoom,
     /// Held while `/readyz` is being answered.
     pub(crate) readiness_turn: Arc<tokio::sync::Mutex<()>>,
@@ -35,6 +40,14 @@ pub(crate) struct Api {
 }
 
 impl Api {
+    pub(super) fn keyring(&self) -> Result<&Keyring, Problem> {
+        self.keyring.as_deref().ok_or_else(|| {
+            Problem::conflict(
+                "this cluster has no TLS and no tokens; `init --hosts` makes one that has",
+            )
+        })
+    }
+
     /// Whether this node has input to work through, so that a producer should keep waiting.
     pub(super) fn is_busy(&self) -> bool {
         Arc::strong_count(&self.batches_in_hand) > 1

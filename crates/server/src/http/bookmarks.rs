@@ -18,7 +18,7 @@ const PAGE: usize = 4096;
 #[derive(Clone, Serialize, Deserialize, IntoParams, ToSchema)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Bookmark {
-    /// From 1 to 64 bytes.
+    /// From 1 to 64 bytes. With `@INPUT` after those, any token that may send to that input may set it.
     name: String,
     /// How many times it has been set. To set it, give one more than it has, or 1 for a new name.
     version: u64,
@@ -89,7 +89,9 @@ pub(super) async fn set(
     let Bookmark { name, version, value } = bookmark.clone();
     let (longest_name, longest_value) =
         (ledger::Bookmark::MAX_NAME_BYTES, ledger::Bookmark::MAX_VALUE_BYTES);
-    if !(1..=longest_name).contains(&name.len()) || value.len() > longest_value {
+    let of_input = name.rsplit_once('@').filter(|(_, input)| api.job.inputs.contains_key(*input));
+    let own_part = of_input.map_or(&*name, |it| it.0);
+    if !(1..=longest_name).contains(&own_part.len()) || value.len() > longest_value {
         return Err(Problem::bad_request(format!(
             "a bookmark's name has 1 to {longest_name} bytes, and its value up to {longest_value}"
         )));

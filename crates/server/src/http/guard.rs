@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::{MatchedPath, Request, State};
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -11,21 +13,14 @@ use futures_util::StreamExt;
 use tokio::time::timeout;
 
 use super::api::Api;
+use super::caller::Caller;
 use super::connections::Connection;
+use super::needs::Need;
 use super::other_sites;
-use crate::config::Role;
 use crate::gateway::MAX_BODY_BYTES;
-use crate::problem::{Code, Outcome, Problem};
+use crate::problem::{Outcome, Problem};
 use crate::timings::CLIENT_IDLE;
 
-/// Routes that reveal nothing of the data, and that probes and browsers reach with no token.
-const PUBLIC: [&str; 5] = ["/", "/healthz", "/servingz", "/readyz", "/openapi.json"];
-const WRITES: [&str; 4] = [
-    "/v1/inputs/{input}/batches/{producer}/{sequence}",
-    "/v1/epochs/{epoch}/close",
-    "/v1/bookmarks",
-    "/v1/inputs/{input}/check",
-];
 const CLUSTER_HEADER: &str = "tidewater-cluster";
 const MEMBERSHIP_HEADER: &str = "tidewater-membership";
 const NAME_HEADER: &str = "tidewater-name";
@@ -35,24 +30,21 @@ const BUSY_HEADER: &str = "tidewater-busy";
 const SLOW_HEADER: &str = "tidewater-slow";
 const SLOW_FROM_PERCENT: u8 = 30;
 
-pub(super) async fn guard(State(api): State<Arc<Api>>, request: Request, next: Next) -> Response {
+pub(super) async fn guard(
+    State(api): State<Arc<Api>>,
+    Extension(connection): Extension<Arc<Connection>>,
+    request: Request,
+    next: Next,
+) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or("other", MatchedPath::as_str);
     let method = request.method().clone();
-    let (head, body) = request.into_parts();
-    let authorized = authorize(&api, &method, route, &head.headers);
-    if let Some(connection) = head.extensions.get::<Arc<Connection>>()
-        && authorized.is_ok()
-        && !PUBLIC.contains(&route)
-    {
-        connection.note_authorized_request();
-    }
-    let authorized = authorized.and_then(|()| check_name(&api, &head.headers));
-    let admitted = authorized.and_then(|()| check_cluster(&api, &method, &head.headers));
-    let admitted = admitted.and_then(|()| check_membership(&api, &head.headers));
+    let (mut head, body) = request.into_parts();
     let body = lingering(body, &head.headers);
-    let mut response = match admitted {
-        Ok(()) => next.run(Request::from_parts(head, body)).await,
+    let need = Need::of(&api.job, route, &mut head).await;
+    let mut response = match admit(&api, &connection, &need, &head).await {
+        Ok(Some(caller)) => caller.run(&need, Request::from_parts(head, body), next).await,
+        Ok(None) => next.run(Request::from_parts(head, body)).await,
         Err(problem) => problem.into_response(),
     };
     // Once a batch reaches the ledger its handler states the outcome. Before that, none is applied.
@@ -77,6 +69,27 @@ pub(super) async fn guard(State(api): State<Arc<Api>>, request: Request, next: N
     }
     api.metrics.replied(route, response.status().as_u16());
     response
+}
+
+/// Gives the request's caller, if it needs a token.
+async fn admit(
+    api: &Arc<Api>,
+    connection: &Connection,
+    need: &Need,
+    head: &Parts,
+) -> Result<Option<Arc<Caller>>, Problem> {
+    let caller = match &api.keyring {
+        None => other_sites::refuse(&api.config, &head.method, &head.headers).map(|()| None)?,
+        Some(_) if *need == Need::Nothing => None,
+        Some(it) => Some(Caller::admit((api, it), need, head, connection.holder.address).await?),
+    };
+    if *need != Need::Nothing {
+        connection.note_authorized_request();
+    }
+    check_name(api, &head.headers)?;
+    check_cluster(api, &head.method, &head.headers)?;
+    check_membership(api, &head.headers)?;
+    Ok(caller)
 }
 
 /// A command that was given one cluster's folder must not change another on the same ports.
@@ -121,31 +134,6 @@ fn check_membership(api: &Api, headers: &HeaderMap) -> Result<(), Problem> {
         ));
     }
     Ok(())
-}
-
-fn authorize(api: &Api, method: &Method, route: &str, headers: &HeaderMap) -> Result<(), Problem> {
-    let Some(tokens) = &api.config.tokens else {
-        return other_sites::refuse(&api.config, method, headers);
-    };
-    let needed = match *method {
-        Method::GET | Method::HEAD if PUBLIC.contains(&route) => return Ok(()),
-        Method::GET | Method::HEAD => Role::Read,
-        Method::POST if api.job.read_paths.contains(route) => Role::Read,
-        _ if WRITES.contains(&route) => Role::Write,
-        _ => Role::Admin,
-    };
-    let credentials = headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
-    let bearer = credentials.and_then(|it| it.split_once(' '));
-    let token = bearer.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-    let advice = format!("send `Authorization: Bearer` and what is in {}.token", needed.name());
-    match token.and_then(|(_, token)| tokens.role(token.trim())) {
-        Some(role) if role >= needed => Ok(()),
-        Some(role) => {
-            let detail = format!("a {} token does not allow this; {advice}", role.name());
-            Err(Problem::new(Code::Forbidden, detail))
-        }
-        None => Err(Problem::new(Code::Unauthorized, format!("no valid token; {advice}"))),
-    }
 }
 
 /// A body that, if dropped unread, is read and discarded for as long as it keeps arriving. Closing a

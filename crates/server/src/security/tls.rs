@@ -30,6 +30,8 @@ fn server_name(node: NodeId) -> ServerName<'static> {
 /// One node's credentials.
 #[derive(Clone)]
 pub(crate) struct Tls {
+    /// A hash of the authority's certificate.
+    pub(crate) authority: u64,
     to_peers: TlsConnector,
     from_peers: TlsAcceptor,
     from_clients: TlsAcceptor,
@@ -39,7 +41,9 @@ impl Tls {
     /// Reads `ca.pem` and the node's own certificate and key from `dir`.
     pub(crate) fn load(dir: &Path, node: NodeId) -> Result<Tls> {
         let mut roots = RootCertStore::empty();
-        roots.add(read(&dir.join("ca.pem"))?).context("ca.pem is not a certificate")?;
+        let root: CertificateDer = read(&dir.join("ca.pem"))?;
+        let authority = xxhash_rust::xxh3::xxh3_64(&root);
+        roots.add(root).context("ca.pem is not a certificate")?;
         let roots = Arc::new(roots);
         let chain: Vec<CertificateDer> = vec![read(&dir.join(format!("node-{}.pem", node.0)))?];
         let key: PrivateKeyDer = read(&dir.join(format!("node-{}.key", node.0)))?;
@@ -62,6 +66,7 @@ impl Tls {
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
         Ok(Tls {
+            authority,
             to_peers: Arc::new(to_peers).into(),
             from_peers: Arc::new(from_peers).into(),
             from_clients: Arc::new(from_clients).into(),

@@ -71,7 +71,9 @@ impl Load {
             let columns = Arc::new(Columns::new(&job, self.input.as_deref(), &self.columns)?);
             let files = self.check(&columns)?;
             match self.abandon {
-                true => self.abandon(&client, |mark| files.iter().any(|it| it.id == mark.id)).await,
+                true => {
+                    self.abandon(&client, |mark| files.iter().any(|it| it.key == mark.key)).await
+                }
                 false => self.load(client, columns, &files).await,
             }
         })
@@ -209,12 +211,12 @@ impl Load {
 
 /// Marks every file that has rows to send, before any is sent. Returns all the marks of these files.
 async fn begin(client: &Client, files: &[Arc<CheckedFile>], at: Option<&str>) -> Result<Vec<Mark>> {
-    let is_ours = |mark: &Mark| files.iter().any(|file| file.id == mark.id);
+    let is_ours = |mark: &Mark| files.iter().any(|file| file.key == mark.key);
     let (mut ours, others): (Vec<_>, Vec<_>) =
         Mark::all(client).await?.into_iter().partition(is_ours);
     let mut unfinished = Vec::new();
     for file in files {
-        let mark = Mark::new(&file.id, &file.path)?;
+        let mark = Mark::new(&file.key, &file.path)?;
         if others.iter().any(|other| other.path == mark.path) {
             bail!(
                 "a load of {} is unfinished, and had other rows or flags, so this one could apply rows \
@@ -257,7 +259,7 @@ async fn begin(client: &Client, files: &[Arc<CheckedFile>], at: Option<&str>) ->
     }
     for (mark, record) in unfinished {
         mark.set(client).await?;
-        record.write(client, &mark.id).await?;
+        record.write(client, &mark.key).await?;
         ours.push(mark);
     }
     Ok(ours)

@@ -20,6 +20,8 @@ pub struct CheckedFile {
     pub family: String,
     /// That, and then a hash of all the rows.
     pub id: String,
+    /// What its bookmarks' names end with: that, and `@INPUT`, so that a token for that input may set them.
+    pub key: String,
     pub opening: Opening,
     pub rows: u64,
     /// The file's columns that are not read.
@@ -66,10 +68,12 @@ impl CheckedFile {
         let id =
             batches.iter().map(|it| it.to_le_bytes()).fold(family.clone(), Digest::chain_update);
         let family = hex::encode(&family.finalize()[..8]);
+        let id = family.clone() + &hex::encode(&id.finalize()[..16]);
         let places = columns.input.columns().iter().zip(&header.positions);
         Ok(Self {
             path: path.into(),
-            id: family.clone() + &hex::encode(&id.finalize()[..16]),
+            key: format!("{id}@{}", columns.input_name),
+            id,
             family,
             opening: taken.opening,
             rows,

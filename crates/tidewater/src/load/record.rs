@@ -16,7 +16,7 @@ const PATH_BYTES: usize = 200;
 /// Says that a file's load has begun, and has not ended.
 #[derive(PartialEq)]
 pub struct Mark {
-    pub id: String,
+    pub key: String,
     /// The end of the file's path.
     pub path: String,
 }
@@ -35,30 +35,30 @@ pub struct Record {
 }
 
 impl Mark {
-    pub fn new(id: &str, path: &std::path::Path) -> Result<Self> {
+    pub fn new(key: &str, path: &std::path::Path) -> Result<Self> {
         let path = std::path::absolute(path)?.display().to_string();
         let start = path.ceil_char_boundary(path.len().saturating_sub(PATH_BYTES));
-        Ok(Self { id: id.into(), path: path[start..].into() })
+        Ok(Self { key: key.into(), path: path[start..].into() })
     }
 
     pub async fn all(client: &Client) -> Result<Vec<Self>> {
-        let mark = |it: Bookmark| Self { id: it.name[MARK.len()..].into(), path: it.value };
+        let mark = |it: Bookmark| Self { key: it.name[MARK.len()..].into(), path: it.value };
         Ok(client.bookmarks(MARK).await?.into_iter().map(mark).collect())
     }
 
     pub async fn set(&self, client: &Client) -> Result<()> {
-        overwrite(client, &format!("{MARK}{}", self.id), &self.path).await
+        overwrite(client, &format!("{MARK}{}", self.key), &self.path).await
     }
 
     pub async fn clear(&self, client: &Client) -> Result<()> {
-        overwrite(client, &format!("{MARK}{}", self.id), "").await
+        overwrite(client, &format!("{MARK}{}", self.key), "").await
     }
 }
 
 impl Record {
     /// A cluster that was salvaged has a new id, and may lack any batch, so there a file starts again.
     pub async fn read(client: &Client, file: &CheckedFile) -> Result<Self> {
-        let record = client.bookmark(&format!("{RECORD}{}", file.id)).await?.json::<Self>()?;
+        let record = client.bookmark(&format!("{RECORD}{}", file.key)).await?.json::<Self>()?;
         let (opening, cluster) =
             (file.opening.clone(), client.cluster().unwrap_or_default().to_owned());
         Ok(record.filter(|it| it.cluster == cluster).unwrap_or(Self {
@@ -74,15 +74,15 @@ impl Record {
     pub async fn of_other_version(client: &Client, file: &CheckedFile) -> Result<Option<Self>> {
         for bookmark in client.bookmarks(&format!("{RECORD}{}", file.family)).await? {
             let record = bookmark.json::<Self>()?.filter(|it| it.opening.is_like(&file.opening));
-            if record.is_some() && !bookmark.name.ends_with(&file.id) {
+            if record.is_some() && !bookmark.name.ends_with(&file.key) {
                 return Ok(record);
             }
         }
         Ok(None)
     }
 
-    pub async fn write(&self, client: &Client, id: &str) -> Result<()> {
-        overwrite(client, &format!("{RECORD}{id}"), &serde_json::to_string(self)?).await
+    pub async fn write(&self, client: &Client, key: &str) -> Result<()> {
+        overwrite(client, &format!("{RECORD}{key}"), &serde_json::to_string(self)?).await
     }
 }
 

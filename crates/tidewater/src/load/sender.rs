@@ -93,7 +93,7 @@ impl Sender {
         let epoch = epoch.context("the load is unfinished; run this again to go on with it")?;
         (record.batches, record.epoch) = (record.batches + 1, record.epoch.max(epoch.unwrap_or(0)));
         if record.batches.is_multiple_of(RECORD_EVERY) || record.batches == file.batches() {
-            record.write(&self.client, &file.id).await?;
+            record.write(&self.client, &file.key).await?;
         }
         Ok(())
     }

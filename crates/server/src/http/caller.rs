@@ -1,0 +1,183 @@
+//! A request on a cluster that has tokens: who makes it, and whether they still may.
+//!
+//! A request can last for days, so its token is checked not only when it arrives, but at each piece of its
+//! body, before its batch goes to the ledger, and at each piece of a read's reply.
+
+use std::net::IpAddr;
+use std::sync::{Arc, OnceLock};
+use std::time::SystemTime;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::Request;
+use axum::http::request::Parts;
+use axum::http::{Method, StatusCode, Uri, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use futures_util::{TryStreamExt, stream};
+use parking_lot::Mutex;
+use tidewater_ledger::AuditEntry;
+
+use super::api::Api;
+use super::needs::Need;
+use crate::problem::{Code, Problem};
+use crate::security::{Identity, Keyring, fit_for_log};
+
+/// The routes whose bodies the audit log shows, once their handlers have found them well formed.
+const AUDITED_BODIES: [&str; 4] = ["/v1/backups", "/v1/build", "/v1/nodes", "/v1/tokens"];
+const AUDITED_BODY_BYTES: usize = 4096;
+/// `form` repeats this many times a second. It changes no cluster until `/v1/formation` is posted.
+const POLLED: &str = "/v1/formation/restore";
+/// In the audit log, for a caller that hung up before the reply. It is nginx's number.
+const HUNG_UP: u16 = 499;
+
+/// A request that its token has allowed. Handlers find it among the request's extensions.
+pub(super) struct Caller {
+    visit: Visit,
+    keyring: Arc<Keyring>,
+    pub(super) identity: Identity,
+    /// Why a later check failed.
+    refusal: OnceLock<Problem>,
+}
+
+/// What the audit log says of a request.
+struct Visit {
+    api: Arc<Api>,
+    from: IpAddr,
+    method: Method,
+    uri: Uri,
+}
+
+/// An administrator's request. It is logged even if it is dropped, since it may yet take effect.
+struct Action {
+    caller: Arc<Caller>,
+    is_logged: bool,
+}
+
+impl Caller {
+    pub(super) async fn admit(
+        (api, keyring): (&Arc<Api>, &Arc<Keyring>),
+        need: &Need,
+        head: &Parts,
+        from: IpAddr,
+    ) -> Result<Arc<Caller>, Problem> {
+        let (method, uri) = (head.method.clone(), head.uri.clone());
+        let visit = Visit { api: api.clone(), from, method, uri };
+        let credentials = head.headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
+        let identity = match credentials.and_then(|it| it.split_once(' ')) {
+            Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => {
+                keyring.identify(secret.trim()).await?
+            }
+            _ => None,
+        };
+        let Some(identity) = identity else {
+            let why = format!("no valid token; send `Authorization: Bearer` and {}", need.advice());
+            api.audit.add_refusal(visit.entry(None, "", StatusCode::UNAUTHORIZED.as_u16()));
+            return Err(Problem::new(Code::Unauthorized, why));
+        };
+        let caller = Caller { visit, keyring: keyring.clone(), identity, refusal: OnceLock::new() };
+        caller.check().await?;
+        let Identity { name, rights, .. } = &caller.identity;
+        if !need.is_met_by(rights, &api.job) {
+            let why = format!("the token `{name}` does not allow this; use {}", need.advice());
+            api.audit.add_refusal(caller.entry("", StatusCode::FORBIDDEN.as_u16()));
+            return Err(Problem::new(Code::Forbidden, why));
+        }
+        Ok(Arc::new(caller))
+    }
+
+    /// Succeeds if the token is still in force.
+    pub(super) async fn check(&self) -> Result<(), Problem> {
+        self.keyring.check(&self.identity).await.inspect_err(|problem| {
+            if self.refusal.set(problem.clone()).is_ok() && !problem.may_pass() {
+                self.visit.api.audit.add_refusal(self.entry("", StatusCode::UNAUTHORIZED.as_u16()));
+            }
+        })
+    }
+
+    /// Has the request's handler reply, for as long as the token is in force.
+    pub(super) async fn run(
+        self: Arc<Self>,
+        need: &Need,
+        request: Request,
+        next: Next,
+    ) -> Response {
+        let mut request = request.map(|it| if it.is_end_stream() { it } else { self.checked(it) });
+        request.extensions_mut().insert(self.clone());
+        let is_read = self.visit.method.is_safe() || *need == Need::Read;
+        let is_action = *need == Need::Admin && !is_read && self.visit.uri.path() != POLLED;
+        let response = match is_action {
+            true => Action { caller: self.clone(), is_logged: false }.run(request, next).await,
+            false => next.run(request).await,
+        };
+        // The reply to a write says what became of it, which a revocation does not alter.
+        if is_read {
+            self.check().await.ok();
+        }
+        match self.refusal.get() {
+            Some(problem) => problem.clone().into_response(),
+            None if response.size_hint().exact().is_some() => response,
+            None => response.map(|body| self.checked(body)),
+        }
+    }
+
+    /// The end is checked too, since a client can hold that back after its last piece.
+    fn checked(self: &Arc<Self>, body: Body) -> Body {
+        let start = (self.clone(), body.into_data_stream());
+        Body::from_stream(stream::try_unfold(start, async |(caller, mut rest)| {
+            let piece = rest.try_next().await?;
+            caller.check().await.map_err(axum::Error::new)?;
+            Ok::<_, axum::Error>(piece.map(|piece| (piece, (caller, rest))))
+        }))
+    }
+
+    fn entry(&self, body: &str, status: u16) -> AuditEntry {
+        self.visit.entry(Some(&self.identity.name), body, status)
+    }
+}
+
+impl Visit {
+    /// The query is left out, since that is where other systems' clients put their secrets.
+    fn entry(&self, token: Option<&str>, body: &str, status: u16) -> AuditEntry {
+        AuditEntry {
+            at: SystemTime::now().into(),
+            node: self.api.node,
+            from: self.from.to_string(),
+            token: token.map(str::to_owned),
+            request: fit_for_log(format!("{} {} {body}", self.method, self.uri.path()).trim_end()),
+            status,
+        }
+    }
+}
+
+impl Action {
+    async fn run(mut self, request: Request, next: Next) -> Response {
+        let copy = Arc::new(Mutex::new(Vec::<u8>::new()));
+        let request = request.map(|body| {
+            if !AUDITED_BODIES.contains(&self.caller.visit.uri.path()) {
+                return body;
+            }
+            let copy = copy.clone();
+            Body::from_stream(body.into_data_stream().inspect_ok(move |piece| {
+                let mut copy = copy.lock();
+                let room = AUDITED_BODY_BYTES - copy.len();
+                copy.extend(piece.iter().filter(|it| !it.is_ascii_whitespace()).take(room));
+            }))
+        });
+        let response = next.run(request).await;
+        let body = String::from_utf8_lossy(&copy.lock()).into_owned();
+        let body = if response.status().is_success() { &body } else { "" };
+        self.is_logged = true;
+        let entry = self.caller.entry(body, response.status().as_u16());
+        self.caller.visit.api.audit.add_action(entry).await;
+        response
+    }
+}
+
+impl Drop for Action {
+    fn drop(&mut self) {
+        if let (false, Ok(runtime)) = (self.is_logged, tokio::runtime::Handle::try_current()) {
+            let (api, entry) = (self.caller.visit.api.clone(), self.caller.entry("", HUNG_UP));
+            runtime.spawn(async move { api.audit.add_action(entry).await });
+        }
+    }
+}

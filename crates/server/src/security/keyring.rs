@@ -1,0 +1,159 @@
+//! Whose a token is, and whether it is still in force.
+//!
+//! A *configured* token is listed in `cluster.toml`, and is named for its role. It works on a node that
+//! has no majority, since an operator needs it most then, unless that node has heard of its revocation.
+//!
+//! A *named* token is in the ledger. A node believes its copy of that only within a [`TOKEN_LEASE`] of
+//! asking a majority whether it is up to date. So one lease after a revocation, no node takes the token.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sha2::{Digest, Sha256};
+use tidewater_cluster::Node;
+use tidewater_ledger::{Rights, Token, TokenHash, Tokens};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::config::TokenHashes;
+use crate::gateway::Gateway;
+use crate::problem::{Code, Problem};
+use crate::timings::{DOUBT_TIMEOUT, RENEW_LEASE_AFTER, SHORTEST_RENEWAL_PAUSE, TOKEN_LEASE};
+
+/// Begins the secret of every named token. Any other that a node does not know is surely false.
+pub(crate) const NAMED_PREFIX: &str = "tw-named-";
+
+/// One node's knowledge of the tokens.
+pub(crate) struct Keyring {
+    pub(crate) configured: Vec<Identity>,
+    /// Stands for `ca.pem`, so that `replace-keys` voids every named token.
+    pub(crate) authority: u64,
+    gateway: Arc<Gateway>,
+    /// The node knows of every change to the tokens that was made before this.
+    confirmed_at: Mutex<Option<Instant>>,
+    /// Held while a majority is being asked. It says when the next question may be put.
+    renewal: Arc<tokio::sync::Mutex<Instant>>,
+}
+
+/// Whom a token stands for, even if it has been revoked.
+#[derive(Clone)]
+pub(crate) struct Identity {
+    pub(crate) hash: TokenHash,
+    pub(crate) name: String,
+    pub(crate) rights: Rights,
+    is_named: bool,
+}
+
+impl Keyring {
+    /// For a job with these `inputs`.
+    pub(crate) fn new(
+        hashes: &TokenHashes,
+        inputs: &[String],
+        authority: u64,
+        gateway: Arc<Gateway>,
+    ) -> Keyring {
+        let configured = hashes.all().map(|(role, hash)| Identity {
+            hash,
+            name: role.name().to_owned(),
+            rights: role.rights(inputs),
+            is_named: false,
+        });
+        Keyring {
+            configured: configured.collect(),
+            authority,
+            gateway,
+            confirmed_at: Mutex::default(),
+            renewal: Arc::new(Instant::now().into()),
+        }
+    }
+
+    /// Fails only if the node cannot tell. The token may still have been revoked: see [`Keyring::check`].
+    pub(crate) async fn identify(&self, secret: &str) -> Result<Option<Identity>, Problem> {
+        // Timing can reveal at most a prefix of a hash, which says nothing about its secret.
+        let hash = hash_of(secret);
+        match self.find(hash) {
+            None if secret.starts_with(NAMED_PREFIX) => {
+                // Another node may have added it a moment ago.
+                self.catch_up_to(Instant::now()).await?;
+                Ok(self.find(hash))
+            }
+            found => Ok(found),
+        }
+    }
+
+    /// Succeeds if the token is in force. While a node is in use and has a majority, this never waits.
+    pub(crate) async fn check(self: &Arc<Self>, identity: &Identity) -> Result<(), Problem> {
+        let age = self.confirmed_at.lock().map_or(TOKEN_LEASE, |at| at.elapsed());
+        self.check_not_revoked(identity)?;
+        if !identity.is_named || age < RENEW_LEASE_AFTER {
+            return Ok(());
+        }
+        if age >= TOKEN_LEASE {
+            let now = Instant::now();
+            self.catch_up_to(now.checked_sub(TOKEN_LEASE).unwrap_or(now)).await?;
+            return self.check_not_revoked(identity);
+        }
+        if let Ok(mut next_at) = self.renewal.clone().try_lock_owned() {
+            let keyring = self.clone();
+            tokio::spawn(async move { keyring.renew(&mut next_at).await });
+        }
+        Ok(())
+    }
+
+    /// Returns once no node can act on an older list of named tokens than this one has now.
+    pub(crate) async fn outwait_leases(&self) {
+        let heard_at = self.gateway.view.borrow().tokens_heard_at;
+        sleep_until(heard_at.map_or_else(Instant::now, Instant::from) + TOKEN_LEASE).await;
+    }
+
+    /// The named tokens, in force or revoked, less those that `replace-keys` has voided.
+    pub(crate) fn named<'a>(
+        &self,
+        tokens: &'a Tokens,
+    ) -> impl Iterator<Item = (&'a TokenHash, &'a Token)> {
+        tokens.named().iter().filter(|(_, token)| token.authority == self.authority)
+    }
+
+    fn find(&self, hash: TokenHash) -> Option<Identity> {
+        self.configured.iter().find(|it| it.hash == hash).cloned().or_else(|| {
+            let view = self.gateway.view.borrow();
+            let Token { name, rights, authority, .. } = view.tokens.named().get(&hash)?.clone();
+            (authority == self.authority).then_some(Identity { hash, name, rights, is_named: true })
+        })
+    }
+
+    fn check_not_revoked(&self, Identity { hash, name, .. }: &Identity) -> Result<(), Problem> {
+        self.gateway.view.borrow().tokens.revocation(hash).map_or(Ok(()), |it| {
+            let why = format!("the token `{name}` was revoked at {}; ask for a new one", it.at);
+            Err(Problem::new(Code::Unauthorized, why))
+        })
+    }
+
+    /// Waits until the node knows of every change before `time`, for long enough to outlast an election.
+    async fn catch_up_to(&self, time: Instant) -> Result<(), Problem> {
+        let mut caught_up = std::pin::pin!(async {
+            let mut next_at = self.renewal.lock().await;
+            while *self.confirmed_at.lock() < Some(time) {
+                self.renew(&mut next_at).await;
+            }
+        });
+        while timeout(DOUBT_TIMEOUT, &mut caught_up).await.is_err() {
+            if let Some(doubt) = self.gateway.view.borrow().health.doubt {
+                return Err(Problem::unavailable(format!("cannot check the token, since {doubt}")));
+            }
+        }
+        Ok(())
+    }
+
+    async fn renew(&self, next_at: &mut Instant) {
+        sleep_until(*next_at).await;
+        let asked_at = Instant::now();
+        *next_at = asked_at + SHORTEST_RENEWAL_PAUSE;
+        if let Some(Ok(_)) = self.gateway.events.request(Node::refresh).await {
+            *self.confirmed_at.lock() = Some(asked_at);
+        }
+    }
+}
+
+pub(crate) fn hash_of(secret: &str) -> TokenHash {
+    Sha256::digest(secret).into()
+}
