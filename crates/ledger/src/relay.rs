@@ -13,50 +13,23 @@
 //! the nodes in the same way, so a paused relay holds up only the replica that it is holding up
 //! already.
 
+mod gathering;
 mod slow;
 
 use std::collections::BTreeMap;
-use std::mem;
 use std::time::Duration;
 
+use self::gathering::Gathering;
 use self::slow::SlowRelays;
 use crate::message::{Body, Envelope, RelayMessage, Topic};
 use crate::node_set::NodeSet;
-use crate::timing::{RELAY_AWAITS, RELAY_GATHER};
 use crate::{Config, Grid, Membership, NodeId};
+
+/// Off the grid there are no more groups than this. Each costs the origin four packets.
+const MOST_GROUPS: usize = 8;
 
 /// Messages to send, each with its receiver.
 type Outgoing = Vec<(NodeId, Body)>;
-
-/// The replies that a relay holds for one origin.
-#[derive(Default)]
-struct Gathering {
-    /// Oldest first. An origin often spreads again before the last replies are in.
-    spreads: Vec<Spread>,
-    replies: Vec<(NodeId, Envelope)>,
-    due: Option<Duration>,
-}
-
-/// Envelopes that a relay has passed on together.
-struct Spread {
-    awaited: Vec<NodeId>,
-    expires_at: Duration,
-}
-
-impl Gathering {
-    /// Holds a reply until its spread has had them all, or the first has waited long enough.
-    fn add(&mut self, from: NodeId, envelope: Envelope, now: Duration) {
-        self.replies.push((from, envelope));
-        self.spreads.retain(|spread| now < spread.expires_at);
-        let mut is_complete = false;
-        if let Some(spread) = self.spreads.iter_mut().find(|it| it.awaited.contains(&from)) {
-            spread.awaited.retain(|&node| node != from);
-            is_complete = spread.awaited.is_empty();
-        }
-        let due = self.due.get_or_insert(now + RELAY_GATHER);
-        *due = if is_complete { now } else { *due };
-    }
-}
 
 pub(crate) struct Relays {
     node: NodeId,
@@ -86,7 +59,7 @@ impl Relays {
     }
 
     pub fn wake_at(&self) -> Duration {
-        self.gatherings.values().filter_map(|it| it.due).min().unwrap_or(Duration::MAX)
+        self.gatherings.values().filter_map(Gathering::due).min().unwrap_or(Duration::MAX)
     }
 
     /// Addresses many envelopes at once. Those for nodes that are not `responsive` go directly.
@@ -94,7 +67,7 @@ impl Relays {
         let is_worthwhile = envelopes.len() >= self.threshold;
         let count = match self.grid.is_sparse() {
             true => self.grid.columns(),
-            false => (responsive.len() as usize).isqrt().next_power_of_two(),
+            false => (responsive.len() as usize).isqrt().next_power_of_two().min(MOST_GROUPS),
         };
         let (mut groups, mut outgoing) = (vec![Vec::new(); count], Vec::new());
         for (to, envelope) in envelopes {
@@ -107,7 +80,7 @@ impl Relays {
         for mut group in groups.into_iter().filter(|group| !group.is_empty()) {
             group.sort_by_key(|&(to, _)| to);
             let relay = self.relay_among(&group, count);
-            if group[0].1.expects_reply() {
+            if group[0].1.subject().is_some() {
                 self.slow.asked(group[0].1.topic(), relay);
             }
             let alike = group.chunk_by(|(_, one), (_, other)| one == other);
@@ -177,11 +150,12 @@ impl Relays {
         envelopes: Vec<(Vec<NodeId>, Envelope)>,
         now: Duration,
     ) -> Outgoing {
-        if let Some((_, first)) = envelopes.first().filter(|(_, envelope)| envelope.expects_reply())
+        if let Some((_, first)) = envelopes.first()
+            && let Some(subject) = first.subject()
         {
             let gathering = self.gatherings.entry((origin, first.topic())).or_default();
-            let awaited = envelopes.iter().flat_map(|(nodes, _)| nodes).copied().collect();
-            gathering.spreads.push(Spread { awaited, expires_at: now + RELAY_AWAITS });
+            let asked = envelopes.iter().filter(|(_, it)| it.subject() == Some(subject));
+            gathering.expect(subject, asked.flat_map(|(nodes, _)| nodes).copied().collect(), now);
         }
         let mut outgoing = Vec::new();
         for (nodes, envelope) in envelopes {
@@ -191,17 +165,14 @@ impl Relays {
         outgoing
     }
 
-    /// The replies that are complete, or have waited long enough.
+    /// The replies that their origins may be waiting for, or that have been held long enough.
     pub fn due_replies(&mut self, now: Duration) -> Outgoing {
         self.slow.set_time(now);
         let mut outgoing = Vec::new();
         self.gatherings.retain(|&(origin, _), gathering| {
-            if gathering.due.take_if(|due| *due <= now).is_some() {
-                let replies = RelayMessage::Gathered(mem::take(&mut gathering.replies));
-                outgoing.push((origin, replies.into()));
-            }
-            gathering.spreads.retain(|it| now < it.expires_at && !it.awaited.is_empty());
-            gathering.due.is_some() || !gathering.spreads.is_empty()
+            let replies = gathering.take_if_due(now);
+            outgoing.extend(replies.map(|it| (origin, RelayMessage::Gathered(it).into())));
+            !gathering.is_over()
         });
         outgoing
     }
@@ -216,37 +187,6 @@ mod tests {
     const ORIGIN: NodeId = NodeId(9);
     const ENVELOPE: Envelope =
         Envelope::Raft(RaftMessage { term: 1, kind: Kind::HeartbeatReply(None) });
-
-    fn relay() -> Relays {
-        Relays::new(&Config::new(NodeId(0), 10), State::new(10).membership())
-    }
-
-    fn spread(relay: &mut Relays, now: Duration) {
-        let envelopes = vec![([1, 2, 3].map(NodeId).into(), ENVELOPE)];
-        relay.receive(ORIGIN, RelayMessage::Spread(envelopes), now);
-    }
-
-    /// For each reply in turn, whether it makes the relay send the origin a packet.
-    fn replies<const N: usize>(relay: &mut Relays, nodes: [u32; N], now: Duration) -> [bool; N] {
-        nodes.map(|node| {
-            relay.receive(
-                NodeId(node),
-                RelayMessage::Reply { origin: ORIGIN, envelope: ENVELOPE },
-                now,
-            );
-            !relay.due_replies(now).is_empty()
-        })
-    }
-
-    #[test]
-    fn spreads_that_overlap_are_answered_with_one_packet_each() {
-        let (mut relay, now) = (relay(), Duration::ZERO);
-        (0..2).for_each(|_| spread(&mut relay, now));
-        assert_eq!(
-            replies(&mut relay, [1, 2, 3, 1, 2, 3], now),
-            [false, false, true, false, false, true]
-        );
-    }
 
     #[test]
     fn a_relay_that_is_much_slower_than_the_others_is_passed_over_for_a_while() {
@@ -269,15 +209,5 @@ mod tests {
         assert!(later[39][0] != usual[0] && later[39][1..] == usual[1..]);
         round(at(4000), None);
         assert_eq!(round(at(4001), None), usual);
-    }
-
-    #[test]
-    fn a_reply_that_was_lost_is_not_awaited_for_ever() {
-        let mut relay = relay();
-        spread(&mut relay, Duration::ZERO);
-        assert_eq!(replies(&mut relay, [2, 3], Duration::ZERO), [false; 2]);
-        assert_eq!(relay.due_replies(RELAY_GATHER).len(), 1);
-        spread(&mut relay, RELAY_AWAITS);
-        assert_eq!(replies(&mut relay, [1, 2, 3], RELAY_AWAITS), [false, false, true]);
     }
 }

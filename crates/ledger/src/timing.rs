@@ -38,12 +38,14 @@ pub const BACKGROUND_LINGER_PER_NODE: Duration = Duration::from_millis(2);
 /// for every node.
 pub const PROBE_EVERY_PER_NODE: Duration = Duration::from_micros(100);
 
-/// How long the first reply waits at a relay for the rest of its group: about one sync.
-pub const RELAY_GATHER: Duration = Duration::from_millis(2);
+/// The longest that a reply waits at a relay for the rest of its group. Most syncs are over by then.
+pub const RELAY_GATHER: Duration = Duration::from_millis(15);
 
-/// After so long a relay takes a reply for lost, or it would mistake each later one for the one before.
-/// It is less than a heartbeat, so that a quiet cluster gets back in step too.
-pub const RELAY_AWAITS: Duration = Duration::from_millis(50);
+/// After so long a relay takes a reply for lost. One that still comes is passed on all the same.
+pub const RELAY_AWAITS: Duration = Duration::from_millis(500);
+
+/// A relay is slow if it takes this much more than twice as long as the others: about one sync.
+pub const SLOW_RELAY_MARGIN: Duration = Duration::from_millis(2);
 
 /// An origin takes a spread that its relay has not answered in this long for lost.
 pub const RELAY_TIMED_FOR: Duration = Duration::from_millis(500);

@@ -2,9 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::raft::RaftMessage;
-use crate::NodeId;
+use super::raft::{Kind, RaftMessage};
 use crate::blobs::FragmentMessage;
+use crate::{BlobId, NodeId};
 
 /// A message that may be relayed.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,6 +20,15 @@ pub(crate) enum Topic {
     Fragment,
 }
 
+/// What a question and its replies have in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Subject {
+    Entry(u64),
+    Heartbeat,
+    Probe(u64),
+    Blob(BlobId),
+}
+
 impl Envelope {
     pub fn topic(&self) -> Topic {
         match self {
@@ -28,8 +37,22 @@ impl Envelope {
         }
     }
 
-    pub fn expects_reply(&self) -> bool {
-        !matches!(self, Self::Raft(message) if message.is_commit())
+    /// `None` unless it is a question that relays gather the replies to, or such a reply.
+    pub fn subject(&self) -> Option<Subject> {
+        use FragmentMessage::{Store, Stored};
+        match self {
+            Self::Raft(message) => match &message.kind {
+                Kind::Append { after, entries, .. } => {
+                    Some(Subject::Entry(after.at.index.saturating_add(entries.len() as u64)))
+                }
+                &Kind::Appended { index } => Some(Subject::Entry(index)),
+                Kind::Heartbeat { .. } | Kind::HeartbeatReply(_) => Some(Subject::Heartbeat),
+                &Kind::Probe(round) | &Kind::Probed(round) => Some(Subject::Probe(round)),
+                _ => None,
+            },
+            Self::Fragment(Store { blob, .. } | Stored { blob, .. }) => Some(Subject::Blob(*blob)),
+            Self::Fragment(_) => None,
+        }
     }
 }
 

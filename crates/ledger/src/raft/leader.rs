@@ -21,7 +21,7 @@ use crate::message::{Envelope, Kind, RaftMessage};
 use crate::node_set::NodeSet;
 use crate::outbox::Outbox;
 use crate::position::Position;
-use crate::state::{Changes, Command};
+use crate::state::{Action, Changes, Command};
 use crate::timing::{RESEND_ENTRIES_TIMEOUTS, RESEND_LOG_TIMEOUTS, TICK};
 use crate::{Config, Membership, NodeId, StateEvent};
 
@@ -32,7 +32,7 @@ const CHEAP_RESEND_BYTES: usize = 256 << 10;
 const MOST_IN_FLIGHT: u64 = 2;
 
 /// To tell more nodes than this directly would take longer than the hop through a relay does.
-const MOST_LISTENERS: u32 = 16;
+const MOST_LISTENERS: u32 = 24;
 
 pub(super) struct Leader {
     pub term: u64,
@@ -41,12 +41,12 @@ pub(super) struct Leader {
     /// Until when each node counts as reachable, apart from the slack.
     leases: BTreeMap<NodeId, Duration>,
     pub reachable: NodeSet,
-    pub waiting: GroupCommit,
+    waiting: GroupCommit,
     /// Those of them that answered the last heartbeats, and so can be reached through relays.
     responsive: NodeSet,
     /// The nodes that wait to hear of what has been applied.
     audience: NodeSet,
-    /// The nodes that have taken batches since the last announcement.
+    /// The nodes that have taken batches, or requests to close, since the last announcement.
     takers: NodeSet,
     /// Those that are to be told of an announcement directly, since their clients probably wait for it.
     listeners: NodeSet,
@@ -104,6 +104,17 @@ impl Leader {
             prober: Prober::default(),
             clocks: Clocks::default(),
         }
+    }
+
+    /// Takes a command for the log.
+    pub fn enqueue(&mut self, command: Command, config: &Config, now: Duration) {
+        use Action::{Batches, Close, CloseAt};
+        if let Command::Request { origin, action, .. } = &command
+            && matches!(action, Batches { .. } | Close { .. } | CloseAt { .. })
+        {
+            self.takers.insert(origin.node);
+        }
+        self.waiting.add(command, config, now);
     }
 
     pub fn hear(&mut self, follower: NodeId, config: &Config, now: Duration) {
@@ -280,7 +291,6 @@ impl Leader {
         }
         for event in &changes.events {
             match event {
-                StateEvent::Batch(batch) => self.takers.insert(batch.blob.node),
                 StateEvent::Closed(epoch) => self.waiting.closing.open(epoch.next()),
                 StateEvent::Announced(_) => self.listeners = mem::take(&mut self.takers),
                 _ => {}

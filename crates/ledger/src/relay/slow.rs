@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::NodeId;
 use crate::message::Topic;
-use crate::timing::{RELAY_GATHER, RELAY_SHUNNED_FOR, RELAY_TIMED_FOR};
+use crate::timing::{RELAY_SHUNNED_FOR, RELAY_TIMED_FOR, SLOW_RELAY_MARGIN};
 
 /// A relay is judged by the mean of so many answers, so that one hiccup does not decide.
 const ANSWERS_PER_VERDICT: u32 = 16;
@@ -72,7 +72,7 @@ impl SlowRelays {
         let mut means = Vec::from_iter(others.filter_map(|(_, it)| self.recent_mean(it)));
         means.sort_unstable();
         let is_slow =
-            means.get(means.len() / 2).is_some_and(|&usual| mean > 2 * usual + RELAY_GATHER);
+            means.get(means.len() / 2).is_some_and(|&usual| mean > 2 * usual + SLOW_RELAY_MARGIN);
         // Starting afresh also ends the error that a lost reply brings, of matching each to the spread before.
         let verdict = Some((mean, now));
         self.records.insert((topic, relay), Record { verdict, is_slow, ..Record::default() });

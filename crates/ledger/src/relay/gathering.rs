@@ -1,0 +1,114 @@
+//! The replies that a relay holds for one origin, and when it sends them on.
+//!
+//! An origin can do nothing with fewer replies than its quorum, and has little use for more. So a relay
+//! sends a packet when its group has given its share of that quorum, another a little later in case
+//! other groups are slow, and a last one for the rest. That is three packets, however large the group.
+
+use std::mem;
+use std::time::Duration;
+
+use crate::NodeId;
+use crate::message::{Envelope, Subject};
+use crate::timing::{RELAY_AWAITS, RELAY_GATHER};
+
+#[derive(Default)]
+pub(super) struct Gathering {
+    /// Oldest first. An origin often spreads again before the last replies are in.
+    questions: Vec<Question>,
+    replies: Vec<(NodeId, Envelope)>,
+    due: Option<Duration>,
+}
+
+/// Envelopes on one subject that a relay has passed on together.
+struct Question {
+    subject: Subject,
+    asked: usize,
+    awaited: Vec<NodeId>,
+    expires_at: Duration,
+}
+
+impl Question {
+    /// Whether the reply that has just come is one that the origin may be waiting for.
+    fn has_news(&self) -> bool {
+        let twelfths: &[usize] = match self.subject {
+            Subject::Entry(_) | Subject::Probe(_) => &[6, 8],
+            Subject::Blob(_) => &[9, 10],
+            Subject::Heartbeat => &[],
+        };
+        let answered = self.asked - self.awaited.len();
+        self.awaited.is_empty() || twelfths.iter().any(|it| answered == self.asked * it / 12 + 1)
+    }
+}
+
+impl Gathering {
+    pub fn expect(&mut self, subject: Subject, awaited: Vec<NodeId>, now: Duration) {
+        // Nothing tells one heartbeat's replies from the last one's.
+        self.questions.retain(|it| it.subject != subject);
+        let (asked, expires_at) = (awaited.len(), now + RELAY_AWAITS);
+        self.questions.push(Question { subject, asked, awaited, expires_at });
+    }
+
+    pub fn add(&mut self, from: NodeId, reply: Envelope, now: Duration) {
+        let due = self.due.get_or_insert(now + RELAY_GATHER);
+        let subject = reply.subject();
+        if let Some(question) = self.questions.iter_mut().find(|it| Some(it.subject) == subject) {
+            question.awaited.retain(|&node| node != from);
+            *due = if question.has_news() { now } else { *due };
+        }
+        self.replies.push((from, reply));
+    }
+
+    pub fn due(&self) -> Option<Duration> {
+        self.due
+    }
+
+    pub fn take_if_due(&mut self, now: Duration) -> Option<Vec<(NodeId, Envelope)>> {
+        self.questions.retain(|it| now < it.expires_at && !it.awaited.is_empty());
+        self.due.take_if(|due| *due <= now).map(|_| mem::take(&mut self.replies))
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.due.is_none() && self.questions.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::{Kind, RaftMessage};
+
+    fn expecting(subjects: &[Subject]) -> Gathering {
+        let mut gathering = Gathering::default();
+        for &subject in subjects {
+            gathering.expect(subject, (1..=32).map(NodeId).collect(), Duration::ZERO);
+        }
+        gathering
+    }
+
+    /// Has so many nodes reply in turn, and returns those that make the relay send a packet.
+    fn packets(gathering: &mut Gathering, kind: Kind, nodes: u32) -> Vec<u32> {
+        let reply = Envelope::Raft(RaftMessage { term: 1, kind });
+        Vec::from_iter((1..=nodes).filter(|&node| {
+            gathering.add(NodeId(node), reply.clone(), Duration::ZERO);
+            gathering.take_if_due(Duration::ZERO).is_some()
+        }))
+    }
+
+    #[test]
+    fn an_entry_is_answered_with_three_packets_and_a_heartbeat_that_overtakes_it_with_one() {
+        let mut gathering = expecting(&[Subject::Entry(7), Subject::Entry(8), Subject::Heartbeat]);
+        assert_eq!(packets(&mut gathering, Kind::HeartbeatReply(None), 32), [32]);
+        for index in [7, 8] {
+            assert_eq!(packets(&mut gathering, Kind::Appended { index }, 32), [17, 22, 32]);
+        }
+        assert!(gathering.is_over());
+    }
+
+    #[test]
+    fn a_reply_that_was_lost_is_not_awaited_for_ever() {
+        let mut gathering = expecting(&[Subject::Entry(7)]);
+        assert_eq!(packets(&mut gathering, Kind::Appended { index: 7 }, 31), [17, 22]);
+        assert_eq!(gathering.take_if_due(RELAY_GATHER).map(|it| it.len()), Some(9));
+        assert!(gathering.take_if_due(RELAY_AWAITS).is_none() && gathering.is_over());
+    }
+}
