@@ -49,7 +49,8 @@ def get(options, path, parse=json.load, index=None):
 def counters(options):
     """What the node has sent and written so far, and what has gone wrong."""
     page = get(options, "/metrics", lambda reply: reply.read().decode()) or ""
-    names = "peer_sent_bytes|peer_disconnections|ledger_term|generations|repaired_fragments|acknowledged_rows"
+    names = "peer_sent|peer_disconnections|connected_peers|progress_packets|record_packets"
+    names += "|ledger_term|generations|repaired_fragments|acknowledged_rows"
     return {name: float(value) for name, value in re.findall(rf"^tidewater_((?:{names})\S*) (\S+)$", page, re.M)}
 
 
