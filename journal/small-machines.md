@@ -8,3 +8,29 @@ At edfac79 an epoch took 3.6 s on 250 machines of one core, and most of each cor
 and pacing by cost have landed since. Which messages now fill those cores, how much does the size of a replica matter,
 and what does the bare network allow? Processes on one machine do not pay for packets as these machines do. The ledger
 changes to a grid above 128 nodes, and every machine votes, so the run needs all 250.
+
+### The bare network
+
+These are medians over plain TCP with no computation, on the same 250 machines.
+
+| Pattern | Time |
+|---|--:|
+| One hop | 1.6 ms |
+| A barrier, with 16 children for each parent | 13.6 ms |
+| A barrier, with 7 | 17.3 ms |
+| All-to-all over a grid of 10 by 25, which is 33 messages each way for a machine | 21 ms |
+
+So one message sent and one received cost a slow machine about 600 µs of its core. We had assumed 170 µs, from machines
+of four cores. The tunnel between machines runs on that same core, and it carries TCP's acknowledgements as packets too.
+
+### The first runs, at 25cb7745
+
+Both were at scale 0.25, and neither kept up. They took 67 core-hours. Their few answers were not checked.
+
+- **The default layout,** which was two replicas of 1,000 workers, loaded `identity-skewed` in 87 s. An epoch then took
+  4.4 s, of which solving was 0.55 s, and no checkpoint was sealed. The median machine sent 620 messages of the dataflow
+  and 330 of control each second. The node's threads used a fifth of the core, and the machine was 70 to 80% busy. One
+  replica failed on the solver's assertion that only a probe is withdrawn.
+- **Four replicas of 128 workers** had not loaded `payments` after 200 s. The machines sent each other 150 GB of
+  fragments for 4.3 GB of batches. Admission refused input six times, though no machine used over 0.8 GiB.
+- In both, the leader restarted every replica 10 to 19 s into the load, to rebalance the workers.
