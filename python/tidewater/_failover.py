@@ -33,6 +33,10 @@ CLUSTER_HEADER = "tidewater-cluster"
 MEMBERSHIP_HEADER = "tidewater-membership"
 #: On a probe's reply or a 429: the node is working through input.
 BUSY_HEADER = "tidewater-busy"
+#: On any reply: the node is short of processor time.
+SLOW_HEADER = "tidewater-slow"
+#: The least time between two moves away from slow nodes. It doubles while each next one is slow too.
+SHORTEST_STAY = 0.5
 #: A smaller body costs little more to send than to ask about.
 LARGE_BYTES = 64 << 10
 #: The pauses between attempts double from the first to the longest.
@@ -82,6 +86,8 @@ class Nodes:
         self._quiet = quiet
         self._preferred = 0
         self._stride = _stride(len(addresses))
+        # How long the client stays after leaving a slow node, and until when.
+        self._stay, self._stays_until = 0.0, 0.0
         self._windows = PerProcess(Window)
 
     @property
@@ -145,6 +151,8 @@ class Nodes:
                             else self._send(node, method, path, timeout, json, headers, not stream)
                         )
                     if response.status < 300:
+                        if upload:
+                            self._heed_speed(node, SLOW_HEADER in response.headers)
                         return response
                     problem = _json_object(response)
                 except HTTPError as error:
@@ -172,6 +180,15 @@ class Nodes:
         except Error as error:
             error.in_doubt = in_doubt or isinstance(error, ClusterChanged)
             raise
+
+    def _heed_speed(self, node: int, is_slow: bool) -> None:
+        """`node` has acknowledged a batch. Later requests go elsewhere if it `is_slow`."""
+        if not is_slow:
+            self._stay, self._stays_until = 0.0, 0.0
+        elif self._preferred == node and time.monotonic() >= self._stays_until:
+            self._stay = max(2 * self._stay, SHORTEST_STAY)
+            self._stays_until = time.monotonic() + self._stay
+            self.move_on()
 
     def _slow_down(self, refusal: Response, upload: Upload | None, sent_at: float) -> None:
         if upload:
