@@ -30,12 +30,23 @@ pub(crate) fn bind(address: &Address) -> Result<std::net::TcpListener> {
         }
         socket.set_reuse_address(true)?;
         socket.set_nonblocking(true)?;
+        avoid_bbr(&socket);
         socket.bind(&local.into())?;
         socket.listen(4096)?;
         Ok(socket)
     };
     let advice = "stop whatever uses that port, or change it in cluster.toml";
     Ok(listen().with_context(|| format!("cannot listen on {local} ({advice})"))?.into())
+}
+
+/// BBR spaces packets out by the rate that it has measured, and a connection that carries a short burst
+/// each second shows it a low one. This is only a hint, and a process without privileges may get Reno.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+fn avoid_bbr(socket: &Socket) {
+    #[cfg(target_os = "linux")]
+    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+        socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno")).ok();
+    }
 }
 
 /// The next connection. Failures, such as running out of descriptors, are waited out.
