@@ -36,12 +36,16 @@ const PING: u8 = 0xFF;
 /// Added to a lane, these mark the end of its [`Window`]'s stretch, and the answer to that.
 const MARK: u8 = 0x40;
 const ECHO: u8 = 0x80;
+/// A mark whose echo may wait for another frame.
+const LAZY_MARK: u8 = MARK | ECHO;
 
 /// Messages waiting to be sent on one connection.
 pub(super) struct Framer {
     lanes: [Queue; Lane::ALL.len()],
     ping: bool,
-    echoes_due: Vec<Lane>,
+    /// The marks that have yet to be echoed, with when each came, and whether the peer waits for any.
+    unechoed: Vec<(Lane, Instant)>,
+    must_echo: bool,
     /// For how long some lane has had a message and a full window, and since when one has now.
     held_back: (Duration, Option<Instant>),
     /// The messages that the last `fill` finished after a wait: their lanes, serials and waits.
@@ -67,8 +71,8 @@ struct Queued {
 
 /// A frame that is about a lane, and not in it.
 pub(super) enum Signal {
-    Mark(Lane),
-    Echo(Lane),
+    Mark { lane: Lane, is_lazy: bool },
+    Echo { lane: Lane, held: Duration },
 }
 
 impl Default for Framer {
@@ -83,7 +87,8 @@ impl Default for Framer {
         Framer {
             lanes: Lane::ALL.map(queue),
             ping: false,
-            echoes_due: Vec::new(),
+            unechoed: Vec::new(),
+must_echo: false,
             held_back: Default::default(),
             delayed: Vec::new(),
         }
@@ -118,8 +123,15 @@ impl Framer {
     /// Acts on what has come the other way. Returns whether it was an echo that shows a long queue.
     pub(super) fn handle(&mut self, signal: Signal) -> bool {
         match signal {
-            Signal::Mark(lane) => self.echoes_due.push(lane),
-            Signal::Echo(lane) => return self.lanes[lane as usize].window.echoed(Instant::now()),
+            Signal::Mark { lane, is_lazy } => {
+                // Two marks fill a window, so a faulty peer cannot make them pile up.
+                self.must_echo |= !is_lazy || self.unechoed.iter().any(|it| it.0 == lane);
+                self.unechoed.push((lane, Instant::now()));
+            }
+            Signal::Echo { lane, held } => {
+                let Queue { window, messages, .. } = &mut self.lanes[lane as usize];
+                return window.echoed(Instant::now(), held, !messages.is_empty());
+            }
         }
         false
     }
@@ -127,17 +139,20 @@ impl Framer {
     /// Whether there is nothing that may be sent now.
     pub(super) fn is_idle(&self) -> bool {
         let is_idle = |queue: &Queue| queue.messages.is_empty() || !queue.window.is_open();
-        !self.ping && self.echoes_due.is_empty() && self.lanes.iter().all(is_idle)
+        !self.ping && !self.must_echo && self.lanes.iter().all(is_idle)
     }
 
     /// Appends the most urgent frames to `out`, until it holds `enough` or no more may be sent.
     pub(super) fn fill(&mut self, out: &mut Vec<u8>, enough: usize) {
         self.delayed.clear();
+        if !self.is_idle() {
+            self.must_echo = false;
+            for (lane, at) in self.unechoed.drain(..) {
+                write_frame(out, ECHO + lane as u8, &(at.elapsed().as_micros() as u64).to_le_bytes());
+            }
+        }
         if std::mem::take(&mut self.ping) {
             write_frame(out, PING, &[]);
-        }
-        for lane in self.echoes_due.drain(..) {
-            write_frame(out, ECHO + lane as u8, &[]);
         }
         for (lane, queue) in (0u8..).zip(&mut self.lanes) {
             while out.len() < enough
@@ -147,11 +162,12 @@ impl Framer {
                 let body = message.chunk();
                 let len = body.len().min(queue.window.frame_bytes()).min(FRAME_BYTES);
                 write_part(out, lane, &body[..len], message.remaining());
-                if queue.window.count(len, Instant::now) {
-                    write_frame(out, MARK + lane, &[]);
-                }
                 message.advance(len);
                 queue.bytes -= if *is_extra { 0 } else { len };
+                if queue.window.count(len, Instant::now) {
+                    let is_awaited = queue.has_extra || queue.window.needs_echo(queue.bytes);
+                    write_frame(out, if is_awaited { MARK } else { LAZY_MARK } + lane, &[]);
+                }
                 if !message.has_remaining() {
                     queue.has_extra &= !*is_extra;
                     let waited = at.elapsed();
@@ -245,12 +261,11 @@ impl Deframer {
             }
             let (kind, index) = (lane & (MARK | ECHO), usize::from(lane & !(MARK | ECHO)));
             let lane = *Lane::ALL.get(index).ok_or_else(|| bad("an unknown lane"))?;
-            if kind != 0 {
-                self.signals.push(if kind == MARK {
-                    Signal::Mark(lane)
-                } else {
-                    Signal::Echo(lane)
-                });
+            if kind == ECHO {
+                let held = Duration::from_micros(borsh::from_slice(body)?);
+                self.signals.push(Signal::Echo { lane, held });
+            } else if kind != 0 {
+                self.signals.push(Signal::Mark { lane, is_lazy: kind == LAZY_MARK });
             } else if let Some(message) = self.lanes[index].add(remaining, body)? {
                 deliver(lane, message)?;
             }
@@ -329,8 +344,32 @@ mod tests {
         push(&mut framer, Lane::Control, vec![7; 9 << 20].into());
         framer.fill(&mut wire, usize::MAX);
         assert!(framer.is_idle() && deframe(&wire, 999).unwrap().len() == 1);
-        framer.handle(Signal::Echo(Lane::Bulk));
+        framer.handle(Signal::Echo { lane: Lane::Bulk, held: Duration::ZERO });
         assert!(!framer.is_idle());
+    }
+
+    /// Moves all that `from` may send, and returns whether that took a packet.
+    fn transmit(from: &mut Framer, to: &mut (Framer, Deframer)) -> bool {
+        let mut wire = Vec::new();
+        from.fill(&mut wire, usize::MAX);
+        to.1.read(&wire, |_, _| Ok(())).unwrap();
+        to.1.signals.drain(..).for_each(|signal| _ = to.0.handle(signal));
+        !wire.is_empty()
+    }
+
+    #[test]
+    fn an_echo_takes_a_packet_of_its_own_only_if_the_sender_would_wait_for_it() {
+        let [mut one, mut other] = <[(Framer, Deframer); 2]>::default();
+        for _ in 0..100 {
+            push(&mut one.0, Lane::Dataflow, vec![7; 4000].into());
+            assert!(transmit(&mut one.0, &mut other) && !transmit(&mut other.0, &mut one));
+            std::mem::swap(&mut one, &mut other);
+        }
+        for bytes in [4000; 100].into_iter().chain([1 << 20]) {
+            push(&mut one.0, Lane::Dataflow, vec![7; bytes].into());
+            while transmit(&mut one.0, &mut other) && transmit(&mut other.0, &mut one) {}
+            assert!(one.0.lanes.iter().all(|it| it.messages.is_empty() && it.window.is_open()));
+        }
     }
 
     #[test]
@@ -397,7 +436,7 @@ mod tests {
                 }
             }
             while framer.lanes.iter().any(|queue| !queue.messages.is_empty()) || !framer.is_idle() {
-                Lane::ALL.into_iter().for_each(|lane| _ = framer.handle(Signal::Echo(lane)));
+                Lane::ALL.into_iter().for_each(|lane| _ = framer.handle(Signal::Echo { lane, held: Duration::ZERO }));
                 framer.fill(&mut wire, usize::MAX);
             }
             let mut received = deframe(&wire, step).unwrap();

@@ -315,7 +315,7 @@ async fn receive(
                     arriving(start);
                 }
                 let mut is_late = stretch_began.is_some_and(|began| now > began + LONGEST_QUEUE);
-                let has_mark = deframer.signals.iter().any(|it| matches!(it, Signal::Mark(_)));
+                let has_mark = deframer.signals.iter().any(|it| matches!(it, Signal::Mark { .. }));
                 let is_unfinished =
                     !buffer.is_empty() || Lane::ALL.iter().any(|&it| deframer.unfinished(it).is_some());
                 stretch_began = is_unfinished.then(|| stretch_began.filter(|_| !has_mark).unwrap_or(now));

@@ -7,6 +7,9 @@
 //! shows how long the queues are. Stretches grow while that is nothing, and shrink while it is over
 //! a target, as in TCP Vegas and LEDBAT. Control messages are never held back.
 //!
+//! An echo in a packet of its own costs as much as a message does. So unless the sender is about to wait
+//! for it, an echo goes with the peer's next frame, and says for how long it was held.
+//!
 //! A node's connections share one link, so they also share a stretch that a lane may send however
 //! its echoes fare, unless they come so late that heartbeats are in danger.
 
@@ -134,11 +137,16 @@ impl Window {
         is_due
     }
 
-    /// Returns whether the echo shows a long queue.
-    pub(super) fn echoed(&mut self, now: Instant) -> bool {
-        let was_full = !self.is_open();
+    /// Whether the lane will have to wait for an echo, with so many bytes `queued`.
+    pub(super) fn needs_echo(&self, queued: usize) -> bool {
+        !self.is_open() || queued >= self.stretch()
+    }
+
+    /// Takes an echo that the peer has `held` for so long. Returns whether it shows a long queue.
+    pub(super) fn echoed(&mut self, now: Instant, held: Duration, has_queued: bool) -> bool {
         let Some((sent_at, senders)) = self.marks.pop_front() else { return false };
-        let took = now - sent_at;
+        let took = (now - sent_at).saturating_sub(held);
+        let was_full = self.marks.front().is_some_and(|next| has_queued || next.0 <= sent_at + took);
         let path = self.path.update(took, now);
         let target = self.target.max(QUEUE_PER_SENDER * senders);
         let allowed = path + path / 2 + target;
@@ -201,7 +209,7 @@ mod tests {
             }
             let (at, index) = echoes.pop_front().unwrap();
             now = at;
-            windows[index].echoed(now);
+            windows[index].echoed(now, Duration::ZERO, true);
         }
         (sent as f64 / bytes_per_second / (now - began).as_secs_f64(), longest)
     }
