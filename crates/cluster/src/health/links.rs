@@ -7,7 +7,9 @@
 //! everyone once; and it goes on pinging whoever does not answer, cause or no cause, so that what was
 //! found is not forgotten.
 //!
-//! Pings are never relayed, however large the cluster. The next generation may use any link.
+//! Pings are never relayed, however large the cluster. The next generation may use any link. But on a
+//! sparse grid a ping may need a new connection, and a late epoch must not bring a flood. So there a round
+//! takes only the next few neighbours, and the next part of a sweep over everyone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,35 +28,45 @@ const PINGS_TO_GIVE_UP: u32 = 7;
 /// stops reaching it, so that an ordinary failure does not set everyone pinging everyone.
 const PINGS_TO_SUSPECT: u32 = 3;
 
+/// On a sparse grid, the most neighbours in one round, and the most nodes of a sweep.
+const NEIGHBOURS_A_ROUND: usize = 6;
+const SWEPT_A_ROUND: usize = 96;
+
 #[derive(Default)]
 pub(super) struct LinkProber {
     next_round: Duration,
+    /// The neighbours that have yet to have their turn.
+    unpinged: Vec<NodeId>,
+    /// The nodes that the present sweep has yet to reach.
+    unswept: Vec<NodeId>,
     /// For each node in the last round.
     unanswered: BTreeMap<NodeId, u32>,
     /// Those that have answered it, but whose disks keep them from answering any leader.
     stalled: BTreeSet<NodeId>,
     /// Until when each link counts as alive, though pings may wait long in its queues.
     backed_up_until: BTreeMap<NodeId, Duration>,
-    /// Whether the next round is to go to everyone.
+    /// Whether the next round is to begin a sweep.
     pub must_sweep: bool,
     has_unswept_suspect: bool,
     pub hears_more_than_the_leader: bool,
 }
 
 impl LinkProber {
-    /// Sends a round of pings, if one is due. `awaited` is `None` if there is no cause.
+    /// Sends a round of pings, if one is due. `awaited` is `None` if the job gives no cause.
     pub fn probe(
         &mut self,
         cx: &mut Context,
         innocent_silence: Duration,
         is_overloaded: bool,
+        doubts_the_leader: bool,
         awaited: impl FnOnce(&Context) -> Option<Vec<NodeId>>,
     ) {
         if cx.now < self.next_round {
             return;
         }
-        let awaited = awaited(cx);
-        if awaited.is_none() && self.unanswered.is_empty() && !self.must_sweep {
+        let awaited = awaited(cx).or(doubts_the_leader.then(Vec::new));
+        let is_sweeping = self.must_sweep || !self.unswept.is_empty();
+        if awaited.is_none() && self.unanswered.is_empty() && !is_sweeping {
             self.hears_more_than_the_leader = false;
             return;
         }
@@ -65,8 +77,8 @@ impl LinkProber {
         let is_there = |node: &NodeId| reachable.binary_search(node).is_ok();
         let (heard, missed): (Vec<_>, Vec<_>) = before.keys().partition(|node| before[node] == 0);
         let stalled = std::mem::take(&mut self.stalled);
-        self.hears_more_than_the_leader = heard.len() + 1 >= cx.majority()
-            && heard.iter().any(|node| !is_there(node) && !stalled.contains(node));
+        let hears_another = heard.iter().any(|node| !is_there(node) && !stalled.contains(node));
+        self.hears_more_than_the_leader = hears_another && heard.len() + 1 >= cx.majority();
 
         let mut targets: Vec<NodeId> = missed.into_iter().filter(is_there).collect();
         let missed_pings = || targets.iter().map(|node| before[node]);
@@ -74,11 +86,22 @@ impl LinkProber {
         let has_new_suspect = !is_overloaded
             && std::mem::take(&mut self.has_unswept_suspect)
             && missed_pings().any(|count| count >= PINGS_TO_SUSPECT);
-        if std::mem::take(&mut self.must_sweep) || has_new_suspect {
-            targets.extend(&reachable);
+        if (std::mem::take(&mut self.must_sweep) || has_new_suspect) && self.unswept.is_empty() {
+            self.unswept = in_own_order(cx, reachable.clone());
         }
+        targets.extend(take_turn(cx, &mut self.unswept, SWEPT_A_ROUND));
         if let Some(awaited) = awaited {
-            targets.extend(Neighbourhood::of(cx).neighbours().into_iter().chain(awaited));
+            if self.unpinged.is_empty() {
+                self.unpinged = in_own_order(cx, Neighbourhood::of(cx).neighbours());
+            }
+            targets.extend(take_turn(cx, &mut self.unpinged, NEIGHBOURS_A_ROUND));
+            targets.extend(awaited);
+        }
+        if doubts_the_leader {
+            // Whether this node hears a majority matters only if it hears a node that the leader does not.
+            targets.extend(
+                cx.state().membership().nodes().filter(|it| hears_another || !is_there(it)),
+            );
         }
         for node in targets.into_iter().filter(|&node| node != cx.node()) {
             self.unanswered.insert(node, before.get(&node).map_or(1, |count| count + 1));
@@ -109,4 +132,16 @@ impl LinkProber {
         let given_up = self.unanswered.iter().filter(|&(_, &count)| count >= PINGS_TO_GIVE_UP);
         given_up.map(|(&node, _)| node).collect()
     }
+}
+
+/// Each node begins at another place, so that they do not all ping the same few at once.
+fn in_own_order(cx: &Context, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
+    nodes.sort_by_key(|node| node.0.wrapping_sub(cx.node().0));
+    nodes
+}
+
+/// Takes all of the `waiting` nodes, or on a sparse grid at `most` so many.
+fn take_turn(cx: &Context, waiting: &mut Vec<NodeId>, most: usize) -> Vec<NodeId> {
+    let is_sparse = cx.ledger.grid().is_sparse();
+    waiting.split_off(if is_sparse { waiting.len().saturating_sub(most) } else { 0 })
 }

@@ -194,8 +194,7 @@ impl Monitor {
         // Only a leader can act on what the pings find.
         if cx.ledger.leader().is_some() {
             let silence = self.meter.signals().innocent_silence();
-            self.prober.probe(cx, silence, is_overloaded, |cx| match runtime {
-                _ if doubts_the_leader => Some(cx.state().membership().nodes().collect()),
+            self.prober.probe(cx, silence, is_overloaded, doubts_the_leader, |cx| match runtime {
                 Some(runtime) => runtime.is_stalled(cx).then(|| runtime.awaited_nodes(cx)),
                 None => Some(Vec::new()),
             });

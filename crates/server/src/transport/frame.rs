@@ -88,7 +88,7 @@ impl Default for Framer {
             lanes: Lane::ALL.map(queue),
             ping: false,
             unechoed: Vec::new(),
-must_echo: false,
+            must_echo: false,
             held_back: Default::default(),
             delayed: Vec::new(),
         }
@@ -148,7 +148,11 @@ impl Framer {
         if !self.is_idle() {
             self.must_echo = false;
             for (lane, at) in self.unechoed.drain(..) {
-                write_frame(out, ECHO + lane as u8, &(at.elapsed().as_micros() as u64).to_le_bytes());
+                write_frame(
+                    out,
+                    ECHO + lane as u8,
+                    &(at.elapsed().as_micros() as u64).to_le_bytes(),
+                );
             }
         }
         if std::mem::take(&mut self.ping) {

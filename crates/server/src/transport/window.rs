@@ -146,7 +146,8 @@ impl Window {
     pub(super) fn echoed(&mut self, now: Instant, held: Duration, has_queued: bool) -> bool {
         let Some((sent_at, senders)) = self.marks.pop_front() else { return false };
         let took = (now - sent_at).saturating_sub(held);
-        let was_full = self.marks.front().is_some_and(|next| has_queued || next.0 <= sent_at + took);
+        let was_full =
+            self.marks.front().is_some_and(|next| has_queued || next.0 <= sent_at + took);
         let path = self.path.update(took, now);
         let target = self.target.max(QUEUE_PER_SENDER * senders);
         let allowed = path + path / 2 + target;
