@@ -73,10 +73,7 @@ impl Node {
         super::signals::on_stop_signal(move || stopper.stop())?;
         if self.supervised {
             let stopper = server.stopper();
-            std::thread::spawn(move || {
-                io::copy(&mut io::stdin(), &mut io::sink()).ok();
-                stopper.stop();
-            });
+            super::signals::on_end_of_input(move || stopper.stop());
         }
         server.wait()
     }

@@ -23,6 +23,14 @@ pub(super) fn ignore_hangups() -> Result<()> {
     Ok(())
 }
 
+/// Calls `stop` on another thread when standard input closes, as it does when a parent is killed.
+pub(super) fn on_end_of_input(stop: impl FnOnce() + Send + 'static) {
+    std::thread::spawn(move || {
+        std::io::copy(&mut std::io::stdin(), &mut std::io::sink()).ok();
+        stop();
+    });
+}
+
 /// Calls `stop` on another thread at the first SIGTERM or Ctrl-C, and exits at once at the third.
 /// (A terminal and a supervisor may each pass on the same request.)
 pub(super) fn on_stop_signal(stop: impl FnOnce() + Send + 'static) -> Result<()> {

@@ -1,5 +1,7 @@
 //! `up`: a whole cluster on this machine, one process for each node.
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Instant;
@@ -11,7 +13,7 @@ use super::program::program;
 use crate::blocking::block_on;
 use crate::formation::{Attempt, Formation, FormedNote};
 use crate::layout::Layout;
-use crate::local::LocalCluster;
+use crate::local::{LocalCluster, free_ports};
 use crate::restoration::Source;
 use crate::timing::{FORMING_POLL, USUAL_START};
 
@@ -26,12 +28,26 @@ pub struct Up {
     /// Print one line of JSON when the cluster is ready
     #[arg(long)]
     json: bool,
+    /// For a parent program: give a new cluster any free ports, and stop when standard input closes
+    #[arg(long, hide = true, conflicts_with_all = ["port", "hosts"])]
+    supervised: bool,
+    /// Use a new folder inside DIR, and delete it at the end
+    #[arg(long, hide = true)]
+    temporary: bool,
 }
 
 impl Up {
-    pub(super) fn run(self) -> Result<()> {
+    pub(super) fn run(mut self) -> Result<()> {
+        let _folder = self.temporary.then(|| self.enter_temporary_folder()).transpose()?;
+        if self.supervised && !self.dir.join("cluster.toml").exists() {
+            self.layout.port = Some(free_ports(2 * self.layout.addresses()?.len() as u16)?);
+        }
         let config = self.layout.open_or_create(&self.dir)?;
         let (stop, stopped) = mpsc::channel();
+        if self.supervised {
+            let stop = stop.clone();
+            super::signals::on_end_of_input(move || _ = stop.send(()));
+        }
         super::signals::on_stop_signal(move || _ = stop.send(()))?;
         let (note, mut greeted) = (FormedNote::of(&config), false);
         let form = || Formation::new(&config, None)?.from(&self.source);
@@ -63,6 +79,12 @@ impl Up {
         Ok(())
     }
 
+    fn enter_temporary_folder(&mut self) -> Result<tempfile::TempDir> {
+        let mut folder = tempfile::Builder::new();
+        folder.prefix("tidewater-").permissions(Permissions::from_mode(0o700));
+        Ok(folder.tempdir_in(&self.dir).inspect(|it| self.dir = it.path().into())?)
+    }
+
     fn explain_wait(&self) {
         let dir = self.dir.display();
         eprintln!(
@@ -73,7 +95,9 @@ impl Up {
 
     fn greet(&self, config: &Config, addresses: &[String]) {
         if self.json {
-            return println!("{}", serde_json::json!({ "ready": true, "http": addresses }));
+            let dir = self.dir.to_string_lossy();
+            let line = serde_json::json!({ "ready": true, "http": addresses, "dir": dir });
+            return println!("{line}");
         }
         let (dir, mut flags, mut scheme) = (self.dir.display(), addresses.join(","), "http");
         if config.tokens.is_some() {
