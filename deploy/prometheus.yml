@@ -1,4 +1,5 @@
-# List every node under `targets`, and put ca.pem and read.token beside this file.
+# List every node under `targets`. Beside this file, put ca.pem, and a token that can read no account:
+#   tidewater token add prometheus --out prometheus.token
 global:
   scrape_interval: 5s
   evaluation_interval: 5s
@@ -12,6 +13,6 @@ scrape_configs:
     tls_config:
       ca_file: ca.pem
     authorization:
-      credentials_file: read.token
+      credentials_file: prometheus.token
     static_configs:
       - targets: [a.example:7400, b.example:7400, c.example:7400]

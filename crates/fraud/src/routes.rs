@@ -14,8 +14,8 @@ mod rings;
 use std::sync::Arc;
 
 use axum::Extension;
-use tidewater::{Ids, Job, Reads, Row};
-use tidewater_rings::{Change, LINKS, Limits};
+use tidewater::{Ids, Gauge, Job, Problem, Reads, Row, Snapshot};
+use tidewater_rings::{Change, LINKS, Limits, census};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -30,6 +30,14 @@ use crate::inputs::{
 /// The whole job, ready for a cluster.
 pub fn job() -> Job {
     job_with::<u64, Change>(&Ids::Numbers).with_text_ids(job_with::<String, TextChange>)
+}
+
+async fn gauges(job: Snapshot) -> Result<Vec<Gauge>, Problem> {
+    let census = census(&job).await?;
+    Ok(vec![
+        ("links", "Links that connect", census.links),
+        ("largest_ring_accounts", "Size of the largest ring", census.largest_ring),
+    ])
 }
 
 fn job_with<A: AccountId + Exported, C: Row>(ids: &Ids) -> Job {
@@ -57,6 +65,7 @@ fn job_with<A: AccountId + Exported, C: Row>(ids: &Ids) -> Job {
         .input::<HubLimit>(HUB_LIMITS)
         .longer_history(Reads::LookUps)
         .longer_history(Reads::Feeds)
+        .gauges(gauges)
         .read_routes(routes);
     exports::add::<A>(job)
 }

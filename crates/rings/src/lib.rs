@@ -43,6 +43,7 @@ pub use blocks::Settled;
 pub use change::{Change, LINKS, mix};
 pub use dataflow::{dataflow, dataflow_with_stages, dataflow_within};
 pub use history::answers::EndFilter;
+pub use history::census::{Census, census};
 pub use history::paths::{Search, shortest_path};
 pub use history::questions::{
     keep_smallest, largest_rings, links_from, links_in, members, most_ends, ring_of, rings_of,

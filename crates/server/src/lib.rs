@@ -54,7 +54,7 @@ pub use disk::{
     release_for_good, replace_log, request_vote, vouch,
 };
 pub use http::{Gathered, Path, Query, Replier, Start};
-pub use job::{ExportRow, ExportValue, Job, Moment, Snapshot, Workers, compute};
+pub use job::{ExportRow, ExportValue, Gauge, Job, Moment, Snapshot, Workers, compute};
 pub use os::{allow_many_connections, catch_stack_overflows};
 pub use problem::Problem;
 pub use rows::{Fields, Ids, Invalid, Row, Timestamp};

@@ -29,12 +29,14 @@ pub(crate) struct Metrics {
     pub(crate) parse: Histogram,
     /// How long an event waited for the control thread.
     pub(crate) control_delay: Histogram,
-    pub(crate) rows: Counter,
     pub(crate) generations: Counter,
     close_to_fed: Histogram,
     close_to_announcement: Histogram,
     iterations: Histogram,
+    rows: Counter,
+    rows_by_input: Labelled<Counter, 1>,
     requests: Labelled<Counter, 2>,
+    reads: Labelled<Histogram, 1>,
 }
 
 /// Messages between nodes.
@@ -113,7 +115,9 @@ impl Metrics {
             syncs: Syncs { log: sync_timer(), urgent: sync_timer(), bulk: sync_timer() },
             rows: Counter::default(),
             generations: Counter::default(),
+            rows_by_input: Family::default(),
             requests: Family::default(),
+            reads: Family::new_with_constructor(timer),
             registry,
         };
         metrics.register_the_rest();
@@ -123,6 +127,8 @@ impl Metrics {
     fn register_the_rest(&mut self) {
         let Metrics { registry, syncs, traffic, .. } = self;
         registry.register("acknowledged_rows", "Rows acknowledged here", self.rows.clone());
+        registry.register("input_rows", "Rows acknowledged here, by input", self.rows_by_input.clone());
+        registry.register("read_seconds", "Time to answer a look-up or begin a stream", self.reads.clone());
         registry.register("generations", "Generations joined", self.generations.clone());
         registry.register("http_requests", "Replies to clients", self.requests.clone());
         registry.register(
@@ -156,6 +162,15 @@ impl Metrics {
             self.close_to_fed.observe(since_close(fed_at));
         }
         self.iterations.observe(announcement.iterations as f64);
+    }
+
+    pub(crate) fn acknowledged(&self, input: &str, rows: u64) {
+        self.rows.inc_by(rows);
+        self.rows_by_input.get_or_create(&[("input", input.to_owned())]).inc_by(rows);
+    }
+
+    pub(crate) fn answered_read(&self, route: &str, took: Duration) {
+        self.reads.get_or_create(&[("route", route.to_owned())]).observe(took.as_secs_f64());
     }
 
     pub(crate) fn replied(&self, route: &str, status: u16) {

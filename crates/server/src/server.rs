@@ -290,6 +290,7 @@ impl Parts {
             .map(|(hashes, tls)| Keyring::new(hashes, &inputs, tls.authority, gateway.clone()));
         let api = Arc::new(Api {
             keyring: keyring.map(Arc::new),
+            gauges: Default::default(),
             audit: AuditLog::new(gateway.clone()),
             copier: archive.copier.clone(),
             restorer,

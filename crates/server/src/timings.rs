@@ -30,6 +30,8 @@ pub(crate) const KEEP_ALIVE: Duration = Duration::from_secs(1);
 pub(crate) const DRAIN: Duration = Duration::from_secs(3);
 /// The pause after a failure to accept a connection, in which descriptors may come free.
 pub(crate) const ACCEPT_RETRY: Duration = Duration::from_millis(250);
+/// The longest time between two measurements of a job's gauges, while its leader is being scraped.
+pub(crate) const LONGEST_GAUGE_PAUSE: Duration = Duration::from_secs(60);
 
 // Tokens.
 

@@ -6,6 +6,7 @@
 
 pub mod answers;
 mod archive;
+pub mod census;
 pub mod past;
 pub mod paths;
 pub mod questions;

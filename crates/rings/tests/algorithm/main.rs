@@ -2,6 +2,7 @@
 
 mod any_graph;
 mod cases;
+mod census;
 mod every_shape;
 mod hops;
 mod increments;

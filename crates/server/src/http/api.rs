@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use crate::archive::{Copier, Restorer};
 use crate::config::Config;
 use crate::gateway::Gateway;
-use crate::job::Job;
+use crate::job::{Gauges, Job};
 use crate::metrics::Metrics;
 use crate::problem::Problem;
 use crate::security::{AuditLog, Keyring};
@@ -26,6 +26,7 @@ pub(crate) struct Api {
     pub(crate) copier: Arc<Copier>,
     pub(crate) restorer: Arc<Restorer>,
     pub(crate) metrics: Arc<Metrics>,
+    pub(crate) gauges: Gauges,
     /// A cluster that has no tokens has none.
     pub(crate) keyring: Option<Arc<Keyring>>,
     pub(crate) audit: AuditLog,

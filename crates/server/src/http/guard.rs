@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::api::Api;
 use super::caller::Caller;
@@ -38,7 +38,7 @@ pub(super) async fn guard(
 ) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or("other", MatchedPath::as_str);
-    let method = request.method().clone();
+    let (method, arrived_at) = (request.method().clone(), Instant::now());
     let (mut head, body) = request.into_parts();
     let body = lingering(body, &head.headers);
     let need = Need::of(&api.job, route, &mut head).await;
@@ -66,6 +66,9 @@ pub(super) async fn guard(
     }
     if api.gateway.view.borrow().stolen_percent >= SLOW_FROM_PERCENT {
         response.headers_mut().insert(SLOW_HEADER, HeaderValue::from_static("true"));
+    }
+    if need == Need::Read && response.status().is_success() {
+        api.metrics.answered_read(route, arrived_at.elapsed());
     }
     api.metrics.replied(route, response.status().as_u16());
     response

@@ -301,9 +301,11 @@ pub(super) async fn metrics(State(api): State<Arc<Api>>) -> Result<impl IntoResp
     api.gateway.events.patrol().await;
     let readings = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?;
     let content_type = [(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")];
-    let archive = archive_report(&api).await.unwrap_or_default().gauges();
+    let measure = api.job.gauges.clone().filter(|_| readings.status.leader == Some(api.node));
+    let mut gauges = api.gauges.scrape(measure, &api.gateway);
+    gauges.extend(archive_report(&api).await.unwrap_or_default().gauges());
     let admission = api.gateway.admission.window_and_queue();
-    Ok((content_type, api.metrics.render(readings, admission, &archive)))
+    Ok((content_type, api.metrics.render(readings, admission, &gauges)))
 }
 
 /// Check that the process is alive
