@@ -14,7 +14,7 @@ mod rings;
 use std::sync::Arc;
 
 use axum::Extension;
-use tidewater::{Ids, Gauge, Job, Problem, Reads, Row, Snapshot};
+use tidewater::{Gauge, Ids, Job, Problem, Reads, Row, Snapshot};
 use tidewater_rings::{Change, LINKS, Limits, census};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;

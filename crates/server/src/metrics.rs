@@ -127,8 +127,16 @@ impl Metrics {
     fn register_the_rest(&mut self) {
         let Metrics { registry, syncs, traffic, .. } = self;
         registry.register("acknowledged_rows", "Rows acknowledged here", self.rows.clone());
-        registry.register("input_rows", "Rows acknowledged here, by input", self.rows_by_input.clone());
-        registry.register("read_seconds", "Time to answer a look-up or begin a stream", self.reads.clone());
+        registry.register(
+            "input_rows",
+            "Rows acknowledged here, by input",
+            self.rows_by_input.clone(),
+        );
+        registry.register(
+            "read_seconds",
+            "Time to answer a look-up or begin a stream",
+            self.reads.clone(),
+        );
         registry.register("generations", "Generations joined", self.generations.clone());
         registry.register("http_requests", "Replies to clients", self.requests.clone());
         registry.register(

@@ -25,8 +25,10 @@ fn a_census_of_an_idle_job_is_exact_as_small_rings_grow_into_a_giant_with_a_spli
             trial.run.cut_off();
             let rings = graph.rings();
             let largest_ring = rings.iter().map(|it| rings.members(it.0).len() as u64).max();
-            let right =
-                Census { links: graph.links().count() as u64, largest_ring: largest_ring.unwrap_or(0) };
+            let right = Census {
+                links: graph.links().count() as u64,
+                largest_ring: largest_ring.unwrap_or(0),
+            };
             let found = census(&TestSnapshot(&trial.run, Epoch(epoch))).now_or_never().unwrap();
             assert_eq!(found.unwrap(), right, "seed {seed}, epoch {epoch}");
         }

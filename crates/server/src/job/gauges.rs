@@ -39,11 +39,13 @@ impl Gauges {
             (None, _) => self.latest.lock().clear(),
             (Some(_), Err(_)) => {}
             (Some(measure), Ok(turn)) => {
-                let (gateway, latest, began) = (gateway.clone(), self.latest.clone(), Instant::now());
+                let (gateway, latest, began) =
+                    (gateway.clone(), self.latest.clone(), Instant::now());
                 tokio::spawn(async move {
                     let job = Snapshot::new(&gateway, None, Reads::LookUps).await;
                     let gauges = async { measure(job?).await }.await;
-                    let pause = if gauges.is_ok() { began.elapsed() * PAUSE_PER_WORK } else { RETRY_AFTER };
+                    let pause =
+                        if gauges.is_ok() { began.elapsed() * PAUSE_PER_WORK } else { RETRY_AFTER };
                     *latest.lock() = gauges.unwrap_or_default();
                     sleep(pause.min(LONGEST_GAUGE_PAUSE)).await;
                     drop(turn);
