@@ -270,6 +270,7 @@ impl Planner {
             links.push((far, route));
         }
         links.sort_by_key(|it| it.0);
+        debug_assert!(links.is_sorted_by(|a, b| a.0 < b.0), "no two probes have one far end");
         let kind = match (sends_totals, direct == segment.links_out as usize) {
             (true, true) => Kind::Leaf,
             (true, false) => Kind::Hooked,
@@ -290,6 +291,8 @@ impl Planner {
         let (mut ends, (_, seed)) = (SmallVec::new(), Name { id, class: 0 }.rank(!self.salt));
         block.far_ends(id.label, count, &mut Rng::with_seed(seed), |far| ends.push(far));
         ends.sort_unstable();
+        // A chain link can have the same far end as another link, and a plan tells its probes apart by those.
+        ends.dedup();
         ends
     }
 

@@ -152,6 +152,21 @@ fn no_answer_about_any_epoch_depends_on_when_memory_was_short() {
     }
 }
 
+/// A hub is cut at the key of one of its links, so that link and a chain link lead to the same address.
+#[test]
+fn two_links_to_one_address_leave_no_probe_behind_when_changes_trickle_in() {
+    let limits =
+        Limits { degree: 3, heavy: 1, cached: 0, block: 160, probes: 99, ..Limits::default() };
+    let clique = || (0..12).flat_map(|a| (0..a).map(move |b| (a, b)));
+    for seed in seeds(30).chain([173]) {
+        let mut gamble = Gamble::new(seed, |_| limits);
+        gamble.epoch(clique().map(|link| (link, 1)));
+        gamble.trial.trickles = true;
+        gamble.epoch(clique().map(|link| (link, -1)));
+        gamble.trial.epoch(&[], Ending::Finish);
+    }
+}
+
 #[test]
 fn a_chain_thousands_deep_is_followed_to_its_end() {
     erode((0..3000).map(|id| (id, id + 1)));

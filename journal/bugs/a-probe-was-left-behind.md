@@ -1,0 +1,16 @@
+# A probe was withdrawn twice, and another never
+
+**Fixed.** No release had it.
+
+**How it showed.** On 128 machines, one replica panicked in epoch 1 of `identity-skewed` with "only a probe is
+withdrawn", and started again. The other replica went on announcing, so we saw it only later, in a node's log.
+
+**Cause.** A heavy segment that changes keeps those of its probes whose far ends it still has. But two links can have
+one far end. A hub is cut at the key of one of its links, so that link and the chain link lead to the same address. The
+plan then kept one ticket twice and lost the other. The lost probe outlived its link. It could panic the job, and by our
+reading it could also unite two rings, though no test or run gave a wrong answer.
+
+**Fix.** A plan probes each far end once.
+
+**Test.** `two_links_to_one_address_leave_no_probe_behind_when_changes_trickle_in`. The random tests missed it because
+they feed an epoch's changes in a few batches, so a segment was seldom planned three times. This one feeds them singly.
