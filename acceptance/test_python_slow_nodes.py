@@ -18,7 +18,7 @@ def takers(slow, batches):
             self.do_GET()
 
         def do_GET(self):
-            body = b'{"epoch": 0}'
+            body = b'{"epoch": 0, "open_epoch": 0}'
             self.send_response(200)
             self.send_header("tidewater-cluster", "a")
             if servers.index(self.server) in slow:
