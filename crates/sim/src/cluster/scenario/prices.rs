@@ -13,7 +13,7 @@ use crate::cluster::random::{micros, millis};
 const LINK_BYTES_PER_SECOND: u64 = 200_000_000;
 
 /// What a worker's step costs, and what each record adds, in nanoseconds. About half of that stands
-/// for the record's bytes on the network.
+/// for the record's bytes on the network. With one core, where bytes cost more, it is doubled.
 const NANOS_PER_STEP: u64 = 10_000;
 const NANOS_PER_RECORD: u64 = 2500;
 
@@ -37,7 +37,8 @@ impl Prices {
         Prices { weight: 1, ..self }
     }
 
-    pub const NANOS_PER_BYTE: u64 = 1_000_000_000 / LINK_BYTES_PER_SECOND;
+    /// What a byte takes of a machine's only core. A packet then costs each end 350 µs.
+    pub const NANOS_PER_BYTE: u64 = 22;
     /// A packet costs each of its ends 80 µs, which is as long as this many bytes take.
     pub const PACKET_COST_IN_BYTES: u64 = LINK_BYTES_PER_SECOND * 80 / 1_000_000;
     /// The part of that which the sender can measure.
@@ -68,7 +69,8 @@ impl Prices {
     /// in a larger graph, and so must not be weighted.
     pub fn step(&self, (received, sent): (u64, u64), workers: u64) -> u64 {
         let sent = sent.checked_sub(workers).unwrap_or(sent);
-        NANOS_PER_STEP + self.weight * received.min(sent) * NANOS_PER_RECORD
+        let each = if self.cores == 1 { 2 * NANOS_PER_RECORD } else { NANOS_PER_RECORD };
+        NANOS_PER_STEP + self.weight * received.min(sent) * each
     }
 
     /// The real bytes that a fragment stands for, beyond its own.
