@@ -4,15 +4,17 @@
 //! of its payload and the shard's number, so no sound fragment can pass for another. When one
 //! fragment is enough, they are all the payload itself.
 
+mod stripe_engine;
+
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use reed_solomon_simd::ReedSolomonEncoder;
-use reed_solomon_simd::engine::DefaultEngine;
 use reed_solomon_simd::rate::{DefaultRateDecoder, LowRateDecoder, RateDecoder};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use self::stripe_engine::StripeEngine;
 use crate::{BlobId, NodeId};
 
 const CHECKSUM_BYTES: usize = 8;
@@ -175,22 +177,24 @@ impl Coding {
             // The library then uses its low-rate code, in which no parity shard depends on how many follow
             // it. Leaving out those after the last one that is needed can halve the size of the transform.
             let last = shards.keys().nth(plain - 1).expect("enough fragments were fetched");
-            self.fill_gaps::<LowRateDecoder<_>>(shards, last + 1 - plain, &mut padded);
+            let engine = StripeEngine::giving_only(plain);
+            self.fill_gaps::<LowRateDecoder<_>>(shards, (last + 1 - plain, engine), &mut padded);
         } else {
-            self.fill_gaps::<DefaultRateDecoder<_>>(shards, parity, &mut padded);
+            let engine = StripeEngine::giving_only(usize::MAX);
+            self.fill_gaps::<DefaultRateDecoder<_>>(shards, (parity, engine), &mut padded);
         }
         padded
     }
 
     /// Computes the plain shards that are missing from the first `needed` shards.
-    fn fill_gaps<Decoder: RateDecoder<DefaultEngine>>(
+    fn fill_gaps<Decoder: RateDecoder<StripeEngine>>(
         self,
         shards: &BTreeMap<usize, Bytes>,
-        parity: usize,
+        (parity, engine): (usize, StripeEngine),
         padded: &mut [u8],
     ) {
         let (plain, shard_len) = (self.needed as usize, self.shard_len());
-        let decoder = Decoder::new(plain, parity, BLOCK_BYTES, DefaultEngine::new(), None);
+        let decoder = Decoder::new(plain, parity, BLOCK_BYTES, engine, None);
         let mut decoder = decoder.expect(SUPPORTED);
         for stripe in self.stripes() {
             decoder.reset(plain, parity, stripe.len()).expect(SUPPORTED);
@@ -282,6 +286,27 @@ mod tests {
                     assert!(coding.decode(blob, &some).unwrap() == payload, "{needed} of {nodes}");
                 }
             }
+        }
+    }
+
+    #[test]
+    #[ignore = "it only prints times"]
+    fn time_decoding_by_a_bare_majority() {
+        let mut rng = StdRng::seed_from_u64(3);
+        for (needed, nodes) in [(3, 7), (57, 128), (112, 250), (439, 1000)] {
+            let mut payload = vec![0; 3 << 20];
+            rng.fill_bytes(&mut payload);
+            let coding = Coding { len: 3 << 20, needed, nodes, digest: 1 };
+            let fragments = coding.encode(BlobId::default(), &[payload.into()]).1;
+            let mut times = Vec::from_iter((0..101).map(|_| {
+                let left =
+                    by_node(fragments.clone()).choose_multiple(&mut rng, nodes as usize / 2 + 1);
+                let (left, began) = (BTreeMap::from_iter(left), std::time::Instant::now());
+                coding.decode(BlobId::default(), &left).unwrap();
+                began.elapsed()
+            }));
+            times.sort();
+            println!("{needed} of {nodes}: least {:?}, median {:?}", times[0], times[50]);
         }
     }
 
