@@ -23,6 +23,8 @@ struct Peer {
     is_awaited: bool,
     next_ping_at: Duration,
     disk: DiskWaits,
+    /// When the leader last ceased to hear it.
+    dropped_out_at: Option<Duration>,
 }
 
 /// What this node has seen of the others as holders.
@@ -33,6 +35,8 @@ pub(super) struct Peers {
     round_trip: Average,
     /// Those whose links carry pings, and little else.
     pub poorly_linked: NodeSet,
+    /// Those that the leader heard, as of the last heartbeat.
+    reachable: NodeSet,
 }
 
 impl Peers {
@@ -69,6 +73,12 @@ impl Peers {
             || answered_at().is_some_and(|at| context.now < at + within)
     }
 
+    /// Whether the leader has ceased to hear it `within` so long.
+    pub fn has_just_dropped_out(&self, node: NodeId, within: Duration, context: &Context) -> bool {
+        let dropped_out_at = self.peers.get(&node).and_then(|peer| peer.dropped_out_at);
+        self.reachable.contains(node) || dropped_out_at.is_some_and(|at| context.now < at + within)
+    }
+
     /// Whether it has left a ping unanswered for `timeout` longer than a ping may usually take.
     pub fn is_silent(&self, node: NodeId, timeout: Duration, context: &Context) -> bool {
         let since = self.peers.get(&node).and_then(|peer| peer.unanswered_since);
@@ -100,6 +110,10 @@ impl Peers {
         // After an outage many pings are answered late at once. With only dead holders left to ping,
         // no quick answer would ever bring the average down again.
         self.round_trip.add(Duration::ZERO);
+        let heard = std::mem::replace(&mut self.reachable, context.reachable.clone());
+        for node in heard.iter().filter(|&node| !context.reachable.contains(node)) {
+            self.peers.entry(node).or_default().dropped_out_at = Some(context.now);
+        }
         for (&node, peer) in &mut self.peers {
             let is_in_doubt = peer.unanswered_since.is_some() || peer.disk != DiskWaits::default();
             let is_wanted = peer.is_awaited || (is_in_doubt && context.reachable.contains(node));
