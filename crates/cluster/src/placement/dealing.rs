@@ -31,24 +31,46 @@ pub(super) fn deal_around(limits: &[u32], holders: &[Vec<Rank>]) -> Vec<Rank> {
     placed.into_iter().map(|place| place.unwrap_or_else(&mut next)).collect()
 }
 
-/// Less even, so that each member has less to fetch: a holder keeps up to a quarter more than an even
-/// share. Worker 0, unless it is kept, goes to the last rank, and each other to the member with the fewest.
-pub(super) fn deal_what_is_lost(limits: &[u32], holders: &[Vec<Rank>]) -> Vec<Rank> {
-    let most = (5 * holders.len()).div_ceil(4 * limits.len()) as u32;
-    let mut counts = vec![0; limits.len()];
+/// Less even, so that the member with the most to fetch has as little as can be. `order` lists the workers
+/// by the node that held them, which was one of so many `former` members.
+///
+/// A member may have a quarter more than an even share of the new generation or of the former one, but
+/// at most two thirds more than the first. Workers that were saved together share blobs, so they are
+/// dealt together. Worker 0, unless it is kept, goes to the last rank.
+pub(super) fn deal_what_is_lost(
+    limits: &[u32],
+    holders: &[Vec<Rank>],
+    (order, former): (&[usize], usize),
+) -> Vec<Rank> {
+    let (workers, members) = (holders.len(), limits.len());
+    let most = (5 * workers).div_ceil(4 * former.clamp(1, members));
+    let most = most.min((5 * workers / (3 * members)).max(workers.div_ceil(members))) as u32;
+    let (mut counts, mut quotas) = (vec![0; members], vec![0; members]);
     let keep = |holders: &Vec<Rank>| {
         let ranks = holders.iter().map(|rank| rank.index());
         let with_room = ranks.filter(|&it| counts[it] < most.min(limits[it]));
         with_room.min_by_key(|&it| counts[it]).inspect(|&it| counts[it] += 1)
     };
-    let kept = Vec::from_iter(holders.iter().map(keep));
-    let place = |(worker, kept): (usize, Option<usize>)| {
-        let load = |it: usize| (counts[it] >= limits[it], if worker == 0 { 0 } else { counts[it] });
-        let emptiest = (0..limits.len()).rev().min_by_key(|&it| load(it));
-        let rank = kept.or_else(|| emptiest.inspect(|&it| counts[it] += 1));
-        Rank(rank.expect("a generation with workers has members") as u32)
-    };
-    kept.into_iter().enumerate().map(place).collect()
+    let mut placed = Vec::from_iter(holders.iter().map(keep));
+    let mut lost = Vec::from_iter(order.iter().copied().filter(|&it| placed[it].is_none()));
+    let room = |it: usize| most.min(limits[it]) - counts[it];
+    let suffices =
+        |&each: &u32| (0..members).map(|it| room(it).min(each)).sum::<u32>() >= lost.len() as u32;
+    let most_fetched = (0..most).find(suffices).unwrap_or(u32::MAX);
+    let first = lost.iter().position(|&worker| worker == 0).unwrap_or(0);
+    lost.rotate_left(first);
+    for &worker in &lost {
+        let load = |&it: &usize| {
+            let count = if worker == 0 { 0 } else { counts[it] };
+            (counts[it] >= limits[it], quotas[it] >= most_fetched, count)
+        };
+        let emptiest = (0..members).rev().min_by_key(load).expect("a generation has members");
+        counts[emptiest] += 1;
+        quotas[emptiest] += 1;
+    }
+    let seats = (0..members).rev().flat_map(|it| std::iter::repeat_n(it, quotas[it] as usize));
+    lost.into_iter().zip(seats).for_each(|(worker, rank)| placed[worker] = Some(rank));
+    placed.into_iter().map(|rank| Rank(rank.expect("each worker has a seat") as u32)).collect()
 }
 
 /// The room that the members have left. There is exactly one seat for each worker.
@@ -118,15 +140,26 @@ mod tests {
     }
 
     #[test]
-    fn after_a_large_loss_the_survivors_keep_more_than_their_share_so_that_the_rest_fetch_less() {
-        let survivor = |rank: Rank| Vec::from_iter((rank.0 < 26).then_some(rank));
-        let holders = Vec::from_iter(deal(&[512; 52], 512).into_iter().map(survivor));
-        let mut limits = [512; 65];
-        limits[30] = 2;
-        let new = deal_what_is_lost(&limits, &holders);
-        assert!(new.iter().zip(&holders).all(|(rank, held)| held.iter().all(|it| it == rank)));
-        let counts = counts(&new, 65);
-        assert_eq!((counts[26..].iter().max(), counts[30], new[0]), (Some(&7), 2, Rank(64)));
+    fn after_a_large_loss_the_survivors_keep_their_workers_and_share_the_fetching() {
+        let old = deal(&[512; 52], 512);
+        let mut order = Vec::from_iter(0..512);
+        order.sort_by_key(|&worker| old[worker]);
+        for (survivors, members, most_fetched, most) in [(26, 65, 5, 13), (51, 51, 1, 11)] {
+            let survivor = |rank: &Rank| Vec::from_iter((rank.0 < survivors).then_some(*rank));
+            let holders = Vec::from_iter(old.iter().map(survivor));
+            let mut limits = vec![512; members];
+            limits[30] = if survivors > 30 { 10 } else { 2 };
+            let new = deal_what_is_lost(&limits, &holders, (&order, 52));
+            assert!(new.iter().zip(&holders).all(|(rank, held)| held.iter().all(|it| it == rank)));
+            let lost = order.iter().filter(|&&it| holders[it].is_empty());
+            let mut fetchers = Vec::from_iter(lost.map(|&it| new[it]));
+            assert_eq!(counts(&fetchers, members).into_iter().max(), Some(most_fetched));
+            let counts = counts(&new, members);
+            assert_eq!((counts.iter().max(), counts[30]), (Some(&most), limits[30] as usize));
+            assert_eq!(new[0].index(), members - 1);
+            fetchers.dedup();
+            assert!(fetchers.len() <= members + 1, "each fetches one run of the lost workers");
+        }
     }
 
     #[test]

@@ -115,9 +115,14 @@ pub(crate) fn place_workers(
     let (ranks, limits) = (ranks(members), limits(members, slow_nodes, holders.len() as u32));
     let as_ranks =
         |nodes: &Vec<NodeId>| nodes.iter().filter_map(|it| ranks.get(it)).copied().collect();
-    let is_hasty = is_urgent && members.len() >= FEWEST_WITH_SPARES;
-    let deal = if is_hasty { deal_what_is_lost } else { deal_around };
-    nodes_of(deal(&limits, &Vec::from_iter(holders.iter().map(as_ranks))), members)
+    let held = Vec::from_iter(holders.iter().map(as_ranks));
+    if !is_urgent || members.len() < FEWEST_WITH_SPARES {
+        return nodes_of(deal_around(&limits, &held), members);
+    }
+    let mut order = Vec::from_iter(0..holders.len());
+    order.sort_by_key(|&worker| holders[worker].first());
+    let former = order.chunk_by(|&one, &next| holders[one].first() == holders[next].first());
+    nodes_of(deal_what_is_lost(&limits, &held, (&order, former.count())), members)
 }
 
 fn ranks(members: &[Member]) -> BTreeMap<NodeId, Rank> {
