@@ -15,8 +15,10 @@ use crate::timing::SLOW_INCREMENT;
 
 /// A restore reads a chunk of each increment for each worker, and this keeps them to 64.
 const FEWEST_SEGMENTS: u64 = 2;
-/// Input is worth an increment once the fewest images would be at most so many times its size.
-const IMAGES_PER_INPUT: u64 = 4;
+/// Changes are worth an increment once the fewest images would be at most so many times their size.
+const IMAGES_PER_CHANGE: u64 = 2;
+/// A byte of input is taken to make at least so many bytes of changes.
+const LEAST_CHANGES_PER_INPUT: u64 = 2;
 /// It must also be one part in so many of the input that is worth a full save, since each node sends a blob.
 const LEAST_INPUT_ONE_IN: u64 = 128;
 /// With less input, one part in so many of the replay's budget is the least work that is worth one.
@@ -34,6 +36,8 @@ pub(super) struct Increments {
     saving: Option<(Cut, Duration)>,
     /// How long the last took from then to its seal.
     took: Duration,
+    /// The input of the epochs that the latest one covers.
+    input_bytes: u64,
 }
 
 impl Increments {
@@ -43,7 +47,11 @@ impl Increments {
         if let Some((_, since)) = self.saving.take_if(|(saving, _)| Some(*saving) != cut) {
             self.took = cx.now - since;
         }
-        self.saving = self.saving.or(cut.map(|cut| (cut, cx.now)));
+        if let Some(cut) = cut.filter(|_| self.saving.is_none()) {
+            let later = cx.state().batch_bytes_from(cut.epoch.next());
+            self.input_bytes = cx.state().retained_batch_bytes() - later;
+            self.saving = Some((cut, cx.now));
+        }
     }
 
     /// What the unsaved epochs must have cost before an increment is worth saving.
@@ -52,7 +60,11 @@ impl Increments {
         let least_images = saved_bytes(cx) * FEWEST_SEGMENTS / SegmentSet::COUNT as u64;
         let for_each_node = cx.config.checkpoints.every_bytes_per_node / LEAST_INPUT_ONE_IN;
         let least_input = for_each_node.saturating_mul(cx.voters().into());
-        if cx.state().retained_batch_bytes() >= least_input.max(least_images / IMAGES_PER_INPUT) {
+        let changes = cx.state().checkpoint().map_or(0, |sealed| sealed.change_bytes());
+        let changes_per_input =
+            changes.checked_div(self.input_bytes).unwrap_or(0).max(LEAST_CHANGES_PER_INPUT);
+        let enough = least_input.max(least_images / IMAGES_PER_CHANGE / changes_per_input);
+        if cx.state().retained_batch_bytes() >= enough {
             return Duration::ZERO;
         }
         let most = cx.config.checkpoints.replay_budget;

@@ -32,6 +32,9 @@ const LEAST_RELAYED_FRAGMENT_BYTES: usize = 32 << 10;
 /// Smaller chunks than this share a blob, to save those packets. Larger ones do not, since a restore
 /// that deals the workers differently must fetch the whole blob for each.
 const SHARED_BLOB_BYTES: usize = 512 << 10;
+/// In a large cluster they share one until its fragments have this size. A restore costs most disks a read
+/// for each blob.
+const SHARED_FRAGMENT_BYTES: usize = 16 << 10;
 /// Bounds on memory: the full chunks' worth of bytes on their way, and the chunks yet to commit.
 const MAX_SENDING: usize = 4;
 const MAX_STORING: usize = 16;
@@ -264,7 +267,9 @@ impl Saver {
             && self.storing.len() < MAX_STORING
             && cx.ledger.pending_chunk_bytes() < MAX_SENDING * full_bytes
         {
-            (self.is_taking, self.blob_bytes) = (true, max_bytes.min(SHARED_BLOB_BYTES));
+            let shared =
+                SHARED_BLOB_BYTES.max(SHARED_FRAGMENT_BYTES * cost::fragments_per_chunk(cx));
+            (self.is_taking, self.blob_bytes) = (true, max_bytes.min(shared));
             cx.run(Work::Save { handle: handle.clone(), cut, worker, max_bytes });
         }
     }
