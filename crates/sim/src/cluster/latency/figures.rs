@@ -131,6 +131,8 @@ pub struct Figures {
     pub(super) machines: Vec<MachineFigures>,
     pub(super) takers: Vec<NodeId>,
     pub(super) leader: Option<NodeId>,
+    /// From the freezing of the largest minority to the next announcement, if the run had one.
+    pub stall: Option<Duration>,
 }
 
 impl Figures {
@@ -204,6 +206,9 @@ impl fmt::Display for Figures {
         show("busiest spare", 100, &|it| it.rank.is_none())?;
         show("median spare", 50, &|it| it.rank.is_none())?;
         show("median taker", 50, &|it| self.takers.contains(&it.node))?;
-        show("leader", 50, &|it| Some(it.node) == self.leader)
+        show("leader", 50, &|it| Some(it.node) == self.leader)?;
+        self.stall
+            .iter()
+            .try_for_each(|it| writeln!(f, "Freezing the largest minority cost {it:.1?}."))
     }
 }

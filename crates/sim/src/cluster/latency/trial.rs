@@ -12,7 +12,7 @@ use super::producers::{PERIOD, Producers};
 use crate::cluster::bugs::Bug;
 use crate::cluster::phases::form;
 use crate::cluster::promise::{Promise, Verdict, Violation};
-use crate::cluster::random::seconds;
+use crate::cluster::random::{Random, seconds};
 use crate::cluster::scenario::{Prices, Scenario, Trace};
 use crate::cluster::simulation::Simulation;
 use crate::cluster::world::{Meter, World};
@@ -44,6 +44,9 @@ pub struct Trial {
     /// Save the whole state in every checkpoint, as after a bulk load or on tight disks
     #[arg(long)]
     pub full_saves: bool,
+    /// Afterwards freeze the largest minority, with the leader, and time the next epoch
+    #[arg(long)]
+    pub freeze: bool,
     /// The kind of graph
     #[arg(long, default_value = "identity")]
     pub shape: Shape,
@@ -145,7 +148,40 @@ impl Trial {
         let epochs = timed.into_iter().map(of).collect::<Option<_>>();
         let epochs =
             epochs.ok_or_else(|| Promise::Overload.broken("the workers were moved".to_owned()))?;
-        Ok(Figures { epochs, machines, takers: producers.nodes, leader: sim.world.leader() })
+        let leader = sim.world.leader();
+        let stall = self.freeze.then(|| self.time_a_recovery(sim, &mut producers, Epoch(last + 1)));
+        Ok(Figures { epochs, machines, takers: producers.nodes, leader, stall: stall.transpose()? })
+    }
+
+    /// How long `epoch` takes if the largest minority freezes once its producers know that it has closed.
+    fn time_a_recovery(
+        &self,
+        sim: &mut Simulation,
+        producers: &mut Producers,
+        epoch: Epoch,
+    ) -> Result<Duration, Violation> {
+        producers.send(sim, epoch, sim.now() + PERIOD)?;
+        let knows =
+            |sim: &Simulation, node| sim.world.node(node).ledger().state().open_epoch() > epoch;
+        while !producers.nodes.iter().all(|&node| knows(sim, node)) {
+            sim.run_for(Prices::HOP.0)?;
+        }
+        let (began, leader) = (sim.now(), sim.world.leader());
+        let mut nodes = Vec::from_iter(sim.world.scenario.nodes());
+        Random::new(self.seed, "frozen").shuffle(&mut nodes);
+        nodes.sort_by_key(|node| Some(*node) != leader);
+        let survivors = nodes.split_off((nodes.len() - 1) / 2);
+        nodes
+            .iter()
+            .for_each(|it| sim.world.machines[it.index()].paused_until = began + seconds(3600));
+        let announced = |sim: &Simulation| {
+            sim.world.node(survivors[0]).announcements().get(epoch).map(|it| it.digest)
+        };
+        sim.wait_until(began + seconds(120), "the recovery", |sim| announced(sim).is_some())?;
+        let expected = oracle::digests(&producers.workload, epoch.0..epoch.0 + 1);
+        let is_right = announced(sim) == expected.expect("the graph is small").pop();
+        Promise::Correctness.require(is_right, || format!("epoch {epoch} has a wrong digest"))?;
+        Ok(sim.now() - began)
     }
 
     fn read_meters(&self, world: &mut World) -> Vec<MachineFigures> {
