@@ -12,6 +12,7 @@ from itertools import count
 import pytest
 import tidewater
 from cluster import PROGRAM, Cluster, eventually
+from connector import star, wait_until_applied
 
 LINKS, MARKS = "from,to,delta\n1,2,1\n", "account,value\n1,true\n"
 
@@ -234,3 +235,17 @@ def test_neither_a_restore_nor_new_keys_leave_a_named_token_in_force(cluster, tm
         assert any("checkout" in it["request"] for it in restored.client("admin").tokens.audit()["actions"])
     finally:
         restored.stop()
+
+
+def test_the_kafka_connector_needs_no_right_but_to_send_to_its_input(cluster, topic):
+    command(cluster, "admin", "token", "add", "kafka", "--send", "links", "--out", "kafka.token")
+    topic.write(star(1, 50))
+    topic.connect(cluster, "--ca", cluster.folder / "ca.pem", "--token-file", cluster.folder / "kafka.token")
+    assert sum(it.changes for it in wait_until_applied(cluster, 51)) == 50
+
+
+def test_a_workload_is_fed_with_the_rights_to_send_links_and_to_close(start_cluster):
+    cluster = start_cluster(secure=True)
+    command(cluster, "admin", "token", "add", "feed", "--send", "links", "--close", "--read", "--out", "feed.token")
+    command(cluster, "feed", "bench", "--shape=payments", "--scale=0.00001", "--epochs=2", "--epoch-every=100ms")
+    assert cluster.client().wait_for(2, timeout=30).changes > 0

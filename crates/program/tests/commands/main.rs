@@ -152,11 +152,11 @@ fn no_epoch_closes_without_a_part_that_had_ended_and_was_killed() {
             std::thread::sleep(Duration::from_millis(10));
         }
     };
-    await_bookmark("workload-part-1", "\"has_ended\":true");
+    await_bookmark("workload-part-1@links", "\"has_ended\":true");
     short.kill().and_then(|()| short.wait()).unwrap();
 
     let mut long = spawn("replay 0.csv --to NODES --part 0/2");
-    await_bookmark("workload-part-0", "\"epochs\":2");
+    await_bookmark("workload-part-0@links", "\"epochs\":2");
     succeeded(&desk.pipe(&format!("{SECOND_PART} --last-epoch 2"), &star(1, 0..3)));
     assert!(long.wait().unwrap().success());
     assert_eq!(desk.size_at(1), 5);

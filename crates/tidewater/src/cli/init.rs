@@ -39,7 +39,7 @@ impl Init {
         }
         if config.tokens.is_some() {
             println!("Node I needs cluster.toml, ca.pem, node-I.pem and node-I.key from {dir}.");
-            println!("A client needs ca.pem, and read.token or write.token. Keep ca.key offline.");
+            println!("A client needs ca.pem, and a token from `token add`. Keep ca.key offline.");
         }
         Ok(())
     }

@@ -11,8 +11,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::source::Piece;
 
-const LAYOUT: &str = "workload-layout";
-/// With its index, the name of a part's bookmark.
+/// With `@links`, a token for that input may set it.
+const LAYOUT: &str = "workload-layout@links";
+/// With its index and `@links`, the name of a part's bookmark.
 const PART: &str = "workload-part-";
 
 /// Everything but the rows that decides which id each row is sent under.
@@ -101,7 +102,7 @@ impl Position {
 
 impl PartRecord {
     pub async fn read(client: Client, part: Part) -> Result<Self> {
-        let bookmark = client.bookmark(&format!("{PART}{}", part.index())).await?;
+        let bookmark = client.bookmark(&format!("{PART}{}@links", part.index())).await?;
         Ok(Self { client, progress: bookmark.json()?.unwrap_or_default(), bookmark })
     }
 
