@@ -249,3 +249,15 @@ def test_a_workload_is_fed_with_the_rights_to_send_links_and_to_close(start_clus
     command(cluster, "admin", "token", "add", "feed", "--send", "links", "--close", "--read", "--out", "feed.token")
     command(cluster, "feed", "bench", "--shape=payments", "--scale=0.00001", "--epochs=2", "--epoch-every=100ms")
     assert cluster.client().wait_for(2, timeout=30).changes > 0
+
+
+def test_a_sender_of_links_cannot_use_up_the_batch_ids_of_another_inputs_sender(cluster):
+    admin = cluster.client("admin")
+    links, flags = (cluster.client(token=admin.tokens.add(name, send=name)) for name in ["links", "flags"])
+    session = "session~{open_epoch}~{cluster}~x".format(**admin.status())
+    for account, producer in enumerate(["cases", session]):
+        for name in [producer, f"../../flags/batches/{producer}"]:
+            for sequence in [0, 2**64 - 1]:
+                links.send([(account, 9, 1)], batch_id=(name, sequence))
+        epoch = flags.send([(account, True)], input="flags", batch_id=(producer, 0))
+    assert admin.ring(9, admin.wait_for(epoch).epoch).flagged == 2
