@@ -150,7 +150,9 @@ impl Rejoin {
             retained_epochs: config.retained_epochs,
             max_remembered_batches: config.max_remembered_batches as u64,
             first_build: config.build,
-            bulk_bytes_per_node: config.bulk_bytes_per_node,
+            // Nodes beyond sixteen make a load little quicker to repeat, so they do not count.
+            bulk_bytes_per_node: config.bulk_bytes_per_node
+                / u64::from(config.initial_nodes.div_ceil(16)),
         };
         let (mut probes, mut phase) = (Probes::new(config), Phase::Unformed);
         if identity.cluster().is_some() {
