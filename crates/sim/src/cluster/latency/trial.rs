@@ -122,13 +122,12 @@ impl Trial {
                 "epoch {epoch} is due: {sealed} MB sealed, {pending} MB pending"
             ));
             if epoch.0 == UNTIMED_EPOCHS {
-                sim.world.meter = Some(Meter::new(self.machines));
-                sim.world.resources().reset_counts();
+                self.start_meters(&mut sim.world);
             } else if epoch.0 > UNTIMED_EPOCHS {
                 timed.push((epoch, due, checkpoint_age));
             }
         }
-        let machines = self.read_meters(&mut sim.world);
+        let machines = Self::read_meters(&mut sim.world, self.epochs);
         wait_for_announcement(sim, Epoch(last))?;
         sim.wait_until(sim.now() + seconds(120), "the saved epochs to be trimmed", |sim| {
             sim.world.node(NodeId(0)).ledger().state().checkpoints().first_untrimmed()
@@ -177,27 +176,43 @@ impl Trial {
         let announced = |sim: &Simulation| {
             sim.world.node(survivors[0]).announcements().get(epoch).map(|it| it.digest)
         };
+        while self.trace.is_some() && announced(sim).is_none() && sim.now() < began + seconds(120) {
+            self.tell_of_a_period(sim, survivors[0])?;
+        }
         sim.wait_until(began + seconds(120), "the recovery", |sim| announced(sim).is_some())?;
         let expected = oracle::digests(&producers.workload, epoch.0..epoch.0 + 1);
         let is_right = announced(sim) == expected.expect("the graph is small").pop();
         Promise::Correctness.require(is_right, || format!("epoch {epoch} has a wrong digest"))?;
-        Ok(sim.now() - began)
+        let splits = &sim.stopwatch.as_ref().expect("this run is timed").epochs[&epoch];
+        Ok(splits.announced_at[&survivors[0]] - began)
     }
 
-    fn read_meters(&self, world: &mut World) -> Vec<MachineFigures> {
+    /// Runs for a period, and logs what `node` then waits for, and what the median survivor did.
+    fn tell_of_a_period(&self, sim: &mut Simulation, node: NodeId) -> Verdict {
+        self.start_meters(&mut sim.world);
+        sim.run_for(PERIOD)?;
+        let median = Self::read_meters(&mut sim.world, 1).remove(self.machines as usize * 3 / 4);
+        let status = sim.world.node(node).status();
+        let first =
+            Vec::from_iter(status.generations.iter().map(|it| (it.nodes.len(), it.first_epoch)));
+        let blocker = status.holding_back.map(|it| (it.epoch, it.reason));
+        sim.world.log(format_args!("generations {first:?}, {blocker:?}; {median}"));
+        Ok(())
+    }
+
+    fn start_meters(&self, world: &mut World) {
+        world.meter = Some(Meter::new(self.machines));
+        world.resources().reset_counts();
+    }
+
+    fn read_meters(world: &mut World, periods: u64) -> Vec<MachineFigures> {
         let meter = world.meter.take().expect("it is set before the first timed epoch");
         let busy = Vec::from_iter(world.resources().take_busy_times());
         let tallies = world.scenario.nodes().zip(meter.messages());
         let mut machines = Vec::from_iter(tallies.map(|(node, (mut kinds, peers))| {
-            kinds.values_mut().for_each(|count| *count /= self.epochs);
+            kinds.values_mut().for_each(|count| *count /= periods);
             let rank = world.process(node).engine.as_ref().map(|it| it.engine.setup().rank);
-            MachineFigures {
-                node,
-                rank,
-                kinds,
-                peers,
-                busy: busy[node.index()] / self.epochs as u32,
-            }
+            MachineFigures { node, rank, kinds, peers, busy: busy[node.index()] / periods as u32 }
         }));
         machines.sort_by_key(MachineFigures::messages);
         machines
