@@ -28,7 +28,9 @@ class Prometheus:
             shutil.copy(file, folder)
         self.address = f"127.0.0.1:{free_ports(1)}"
         program = shutil.which("prometheus") or TOOLS / "prometheus/bin/prometheus"
-        self.process = subprocess.Popen([program, f"--web.listen-address={self.address}"], cwd=folder)
+        # Debian's build would otherwise use the system's own configuration and data.
+        flags = ["--config.file=prometheus.yml", "--storage.tsdb.path=data", f"--web.listen-address={self.address}"]
+        self.process = subprocess.Popen([program, *flags], cwd=folder)
 
     def get(self, path, **fields):
         starting = urllib3.Retry(300, status_forcelist=[503], backoff_factor=0.1, backoff_max=0.2)
