@@ -142,7 +142,9 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | Entry | In short |
 |---|---|
 | [bookmarks](bookmarks.md) | Record a fingerprint of the input in the ledger before sending it. |
+| [job-gauges](job-gauges.md) | The leader takes a census that reads vertices and no links, and only while it is scraped. |
 | [load](load.md) | Name batches by the file's rows, and send each producer's in order. |
+| [named-tokens](named-tokens.md) | A node takes a named token only within 5 s of hearing from a majority. |
 | [time-of-a-close](time-of-a-close.md) | The leader begins each entry with the latest time that a majority's clocks have reached. |
 
 ## Measuring and testing
