@@ -12,7 +12,7 @@ def start_cluster(tmp_path):
     def start(epoch_every="manual", **options):
         cluster = Cluster(tmp_path / f"cluster-{len(clusters)}", epoch_every, **options)
         clusters.append(cluster)
-        for node in range(3):
+        for node in range(len(cluster.addresses)):
             cluster.start(node)
         cluster.form()
         cluster.client().status()
