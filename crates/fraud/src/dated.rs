@@ -3,7 +3,6 @@
 //! Each write logs the value that it replaces. A read takes the present and then undoes the log, newest
 //! first, one page at a time, so it never holds the worker up for long.
 
-use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::marker::PhantomData;
 
@@ -72,7 +71,7 @@ impl<K: Key, V: Record + PartialEq> Table<K, V> {
             retention: retention.clone(),
         };
         let [some, all, any] = [(); 3].map(|()| table.clone());
-        scope.answer(name, move |epoch, keys: Vec<K>| some.values(epoch, &keys));
+        scope.answer_by_key(name, move |epoch, keys: Vec<K>| some.values(epoch, &keys));
         scope.answer(&format!("all {name}"), move |epoch, first: u32| all.rows_from(epoch, first));
         scope.answer(&format!("any {name}"), move |epoch, (): ()| any.may_have_rows(epoch));
         table
@@ -80,7 +79,7 @@ impl<K: Key, V: Record + PartialEq> Table<K, V> {
 
     /// The value of each key, in the same order.
     pub async fn get<J: AsOf>(&self, job: &J, keys: &[K]) -> Result<Vec<Option<V>>, J::Error> {
-        ask_by_key(job, self.name, keys, self.worker).await
+        job.ask_by_key(self.name, keys, self.worker).await
     }
 
     /// If this is false, the table is empty.
@@ -109,24 +108,6 @@ impl<K: Key, V: Record + PartialEq> Table<K, V> {
         };
         stream::iter(0..router.workers()).map(WorkerId).map(of_worker).map(Ok).try_flatten()
     }
-}
-
-/// Asks each key's worker about it, and returns the answers in the order of the keys.
-pub async fn ask_by_key<J: AsOf, K: Record + Sync, A: Record>(
-    job: &J,
-    name: &str,
-    keys: &[K],
-    worker: fn(&Router, &K) -> WorkerId,
-) -> Result<Vec<A>, J::Error> {
-    let (router, mut questions) = (job.router(), BTreeMap::<WorkerId, Vec<K>>::new());
-    keys.iter()
-        .for_each(|key| questions.entry(worker(&router, key)).or_default().push(key.clone()));
-    let asked = Vec::from_iter(questions.keys().copied());
-    let answers: Vec<Vec<A>> = job.ask_many_retained(name, Vec::from_iter(questions)).await?;
-    let mut answers =
-        BTreeMap::from_iter(asked.into_iter().zip(answers.into_iter().map(Vec::into_iter)));
-    let next = |key| answers.get_mut(&worker(&router, key)).and_then(Iterator::next);
-    Ok(keys.iter().map(next).map(|it| it.expect("each key is answered")).collect())
 }
 
 impl<K: Key, V: Record + PartialEq> Dated<K, V> {

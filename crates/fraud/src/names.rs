@@ -16,7 +16,6 @@ use tidewater::{
 };
 
 use crate::code::{first_choice, registrar};
-use crate::dated::ask_by_key;
 use crate::inputs::{Fact, Says};
 use crate::register::{Register, SavedRegister};
 
@@ -66,10 +65,10 @@ impl Registrar {
     pub fn new(scope: &Scope, retention: &Retention) -> Self {
         let register = SavedRegister::new(scope, retention);
         let [by_text, by_code, all] = [(); 3].map(|()| register.clone());
-        scope.answer(CODES_OF, move |epoch, ids: Vec<(u64, String)>| {
+        scope.answer_by_key(CODES_OF, move |epoch, ids: Vec<(u64, String)>| {
             read(&by_text, epoch, &ids, |id| id.0, |it, id| it.find(id.0, &id.1, epoch).0)
         });
-        scope.answer(&feed_of(TEXTS_OF), move |epoch, codes: Vec<u64>| {
+        scope.answer_by_key(&feed_of(TEXTS_OF), move |epoch, codes: Vec<u64>| {
             let text = |it: &Register, code: &u64| it.holder(*code, epoch).map(Box::<str>::from);
             read(&by_code, epoch, &codes, |code| *code, text)
         });
@@ -202,12 +201,12 @@ impl Exits {
 /// The code of each id, which is given with its first choice. An id that is unused gets a code that
 /// no account has, though another such id may get the same.
 pub async fn codes_of<J: AsOf>(job: &J, ids: &[(u64, String)]) -> Result<Vec<u64>, J::Error> {
-    ask_by_key(job, CODES_OF, ids, |router, id| registrar(router, &id.0)).await
+    job.ask_by_key(CODES_OF, ids, |router, id| registrar(router, &id.0)).await
 }
 
 /// The id that has each code.
 pub async fn texts_of<J: AsOf>(job: &J, codes: &[u64]) -> Result<Vec<Option<Box<str>>>, J::Error> {
-    ask_by_key(job, &feed_of(TEXTS_OF), codes, registrar).await
+    job.ask_by_key(&feed_of(TEXTS_OF), codes, registrar).await
 }
 
 /// How many ids are in memory now, whether they are in use or only named by past epochs.

@@ -1,7 +1,5 @@
 //! The reads that join what the rings know with what the stages do.
 
-use std::collections::hash_map::Entry;
-
 use futures_util::{Stream, TryStreamExt, stream};
 use tidewater::{AsOf, Timestamp};
 use tidewater_rings::{self as rings, EndFilter, Ring, Search};
@@ -11,9 +9,8 @@ use crate::tables::{CUT_LINKS, FLAGGED, FLAGGED_RINGS, IGNORED_ACCOUNTS, LIMITS,
 
 /// The most accounts whose links are counted exactly, to find those that have most.
 const MOST_CANDIDATES: usize = 1 << 16;
-/// How many accounts' links a search asks for together, and the fewest and most links that it takes.
-const ACCOUNTS_AT_A_TIME: usize = 1 << 12;
-const LINKS_AT_A_TIME: (usize, usize) = (1 << 10, 1 << 16);
+/// How many more links are read at a time, if too few of the first exist.
+const LINKS_AT_A_TIME: usize = 1 << 16;
 
 /// A link that exists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,7 +68,7 @@ pub async fn links_of<J: AsOf>(
     limit: usize,
 ) -> Result<(Vec<Link>, Option<u64>), J::Error> {
     let (mut links, ends) = (Vec::new(), EndFilter::AndWithSum(HELD_WHILE_CUT));
-    for wanted in [limit + 1].into_iter().chain(std::iter::repeat(LINKS_AT_A_TIME.1)) {
+    for wanted in [limit + 1].into_iter().chain(std::iter::repeat(LINKS_AT_A_TIME)) {
         let start = after.map(|far| (account, far));
         let held = rings::links_from(job, &[account], ends, start, wanted).await?;
         let mut more = describe(job, &held).await?;
@@ -123,49 +120,15 @@ pub async fn hubs<J: AsOf>(job: &J, limit: usize) -> Result<Option<Vec<Hub>>, J:
 pub async fn path_to_flagged<J: AsOf>(
     job: &J,
     from: u64,
-    mut most_links: usize,
+    most_links: usize,
 ) -> Result<Search, J::Error> {
     if flagged_in(job, &[rings::ring_of(job, from).await?]).await? == [0] {
         return Ok(Search::NoPath);
     } else if !flagged_among(job, &[from]).await?.is_empty() {
         return Ok(Search::Path(vec![from]));
     }
-    // Each account that has been reached, with the one before it. The hash has a random seed.
-    let mut reached = foldhash::HashMap::from_iter([(from, None)]);
-    let (mut level, mut wanted) = (vec![from], LINKS_AT_A_TIME.0);
-    loop {
-        assert!(!level.is_empty(), "the ring has a flagged member");
-        let mut next_level = Vec::new();
-        level.sort_unstable();
-        for accounts in level.chunks(ACCOUNTS_AT_A_TIME) {
-            let mut after = None;
-            loop {
-                if most_links == 0 {
-                    return Ok(Search::OverLimit);
-                }
-                let links =
-                    rings::links_from(job, accounts, EndFilter::Live, after, wanted).await?;
-                let known = next_level.len();
-                for &(near, far, _) in &links {
-                    if let Entry::Vacant(entry) = reached.entry(far) {
-                        entry.insert(Some(near));
-                        next_level.push(far);
-                    }
-                }
-                if let Some(&end) = flagged_among(job, &next_level[known..]).await?.first() {
-                    let mut path =
-                        Vec::from_iter(std::iter::successors(Some(end), |it| reached[it]));
-                    path.reverse();
-                    return Ok(Search::Path(path));
-                }
-                // A turn costs round trips however little it reads, so a long chain meets the limit too.
-                most_links = most_links.saturating_sub(links.len().max(LINKS_AT_A_TIME.0 / 4));
-                let Some(last) = links.get(wanted - 1) else { break };
-                (after, wanted) = (Some((last.0, last.1)), LINKS_AT_A_TIME.1.min(4 * wanted));
-            }
-        }
-        level = next_level;
-    }
+    let flagged = |accounts: Vec<u64>| async move { flagged_among(job, &accounts).await };
+    Search::for_any(job, from, flagged, most_links).await
 }
 
 /// `(from, to, sum)` for each pair whose sum is not zero, in no order.

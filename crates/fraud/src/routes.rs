@@ -6,6 +6,7 @@ mod batcher;
 mod evidence;
 mod exports;
 mod ids;
+mod latest;
 mod paths;
 mod replies;
 mod requests;
@@ -55,7 +56,7 @@ fn job_with<A: AccountId + Exported, C: Row>(ids: &Ids) -> Job {
         .routes(routes!(alerts::follow_alerts))
         .routes(routes!(alerts::alerts_of_epoch))
         .layer(Extension(Naming(ids.clone())))
-        .layer(Extension(accounts::LookUps::default()));
+        .layer(Extension(Arc::<latest::Latest>::default()));
     let job = Job::new("rings", move |scope| dataflow(scope, &ids, Limits::default()))
         .input::<C>(LINKS)
         .input::<Sighting<A>>(SIGHTINGS)

@@ -1,12 +1,17 @@
 //! The tables that the stages write and the routes read. Their names are stored in checkpoints.
 
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 use tidewater::{Router, WorkerId};
 
 use crate::dated::Table;
 use crate::pair::{self, Pair, Record};
 
 /// How many of some accounts are of each kind, in the order of the kinds.
-pub type KindCounts = Box<[u32]>;
+#[derive(Clone, Default, PartialEq)]
+pub struct KindCounts(pub SmallVec<[u32; 4]>);
 
 pub const FLAGGED: Table<u64, ()> = Table::new("flagged accounts", owner);
 /// By ring, its size and how many flagged members it has, if it has any.
@@ -25,4 +30,17 @@ pub const LIMITS: Table<String, u64> = Table::new("hub limits", |_, _| WorkerId(
 
 pub fn owner(router: &Router, account: &u64) -> WorkerId {
     router.worker_for(account)
+}
+
+impl BorshSerialize for KindCounts {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0[..].serialize(writer)
+    }
+}
+
+impl BorshDeserialize for KindCounts {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let counts = (0..u32::deserialize_reader(reader)?).map(|_| u32::deserialize_reader(reader));
+        counts.collect::<Result<_, _>>().map(Self)
+    }
 }

@@ -34,8 +34,8 @@ pub(crate) struct Gateway {
     pub(crate) workers: u32,
     /// The reads for which the job keeps more epochs than are promised.
     pub(crate) longer_history: Vec<Reads>,
-    /// When the workers were last asked for their oldest epoch, and the answer if one came.
-    pub(crate) oldest_epoch: Mutex<Option<(Instant, Option<Epoch>)>>,
+    /// When the workers were last asked for their oldest epoch, which was the latest, and the answer if one came.
+    pub(crate) oldest_epoch: Mutex<Option<(Instant, Epoch, Option<Epoch>)>>,
 }
 
 impl Gateway {
@@ -116,6 +116,15 @@ impl Gateway {
         }
         let view = view.borrow();
         doubt(&view).map_or_else(|| Ok(read(&view)), |it| Err(Problem::unavailable(it.to_string())))
+    }
+}
+
+/// Leaves the cores and the network to an epoch that is closing, until it is announced.
+pub(crate) async fn give_way(mut view: watch::Receiver<View>) {
+    let pause = |view: &View| view.rhythm.pause(std::time::Instant::now());
+    let longest = pause(&view.borrow_and_update());
+    if let Some(longest) = longest {
+        timeout_at(Instant::now() + longest, view.wait_for(|it| pause(it).is_none())).await.ok();
     }
 }
 

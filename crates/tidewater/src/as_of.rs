@@ -1,8 +1,10 @@
 //! Asking a job's workers about one epoch, in the same way on a cluster and in a test.
 
+use std::collections::BTreeMap;
+
 use futures_util::future::try_join_all;
 
-use crate::{Epoch, Problem, Record, Router, Snapshot, TestCluster, WorkerId};
+use crate::{Epoch, Problem, Record, Router, Scope, Snapshot, TestCluster, WorkerId};
 
 /// A job's workers as of one complete epoch. A read that is written against this serves a route, given
 /// a [`Snapshot`], and can be tested without a cluster, given a [`TestSnapshot`].
@@ -80,6 +82,32 @@ pub trait AsOf: Sync {
             let last = last.await?;
             Ok(try_join_all(asks).await?.into_iter().chain([last]).collect())
         }
+    }
+
+    /// Asks each key's `worker` what it [answers by key](Scope::answer_by_key), and returns the values in
+    /// the order of the keys.
+    fn ask_by_key<K: Record + Sync, A: Record>(
+        &self,
+        name: &str,
+        keys: &[K],
+        worker: fn(&Router, &K) -> WorkerId,
+    ) -> impl Future<Output = Result<Vec<A>, Self::Error>> + Send {
+        // Unboxed, its size would add to that of every read's future, and those are copied.
+        Box::pin(async move {
+            let (router, mut questions) = (self.router(), BTreeMap::<WorkerId, Vec<K>>::new());
+            let workers = Vec::from_iter(keys.iter().map(|key| worker(&router, key)));
+            for (&worker, key) in workers.iter().zip(keys) {
+                questions.entry(worker).or_default().push(key.clone());
+            }
+            let (name, asked) =
+                ([name, Scope::BY_KEY].concat(), Vec::from_iter(questions.keys().copied()));
+            let answers: Vec<Vec<A>> =
+                self.ask_many_retained(&name, Vec::from_iter(questions)).await?;
+            let mut answers =
+                BTreeMap::from_iter(asked.into_iter().zip(answers.into_iter().map(Vec::into_iter)));
+            let next = |worker| answers.get_mut(worker).and_then(Iterator::next);
+            Ok(workers.iter().map(next).map(|it| it.expect("each key is answered")).collect())
+        })
     }
 }
 

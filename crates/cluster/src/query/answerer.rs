@@ -3,20 +3,23 @@
 //!
 //! Whatever readers ask, a member holds a bounded number of questions, works on a few at a time, and
 //! answers no faster than its answers arrive. Questions of different names take turns, so that a crowd
-//! of dear ones does not shut out the cheap.
+//! of dear ones does not shut out the cheap. *Quick* ones, about a few keys in a recent epoch, have turns
+//! of their own, and more, since they spend most of them waiting for a worker's lock.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidewater_dataflow::Scope;
 use tidewater_ledger::NodeId;
 use tidewater_progress::Generation;
 
 use crate::context::Context;
 use crate::driver::Work;
 use crate::execution::Runtime;
-use crate::protocol::{Answer, Body, Notice, NoticeKind, Question, QuestionId};
+use crate::protocol::{Answer, Ask, Body, Notice, NoticeKind, Question, QuestionId};
 
 const MAX_WAITING: usize = 4096;
+const QUICK_BYTES: usize = 1024;
 /// So many questions of one asker and name may be a single reader's, since a feed asks ahead.
 const ONE_READERS: usize = 16;
 /// Work that has taken so many timeouts is thought to have hung, and its asker is left to give up.
@@ -41,6 +44,7 @@ struct Key {
 
 struct Waiting {
     question: Question,
+    is_quick: bool,
     came_at: Duration,
     repeated_at: Duration,
     /// Present while it waits only for its turn.
@@ -49,6 +53,7 @@ struct Waiting {
 
 struct Running {
     name: String,
+    is_quick: bool,
     is_wanted: bool,
     delay: Delay,
 }
@@ -79,7 +84,12 @@ impl Answerer {
         } else if let Some(waiting) = self.waiting.get_mut(&key) {
             waiting.repeated_at = cx.now;
         } else if self.waiting.len() < MAX_WAITING {
-            let waiting = Waiting { question, came_at: cx.now, repeated_at: cx.now, delay: None };
+            let Ask { name, epoch, question: bytes, .. } = &question.ask;
+            let is_quick = name.ends_with(Scope::BY_KEY)
+                && bytes.len() <= QUICK_BYTES
+                && cx.state().unannounced().0.saturating_sub(epoch.0) <= 2;
+            let waiting =
+                Waiting { question, is_quick, came_at: cx.now, repeated_at: cx.now, delay: None };
             self.waiting.insert(key, waiting);
         } else {
             key.tell(cx, NoticeKind::Refused);
@@ -103,15 +113,15 @@ impl Answerer {
     }
 
     pub fn advance(&mut self, cx: &mut Context, runtime: &Runtime) {
-        while self.running.len() < cx.config.answers_at_once
-            && let Some(key) = self.next_in_turn(cx, runtime)
-        {
-            let Waiting { question, .. } = self.waiting.remove(&key).expect("it was waiting");
+        while let Some(key) = self.next_in_turn(cx, runtime) {
+            let Waiting { question, is_quick, .. } =
+                self.waiting.remove(&key).expect("it was waiting");
             let mut workers = runtime.workers.clone();
             workers.retain(|&worker| question.ask.worker.is_none_or(|asked| asked == worker));
             let name = question.ask.name.clone();
             self.last_name.clone_from(&name);
-            self.running.insert(key, Running { name, is_wanted: true, delay: Delay::new(cx) });
+            self.running
+                .insert(key, Running { name, is_quick, is_wanted: true, delay: Delay::new(cx) });
             let handle = runtime.handle.clone();
             cx.run(Work::Answer { handle, asker: key.asker, question, workers });
         }
@@ -120,7 +130,12 @@ impl Answerer {
     /// The oldest question of the next name that has one, among those whose askers have room.
     fn next_in_turn(&self, cx: &Context, runtime: &Runtime) -> Option<Key> {
         let full = self.full_links(cx);
-        let turns = self.waiting.iter().filter_map(|(key, waiting)| {
+        let quick = self.running.values().filter(|it| it.is_quick).count();
+        let has_turn = |it: &Waiting| match it.is_quick {
+            true => quick < cx.config.quick_answers_at_once,
+            false => self.running.len() - quick < cx.config.answers_at_once,
+        };
+        let turns = self.waiting.iter().filter(|it| has_turn(it.1)).filter_map(|(key, waiting)| {
             let name = waiting.question.ask.name.as_str();
             let turn = (name <= self.last_name.as_str(), name, waiting.came_at, *key);
             (!full.holds_back(key, waiting) && waiting.is_ready(cx, runtime)).then_some(turn)
@@ -155,7 +170,7 @@ impl Answerer {
         let timeout = cx.config.ask_timeout;
         self.unreceived.retain(|sent| cx.now < sent.at + timeout);
         let mut lone_readers = Vec::new();
-        for (key, Running { name, is_wanted, delay }) in &mut self.running {
+        for (key, Running { name, is_wanted, delay, .. }) in &mut self.running {
             if *is_wanted && cx.now < delay.since + TIMEOUTS_OF_WORK * timeout {
                 delay.tell_if_long(cx, *key);
                 let alike =

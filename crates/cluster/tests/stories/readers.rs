@@ -17,6 +17,7 @@ fn cluster(each: Duration, tune: fn(&mut Config)) -> World {
     let job = Arc::new(|scope: &Scope| {
         job::counting_by(1)(scope);
         scope.answer("dear", |_, (): ()| ());
+        scope.answer_by_key("keys", |_, keys: Vec<u64>| Some(keys));
         scope.answer("large", |_, (): ()| vec![0u8; 100_000]);
     });
     let mut world = World::running(job, 3, tune);
@@ -63,6 +64,19 @@ fn of_too_many_readers_some_are_answered_the_rest_refused_and_little_work_is_was
     world.run_for(seconds(10));
     assert!(answered >= 12, "{answered}");
     assert!((0..3).all(|node| world.reads_begun(node) <= answered + 5));
+}
+
+#[test]
+fn a_question_about_a_few_keys_does_not_wait_for_the_turns_of_dear_ones() {
+    let mut world = cluster(seconds(1), |_| {});
+    crowd(&mut world, "dear", 8);
+    world.run_for(50 * MILLISECOND);
+    let (name, keys) = (["keys", Scope::BY_KEY].concat(), borsh::to_vec(&vec![1u64]).unwrap());
+    let ticket =
+        world.begin_look_up(0, Ask { name, question: keys.into(), ..count_rows(Epoch(0)) });
+    world.run_for(50 * MILLISECOND);
+    assert_eq!(world.reads_begun(1), 4 + 1);
+    assert!(world.request(0, |_, _| ticket).is_ok());
 }
 
 /// A feed asks sixteen workers ahead, and all of them may be one member's.

@@ -36,6 +36,9 @@ pub struct Stream<T> {
 }
 
 impl Scope {
+    /// What the name of an [answer by key](Scope::answer_by_key) is made to end with.
+    pub const BY_KEY: &str = ", by key";
+
     /// Calls `dataflow` for one worker, and returns what it built.
     pub(crate) fn build(
         dataflow: &dyn Fn(&Scope),
@@ -148,6 +151,16 @@ impl Scope {
         let mut blueprint = self.blueprint();
         let taken = blueprint.exports.answers.insert(name.into(), Box::new(answerer));
         blueprint.refuse_if(taken.is_some(), name);
+    }
+
+    /// Like [`Scope::answer`], for a question that is a list of keys. `answer` gives a value for each, or
+    /// `None` if the epoch is forgotten. A few keys must take little work, since they pass other questions.
+    pub fn answer_by_key<K: Record, A: Record>(
+        &self,
+        name: &str,
+        answer: impl Fn(Epoch, Vec<K>) -> Option<Vec<A>> + Send + Sync + 'static,
+    ) {
+        self.answer(&[name, Self::BY_KEY].concat(), answer);
     }
 
     /// Says when this worker may forget what it keeps for [answers](Scope::answer) about past

@@ -56,7 +56,9 @@ pub async fn alerts<J: AsOf>(
     let workers = job.router().workers() as usize;
     let (rings, weight) = ((2 * limit / workers + 64) as u32, MOST_IDS.div_ceil(workers) as u32);
     let question = Question::Alerts { after, max_size, rings, weight };
-    let answers: Vec<Answer> = job.ask_all_retained(ALERTS, question).await?;
+    // One question to all would have a node's workers answer in turn.
+    let questions = (0..workers as u32).map(|it| (WorkerId(it), question.clone())).collect();
+    let answers: Vec<Answer> = job.ask_many_retained(ALERTS, questions).await?;
     let mut next = answers.iter().filter_map(|answer| answer.complete_to).min();
     let (mut rings, mut bodies) = (Vec::new(), Vec::new());
     for (body, ids) in answers.into_iter().flat_map(|answer| answer.groups) {

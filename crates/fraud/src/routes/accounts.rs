@@ -8,20 +8,17 @@ use axum::response::Response;
 use axum::{Extension, Json};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidewater::{Path, Problem, Query, Snapshot, Workers};
+use tidewater::{AsOf, Path, Problem, Query, Snapshot, Workers};
 use tidewater_rings::rings_of;
 use utoipa::ToSchema;
 
-use super::batcher::Batcher;
 use super::ids::{Asked, Id, Naming, Number};
+use super::latest::{Latest, Shared};
 use super::replies::{Described, Heading, Link, Ring};
 use super::requests::{LARGEST_PAGE, Page, Paging, When, reply};
 use crate::reads;
 
 const HUBS: usize = 100;
-
-/// The single look-ups of the latest epoch that wait on this node.
-pub type LookUps = Arc<Batcher<Asked, Account>>;
 
 /// An account's ring.
 #[derive(Serialize, ToSchema)]
@@ -94,25 +91,21 @@ struct Hub {
 pub async fn account(
     State(workers): State<Workers>,
     Extension(naming): Extension<Naming>,
-    Extension(look_ups): Extension<LookUps>,
+    Extension(latest): Extension<Arc<Latest>>,
     Path(id): Path<String>,
     Query(when): Query<When>,
 ) -> Result<Json<Account>, Problem> {
-    let (asked, is_latest) = ((naming.check("id", &id)?, id), when.is_latest());
-    let read = move |asked: Vec<Asked>| async move {
-        let job = when.snapshot(&workers).await?;
-        let Accounts { heading, accounts } = look_up(&job, &naming, &asked).await?;
-        Ok(accounts
-            .into_iter()
-            .map(|it| Account { heading: heading.clone(), ring: it.ring })
-            .collect())
-    };
-    // A named epoch may have to be waited for, which must not hold up the others.
-    Ok(Json(if is_latest {
-        look_ups.ask(asked, read).await?
+    let (asked, naming) = (&[(naming.check("id", &id)?, id)], &naming);
+    // A named epoch may have to be waited for, which must not hold up other requests.
+    let Accounts { heading, mut accounts } = if when.is_latest() {
+        let read =
+            |job: Arc<Shared>| async move { look_up((&*job, &job.snapshot), naming, asked).await };
+        latest.read(&workers, read).await?
     } else {
-        read(vec![asked]).await?.remove(0)
-    }))
+        let job = when.snapshot(&workers).await?;
+        Box::pin(look_up((&job, &job), naming, asked)).await?
+    };
+    Ok(Json(Account { heading, ring: accounts.remove(0).ring }))
 }
 
 /// The rings of up to 10,000 accounts, all as of one epoch.
@@ -141,10 +134,15 @@ pub async fn lookup(
             .map(of_text)
             .collect::<Result<_, Problem>>()?,
     };
-    reply(asked.len(), look_up(&when.snapshot(&workers).await?, &naming, &asked).await?).await
+    let job = when.snapshot(&workers).await?;
+    reply(asked.len(), look_up((&job, &job), &naming, &asked).await?).await
 }
 
-async fn look_up(job: &Snapshot, naming: &Naming, asked: &[Asked]) -> Result<Accounts, Problem> {
+async fn look_up(
+    (job, snapshot): (&impl AsOf<Error = Problem>, &Snapshot),
+    naming: &Naming,
+    asked: &[Asked],
+) -> Result<Accounts, Problem> {
     let codes = naming.codes(job, asked).await?;
     // It is the workers who say whether an epoch can be read, so they are asked even about nobody.
     let rings = rings_of(job, if codes.is_empty() { &[0] } else { &codes }).await?;
@@ -154,7 +152,7 @@ async fn look_up(job: &Snapshot, naming: &Naming, asked: &[Asked]) -> Result<Acc
         AccountInRing { account: rings.names.of(code), ring: rings.get(place) }
     };
     let accounts = codes.into_iter().enumerate().map(in_ring).collect();
-    Ok(Accounts { heading: Heading::new(job, naming).await?, accounts })
+    Ok(Accounts { heading: Heading::new(snapshot, naming).await?, accounts })
 }
 
 fn listed_in<I: DeserializeOwned>(body: &[u8]) -> Result<Vec<I>, Problem> {

@@ -1,5 +1,7 @@
 //! Alerts, as server-sent events and in pages.
 
+use std::io::Write;
+
 use axum::Extension;
 use axum::extract::State;
 use axum::http::HeaderMap;
@@ -110,8 +112,7 @@ async fn gather(
 ) -> Result<Gathered, Problem> {
     let (job, max_size) = (workers.stored_in(epoch).await?, filter.max_size.unwrap_or(u64::MAX));
     let found = alerts::alerts(&job, max_size, after.map(|[ring]| ring), limit).await?;
-    let ids = Vec::from_iter(found.ids());
-    let of_ids = 2 * size_of_val(&ids[..]);
+    let ids = if naming.0.are_numbers() { Vec::new() } else { found.ids().collect() };
     let (names, heading) = (naming.names(&job, ids).await?, Heading::new(&job, &naming).await?);
     let start = before_last_list(&Alerts {
         cluster: workers.cluster(),
@@ -121,11 +122,10 @@ async fn gather(
         next: found.next.map(|ring| ring.to_string()),
         rings: Vec::new(),
     });
-    let bytes = of_ids + names.bytes();
+    let bytes = 2 * size_of::<u64>() * found.ids().count() + names.bytes();
     let rings = (0..).map_while(move |place| {
         let mut json = Vec::from_iter((place > 0).then_some(b','));
-        let alert = Alert::new(found.get(place)?, &naming, &names);
-        serde_json::to_writer(&mut json, &alert).expect("an alert is plain data");
+        write(found.get(place)?, (&naming, &names), &mut json);
         Some(json)
     });
     Ok(Gathered {
@@ -134,16 +134,18 @@ async fn gather(
     })
 }
 
-impl Alert {
-    fn new(alert: alerts::Alert, naming: &Naming, names: &Names) -> Self {
-        let ring = graph::Ring { id: alert.ring, size: alert.size };
-        Self {
-            ring: Ring::new(ring, alert.kinds, alert.flagged, (naming, names)),
-            flagged_members: names.of_all(&alert.flagged_members),
-            was: names.of_all(&alert.was),
-            joined: names.of_all(&alert.joined),
-            left: names.of_all(&alert.left),
-            truncated: alert.truncated,
-        }
+/// Appends the JSON of an [`Alert`].
+fn write(alert: alerts::Alert, (naming, names): (&Naming, &Names), json: &mut Vec<u8>) {
+    let alerts::Alert { ring, size, kinds, flagged, flagged_members, was, joined, left, truncated } =
+        alert;
+    let ring = Ring::new(graph::Ring { id: ring, size }, kinds, flagged, (naming, names));
+    serde_json::to_writer(&mut *json, &ring).expect("a ring is plain data");
+    json.pop();
+    for (name, codes) in
+        [("flagged_members", flagged_members), ("was", was), ("joined", joined), ("left", left)]
+    {
+        [",\"", name, "\":"].iter().for_each(|it| json.extend_from_slice(it.as_bytes()));
+        names.write_all(&codes, json);
     }
+    write!(json, ",\"truncated\":{truncated}}}").expect("a vector takes any bytes");
 }

@@ -1,16 +1,12 @@
 //! Answers many single requests with one read.
 //!
-//! A question to a worker costs far more than one more account in it does. So a few reads run at a time,
-//! and the requests that arrive meanwhile share the next. A read begins after all its requests have
-//! arrived, so each gets an answer as fresh as it would have got alone.
+//! A few reads run at a time, and the requests that arrive meanwhile share the next. A read begins after all
+//! its requests have arrived, so each gets an answer as fresh as it would have got alone.
 
 use std::sync::{Arc, Mutex};
 
 use tidewater::Problem;
 use tokio::sync::{Semaphore, oneshot};
-
-/// With only one, a worker that is slow to answer would hold up every request.
-const READS_AT_A_TIME: usize = 4;
 
 type Request<Q, A> = (Q, oneshot::Sender<Result<A, Problem>>);
 
@@ -20,13 +16,11 @@ pub struct Batcher<Q, A> {
     turns: Semaphore,
 }
 
-impl<Q, A> Default for Batcher<Q, A> {
-    fn default() -> Self {
-        Self { waiting: Mutex::default(), turns: Semaphore::new(READS_AT_A_TIME) }
-    }
-}
-
 impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
+    pub fn new(reads_at_a_time: usize) -> Arc<Self> {
+        Arc::new(Self { waiting: Mutex::default(), turns: Semaphore::new(reads_at_a_time) })
+    }
+
     /// `read` answers some questions in their order. It may be that of any request which shares the read.
     pub async fn ask<F: Future<Output = Result<Vec<A>, Problem>> + Send>(
         self: Arc<Self>,
@@ -78,7 +72,7 @@ mod tests {
             tokio::task::yield_now().await;
             Ok(Vec::from_iter(questions.into_iter().map(|it| (it, number))))
         };
-        let batcher = Arc::new(Batcher::default());
+        let batcher = Batcher::new(4);
         let ask = async |question| {
             for _ in 0..question % 10 {
                 tokio::task::yield_now().await;

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use tidewater::{Ids, Problem, Snapshot};
+use tidewater::{AsOf, Ids, Problem, Snapshot};
 use tidewater_rings::Ring;
 use utoipa::ToSchema;
 
@@ -55,7 +55,11 @@ impl Naming {
     }
 
     /// The numbers of some accounts.
-    pub async fn codes(&self, job: &Snapshot, asked: &[Asked]) -> Result<Vec<u64>, Problem> {
+    pub async fn codes(
+        &self,
+        job: &impl AsOf<Error = Problem>,
+        asked: &[Asked],
+    ) -> Result<Vec<u64>, Problem> {
         match self.0.are_numbers() {
             true => Ok(asked.iter().map(|it| it.0).collect()),
             false => codes_of(job, asked).await,
@@ -63,7 +67,11 @@ impl Naming {
     }
 
     /// The ids of some accounts.
-    pub async fn names(&self, job: &Snapshot, mut codes: Vec<u64>) -> Result<Names, Problem> {
+    pub async fn names(
+        &self,
+        job: &impl AsOf<Error = Problem>,
+        mut codes: Vec<u64>,
+    ) -> Result<Names, Problem> {
         if self.0.are_numbers() {
             return Ok(Names(None));
         }
@@ -101,6 +109,20 @@ impl Names {
 
     pub fn of_all(&self, codes: &[u64]) -> Vec<Id> {
         codes.iter().map(|&code| self.of(code)).collect()
+    }
+
+    /// Appends a list of ids as JSON. Alerts have so many that writing each through `serde` is slow.
+    pub fn write_all(&self, codes: &[u64], json: &mut Vec<u8>) {
+        if self.0.is_some() || codes.is_empty() {
+            return serde_json::to_writer(json, &self.of_all(codes)).expect("ids are plain data");
+        }
+        json.reserve(24 * codes.len());
+        for (place, &code) in codes.iter().enumerate() {
+            json.extend_from_slice(if place == 0 { b"[\"" } else { b",\"" });
+            json.extend_from_slice(itoa::Buffer::new().format(code).as_bytes());
+            json.push(b'"');
+        }
+        json.push(b']');
     }
 
     /// About the memory that they take.

@@ -1,7 +1,7 @@
 //! The parts that several replies have: their epoch, a ring, and a link.
 
 use serde::{Serialize, Serializer};
-use tidewater::{Ids, Moment, Problem, Snapshot, Timestamp};
+use tidewater::{AsOf, Ids, Moment, Problem, Snapshot, Timestamp};
 use tidewater_rings as rings;
 use utoipa::ToSchema;
 
@@ -34,7 +34,7 @@ pub struct Ring {
     flagged: u64,
 }
 
-struct Kinds(Naming, KindCounts);
+struct Kinds(Naming, Box<[u32]>);
 
 #[derive(Serialize, ToSchema)]
 pub struct Link {
@@ -65,7 +65,7 @@ impl Ring {
     /// A single account needs no `counts`.
     pub fn new(
         ring: rings::Ring,
-        counts: KindCounts,
+        counts: Box<[u32]>,
         flagged: u64,
         (naming, names): (&Naming, &Names),
     ) -> Self {
@@ -79,7 +79,7 @@ impl Ring {
 
 impl Described {
     pub async fn new(
-        job: &Snapshot,
+        job: &impl AsOf<Error = Problem>,
         naming: &Naming,
         rings: &[rings::Ring],
     ) -> Result<Self, Problem> {
@@ -113,7 +113,12 @@ impl Described {
 
     pub fn get(&self, place: usize) -> Ring {
         let ((ring, flagged), counts) = (self.rings[place], self.kinds.get(place).cloned());
-        Ring::new(ring, counts.flatten().unwrap_or_default(), flagged, (&self.naming, &self.names))
+        Ring::new(
+            ring,
+            counts.flatten().unwrap_or_default().0[..].into(),
+            flagged,
+            (&self.naming, &self.names),
+        )
     }
 }
 

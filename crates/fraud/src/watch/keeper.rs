@@ -85,7 +85,7 @@ impl Keeper {
             counts.set(id, (share.flagged > 0).then_some((share.size, share.flagged)));
         }
         drop(counts);
-        let alerts = self.alerts.into_iter().map(|(id, share)| (id, share.finish(kinds_of(id))));
+        let alerts = self.alerts.into_iter().map(|(id, share)| (id, share.finish(kinds_of(id).0[..].into())));
         store.add(epoch, alerts, self.remains.into_iter().map(|(id, it)| (id, it.trimmed())));
     }
 }

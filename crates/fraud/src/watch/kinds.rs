@@ -3,31 +3,32 @@
 //! Only the segments that change ring are read. What is left of an old ring's counts passes to the ring
 //! that continues it.
 
-use hashbrown::HashMap;
-use tidewater::{Epoch, Retention, Scope, SecretHasher};
+use std::iter::zip;
+
+use smallvec::smallvec;
+use tidewater::{Epoch, Retention, Scope};
 use tidewater_rings::{Present, Settled};
 
 use super::message::{KindsNews, Message};
 use crate::code::kind_of;
-use crate::dated::Dated;
+use crate::dated::{Dated, Writer};
 use crate::tables::{KINDS, KindCounts};
+
+/// How many rings' counts are fetched from memory together.
+const AT_A_TIME: usize = 64;
 
 pub struct Kinds {
     count: usize,
     table: Dated<u64, KindCounts>,
-    /// By old ring, its counts less what it has lost, and the ring that continues it.
-    old_rings: HashMap<u64, (KindCounts, Option<u64>), SecretHasher>,
-    new_rings: HashMap<u64, KindCounts, SecretHasher>,
+    /// By old ring, what has become of it.
+    losses: Vec<(u64, KindsNews)>,
+    /// By ring, its counts in parts. Every old ring has a part, even if it is empty.
+    gains: Vec<(u64, KindCounts)>,
 }
 
 impl Kinds {
     pub fn new(scope: &Scope, retention: &Retention, count: usize) -> Self {
-        Self {
-            count,
-            table: KINDS.open(scope, retention),
-            old_rings: HashMap::with_hasher(scope.hasher()),
-            new_rings: HashMap::with_hasher(scope.hasher()),
-        }
+        Self { count, table: KINDS.open(scope, retention), losses: Vec::new(), gains: Vec::new() }
     }
 
     pub fn expire(&self) {
@@ -49,7 +50,7 @@ impl Kinds {
                 out.push(Message::Kinds(old, KindsNews::Became(ring)));
                 continue;
             }
-            let mut counts = KindCounts::from(vec![0; self.count]);
+            let mut counts = smallvec![0; self.count];
             for part in parts {
                 match part.accounts {
                     1 => counts[kind_of(part.least)] += 1,
@@ -58,6 +59,7 @@ impl Kinds {
                     }
                 }
             }
+            let counts = KindCounts(counts);
             out.extend(old.map(|old| Message::Kinds(old, KindsNews::Lost(counts.clone()))));
             if parts[0].ring.size > 1 {
                 out.push(Message::Kinds(ring, KindsNews::Gained(counts)));
@@ -66,46 +68,55 @@ impl Kinds {
     }
 
     pub fn handle(&mut self, id: u64, news: KindsNews) {
-        let stored = || (self.table.now().get(&id).expect("every ring is counted").clone(), None);
         match news {
-            KindsNews::Became(ring) => {
-                self.old_rings.entry(id).or_insert_with(stored).1 = Some(ring)
-            }
-            KindsNews::Lost(lost) => {
-                let (counts, _) = self.old_rings.entry(id).or_insert_with(stored);
-                counts.iter_mut().zip(lost).for_each(|(count, lost)| *count -= lost);
-            }
-            KindsNews::Gained(more) => match self.new_rings.get_mut(&id) {
-                Some(counts) => {
-                    counts.iter_mut().zip(more).for_each(|(count, more)| *count += more)
-                }
-                None => _ = self.new_rings.insert(id, more),
-            },
+            KindsNews::Gained(more) => self.gains.push((id, more)),
+            _ => self.losses.push((id, news)),
         }
     }
 
     /// Once all losses are known: passes the rest on.
-    pub fn pass_on(&mut self, out: &mut Vec<Message>) {
-        for (counts, heir) in self.old_rings.values_mut() {
-            out.extend(
-                heir.map(|ring| Message::Kinds(ring, KindsNews::Gained(std::mem::take(counts)))),
-            );
-        }
+    pub fn pass_on(&mut self, epoch: Epoch, out: &mut Vec<Message>) {
+        by_ring(&self.table, epoch, std::mem::take(&mut self.losses), |table, id, all| {
+            let mut counts = table.present.get(&id).expect("every ring is counted").clone();
+            let mut heir = None;
+            for (_, news) in all {
+                match news {
+                    KindsNews::Lost(lost) => zip(&mut counts.0, &lost.0).for_each(|(a, b)| *a -= b),
+                    KindsNews::Became(ring) => heir = Some(*ring),
+                    KindsNews::Gained(_) => unreachable!("that is no loss"),
+                }
+            }
+            self.gains.push((id, KindCounts::default()));
+            out.extend(heir.map(|ring| Message::Kinds(ring, KindsNews::Gained(counts))));
+        });
     }
 
     pub fn has_work(&self) -> bool {
-        !self.old_rings.is_empty() || !self.new_rings.is_empty()
+        !self.losses.is_empty() || !self.gains.is_empty()
     }
 
     pub fn finish(&mut self, epoch: Epoch) {
-        let mut table = self.table.write(epoch);
-        for (id, _) in self.old_rings.drain().filter(|it| !self.new_rings.contains_key(&it.0)) {
-            table.set(id, None);
-        }
-        for (id, counts) in self.new_rings.drain() {
-            table.set(id, Some(counts).filter(|counts| counts.iter().sum::<u32>() > 1));
-        }
-        self.old_rings.shrink_to_fit();
-        self.new_rings.shrink_to_fit();
+        by_ring(&self.table, epoch, std::mem::take(&mut self.gains), |table, id, parts| {
+            let mut counts = KindCounts(smallvec![0; self.count]);
+            for (_, part) in parts {
+                zip(&mut counts.0, &part.0).for_each(|(count, more)| *count += more);
+            }
+            table.set(id, Some(counts).filter(|it| it.0.iter().sum::<u32>() > 1));
+        });
+    }
+}
+
+/// Shows `each` all the items of one ring after another, with that ring's entry in the cache.
+fn by_ring<T>(
+    table: &Dated<u64, KindCounts>,
+    epoch: Epoch,
+    mut items: Vec<(u64, T)>,
+    mut each: impl FnMut(&mut Writer<u64, KindCounts>, u64, &[(u64, T)]),
+) {
+    items.sort_unstable_by_key(|it| it.0);
+    for rings in Vec::from_iter(items.chunk_by(|a, b| a.0 == b.0)).chunks(AT_A_TIME) {
+        let mut table = table.write(epoch);
+        table.present.prefetch(&Vec::from_iter(rings.iter().map(|all| all[0].0)));
+        rings.iter().for_each(|all| each(&mut table, all[0].0, all));
     }
 }

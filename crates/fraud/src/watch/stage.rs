@@ -107,7 +107,7 @@ impl Stage for Watch {
         if round == 1 {
             self.keeper.ask_holders(out);
             self.holder.send_whole_rings(graph, out);
-            self.kinds.iter_mut().for_each(|kinds| kinds.pass_on(out));
+            self.kinds.iter_mut().for_each(|kinds| kinds.pass_on(graph.epoch(), out));
         } else {
             self.kinds.iter_mut().for_each(|kinds| kinds.finish(graph.epoch()));
             let kinds_of =

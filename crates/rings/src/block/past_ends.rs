@@ -5,18 +5,32 @@
 
 use std::hash::BuildHasher;
 
+use memchr::memmem;
 use rangemap::RangeInclusiveSet;
+use tidewater::Epoch;
 
 use super::Block;
 use super::graph::Graph;
-use super::journal::Journal;
-use super::link_log::Event;
+use super::link_log::{Event, LinkLog};
 use crate::ids::{Range, Slot, key};
 
 /// An account, a far account, and the sum of their link.
 pub type End = (u64, u64, i64);
 
-/// Give it the journal of every epoch since, oldest first and through the block's own, and then the block.
+/// Searching a shipment's bytes for up to so many accounts is quicker than unpacking it.
+const SEARCHED_FOR: usize = 32;
+
+/// An account, its range, and each far account with its sum.
+type Vertex = (u64, Range, Vec<(u64, i64)>);
+
+/// Vertices of a block, and whether each is new since the epoch that is asked about.
+pub enum PresentEnds {
+    /// That is by label.
+    All(Box<Graph>, Vec<bool>),
+    Some(Vec<(bool, Vertex)>),
+}
+
+/// Give it the log of every epoch since, oldest first and through the block's own, and then the block.
 pub struct PastEnds<'a> {
     /// In ascending order. Otherwise every account is wanted.
     wanted: Option<&'a [u64]>,
@@ -43,12 +57,17 @@ impl<'a> PastEnds<'a> {
         Self { wanted, known, terms, found }
     }
 
-    /// Returns about how many ends it read.
-    pub fn undo(&mut self, journal: &Journal) -> usize {
-        journal.links.events().map(|event| self.undo_event(event)).sum()
+    pub fn undo(&mut self, log: &LinkLog) {
+        let few = self.wanted.filter(|it| it.len() <= SEARCHED_FOR);
+        for (event, bytes) in log.with_bytes() {
+            let is_named = |account: &u64| memmem::find(bytes, &account.to_le_bytes()).is_some();
+            if !matches!(event, Event::Left(_)) || few.is_none_or(|it| it.iter().any(is_named)) {
+                self.undo_event(event);
+            }
+        }
     }
 
-    fn undo_event(&mut self, event: Event<super::Shipment>) -> usize {
+    fn undo_event(&mut self, event: Event<super::Shipment>) {
         match event {
             Event::Changed { account, far, delta } if self.wants(account) => {
                 if !self.known.entry(account).or_default().contains(&key(far)) {
@@ -69,31 +88,42 @@ impl<'a> PastEnds<'a> {
                         self.know(account, departed.range(slot));
                     }
                 }
-                return shipment.weight as usize;
             }
             Event::Changed { .. } | Event::Arrived { .. } => {}
         }
-        1
     }
 
-    /// Adds what the block holds now. `then` is the journal of the epoch that is asked about.
-    pub fn read_present(mut self, block: &Block, then: &Journal) -> Self {
-        let graph = &block.graph;
-        let slots: Vec<Slot> = match self.wanted {
-            Some(accounts) => accounts.iter().flat_map(|&it| graph.vertices_of(it)).collect(),
-            None => (0..graph.slots()).filter(|&slot| graph.is_used(slot)).collect(),
+    /// Copies what is wanted of the block as it is now, for a question about `epoch`.
+    pub fn copy(&self, block: &Block, epoch: Epoch) -> PresentEnds {
+        let (graph, segments) = (&block.graph, &block.segments);
+        // A new account's arrival is logged only as each of its vertices is settled.
+        let is_new = |label| epoch < block.journal.epoch && segments[label].is_new();
+        let Some(accounts) = self.wanted else {
+            return PresentEnds::All(graph.clone().into(), segments.labels().map(is_new).collect());
         };
-        if then.epoch < block.journal.epoch {
-            // A new account's arrival is logged only as each of its vertices is settled.
-            let new = slots.iter().filter(|&&slot| block.segments[graph.label(slot)].is_new());
-            new.for_each(|&slot| self.know(graph.account(slot), Range::ALL));
-        }
-        slots.into_iter().for_each(|slot| self.read(graph, slot));
-        self
+        let slots = accounts.iter().flat_map(|&it| graph.vertices_of(it));
+        let vertex = |it| (graph.account(it), graph.range(it), graph.sums(it).collect());
+        PresentEnds::Some(slots.map(|it| (is_new(graph.label(it)), vertex(it))).collect())
     }
 
-    /// Adds up the sums. This needs no lock.
-    pub fn finish(self) -> Ends {
+    /// Adds up the sums.
+    pub fn finish(mut self, present: PresentEnds) -> Ends {
+        match present {
+            PresentEnds::All(graph, is_new) => {
+                let slots = || (0..graph.slots()).filter(|&slot| graph.is_used(slot));
+                let new = slots().filter(|&slot| is_new[graph.label(slot) as usize]);
+                new.for_each(|slot| self.know(graph.account(slot), Range::ALL));
+                let ends: u32 = slots().map(|slot| graph.degree(slot)).sum();
+                self.found.ends.reserve(ends as usize + self.terms.len());
+                slots().for_each(|slot| self.read(&graph, slot));
+            }
+            PresentEnds::Some(vertices) => {
+                vertices.iter().filter(|it| it.0).for_each(|(_, it)| self.know(it.0, Range::ALL));
+                for (_, (account, range, sums)) in vertices {
+                    self.add(account, range, sums.into_iter());
+                }
+            }
+        }
         let Self { mut terms, mut found, .. } = self;
         terms.sort_unstable();
         let by_end = terms.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
@@ -109,13 +139,16 @@ impl<'a> PastEnds<'a> {
     }
 
     fn read(&mut self, graph: &Graph, slot: Slot) {
-        let account = graph.account(slot);
-        let ends = graph.sums(slot).filter(|end| end.1 != 0).map(|(far, sum)| (account, far, sum));
+        self.add(graph.account(slot), graph.range(slot), graph.sums(slot));
+    }
+
+    fn add(&mut self, account: u64, range: Range, sums: impl Iterator<Item = (u64, i64)>) {
+        let ends = sums.filter(|end| end.1 != 0).map(|(far, sum)| (account, far, sum));
         match self.known.get(&account) {
             Some(known) => self.terms.extend(ends.filter(|end| !known.contains(&key(end.1)))),
             None => ends.for_each(|end| self.found.ends.push(end)),
         }
-        self.found.split.extend(graph.range(slot).unless_all().map(|_| account));
+        self.found.split.extend(range.unless_all().map(|_| account));
     }
 
     fn know(&mut self, account: u64, range: Range) {
@@ -154,12 +187,11 @@ mod tests {
     #[test]
     fn far_accounts_that_were_chosen_to_collide_take_no_longer_to_read_than_others() {
         let time = |fars: &BTreeSet<u64>| {
-            let (mut journal, mut past) = (Journal::default(), PastEnds::of(None));
-            let log = &mut journal.links;
+            let (mut log, mut past) = (LinkLog::default(), PastEnds::of(None));
             fars.iter().for_each(|&far| log.record(Event::Changed { account: 1, far, delta: -1 }));
             let began = Instant::now();
-            past.undo(&journal);
-            assert_eq!(past.finish().ends.len(), fars.len());
+            past.undo(&log);
+            assert_eq!(past.finish(PresentEnds::Some(Vec::new())).ends.len(), fars.len());
             began.elapsed()
         };
         let chosen = colliding_ids();

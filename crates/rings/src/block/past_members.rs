@@ -3,6 +3,8 @@
 //! Only the slots that have changed since are kept here, and the rest are read from the block. So a
 //! look-up costs what has happened since its epoch, and not the size of the block.
 
+use fixedbitset::FixedBitSet;
+
 use super::Block;
 use super::fetch::{Fetcher, Want};
 use super::journal::{Before, Journal};
@@ -17,27 +19,28 @@ const NOBODY: Ring = Ring { id: u64::MAX, size: 0 };
 
 /// Give it the journal of every epoch since, oldest first and through the block's own, before asking.
 #[derive(Default)]
-pub struct PastMembers(Map<Slot, Held>);
-
-#[derive(Clone, Copy)]
-struct Held {
-    /// The segment of the slot's account, if it had one.
-    label: Option<Label>,
-    /// The first account to have left the slot since.
-    departed: Option<u64>,
+pub struct PastMembers {
+    changed: FixedBitSet,
+    /// The changed slots that still hold the account that they did, each with its segment back then.
+    relabelled: Map<Slot, Label>,
+    /// The accounts that have left their slots.
+    departed: Vec<(u64, Label)>,
 }
 
 impl PastMembers {
     /// Returns how many entries it read.
     pub fn undo(&mut self, journal: &Journal) -> usize {
         let undo = |(slot, before): (usize, Before)| {
-            let (label, departed) = match before {
-                Before::Nobody => (None, None),
-                Before::Label(label) => (Some(label), None),
-                Before::Member(account, label) => (Some(label), Some(account)),
-            };
-            let held = self.0.entry(slot as Slot).or_insert(Held { label, departed });
-            held.departed = held.departed.or(departed);
+            self.changed.grow((slot + 1).next_power_of_two());
+            match (before, self.changed.put(slot)) {
+                (Before::Label(label), false) => _ = self.relabelled.insert(slot as Slot, label),
+                (Before::Member(account, label), false) => self.departed.push((account, label)),
+                (Before::Member(account, _), true) => {
+                    let label = self.relabelled.remove(&(slot as Slot));
+                    self.departed.extend(label.map(|label| (account, label)));
+                }
+                _ => {}
+            }
             1
         };
         journal.undo.entries().map(undo).sum()
@@ -45,14 +48,10 @@ impl PastMembers {
 
     /// Each account, with its segment.
     pub fn members(&self, block: &Block) -> Vec<(u64, Label)> {
-        let graph = &block.graph;
-        let mut has_changed = vec![false; graph.slots() as usize];
-        let changed = self.0.keys().filter(|&&slot| slot < graph.slots());
-        changed.for_each(|&slot| has_changed[slot as usize] = true);
-        let unchanged = (0..graph.slots()).filter(|&slot| !has_changed[slot as usize]);
-        let mut members = Vec::with_capacity(graph.len());
-        members.extend(unchanged.filter_map(|slot| Some((graph.member(slot)?, graph.label(slot)))));
-        members.extend(self.changed(block));
+        let (graph, mut members) = (&block.graph, Vec::with_capacity(block.graph.len()));
+        let unchanged = |slot| Some((self.unchanged_member(block, slot)?, graph.label(slot)));
+        members.extend((0..graph.slots()).filter_map(unchanged));
+        members.extend(self.changed(block, |_| true));
         members
     }
 
@@ -69,32 +68,36 @@ impl PastMembers {
             .iter()
             .for_each(|&account| fetcher.add(block, Want::Label(Address { account, key: 0 })));
         fetcher.finish();
-        let departed = self.0.values().filter_map(|held| held.departed.zip(held.label));
-        let mut departed = Vec::from_iter(departed);
-        departed.sort_unstable();
-        let label_then = |slot| match self.0.get(&slot) {
-            Some(held) => held.label.filter(|_| held.departed.is_none()),
-            None => Some(block.graph.label(slot)),
-        };
         let label_of = |&account: &u64| {
-            let slot = block.graph.find(Address { account, key: 0 });
-            let place = || departed.binary_search_by_key(&account, |it| it.0).ok();
-            slot.and_then(label_then).or_else(|| Some(departed[place()?].1))
+            let slot = block.graph.find(Address { account, key: 0 })?;
+            match self.changed.contains(slot as usize) {
+                true => self.relabelled.get(&slot).copied(),
+                false => Some(block.graph.label(slot)),
+            }
         };
-        let labels: Vec<Option<Label>> = accounts.iter().map(label_of).collect();
+        let mut labels: Vec<Option<Label>> = accounts.iter().map(label_of).collect();
+        let mut missing = Vec::from_iter((0..accounts.len()).filter(|&it| labels[it].is_none()));
+        missing.sort_unstable_by_key(|&it| accounts[it]);
+        for &(account, label) in self.departed.iter().take_while(|_| !missing.is_empty()) {
+            let later = &missing[missing.partition_point(|&it| accounts[it] < account)..];
+            let own = later.iter().take_while(|&&it| accounts[it] == account);
+            own.for_each(|&it| labels[it] = Some(label));
+        }
 
-        let open: Map<Label, Ring> = then.rings.iter().copied().collect();
-        let closed = labels.iter().flatten().filter(|&label| !open.contains_key(label));
-        let mut closed: Map<Label, Ring> = closed.map(|&label| (label, NOBODY)).collect();
+        let mut wanted = FixedBitSet::from_iter(labels.iter().flatten().map(|&it| it as usize));
+        let open = then.rings.iter().filter(|it| wanted.contains(it.0 as usize));
+        let open: Map<Label, Ring> = open.copied().collect();
+        open.keys().for_each(|&label| wanted.remove(label as usize));
+        let mut closed: Map<Label, Ring> = wanted.ones().map(|it| (it as Label, NOBODY)).collect();
         match self.search(block, &closed) {
             Some(unchanged) => unchanged.into_iter().for_each(|(account, label)| {
                 count(account, closed.get_mut(&label).expect("it was searched"));
             }),
-            None => self.count_unchanged(block, &mut closed),
+            None => self.count_unchanged(block, &wanted, &mut closed),
         }
-        for (&slot, held) in &self.0 {
-            if let Some(ring) = held.label.and_then(|label| closed.get_mut(&label)) {
-                count(held.departed.unwrap_or_else(|| block.graph.account(slot)), ring);
+        if !closed.is_empty() {
+            for (account, label) in self.changed(block, |label| wanted.contains(label as usize)) {
+                count(account, closed.get_mut(&label).expect("it is wanted"));
             }
         }
         let ring_of =
@@ -103,13 +106,15 @@ impl PastMembers {
     }
 
     /// Counts the unchanged members of some segments, in one pass over the block.
-    fn count_unchanged(&self, block: &Block, segments: &mut Map<Label, Ring>) {
-        let (graph, mut is_wanted) = (&block.graph, vec![false; block.segments.labels().len()]);
-        for &label in segments.keys() {
-            is_wanted.get_mut(label as usize).into_iter().for_each(|it| *it = true);
-        }
+    fn count_unchanged(
+        &self,
+        block: &Block,
+        labels: &FixedBitSet,
+        segments: &mut Map<Label, Ring>,
+    ) {
+        let graph = &block.graph;
         for slot in 0..graph.slots() {
-            if is_wanted.get(graph.label(slot) as usize) == Some(&true)
+            if labels.contains(graph.label(slot) as usize)
                 && let Some(account) = self.unchanged_member(block, slot)
             {
                 count(account, segments.get_mut(&graph.label(slot)).expect("it is wanted"));
@@ -149,15 +154,18 @@ impl PastMembers {
     }
 
     fn unchanged_member(&self, block: &Block, slot: Slot) -> Option<u64> {
-        block.graph.member(slot).filter(|_| !self.0.contains_key(&slot))
+        block.graph.member(slot).filter(|_| !self.changed.contains(slot as usize))
     }
 
-    /// What the slots that have changed held.
-    fn changed(&self, block: &Block) -> impl Iterator<Item = (u64, Label)> {
-        self.0.iter().filter_map(|(&slot, held)| {
-            let label = held.label?;
-            Some((held.departed.unwrap_or_else(|| block.graph.account(slot)), label))
-        })
+    /// What the slots that have changed held of some segments.
+    fn changed(
+        &self,
+        block: &Block,
+        is_wanted: impl Fn(Label) -> bool + Copy,
+    ) -> impl Iterator<Item = (u64, Label)> {
+        let stayed = self.relabelled.iter().filter(move |it| is_wanted(*it.1));
+        let stayed = stayed.map(|(&slot, &label)| (block.graph.account(slot), label));
+        stayed.chain(self.departed.iter().copied().filter(move |it| is_wanted(it.1)))
     }
 }
 

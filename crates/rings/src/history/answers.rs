@@ -16,6 +16,7 @@ pub(super) const BLOCKS_OF: &str = "blocks of";
 pub(super) const RINGS_OF: &str = "rings of";
 pub(super) const MEMBERS: &str = "members";
 pub(super) const LINKS_OF: &str = "links of";
+pub(super) const SOME_LINKS_OF: &str = "some links of";
 pub(super) const LARGEST: &str = "largest rings";
 pub(super) const DEGREES: &str = "degrees";
 pub(super) const ALL_RINGS: &str = "all rings";
@@ -72,6 +73,17 @@ pub(super) struct LinksWanted {
     pub count: u32,
 }
 
+/// How many of a worker's blocks have been read, and the last link that has been of the next.
+pub(super) type Cursor = (u32, Option<(u64, u64)>);
+
+/// So many live links of some split accounts, in the order of the blocks.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct SomeLinksWanted {
+    pub split: Vec<u64>,
+    pub from: Cursor,
+    pub count: u32,
+}
+
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct RingsWanted {
     pub sizes: (u64, u64),
@@ -117,8 +129,10 @@ pub fn register(past: &Past, scope: &Scope) {
     }
     let to = (past, scope);
     add(to, BLOCKS, |past, epoch, (): ()| past.check(Reads::LookUps, epoch).map(|()| past.ids()));
-    add(to, BLOCKS_OF, |past, epoch, accounts: Vec<u64>| past.blocks_of(epoch, &accounts));
-    add(to, RINGS_OF, rings_of);
+    let [owner, home] = [(); 2].map(|()| past.clone());
+    scope.answer_by_key(BLOCKS_OF, move |epoch, accounts| owner.blocks_of(epoch, &accounts));
+    scope.answer_by_key(RINGS_OF, move |epoch, wanted| rings_of(&home, epoch, wanted));
+    add(to, SOME_LINKS_OF, some_links_of);
     add(to, MEMBERS, members);
     add(to, LINKS_OF, links_of);
     add(to, LARGEST, largest);
@@ -129,9 +143,15 @@ pub fn register(past: &Past, scope: &Scope) {
     add(to, MOVES, moves);
 }
 
-fn rings_of(past: &Past, epoch: Epoch, wanted: ByBlock) -> Option<Vec<Option<Found>>> {
-    let found = wanted.iter().map(|(block, accounts)| past.find(*block, epoch, accounts));
-    Some(found.collect::<Option<Vec<_>>>()?.concat())
+fn rings_of(past: &Past, epoch: Epoch, wanted: Vec<(BlockId, u64)>) -> Option<Vec<Option<Found>>> {
+    let (mut found, mut places) = (vec![None; wanted.len()], Vec::from_iter(0..wanted.len()));
+    places.sort_unstable_by_key(|&place| wanted[place].0);
+    for places in places.chunk_by(|&a, &b| wanted[a].0 == wanted[b].0) {
+        let accounts = Vec::from_iter(places.iter().map(|&place| wanted[place].1));
+        let rings = past.find(wanted[places[0]].0, epoch, &accounts)?;
+        places.iter().zip(rings).for_each(|(&place, ring)| found[place] = ring);
+    }
+    Some(found)
 }
 
 fn members(past: &Past, epoch: Epoch, wanted: MembersWanted) -> Option<(Vec<u64>, ())> {
@@ -162,6 +182,25 @@ fn links_of(past: &Past, epoch: Epoch, wanted: LinksWanted) -> Option<(Vec<End>,
         links.extend(ends.into_iter().filter(is_wanted));
     }
     Some((links.sorted(), all_split))
+}
+
+/// Also says where to go on from, unless it has read every block.
+fn some_links_of(
+    past: &Past,
+    epoch: Epoch,
+    wanted: SomeLinksWanted,
+) -> Option<(Vec<End>, Option<Cursor>)> {
+    let (mut links, (first, mut after)) = (Vec::new(), wanted.from);
+    for (number, block) in (0..).zip(past.ids()).skip(first as usize) {
+        let (mut more, after) = (Smallest::new(wanted.count - links.len() as u32), after.take());
+        let Ends { ends, .. } = past.ends(block, epoch, Some(&wanted.split))?;
+        more.extend(ends.into_iter().filter(|end| end.2 > 0 && Some((end.0, end.1)) > after));
+        links.extend(more.sorted());
+        if let Some(&(near, far, _)) = links.get(wanted.count as usize - 1) {
+            return Some((links, Some((number, Some((near, far))))));
+        }
+    }
+    Some((links, None))
 }
 
 /// Each ring is reported by the block that has the account that it is named for.

@@ -18,6 +18,8 @@ use crate::settle::SavedDefaultRing;
 const STEP: usize = if cfg!(debug_assertions) { 64 } else { 16_384 };
 /// Finding an epoch's log costs about as much as reading so many entries.
 const FINDING: usize = 8;
+/// Any odd number with well-mixed bits.
+const SCATTER: u64 = 0x9E37_79B9_7F4A_7C15;
 
 /// An account's ring, and whether that is one segment.
 pub type Found = (Ring, bool);
@@ -44,13 +46,19 @@ impl Past {
     pub fn blocks_of(&self, epoch: Epoch, accounts: &[u64]) -> Option<Vec<Option<BlockId>>> {
         // By account, the first block that it has left. The hash has a random seed.
         let mut left: foldhash::HashMap<_, _> = accounts.iter().map(|&it| (it, None)).collect();
+        // For a few accounts, this rules out nearly every departure, and far quicker than the map.
+        let (mut sieve, hole) =
+            ([false; 1 << 10], |it: u64| (it.wrapping_mul(SCATTER) >> 54) as usize);
+        accounts.iter().for_each(|&it| sieve[hole(it)] = true);
         let mut next = epoch.next();
         loop {
             let directory = self.directory.lock();
             self.check(Reads::LookUps, epoch)?;
             let read = |epoch| {
                 let note = |(account, block)| {
-                    left.get_mut(&account).map(|first| first.get_or_insert(block));
+                    if sieve[hole(account)] {
+                        left.get_mut(&account).map(|first| first.get_or_insert(block));
+                    }
                     1
                 };
                 directory.departures(epoch).map(note).sum()
@@ -89,9 +97,27 @@ impl Past {
 
     /// The link ends that were in a block: those of some `accounts`, in ascending order, or else all.
     pub fn ends(&self, id: BlockId, epoch: Epoch, accounts: Option<&[u64]>) -> Option<Ends> {
-        let past = (PastEnds::of(accounts), PastEnds::undo);
-        let past = self.rewind(id, (epoch, Reads::LookUps), past, PastEnds::read_present)?;
-        Some(past.map(PastEnds::finish).unwrap_or_default())
+        let (mut past, mut next) = (PastEnds::of(accounts), epoch.next());
+        loop {
+            // Logs and whole blocks are copied, and read with no lock, which takes ten times as long.
+            let mut logs = Vec::new();
+            let present = self.locked(id, (epoch, Reads::LookUps), |block, archive| {
+                if archive.journal(id, block, epoch).is_none() {
+                    return Some(None);
+                }
+                let mut copy = |journal: &Journal| {
+                    logs.push(journal.links.clone());
+                    journal.links.about_len()
+                };
+                let copy = |epoch| archive.logs(id, block, epoch).map(&mut copy).sum();
+                take_step(&mut next, block.journal().epoch, copy)
+                    .then(|| Some(past.copy(block, epoch)))
+            })?;
+            logs.iter().for_each(|log| past.undo(log));
+            if let Some(present) = present {
+                return Some(present.map(|it| past.finish(it)).unwrap_or_default());
+            }
+        }
     }
 
     /// Shows `read` what the epoch did to a block, which is nothing if the block came later.

@@ -6,12 +6,15 @@
 
 use std::collections::hash_map::Entry;
 
-use tidewater::AsOf;
+use tidewater::{AsOf, WorkerId};
 
-use super::answers::EndFilter;
-use super::questions::{links_from, rings_of};
+use super::answers::{Cursor, EndFilter, SOME_LINKS_OF, SomeLinksWanted};
+use super::questions::{links_from, links_of_whole, rings_of};
+use crate::block::End;
 
 const FIRST_ALLOWANCE: usize = 1 << 10;
+/// The most links that a search from one end asks for together.
+const LINKS_AT_A_TIME: usize = 1 << 16;
 /// The accounts whose links are asked for together, which bounds the size of the answers.
 const ACCOUNTS_AT_A_TIME: usize = 1 << 12;
 
@@ -67,14 +70,98 @@ pub async fn shortest_path<J: AsOf>(
             }
             links.extend(more);
         }
-        // A turn costs round trips however little it reads, so a long chain meets the limit too.
-        left = left.saturating_sub(links.len().max(FIRST_ALLOWANCE / 4));
+        left = left.saturating_sub(cost_of_turn(&links));
         match links.len() > allowance {
             true => sides[turn].too_small = allowance,
             false => sides[turn].advance(&links),
         }
     }
     Ok(Search::OverLimit)
+}
+
+impl Search {
+    /// A shortest path from an account to any other that is wanted, of which its ring must have one.
+    /// `wanted_among` picks those out. It reads about `most_links` at most.
+    pub async fn for_any<J: AsOf, F: Future<Output = Result<Vec<u64>, J::Error>>>(
+        job: &J,
+        from: u64,
+        wanted_among: impl Fn(Vec<u64>) -> F,
+        mut most_links: usize,
+    ) -> Result<Self, J::Error> {
+        let (mut side, mut count) = (Side::new(from), FIRST_ALLOWANCE);
+        loop {
+            let mut level = std::mem::take(&mut side.level);
+            assert!(!level.is_empty(), "the ring has an account that is wanted");
+            level.sort_unstable();
+            for accounts in level.chunks(ACCOUNTS_AT_A_TIME) {
+                let mut unread = Unread::Whole(None);
+                while !matches!(&unread, Unread::Split(_, workers) if workers.is_empty()) {
+                    if most_links == 0 {
+                        return Ok(Self::OverLimit);
+                    }
+                    let (links, known) =
+                        (unread.read(job, accounts, count).await?, side.level.len());
+                    side.reach(&links);
+                    if let Some(&end) = wanted_among(side.level[known..].to_vec()).await?.first() {
+                        let mut path = Vec::from_iter(side.way_back(end));
+                        path.reverse();
+                        return Ok(Self::Path(path));
+                    }
+                    most_links = most_links.saturating_sub(cost_of_turn(&links));
+                    count = count.max(LINKS_AT_A_TIME.min(4 * links.len()));
+                }
+            }
+        }
+    }
+}
+
+/// What is left of the links of some accounts. Reading a split one's in order would read them all each time.
+enum Unread {
+    /// Those of the whole accounts after this link, and then the others'.
+    Whole(Option<(u64, u64)>),
+    Split(Vec<u64>, Vec<(WorkerId, Cursor)>),
+}
+
+impl Unread {
+    /// About `count` more at most.
+    async fn read<J: AsOf>(
+        &mut self,
+        job: &J,
+        accounts: &[u64],
+        count: usize,
+    ) -> Result<Vec<End>, J::Error> {
+        match self {
+            Self::Whole(after) => {
+                let (links, split) =
+                    links_of_whole(job, accounts, EndFilter::Live, *after, count).await?;
+                let workers = 0..if split.is_empty() { 0 } else { job.router().workers() };
+                *self = match links.get(count - 1) {
+                    Some(last) => Self::Whole(Some((last.0, last.1))),
+                    None => {
+                        Self::Split(split, workers.map(|it| (WorkerId(it), (0, None))).collect())
+                    }
+                };
+                Ok(links)
+            }
+            Self::Split(split, workers) => {
+                let count = count.div_ceil(workers.len()) as u32;
+                let questions = Vec::from_iter(workers.iter().map(|&(worker, from)| {
+                    (worker, SomeLinksWanted { split: split.clone(), from, count })
+                }));
+                let shares: Vec<(Vec<End>, Option<Cursor>)> =
+                    job.ask_many_retained(SOME_LINKS_OF, questions).await?;
+                let rest =
+                    workers.iter().zip(&shares).filter_map(|(it, share)| Some((it.0, share.1?)));
+                *workers = rest.collect();
+                Ok(shares.into_iter().flat_map(|share| share.0).collect())
+            }
+        }
+    }
+}
+
+/// A turn costs round trips however little it reads, so a long chain meets the limit too.
+fn cost_of_turn(links: &[End]) -> usize {
+    links.len().max(FIRST_ALLOWANCE / 4)
 }
 
 impl Side {
@@ -84,13 +171,17 @@ impl Side {
 
     fn advance(&mut self, links: &[(u64, u64, i64)]) {
         (self.level, self.too_small) = (Vec::new(), 0);
+        self.reach(links);
+        self.level.sort_unstable();
+    }
+
+    fn reach(&mut self, links: &[End]) {
         for &(near, far, _) in links {
             if let Entry::Vacant(entry) = self.reached.entry(far) {
                 entry.insert(Some(near));
                 self.level.push(far);
             }
         }
-        self.level.sort_unstable();
     }
 
     fn way_back(&self, from: u64) -> impl Iterator<Item = u64> {

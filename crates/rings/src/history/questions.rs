@@ -26,14 +26,21 @@ pub async fn ring_of<J: AsOf>(job: &J, account: u64) -> Result<Ring, J::Error> {
 
 /// The ring of each account, in the same order.
 pub async fn rings_of<J: AsOf>(job: &J, accounts: &[u64]) -> Result<Vec<Ring>, J::Error> {
-    let mut rings: Vec<Ring> = accounts.iter().map(|&id| Ring { id, size: 1 }).collect();
-    let Located { questions, places } = locate(job, accounts).await?;
-    let found: Vec<Vec<Option<Found>>> =
-        job.ask_many_retained(answers::RINGS_OF, questions).await?;
-    for (place, found) in places.into_iter().zip(found.into_iter().flatten()) {
-        found.into_iter().for_each(|(ring, _)| rings[place] = ring);
-    }
-    Ok(rings)
+    let blocks = blocks_of(job, accounts).await?;
+    let wanted = blocks.iter().zip(accounts).filter_map(|(block, &it)| Some(((*block)?, it)));
+    let mut found = find(job, &Vec::from_iter(wanted)).await?.into_iter();
+    let mut ring = |block: Option<_>, id| {
+        block.and_then(|_| found.next()?).map_or(Ring { id, size: 1 }, |(ring, _)| ring)
+    };
+    Ok(blocks.into_iter().zip(accounts).map(|(block, &id)| ring(block, id)).collect())
+}
+
+async fn blocks_of<J: AsOf>(job: &J, accounts: &[u64]) -> Result<Vec<Option<BlockId>>, J::Error> {
+    job.ask_by_key(answers::BLOCKS_OF, accounts, |router, it| router.worker_for(it)).await
+}
+
+async fn find<J: AsOf>(job: &J, wanted: &[(BlockId, u64)]) -> Result<Vec<Option<Found>>, J::Error> {
+    job.ask_by_key(answers::RINGS_OF, wanted, |router, it| it.0.home(router.workers())).await
 }
 
 /// The first `limit` members of `ring` that are above `after`, in ascending order.
@@ -43,15 +50,13 @@ pub async fn members<J: AsOf>(
     after: Option<u64>,
     limit: usize,
 ) -> Result<Vec<u64>, J::Error> {
-    let Some((home, blocks)) =
-        locate(job, &[ring.id]).await?.questions.pop().filter(|_| ring.size > 1)
-    else {
+    let Some(block) = blocks_of(job, &[ring.id]).await?[0].filter(|_| ring.size > 1) else {
         return Ok([ring.id].into_iter().filter(|&id| Some(id) > after).take(limit).collect());
     };
     let wanted = |only_block, count| MembersWanted { ring: ring.id, only_block, after, count };
-    let in_one_block = wanted(Some(blocks[0].0), limit as u32);
-    let found: Vec<Option<Found>> = job.ask_retained(home, answers::RINGS_OF, blocks).await?;
-    if let [Some((_, true))] = found[..] {
+    let (home, in_one_block) =
+        (block.home(job.router().workers()), wanted(Some(block), limit as u32));
+    if let [Some((_, true))] = find(job, &[(block, ring.id)]).await?[..] {
         let (members, ()) = job.ask_retained(home, answers::MEMBERS, in_one_block).await?;
         return Ok(members);
     }
@@ -133,54 +138,48 @@ pub async fn links_from<J: AsOf>(
     after: Option<(u64, u64)>,
     limit: usize,
 ) -> Result<Vec<End>, J::Error> {
-    let wanted = |in_blocks, split, count| LinksWanted { in_blocks, split, filter, after, count };
-    let mut questions = Vec::new();
-    for (home, blocks) in locate(job, accounts).await?.questions {
-        questions.push((home, wanted(blocks, Vec::new(), limit as u32)));
+    let (mut links, split) = links_of_whole(job, accounts, filter, after, limit).await?;
+    if !split.is_empty() {
+        let wanted = |count| LinksWanted {
+            in_blocks: Vec::new(),
+            split: split.clone(),
+            filter,
+            after,
+            count,
+        };
+        links.extend(smallest::<_, _, End, Vec<u64>>(job, answers::LINKS_OF, limit, wanted).await?);
+        keep_smallest(&mut links, limit);
     }
+    Ok(links)
+}
+
+/// The same, but it leaves out the accounts that are split between blocks, and returns those too.
+pub(super) async fn links_of_whole<J: AsOf>(
+    job: &J,
+    accounts: &[u64],
+    filter: EndFilter,
+    after: Option<(u64, u64)>,
+    limit: usize,
+) -> Result<(Vec<End>, Vec<u64>), J::Error> {
+    let found = blocks_of(job, accounts).await?.into_iter().zip(accounts);
+    let mut found = Vec::from_iter(found.filter_map(|(block, &account)| Some((block?, account))));
+    found.sort_unstable();
+    let mut by_home = BTreeMap::<WorkerId, ByBlock>::new();
+    for run in found.chunk_by(|a, b| a.0 == b.0) {
+        let blocks = by_home.entry(run[0].0.home(job.router().workers())).or_default();
+        blocks.push((run[0].0, run.iter().map(|it| it.1).collect()));
+    }
+    let count = limit as u32;
+    let questions = Vec::from_iter(by_home.into_iter().map(|(home, in_blocks)| {
+        (home, LinksWanted { in_blocks, split: Vec::new(), filter, after, count })
+    }));
     let shares: Vec<(Vec<End>, Vec<u64>)> =
         job.ask_many_retained(answers::LINKS_OF, questions).await?;
     let (links, split): (Vec<_>, Vec<_>) = shares.into_iter().unzip();
     let (mut links, mut split) = (links.concat(), split.concat());
-    if !split.is_empty() {
-        split.sort_unstable();
-        let wanted = |count| wanted(Vec::new(), split.clone(), count);
-        links.extend(smallest::<_, _, End, Vec<u64>>(job, answers::LINKS_OF, limit, wanted).await?);
-    }
     keep_smallest(&mut links, limit);
-    Ok(links)
-}
-
-/// Those of some accounts that were in a block.
-struct Located {
-    /// By home. Within a block, they keep their order.
-    questions: Vec<(WorkerId, ByBlock)>,
-    /// For each account in those, in turn, its place among the accounts that were given.
-    places: Vec<usize>,
-}
-
-async fn locate<J: AsOf>(job: &J, accounts: &[u64]) -> Result<Located, J::Error> {
-    let (router, mut by_owner) = (job.router(), BTreeMap::<WorkerId, Vec<usize>>::new());
-    for (place, account) in accounts.iter().enumerate() {
-        by_owner.entry(router.worker_for(account)).or_default().push(place);
-    }
-    let mut questions = Vec::new();
-    for (&owner, places) in &by_owner {
-        questions.push((owner, Vec::from_iter(places.iter().map(|&place| accounts[place]))));
-    }
-    let blocks: Vec<Vec<Option<BlockId>>> =
-        job.ask_many_retained(answers::BLOCKS_OF, questions).await?;
-    let found = blocks.into_iter().flatten().zip(by_owner.into_values().flatten());
-    let mut found: Vec<_> = found.filter_map(|(block, place)| Some((block?, place))).collect();
-    found.sort_unstable();
-    let mut by_home = BTreeMap::<WorkerId, (ByBlock, Vec<usize>)>::new();
-    for run in found.chunk_by(|a, b| a.0 == b.0) {
-        let (blocks, places) = by_home.entry(run[0].0.home(router.workers())).or_default();
-        blocks.push((run[0].0, run.iter().map(|it| accounts[it.1]).collect()));
-        places.extend(run.iter().map(|it| it.1));
-    }
-    let places = by_home.values().flat_map(|it| &it.1).copied().collect();
-    Ok(Located { questions: by_home.into_iter().map(|(home, it)| (home, it.0)).collect(), places })
+    split.sort_unstable();
+    Ok((links, split))
 }
 
 /// The smallest `limit` items that the workers have between them. Each answers `wanted(count)` with its

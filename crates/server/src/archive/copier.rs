@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::future::pending;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -11,11 +11,11 @@ use tidewater_cluster as cluster;
 use tidewater_ledger::{Availability, BackupStep, BlobId, Failure, Ledger, NodeId, Reply, Ticket};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::store::Store;
 use crate::events::Events;
-use crate::gateway::View;
+use crate::gateway::{View, give_way};
 use crate::timings::LOOK_FOR_COPIES_EVERY;
 
 /// More than can be in use at once.
@@ -82,13 +82,7 @@ impl Copier {
 
     /// Leaves the cores and the network to an epoch that is closing, until it is announced.
     pub(super) async fn give_way(&self) {
-        let mut view = self.view.clone();
-        let pause = view.borrow_and_update().rhythm.pause(Instant::now());
-        if let Some(pause) = pause {
-            timeout(pause, view.wait_for(|it| it.rhythm.pause(Instant::now()).is_none()))
-                .await
-                .ok();
-        }
+        give_way(self.view.clone()).await;
     }
 
     pub(super) async fn take_step(&self, step: BackupStep) -> Result<Reply, Failure> {

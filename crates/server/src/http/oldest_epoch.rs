@@ -11,6 +11,9 @@ use super::api::Api;
 use crate::job::Snapshot;
 use crate::timings::{OLDEST_EPOCH_BELIEVED, OLDEST_EPOCH_TIMEOUT};
 
+/// An answer is believed once over for so many nodes, so asking costs the same in a cluster of any size.
+const NODES_AT_A_TIME: usize = 8;
+
 /// Without an answer from every worker, it is the oldest epoch that is promised whatever its size.
 pub(super) async fn oldest_epoch(api: &Api, latest: Epoch) -> Epoch {
     let horizons = api.gateway.view.borrow().horizons;
@@ -20,13 +23,19 @@ pub(super) async fn oldest_epoch(api: &Api, latest: Epoch) -> Epoch {
         return promised;
     }
     let mut heard = api.gateway.oldest_epoch.lock().await;
-    if heard.is_none_or(|(at, _)| at.elapsed() >= OLDEST_EPOCH_BELIEVED) {
+    let believed = OLDEST_EPOCH_BELIEVED * api.config.nodes.len().div_ceil(NODES_AT_A_TIME) as u32;
+    if heard.is_none_or(|(at, ..)| at.elapsed() >= believed) {
         let ask = async {
             let snapshot = Snapshot::new(&api.gateway, Some(latest), Reads::LookUps).await.ok()?;
             snapshot.ask_all::<(), Epoch>(Retention::OLDEST, &()).await.ok()?.into_iter().max()
         };
         let oldest = timeout(OLDEST_EPOCH_TIMEOUT, ask).await.ok().flatten();
-        *heard = Some((Instant::now(), oldest));
+        *heard = Some((Instant::now(), latest, oldest));
     }
-    heard.and_then(|(_, oldest)| oldest).map_or(promised, |oldest| oldest.clamp(wanted, promised))
+    let Some((at, latest_then, Some(mut oldest))) = *heard else { return promised };
+    if at.elapsed() > OLDEST_EPOCH_BELIEVED && oldest > wanted {
+        // Memory is then the limit, so the workers have dropped about as many epochs as they have added.
+        oldest.0 += latest.0.saturating_sub(latest_then.0);
+    }
+    oldest.clamp(wanted, promised)
 }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use arrow_array::{ArrayRef, RecordBatch};
 use arrow_ipc::writer::StreamWriter;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::stream::{self, BoxStream};
-use futures_util::{Stream, StreamExt, TryStreamExt};
+use futures_util::{FutureExt, Stream, StreamExt, TryStreamExt};
 use serde::Serialize;
 use tidewater_ledger::Timestamp;
 
@@ -17,6 +17,8 @@ use crate::rows::Format;
 
 /// How many parts of one export are encoded at a time.
 const PARTS_AHEAD: usize = 2;
+/// After so many rows, an export pauses around each close, as a backup does.
+const UNPACED_ROWS: usize = 1 << 20;
 
 pub(crate) type Export =
     Arc<dyn Fn(Snapshot, Format) -> BoxStream<'static, Result<Vec<u8>, Problem>> + Send + Sync>;
@@ -91,9 +93,12 @@ where
     Arc::new(move |snapshot, format| {
         let encode = move |rows: Vec<R>| encode(names, rows, format);
         let [start, end] = [0, 2].map(|piece| Ok(std::mem::take(&mut encode(Vec::new())?[piece])));
+        let mut sent = 0;
         let parts = rows(snapshot.clone()).map_ok(move |rows| {
             snapshot.hold();
-            compute(move || encode(rows).map(|[_, rows, _]| rows))
+            let pause = OptionFuture::from((sent > UNPACED_ROWS).then(|| snapshot.give_way()));
+            sent += rows.len();
+            pause.then(move |_| compute(move || encode(rows).map(|[_, rows, _]| rows)))
         });
         let parts = parts.try_buffered(PARTS_AHEAD);
         stream::iter([start]).chain(parts).chain(stream::iter([end])).boxed()

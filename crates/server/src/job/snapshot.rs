@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use crate::events::Event;
-use crate::gateway::{Gateway, View};
+use crate::gateway::{Gateway, View, give_way};
 use crate::problem::Problem;
 use crate::timings::QUEUE_TIMEOUT;
 
@@ -125,6 +125,10 @@ impl Snapshot {
     /// each page of a list but the last.
     pub fn hold(&self) {
         self.gateway.events.send(Event::Hold(self.epoch));
+    }
+
+    pub(crate) fn give_way(&self) -> impl Future<Output = ()> + use<> {
+        give_way(self.gateway.view.clone())
     }
 
     /// What to reply if the workers have forgotten this epoch. That is final for a client that named
