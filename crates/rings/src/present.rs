@@ -46,6 +46,11 @@ impl<'a, 'c> Present<'a, 'c> {
         self.cx.id
     }
 
+    /// How many workers there are.
+    pub fn workers(&self) -> u32 {
+        self.cx.router.workers()
+    }
+
     /// The blocks that this worker is home to.
     pub fn blocks(&self) -> Vec<BlockId> {
         self.cx.blocks.ids().collect()
@@ -124,12 +129,12 @@ impl<'a, 'c> Present<'a, 'c> {
         members_of(&mut self.cx.blocks[id.block], id.label).iter().map(|it| it.0).collect()
     }
 
-    /// After solving: the smallest `count` accounts in some segments, in ascending order.
-    pub fn smallest(&mut self, segments: &mut [Settled], count: usize) -> Vec<u64> {
+    /// After solving: the smallest `count` accounts in some segments, up to `most`, in ascending order.
+    pub fn smallest(&mut self, segments: &[Settled], count: usize, mut most: u64) -> Vec<u64> {
+        let mut segments = Vec::from_iter(segments.iter().filter(|it| it.least <= most));
         segments.sort_unstable_by_key(|it| it.least);
-        let (mut found, mut most) = (Vec::new(), u64::MAX);
-        for &Settled { segment: SegmentId { block: id, label }, least, accounts, .. } in &*segments
-        {
+        let mut found = Vec::new();
+        for &Settled { segment: SegmentId { block: id, label }, least, accounts, .. } in segments {
             if least > most {
                 break;
             } else if accounts == 1 {

@@ -25,6 +25,9 @@ impl Remains {
     pub fn trimmed(mut self) -> Self {
         // Each holder's are in order already, which this sort makes use of.
         self.0.sort();
+        if self.0.len() <= LISTED {
+            return self;
+        }
         let (mut kept, mut counts, mut most) = (Vec::new(), BTreeMap::<u64, usize>::new(), 0);
         for (account, ring) in self.0 {
             let count = counts.entry(ring).or_default();

@@ -20,6 +20,9 @@ pub enum Counting {
     Changes,
 }
 
+/// How many accounts' counts are fetched from memory together.
+const AT_A_TIME: usize = 64;
+
 pub struct Muting {
     kinds: Vec<String>,
     pub ignored: Dated<u64, ()>,
@@ -27,6 +30,8 @@ pub struct Muting {
     limits: Dated<String, u64>,
     cut_links: Dated<u64, u64>,
     degrees: State<u64, u64>,
+    /// What has yet to be added to those.
+    uncounted: Vec<(u64, i64)>,
     /// In this epoch, by the place of a kind.
     limit_of_kind: [u64; 16],
     /// The accounts for which this epoch may change the answer, some more than once.
@@ -43,6 +48,7 @@ impl Muting {
             limits: LIMITS.open(scope, retention),
             cut_links: CUT_LINKS.open(scope, retention),
             degrees: scope.keyed("counts of links"),
+            uncounted: Vec::new(),
             limit_of_kind: [u64::MAX; 16],
             candidates: Vec::new(),
             limits_changed: false,
@@ -91,15 +97,25 @@ impl Muting {
     }
 
     pub fn add_links(&mut self, account: u64, more: i64) {
-        let mut degrees = self.degrees.lock();
-        let degree = degrees.get_or_insert_with(account, || 0);
-        let (before, limit) = (*degree, self.limit_of_kind[kind_of(account)]);
-        *degree = before.checked_add_signed(more).expect("only a link that was counted can go");
-        if (before > limit) != (*degree > limit) {
-            self.candidates.push(account);
+        self.uncounted.push((account, more));
+        if self.uncounted.len() == AT_A_TIME {
+            self.count_links();
         }
-        if *degree == 0 {
-            degrees.remove(&account);
+    }
+
+    fn count_links(&mut self) {
+        let mut degrees = self.degrees.lock();
+        degrees.prefetch(&Vec::from_iter(self.uncounted.iter().map(|it| it.0)));
+        for (account, more) in self.uncounted.drain(..) {
+            let degree = degrees.get_or_insert_with(account, || 0);
+            let (before, limit) = (*degree, self.limit_of_kind[kind_of(account)]);
+            *degree = before.checked_add_signed(more).expect("only a link that was counted can go");
+            if (before > limit) != (*degree > limit) {
+                self.candidates.push(account);
+            }
+            if *degree == 0 {
+                degrees.remove(&account);
+            }
         }
     }
 
@@ -112,11 +128,12 @@ impl Muting {
 
     /// Whether [`Self::decide`] has anything to do.
     pub fn is_undecided(&self) -> bool {
-        self.limits_changed || !self.candidates.is_empty()
+        self.limits_changed || !self.candidates.is_empty() || !self.uncounted.is_empty()
     }
 
     /// Once the links have been counted: mutes and unmutes accounts, and returns them.
     pub fn decide(&mut self, epoch: Epoch) -> Vec<u64> {
+        self.count_links();
         let (mut accounts, mut degrees) =
             (std::mem::take(&mut self.candidates), self.degrees.lock());
         let (ignored, mut muted) = (self.ignored.now(), self.muted.write(epoch));

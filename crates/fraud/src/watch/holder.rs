@@ -13,6 +13,9 @@ use tidewater_rings::{BlockId, Present, Ring, SegmentId, Settled};
 use super::message::{Fate, Flag, Message, ToHolder, ToKeeper};
 use crate::alerts::{LISTED, Remains, Share, keep_smallest};
 
+/// A smaller ring is unlikely to have [`LISTED`] segments, which a bound on its smallest members takes.
+const GIANT: u64 = 4 * LISTED as u64;
+
 pub struct Holder {
     /// In the order of their rings.
     segments: Vec<Settled>,
@@ -71,6 +74,16 @@ impl Holder {
             });
             let fate = fates.reduce(Fate::and).expect("a chunk is not empty");
             out.push(Message::ToKeeper(parts[0].0, ToKeeper::Had(graph.worker(), fate)));
+            let is_of_giant = |it: &Settled| it.stays && it.ring.size >= GIANT;
+            let staying = parts.iter().map(|it| segments[it.1 as usize]).filter(is_of_giant);
+            let mut sample = Vec::from_iter(staying.map(|it| it.least));
+            if !sample.is_empty() {
+                tidewater_rings::keep_smallest(
+                    &mut sample,
+                    4 * LISTED.div_ceil(graph.workers() as usize),
+                );
+                out.push(Message::ToKeeper(parts[0].0, ToKeeper::Stayed(sample.into())));
+            }
         }
         self.segments = segments;
     }
@@ -106,10 +119,11 @@ impl Holder {
                 self.parts_of_old(id).iter().for_each(|it| _ = self.watch(it.ring.id, false, out));
             }
             ToHolder::SendShare => out.push(self.share(id, graph)),
-            ToHolder::SendRemains => {
+            ToHolder::SendRemains(bound) => {
                 let mut remains = Remains::default();
-                for parts in self.parts_of_old(id).chunk_by_mut(|a, b| a.ring == b.ring) {
-                    remains.add(parts[0].ring.id, &graph.smallest(parts, LISTED));
+                for parts in self.parts_of_old(id).chunk_by(|a, b| a.ring == b.ring) {
+                    let most = if parts[0].stays { bound } else { u64::MAX };
+                    remains.add(parts[0].ring.id, &graph.smallest(parts, LISTED, most));
                 }
                 out.push(Message::ToKeeper(id, ToKeeper::Remains(remains.trimmed())));
             }
@@ -168,7 +182,7 @@ impl Holder {
         }
         were_alone.sort_unstable();
         were_alone.iter().for_each(|&id| share.add_from(Ring { id, size: 1 }, 1));
-        share.joined = graph.smallest(&mut others, LISTED + were_alone.len());
+        share.joined = graph.smallest(&others, LISTED + were_alone.len(), u64::MAX);
         share.joined.retain(|account| were_alone.binary_search(account).is_err());
         share.joined.truncate(LISTED);
         Message::ToKeeper(id, ToKeeper::Share(share.into()))

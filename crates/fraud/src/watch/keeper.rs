@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tidewater::{Epoch, WorkerId};
 
 use super::message::{Fate, Message, ToHolder, ToKeeper};
-use crate::alerts::{Remains, Share, Store};
+use crate::alerts::{LISTED, Remains, Share, Store, keep_smallest};
 use crate::dated::Dated;
 use crate::tables::KindCounts;
 
@@ -13,6 +13,8 @@ use crate::tables::KindCounts;
 pub struct Keeper {
     /// The last epoch's flagged rings that may have changed.
     old_rings: BTreeMap<u64, (Fate, Vec<WorkerId>)>,
+    /// By old ring, some of its accounts that have stayed.
+    stayed: BTreeMap<u64, Vec<u64>>,
     /// A ring, one of its several holders, and whether that one saw a change.
     holdings: Vec<(u64, WorkerId, bool)>,
     /// Those of them that are watched, and whether a flag has changed.
@@ -36,6 +38,7 @@ impl Keeper {
                 out.push(Message::ToHolder(holder, id, ToHolder::WasFlagged));
             }
             ToKeeper::Had(..) => {}
+            ToKeeper::Stayed(accounts) => self.stayed.entry(id).or_default().extend(accounts),
             ToKeeper::Has(holder, is_changed) => self.holdings.push((id, holder, is_changed)),
             ToKeeper::IsWatched(has_changed) => *self.watched.entry(id).or_default() |= has_changed,
             ToKeeper::Share(share) => self.alerts.entry(id).or_default().add(*share),
@@ -57,7 +60,12 @@ impl Keeper {
             }
         }
         for (&id, (_, holders)) in self.old_rings.iter().filter(|it| it.1.0 == Fate::Scattered) {
-            out.extend(holders.iter().map(|&it| Message::ToHolder(it, id, ToHolder::SendRemains)));
+            // Without a bound, each holder of a giant ring would read and send a whole list.
+            let mut stayed = self.stayed.remove(&id).unwrap_or_default();
+            keep_smallest(&mut stayed);
+            let request =
+                ToHolder::SendRemains(stayed.get(LISTED - 1).copied().unwrap_or(u64::MAX));
+            out.extend(holders.iter().map(|&it| Message::ToHolder(it, id, request)));
         }
     }
 
@@ -85,7 +93,10 @@ impl Keeper {
             counts.set(id, (share.flagged > 0).then_some((share.size, share.flagged)));
         }
         drop(counts);
-        let alerts = self.alerts.into_iter().map(|(id, share)| (id, share.finish(kinds_of(id).0[..].into())));
+        let alerts = self
+            .alerts
+            .into_iter()
+            .map(|(id, share)| (id, share.finish(kinds_of(id).0[..].into())));
         store.add(epoch, alerts, self.remains.into_iter().map(|(id, it)| (id, it.trimmed())));
     }
 }

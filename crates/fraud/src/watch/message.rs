@@ -43,6 +43,8 @@ pub struct Flag {
 pub enum ToKeeper {
     /// This holder has accounts of the old ring, and that is what has become of them.
     Had(WorkerId, Fate),
+    /// Some small accounts of the old ring that are in the ring which continues it.
+    Stayed(Box<[u64]>),
     /// This holder has some of the ring's accounts, and says whether any were in another ring.
     Has(WorkerId, bool),
     /// The ring has an alert if it has changed. The holder says whether a flag has.
@@ -55,7 +57,8 @@ pub enum ToKeeper {
 pub enum ToHolder {
     WasFlagged,
     SendShare,
-    SendRemains,
+    /// Of the accounts in the ring that continues it, none above this one is needed.
+    SendRemains(u64),
 }
 
 /// Where some accounts of an old ring are now.
