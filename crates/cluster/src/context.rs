@@ -151,23 +151,40 @@ impl Context {
         Position::of(self.state(), self.config.replicas)
     }
 
-    /// Present if this node's build is not the cluster's. Only a state that is as new as the node's
+    /// Present if the cluster refuses this node's build. Only a state that is as new as the node's
     /// own start can say so: an older one may not yet have the handover to this very build.
     pub fn wrong_build(&self) -> Option<WrongBuild> {
         let (ours, allowed) = (self.config.ledger.build, self.state().builds().current);
-        self.ledger.incarnation().and((ours != allowed).then_some(WrongBuild { ours, allowed }))
+        let is_refused = !self.state().builds().allows(ours);
+        self.ledger.incarnation().and(is_refused.then_some(WrongBuild { ours, allowed }))
     }
 
-    /// The current generation of each replica that is running.
+    /// Whether a rollout allows this node's build, but the other one is current.
+    pub fn stands_aside(&self) -> bool {
+        let (ours, builds) = (self.config.ledger.build, self.state().builds());
+        ours != builds.current && builds.allows(ours)
+    }
+
+    /// How many generations may run at once. A rollout's trial needs a second.
+    pub fn places(&self) -> u32 {
+        self.config.replicas.max(1 + u32::from(self.state().builds().rollout.is_some()))
+    }
+
+    /// The generation of each replica that is running the current build.
     pub fn generations(&self) -> impl Iterator<Item = &GenerationRecord> {
-        (0..self.config.replicas)
+        self.generations_and_shadows().filter(|it| !self.state().builds().is_shadow(it.generation))
+    }
+
+    /// Those, and the [shadows](tidewater_ledger::Rollout), which compute but neither announce nor save.
+    pub fn generations_and_shadows(&self) -> impl Iterator<Item = &GenerationRecord> {
+        (0..self.places())
             .filter_map(|replica| self.state().generation(replica))
             .filter(|record| !record.members.is_empty())
     }
 
     /// That generation's record, unless it has been replaced.
     pub fn generation(&self, generation: Generation) -> Option<&GenerationRecord> {
-        self.generations().find(|record| record.generation == generation)
+        self.generations_and_shadows().find(|record| record.generation == generation)
     }
 
     pub fn request(

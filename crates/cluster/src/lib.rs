@@ -61,7 +61,7 @@ mod status;
 mod timing;
 
 pub use admission::Verdict;
-pub use builds::BuildStatus;
+pub use builds::{BuildStatus, RolloutStatus};
 pub use config::{CheckpointPolicy, Config};
 pub use driver::{BuildEngine, Effect, EngineHandle, Task, TaskDone};
 pub use health::{NotServing, Unready};

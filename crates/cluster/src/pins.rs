@@ -14,8 +14,7 @@ fn messages_are_pinned() {
         let text = format!("{:?}", it.value);
         !text.contains("Ledger(") || text.contains("Propose([Tick])")
     });
-    let advice = "Raise `WIRE_FORMAT`, unless that has been done since the last release.";
-    samples::assert_pinned("messages.txt", &samples, advice);
+    samples::assert_messages_pinned(&samples);
 }
 
 /// The ledger stores a generation's plan as bytes, so its own pins do not cover that.

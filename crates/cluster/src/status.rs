@@ -6,7 +6,7 @@ use tidewater_ledger::{Chain, GenerationRecord, NodeId, Role, Stage, State};
 use tidewater_progress::{Epoch, Generation};
 
 use crate::announce::Announcer;
-use crate::builds::BuildStatus;
+use crate::builds::{BuildStatus, RolloutStatus};
 use crate::checkpoint::UnsavedWork;
 use crate::context::Context;
 use crate::execution::Runtime;
@@ -41,6 +41,10 @@ pub struct Status {
     pub resizing: Option<String>,
     /// The job's build, its failure, and any handover to another.
     pub builds: BuildStatus,
+    /// The rollout that is under way.
+    pub rollout: Option<RolloutStatus>,
+    /// The latest format that the cluster may store and send.
+    pub format: u32,
     /// The latest sealed checkpoint.
     pub checkpoint: Option<CheckpointStatus>,
     /// The epoch of the checkpoint that is planned or being saved.
@@ -118,6 +122,7 @@ impl Status {
         let (state, nodes, builds) =
             (cx.state(), NodeStatus::all(cx), BuildStatus::of(cx.state().builds()));
         let (latest, unannounced) = (state.announcements().latest(), state.unannounced());
+        let rollout = RolloutStatus::of(cx);
         let holding_back = (unannounced < state.open_epoch()).then(|| {
             let waiting = |epoch, reason| Blocker { epoch, reason, nodes: Vec::new() };
             let is_computed = |&epoch: &Epoch| {
@@ -134,6 +139,11 @@ impl Status {
             };
             match builds.waiting_for.clone().filter(|_| state.builds().is_fenced(unannounced)) {
                 Some(reason) => waiting(unannounced, reason),
+                None if let Some(it) =
+                    rollout.as_ref().filter(|_| cx.generations().count() == 0) =>
+                {
+                    waiting(unannounced, it.step.clone())
+                }
                 None => find_blocker(unannounced, &nodes, at_work),
             }
         });
@@ -146,7 +156,7 @@ impl Status {
             announced_epoch: latest.map(|latest| latest.epoch),
             announced_chain: latest.map(|latest| latest.chain),
             leader: cx.ledger.leader(),
-            generations: cx.generations().map(GenerationStatus::of).collect(),
+            generations: cx.generations_and_shadows().map(GenerationStatus::of).collect(),
             checkpoint: (state.checkpoint()).map(|sealed| CheckpointStatus {
                 epoch: sealed.cut().epoch,
                 bytes: sealed.bytes(),
@@ -158,6 +168,8 @@ impl Status {
             bottlenecks: news.bottlenecks.clone(),
             holding_back,
             builds,
+            rollout,
+            format: state.format(),
             backlog_bytes: runtime
                 .map_or(0, |runtime| runtime.handle.engine.backlog_bytes() as u64),
             retained_batch_bytes: state.retained_batch_bytes(),
@@ -197,7 +209,7 @@ impl NodeStatus {
             ))
         };
         let mut nodes: BTreeMap<NodeId, NodeStatus> = cx.ids().filter_map(idle).collect();
-        for record in cx.generations() {
+        for record in cx.generations_and_shadows() {
             let mut held = vec![0; record.members.len()];
             placement(record, cx.config.workers).iter().for_each(|rank| held[rank.index()] += 1);
             for (member, workers) in record.members.iter().zip(held) {

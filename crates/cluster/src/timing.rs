@@ -252,6 +252,8 @@ pub(crate) const FIRST_ASK_RETRY: Duration = millis(250);
 pub(crate) const ARRIVAL_BELIEVED: Duration = seconds(2);
 /// The longest that an upgrade waits for epochs to be tried on.
 pub(crate) const WAIT_FOR_TRIAL_EPOCHS: Duration = seconds(25);
+/// How long readers have, after a rollout's new build takes over, to finish the old one's last epochs.
+pub(crate) const READERS_MOVE_ON: Duration = seconds(5);
 /// How long a node of the wrong build goes on voting. The others may be of its build too, and can
 /// only find that out while a majority is up.
 pub(crate) const WRONG_BUILD_STOPS_AFTER: Duration = seconds(5);

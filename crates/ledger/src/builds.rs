@@ -1,6 +1,6 @@
 //! Which build of the job may run, and how the cluster passes from one build to the next.
 //!
-//! Exactly one build may run at a time, and only its generations can have an epoch announced. A
+//! One build is current at a time, and only its generations can have an epoch announced. A
 //! *fence* is an epoch that no generation may compute, nor any after it. One is put up where the job
 //! fails, and for a [`Handover`] to another build, which takes over at the first unannounced epoch.
 //!
@@ -11,6 +11,8 @@
 //!                                                                            └─ different ─▶ old build
 //! ```
 //!
+//! A [`Rollout`](crate::Rollout) needs no fence: the new build is tried beside the old one.
+//!
 //! This file has the vocabulary. `state/builds.rs` has the rules.
 
 use std::fmt;
@@ -18,6 +20,8 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::{Epoch, Generation};
+
+use crate::NodeId;
 
 /// Names one version of a job's code.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -112,6 +116,24 @@ pub enum BuildStep {
     NewHistory(Generation, u64) = 6,
     /// From a member: like `Failed`, but a different digest halts the job even in an earlier build's epoch.
     Contradicted(Generation, JobFailure) = 7,
+    /// From an operator: begin a rollout, or turn one round. It is called off as an `Order` is.
+    RollOut {
+        /// The build that all nodes are to run.
+        build: Build,
+        /// The [count](crate::Builds::resumes) when the operator asked.
+        resumes: u64,
+    } = 8,
+    /// From a node, during a rollout: it runs this build.
+    Arrived(NodeId, Build) = 9,
+    /// From a member: its generation has passed a rollout's trial, and is to take over.
+    Matched {
+        /// That generation.
+        shadow: Generation,
+        /// It has given the recorded digests of the epochs before this one.
+        before: Epoch,
+        /// The replica that it is to become.
+        replica: u32,
+    } = 10,
 }
 
 /// Why the cluster will not hand over to another build.
@@ -132,6 +154,16 @@ pub enum BuildObjection {
          the last checkpoint; close one and ask again, or if it cannot finish any, run `change-job`"
     )]
     NothingToCompare,
+    /// A rollout would bring in a third build.
+    #[error(
+        "some nodes have yet to run build {0}; see `status`, and start them with it or remove them"
+    )]
+    RollingOut(Build),
+    /// A rollout needs a job that is running.
+    #[error(
+        "the job has halted, or is being handed over; run `upgrade` without --rolling, or `resume`"
+    )]
+    Fenced,
 }
 
 impl fmt::Display for Build {

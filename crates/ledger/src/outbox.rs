@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::blobs::{self, FragmentMessage};
+use crate::format::OLDEST_FORMAT;
 use crate::membership::Applied;
 use crate::message::{Body, Envelope};
 use crate::node_set::NodeSet;
@@ -23,6 +24,8 @@ pub(crate) struct Outbox {
     /// Messages to this node, so that its own disk is a holder like any other.
     pub loopback: VecDeque<Body>,
     pub relays: Relays,
+    /// The cluster's format. No message of a later one may be sent, since some nodes could not read it.
+    pub format: u32,
     disk_requests: u64,
 }
 
@@ -30,7 +33,16 @@ impl Outbox {
     pub fn new(config: &Config, membership: &Membership) -> Self {
         let (node, relays) = (config.node, Relays::new(config, membership));
         let (applied, effects, loopback) = Default::default();
-        Self { node, cluster: None, applied, effects, loopback, relays, disk_requests: 0 }
+        Self {
+            node,
+            cluster: None,
+            applied,
+            effects,
+            loopback,
+            relays,
+            format: OLDEST_FORMAT,
+            disk_requests: 0,
+        }
     }
 
     pub fn send(&mut self, to: NodeId, body: impl Into<Body>) {
@@ -38,15 +50,17 @@ impl Outbox {
     }
 
     pub fn send_as(&mut self, urgency: Urgency, to: NodeId, body: impl Into<Body>) {
+        let body: Body = body.into();
+        #[cfg(feature = "planted-bugs")]
+        let body = match body {
+            Body::Propose(commands) if self.format > crate::FORMAT => Body::Rehearsal(commands),
+            body => body,
+        };
         if to == self.node {
-            self.loopback.push_back(body.into());
+            self.loopback.push_back(body);
         } else {
-            let message = Message {
-                cluster: self.cluster,
-                applied: self.applied,
-                stamp: None,
-                body: body.into(),
-            };
+            let message =
+                Message { cluster: self.cluster, applied: self.applied, stamp: None, body };
             self.effects.push(Effect::Send { to, message, urgency });
         }
     }

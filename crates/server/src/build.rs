@@ -51,6 +51,11 @@ impl BuildLog {
         if let Some(why) = status.rejection.as_ref().filter(|_| status.rejection != was.rejection) {
             error!(why, "an upgrade was undone");
         }
+        match [&before, builds].map(|it| it.rollout.as_ref().map(|rollout| rollout.to)) {
+            [was, Some(to)] if was != Some(to) => info!(%to, "a rolling upgrade has begun"),
+            [Some(_), None] => info!("the rolling upgrade is over"),
+            _ => {}
+        }
         if (status.build, &status.waiting_for) != (was.build, &was.waiting_for) {
             info!(build = %status.build, waiting_for = status.waiting_for, "the cluster's build");
         }

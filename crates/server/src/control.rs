@@ -146,6 +146,7 @@ impl Control {
                     }
                     Event::BackedUp(node) => self.node.link_is_backed_up(node, now),
                     Event::Refused(node) => self.node.refused(node),
+                    Event::Outdated(why) => bail!(why),
                     Event::Form(folders, reply) => _ = reply.send(self.node.form(folders)),
                     Event::Hello(peer, reply) => _ = reply.send(self.node.ledger().hello(peer)),
                     Event::Connected { peer, hello, follows_a_failure, open } => {
@@ -255,6 +256,7 @@ impl Control {
         }
         self.staged.check(self.node.ledger().chosen_cluster())?;
         self.trace.follow(self.node.ledger());
+        self.transport.note_format(self.node.ledger().state().format());
         self.publish(&effects);
         if self.node.ledger().incarnation().is_some() {
             self.build_log.follow(self.node.ledger().state().builds());
@@ -382,6 +384,7 @@ impl Control {
             folder: ledger.folder(),
             secret: ledger.incarnation().map(|_| ledger.state().secret()),
             doubt: self.node.serving().err(),
+            stands_aside: self.node.stands_aside(),
             unready: self.node.ready(self.now()).err(),
             verdict: self.node.verdict(),
             is_copying: ledger.state().backups().is_any_running(),
@@ -424,7 +427,10 @@ impl Control {
             why if why == before.unready => {}
             Some(why @ Unready::Unreadable) => error!(%why, "data may be lost"),
             Some(
-                why @ (Unready::Rebuilding | Unready::ReplicaBehind | Unready::Replaying { .. }),
+                why @ (Unready::Rebuilding
+                | Unready::ReplicaBehind
+                | Unready::OnTrial
+                | Unready::Replaying { .. }),
             ) => {
                 info!(%why, "not ready")
             }

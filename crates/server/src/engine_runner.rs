@@ -178,6 +178,10 @@ impl Inbox for Current {
         self.signals.events.send(Event::Refused(peer));
     }
 
+    fn outdated(&self, why: tidewater_ledger::Outdated) {
+        self.signals.events.send(Event::Outdated(why));
+    }
+
     fn hello(&self, peer: NodeId) -> oneshot::Receiver<Hello> {
         let (reply, hello) = oneshot::channel();
         self.signals.events.send(Event::Hello(peer, reply));

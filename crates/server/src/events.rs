@@ -29,6 +29,8 @@ pub(crate) enum Event {
     BackedUp(NodeId),
     /// Nothing is listening at that node's address.
     Refused(NodeId),
+    /// A peer uses a format that this build does not know.
+    Outdated(tidewater_ledger::Outdated),
     /// Asks for the first thing to send on a new connection to that node.
     Hello(NodeId, oneshot::Sender<Hello>),
     /// A new connection waits to be told through `open` that it may carry messages.

@@ -62,6 +62,6 @@ pub use salvage::{SalvageOptions, UNFINISHED_SALVAGE, salvage};
 pub use security::{NodeKey, certify, forming_ticket, random_bytes, secure};
 pub use server::{Options, Server, Stopper};
 pub use tidewater_cluster::ledger::Build;
-pub use tidewater_ledger::OLDEST_FORMAT;
 pub use tidewater_ledger::{LostCheckpoint, MissingBatch, SalvageReport};
+pub use tidewater_ledger::{OLDEST_FORMAT, latest_format};
 pub use tidewater_pool::chore::ask_of_every_thread;

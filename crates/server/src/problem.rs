@@ -240,6 +240,7 @@ impl From<Failure> for Problem {
             | Failure::Recovering
             | Failure::Superseded
             | Failure::Withdrawn
+            | Failure::OtherBuild
             | Failure::WrongBuild(_) => Code::Unavailable,
         };
         let is_early = matches!(failure, Failure::Ledger(Ledger::NoRoomAhead { .. }));

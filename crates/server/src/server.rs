@@ -209,6 +209,7 @@ impl Parts {
             node: id,
             fingerprint: config.peer_fingerprint(&job.name),
             tls: tls.clone(),
+            format: 0.into(),
         };
         let peer_addresses = config.nodes.iter().map(|node| node.peer.clone()).collect();
         let recorder = Recorder::new(trace_bytes(memory));

@@ -79,7 +79,7 @@ pub enum Command {
     /// Hand a running cluster over to this build, whose answers may differ from now on
     ChangeJob(handover::ChangeJob),
     /// Hand a running cluster over to this build, which must give the old one's answers
-    Upgrade(handover::Handover),
+    Upgrade(handover::Upgrade),
     /// Call off a job change or an upgrade, and try a failed epoch again
     Resume(handover::Resume),
     /// Copy the latest announced epoch to a folder or to S3, while the job runs
@@ -118,7 +118,7 @@ impl Command {
             Command::Token(token) => block_on(token.run()),
             Command::Audit(audit) => unless_reader_left(block_on(audit.run())),
             Command::ChangeJob(change) => block_on(change.run(job)),
-            Command::Upgrade(handover) => block_on(handover.upgrade(job)),
+            Command::Upgrade(upgrade) => block_on(upgrade.run(job)),
             Command::Resume(resume) => block_on(resume.run()),
             Command::Backup(backup) => block_on(backup.run()),
             Command::Salvage(salvage) => salvage.run(job),

@@ -1,14 +1,19 @@
-//! Keeps a cluster to one build of its job.
+//! Keeps a cluster to one build of its job, or to the two of a rollout.
 //!
-//! A node whose build is not the cluster's takes no workers, no input and no look-up, and soon stops.
+//! A node of any other build takes no workers, no input and no look-up, and soon stops.
 
 mod read_back;
+mod rollout;
 mod status;
 mod takeover;
+mod trial;
 mod upgrade_hold;
 
 pub(crate) use self::read_back::ReadBack;
+pub use self::rollout::RolloutStatus;
+pub(crate) use self::rollout::{Arrival, mixed_builds};
 pub use self::status::BuildStatus;
 pub(crate) use self::status::WrongBuildTimer;
 pub(crate) use self::takeover::Takeover;
+pub(crate) use self::trial::Trial;
 pub(crate) use self::upgrade_hold::UpgradeHold;

@@ -9,11 +9,10 @@ use std::time::Duration;
 use tidewater_ledger::{BuildStep, NewBuild, Ticket};
 use tidewater_progress::Epoch;
 
+use super::trial::TRIAL_EPOCHS;
 use crate::context::Context;
 use crate::protocol::Failure;
 use crate::timing::{WAIT_FOR_CLOSE, WAIT_FOR_TRIAL_EPOCHS};
-
-const TRIAL_EPOCHS: u64 = 20;
 
 #[derive(Default)]
 pub(crate) struct UpgradeHold {

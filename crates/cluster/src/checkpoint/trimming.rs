@@ -49,7 +49,7 @@ impl Trimming {
             return self.due_before = None;
         }
 
-        let reached = || cx.generations().map(|record| announcer.unfinished_in(record));
+        let reached = || cx.generations_and_shadows().map(|record| announcer.unfinished_in(record));
         // The replica that is furthest on may lack a lost batch that a slower one still holds.
         let may_hold_last_copy =
             laggards.can_go_on && view.unreadable_epochs().any(|it| Some(it) >= reached().max());

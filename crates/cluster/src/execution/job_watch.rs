@@ -11,6 +11,7 @@ use tidewater_ledger::{BuildStep, FailureKind, JobFailure};
 use tidewater_progress::Epoch;
 
 use super::recorder::Recorder;
+use crate::builds::Trial;
 use crate::config::planted;
 use crate::context::{Context, Waiter};
 use crate::driver::EngineHandle;
@@ -23,6 +24,7 @@ pub(super) struct JobWatch {
     /// The epoch of the failure that this generation is trying again, if there is one.
     retries: Option<Epoch>,
     next_at: Duration,
+    trial: Trial,
 }
 
 impl JobWatch {
@@ -31,7 +33,7 @@ impl JobWatch {
         let retries = cx.state().builds().failure.as_ref().map(|failure| failure.epoch);
         engine.catch_panics();
         retries.into_iter().for_each(|last| engine.run_singly_through(last));
-        JobWatch { retries, next_at: cx.now }
+        JobWatch { retries, next_at: cx.now, trial: Trial::default() }
     }
 
     /// The member has a `recorder` to show once it has started. It `is_saving` from a cut until that
@@ -49,6 +51,15 @@ impl JobWatch {
             self.next_at = cx.now + REPEAT_EVERY;
             cx.request(Waiter::Nobody, |ledger, now| ledger.take_build_step(step, now));
         }
+        if cx.stands_aside()
+            && handle.nodes[0] == cx.node()
+            && handle.engine.failure().is_none()
+            && let Some((recorder, shadow)) = recorder.zip(cx.generation(handle.generation))
+            && recorder.difference().is_none()
+            && let Some(step) = self.trial.step(cx, shadow, recorder.unconfirmed())
+        {
+            cx.request(Waiter::Nobody, |ledger, now| ledger.take_build_step(step, now));
+        }
     }
 
     fn step(
@@ -62,6 +73,7 @@ impl JobWatch {
         let difference = recorder.and_then(Recorder::difference);
         // Such a run goes on through the earlier builds' epochs, to find the digest that they lead to.
         let is_new_history = difference.is_some_and(|it| it.epoch < builds.job_since)
+            && !cx.stands_aside()
             && builds.may_begin_history(cx.state().unannounced());
         let (failure, kind) =
             match (difference.filter(|_| !is_new_history), handle.engine.failure()) {
@@ -83,6 +95,7 @@ impl JobWatch {
         // Two runs that differ are proof enough, and a third might agree by chance.
         let is_repeated = Some(epoch) <= self.retries || kind == FailureKind::Differing;
         let is_known = kind == FailureKind::Computing
+            && !cx.stands_aside()
             && builds.halting_failure().is_some_and(|known| known.epoch <= epoch);
         let failure = JobFailure { operator, epoch, message, is_repeated, kind };
         let is_news = !is_known && !planted!(cx, IgnoredFailure);

@@ -136,7 +136,8 @@ impl Recorder {
         let Some(&(_, completed_at)) = self.waiting.front() else { return };
         let turn_at = completed_at + (cx.timings.stalled + cx.ledger.backoff()) * self.rank.0;
         let is_due = self.rank.0 < PROPOSERS && cx.now >= turn_at.max(self.not_before);
-        if is_due && self.proposal.is_none() && self.difference.is_none() {
+        let may_record = self.difference.is_none() && !cx.stands_aside();
+        if is_due && self.proposal.is_none() && may_record {
             let list = self.waiting.iter().take(MAX_PROPOSED).map(|it| it.0).collect();
             let generation = self.generation;
             self.proposal = Some(cx.request(Waiter::Runtime(generation), |ledger, now| {
@@ -166,6 +167,6 @@ fn difference(epoch: Epoch, recorded: u64, ours: u64) -> Failure {
 fn is_exempt(cx: &Context, epoch: Epoch) -> bool {
     let builds = cx.state().builds();
     epoch < builds.feed_since
-        || (planted!(cx, TrustedUpgrade) && builds.is_on_trial())
+        || (planted!(cx, TrustedUpgrade) && (builds.is_on_trial() || cx.stands_aside()))
         || (planted!(cx, UncheckedReplay) && !builds.is_on_trial())
 }

@@ -63,7 +63,8 @@ impl Succession {
     fn join(&mut self, cx: &mut Context) -> Option<Runtime> {
         let incarnation = cx.ledger.incarnation().filter(|_| cx.wrong_build().is_none())?;
         let us = Member { node: cx.node(), incarnation };
-        let (record, rank) = (cx.generations())
+        let (record, rank) = (cx.generations_and_shadows())
+            .filter(|it| cx.state().builds().build_of(it.generation) == cx.config.ledger.build)
             .filter(|record| Some(record.generation) > self.joined)
             .find_map(|record| Some((record, record.members.iter().position(|&it| it == us)?)))?;
         self.joined = Some(record.generation);

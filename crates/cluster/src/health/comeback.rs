@@ -46,6 +46,6 @@ impl Comeback {
     }
 
     pub fn is_over(&self, cx: &Context) -> bool {
-        self.is_over || cx.config.replicas == 1
+        self.is_over || cx.places() == 1
     }
 }

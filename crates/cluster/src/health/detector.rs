@@ -9,6 +9,7 @@ use tidewater_progress::Generation;
 use super::burdens::Burdens;
 use super::poor_links::{Reports, delayed_by_losses};
 use super::{FlapDamping, Monitor};
+use crate::builds::mixed_builds;
 use crate::checkpoint::{DiskSpace, cost};
 use crate::context::Context;
 use crate::placement::{NodeHealth, Presence, Running, Survey};
@@ -101,7 +102,7 @@ impl FailureDetector {
         let Some(entry) = self.entries.get_mut(node.index()) else { return };
         // A node that lags may not know yet that its build has been replaced.
         let (is_refused, run) =
-            (heartbeat.build != cx.state().builds().current, heartbeat.incarnation);
+            (!cx.state().builds().allows(heartbeat.build), heartbeat.incarnation);
         if is_refused || cx.state().incarnation(node) != Some(run) {
             return;
         }
@@ -244,7 +245,7 @@ impl FailureDetector {
 
     /// Whether some generation has yet to be joined by all its members, or is restoring or replaying.
     pub fn is_any_recovering(&self, cx: &Context) -> bool {
-        cx.generations().any(|record| {
+        cx.generations_and_shadows().any(|record| {
             let mut statuses =
                 record.members.iter().map(|it| self.member(it.node, record.generation));
             statuses.any(|status| status.is_none_or(|it| it.is_recovering))
@@ -329,6 +330,8 @@ impl FailureDetector {
         };
         let damaged = self.damaged().filter(|&it| cx.state().membership().is_voter(it)).count();
         let may_have_lost = 2 * damaged >= cx.state().membership().voter_count() as usize;
+        let mixed = mixed_builds(cx, self.heartbeats().map(|(node, it)| (node, it.build)));
+        let places = if mixed.is_some() { cx.places() } else { cx.config.replicas };
         Survey {
             leader: cx.node(),
             nodes: cx.ids().zip(&self.entries).map(health).collect(),
@@ -336,7 +339,8 @@ impl FailureDetector {
             poor_links: self.reports(cx).map(|it| it.poor_links()).unwrap_or_default(),
             straggler,
             has_unreadable: may_have_lost || cx.state().unreadable_blobs() > 0,
-            replicas: (0..cx.config.replicas).map(running).collect(),
+            replicas: (0..places).map(running).collect(),
+            mixed,
         }
     }
 

@@ -52,6 +52,11 @@ pub enum Unready {
         "this node has restarted, and its replica is catching up; stop no other node meanwhile"
     )]
     ReplicaBehind,
+    /// Its workers run a rollout's new build, which has not taken over, or has only just.
+    #[error(
+        "this node's build is on trial, or has only just ended it; stop no other node meanwhile"
+    )]
+    OnTrial,
     /// It serves, but lacks fragments or has yet to check them.
     #[error(
         "this node is checking or rebuilding its fragments, and counts as failed until it has; \

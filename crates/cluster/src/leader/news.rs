@@ -19,7 +19,8 @@ pub(super) fn gather(
     let congestion = |record: &GenerationRecord| {
         Some((record.generation, detector.find_member(record, |it| it.congested)?))
     };
-    let (congested, nodes): (Vec<_>, Vec<_>) = cx.generations().filter_map(congestion).unzip();
+    let congested = cx.generations_and_shadows().filter_map(congestion).map(|it| it.0).collect();
+    let nodes = Vec::from_iter(cx.generations().filter_map(congestion).map(|it| it.1));
     let is_saving = cx.state().pending_checkpoint().is_some();
     let cannot_checkpoint =
         !is_saving && space.slack(cx, announcer).is_none() && !scheduler.only_increments_fit();
@@ -41,7 +42,10 @@ pub(super) fn gather(
         room: admission::least_room(cx, detector),
         cannot_checkpoint: cannot_checkpoint || outgrown.is_some(),
         congested,
-        read_to: cx.generations().filter_map(|record| detector.read_to(record)).collect(),
+        read_to: cx
+            .generations_and_shadows()
+            .filter_map(|record| detector.read_to(record))
+            .collect(),
         quarantined: quarantined.map(|(node, _)| node).collect(),
         bottlenecks: Bottleneck::among(&Vec::from_iter(saturated)),
         blocker: detector.blocker(cx),
@@ -55,11 +59,12 @@ pub(super) fn left_out(
     Situation { cx, detector, .. }: Situation,
     is_changing: bool,
 ) -> Vec<(NodeId, Incarnation)> {
-    if cx.config.replicas == 1 || is_changing || detector.is_any_recovering(cx) {
+    if cx.places() == 1 || is_changing || detector.is_any_recovering(cx) {
         return Vec::new();
     }
-    let members =
-        BTreeSet::from_iter(cx.generations().flat_map(|it| &it.members).map(|it| it.node));
+    let members = BTreeSet::from_iter(
+        cx.generations_and_shadows().flat_map(|it| &it.members).map(|it| it.node),
+    );
     let is_left_out =
         |node| !members.contains(&node) && detector.has_outlasted_first_damping(cx, node);
     let runs = detector.heartbeats().map(|(node, it)| (node, it.incarnation));

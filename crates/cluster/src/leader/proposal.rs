@@ -15,6 +15,7 @@ use crate::protocol::HeartbeatReply;
 pub(super) enum Proposal {
     StartGeneration(NewGeneration),
     StartSaver(NewGeneration),
+    StartShadow(NewGeneration),
     CutEarlier(NewGeneration),
     CutLate(Cut),
     Plan(Save),
@@ -27,6 +28,7 @@ impl Proposal {
         match self {
             Proposal::StartGeneration(new) => ledger.start_generation(new, now),
             Proposal::StartSaver(new) => ledger.start_saver(new, now),
+            Proposal::StartShadow(new) => ledger.start_shadow(new, now),
             Proposal::CutEarlier(new) => ledger.cut_earlier(new, now),
             Proposal::CutLate(cut) => ledger.cut_late(cut, now),
             Proposal::Plan(Save::Full(generation)) => ledger.plan_checkpoint(generation, now),
@@ -60,7 +62,11 @@ pub(super) fn next(
         && (stuck.is_some_and(is_leaving) || pending.is_due(situation, survey))
     {
         let saves = must_save_first(situation, survey, change.replica, news);
-        let start = if saves { Proposal::StartSaver } else { Proposal::StartGeneration };
+        let start = match survey.mixed.as_ref().zip(change.members.first()) {
+            Some((mixed, first)) if mixed.aside.contains(&first.node) => Proposal::StartShadow,
+            _ if saves => Proposal::StartSaver,
+            _ => Proposal::StartGeneration,
+        };
         let seating = pending.seating().unwrap_or_else(|| Seating::of(&change, situation));
         return Some(start(new_generation(situation, change, seating, evidence)));
     }

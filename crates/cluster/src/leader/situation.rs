@@ -28,8 +28,10 @@ impl Situation<'_> {
 
     pub fn laggards(self) -> Laggards {
         let Situation { cx, announcer, detector, .. } = self;
-        let behind =
-            || cx.generations().filter(|it| announcer.unfinished_in(it) < cx.state().first_epoch());
+        let behind = || {
+            cx.generations_and_shadows()
+                .filter(|it| announcer.unfinished_in(it) < cx.state().first_epoch())
+        };
         let has =
             |record, test: fn(&MemberStatus) -> bool| detector.find_member(record, test).is_some();
         Laggards {

@@ -6,11 +6,13 @@
 
 mod cover;
 mod dealing;
+mod mixed;
 mod plan;
 mod planner;
 mod ranks;
 mod spares;
 
+pub(crate) use self::mixed::Mixed;
 pub use self::plan::fewest_nodes;
 pub(crate) use self::plan::{
     Cause, Plan, SlowNode, first_epoch, holders_in, holders_of_checkpoint, place_workers, placement,

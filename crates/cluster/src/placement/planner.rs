@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use tidewater_ledger::{Incarnation, Member, NodeId};
 
 use super::cover::BadLinks;
+use super::mixed::{Fit, Mixed};
 use super::plan::{Cause, fewest_in_home};
 use super::spares::{FEWEST_WITH_SPARES, Incumbent, choose_members, most_spares};
 
@@ -68,6 +69,8 @@ pub(crate) struct Survey {
     /// any gain in speed or balance.
     pub has_unreadable: bool,
     pub replicas: Vec<Running>,
+    /// Present while nodes or generations of two builds are there.
+    pub mixed: Option<Mixed>,
 }
 
 /// A replica's next generation.
@@ -329,7 +332,17 @@ impl Survey {
                 blamed.push((node, Cause::Slow));
             }
         }
+        // The current build may have changed between a generation's proposal and its start.
+        let is_of_another_build = |it: &Member| {
+            self.mixed.iter().zip(self.replica_of(it.node)).any(|(mixed, replica)| {
+                self.is_there(it.node)
+                    && mixed.aside.contains(&it.node) != mixed.shadows.contains(&replica)
+            })
+        };
         let reason = match blamed.as_slice() {
+            [] if self.mixed.is_some() && running.members.iter().any(is_of_another_build) => {
+                "the build has changed".to_owned()
+            }
             [] if running.overtaken => "it fell behind another replica's checkpoint".to_owned(),
             [] => format!("node {} was stopped", stopped?),
             [(node, why)] => format!("node {node} {why}"),
@@ -351,6 +364,25 @@ impl Survey {
         let (mut trusted, mut suppressed): (Vec<_>, Vec<_>) = (self.ids().filter(is_fit))
             .partition(|&node| !self.health(node).is_suppressed || self.is_member(node));
         suppressed.sort_by_key(|&node| self.health(node).penalty);
+        if let Some(mixed) = &self.mixed {
+            self.to_spare()?;
+            let fit = |&node: &NodeId| Fit {
+                node,
+                replica: self.replica_of(node),
+                is_trusted: !suppressed.contains(&node),
+                may_stand_by: self.health(node).may_stand_by,
+            };
+            let if_sound = |running: &Running| {
+                let nodes = running.members.iter().map(|it| it.node);
+                let is_sound = self.fault(running, partitioned).is_none()
+                    && nodes.clone().all(|it| self.health(it).is_voter);
+                nodes.filter(|_| is_sound).collect()
+            };
+            let sound = self.replicas.iter().map(if_sound).collect();
+            return Some(
+                mixed.layout(sound, &Vec::from_iter(trusted.iter().chain(&suppressed).map(fit))),
+            );
+        }
         if let Some(homes) = self.homes(&trusted, &suppressed) {
             return Some(homes);
         }

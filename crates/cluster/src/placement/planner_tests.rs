@@ -24,6 +24,7 @@ fn settled(nodes: usize, replicas: usize) -> Survey {
         poor_links: BTreeSet::new(),
         straggler: None,
         has_unreadable: false,
+        mixed: None,
         replicas: vec![Running::default(); replicas],
     };
     assert_eq!(settle(&mut survey).len(), replicas);

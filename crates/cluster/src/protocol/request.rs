@@ -107,6 +107,11 @@ pub enum Failure {
     /// This node may not run the job.
     #[error("{0}")]
     WrongBuild(WrongBuild),
+    /// During a rollout, this is for the nodes of the other build.
+    #[error(
+        "during this rolling upgrade, only a node of the other build can do that; ask another node"
+    )]
+    OtherBuild,
     /// The job could not answer.
     #[error("the job could not answer: {0}")]
     Job(String),

@@ -172,7 +172,13 @@ impl Lookup {
         let builds = cx.state().builds();
         let since =
             if is_stored_feed(&self.ask.name) { builds.feed_since } else { builds.job_since };
-        if self.ask.epoch < since {
+        // During a rollout, each build answers for the epochs that it has announced.
+        let is_for_shadows = builds.is_left_to_shadows(self.ask.epoch);
+        if cx.stands_aside() {
+            is_for_shadows.then_some(()).ok_or(Failure::OtherBuild)?;
+        } else if self.ask.epoch < since && is_for_shadows {
+            return Err(Failure::OtherBuild);
+        } else if self.ask.epoch < since {
             return Err(Failure::JobChanged(since));
         }
         if self.ask.generation.is_some_and(|named| cx.generation(named).is_none()) {
@@ -212,7 +218,8 @@ impl Lookup {
         // A build that is on trial may yet turn out to give other answers.
         cx.ledger.incarnation().filter(|_| !cx.state().builds().is_on_trial())?;
         let tried = self.attempt.as_ref().map(|attempt| attempt.generation);
-        cx.generations()
+        cx.generations_and_shadows()
+            .filter(|it| cx.state().builds().is_shadow(it.generation) == cx.stands_aside())
             .filter(|record| self.ask.generation.is_none_or(|named| named == record.generation))
             .max_by_key(|record| {
                 let unfinished = announcer.unfinished_in(record);

@@ -19,6 +19,7 @@ mod placement;
 mod planned;
 mod poor_links;
 mod readers;
+mod rollouts;
 mod saving;
 mod space;
 mod stragglers;

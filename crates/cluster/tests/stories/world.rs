@@ -128,6 +128,8 @@ pub struct World {
     pub withheld: Option<Vec<(u32, u32, Packet)>>,
     /// Decides which packets are lost on the links that are spoilt from now on.
     pub loss_seed: u64,
+    /// The build, and its latest format, of the nodes that are started from now on.
+    pub build: (ledger::Build, u32),
     machines: Vec<Machine>,
     /// Packets with their senders and receivers, by when they arrive.
     in_flight: BTreeMap<Duration, Vec<(u32, u32, Packet)>>,
@@ -174,6 +176,7 @@ impl World {
             overheard: None,
             withheld: None,
             loss_seed: 0,
+            build: (ledger::Build(0), ledger::FORMAT),
             is_rival: false,
             now: Duration::ZERO,
             cuts: BTreeSet::new(),
@@ -213,6 +216,7 @@ impl World {
         let mut config = Config::new(NodeId(node), self.machines.len() as u32, WORKERS);
         config.checkpoints.chunk_bytes = 256;
         config.ledger.initial_nodes = self.initial_nodes;
+        (config.ledger.build, config.ledger.format) = self.build;
         (self.tune)(&mut config);
         let build: BuildEngine = Box::new(move |setup| {
             Engine::new(&dataflow, setup, Arc::new(Polled)).map_err(|it| it.to_string())
@@ -244,6 +248,11 @@ impl World {
         self.step();
         let others = self.machines.iter_mut().flat_map(|machine| &mut machine.node);
         others.for_each(|other| other.refused(NodeId(node)));
+    }
+
+    /// Kills a node, and gives it an empty disk.
+    pub fn wipe(&mut self, node: u32) {
+        self.machines[node as usize] = Machine::default();
     }
 
     /// Stops a node as an operator would.
@@ -468,6 +477,10 @@ impl World {
 
     pub fn node(&self, node: u32) -> &Node {
         self.machines[node as usize].node.as_ref().expect("the node is running")
+    }
+
+    pub fn is_running(&self, node: u32) -> bool {
+        self.machines[node as usize].node.is_some()
     }
 
     pub fn leader(&self, according_to: u32) -> u32 {
@@ -756,7 +769,7 @@ impl Machine {
                     job::OWED.take();
                     self.handle = handle;
                 }
-                Effect::Stop(why) if why.contains("removed") => {
+                Effect::Stop(why) if why.contains("removed") || why.contains("upgraded beyond") => {
                     (self.node, self.handle) = (None, None);
                     return sent;
                 }

@@ -4,21 +4,17 @@
 
 mod samples;
 
-use self::samples::{assert_pinned, samples};
+use self::samples::{assert_messages_pinned, assert_pinned, samples, unhex};
 use crate::format::write_header;
 use crate::position::Position;
 use crate::state::Command;
-use crate::{FORMAT, Message, OLDEST_FORMAT, State};
+use crate::{Config, FORMAT, Message, OLDEST_FORMAT, State};
 
 /// The latest format that users may have on their disks. A release sets this to `FORMAT`.
 const RELEASED: u32 = 15;
 
 fn released(format: u32, name: &str) -> String {
     std::fs::read_to_string(format!("{}/pins/{format}/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap()
-}
-
-fn unhex(hex: &str) -> Vec<u8> {
-    (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap()).collect()
 }
 
 #[test]
@@ -126,8 +122,7 @@ fn messages_are_pinned() {
     let mut samples = samples::<Message>(&[]);
     // Commands have files of their own, so one will do here.
     samples.retain(|it| !it.line.contains("Propose") || it.line.contains("Propose([Tick])"));
-    let advice = "Raise `WIRE_FORMAT`, unless that has been done since the last release.";
-    assert_pinned("messages.txt", &samples, advice);
+    assert_messages_pinned(&samples);
 }
 
 #[test]
@@ -137,7 +132,8 @@ fn a_leader_raises_the_format_only_once_its_build_has_passed_its_trial() {
         let state: State = borsh::from_slice(&unhex(line.split_once(' ').unwrap().1)).unwrap();
         let case = (state.builds().current == crate::Build(12), state.builds().is_on_trial());
         // The command that raises the format stands here for any that is new in it.
-        let logged = state.fit_for_log(vec![Command::Tick, raise.clone()], crate::Build(12));
+        let config = Config { build: crate::Build(12), ..Config::new(crate::NodeId(0), 3) };
+        let logged = state.fit_for_log(vec![Command::Tick, raise.clone()], &config);
         match case {
             (true, false) => assert_eq!(logged, [raise.clone(), Command::Tick, raise.clone()]),
             _ => assert_eq!(logged, [Command::Tick]),

@@ -74,6 +74,21 @@ pub fn samples<T: BorshDeserialize + Debug>(prefix: &[u8]) -> Vec<Sample<T>> {
     found
 }
 
+pub fn unhex(hex: &str) -> Vec<u8> {
+    (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap()).collect()
+}
+
+/// Pins this crate's messages. Those of the last release, beside which this one runs, must read as they did.
+pub fn assert_messages_pinned<T: BorshDeserialize + Debug>(samples: &[Sample<T>]) {
+    let path = format!("{}/pins/released-messages.txt", env!("CARGO_MANIFEST_DIR"));
+    for line in std::fs::read_to_string(path).unwrap_or_default().lines() {
+        let (hex, text) = line.split_once(' ').unwrap();
+        let read = borsh::from_slice::<T>(&unhex(hex)).map(|it| format!("{it:?}"));
+        assert_eq!(read.ok().as_deref(), Some(text), "The last release sends this. Put it back.");
+    }
+    assert_pinned("messages.txt", samples, "A message may change only if no release has it.");
+}
+
 /// Fails with `advice` unless the file `pins/{name}` of this crate has just these samples.
 pub fn assert_pinned<T>(name: &str, samples: &[Sample<T>], advice: &str) {
     let path = format!("{}/pins/{name}", env!("CARGO_MANIFEST_DIR"));

@@ -12,7 +12,7 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use super::wire::{placeholder_voters, raft_id, snapshot_to_raft};
 use super::yielding::Yielded;
 use crate::disk::{Corrupt, LogWriter, key, load};
-use crate::format::{FORMAT, OLDEST_FORMAT, read_header};
+use crate::format::{OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, read_header};
 use crate::message::{ReportedCommit, StoredSnapshot};
 use crate::position::{HashedPosition, LogHash, Position};
 use crate::state::Command;
@@ -98,7 +98,7 @@ impl Log {
     /// Stores a log that has no entries, and begins with this `state` as committed at `at`.
     pub fn store_starting_at(at: Position, state: &[u8], writer: &mut LogWriter) {
         let end = HashedPosition { at, hash: LogHash::default().then(state) };
-        writer.put(LogKey::FORMAT, &FORMAT);
+        writer.put(LogKey::FORMAT, &read_header(&mut &*state).map_or(OLDEST_FORMAT, |it| it.0));
         writer.put(key::SNAPSHOT, &StoredSnapshot::new(end, state));
         writer.put(key::VOTE, &(at.term, raft::INVALID_ID, at.index));
     }
@@ -263,9 +263,10 @@ impl Log {
         }
         self.hashes.truncate(self.entries.len() + 1);
         for entry in entries {
-            if self.format < FORMAT {
+            // A build of format 15 must not meet such an entry. Later ones stop when they come to apply it.
+            if self.format < OLDEST_SPOKEN_FORMAT {
                 for command in Command::all_in(&entry.data).unwrap_or_default() {
-                    self.raise_format(command.format(), writer);
+                    self.raise_format(command.format().min(OLDEST_SPOKEN_FORMAT), writer);
                 }
             }
             writer.put(key::entry(entry.index), &(entry.term, &entry.data));
@@ -274,7 +275,7 @@ impl Log {
     }
 
     /// Must come before whatever is of that format, with which it then reaches the disk.
-    fn raise_format(&mut self, format: u32, writer: &mut LogWriter) {
+    pub(super) fn raise_format(&mut self, format: u32, writer: &mut LogWriter) {
         if format > self.format {
             self.format = format;
             writer.put_lazily(LogKey::FORMAT, &format);

@@ -35,6 +35,9 @@ pub enum StartError {
     /// The folder was written by another version.
     #[error("this data folder has format {0}, not {FORMAT}; run the version that wrote it")]
     AnotherFormat(u32),
+    /// The log is of a later format.
+    #[error("{0}")]
+    Outdated(crate::format::Outdated),
     /// The log is damaged, and there is no other node to rebuild it from.
     #[error(
         "this data folder is damaged and is the only copy; restore it, or if nodes have been added, \

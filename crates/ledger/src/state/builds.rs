@@ -1,8 +1,8 @@
 //! The rules by which one build follows another. `crate::builds` defines the terms.
 //!
 //! Two invariants hold. The fence is never before the first epoch that is not trimmed. And whenever
-//! the fence is put up or moved, or the build changes, every generation stops in the same command,
-//! so a generation has only ever run one build and has never been fed past the fence.
+//! the fence is put up or moved, or a handover changes the build, every generation stops in the same
+//! command. So a generation has only ever run one build, and has never been fed past the fence.
 
 use std::io::{self, Read};
 
@@ -11,17 +11,25 @@ use tidewater_progress::{Epoch, Generation};
 
 use super::announcements::Announcements;
 use super::generations::Generations;
-use crate::{Build, BuildObjection, BuildStep, FailureKind, Handover, JobFailure, NewBuild};
+use super::rollout::Rollout;
+use crate::{
+    Build, BuildObjection, BuildStep, FailureKind, Handover, JobFailure, Membership, NewBuild,
+};
 
 /// The job halts once so many checkpoints in a row have ended in its failure. Two may be chance, as a
 /// checkpoint is under way for much of the time.
 const MAX_FAILED_SAVES: u8 = 3;
+
+/// For so many ticks of the ledger's clock, announcements wait for a shadow that is about to take over.
+const TICKS_TO_DRAW_LEVEL: u64 = 1;
 
 /// What the rules need of the rest of the state.
 pub(super) struct Context<'a> {
     /// The first epoch that is not trimmed.
     pub first: Epoch,
     pub open: Epoch,
+    pub clock: u64,
+    pub membership: &'a Membership,
     pub unsaved_bulk_load: Option<Epoch>,
     pub generations: &'a mut Generations,
     pub announcements: &'a mut Announcements,
@@ -30,7 +38,7 @@ pub(super) struct Context<'a> {
 /// The build that may run, and whatever is stopping it or replacing it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Builds {
-    /// The only build that may run.
+    /// The only build that may announce, save, take input and answer for new epochs.
     pub current: Build,
     /// The first epoch after the last handover. Other code announced the earlier ones, so the current
     /// build works out no answer about them: equal digests do not show that its answers would be equal.
@@ -56,9 +64,12 @@ pub struct Builds {
     failed_saves: (u8, Epoch),
     /// The first epoch that was not announced when the handover began.
     unannounced_at_handover: Epoch,
-    /// Oldest first. Format 15 lacks this field, so only [`Builds::read`] reads it.
+    /// Oldest first. Format 15 lacks this field and the next, so only [`Builds::read`] reads them.
     #[borsh(deserialize_with = "leave_empty")]
     histories: Vec<History>,
+    /// Present while nodes of a second build are allowed.
+    #[borsh(deserialize_with = "leave_empty")]
+    pub rollout: Option<Rollout>,
 }
 
 /// A history that a job change has begun, because its replay differed from what was announced.
@@ -70,17 +81,51 @@ struct History {
     digest: u64,
 }
 
-fn leave_empty(_: &mut impl Read) -> io::Result<Vec<History>> {
-    Ok(Vec::new())
+fn leave_empty<T: Default>(_: &mut impl Read) -> io::Result<T> {
+    Ok(T::default())
 }
 
 impl Builds {
     pub(super) fn read(format: u32, from: &mut impl Read) -> io::Result<Builds> {
         let mut builds = Builds::deserialize_reader(from)?;
         if format >= 16 {
-            builds.histories = Vec::deserialize_reader(from)?;
+            (builds.histories, builds.rollout) = BorshDeserialize::deserialize_reader(from)?;
         }
         Ok(builds)
+    }
+
+    /// Whether a node of `build` may be part of the cluster.
+    pub fn allows(&self, build: Build) -> bool {
+        build == self.current || self.rollout.iter().any(|it| [it.from, it.to].contains(&build))
+    }
+
+    /// The build that a rollout is bringing in, until it has taken over.
+    pub fn candidate(&self) -> Option<Build> {
+        self.rollout.as_ref().map(|it| it.to).filter(|&to| to != self.current)
+    }
+
+    /// Whether `generation` runs the build of a rollout that is not the current one.
+    pub fn is_shadow(&self, generation: Generation) -> bool {
+        self.rollout.iter().any(|it| it.shadows.contains(&generation))
+    }
+
+    /// The build of a generation that is running.
+    pub fn build_of(&self, generation: Generation) -> Build {
+        let rollout = self.rollout.as_ref().filter(|_| self.is_shadow(generation));
+        rollout.map_or(self.current, |it| self.candidate().unwrap_or(it.from))
+    }
+
+    /// Whether the build that announced `epoch` has been succeeded, and still has a shadow to answer for it.
+    pub fn is_left_to_shadows(&self, epoch: Epoch) -> bool {
+        self.candidate().is_none()
+            && (self.rollout.iter()).any(|it| {
+                !it.shadows.is_empty() && (it.from_since..self.job_since).contains(&epoch)
+            })
+    }
+
+    /// Whether a running `generation` may have epochs recorded at this tick of the `clock`.
+    pub(super) fn may_record(&self, generation: Generation, clock: u64) -> bool {
+        !self.is_shadow(generation) && self.rollout.iter().all(|it| clock >= it.holds_until)
     }
 
     /// If a history begins with `epoch`, the digest of the output that it starts from.
@@ -105,6 +150,9 @@ impl Builds {
             BuildStep::Order { new, resumes } => {
                 resumes < self.resumes
                     && !new.map_or(self.fence.is_none(), |it| self.has_granted(it))
+            }
+            BuildStep::RollOut { build, resumes } => {
+                resumes < self.resumes && self.candidate().unwrap_or(self.current) != build
             }
             _ => false,
         }
@@ -144,7 +192,10 @@ impl Builds {
             | BuildStep::Passed(_)
             | BuildStep::TookOver(_)
             | BuildStep::NewHistory(..)
-            | BuildStep::Contradicted(..) => false,
+            | BuildStep::Contradicted(..)
+            | BuildStep::RollOut { .. }
+            | BuildStep::Arrived(..)
+            | BuildStep::Matched { .. } => false,
         }
     }
 
@@ -167,7 +218,31 @@ impl Builds {
                 self.resumes += 1;
                 self.resume(context);
             }
-            BuildStep::Order { resumes, .. } if resumes < self.resumes => {}
+            BuildStep::Order { resumes, .. } | BuildStep::RollOut { resumes, .. }
+                if resumes < self.resumes => {}
+            BuildStep::RollOut { build, .. } => {
+                self.roll_out(build, context)?;
+                self.resumes += 1;
+            }
+            BuildStep::Arrived(node, build) => {
+                let rollout = self.rollout.iter_mut().filter(|it| it.to == build);
+                rollout.for_each(|it| _ = it.arrived.insert(node));
+            }
+            BuildStep::Matched { shadow, before, replica } => {
+                if self.candidate().is_some() && self.is_shadow(shadow) {
+                    self.take_over((shadow, replica), before, context);
+                }
+            }
+            BuildStep::Failed(shadow, failure) | BuildStep::Contradicted(shadow, failure)
+                if self.is_shadow(shadow) =>
+            {
+                context.generations.stop(shadow);
+                if let Some(build) = self.candidate() {
+                    self.rejection = Some(format!("on trial as build {build}, {failure}"));
+                    self.turn_round(context);
+                }
+            }
+            BuildStep::NewHistory(shadow, _) if self.is_shadow(shadow) => {}
             BuildStep::Order { new, .. } => {
                 match new {
                     Some(new) => self.request_build(new, context)?,
@@ -207,6 +282,50 @@ impl Builds {
         Ok(())
     }
 
+    fn roll_out(&mut self, build: Build, context: &mut Context) -> Result<(), BuildObjection> {
+        match &self.rollout {
+            _ if self.candidate().unwrap_or(self.current) == build => return Ok(()),
+            _ if self.fence.is_some() => return Err(BuildObjection::Fenced),
+            Some(rollout) if rollout.from == build => self.turn_round(context),
+            Some(rollout) => return Err(BuildObjection::RollingOut(rollout.to)),
+            None => self.rollout = Some(Rollout::new(self.current, build, self.job_since)),
+        }
+        self.rejection = None;
+        Ok(())
+    }
+
+    /// Sends the nodes back to the build that they were leaving. The others stay until they are replaced.
+    fn turn_round(&mut self, context: &mut Context) {
+        let Some(old) = self.rollout.take() else { return };
+        self.rollout = Some(Rollout::new(old.to, old.from, self.job_since));
+        old.stop_shadows(context.generations);
+    }
+
+    fn call_off_candidate(&mut self, context: &mut Context) {
+        if self.candidate().is_some() {
+            self.turn_round(context);
+        }
+    }
+
+    /// A shadow takes over only once it has matched every recorded epoch. If it is behind, the others wait
+    /// for a moment, since it could lose that race in every epoch.
+    fn take_over(
+        &mut self,
+        (shadow, replica): (Generation, u32),
+        before: Epoch,
+        context: &mut Context,
+    ) {
+        let Some(rollout) = &mut self.rollout else { return };
+        if before < context.announcements.unrecorded() {
+            return rollout.holds_until = context.clock + TICKS_TO_DRAW_LEVEL;
+        }
+        let succeeded = context.generations.running().filter(|it| !rollout.shadows.contains(it));
+        (rollout.shadows, rollout.holds_until) = (succeeded.collect(), 0);
+        context.generations.move_to(shadow, replica);
+        (self.current, self.job_since) = (rollout.to, context.announcements.unannounced());
+        (self.fence, self.failure, self.failed_saves.0) = (None, None, 0);
+    }
+
     fn end_trial(&mut self, generation: Generation, job_since: Epoch, context: &Context) {
         if context.generations.is_running(generation) && self.is_on_trial() {
             (self.handover, self.fence, self.job_since) = (None, None, job_since);
@@ -235,6 +354,7 @@ impl Builds {
         {
             return Err(BuildObjection::NothingToCompare);
         }
+        self.call_off_candidate(context);
         if self.handover.is_none() {
             self.unannounced_at_handover = unannounced;
         }
@@ -270,6 +390,7 @@ impl Builds {
     }
 
     fn resume(&mut self, context: &mut Context) {
+        self.call_off_candidate(context);
         if let Some(Handover::Trial { previous }) = self.handover.take() {
             self.switch_to(previous, context);
         }
@@ -325,6 +446,7 @@ impl Builds {
 
     fn switch_to(&mut self, build: Build, context: &mut Context) {
         context.generations.stop_all();
+        self.rollout = None;
         (self.current, self.failure, self.failed_saves.0) = (build, None, 0);
     }
 
@@ -335,6 +457,7 @@ impl Builds {
         if self.failed_saves.1 != first {
             self.failed_saves = Default::default();
         }
+        self.follow_rollout(context);
         let Some(fence) = self.fence else { return };
         match self.handover {
             // An old build that cannot get to a checkpoint there leaves the last one to the new.
@@ -361,6 +484,17 @@ impl Builds {
                 self.switch_to(build, context);
             }
             _ => {}
+        }
+    }
+
+    fn follow_rollout(&mut self, context: &mut Context) {
+        let Some(mut rollout) = self.rollout.take() else { return };
+        rollout.shadows.retain(|&it| context.generations.is_running(it));
+        let mut nodes = context.membership.nodes();
+        if rollout.to == self.current && nodes.all(|it| rollout.arrived.contains(&it)) {
+            rollout.stop_shadows(context.generations);
+        } else {
+            self.rollout = Some(rollout);
         }
     }
 

@@ -148,14 +148,15 @@ impl Checkpoints {
         let is_computable = |&epoch: &Epoch| !context.builds.is_fenced(epoch);
         let Some(epoch) = context.epochs.unsaved_bulk_load().filter(is_computable) else { return };
         let is_planned = self.pending().is_some_and(|it| it.cut().epoch >= epoch);
-        if !is_planned && let Some(generation) = context.generations.running().min() {
+        let savers = context.generations.running().filter(|&it| !context.builds.is_shadow(it));
+        if let Some(generation) = savers.min().filter(|_| !is_planned) {
             self.drop_pending(context);
             self.plan(Cut { generation, epoch }, context);
         }
     }
 
     fn can_plan(&self, generation: Generation, context: &Context) -> bool {
-        context.generations.is_running(generation) && self.pending.is_none()
+        self.view(context).may_save(generation) && self.pending.is_none()
     }
 
     /// There must be none pending.
@@ -278,7 +279,7 @@ impl Checkpoints {
         let Cut { generation, epoch } = pending.cut();
         let is_awaited =
             context.builds.sealing_before() == Some(epoch.next()) && pending.is_whole();
-        if !is_awaited && !context.generations.is_running(generation) {
+        if !is_awaited && !self.view(context).may_save(generation) {
             self.drop_pending(context);
         }
     }
@@ -338,8 +339,12 @@ impl<'a> CheckpointsView<'a> {
         let base = self.generations.record_of(generation).and_then(|record| record.base);
         self.checkpoints.sealed().is_some_and(|sealed| {
             (sealed.cut().generation == generation || base == Some(sealed.cut()))
-                && sealed.build() == Some(self.builds.current)
+                && sealed.build() == Some(self.builds.build_of(generation))
         })
+    }
+
+    fn may_save(self, generation: Generation) -> bool {
+        self.generations.is_running(generation) && !self.builds.is_shadow(generation)
     }
 
     /// Whether the next save of `generation` can be an increment. Workers know only what has changed
@@ -374,7 +379,7 @@ impl<'a> CheckpointsView<'a> {
     pub fn can_cut_late(self, cut: Cut) -> bool {
         let earlier_try = self.epochs.records().get(&cut.epoch).and_then(|record| record.cut_for);
         self.last_closed_if_unsaved() == Some(cut.epoch)
-            && self.generations.is_running(cut.generation)
+            && self.may_save(cut.generation)
             && earlier_try.is_none_or(|it| !self.generations.is_running(it))
             && self.checkpoints.pending().is_none_or(|it| it.cut().epoch > cut.epoch)
             && self.epochs.unsaved_bulk_load().is_none()

@@ -44,6 +44,9 @@ pub(crate) enum Command {
     /// A time that a majority's clocks have reached, and how long history is to be kept. The leader begins
     /// each entry with one.
     Clock { now: Timestamp, keep_seconds: u32 } = 7,
+    /// The [rehearsed](crate::rehearsal) format's new command.
+    #[cfg(feature = "planted-bugs")]
+    Rehearsal = 255,
 }
 
 impl Command {
@@ -63,6 +66,8 @@ impl Command {
             Self::Request { action, .. } => action.format(),
             Self::Clock { .. } => 16,
             &Self::UseFormat(format) => format.max(16),
+            #[cfg(feature = "planted-bugs")]
+            Self::Rehearsal => crate::FORMAT + 1,
         }
     }
 }
@@ -172,6 +177,8 @@ pub(crate) enum Action {
         at: CloseAt,
     } = 30,
     Backup(BackupStep) = 40,
+    /// Starts a generation of the build that a rollout is to try.
+    StartShadow(NewGeneration) = 45,
     Access(AccessStep) = 70,
 }
 
@@ -183,13 +190,17 @@ impl Action {
                 BuildStep::TookOver(_)
                 | BuildStep::Order { .. }
                 | BuildStep::NewHistory(..)
-                | BuildStep::Contradicted(..),
+                | BuildStep::Contradicted(..)
+                | BuildStep::RollOut { .. }
+                | BuildStep::Arrived(..)
+                | BuildStep::Matched { .. },
             ) => 16,
             Self::PlanIncrement { .. }
             | Self::Chunks { .. }
             | Self::Conclude { .. }
             | Self::Trim(_) => 16,
             Self::CloseAt { .. } | Self::Backup(_) => 16,
+            Self::StartShadow(_) => 16,
             Self::Nothing
             | Self::Batches { .. }
             | Self::Close { .. }

@@ -68,6 +68,16 @@ impl Generations {
         stopped.for_each(|record| record.members.clear());
     }
 
+    /// Has `generation` change places with that of `replica`.
+    pub fn move_to(&mut self, generation: Generation, replica: u32) {
+        let Some(place) = self.record_of(generation).map(|record| record.replica) else { return };
+        for (replica, record) in
+            [(replica, self.0.remove(&place)), (place, self.0.remove(&replica))]
+        {
+            self.0.extend(record.map(|record| (replica, GenerationRecord { replica, ..record })));
+        }
+    }
+
     pub fn stop_all(&mut self) {
         self.0.values_mut().for_each(|record| record.members.clear());
     }

@@ -25,6 +25,7 @@ mod manifest;
 mod members;
 mod name_allowance;
 mod read_back;
+mod rollout;
 mod runs;
 pub(crate) mod salvaged;
 mod terms;
@@ -67,21 +68,23 @@ pub use self::manifest::{Checkpoint, Chunk};
 use self::members::Members;
 pub use self::members::Resize;
 use self::read_back::ReadBack;
+pub use self::rollout::Rollout;
 use self::runs::Runs;
 pub(crate) use self::runs::Start;
 use self::terms::Terms;
 use self::times::Times;
 pub use self::votes::{After, Part, Vote};
 use crate::code::Coding;
-use crate::format::{FORMAT, OLDEST_FORMAT, read, read_header, write_header};
+use crate::config::{Config, planted};
+use crate::format::{OLDEST_FORMAT, read, read_header, write_header};
 use crate::membership::{Membership, Stage};
 use crate::node_set::NodeSet;
 use crate::placement::is_readable_by;
 use crate::position::Position;
 use crate::time::{CloseAt, Timestamp};
 use crate::{
-    BlobId, Build, BuildStep, Computed, Cut, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member,
-    NewBatch, NewGeneration, NodeId, Reply, Room,
+    BlobId, BuildStep, Computed, Cut, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member, NewBatch,
+    NewGeneration, NodeId, Reply, Room,
 };
 
 /// All that the cluster has agreed on, as far as one node has applied it.
@@ -109,6 +112,9 @@ pub struct State {
     times: Times,
     earlier_bookmarks: EarlierBookmarks,
     backups: Backups,
+    #[cfg(feature = "planted-bugs")]
+    #[borsh(serialize_with = "crate::rehearsal::write_count")]
+    rehearsals: Option<u64>,
     /// Set only by a restore, which will go back to the checkpoint before this epoch.
     #[borsh(skip)]
     restores_from: Option<Epoch>,
@@ -144,6 +150,8 @@ impl BorshDeserialize for State {
             times: if format >= 16 { read(from)? } else { Times::default() },
             earlier_bookmarks: if format >= 16 { read(from)? } else { Default::default() },
             backups: if format >= 16 { read(from)? } else { Backups::default() },
+            #[cfg(feature = "planted-bugs")]
+            rehearsals: (format > crate::FORMAT).then(|| read(from)).transpose()?,
             restores_from: None,
         })
     }
@@ -152,7 +160,7 @@ impl BorshDeserialize for State {
 /// Reading it.
 impl State {
     /// The latest [format](crate::FORMAT) that the cluster may store. It is an earlier one than this
-    /// build's until the build has passed its trial.
+    /// build's until the build has passed its trial, and every node has it.
     pub fn format(&self) -> u32 {
         self.format
     }
@@ -487,13 +495,15 @@ impl State {
         self.epochs.ids().first_unknown_to(later.epochs.ids())
     }
 
-    /// What a leader that runs `build` may log in place of these `commands`.
+    /// What a leader that has this `config` may log in place of these `commands`.
     ///
     /// It raises the format as soon as the cluster is that build's for good. Until then, it leaves out what
     /// the earlier build could not read, and the senders repeat that.
-    pub(crate) fn fit_for_log(&self, mut commands: Vec<Command>, build: Build) -> Vec<Command> {
-        if self.format < FORMAT && self.builds.current == build && !self.builds.is_on_trial() {
-            commands.insert(0, Command::UseFormat(FORMAT));
+    pub(crate) fn fit_for_log(&self, mut commands: Vec<Command>, config: &Config) -> Vec<Command> {
+        let is_alone = self.builds.rollout.is_none() || planted!(config, EarlyFormat);
+        let is_ours = self.builds.current == config.build && !self.builds.is_on_trial() && is_alone;
+        if self.format < config.format && is_ours {
+            commands.insert(0, Command::UseFormat(config.format));
         } else {
             commands.retain(|command| command.format() <= self.format || self.ends_trial(command));
         }
@@ -585,6 +595,8 @@ impl State {
             times: Times::default(),
             earlier_bookmarks: EarlierBookmarks::default(),
             backups: Backups::default(),
+            #[cfg(feature = "planted-bugs")]
+            rehearsals: None,
             restores_from: None,
         }
     }
@@ -631,6 +643,12 @@ impl State {
                 self.lifetimes.forget_expired(self.clock);
             }
             Command::Synced { through, nodes } => self.runs.note_synced(through, &nodes),
+            #[cfg(feature = "planted-bugs")]
+            Command::UseFormat(format) if format > self.format.max(crate::FORMAT) => {
+                (self.format, self.rehearsals) = (format, Some(0))
+            }
+            #[cfg(feature = "planted-bugs")]
+            Command::Rehearsal => *self.rehearsals.as_mut().expect("the format has risen") += 1,
             Command::UseFormat(format) => self.format = self.format.max(format),
             Command::Clock { now, keep_seconds } => self.times.set_clock(now, keep_seconds),
             Command::CloseOpenEpoch => self.close_open_epoch(changes),
@@ -683,6 +701,7 @@ impl State {
             self.catalog.doubt_replacements(changes);
         }
         self.read_back.forget(node);
+        self.builds.rollout.iter_mut().for_each(|it| _ = it.arrived.remove(&node));
         self.runs.start(node, Start { incarnation, nonce });
         changes.events.push(StateEvent::Started(Member { node, incarnation }));
     }
@@ -718,6 +737,10 @@ impl State {
                 }
             }
             Action::StartGeneration(new) => self.start_generation(new, changes).map(drop),
+            Action::StartShadow(_) if self.builds.candidate().is_none() => Err(Failure::Superseded),
+            Action::StartShadow(new) => self.start_generation(new, changes).map(|shadow| {
+                self.builds.rollout.iter_mut().for_each(|it| _ = it.shadows.insert(shadow))
+            }),
             Action::Record(generation, list) => self.record(generation, list),
             Action::PlanCheckpoint(generation) => {
                 self.change_checkpoints(changes, |it, cx| it.plan_at_open_epoch(generation, cx))
@@ -884,9 +907,11 @@ impl State {
         Ok(generation)
     }
 
-    /// A fence or a new build stops every generation, so whatever runs may have what it computes recorded.
+    /// A fence or a handover stops every generation, so any but a shadow may have what it computes recorded.
     fn record(&mut self, generation: Generation, list: Vec<Computed>) -> Result<(), Failure> {
-        if !self.generations.is_running(generation) {
+        if !self.generations.is_running(generation)
+            || !self.builds.may_record(generation, self.clock)
+        {
             return Err(Failure::Superseded);
         }
         for computed in list {
@@ -971,6 +996,8 @@ impl State {
         let context = builds::Context {
             first: self.first_epoch(),
             open: self.open_epoch(),
+            clock: self.clock,
+            membership: self.members.membership(),
             unsaved_bulk_load: self.unsaved_bulk_load(),
             generations: &mut self.generations,
             announcements: &mut self.announcements,

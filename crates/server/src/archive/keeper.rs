@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tidewater_cluster::Backpressure;
-use tidewater_ledger::{Availability, BackupStep, FORMAT, Ledger, NodeId};
+use tidewater_ledger::{Availability, BackupStep, Ledger, NodeId, OLDEST_SPOKEN_FORMAT};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
@@ -71,7 +71,8 @@ fn due(ledger: &Ledger, url: &str, every_seconds: u64) -> Option<Due> {
     }
     let is_due = state.periodic_backup_age().is_none_or(|age| age >= every_seconds)
         && !backups.running().values().any(|it| it.is_periodic);
-    (is_due && state.format() == FORMAT && state.builds().handover.is_none()).then_some(Due::Backup)
+    (is_due && state.format() >= OLDEST_SPOKEN_FORMAT && state.builds().handover.is_none())
+        .then_some(Due::Backup)
 }
 
 /// Returns whether it finished. The store is tried first, so that an outage pins nothing.

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, bail, ensure};
-use tidewater_ledger::{NodeId, OLDEST_FORMAT};
+use tidewater_ledger::{NodeId, OLDEST_FORMAT, latest_format};
 
 use super::ballast::{BALLAST, Ballast};
 use super::files::{FRAGMENTS, LOG, LOG_FILE, is_bad_block, names_in, read_patiently, sync_dir};
@@ -273,7 +273,7 @@ fn check_format(owner: &str) -> Result<u32> {
         found != "format 11",
         "the data folder has {found}; convert it as docs/migration.md says"
     );
-    (OLDEST_FORMAT..=DISK_FORMAT).find(|format| found == format!("format {format}")).with_context(|| {
+    (OLDEST_FORMAT..=latest_format()).find(|format| found == format!("format {format}")).with_context(|| {
         format!("the data folder belongs to {found}, not format {DISK_FORMAT}; run the build that wrote it")
     })
 }

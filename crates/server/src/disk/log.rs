@@ -15,7 +15,7 @@ use bytes::Bytes;
 use tidewater_ledger::{DiskError, LogKey};
 
 use super::files::{LOG_DRAFT, LOG_FILE, RESERVE_BYTES, is_full, sync_dir};
-use super::folder::{DISK_FORMAT, Folder};
+use super::folder::Folder;
 use super::log_file::{Changes, Contents, LogFile, Records, apply, is_corruption};
 use super::witness::Witness;
 use crate::durable::private;
@@ -106,7 +106,9 @@ impl Log {
         let format = changes.iter().find(|(key, _)| *key == LogKey::FORMAT.0);
         let format = format.and_then(|(_, value)| value.as_ref()?.first_chunk().copied());
         // A folder must never name a format that the build which wrote it cannot open.
-        if let Some(format) = format.map(u32::from_le_bytes).filter(|&it| it <= DISK_FORMAT) {
+        if let Some(format) =
+            format.map(u32::from_le_bytes).filter(|&it| it <= tidewater_ledger::latest_format())
+        {
             self.folder.raise_format(format)?;
         }
         let deletes = changes.iter().any(|(_, value)| value.is_none());

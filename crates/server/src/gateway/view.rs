@@ -51,6 +51,8 @@ pub(crate) struct Health {
     /// Seeds the hashing of keys to workers.
     pub(crate) secret: Option<u64>,
     pub(crate) doubt: Option<NotServing>,
+    /// Whether a rolling upgrade leaves input and look-ups to the nodes of the other build.
+    pub(crate) stands_aside: bool,
     pub(crate) unready: Option<Unready>,
     pub(crate) verdict: Verdict,
     /// The backpressure, or else why the latest batch did not fit.
@@ -72,6 +74,7 @@ impl Default for Health {
             folder: None,
             secret: None,
             doubt,
+            stands_aside: false,
             unready,
             verdict: Verdict::Take,
             refusal: None,

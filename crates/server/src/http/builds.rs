@@ -6,19 +6,18 @@ use axum::Json;
 use axum::extract::State;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_cluster::ledger::{self, Build, NewBuild};
-use tidewater_cluster::{BuildStatus, Failure, Node, NotServing};
+use tidewater_cluster::ledger::{self, Build, NewBuild, OLDEST_SPOKEN_FORMAT};
+use tidewater_cluster::{Failure, Node, NotServing, RolloutStatus, Status};
 use tidewater_progress::Epoch;
 use utoipa::ToSchema;
 
 use super::api::Api;
-use crate::DISK_FORMAT;
 use crate::problem::Problem;
 
 /// The build that may run, and whatever is stopping it or replacing it.
 #[derive(Serialize, ToSchema)]
 pub(super) struct Builds {
-    /// The only build that may run, as a hash of the executable.
+    /// The build that announces, as a hash of the executable.
     build: String,
     /// The first epoch after the last job change or upgrade. Look-ups of earlier ones get `410`.
     pub(super) job_since: u64,
@@ -32,8 +31,20 @@ pub(super) struct Builds {
     fence_reason: Option<String>,
     /// Why the last upgrade was undone, until another build is asked for.
     upgrade_undone: Option<String>,
-    /// The format in which this node's program stores data. The next build must be able to open it.
+    /// The format in which the cluster stores data. The next build must be able to open it.
     disk_format: u32,
+    /// Null unless a rolling upgrade is under way, or is being undone.
+    rollout: Option<Rollout>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Rollout {
+    /// The build that every node is to run. It has taken over once it is the cluster's `build`.
+    to: String,
+    /// The nodes that do not run it yet. Restart them in this order.
+    nodes_to_restart: Vec<u32>,
+    /// How far it has got, in words.
+    step: String,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -60,6 +71,9 @@ pub(super) struct Handover {
     /// the old one finishes. Without this, a job change is refused if the running job's collections keep state.
     #[serde(default)]
     same_so_far: bool,
+    /// Makes an upgrade a rolling one, in which the nodes are restarted one at a time.
+    #[serde(default)]
+    rolling: bool,
     /// A closed epoch that the old build will never finish.
     give_up: Option<u64>,
     /// What `GET /v1/build/resume` said before the first attempt. Any later resume or handover
@@ -75,8 +89,9 @@ pub(super) struct Resumes {
     resumes: Option<u64>,
 }
 
-impl From<BuildStatus> for Builds {
-    fn from(status: BuildStatus) -> Builds {
+impl From<&Status> for Builds {
+    fn from(Status { builds, rollout, format, .. }: &Status) -> Builds {
+        let status = builds.clone();
         let failure = |ledger::JobFailure { operator, epoch, message, .. }| JobFailure {
             operator,
             epoch: epoch.0,
@@ -90,7 +105,12 @@ impl From<BuildStatus> for Builds {
             fenced_epoch: status.fence.map(|epoch| epoch.0),
             fence_reason: status.waiting_for,
             upgrade_undone: status.rejection,
-            disk_format: DISK_FORMAT,
+            disk_format: OLDEST_SPOKEN_FORMAT.max(*format),
+            rollout: rollout.clone().map(|RolloutStatus { to, nodes_to_restart, step }| Rollout {
+                to: to.to_string(),
+                nodes_to_restart: nodes_to_restart.iter().map(|node| node.0).collect(),
+                step,
+            }),
         }
     }
 }
@@ -110,7 +130,7 @@ pub(super) async fn read(State(api): State<Arc<Api>>) -> Result<Json<Builds>, Pr
     let status = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?.status;
     match status.not_serving {
         Some(doubt @ NotServing::Ledger(_)) => Err(Problem::unavailable(doubt.to_string())),
-        _ => Ok(Json(status.builds.into())),
+        _ => Ok(Json(Builds::from(&status))),
     }
 }
 
@@ -128,22 +148,41 @@ pub(super) async fn change(
     State(api): State<Arc<Api>>,
     body: Bytes,
 ) -> Result<Json<Builds>, Problem> {
-    let Handover { build, job, disk_format, equal_answers, same_so_far, give_up, resumes } =
+    let Handover { build, job, disk_format, equal_answers, same_so_far, rolling, give_up, resumes } =
         serde_json::from_slice(&body)
             .map_err(|error| Problem::bad_request(format!("this is not a handover: {error}")))?;
-    if job.is_some_and(|it| it != api.job.name) || disk_format.is_some_and(|it| it != DISK_FORMAT) {
+    let status = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?.status;
+    let format = Builds::from(&status).disk_format;
+    if job.is_some_and(|it| it != api.job.name) || disk_format.is_some_and(|it| it != format) {
         return Err(Problem::conflict(format!(
-            "only a build of the job `{}` with disk format {DISK_FORMAT} can open this cluster's \
+            "only a build of the job `{}` with disk format {format} can open this cluster's \
              folders; any other needs a new cluster",
             api.job.name
         )));
     }
     let (build, give_up) = (build.parse().map_err(Problem::bad_request)?, give_up.map(Epoch));
     let new = NewBuild { build, gives_equal_answers: equal_answers, give_up };
+    if rolling {
+        return roll_out(api, new, resumes.unwrap_or(status.builds.resumes)).await;
+    }
     if !equal_answers && !same_so_far {
         refuse_stale_collections(&api, build).await?;
     }
     change_build(api, Some(new), resumes).await
+}
+
+async fn roll_out(api: Arc<Api>, new: NewBuild, resumes: u64) -> Result<Json<Builds>, Problem> {
+    let NewBuild { build, gives_equal_answers: true, give_up: None } = new else {
+        return Err(Problem::bad_request("`rolling` needs `equal_answers`, and no `give_up`"));
+    };
+    let ask = move |node: &mut Node, now| node.roll_out(build, resumes, now);
+    match api.gateway.events.request(ask).await.ok_or_else(Problem::stopping)? {
+        Err(Failure::Ledger(why @ ledger::Failure::CalledOff)) => {
+            Err(Problem::conflict(why.to_string()))
+        }
+        Err(failure) => Err(failure.into()),
+        Ok(_) => read(State(api)).await,
+    }
 }
 
 /// Refuses a job change that would give the `new` build collections that this one's functions made.

@@ -260,7 +260,7 @@ fn describe(api: &Api, status: cluster::Status, next_node_id: u32, producer_name
         lineage: lineage(api),
         job: api.job.name.clone(),
         ids: api.config.ids.clone(),
-        builds: status.builds.into(),
+        builds: Builds::from(&status),
         node: api.node.0,
         open_epoch: status.open_epoch.0,
         announced_epoch: status.announced_epoch.map(|epoch| epoch.0),
@@ -325,8 +325,12 @@ pub(super) async fn healthz() -> &'static str {
     ),
 )]
 pub(super) async fn servingz(State(api): State<Arc<Api>>) -> Result<&'static str, Problem> {
-    let doubt = api.gateway.view.borrow().health.doubt;
-    doubt.map_or(Ok("serving\n"), |doubt| Err(Problem::unavailable(doubt.to_string())))
+    let health = api.gateway.view.borrow().health;
+    match health.doubt {
+        Some(doubt) => Err(Problem::unavailable(doubt.to_string())),
+        None if health.stands_aside => Err(tidewater_cluster::Failure::OtherBuild.into()),
+        None => Ok("serving\n"),
+    }
 }
 
 /// Check that this node serves, and that its log and fragments are whole

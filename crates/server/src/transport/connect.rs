@@ -2,11 +2,12 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tidewater_ledger::NodeId;
+use tidewater_ledger::{NodeId, latest_format};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{interval, timeout};
@@ -30,6 +31,8 @@ pub(crate) struct Identity {
     pub(crate) node: NodeId,
     pub(crate) fingerprint: u64,
     pub(crate) tls: Option<Tls>,
+    /// The cluster's format, as far as this node has applied the log.
+    pub(crate) format: AtomicU32,
 }
 
 impl Identity {
@@ -71,8 +74,13 @@ impl Identity {
         timeout(CONNECT_TIMEOUT, handshake).await?
     }
 
+    fn greeting(&self, peer: NodeId) -> Greeting {
+        let formats = self.format.load(Ordering::Relaxed)..=latest_format();
+        Greeting::new(formats, self.fingerprint, self.node, peer)
+    }
+
     async fn greet<S: Stream>(&self, peer: NodeId, mut stream: S) -> io::Result<S> {
-        let ours = Greeting::new(self.fingerprint, self.node, peer);
+        let ours = self.greeting(peer);
         ours.write(&mut stream).await?;
         ours.check(&Greeting::read(&mut stream).await?)?;
         Ok(stream)
@@ -81,7 +89,7 @@ impl Identity {
     /// Replies even to a greeting that it refuses, so that both ends can log why.
     async fn answer(&self, stream: &mut impl Stream) -> io::Result<NodeId> {
         let theirs = Greeting::read(stream).await?;
-        let ours = Greeting::new(self.fingerprint, self.node, theirs.from);
+        let ours = self.greeting(theirs.from);
         ours.write(stream).await?;
         ours.check(&theirs)?;
         Ok(theirs.from)

@@ -119,6 +119,11 @@ impl Connector {
             .await
         {
             Some(Ok(connection)) => return Some(connection),
+            Some(Err(error))
+                if let Some(&why) = error.get_ref().and_then(|it| it.downcast_ref()) =>
+            {
+                self.inbox.outdated(why)
+            }
             Some(Err(error)) if is_refusal(&error) && self.complain_at <= Instant::now() => {
                 self.complain_at = Instant::now() + COMPLAIN_EVERY;
                 warn!(peer, %error, "cannot talk to a peer");

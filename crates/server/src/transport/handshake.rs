@@ -2,16 +2,17 @@
 //! Then the two ledgers' hellos follow.
 
 use std::io;
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_ledger::{Hello, NodeId};
+use tidewater_ledger::{Hello, NodeId, OLDEST_SPOKEN_FORMAT, Outdated};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::security::Stream;
 
 const MAGIC: [u8; 8] = *b"tidewatr";
-/// Covers the frames and every message inside them. Raise it when any of those changes, once in a release.
-const WIRE_FORMAT: u32 = 25;
+/// A greeting gives a format as this much more, since up to format 15 messages had numbers of their own.
+const WIRE_OFFSET: u32 = 9;
 pub(super) const GREETING_BYTES: usize = 28;
 /// A [`Hello`], padded with zeros, and its checksum.
 pub(super) const HELLO_BYTES: usize = 160;
@@ -20,15 +21,32 @@ pub(super) const HELLO_BYTES: usize = 160;
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Greeting {
     magic: [u8; 8],
-    format: u32,
+    /// The cluster's format, as far as this node knows. It may send any message of that.
+    format: u16,
+    /// How many later formats it could read.
+    later_formats: u16,
     fingerprint: u64,
     pub(super) from: NodeId,
     to: NodeId,
 }
 
 impl Greeting {
-    pub(super) fn new(fingerprint: u64, from: NodeId, to: NodeId) -> Greeting {
-        Greeting { magic: MAGIC, format: WIRE_FORMAT, fingerprint, from, to }
+    /// `formats` goes from the cluster's to the latest that this build knows.
+    pub(super) fn new(
+        formats: RangeInclusive<u32>,
+        fingerprint: u64,
+        from: NodeId,
+        to: NodeId,
+    ) -> Greeting {
+        let in_use = OLDEST_SPOKEN_FORMAT.max(*formats.start());
+        let (format, later_formats) =
+            ((in_use + WIRE_OFFSET) as u16, (formats.end() - in_use) as u16);
+        Greeting { magic: MAGIC, format, later_formats, fingerprint, from, to }
+    }
+
+    fn formats(&self) -> RangeInclusive<u32> {
+        let in_use = u32::from(self.format).saturating_sub(WIRE_OFFSET);
+        in_use..=in_use + u32::from(self.later_formats)
     }
 
     pub(super) async fn write(&self, stream: &mut impl Stream) -> io::Result<()> {
@@ -46,15 +64,21 @@ impl Greeting {
         Ok(hello)
     }
 
-    /// Checks that `theirs` is the mirror image of this greeting.
+    /// Checks that `theirs` is the mirror image of this greeting, and that each end can read the other.
     pub(super) fn check(&self, theirs: &Greeting) -> io::Result<()> {
-        let Greeting { format, fingerprint, from, to, .. } = *theirs;
-        let why = if format != self.format {
-            format!("it speaks wire format {format}, not {WIRE_FORMAT}; run one build everywhere")
+        let Greeting { fingerprint, from, to, .. } = *theirs;
+        let ((in_use, latest), (their_use, their_latest)) =
+            (self.formats().into_inner(), theirs.formats().into_inner());
+        let why = if their_latest < in_use {
+            format!(
+                "its program does not know this cluster's format {in_use}; start it with this one"
+            )
         } else if fingerprint != self.fingerprint {
             "it has another cluster.toml or runs another job; give every node the same".to_owned()
         } else if (from, to) != (self.to, self.from) {
             format!("it is node {} and wanted node {}; check ids and addresses", from.0, to.0)
+        } else if latest < their_use {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, Outdated(latest)));
         } else {
             return Ok(());
         };

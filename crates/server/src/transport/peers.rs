@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_ledger::{Hello, Label, NodeId};
+use tidewater_ledger::{Hello, Label, NodeId, Outdated};
 use tidewater_trace::{Event, Kind, Recorder};
 use tokio::sync::{Notify, oneshot};
 
@@ -36,6 +36,9 @@ pub(crate) trait Inbox: Send + Sync + 'static {
 
     /// The peer's machine has said that nothing is listening on its port.
     fn refused(&self, _peer: NodeId) {}
+
+    /// A peer has shown that this build cannot read what the cluster now sends.
+    fn outdated(&self, _why: Outdated) {}
 
     /// Asks for the first thing to send on a new connection.
     fn hello(&self, peer: NodeId) -> oneshot::Receiver<Hello>;
@@ -152,6 +155,11 @@ impl Transport {
         for (id, peer) in (0..).zip(&self.peers) {
             peer.has_left.store(has_left(NodeId(id)), Relaxed);
         }
+    }
+
+    /// From now on, no peer is let in that does not know this format.
+    pub(crate) fn note_format(&self, format: u32) {
+        self.identity.format.store(format, Relaxed);
     }
 
     /// Lets another thread tell that a message in its hands has been overtaken by that.

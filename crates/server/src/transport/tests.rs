@@ -67,7 +67,7 @@ pub(super) async fn listen() -> (TcpListener, SocketAddr) {
 }
 
 pub(super) fn plain(node: u32) -> Identity {
-    Identity { node: NodeId(node), fingerprint: 7, tls: None }
+    Identity { node: NodeId(node), fingerprint: 7, tls: None, format: 0.into() }
 }
 
 /// Claims to be `node`, with the key of `holder`.

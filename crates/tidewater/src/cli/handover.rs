@@ -3,12 +3,13 @@
 //! The first two are run with the *new* program while the old one is still running, and name
 //! themselves to the cluster. The handover belongs to the cluster, so they are safe to repeat.
 
+use std::fmt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewater_server::{Config, DISK_FORMAT, OLDEST_FORMAT};
+use tidewater_server::{Config, OLDEST_FORMAT, latest_format};
 
 use crate::client::Client;
 use crate::timing::HANDOVER_POLL;
@@ -44,10 +45,20 @@ pub struct ChangeJob {
     same_so_far: bool,
 }
 
+#[derive(clap::Args)]
+pub struct Upgrade {
+    #[command(flatten)]
+    handover: Handover,
+    /// Keep the cluster running: allow this build beside the old one, and then restart the nodes one at a
+    /// time, in the order that this prints
+    #[arg(long, conflicts_with_all = ["give_up", "close"])]
+    rolling: bool,
+}
+
 /// How the operator says that the new build's results compare with the old one's.
 #[derive(Clone, Copy, PartialEq)]
 enum Results {
-    Same,
+    Same { is_rolling: bool },
     SameSoFar,
     MayDiffer,
 }
@@ -71,6 +82,26 @@ struct Builds {
     fence_reason: Option<String>,
     /// Builds of format 15 do not say.
     disk_format: Option<u32>,
+    rollout: Option<Rollout>,
+}
+
+/// A rolling upgrade, as a node reports it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Rollout {
+    to: String,
+    nodes_to_restart: Vec<u32>,
+    step: String,
+}
+
+impl fmt::Display for Rollout {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Rollout { to, nodes_to_restart, step } = self;
+        writeln!(f, "A rolling upgrade is under way: {step}.")?;
+        write!(
+            f,
+            "Restart these nodes with build {to}, each once all are ready: {nodes_to_restart:?}"
+        )
+    }
 }
 
 #[derive(Deserialize)]
@@ -93,13 +124,15 @@ impl ChangeJob {
     }
 }
 
-impl Handover {
-    pub(super) async fn upgrade(self, job: &Job) -> Result<()> {
-        self.run(job, Results::Same).await
+impl Upgrade {
+    pub(super) async fn run(self, job: &Job) -> Result<()> {
+        self.handover.run(job, Results::Same { is_rolling: self.rolling }).await
     }
+}
 
+impl Handover {
     async fn run(self, job: &Job, results: Results) -> Result<()> {
-        let equal_answers = results == Results::Same;
+        let equal_answers = matches!(results, Results::Same { .. });
         // Once the old build has gone, only nodes of this one can take a request to go back.
         let dataflow = job.dataflow().clone();
         TestCluster::new(move |scope| dataflow(scope), 1, 2, 0)
@@ -111,7 +144,7 @@ impl Handover {
         let mut request = json!({
             "build": ours,
             "job": job.name(),
-            "disk_format": theirs.clamp(OLDEST_FORMAT, DISK_FORMAT),
+            "disk_format": theirs.clamp(OLDEST_FORMAT, latest_format()),
             "equal_answers": equal_answers,
             "give_up": self.give_up,
         });
@@ -124,6 +157,28 @@ impl Handover {
             // An older Tidewater, which will refuse this disk format, and say so.
             Err(error) if error.code() == Some("wrong-method") => {}
             reply => request["resumes"] = reply?.resumes.into(),
+        }
+        if results == (Results::Same { is_rolling: true }) {
+            ensure!(
+                theirs > 15,
+                "this cluster's release runs beside no other; leave out --rolling"
+            );
+            ensure!(
+                self.keep_open || config.epoch_every.0.is_some(),
+                "this cluster's epochs are manual, and the new build answers no look-up until one is \
+                 closed after it has taken over; add --keep-open, and have a producer close one"
+            );
+            request["rolling"] = true.into();
+            let Builds { rollout, .. } = ask(&client, "/v1/build", &request, drop).await?;
+            let words = rollout
+                .as_ref()
+                .map_or(format!("Every node runs build {ours}."), Rollout::to_string);
+            tell(
+                self.json,
+                &json!({ "done": rollout.is_none(), "build": ours, "rollout": rollout }),
+                &words,
+            );
+            return Ok(());
         }
         ensure!(
             self.close || self.keep_open || config.epoch_every.0.is_some(),

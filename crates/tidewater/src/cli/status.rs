@@ -26,6 +26,7 @@ struct Summary {
     fenced_epoch: Option<u64>,
     fence_reason: Option<String>,
     upgrade_undone: Option<String>,
+    rollout: Option<super::handover::Rollout>,
     open_epoch: u64,
     announced_epoch: Option<u64>,
     epoch_every_ms: Option<u64>,
@@ -144,6 +145,7 @@ impl Summary {
         {
             writeln!(out, "It will not compute epoch {epoch} or later: {why}")?;
         }
+        self.rollout.iter().try_for_each(|rollout| writeln!(out, "{rollout}"))?;
         self.upgrade_undone.iter().try_for_each(|why| writeln!(out, "An upgrade was undone: {why}"))
     }
 

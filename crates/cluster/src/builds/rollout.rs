@@ -1,0 +1,109 @@
+//! A node's part in a [rollout](tidewater_ledger::Rollout), apart from the trial itself.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewater_ledger::{Build, BuildStep, NodeId};
+
+use crate::context::{Context, Waiter};
+use crate::placement::Mixed;
+use crate::protocol::limit_of;
+use crate::timing::{READERS_MOVE_ON, REPEAT_EVERY};
+
+/// A rollout that is under way.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RolloutStatus {
+    /// The build that all nodes are to run.
+    pub to: Build,
+    /// The nodes that do not run it yet, in the order that disturbs the job least.
+    pub nodes_to_restart: Vec<NodeId>,
+    /// How far it has got, in words.
+    pub step: String,
+}
+
+/// Tells the ledger that this node runs the build that a rollout is going to.
+#[derive(Default)]
+pub(crate) struct Arrival {
+    next_at: Duration,
+    /// Until when the operator must leave the other build's nodes running.
+    on_trial_until: Duration,
+}
+
+impl Arrival {
+    /// `has_workers` says whether this node is a member of any generation.
+    pub fn tick(&mut self, cx: &mut Context, has_workers: bool) {
+        let (node, ours, builds) = (cx.node(), cx.config.ledger.build, cx.state().builds());
+        if has_workers && builds.candidate() == Some(ours) {
+            self.on_trial_until = cx.now + READERS_MOVE_ON;
+        }
+        let is_awaited =
+            builds.rollout.iter().any(|it| it.to == ours && !it.arrived.contains(&node));
+        if is_awaited && cx.now >= self.next_at {
+            self.next_at = cx.now + REPEAT_EVERY;
+            let step = BuildStep::Arrived(node, ours);
+            cx.request(Waiter::Nobody, |ledger, now| ledger.take_build_step(step, now));
+        }
+    }
+
+    /// Whether this node's workers are on trial, or were so lately that readers may need the old build.
+    pub fn is_on_trial(&self, cx: &Context) -> bool {
+        cx.now < self.on_trial_until
+    }
+}
+
+/// What the planner must know while two builds are at work, given the build of each node that is there.
+pub(crate) fn mixed_builds(
+    cx: &Context,
+    nodes: impl Iterator<Item = (NodeId, Build)>,
+) -> Option<Mixed> {
+    let builds = cx.state().builds();
+    builds.rollout.as_ref()?;
+    let aside = BTreeSet::from_iter(nodes.filter(|it| it.1 != builds.current).map(|it| it.0));
+    let shadows = cx.generations_and_shadows().filter(|it| builds.is_shadow(it.generation));
+    let shadows = BTreeSet::from_iter(shadows.map(|it| it.replica as usize));
+    let (fewest, limit) = (cx.fewest_nodes(), limit_of(cx.memory.budget()));
+    let fits = |&nodes: &u32| cx.memory.forecast(cx.state(), nodes).needed(0) <= limit;
+    (!aside.is_empty() || !shadows.is_empty()).then(|| Mixed {
+        aside,
+        shadows,
+        wants_trial: builds.candidate().is_some(),
+        replicas: cx.config.replicas as usize,
+        share: cx.voters().div_ceil(cx.config.replicas) as usize,
+        fewest: fewest as usize,
+        fewest_that_fit: (1..fewest).find(fits).unwrap_or(fewest) as usize,
+    })
+}
+
+impl RolloutStatus {
+    pub(crate) fn of(cx: &Context) -> Option<RolloutStatus> {
+        let (state, builds) = (cx.state(), cx.state().builds());
+        let rollout = builds.rollout.as_ref()?;
+        let (from, to) = (rollout.from, rollout.to);
+        let left = state.membership().nodes().filter(|it| !rollout.arrived.contains(it));
+        let mut nodes_to_restart = Vec::from_iter(left);
+        // Nodes without workers go first, and then the replica that has least to lose.
+        nodes_to_restart.sort_by_cached_key(|&node| {
+            let home = cx.generations().find(|it| it.members.iter().any(|it| it.node == node));
+            home.map(|it| (it.members.len(), Reverse(it.replica)))
+        });
+        let step = if builds.current == to {
+            format!(
+                "build {to} announces, and the nodes of build {from} are to be restarted with it"
+            )
+        } else if cx.generations().count() == cx.generations_and_shadows().count() {
+            let nodes = cx.fewest_nodes();
+            format!(
+                "build {from} announces, and build {to} goes on trial once {nodes} nodes run it"
+            )
+        } else if cx.generations().count() == 0 && state.first_epoch() == state.unannounced() {
+            format!(
+                "build {to} has no digest to match, and too few nodes run build {from} to give one; \
+                 start more with that build, and close an epoch"
+            )
+        } else {
+            format!("build {to} is on trial, and must match the epochs that build {from} announces")
+        };
+        Some(RolloutStatus { to, nodes_to_restart, step })
+    }
+}

@@ -1,0 +1,176 @@
+//! Rolling upgrades: the nodes pass to a new build one at a time, while epochs go on closing.
+
+use std::time::Duration;
+
+use tidewater_cluster::ledger::{Build, FORMAT};
+use tidewater_cluster::{Failure, Status};
+use tidewater_progress::Epoch;
+
+use crate::world::World;
+use crate::{count_rows, frequent_checkpoints, job, look_up, seconds, two_replicas};
+
+/// A build, the latest format that it knows, and the stride of its job. The right stride is 1.
+type Release = (Build, u32, u64);
+
+const OLD: Release = (Build(0), FORMAT, 1);
+/// Only a build with the planted bugs has a next format.
+const NEW: Release = (Build(1), FORMAT + cfg!(feature = "planted-bugs") as u32, 1);
+const WRONG: Release = (Build(2), NEW.1, 2);
+
+/// An operator at work on a cluster that is under load.
+struct Roll {
+    world: World,
+    nodes: u32,
+    slowest_epoch: Duration,
+}
+
+impl Roll {
+    fn begin(nodes: u32, replicas: u32, to: Release) -> Roll {
+        let world =
+            World::new(nodes, if replicas == 1 { frequent_checkpoints } else { two_replicas });
+        let mut roll = Roll { world, nodes, slowest_epoch: Duration::ZERO };
+        roll.world.finish_epochs(0, 5);
+        roll.ask_for(to);
+        roll
+    }
+
+    /// A node that takes input.
+    fn server(&self) -> u32 {
+        let is_server = |&node: &u32| {
+            self.world.is_running(node)
+                && self.world.node(node).ledger().incarnation().is_some()
+                && !self.world.node(node).stands_aside()
+        };
+        (0..self.nodes).find(is_server).unwrap_or(0)
+    }
+
+    fn status(&self) -> Status {
+        self.world.node(self.server()).status()
+    }
+
+    fn ask_for(&mut self, (build, ..): Release) {
+        let (node, resumes) = (self.server(), self.status().builds.resumes);
+        self.world.request(node, |it, now| it.roll_out(build, resumes, now)).unwrap();
+        self.world.run_for(seconds(1));
+    }
+
+    fn nodes_to_restart(&self) -> Vec<u32> {
+        self.status().rollout.iter().flat_map(|it| &it.nodes_to_restart).map(|it| it.0).collect()
+    }
+
+    /// Has one epoch announced. A new build takes over just after an announcement, so it rests after that.
+    fn epoch(&mut self) {
+        let (node, began) = (self.server(), self.world.now);
+        self.world.finish_epochs(node, 1);
+        self.slowest_epoch = self.slowest_epoch.max(self.world.now - began);
+        self.world.run_for(Duration::from_millis(300));
+    }
+
+    fn start(&mut self, node: u32, (build, format, stride): Release) {
+        self.world.build = (build, format);
+        self.world.start_running(node, job::counting_by(stride));
+    }
+
+    /// Restarts these nodes in turn, each once all that are running are ready.
+    fn restart(&mut self, nodes: &[u32], release: Release) {
+        for &node in nodes {
+            self.world.stop(node);
+            self.epoch();
+            self.start(node, release);
+            let deadline = self.world.now + seconds(30);
+            let is_ready =
+                |it: &World, node| !it.is_running(node) || it.node(node).ready(it.now).is_ok();
+            while !(0..self.nodes).all(|node| is_ready(&self.world, node)) {
+                assert!(self.world.now < deadline, "{:#?}", self.world.node(node).status());
+                self.epoch();
+            }
+        }
+    }
+
+    fn expect_only(&mut self, (build, format, _): Release) {
+        self.epoch();
+        let Status { builds, rollout, format: found, announced_epoch, .. } = self.status();
+        assert_eq!((builds.build, rollout, found), (build, None, format));
+        look_up(&mut self.world, 0, announced_epoch.unwrap());
+    }
+
+    fn expect_no_delay(&self) {
+        assert!(self.slowest_epoch < seconds(1), "an epoch took {:?}", self.slowest_epoch);
+    }
+}
+
+#[test]
+fn with_two_replicas_a_rollout_delays_no_epoch_and_raises_the_format_only_at_its_end() {
+    for nodes in [4, 7, 10] {
+        let mut roll = Roll::begin(nodes, 2, NEW);
+        for node in roll.nodes_to_restart() {
+            assert_eq!(roll.status().format, FORMAT);
+            roll.restart(&[node], NEW);
+        }
+        roll.expect_only(NEW);
+        roll.expect_no_delay();
+        assert_eq!(roll.status().generations.len(), 2);
+    }
+}
+
+#[test]
+fn a_rollout_gets_to_its_end_in_any_order_and_with_one_replica() {
+    for (nodes, replicas) in [(3, 1), (4, 1), (5, 1), (3, 2), (6, 2), (8, 2)] {
+        let mut roll = Roll::begin(nodes, replicas, NEW);
+        roll.restart(&Vec::from_iter((0..nodes).rev()), NEW);
+        roll.expect_only(NEW);
+    }
+}
+
+#[test]
+fn a_build_that_answers_differently_never_announces_and_its_nodes_vote_until_they_are_replaced() {
+    for (nodes, replicas) in [(4, 2), (3, 1)] {
+        let mut roll = Roll::begin(nodes, replicas, WRONG);
+        let first = roll.nodes_to_restart()[..2].to_vec();
+        roll.restart(&first, WRONG);
+        roll.world.run_for(seconds(10));
+        assert!(roll.status().builds.rejection.unwrap().contains("different digests"));
+        assert_eq!(roll.nodes_to_restart(), first);
+        let batch = job::batches(roll.status().open_epoch).next().unwrap();
+        let reply = roll.world.request(first[0], |node, now| node.submit(batch, now));
+        assert!(matches!(reply, Err(Failure::OtherBuild)), "{reply:?}");
+        roll.restart(&first, OLD);
+        roll.expect_only(OLD);
+    }
+}
+
+#[test]
+fn each_build_answers_for_its_own_epochs_and_the_old_one_can_come_back_until_the_end() {
+    let mut roll = Roll::begin(4, 2, NEW);
+    roll.restart(&[1, 3], NEW);
+    let first = roll.status().builds.job_since;
+    for (epoch, answers, refuses) in [(Epoch(first.0 - 1), 0, 1), (first, 1, 0)] {
+        look_up(&mut roll.world, answers, epoch);
+        let reply = roll.world.request(refuses, |node, now| node.ask(count_rows(epoch), now));
+        assert!(matches!(reply, Err(Failure::OtherBuild)), "{reply:?}");
+    }
+    roll.restart(&[0], NEW);
+    roll.ask_for(OLD);
+    roll.restart(&roll.nodes_to_restart(), OLD);
+    roll.expect_only(OLD);
+    roll.expect_no_delay();
+}
+
+#[test]
+fn a_node_that_is_away_holds_the_format_back_and_an_old_build_that_comes_later_stops() {
+    let mut roll = Roll::begin(5, 1, NEW);
+    roll.world.kill(4);
+    roll.restart(&[0, 1, 2, 3], NEW);
+    assert_eq!((roll.status().builds.build, roll.status().format), (NEW.0, FORMAT));
+    roll.start(4, OLD);
+    roll.world.run_until(|world| world.node(4).ready(world.now).is_ok());
+    roll.restart(&[4], NEW);
+    roll.expect_only(NEW);
+    if NEW.1 > FORMAT {
+        roll.world.wipe(4);
+        roll.start(4, OLD);
+        roll.world.run_until(|world| !world.is_running(4));
+        roll.start(4, NEW);
+        roll.world.run_until(|world| world.node(4).ready(world.now).is_ok());
+    }
+}
