@@ -127,6 +127,18 @@ fn no_build_contradicts_an_announcement_and_every_failure_of_the_job_is_cured() 
     }
 }
 
+#[test]
+fn every_promise_holds_while_two_builds_run_side_by_side() {
+    let (failures, coverage) = explore(&Arguments { rollouts: true, ..first_seeds(60) }, None);
+    assert_eq!(failures, []);
+    let formats = ["formats raised by a rollout", "folders of a later format"];
+    let formats = formats.into_iter().filter(|_| cfg!(feature = "planted-bugs"));
+    for what in formats.chain(["take-overs", "rollouts undone", "rollouts back", "builds refused"])
+    {
+        assert!(coverage.runs_with(what) > 0, "no run had any {what}");
+    }
+}
+
 /// In a run with releases, the deadline for recovery begins only once the build is sound.
 #[test]
 fn the_seeds_that_draw_releases_recover_in_time_without_them() {
@@ -721,6 +733,13 @@ mod planted {
     #[test]
     fn an_upgrade_whose_digests_are_not_compared_is_caught() {
         assert!(is_caught_with(&releases(), Bug::TrustedUpgrade, Promise::Correctness));
+    }
+
+    #[test]
+    fn a_rollout_that_is_trusted_or_raises_the_format_early_is_caught() {
+        let rollouts = Arguments { rollouts: true, ..Arguments::default() };
+        assert!(is_caught_with(&rollouts, Bug::TrustedUpgrade, Promise::Correctness));
+        assert!(is_caught_with(&rollouts, Bug::EarlyFormat, Promise::Consistency));
     }
 
     #[test]

@@ -52,6 +52,8 @@ pub enum Bug {
     StaleReads,
     /// An upgrade passes its trial whatever digests it gives.
     TrustedUpgrade,
+    /// A rollout raises the format while nodes of the old build remain. It takes `--rollouts`.
+    EarlyFormat,
     /// An engine's failure starts no recovery.
     IgnoredFailure,
     /// A fragment that is late is sent again, and its write is given up at a deadline.
@@ -116,6 +118,7 @@ impl Bug {
             Bug::UncheckedReplay => Some(PlantedBug::UncheckedReplay),
             Bug::StaleReads => Some(PlantedBug::StaleReads),
             Bug::TrustedUpgrade => Some(PlantedBug::TrustedUpgrade),
+            Bug::EarlyFormat => Some(PlantedBug::EarlyFormat),
             Bug::OpenWithoutProof => Some(PlantedBug::OpenWithoutProof),
             Bug::QueueOutlivesOffice => Some(PlantedBug::QueueOutlivesOffice),
             Bug::ExtraCommitRound => Some(PlantedBug::ExtraCommitRound),

@@ -43,6 +43,9 @@ pub struct Arguments {
     /// Change the job, upgrade it and make it fail during every run [default: during one in six]
     #[arg(long)]
     pub releases: bool,
+    /// Bring in new builds by rolling upgrades during every run, so that two builds and formats are mixed
+    #[arg(long, conflicts_with_all = ["overload", "releases", "resume"])]
+    pub rollouts: bool,
     /// Keep to the grid at any size, as clusters of over 128 do
     #[arg(long)]
     pub sparse: bool,
@@ -103,6 +106,10 @@ impl Arguments {
         drawn.hardware.straggler = self.straggler.then_some(NodeId(drawn.machines() - 1));
         drawn.hardware.starved = self.starved.then_some(NodeId(0));
         drawn.has_releases |= self.releases;
+        if self.rollouts {
+            (drawn.has_releases, drawn.faults.restores_cold_copy) = (false, false);
+            drawn.faults.has_rollouts = true;
+        }
         drawn.has_strangers = self.strangers;
         drawn.faults.restores_cold_copy &= !self.strangers;
         drawn.faults.awaits_leader = self.await_leader;
@@ -144,6 +151,7 @@ impl Arguments {
             self.sparse.then(|| " --sparse".to_owned()),
             self.await_leader.then(|| " --await-leader".to_owned()),
             self.resize.then(|| " --resize".to_owned()),
+            self.rollouts.then(|| " --rollouts".to_owned()),
             self.releases.then(|| " --releases".to_owned()),
             self.straggler.then(|| " --straggler".to_owned()),
             self.lossy.then(|| " --lossy".to_owned()),

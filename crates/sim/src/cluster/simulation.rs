@@ -146,7 +146,11 @@ impl Simulation {
         let installed = self.operator.install(&self.world, id);
         let refused =
             |error| Promise::Completion.broken(format!("node {id} will not start: {error}"));
-        if self.world.boot(id, installed).map_err(refused)? {
+        let started = self.world.boot(id, installed);
+        if let Err(tidewater_cluster::StartError::Outdated(_)) = started {
+            self.world.coverage.count("folders of a later format");
+            self.world.crash(id, self.now() + millis(100));
+        } else if started.map_err(refused)? {
             self.world.process(id).must_know = Some(self.history.unannounced());
             self.notice(Moment::Started, id);
             self.world.schedule_step(id);
@@ -347,9 +351,9 @@ impl Simulation {
             world.crash(id, FOR_GOOD);
             return Ok(());
         }
-        let is_refused = why.contains("this cluster runs build");
-        let has_cause =
-            why.contains("the sync failed") || (is_refused && world.scenario.has_releases);
+        let is_refused = why.contains("this cluster runs build") || why.contains("upgraded beyond");
+        let has_builds = world.scenario.has_releases || world.scenario.faults.has_rollouts;
+        let has_cause = why.contains("the sync failed") || (is_refused && has_builds);
         Promise::Completion.require(has_cause, || format!("node {id} gave up: {why}"))?;
         world.coverage.count(if is_refused { "builds refused" } else { "stops on a failed sync" });
         let until = world.now() + world.random.up_to(seconds(1));
@@ -377,6 +381,9 @@ impl Simulation {
         if audit.advance(world, id)? {
             nemesis.notice(world, Moment::Sealed, id);
         }
-        operator.releases.follow(world, history, id)
+        match &mut operator.rollouts {
+            Some(rollouts) => rollouts.follow(world, history, id),
+            None => operator.releases.follow(world, history, id),
+        }
     }
 }

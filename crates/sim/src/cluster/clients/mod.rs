@@ -70,7 +70,8 @@ impl Clients {
         let closers = (0..scenario.load.closers).map(|part| Role::Closer(part, None));
         let roles = producers.chain(closers).chain([Role::Reader, Role::Subscriber]);
         let roles = roles.chain((scenario.spares > 0).then_some(Role::Resizer));
-        let roles = roles.chain(scenario.has_releases.then_some(Role::Releaser));
+        let has_builds = scenario.has_releases || scenario.faults.has_rollouts;
+        let roles = roles.chain(has_builds.then_some(Role::Releaser));
         let streams = scenario.overload.as_ref().map_or(0, |plan| plan.streams);
         let roles = roles.chain((0..streams).map(|_| Role::Backfill(None)));
         let roles = roles.chain((scenario.edition >= 10).then_some(Role::Watcher));
@@ -154,6 +155,9 @@ impl Clients {
             }
             Role::Closer(part, _) => Some(self.choose_close(history, part, None)),
             Role::Resizer => operator.resizing.wants_change(world).then_some(Request::Resize),
+            Role::Releaser if let Some(it) = &mut operator.rollouts => {
+                it.next_request(world, history.unannounced())
+            }
             Role::Releaser => operator.releases.next_request(world.is_in_fault_phase, history.open),
             Role::Watcher => Some(Request::Latest(history.unannounced())),
             Role::Reader => Some(self.choose_lookup(history)),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use tidewater_cluster::ledger::{NewBuild, Resize};
+use tidewater_cluster::ledger::{Build, NewBuild, Resize};
 use tidewater_cluster::{Ask, NewBatch, Node, Part, Ticket};
 use tidewater_dataflow::{Epoch, FEED, Router, encode_batch};
 
@@ -18,6 +18,8 @@ pub enum Request {
     Resize,
     /// The release that the operator is rolling out.
     NewBuild(NewBuild),
+    /// With the count of resumes that the operator had read.
+    RollOut(Build, u64),
     Resume,
     /// Which epoch is the latest, asked once all before this one were announced.
     Latest(Epoch),
@@ -65,6 +67,7 @@ impl Call {
             Request::Resize => node.resize_with_any_growth(latest_change.clone(), now),
             Request::NewBuild(new) => node.change_build(Some(new), now),
             Request::Latest(_) => node.refresh(now),
+            Request::RollOut(build, resumes) => node.roll_out(build, resumes, now),
             Request::Resume => node.change_build(None, now),
             Request::Close(epoch, part) => node.close(epoch, part, now),
             Request::Feed(epoch) => node.ask(ask(None, FEED, epoch, Bytes::new()), now),

@@ -20,6 +20,8 @@ pub struct Release {
     /// Decides what the answers of look-ups are multiplied by, likewise.
     pub look_up_salt: u64,
     pub is_upgrade: bool,
+    /// Whether it knows the made-up format that follows the latest.
+    pub has_next_format: bool,
     pub flaw: Option<(Epoch, Flaw)>,
     /// While this is set, the next worker to handle a record panics, and clears it.
     pub panic_once: Arc<AtomicBool>,

@@ -5,12 +5,14 @@
 mod forming;
 mod releases;
 mod resizing;
+mod rollouts;
 
 use tidewater_cluster::NodeId;
 
 pub use self::forming::Forming;
 use self::releases::Releases;
 use self::resizing::Resizing;
+use self::rollouts::Rollouts;
 use super::scenario::Scenario;
 use super::world::{Installation, World};
 
@@ -18,6 +20,8 @@ pub struct Operator {
     pub forming: Forming,
     pub resizing: Resizing,
     pub releases: Releases,
+    /// If present, it brings in the builds in place of `releases`.
+    pub rollouts: Option<Rollouts>,
 }
 
 impl Operator {
@@ -26,6 +30,7 @@ impl Operator {
             forming: Forming::new(scenario),
             resizing: Resizing::new(scenario),
             releases: Releases::new(scenario),
+            rollouts: scenario.faults.has_rollouts.then(|| Rollouts::new(scenario)),
         }
     }
 
@@ -34,7 +39,10 @@ impl Operator {
         let ((current_ids, committed), initial) =
             (self.resizing.configuration(), world.scenario.machines());
         let listed_ids = if node.0 < initial { initial } else { current_ids };
-        let (build, release) = self.releases.choose(world);
+        let (build, release) = match &mut self.rollouts {
+            Some(rollouts) => rollouts.choose(world, node),
+            None => self.releases.choose(world),
+        };
         Installation { listed_ids, current_ids, committed, build, release }
     }
 }

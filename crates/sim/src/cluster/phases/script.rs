@@ -125,6 +125,12 @@ fn recover(sim: &mut Simulation) -> Verdict {
     if sim.world.scenario.has_releases {
         sim.wait_until(released_by, "a sound build", is_sound)?;
     }
+    if sim.operator.rollouts.is_some() {
+        let is_settled = |sim: &Simulation| {
+            sim.operator.rollouts.iter().all(|it| it.is_settled(&sim.world, &healed))
+        };
+        sim.wait_until(released_by, "a rollout's trial and restarts", is_settled)?;
+    }
     let healed_at = sim.now();
     if let Some(plan) = sim.world.scenario.overload.clone() {
         catch_up(sim, &plan, healed_at + sim.world.scenario.deadline())?;

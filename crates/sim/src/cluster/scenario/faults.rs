@@ -141,6 +141,8 @@ pub struct FaultPlan {
     pub resumes_a_machine: bool,
     /// Whether the ending waits for a leader that it can take away.
     pub awaits_leader: bool,
+    /// Whether new builds are brought in by rolling upgrades.
+    pub has_rollouts: bool,
     /// Whether some disks become slow during the fault phase.
     pub slows_disks: bool,
     /// Whether the recovery is followed by a restart on slow disks.
@@ -158,6 +160,7 @@ impl FaultPlan {
         // Long enough for an uncommitted fragment to expire, which takes a minute.
         let is_long = random.one_in(25) && machines <= 16;
         FaultPlan {
+            has_rollouts: false,
             kinds,
             lasts: if is_long { seconds(120) } else { seconds(3) + random.up_to(seconds(30)) },
             longest_gap: random.pick(&[seconds(1), seconds(3), seconds(8)]),
