@@ -78,6 +78,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [restarted-leader](restarted-leader.md) | Store the last term led, so that a resumed leader is exposed even after a restart. |
 | [retention](retention.md) | Let an epoch age only by the epochs that close after its announcement, and have the engine tell jobs what to forget. |
 | [rolling-back](rolling-back.md) | Keep an undo log of keyed state, so that a new generation fetches only the workers that were lost, and a planned change fetches those ahead. |
+| [rolling-upgrades](rolling-upgrades.md) | Try a new build as a shadow of the old one, and raise one format for disk and wire only when every node has it. |
 | [running-ahead](running-ahead.md) | Beginning an epoch at its first commit gains 10 ms. It is built, and not yet in the product. |
 | [salvage](salvage.md) | When most disks are lost, say so, and make a new cluster offline from what can be decoded. |
 | [slow-disks](slow-disks.md) | Give an election no deadline, and back off every other wait for the disks. |
