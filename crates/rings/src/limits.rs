@@ -21,14 +21,15 @@ pub struct Limits {
     pub effort: u32,
     /// How many of its links out a segment probes, if it has too many to probe them all.
     pub probes: usize,
-    /// The most probes of the light segments that all workers promote, for the coordinator to unite.
-    pub promoted: usize,
+    /// The most edges that all workers send to be labelled. Any more are left to the forest.
+    pub labelled: usize,
+    /// The most segments that all workers hook.
+    pub hooked: usize,
     /// The parts of giant rings with few links out are hooked if the others have so many times more.
     pub dense: u64,
     /// The most probes that a worker sends while an epoch's changes are still being applied.
     pub ahead: usize,
-    /// How much a worker tells the coordinator of its sets' growth before it waits for the end of the
-    /// round, in units of about five bytes.
+    /// How often a worker tells the coordinator of a set's growth before it waits for the end of the round.
     pub reported: usize,
     /// The most weight that a worker moves before it waits for that to arrive.
     pub in_flight: u64,
@@ -51,10 +52,11 @@ impl Default for Limits {
             hot: 1 << 15,
             effort: 64,
             probes: 3,
-            promoted: 1 << 14,
+            labelled: 1 << 21,
+            hooked: 1 << 21,
             dense: 64,
             ahead: 1 << 14,
-            reported: 1 << 12,
+            reported: 1 << 9,
             in_flight: 1 << 19,
             bulk: 1 << 15,
             listed_one_in: 64,
@@ -79,10 +81,11 @@ impl Limits {
             listed_one_in: one_of(&[1, 8, 10_000]).into(),
             step: one_of(&[1, 7, 1000]) as usize,
             hot: one_of(&[2, 12, 10_000]),
-            promoted: one_of(&[0, 24, 10_000]) as usize,
-            reported: one_of(&[0, 20, 10_000]) as usize,
+            labelled: one_of(&[0, 24, 10_000]) as usize,
+            reported: one_of(&[0, 3, 10_000]) as usize,
             dense: one_of(&[0, 1]).into(),
             ahead: one_of(&[5, 10_000, 10_000]) as usize,
+            hooked: one_of(&[0, 24, 10_000]) as usize,
         }
     }
 

@@ -72,12 +72,9 @@ impl Ahead {
     }
 
     /// Once all changes have been applied: the probes for this worker's vertices.
-    pub(super) fn take_probes(&mut self) -> Vec<super::Message> {
+    pub(super) fn take_probes(&mut self) -> Vec<(BlockId, Dispatch)> {
         assert!(self.early.is_empty() && self.touched.is_empty(), "every change has arrived");
-        let probe = |(_, (block, Dispatch { to, probe, .. }))| {
-            super::Message::Probe(probe.expect("only a probe is withdrawn"), to, block)
-        };
-        let probes = Vec::from_iter(self.waiting.drain().map(probe));
+        let probes = Vec::from_iter(self.waiting.drain().map(|(_, it)| it));
         self.waiting.shrink_to(2 * probes.len());
         probes
     }
@@ -125,7 +122,7 @@ impl Phase for Ahead {
                 self.planner.enqueue(id);
             }
         }
-        if let Some(id) = self.planner.next(cx) {
+        if let Some(id) = self.planner.next() {
             let segment = cx.blocks[id.block].segment(id.label);
             let is_ready = segment.links_out > 0 && !segment.is_unverified;
             if is_ready && self.planner.sent() < cx.limits.ahead {

@@ -2,16 +2,12 @@
 //!
 //! It waits for nobody: a ring is told as soon as its totals have a boundary of zero. Only a set that
 //! still has links out when a round of uniting is over, and all reports are in, is told to search.
-//!
-//! To keep its input small, a worker adds up the totals of a group of sets that it expects to be in one
-//! ring. That sum counts only once the edges bear it out. If they never do, the worker is asked to
-//! report the group again, set by set.
 
 use std::num::NonZeroU32;
 
 use tidewater::WorkerId;
 
-use super::message::{Group, Message, Report, Verdict};
+use super::message::{Message, Report, Verdict};
 use super::search::Salts;
 use super::totals::Totals;
 use crate::ids::SegmentId;
@@ -30,10 +26,6 @@ pub struct Coordinator {
     sums: Vec<Sum>,
     /// This step's totals. They are added after all its edges, when there are fewer roots.
     unadded: Vec<Vec<(SegmentId, Totals)>>,
-    /// The groups whose sets are not yet known to be linked.
-    doubtful: Vec<(WorkerId, Group)>,
-    /// By a group's heaviest set, the growth that waits until it is known to be linked, and then `None`.
-    growth: Map<SegmentId, Option<Totals>>,
     /// The roots that have been found to have a whole ring, and have yet to be told.
     whole: Vec<usize>,
     /// The roots whose sets have yet to be sent these verdicts, each with its heaviest set.
@@ -82,7 +74,7 @@ impl Coordinator {
     }
 
     /// Takes a report. All those that come between two rounds of uniting are awaited.
-    pub fn receive(&mut self, from: WorkerId, report: Report, is_awaited: bool) {
+    pub fn receive(&mut self, report: Report, is_awaited: bool) {
         self.awaited = self.awaited + usize::from(report.holds_back) - usize::from(is_awaited);
         // This waits for memory for many edges at once.
         let edges = Vec::from_iter(report.edges.into_iter().map(|it| it.map(|id| self.number(id))));
@@ -91,19 +83,6 @@ impl Coordinator {
             self.unite(a, b);
         }
         self.unadded.push(report.sets);
-        for group in report.groups {
-            self.reported += group.totals.weight;
-            self.doubtful.push((from, group));
-        }
-        for (id, totals) in report.growth {
-            self.reported += totals.weight;
-            if let Some(waiting) = self.growth.entry(id).or_insert(Some(Totals::NONE)) {
-                waiting.add(&totals);
-            } else {
-                let root = self.root_of(id);
-                self.add(root, Sum { heaviest: (0, id), totals });
-            }
-        }
     }
 
     /// Judges the rings that the reports so far have made whole.
@@ -113,9 +92,6 @@ impl Coordinator {
             let root = self.root_of(id);
             self.add(root, Sum { heaviest: (totals.weight, id), totals });
         }
-        let mut doubtful = std::mem::take(&mut self.doubtful);
-        doubtful.retain_mut(|(_, group)| !self.add_if_linked(group));
-        self.doubtful = doubtful;
         while let Some(root) = self.whole.pop() {
             // A proxy may have been united with it since.
             let root = self.root(root);
@@ -136,17 +112,8 @@ impl Coordinator {
 
     /// Between two rounds of uniting, and once all totals are in: has every set with links out search,
     /// but for the heaviest, which the others will find.
-    pub fn start_searches(&mut self, round: u32, salts: &mut Salts, out: &mut Vec<Message>) {
+    pub fn start_searches(&mut self, round: u32, salts: &mut Salts) {
         if self.awaited > 0 || self.searched_in == round {
-            return;
-        }
-        if !self.doubtful.is_empty() {
-            self.awaited = self.doubtful.len();
-            for (worker, Group { number, heaviest, totals, .. }) in self.doubtful.drain(..) {
-                let growth = self.growth.remove(&heaviest.1).flatten().unwrap_or(Totals::NONE);
-                self.reported -= totals.weight + growth.weight;
-                out.push(Message::Itemise(worker, number));
-            }
             return;
         }
         self.searched_in = round;
@@ -178,18 +145,6 @@ impl Coordinator {
         }
         let replies = (0..).map(WorkerId).zip(by_worker).filter(|(_, it)| !it.is_empty());
         out.extend(replies.map(|(to, verdicts)| Message::Verdicts(to, verdicts)));
-    }
-
-    /// Sets that are found to be linked are taken off the group's list, so that none is checked twice.
-    fn add_if_linked(&mut self, group: &mut Group) -> bool {
-        let root = self.root_of(group.heaviest.1);
-        while group.others.pop_if(|id| self.root_of(*id) == root).is_some() {}
-        if group.others.is_empty() {
-            let growth = self.growth.insert(group.heaviest.1, None).flatten();
-            group.totals.add(&growth.unwrap_or(Totals::NONE));
-            self.add(root, Sum { heaviest: group.heaviest, totals: group.totals });
-        }
-        group.others.is_empty()
     }
 
     fn add(&mut self, root: usize, more: Sum) {

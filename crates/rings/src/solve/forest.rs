@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 use super::children::Children;
 use super::message::{Message, Name, Probe};
 use super::plan::{Kind, Plan};
+use super::proxy;
 use super::totals::Totals;
 use crate::block::Members;
 use crate::ids::{Address, SegmentId};
@@ -40,6 +41,8 @@ pub enum Found {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Role {
+    /// A component's proxy, which is a root that no totals have joined yet.
+    Empty,
     Root,
     Coordinated,
     Child(Name),
@@ -112,13 +115,35 @@ impl Forest {
         self.nodes.try_insert(id, node).is_ok()
     }
 
+    /// A message has come for the local set `id`. If that is a component's proxy, it may be new.
+    #[inline]
+    pub fn expect(&mut self, id: SegmentId) -> &mut Self {
+        if proxy::is_of_component(id) {
+            let name = Name { id, class: Name::COMPONENT };
+            let new = || Node::new(name, Kind::ProbesSome, Role::Empty, Totals::NONE);
+            self.nodes.entry(id).or_insert_with(new);
+        }
+        self
+    }
+
+    /// The root of the set that has the totals of `id`, if that is known, local and not yet a ring.
+    pub fn local_root(&self, id: SegmentId) -> Option<Name> {
+        let (root, is_local) = self.climb(Name { id, class: 0 })?;
+        is_local.then_some(root)
+    }
+
+    /// Tells the coordinator that two of its sets are in one ring.
+    pub fn add_edge(&mut self, edge: [SegmentId; 2]) {
+        self.edges.push(edge);
+    }
+
     pub fn find(&self, id: SegmentId) -> Found {
         let Some(node) = self.nodes.get(&id) else { return Found::Solved };
         match node.role {
             Role::Sent(far) if node.kind == Kind::Leaf => Found::Leaf(node.totals, far),
             Role::Sent(far) => Found::Hooked(far),
             Role::Whole | Role::Settled => Found::Solved,
-            Role::Root | Role::Coordinated | Role::Child(_) => Found::Set,
+            Role::Empty | Role::Root | Role::Coordinated | Role::Child(_) => Found::Set,
         }
     }
 
@@ -144,13 +169,10 @@ impl Forest {
 
     /// A probe has reached the local segment `target`, which has kept its totals.
     pub fn probed(&mut self, probe: Probe, target: SegmentId, out: &mut Vec<Message>) {
-        let source = match probe {
-            Probe::Direct(source) | Probe::Indirect(source) | Probe::Bridge(source, _) => source,
-            Probe::Returning(id) => Name { id, class: Name::HEAVY },
-            Probe::Totals(id, totals) => {
-                return self.join(target, Children::one(id, totals.weight), &totals, out);
-            }
-        };
+        if let Probe::Totals(id, totals) = probe {
+            return self.join(target, Children::one(id, totals.weight), &totals, out);
+        }
+        let source = probe.source().expect("it has no totals");
         let Some((target, is_local)) = self.climb(Name { id: target, class: 0 }) else { return };
         match (source.is_coordinated(), target.is_coordinated(), probe) {
             (true, true, _) if source.id == target.id => {}
@@ -186,6 +208,9 @@ impl Forest {
             }
         } else if is_local {
             let node = self.give_role(low.id, Role::Child(high));
+            if node.totals.weight == 0 {
+                return;
+            }
             let hands_over = !high.is_coordinated() && node.children.ids.len() <= MOST_HANDED_OVER;
             let mut children = Children::one(low.id, node.totals.weight);
             if hands_over {
@@ -211,16 +236,19 @@ impl Forest {
         let Some(root) = self.nodes.get_mut(&into) else {
             return out.push(Message::Join { into, children, totals: *totals });
         };
-        let had_reported_all = root.totals.weight == 0;
+        let (role, had_none) = (root.role, root.totals.weight == 0);
         root.totals.add(totals);
         root.children.add(children);
+        let has_news =
+            if role == Role::Coordinated { had_none } else { root.totals.weight >= self.heavy };
         if root.totals.boundary == 0 {
             self.give_role(into, Role::Whole);
             self.whole.push(into);
-        } else if had_reported_all || (root.role == Role::Root && root.totals.weight >= self.heavy)
-        {
+        } else if has_news {
             self.give_role(into, Role::Coordinated);
             self.grown.push(into);
+        } else if role == Role::Empty {
+            (root.role, self.roots) = (Role::Root, self.roots + 1);
         }
     }
 
@@ -267,16 +295,12 @@ impl Forest {
         Some((id, self.node(id).totals.take()))
     }
 
-    /// Tells the totals that the coordinator has yet to hear of, each with its set and whether that is
-    /// coordinated for its weight. Returns the new edges.
-    pub fn take_news(
-        &mut self,
-        mut each: impl FnMut(SegmentId, Totals, bool),
-    ) -> Vec<[SegmentId; 2]> {
+    /// Tells the totals that the coordinator has yet to hear of, each with its set. Returns the new edges.
+    pub fn take_news(&mut self, mut each: impl FnMut(SegmentId, Totals)) -> Vec<[SegmentId; 2]> {
         while let Some(id) = self.grown.pop() {
             let node = self.node(id);
             if node.totals.weight > 0 {
-                each(id, node.totals.take(), node.name.class != Name::PROMOTED);
+                each(id, node.totals.take());
             }
         }
         std::mem::take(&mut self.edges)
@@ -295,7 +319,7 @@ impl Forest {
     }
 
     /// Follows parents for as long as they are local, and says whether that ended at a root. Returns
-    /// `None` if the ring is already known.
+    /// `None` if the ring is already known, or the totals left with a probe.
     #[inline]
     fn climb(&self, mut name: Name) -> Option<(Name, bool)> {
         while let Some(node) = self.nodes.get(&name.id) {
@@ -304,10 +328,9 @@ impl Forest {
                     name = parent;
                     continue;
                 }
-                Role::Root => 0,
+                Role::Empty | Role::Root => 0,
                 Role::Coordinated => Name::PROMOTED,
-                Role::Whole | Role::Settled => return None,
-                Role::Sent(_) => unreachable!("only a segment that kept its totals is united"),
+                Role::Sent(_) | Role::Whole | Role::Settled => return None,
             };
             return Some((Name { class: node.name.class.max(least_class), ..name }, true));
         }

@@ -2,19 +2,18 @@
 //!
 //! It starts from nothing in each epoch, and moves no vertex. Two kinds of round take turns:
 //!
-//! 1. **Unite.** Open segments probe a few of their links out, and the [`forest`] and the [`coordinator`]
-//!    unite what they find. As soon as a set has no link out it is a ring, and its segments are
-//!    [settled](crate::settle).
+//! 1. **Unite.** Open segments probe a few of their links out, and the [`labeller`], the [`forest`] and
+//!    the [`coordinator`] unite what they find. As soon as a set has no link out it is a ring, and its
+//!    segments are [settled](crate::settle).
 //! 2. **Search.** Any set that is left sums its segments' sketches, and probes the links that this
 //!    [`search`] finds in the next round.
 //!
 //! A worker asks for another round only while it has totals that are not a whole ring's. So an ordinary
-//! epoch has just one round. Its probes have been sent [`ahead`], which leaves two hops, and a few more for
-//! the sets that are left to the forest:
+//! epoch has just one round. Its probes have been sent [`ahead`], which leaves four hops:
 //!
 //! ```text
-//!  segment ─ probe ─▶ owner ─ probe ─▶ home ┊ ─ report ─▶ coordinator ─ verdict ─▶ segment
-//!          while changes are applied        ┊             once they all have been
+//!  segment ─ probe ─▶ owner ─ probe ─▶ home                        while changes are applied
+//!  home ─ edges ─▶ labeller ─ labels ─▶ segment ─ totals ─▶ root or coordinator ─ verdict ─▶ segment
 //! ```
 //!
 //! Each segment takes its old term out of the digest as it [starts](start), and whoever finds a ring
@@ -25,30 +24,37 @@ mod ahead;
 mod bridges;
 mod children;
 mod coordinator;
+mod edges;
 mod forest;
 mod hubs;
+mod labeller;
 mod message;
 mod plan;
 mod proxy;
 mod reporter;
 mod search;
 mod start;
+#[cfg(test)]
+mod tests;
 mod totals;
 
 pub use self::ahead::Ahead;
 use self::coordinator::Coordinator;
+use self::edges::{Edges, Labels, Number};
 use self::forest::{Forest, Found};
+use self::labeller::Labeller;
 pub use self::message::Message;
 use self::message::{Name, Probe, Verdict};
-use self::plan::share_of;
+use self::plan::{Dispatch, share_of};
 use self::proxy::is_proxy;
 use self::reporter::Reporter;
 use self::search::{Salts, Search};
 use self::start::Start;
-use crate::block::{Answer, Reader, probes_for};
+use crate::block::{Answer, Reader, Want, probes_for};
 use crate::ids::{Address, BlockId, SegmentId};
 use crate::link::Link;
-use crate::phase::{Context, Phase, handle_by_block};
+use crate::map::Map;
+use crate::phase::{Context, Needs, Phase, handle_by_block};
 use crate::settle::Listing;
 
 /// Other workers may be waiting for answers, so steps are kept short.
@@ -65,6 +71,11 @@ pub struct Solve {
     has_begun: bool,
     /// Whether the step that sent them has ended.
     may_settle: bool,
+    edges: Edges,
+    /// While this worker waits for its labels: the probes that have come meanwhile, which will then find
+    /// fewer sets to unite.
+    deferred: Option<Vec<Message>>,
+    labeller: Labeller,
     forest: Forest,
     reporter: Reporter,
     coordinator: Coordinator,
@@ -78,10 +89,11 @@ impl Solve {
         self.round.is_multiple_of(2)
     }
 
-    /// A probe has reached the block that has its vertex.
+    /// A probe has reached the block that has its vertex. If its source is given a `number`, the labeller
+    /// will unite the two.
     fn probed(
         &mut self,
-        mut probe: Probe,
+        (mut probe, number): (Probe, Option<Number>),
         (address, block): (Address, BlockId),
         cx: &mut Context,
         out: &mut Vec<Message>,
@@ -115,7 +127,7 @@ impl Solve {
             (_, Found::Leaf(_, far)) => out.push(Message::Find(probe, far)),
             (_, Found::Hooked(hook)) => {
                 let proxy = self.proxy_of_hooked(target, hook, cx, out);
-                self.forest.probed(probe, proxy, out);
+                self.unite((probe, number), proxy, out);
             }
             (_, Found::Solved) => {
                 assert!(!matches!(probe, Probe::Totals(..)), "a whole ring lacks no totals");
@@ -124,9 +136,62 @@ impl Solve {
             (Probe::Returning(_), Found::Set) if self.forest.probes_all(target) => {}
             (Probe::Returning(_), Found::Set) => match self.linked_hub((address, block), cx) {
                 Some(proxy) => self.forest.attach(target, proxy, out),
-                None => self.forest.probed(probe, target, out),
+                None => self.unite((probe, number), target, out),
             },
-            (_, Found::Set) => self.forest.probed(probe, target, out),
+            (_, Found::Set) => self.unite((probe, number), target, out),
+        }
+    }
+
+    fn unite(
+        &mut self,
+        (probe, number): (Probe, Option<Number>),
+        target: SegmentId,
+        out: &mut Vec<Message>,
+    ) {
+        match number.and_then(|far| Some((self.ahead.planner.numbering.index_of(target)?, far))) {
+            Some(pair) => self.edges.pairs.push(pair),
+            None => self.forest.probed(probe, target, out),
+        }
+    }
+
+    /// Handles the probes that were sent ahead, and sends the labeller the edges that they show.
+    fn send_edges(&mut self, cx: &mut Context, out: &mut Vec<Message>) {
+        let (probes, workers) = (self.ahead.take_probes(), cx.router.workers());
+        let most = cx.limits.labelled / workers as usize;
+        let needs = |(block, it): &(_, Dispatch)| Needs::Block(*block, Want::Label(it.to));
+        handle_by_block(probes, cx, needs, |(block, it), cx| {
+            let probe = it.probe.expect("only a probe is withdrawn");
+            let number = it.source(workers).filter(|_| self.edges.pairs.len() < most);
+            self.probed((probe, number), (it.to, block), cx, out);
+        });
+        let mut edges = std::mem::take(&mut self.edges);
+        let root_of = |id| self.forest.local_root(id).map(|it| (it.id, it.is_coordinated()));
+        edges.complete(cx.id, &mut self.ahead.planner.numbering, root_of);
+        self.deferred = (edges.sets > 0).then(Vec::new);
+        out.push(Message::Edges(cx.id, edges.into()));
+    }
+
+    /// Sends the totals of each set in a small component to its proxy. Those in a large one are added up
+    /// here, for the coordinator.
+    fn take_labels(&mut self, labels: Labels, out: &mut Vec<Message>) {
+        let (forest, numbering) = (&mut self.forest, &self.ahead.planner.numbering);
+        for (index, label) in labels.small {
+            let component = Name { id: proxy::of_component(label), class: Name::COMPONENT };
+            forest.unite(Name { id: numbering.id(index), class: 0 }, component, out);
+        }
+        let mut parts = Map::default();
+        for (index, label) in labels.large {
+            let mut id = numbering.id(index);
+            if let Some(root) = forest.local_root(id).filter(|it| it.is_coordinated()) {
+                id = root.id;
+            } else {
+                let part = *parts.entry(label.key()).or_insert(proxy::of_part(id.block, index));
+                forest.add_proxy(part);
+                forest.attach(std::mem::replace(&mut id, part), part, out);
+            }
+            if self.reporter.labels.insert(id, label.key()) != Some(label.key()) {
+                forest.add_edge([proxy::of_component(label), id]);
+            }
         }
     }
 
@@ -165,6 +230,7 @@ impl Solve {
         cx: &mut Context,
         out: &mut Vec<Message>,
     ) {
+        self.forest.expect(id);
         let (children, mut next, rest) = match verdict {
             Verdict::Ring(answer) if is_proxy(id) => {
                 (self.forest.settle(id).1, verdict, Verdict::Ring(answer.for_the_rest()))
@@ -201,17 +267,23 @@ impl Solve {
                 let block = cx.directory.block_of(address).expect("a link has two ends");
                 out.push(Message::Probe(probe, address, block));
             }
-            Message::Probe(probe, address, block) => self.probed(probe, (address, block), cx, out),
-            Message::Climb(probe, target) => self.forest.probed(probe, target, out),
-            Message::Unite(a, b) => self.forest.unite(a, b, out),
+            Message::Probe(..) if let Some(deferred) = &mut self.deferred => deferred.push(message),
+            Message::Probe(probe, to, block) => self.probed((probe, None), (to, block), cx, out),
+            Message::Climb(probe, target) => self.forest.expect(target).probed(probe, target, out),
+            Message::Unite(a, b) => self.forest.expect(a.id).unite(a, b, out),
             Message::Adjacent(own, other) => self.forest.note_adjacent(own, other, out),
             Message::Join { into, children, totals } => {
-                self.forest.join(into, children, &totals, out)
+                self.forest.expect(into).join(into, children, &totals, out)
             }
-            Message::Report(from, it) => self.coordinator.receive(from, *it, !self.is_uniting()),
-            Message::Itemise(_, group) => {
-                out.push(Message::Report(cx.id, self.reporter.itemise(group).into()));
+            Message::Edges(from, it) => self.labeller.receive(from, *it, cx.router.workers(), out),
+            Message::Labels(_, labels) => {
+                self.take_labels(*labels, out);
+                let deferred = self.deferred.take().expect("it has asked for them");
+                handle_by_block(deferred, cx, Message::needs, |it, cx| {
+                    self.handle_one(it, cx, out)
+                });
             }
+            Message::Report(report) => self.coordinator.receive(*report, !self.is_uniting()),
             Message::Default(_, answer, anchor) => {
                 if cx.blocks.is_local(anchor.block) && is_proxy(anchor) {
                     self.pass_down(anchor, Verdict::Ring(answer), cx, out);
@@ -229,18 +301,26 @@ impl Solve {
         }
     }
 
-    /// Acts on all that a step has found.
-    fn finish_step(&mut self, cx: &mut Context, out: &mut Vec<Message>) {
-        while let Some((root, totals)) = self.forest.take_ring() {
+    /// Tells at most so many of the rings that the forest has found. Returns whether it found so many.
+    fn tell_rings(&mut self, most: usize, cx: &mut Context, out: &mut Vec<Message>) -> bool {
+        for _ in 0..most {
+            let Some((root, totals)) = self.forest.take_ring() else { return false };
             cx.digest = cx.digest.wrapping_add(totals.digest_term());
             self.pass_down(root, Verdict::Ring(totals.answer().expect("it is whole")), cx, out);
         }
-        let most = share_of(cx.limits.reported, cx);
-        let report = self.reporter.report(&mut self.forest, &cx.blocks, most);
-        out.extend(report.map(|it| Message::Report(cx.id, it.into())));
+        true
+    }
+
+    /// Acts on all that a step has found.
+    fn finish_step(&mut self, cx: &mut Context, out: &mut Vec<Message>) {
+        if self.deferred.is_none() {
+            self.tell_rings(usize::MAX, cx, out);
+            let report = self.reporter.report(&mut self.forest, share_of(cx.limits.reported, cx));
+            out.extend(report.map(|it| Message::Report(it.into())));
+        }
         self.coordinator.judge_rings(cx, out);
         if !self.is_uniting() {
-            self.coordinator.start_searches(self.round, &mut self.salts, out);
+            self.coordinator.start_searches(self.round, &mut self.salts);
             self.search.send_sketches(cx, out);
         }
         self.coordinator.send_verdicts(cx.router.workers(), out);
@@ -284,8 +364,10 @@ impl Phase for Solve {
             return Some(1);
         }
         if !self.has_begun {
-            let probes = self.ahead.take_probes();
-            self.handle(probes, cx, out);
+            if self.round == 0 {
+                self.send_edges(cx, out);
+            }
+            self.finish_step(cx, out);
             self.has_begun = true;
             // That ends the step, so that the messages leave before any other work is done.
             return Some(cx.limits.step);
@@ -293,13 +375,17 @@ impl Phase for Solve {
         None
     }
 
-    fn work_between_messages(&mut self, cx: &mut Context, _: &mut Vec<Message>) -> bool {
+    fn work_between_messages(&mut self, cx: &mut Context, out: &mut Vec<Message>) -> bool {
         // The step in which the round's first messages leave does no more.
         !std::mem::replace(&mut self.may_settle, self.has_begun)
+            || self.tell_rings(SETTLED_IN_A_STEP, cx, out)
             || (0..SETTLED_IN_A_STEP).all(|_| self.start.settle(&mut self.listing, cx))
     }
 
     fn handle(&mut self, messages: Vec<Message>, cx: &mut Context, out: &mut Vec<Message>) {
+        #[cfg(test)]
+        tests::HANDLED
+            .with_borrow_mut(|it| it.iter_mut().for_each(|it| it.extend_from_slice(&messages)));
         handle_by_block(messages, cx, Message::needs, |it, cx| self.handle_one(it, cx, out));
         self.finish_step(cx, out);
     }

@@ -1,13 +1,11 @@
 //! Decides how each open segment of a worker is solved, and which of its links it probes.
 //!
-//! The forest needs a number of hops that grows with a ring's segments, so three kinds go round it:
+//! Two kinds of segment need no message of their own once solving has begun:
 //!
 //! - A *leaf* is a light segment with one link out. Its totals travel with its probe.
 //! - A part of a giant ring that has few links out is *hooked*, if nearly all links here lead out of
 //!   other parts. It acts as a leaf, on one of its links, since that very likely leads to such a part too.
 //!   Its other links are probed only if some probe reaches it.
-//! - Any other light segment is *promoted* if its worker has few of them, and had in the last epoch. The
-//!   coordinator then unites it as it does a heavy one, in the same few hops however long its chain is.
 //!
 //! A plan holds until the segment gains or loses a link out or a vertex. So it can be made
 //! [ahead](super::ahead) of the close.
@@ -15,9 +13,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use fastrand::Rng;
 use smallvec::SmallVec;
-use tidewater::varint;
+use tidewater::{WorkerId, varint};
 
 use super::bridges::Bridges;
+use super::edges::{Number, Numbering};
 use super::hubs::Hubs;
 use super::message::{Name, Probe};
 use super::totals::Totals;
@@ -36,9 +35,6 @@ const SPARSE_BELOW_ONE_IN: u32 = 8;
 /// The most links out that a hooked segment has.
 const MOST_OF_A_HOOKED: u32 = 12;
 
-/// The coordinator hears of few hooked segments, so there may be this many for each promoted probe.
-const HOOKS_FOR_A_PROMOTION: usize = 128;
-
 /// To plan a segment takes about as long as to handle so many messages.
 pub const MESSAGES_FOR_A_SEGMENT: usize = 4;
 
@@ -47,18 +43,14 @@ pub struct Planner {
     plans: Map<SegmentId, Plan>,
     /// The segments that are to be planned.
     queue: Vec<SegmentId>,
-    /// Whether it has been decided if those are promoted.
-    is_weighed: bool,
     /// The links out of the parts of giants that have been surveyed: those with many, and those with few.
     dense_links: u64,
     sparse_links: u64,
     /// How many more segments may be hooked.
     hooks: usize,
-    /// How many probes promoted segments may have, unless too many have asked.
-    promotions: Option<usize>,
-    wanted_promotions: usize,
     hubs: Hubs,
     pub bridges: Bridges,
+    pub numbering: Numbering,
     salt: u64,
     /// How many probes have left.
     sent: usize,
@@ -72,8 +64,6 @@ pub struct Plan {
     pub old_term: u64,
     /// Whether it is heavy, and probes only links of its sample. Most changes leave such a plan as it is.
     is_lasting: bool,
-    /// How many probes it asked to be promoted with.
-    asked: usize,
     /// The links that it probes, in the order of their far ends.
     links: SmallVec<[(Address, Route); 2]>,
 }
@@ -109,6 +99,15 @@ pub struct Dispatch {
     pub ticket: Ticket,
     pub to: Address,
     pub probe: Option<Probe>,
+    /// The index of its source, if that keeps its totals and the probe is sent ahead.
+    index: Option<u16>,
+}
+
+impl Dispatch {
+    pub fn source(&self, workers: u32) -> Option<Number> {
+        let worker = || WorkerId((self.ticket.0 % u64::from(workers)) as u32);
+        self.index.map(|index| Number::new(worker(), index))
+    }
 }
 
 impl Planner {
@@ -118,19 +117,9 @@ impl Planner {
         let planned = plans.len();
         plans.clear();
         plans.shrink_to(2 * planned);
-        let most = cx.limits.promoted / cx.router.workers() as usize;
-        let (hooks, promotions) =
-            (HOOKS_FOR_A_PROMOTION * most, (self.wanted_promotions <= most).then_some(most));
+        let hooks = cx.limits.hooked / cx.router.workers() as usize;
         let bridges = std::mem::take(&mut self.bridges);
-        *self = Self {
-            plans,
-            bridges,
-            hooks,
-            promotions,
-            hubs: Hubs::new(salt),
-            salt,
-            ..Self::default()
-        };
+        *self = Self { plans, bridges, hooks, hubs: Hubs::new(salt), salt, ..Self::default() };
     }
 
     pub fn hubs(&self) -> &Hubs {
@@ -161,7 +150,6 @@ impl Planner {
 
     pub fn enqueue(&mut self, id: SegmentId) {
         self.queue.push(id);
-        self.is_weighed = false;
     }
 
     /// Whether a segment that has changed can keep its probes. Its totals are read when solving starts.
@@ -175,19 +163,18 @@ impl Planner {
     }
 
     /// The next segment to plan.
-    pub fn next(&mut self, cx: &Context) -> Option<SegmentId> {
-        // To promote some segments would load the coordinator, and leave the forest as deep.
-        if !std::mem::replace(&mut self.is_weighed, true) {
-            let wanted = || self.queue.iter().map(|&id| self.promotions_for(id, cx)).sum::<usize>();
-            self.promotions =
-                self.promotions.filter(|&most| most >= self.wanted_promotions + wanted());
-        }
+    pub fn next(&mut self) -> Option<SegmentId> {
         self.queue.pop()
     }
 
     /// Plans an open segment ahead, in place of any plan that it had.
-    pub fn plan_ahead(&mut self, id: SegmentId, cx: &mut Context, send: impl FnMut(Dispatch)) {
-        let plan = self.plan(id, cx, send);
+    pub fn plan_ahead(&mut self, id: SegmentId, cx: &mut Context, mut send: impl FnMut(Dispatch)) {
+        let mut numbering = std::mem::take(&mut self.numbering);
+        let plan = self.plan(id, cx, |dispatch| {
+            let source = dispatch.probe.and_then(|probe| probe.source());
+            send(Dispatch { index: source.and_then(|it| numbering.index_of(it.id)), ..dispatch });
+        });
+        self.numbering = numbering;
         self.plans.insert(id, plan);
     }
 
@@ -247,14 +234,7 @@ impl Planner {
 
         let sends_any = new.iter().any(|(_, proxy)| proxy.is_none());
         let sends_totals = !is_heavy && sends_any && (is_hooked || segment.links_out == 1);
-        let asked = if sends_any && !is_heavy && !sends_totals { new.len() } else { 0 };
-        let class = if is_heavy {
-            Name::HEAVY
-        } else if asked > 0 && self.promotes(asked) {
-            Name::PROMOTED
-        } else {
-            segment.weight.ilog2() as u8
-        };
+        let class = if is_heavy { Name::HEAVY } else { segment.weight.ilog2() as u8 };
         let name = Name { id, class };
         let most_direct = if is_heavy { DIRECT_FOR_EACH_SAMPLED * cx.limits.probes } else { count };
         let mut direct = links.iter().filter(|it| matches!(it.1, Route::Direct(_))).count();
@@ -278,7 +258,7 @@ impl Planner {
             (false, false) => Kind::ProbesSome,
         };
         self.hooks -= usize::from(kind == Kind::Hooked);
-        Plan { name, kind, totals, old_term, is_lasting: is_heavy && bridges == 0, asked, links }
+        Plan { name, kind, totals, old_term, is_lasting: is_heavy && bridges == 0, links }
     }
 
     /// The far ends of some of a segment's links out, in order. Within an epoch the choice seldom changes.
@@ -299,7 +279,6 @@ impl Planner {
     fn remove(&mut self, id: SegmentId) -> Option<Plan> {
         let plan = self.plans.remove(&id)?;
         self.hooks += usize::from(plan.kind == Kind::Hooked);
-        self.wanted_promotions -= plan.asked;
         Some(plan)
     }
 
@@ -310,18 +289,6 @@ impl Planner {
             && (2..=MOST_OF_A_HOOKED).contains(&block.segment(label).links_out)
             && block.segment(label).weight < limits.heavy
             && was_in_a_giant(block, label, limits.block)
-    }
-
-    fn promotions_for(&self, id: SegmentId, cx: &Context) -> usize {
-        let segment = cx.blocks[id.block].segment(id.label);
-        let wants = segment.links_out > 1 && segment.weight < cx.limits.heavy;
-        if wants && !self.may_hook(id, cx) { probes_for(segment, cx.limits.probes) } else { 0 }
-    }
-
-    fn promotes(&mut self, probes: usize) -> bool {
-        self.wanted_promotions += probes;
-        self.promotions = self.promotions.filter(|&most| most >= self.wanted_promotions);
-        self.promotions.is_some()
     }
 
     /// The far account's proxy, which is made now if the account has had enough probes. A link among the
@@ -351,7 +318,7 @@ impl Planner {
     ) -> Ticket {
         let ticket = Ticket(self.sent as u64 * u64::from(cx.router.workers()) + u64::from(cx.id.0));
         self.sent += 1;
-        send(Dispatch { ticket, to, probe: Some(probe) });
+        send(Dispatch { ticket, to, probe: Some(probe), index: None });
         ticket
     }
 }
@@ -372,7 +339,7 @@ impl Plan {
 
 fn withdrawal((to, route): (Address, Route)) -> Option<Dispatch> {
     let (Route::Direct(ticket) | Route::Returning(ticket)) = route else { return None };
-    Some(Dispatch { ticket, to, probe: None })
+    Some(Dispatch { ticket, to, probe: None, index: None })
 }
 
 /// Keeps anyone from arranging this epoch's random choices.

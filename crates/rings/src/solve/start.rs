@@ -48,7 +48,7 @@ impl Start {
                 enter(&plan, forest, cx, out);
             }
         }
-        let id = planner.next(cx)?;
+        let id = planner.next()?;
         let plan = planner.plan(id, cx, |Dispatch { to, probe, .. }| {
             // Only a hub's new proxy sends one of these.
             if let Some(Probe::Indirect(proxy)) = probe {

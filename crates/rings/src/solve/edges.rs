@@ -1,0 +1,91 @@
+//! What a worker and the [labeller](super::labeller) tell each other, and the numbers that stand for sets there.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater::WorkerId;
+
+use crate::ids::SegmentId;
+use crate::map::Map;
+
+/// Names a set within one epoch. Each worker gives out indexes in order.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Number {
+    worker: u16,
+    pub index: u16,
+}
+
+/// The indexes of a worker's sets.
+#[derive(Default)]
+pub struct Numbering {
+    indexes: Map<SegmentId, u16>,
+    ids: Vec<SegmentId>,
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Edges {
+    /// How many indexes the worker has given out.
+    pub sets: u16,
+    pub coordinated: Vec<u16>,
+    /// One of its sets, and any other in the same ring.
+    pub pairs: Vec<(u16, Number)>,
+}
+
+/// The labels of one worker's sets, each after the set's index. A set with no edge is left out.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Labels {
+    /// In components that are large, or have a coordinated set.
+    pub large: Vec<(u16, Number)>,
+    pub small: Vec<(u16, Number)>,
+}
+
+impl Number {
+    pub fn new(worker: WorkerId, index: u16) -> Self {
+        Self { worker: worker.0.try_into().expect("a cluster has fewer workers"), index }
+    }
+
+    pub fn worker(self) -> WorkerId {
+        WorkerId(self.worker.into())
+    }
+
+    pub fn key(self) -> u32 {
+        u32::from(self.worker) << 16 | u32::from(self.index)
+    }
+}
+
+impl Numbering {
+    /// A set's index, unless it has none and they have run out.
+    pub fn index_of(&mut self, id: SegmentId) -> Option<u16> {
+        let next = self.ids.len() as u16;
+        if next == u16::MAX {
+            return self.indexes.get(&id).copied();
+        }
+        let index = *self.indexes.entry(id).or_insert(next);
+        self.ids.extend((index == next).then_some(id));
+        Some(index)
+    }
+
+    pub fn id(&self, index: u16) -> SegmentId {
+        self.ids[usize::from(index)]
+    }
+}
+
+impl Edges {
+    /// Adds what the forest already knows of the numbered sets: each one's root, and whether it is coordinated.
+    pub fn complete(
+        &mut self,
+        worker: WorkerId,
+        numbering: &mut Numbering,
+        root_of: impl Fn(SegmentId) -> Option<(SegmentId, bool)>,
+    ) {
+        while let Some(&id) = numbering.ids.get(usize::from(self.sets)) {
+            match root_of(id) {
+                Some((root, _)) if root != id => {
+                    let root = numbering.index_of(root).map(|it| Number::new(worker, it));
+                    self.pairs.extend(root.map(|root| (self.sets, root)));
+                }
+                Some((_, true)) => self.coordinated.push(self.sets),
+                _ => {}
+            }
+            self.sets += 1;
+        }
+    }
+}
