@@ -8,6 +8,7 @@ mod csv;
 mod csv_record;
 mod header;
 mod ids;
+mod made_up;
 mod records;
 mod row;
 mod signature;
@@ -23,6 +24,7 @@ pub use self::csv::{CsvReader, CsvRow, END, text_of};
 pub use self::csv_record::MAX_ROW_BYTES;
 pub use self::header::{Header, Wanted, WantedColumn};
 pub use self::ids::Ids;
+pub(crate) use self::made_up::MadeUp;
 use self::records::Reading;
 pub(crate) use self::records::Records;
 pub use self::records::{Malformed, Value};
@@ -43,6 +45,7 @@ type Parse = fn(Format, &[u8], Reading) -> Result<Records, Malformed>;
 pub struct Input {
     pub(crate) columns: &'static [&'static str],
     pub(crate) kinds: Arc<[String]>,
+    pub(crate) make_up: fn(&mut MadeUp) -> Option<Vec<u8>>,
     parse: Parse,
     check: fn(&[String], &[Value]) -> Result<(), Malformed>,
 }
@@ -53,7 +56,13 @@ impl Input {
             records::read_row::<T>(kinds, |column| row[column])
                 .and_then(|it| records::encode(&it, &mut std::io::sink()))
         };
-        Self { columns: T::COLUMNS, kinds: Arc::default(), parse: parse::<T>, check }
+        Self {
+            columns: T::COLUMNS,
+            kinds: Arc::default(),
+            make_up: MadeUp::row::<T>,
+            parse: parse::<T>,
+            check,
+        }
     }
 
     /// The names of its columns.

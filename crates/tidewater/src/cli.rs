@@ -77,11 +77,14 @@ pub enum Command {
     /// Show what administrators have done, and which requests were refused for their tokens
     Audit(audit::Audit),
     /// Hand a running cluster over to this build, whose answers may differ from now on
-    ChangeJob(handover::ChangeJob),
+    ChangeJob(handover::Handover),
     /// Hand a running cluster over to this build, which must give the old one's answers
     Upgrade(handover::Upgrade),
     /// Call off a job change or an upgrade, and try a failed epoch again
     Resume(handover::Resume),
+    /// Print this build's digests of made-up input, for another build's --same-as
+    #[command(hide = true)]
+    Samples(crate::comparison::Samples),
     /// Copy the latest announced epoch to a folder or to S3, while the job runs
     Backup(backup::Backup),
     /// Make a new cluster from what is left of one that has lost a majority of its disks
@@ -108,18 +111,19 @@ impl Command {
         match self {
             Command::Init(init) => init.run(),
             Command::Node(node) => node.run(job),
-            Command::Form(form) => block_on(form.run()),
+            Command::Form(form) => block_on(form.run(job)),
             Command::Ticket(ticket) => ticket.run(),
-            Command::Up(up) => up.run(),
+            Command::Up(up) => up.run(job),
             Command::AddNode(add) => block_on(add.run()),
             Command::Grow(grow) => grow.run(job),
             Command::RemoveNode(remove) => block_on(remove.run()),
             Command::ReplaceKeys(replace) => replace.run(),
             Command::Token(token) => block_on(token.run()),
             Command::Audit(audit) => unless_reader_left(block_on(audit.run())),
-            Command::ChangeJob(change) => block_on(change.run(job)),
+            Command::ChangeJob(change) => block_on(change.change_job(job)),
             Command::Upgrade(upgrade) => block_on(upgrade.run(job)),
             Command::Resume(resume) => block_on(resume.run()),
+            Command::Samples(samples) => samples.run(job),
             Command::Backup(backup) => block_on(backup.run()),
             Command::Salvage(salvage) => salvage.run(job),
             Command::Release(release) => release.run(),

@@ -77,8 +77,8 @@ impl Formation {
     }
 
     /// Has the cluster begin with a backup, if `source` names one.
-    pub(crate) fn from(self, source: &Source) -> Result<Formation> {
-        Ok(Formation { restoration: source.restoration(&self.config)?, ..self })
+    pub(crate) fn from(self, source: &Source, job: &tidewater_server::Job) -> Result<Formation> {
+        Ok(Formation { restoration: source.restoration(&self.config, job)?, ..self })
     }
 
     /// What the `cluster` that has formed was restored to. Fails if it should have been, and was not.

@@ -22,10 +22,10 @@ pub(crate) struct Source {
     /// Restore the last epoch that closed by this time, such as 2026-03-01T12:00:00Z [default: the latest]
     #[arg(long, value_name = "TIME", requires = "from")]
     at: Option<String>,
-    /// Declare that this build's functions give the same results, for all rows so far, as the build that
-    /// made the backup. A job with collections needs this to restore another build's backup
-    #[arg(long, requires = "from")]
-    same_so_far: bool,
+    /// The program that made the backup, which must give this one's results on made-up rows. A job with
+    /// collections needs this to restore another build's backup
+    #[arg(long, value_name = "PROGRAM", requires = "from")]
+    same_as: Option<PathBuf>,
 }
 
 /// What `restore.json`, beside `cluster.toml`, says. By it, a command that is run again knows its cluster.
@@ -51,7 +51,7 @@ pub(crate) enum Stage {
 pub(crate) struct Restoration {
     from: StoreUrl,
     at: Option<String>,
-    same_so_far: bool,
+    same_as: Option<String>,
     attempt: u32,
     record: PathBuf,
     restored: Option<Restored>,
@@ -62,13 +62,19 @@ impl Source {
         self.from.is_some()
     }
 
-    pub(crate) fn restoration(&self, config: &Config) -> Result<Option<Restoration>> {
+    pub(crate) fn restoration(
+        &self,
+        config: &Config,
+        job: &tidewater_server::Job,
+    ) -> Result<Option<Restoration>> {
         let Some(from) = &self.from else { return Ok(None) };
         let (from, at) = (from.parse().map_err(|why: String| anyhow!(why))?, self.at.clone());
         let record = config.dir.join("restore.json");
         let restored = fs::read(&record).ok().and_then(|it| serde_json::from_slice(&it).ok());
-        let (same_so_far, attempt) = (self.same_so_far, fastrand::u32(..));
-        Ok(Some(Restoration { from, at, same_so_far, attempt, record, restored }))
+        let same_as =
+            self.same_as.as_ref().map(|it| crate::comparison::require_same_results(job, it));
+        let (same_as, attempt) = (same_as.transpose()?, fastrand::u32(..));
+        Ok(Some(Restoration { from, at, same_as, attempt, record, restored }))
     }
 }
 
@@ -77,8 +83,8 @@ impl Restoration {
     pub(crate) async fn advance(&mut self, nodes: &[Client], folders: &[&str]) -> Result<Stage> {
         let (from, at, attempt) = (self.from.clone(), self.at.clone(), self.attempt);
         let folders = folders.iter().map(|&it| it.to_owned()).collect();
-        let same_so_far = self.same_so_far;
-        let request = RestoreRequest { from, at, same_so_far, through: None, folders, attempt };
+        let same_as = self.same_as.clone();
+        let request = RestoreRequest { from, at, same_as, through: None, folders, attempt };
         let first = match self.ask(0, &nodes[0], &request).await? {
             Ok(progress) => progress,
             Err(silence) => return Ok(Stage::Waiting(silence)),

@@ -57,3 +57,6 @@ pub(crate) const LASTING_SHORTAGE: Duration = Duration::from_secs(1);
 
 /// How often `backup` asks whether the nodes have finished.
 pub(crate) const BACKUP_POLL: Duration = Duration::from_millis(200);
+
+/// How long another program may take to start, or over one sample of a few rows, before it counts as hung.
+pub(crate) const SAMPLE_TIMEOUT: Duration = Duration::from_secs(10);

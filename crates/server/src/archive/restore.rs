@@ -39,10 +39,9 @@ pub struct RestoreRequest {
     pub from: StoreUrl,
     /// Restore the last epoch that closed by this time, and not the latest.
     pub at: Option<String>,
-    /// Declares that this build's functions give the results that the backup's collections hold. Without
-    /// it, a job with collections restores only its own build's backups.
-    #[serde(default)]
-    pub same_so_far: bool,
+    /// A build that has been found to give this one's results. A job with collections restores only that
+    /// build's backups, and its own.
+    pub same_as: Option<String>,
     /// Read no later entry of an archive than this, so as to agree with a node that has read it earlier.
     pub through: Option<u64>,
     /// The `empty_folder` of every node, in order.
@@ -174,11 +173,10 @@ impl Restorer {
         let build = replay.builds().current;
         ensure!(
             build == self.settings.build
-                || request.same_so_far
+                || request.same_as == Some(build.to_string())
                 || !self.job.keeps_derived_state().await,
             "it is a backup of build {build}, and its collections hold what that build's functions made; \
-             restore with that build, or add `--same-so-far` if this one gives the same results for \
-             all rows so far"
+             restore with that build, or add `--same-as` and its program to have the two compared"
         );
         if let Some(workers) = replay.workers().filter(|&it| it != self.workers) {
             anyhow::bail!(

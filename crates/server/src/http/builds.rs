@@ -67,10 +67,9 @@ pub(super) struct Handover {
     disk_format: Option<u32>,
     /// True for an upgrade, whose digests are compared. False for a job change.
     equal_answers: bool,
-    /// Declares that the new build's functions give the old one's results for all rows of the epochs that
-    /// the old one finishes. Without this, a job change is refused if the running job's collections keep state.
-    #[serde(default)]
-    same_so_far: bool,
+    /// A build that has been found to give the new one's results. It must be the cluster's. Without this, a
+    /// job change is refused if the running job's collections keep state.
+    same_as: Option<String>,
     /// Makes an upgrade a rolling one, in which the nodes are restarted one at a time.
     #[serde(default)]
     rolling: bool,
@@ -148,7 +147,7 @@ pub(super) async fn change(
     State(api): State<Arc<Api>>,
     body: Bytes,
 ) -> Result<Json<Builds>, Problem> {
-    let Handover { build, job, disk_format, equal_answers, same_so_far, rolling, give_up, resumes } =
+    let Handover { build, job, disk_format, equal_answers, same_as, rolling, give_up, resumes } =
         serde_json::from_slice(&body)
             .map_err(|error| Problem::bad_request(format!("this is not a handover: {error}")))?;
     let status = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?.status;
@@ -162,10 +161,18 @@ pub(super) async fn change(
     }
     let (build, give_up) = (build.parse().map_err(Problem::bad_request)?, give_up.map(Epoch));
     let new = NewBuild { build, gives_equal_answers: equal_answers, give_up };
+    let current = status.builds.build;
+    if let Some(other) =
+        same_as.as_ref().filter(|&it| *it != current.to_string() && build != current)
+    {
+        return Err(Problem::conflict(format!(
+            "the program that was compared is build {other}, but this cluster runs build {current}; name that one"
+        )));
+    }
     if rolling {
         return roll_out(api, new, resumes.unwrap_or(status.builds.resumes)).await;
     }
-    if !equal_answers && !same_so_far {
+    if !equal_answers && same_as.is_none() {
         refuse_stale_collections(&api, build).await?;
     }
     change_build(api, Some(new), resumes).await
@@ -200,8 +207,8 @@ async fn refuse_stale_collections(api: &Api, new: Build) -> Result<(), Problem> 
     Err(Problem::conflict(
         "this job's collections hold what its functions made of earlier rows, and a job change does \
          not rebuild them, so nothing was changed. If the logic has changed, load the input into a \
-         new cluster. If the new build gives the same results for all rows of the finished epochs, \
-         as one that only mends a failure does, run `upgrade` or `change-job --same-so-far`",
+         new cluster. If the new build gives the same results as the old, as one that only \
+         mends a failure does, run `upgrade --same-as OLD_PROGRAM`",
     ))
 }
 

@@ -26,9 +26,10 @@ pub struct Form {
 }
 
 impl Form {
-    pub(super) async fn run(self) -> Result<()> {
+    pub(super) async fn run(self, job: &crate::Job) -> Result<()> {
         let config = Config::load(&self.dir.join("cluster.toml"))?;
-        let mut formation = Formation::new(&config, self.ticket.clone())?.from(&self.source)?;
+        let mut formation =
+            Formation::new(&config, self.ticket.clone())?.from(&self.source, job)?;
         let cluster = self.await_cluster(&mut formation).await?;
         // The folder may be read-only, and then `up` cannot use it either.
         FormedNote::of(&config).leave().ok();

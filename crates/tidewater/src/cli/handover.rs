@@ -9,9 +9,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewater_server::{Config, OLDEST_FORMAT, latest_format};
+use tidewater_server::{BuildObjection, Config, OLDEST_FORMAT, latest_format};
 
 use crate::client::Client;
+use crate::comparison::require_same_results;
 use crate::timing::HANDOVER_POLL;
 use crate::{Job, Target, TestCluster};
 
@@ -36,16 +37,6 @@ pub struct Handover {
 }
 
 #[derive(clap::Args)]
-pub struct ChangeJob {
-    #[command(flatten)]
-    handover: Handover,
-    /// Declare that this build's functions give the old one's results for all rows of the epochs that
-    /// the old one finishes. A job with collections keeps those results, and is refused without this
-    #[arg(long)]
-    same_so_far: bool,
-}
-
-#[derive(clap::Args)]
 pub struct Upgrade {
     #[command(flatten)]
     handover: Handover,
@@ -53,14 +44,18 @@ pub struct Upgrade {
     /// time, in the order that this prints
     #[arg(long, conflicts_with_all = ["give_up", "close"])]
     rolling: bool,
+    /// The cluster's program, which must first give this one's results on made-up rows. The upgrade then
+    /// goes ahead even if no epoch is left to try it on
+    #[arg(long, value_name = "PROGRAM")]
+    same_as: Option<PathBuf>,
 }
 
-/// How the operator says that the new build's results compare with the old one's.
+/// Which kind of handover is asked for.
 #[derive(Clone, Copy, PartialEq)]
-enum Results {
-    Same { is_rolling: bool },
-    SameSoFar,
-    MayDiffer,
+enum Kind {
+    JobChange,
+    Upgrade,
+    RollingUpgrade,
 }
 
 #[derive(clap::Args)]
@@ -117,22 +112,22 @@ impl Builds {
     }
 }
 
-impl ChangeJob {
-    pub(super) async fn run(self, job: &Job) -> Result<()> {
-        let results = if self.same_so_far { Results::SameSoFar } else { Results::MayDiffer };
-        self.handover.run(job, results).await
-    }
-}
-
 impl Upgrade {
     pub(super) async fn run(self, job: &Job) -> Result<()> {
-        self.handover.run(job, Results::Same { is_rolling: self.rolling }).await
+        let same_as = self.same_as.map(|it| require_same_results(job, &it)).transpose()?;
+        let kind = if self.rolling { Kind::RollingUpgrade } else { Kind::Upgrade };
+        self.handover.run(job, kind, same_as).await
     }
 }
 
 impl Handover {
-    async fn run(self, job: &Job, results: Results) -> Result<()> {
-        let equal_answers = matches!(results, Results::Same { .. });
+    pub(super) async fn change_job(self, job: &Job) -> Result<()> {
+        self.run(job, Kind::JobChange, None).await
+    }
+
+    /// `same_as` is a build that has been found to give this one's results.
+    async fn run(self, job: &Job, kind: Kind, same_as: Option<String>) -> Result<()> {
+        let mut equal_answers = kind != Kind::JobChange;
         // Once the old build has gone, only nodes of this one can take a request to go back.
         let dataflow = job.dataflow().clone();
         TestCluster::new(move |scope| dataflow(scope), 1, 2, 0)
@@ -148,17 +143,14 @@ impl Handover {
             "equal_answers": equal_answers,
             "give_up": self.give_up,
         });
-        // Builds of format 15 have no collections, and would refuse this field.
-        if results == Results::SameSoFar && theirs > 15 {
-            request["same_so_far"] = true.into();
-        }
+        same_as.iter().for_each(|build| request["same_as"] = build.as_str().into());
         // A `resume` or handover from now on calls off every attempt, however late a node reads it.
         match client.get_json::<Resumes>("/v1/build/resume").await {
             // An older Tidewater, which will refuse this disk format, and say so.
             Err(error) if error.code() == Some("wrong-method") => {}
             reply => request["resumes"] = reply?.resumes.into(),
         }
-        if results == (Results::Same { is_rolling: true }) {
+        if kind == Kind::RollingUpgrade {
             ensure!(
                 theirs > 15,
                 "this cluster's release runs beside no other; leave out --rolling"
@@ -186,7 +178,16 @@ impl Handover {
              closed; add --close to close the open epoch now, or --keep-open if a producer will"
         );
         let mut report = reporter(self.json);
-        let mut builds = ask(&client, "/v1/build", &request, &mut report).await?;
+        let mut builds = match ask(&client, "/v1/build", &request, &mut report).await {
+            Err(why)
+                if same_as.is_some()
+                    && why.to_string().contains(&BuildObjection::NothingToCompare.to_string()) =>
+            {
+                (equal_answers, request["equal_answers"]) = (false, false.into());
+                ask(&client, "/v1/build", &request, &mut report).await?
+            }
+            builds => builds?,
+        };
         while builds.build != ours {
             ensure!(
                 builds.next_build.as_ref() == Some(&ours),

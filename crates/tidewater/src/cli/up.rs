@@ -37,7 +37,7 @@ pub struct Up {
 }
 
 impl Up {
-    pub(super) fn run(mut self) -> Result<()> {
+    pub(super) fn run(mut self, job: &crate::Job) -> Result<()> {
         let _folder = self.temporary.then(|| self.enter_temporary_folder()).transpose()?;
         if self.supervised && !self.dir.join("cluster.toml").exists() {
             self.layout.port = Some(free_ports(2 * self.layout.addresses()?.len() as u16)?);
@@ -50,7 +50,7 @@ impl Up {
         }
         super::signals::on_stop_signal(move || _ = stop.send(()))?;
         let (note, mut greeted) = (FormedNote::of(&config), false);
-        let form = || Formation::new(&config, None)?.from(&self.source);
+        let form = || Formation::new(&config, None)?.from(&self.source, job);
         let mut formation = (!note.exists() || self.source.is_given()).then(form).transpose()?;
         let mut cluster = LocalCluster::supervise(&std::env::current_exe()?, config.clone())?;
         let mut explain_at = note.exists().then(|| Instant::now() + USUAL_START);

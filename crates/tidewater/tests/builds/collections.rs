@@ -42,10 +42,27 @@ fn a_halted_job_keeps_its_collections_only_for_a_build_that_is_the_same_so_far()
     wait_until("the failure is reported", || site.status()["job_failure"].is_object());
     expect_other_logic_to_be_refused(&site);
 
-    site.run(MendedTotal, "change-job c --same-so-far --keep-open");
+    site.run(MendedTotal, &format!("upgrade c --same-as {} --keep-open", site.program(Total)));
     drop(nodes);
     let _nodes = site.start(MendedTotal);
     expect_totals(&site, &[5, 5 + POISON]);
+}
+
+#[test]
+fn with_no_epoch_to_try_it_on_a_build_that_claims_the_same_results_is_compared_with_the_old_one() {
+    let site = Site::new();
+    let nodes = site.change_job_after_one_epoch(First, Total);
+    site.pay(1, POISON);
+    wait_until("the failure is reported", || site.status()["job_failure"].is_object());
+    let same_as = |old| format!("upgrade c --same-as {} --keep-open", site.program(old));
+    site.expect_refusal(MendedTotal, "upgrade c --keep-open", "no digest to match");
+    site.expect_refusal(DoubledTotal, &same_as(Total), "give different results");
+    site.expect_refusal(DoubledTotal, &same_as(DoubledTotal), "this cluster runs build");
+
+    site.run(MendedTotal, &same_as(Total));
+    drop(nodes);
+    let _nodes = site.start(MendedTotal);
+    assert_eq!(site.digests(2), digests(&[5, POISON]));
 }
 
 #[test]
@@ -74,9 +91,12 @@ fn another_build_restores_collections_only_if_it_is_the_same_so_far() {
     let mut form = other.spawn(DoubledTotal, &format!("form c --from {store}"));
     assert!(!form.succeeds(), "the new build was given the old one's backup");
     assert!(form.output().contains("restore with that build"), "{}", form.output());
+    let falsely = format!("form c --from {store} --same-as {}", other.program(Total));
+    other.expect_refusal(DoubledTotal, &falsely, "give different results");
     drop(nodes);
 
-    for (version, flag) in [(Total, ""), (MendedTotal, " --same-so-far")] {
+    let same_as = format!(" --same-as {}", old.dir().join(old.program(Total)).display());
+    for (version, flag) in [(Total, ""), (MendedTotal, &same_as)] {
         let (site, _nodes) = restore(version, &format!("{store}{flag}"));
         site.pay(1, 7);
         expect_totals(&site, &[5, 12]);

@@ -103,6 +103,30 @@ impl Site {
         Running { child: command.spawn().unwrap(), output }
     }
 
+    /// Writes a program that runs this version, and returns its path.
+    pub fn program(&self, version: Version) -> String {
+        let this = std::env::current_exe().unwrap();
+        let script = format!(
+            "#!/bin/sh\nVERSION={version:?} ARGUMENTS=\"$*\" exec {this:?} --exact site::program --ignored --nocapture"
+        );
+        // Another test's fork could keep a file that this process writes open, and so from being run.
+        let write =
+            ["-c", r#"echo "$0" > "$1" && chmod +x "$1""#, &script, &format!("{version:?}")];
+        assert!(Command::new("sh").args(write).current_dir(&self.dir).status().unwrap().success());
+        format!("./{version:?}")
+    }
+
+    /// Runs a command that must fail, and say `why`.
+    #[track_caller]
+    pub fn expect_refusal(&self, version: Version, arguments: &str, why: &str) {
+        let mut running = self.spawn(version, arguments);
+        assert!(
+            !running.succeeds() && running.output().contains(why),
+            "{arguments}: {}",
+            running.output()
+        );
+    }
+
     /// Runs a command that must succeed, and returns its output.
     pub fn run(&self, version: Version, arguments: &str) -> String {
         let mut running = self.spawn(version, arguments);
