@@ -52,6 +52,8 @@ pub enum Version {
     MendedTotal,
     /// The same, but it doubles every amount.
     DoubledTotal,
+    /// It gives the mended one's answers, and has a second input, whose amounts it outputs too.
+    Tipped,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -102,6 +104,7 @@ impl Version {
             Total,
             MendedTotal,
             DoubledTotal,
+            Tipped,
         ];
         all.into_iter().find(|version| format!("{version:?}") == name).unwrap()
     }
@@ -129,6 +132,10 @@ impl Version {
             };
             match self {
                 Version::Mute => {}
+                Version::Tipped => {
+                    let tips = scope.input::<Payment>("tips").map(|it| it.cents);
+                    amounts.concat(&tips).map(|cents| (cents, 1)).output()
+                }
                 Version::Clocked => amounts.map(move |cents| (cents + now(), 1)).output(),
                 Version::Latest | Version::ClockedLatest => {
                     let replace = move |_: &(), latest: &mut Option<u64>, paid: Vec<u64>| {
@@ -156,6 +163,7 @@ impl Version {
             .route("/latest", get(latest))
             .route("/latest/share", get(latest_share));
         let job = Job::new("payments", dataflow).input::<Payment>("payments");
+        let job = if self == Version::Tipped { job.input::<Payment>("tips") } else { job };
         job.output::<u64>(&["cents"]).routes(routes)
     }
 }

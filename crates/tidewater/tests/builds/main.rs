@@ -6,6 +6,7 @@ mod job;
 mod replays;
 mod restores;
 mod resumes;
+mod rollouts;
 mod site;
 
 use crate::job::Version::{Doubled, First, Mended, Mute};
