@@ -127,8 +127,8 @@ impl Exchange {
 
     /// Makes packets of the frames for other ranks, as far as the windows allow, and returns how
     /// many peers they are for. The rest follow by themselves as credit comes.
-    pub fn send(&self, most_direct: u32) -> u32 {
-        self.change_queues(|queues| queues.send(most_direct))
+    pub fn send(&self, most_direct: u32, are_packets_costly: bool) -> u32 {
+        self.change_queues(|queues| queues.send(most_direct, are_packets_costly))
     }
 
     /// To be called at a steady pace while the exchange is not quiet, to repair lost packets.

@@ -79,10 +79,12 @@ impl SendQueues {
 
     /// Chooses every frame's next hop, and sends what the windows allow. Returns how many peers
     /// those hops lead to.
-    pub fn send(&mut self, most_direct: u32) -> u32 {
+    pub fn send(&mut self, most_direct: u32, are_packets_costly: bool) -> u32 {
         let mut by_hop = std::mem::take(&mut self.unrouted);
         let thin = std::mem::take(&mut self.unrouted_bytes) < FULL_PACKET_BYTES * by_hop.len();
-        if most_direct == 0 || thin && by_hop.len() > most_direct as usize {
+        // A direct packet saves a hop, but needs a connection and an acknowledgement of its own.
+        let peers = if are_packets_costly { self.ranks - 1 } else { by_hop.len() as u32 };
+        if most_direct == 0 || thin && peers > most_direct {
             for (to, frames) in std::mem::take(&mut by_hop) {
                 let hop = grid::next_hop(self.ranks, self.rank, to);
                 by_hop.entry(hop).or_default().append(frames);

@@ -117,7 +117,7 @@ impl Flusher {
     /// When `duty` is next due, if at all. It mutes the reasons that could not make that sooner.
     fn due(&mut self, duty: Duty, core: &Core, now: Duration) -> Option<Duration> {
         match duty {
-            Duty::Frames => self.frames_due(core),
+            Duty::Frames => self.frames_due(core, now),
             Duty::Report => self.report_due(core, now),
             Duty::Advance => {
                 core.progress.lock().protocol().has_advance().then_some(self.timers.next_advance)
@@ -126,12 +126,22 @@ impl Flusher {
         }
     }
 
-    fn frames_due(&self, core: &Core) -> Option<Duration> {
+    fn frames_due(&self, core: &Core, now: Duration) -> Option<Duration> {
         if !core.exchange.has_frames() {
             return None;
         }
         core.signals.mute(Reason::Frames);
-        Some(self.rested_at(&core.progress.lock()))
+        let rested_at = self.rested_at(&core.progress.lock());
+        if now < rested_at || !self.cost.is_high() || core.schedule.lock().is_idle() {
+            return Some(rested_at);
+        }
+        // Sending would take the core from workers that are about to fill the same packets.
+        Some((now + 2 * self.cost.rest()).min(rested_at + self.pacing.longest_rest))
+    }
+
+    /// How many times longer than the shortest this rank's rests are.
+    fn costliness(&self) -> u32 {
+        (self.cost.rest().as_micros() / self.pacing.rest_per_packet.as_micros().max(1)).max(1) as u32
     }
 
     /// When the rest after the last frames ends.
@@ -155,9 +165,7 @@ impl Flusher {
             return None;
         }
         let held_since = *self.timers.sum_held_since.get_or_insert(now);
-        let costliness =
-            self.cost.rest().as_micros() / self.pacing.rest_per_packet.as_micros().max(1);
-        let latest = held_since + self.pacing.longest_hold * (costliness as u32).max(1);
+        let latest = held_since + self.pacing.longest_hold * self.costliness();
         // No frontier can pass frames that have yet to leave, or have only just left.
         let held_until = match schedule.is_idle() {
             true if self.is_root => now,
@@ -180,10 +188,11 @@ impl Flusher {
     }
 
     fn perform(&mut self, duty: Duty, core: &Core, now: Duration) {
+        let report_gap = self.pacing.report_gap * self.costliness();
         let (pacing, timers) = (&self.pacing, &mut self.timers);
         match duty {
             Duty::Frames => {
-                let packets = core.exchange.send(pacing.most_direct).min(MOST_RESTED_FOR);
+                let packets = core.exchange.send(pacing.most_direct, self.cost.is_high()).min(MOST_RESTED_FOR);
                 let rest = self.cost.rest().max(pacing.rest_per_packet) * packets;
                 (timers.frames_sent_at, timers.rest) = (now, rest.min(pacing.longest_rest));
                 let resumed = core.schedule.lock().resume_if(|| core.exchange.has_room());
@@ -192,7 +201,7 @@ impl Flusher {
             Duty::Report => {
                 core.progress.lock().send_up();
                 timers.sum_held_since = None;
-                timers.next_report = if self.is_root { now } else { now + pacing.report_gap };
+                timers.next_report = if self.is_root { now } else { now + report_gap };
             }
             // Only the root waits: a branch is sent advances no faster than it may pass them on.
             Duty::Advance => {

@@ -18,7 +18,8 @@ const MOST_WINDOW_BYTES: usize = 8 << 20;
 #[derive(Clone, Copy, Debug)]
 pub struct Pacing {
     /// Small frames for more ranks than this are relayed over a grid, not sent straight to each.
-    /// At 0 everything is, which also bounds the number of connections.
+    /// At 0 everything is, which also bounds the number of connections. If it is under the number
+    /// of other ranks, a rank whose packets are very costly relays all its small frames.
     pub most_direct: u32,
     /// The most children that a rank has in the progress tree.
     pub fan_in: u32,
@@ -32,6 +33,7 @@ pub struct Pacing {
     /// takes fewer packets, and leaves the network to the ledger.
     pub background_factor: u32,
     /// The least time between two reports, so that a parent can keep up with all its children.
+    /// It grows as the rests do where packets are costly.
     pub report_gap: Duration,
     /// The least time between two advances, so that a rank's work in passing them down does not
     /// grow with the number of its children. One that follows a pause goes at once.
@@ -57,18 +59,13 @@ impl Pacing {
             33..=128 => (grid_neighbours(ranks) / 2, ranks),
             _ => (0, grid_neighbours(ranks)),
         };
-        // The first was timed on 64 machines. Larger trees have only had their packets counted.
-        let report_gap = match ranks {
-            26..=65 => Duration::from_micros(1500),
-            _ => Duration::from_micros(40) * children,
-        };
         Self {
             most_direct,
             fan_in: Tree::MAX_FAN_IN,
             rest_per_packet: Duration::from_micros(60),
-            longest_rest: Duration::from_millis(12),
+            longest_rest: Duration::from_millis(20),
             background_factor: 3,
-            report_gap,
+report_gap: Duration::from_micros(40) * children,
             advance_gap: Duration::from_micros(if children + 1 < ranks { 40 } else { 0 })
                 * children,
             longest_hold: Duration::from_millis(5),

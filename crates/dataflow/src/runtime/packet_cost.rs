@@ -13,6 +13,9 @@ const MOST_BYTES_A_PACKET: usize = 16 << 10;
 const REST_FOR_EACH: u32 = 10;
 const LONGEST_REST: Duration = Duration::from_micros(600);
 
+/// Virtual machines of four cores measured 15 to 64 µs, and those of one core 125 to 190.
+const HIGH_COST: Duration = Duration::from_micros(80);
+
 /// Each measurement moves the estimate by one part in so many, so it follows the median and no hiccup.
 const STEP_ONE_IN: u32 = 16;
 
@@ -25,6 +28,11 @@ impl PacketCost {
             let step = self.0 / STEP_ONE_IN + Duration::from_micros(1);
             self.0 = (took / packets as u32).clamp(self.0.saturating_sub(step), self.0 + step);
         }
+    }
+
+    /// Whether packets are as costly as on a small machine whose only core must also carry them.
+    pub fn is_high(&self) -> bool {
+        self.0 >= HIGH_COST
     }
 
     /// How long to rest for each packet.
