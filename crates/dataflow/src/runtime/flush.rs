@@ -141,7 +141,8 @@ impl Flusher {
 
     /// How many times longer than the shortest this rank's rests are.
     fn costliness(&self) -> u32 {
-        (self.cost.rest().as_micros() / self.pacing.rest_per_packet.as_micros().max(1)).max(1) as u32
+        (self.cost.rest().as_micros() / self.pacing.rest_per_packet.as_micros().max(1)).max(1)
+            as u32
     }
 
     /// When the rest after the last frames ends.
@@ -192,7 +193,10 @@ impl Flusher {
         let (pacing, timers) = (&self.pacing, &mut self.timers);
         match duty {
             Duty::Frames => {
-                let packets = core.exchange.send(pacing.most_direct, self.cost.is_high()).min(MOST_RESTED_FOR);
+                let packets = core
+                    .exchange
+                    .send(pacing.most_direct, self.cost.is_high())
+                    .min(MOST_RESTED_FOR);
                 let rest = self.cost.rest().max(pacing.rest_per_packet) * packets;
                 (timers.frames_sent_at, timers.rest) = (now, rest.min(pacing.longest_rest));
                 let resumed = core.schedule.lock().resume_if(|| core.exchange.has_room());

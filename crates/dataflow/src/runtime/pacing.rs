@@ -65,7 +65,7 @@ impl Pacing {
             rest_per_packet: Duration::from_micros(60),
             longest_rest: Duration::from_millis(20),
             background_factor: 3,
-report_gap: Duration::from_micros(40) * children,
+            report_gap: Duration::from_micros(48) * children,
             advance_gap: Duration::from_micros(if children + 1 < ranks { 40 } else { 0 })
                 * children,
             longest_hold: Duration::from_millis(5),
