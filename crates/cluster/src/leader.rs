@@ -60,7 +60,7 @@ impl Leader {
             news: HeartbeatReply::default(),
             told: BTreeSet::new(),
             next_chase_at: cx.now,
-            tenure: Tenure::new(cx.now),
+            tenure: Tenure::new(cx.now, predecessor.is_some()),
         }
     }
 
@@ -117,7 +117,10 @@ impl Leader {
         if self.tenure.should_end(situation, &poorly_linked) {
             return cx.ledger.resign();
         }
-        if !is_needed && let Some(successor) = successor::quicker_successor(situation) {
+        if !is_needed
+            && cx.now >= self.tenure.may_hand_over_at
+            && let Some(successor) = successor::quicker_successor(situation)
+        {
             cx.ledger.hand_over_to(successor);
         }
         let situation = Situation { cx, announcer, unsaved, detector: &self.detector, space };

@@ -29,16 +29,14 @@ impl CpuWatch {
         spawn("cpu-watch", Priority::Prompt, move || {
             let mut stalls = Stalls::default();
             while let Some(latest) = watched.upgrade() {
-                let measured = CpuUse {
-                    demand: cpu_demand(),
-                    stolen_percent: steal.measure().max(stalls.percent()),
-                };
-                *latest.lock() = measured;
+                let (demand, stolen) = (cpu_demand(), steal.measure());
                 let measured_at = Instant::now();
                 while measured_at.elapsed() < MEASURE_MACHINE_EVERY {
                     let asleep_at = Instant::now();
                     thread::sleep(SHORTEST_STALL);
                     stalls.slept(SHORTEST_STALL, asleep_at.elapsed());
+                    *latest.lock() =
+                        CpuUse { demand, stolen_percent: stolen.max(stalls.percent()) };
                 }
             }
         });

@@ -29,7 +29,7 @@ const PINGS_TO_GIVE_UP: u32 = 7;
 const PINGS_TO_SUSPECT: u32 = 3;
 
 /// On a sparse grid, the most neighbours in one round, and the most nodes of a sweep.
-const NEIGHBOURS_A_ROUND: usize = 6;
+const NEIGHBOURS_A_ROUND: usize = 4;
 const SWEPT_A_ROUND: usize = 96;
 
 #[derive(Default)]

@@ -16,10 +16,14 @@ use crate::protocol::Signals;
 const SLOWEST_LEADER: f64 = 0.75;
 const SLOWEST_SUCCESSOR: f64 = 0.9;
 
-/// The node to hand over to now, if any. That waits until every closed epoch has been announced.
-pub(super) fn quicker_successor(Situation { cx, detector, .. }: Situation) -> Option<NodeId> {
+/// The node to hand over to now, if any. That waits until every closed epoch has been announced, and
+/// the next close is not about to come.
+pub(super) fn quicker_successor(situation: Situation) -> Option<NodeId> {
+    let Situation { cx, announcer, detector, .. } = situation;
     let state = cx.state();
-    if (cx.voters() as usize) < FEWEST_WITH_SPARES || state.unannounced() < state.open_epoch() {
+    let is_quiet = state.unannounced() == state.open_epoch()
+        && announcer.idle.time_left(cx.now, &cx.timings, false).is_some();
+    if (cx.voters() as usize) < FEWEST_WITH_SPARES || !is_quiet {
         return None;
     }
     let typical = Signals::median(&Vec::from_iter(detector.heartbeats().map(|it| it.1.signals)));

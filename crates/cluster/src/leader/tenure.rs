@@ -12,6 +12,7 @@ use tidewater_ledger::NodeId;
 use super::situation::Situation;
 use crate::placement::Survey;
 use crate::protocol::Heartbeat;
+use crate::timing::RELIEF_BACKOFF;
 
 pub(super) struct Tenure {
     /// The last time that this node was unopposed, or had a reason to stay though it was not.
@@ -21,11 +22,20 @@ pub(super) struct Tenure {
     unopposed_at: Duration,
     had_majority_at: Duration,
     was_near_at: Duration,
+    /// Leading may itself be what slows a machine, so a successor keeps the office for a while.
+    pub may_hand_over_at: Duration,
 }
 
 impl Tenure {
-    pub fn new(now: Duration) -> Tenure {
-        Tenure { excused_at: now, unopposed_at: now, had_majority_at: now, was_near_at: now }
+    pub fn new(now: Duration, is_successor: bool) -> Tenure {
+        let may_hand_over_at = if is_successor { now + RELIEF_BACKOFF } else { now };
+        Tenure {
+            excused_at: now,
+            unopposed_at: now,
+            had_majority_at: now,
+            was_near_at: now,
+            may_hand_over_at,
+        }
     }
 
     /// The leader `is_needed` while it starts a generation or makes room on the disks, since each new

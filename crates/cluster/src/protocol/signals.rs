@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::placement::FEWEST_WITH_SPARES;
 use crate::timing::ROUND_TRIP_JITTER;
 
 /// How many times worse than the others a node must be to stand out. It lies between the tenfold
@@ -56,6 +57,9 @@ impl Signals {
     }
 
     fn ranked(all: &[Signals], rank: fn(usize) -> usize) -> Signals {
+        // An idle machine looks better than it would at work, and most of a large cluster may be idle.
+        let working = Vec::from_iter(all.iter().copied().filter(|it| it.workers > 0));
+        let all = if working.len() >= FEWEST_WITH_SPARES { &working } else { all };
         let pick = |mut values: Vec<u64>| {
             values.sort_unstable();
             values.get(rank(values.len())).copied().unwrap_or(0)
@@ -121,6 +125,13 @@ mod tests {
         };
         let all = Vec::from_iter((0..64).map(signals));
         all.iter().filter_map(|it| it.symptom(Signals::baseline(&all))).count()
+    }
+
+    #[test]
+    fn members_are_not_held_against_a_majority_of_idle_spares() {
+        let mut all = [Signals::default(); 250];
+        all[..64].fill(Signals { workers: 8, stolen_percent: 30, ..Signals::default() });
+        assert_eq!(all[0].speed(Signals::median(&all)), 1.0);
     }
 
     #[test]
