@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use clap::Parser;
 use tidewater_sim::cluster::{Figures, Step, Trial};
 
 /// The most that a run may take. Times are in milliseconds, and all but the worst are medians.
@@ -65,6 +66,7 @@ impl Bounds {
             ("to_announce", median(&[Step::Announce]), self.to_announce),
             ("checkpoint_age", figures.checkpoint_age(), self.checkpoint_age),
             ("busiest_packets", figures.busiest_packets(), self.busiest_packets),
+            ("elections", figures.elections, 0),
         ];
         println!("{figures:#}{checks:?}");
         checks.into_iter().filter(|(_, found, bound)| found > bound).map(|it| it.0).collect()
@@ -92,6 +94,37 @@ fn announcements_are_as_quick_as_they_were_on_128_machines() {
 fn announcements_are_as_quick_as_they_were_on_1000_machines() {
     let trial = Trial { epochs: 5, checkpoint_every: 120, ..Trial::on(ON_1000.machines) };
     assert_eq!(ON_1000.exceeded_by(&trial.run().unwrap()), [""; 0]);
+}
+
+/// One of 32 machines is starved for 24 epochs, and eight more follow.
+fn starve(role: &str, elections: u64) {
+    let flags = format!("latency --machines 32 --epochs 32 --starve {role}");
+    let figures = Trial::parse_from(flags.split(' ')).run().unwrap();
+    assert!(figures.worst(&Step::ALL) <= Duration::from_millis(300), "{figures:#}");
+    assert_eq!(figures.elections, elections);
+    let afterwards = figures.since(28);
+    assert!(afterwards.worst(&Step::ALL) <= Duration::from_millis(150), "{figures:#}");
+    assert!(afterwards.checkpoint_age() <= ON_16.checkpoint_age, "{figures:#}");
+}
+
+#[test]
+fn a_starved_root_makes_no_epoch_late() {
+    starve("root", 0);
+}
+
+#[test]
+fn a_starved_leader_hands_over_once_and_makes_no_epoch_late() {
+    starve("leader", 1);
+}
+
+#[test]
+fn a_starved_taker_makes_no_epoch_late() {
+    starve("taker", 0);
+}
+
+#[test]
+fn a_starved_member_makes_no_epoch_late_and_checkpoints_go_on() {
+    starve("member", 0);
 }
 
 #[test]

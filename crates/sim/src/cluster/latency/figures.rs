@@ -9,7 +9,7 @@ use tidewater_dataflow::{Epoch, Milestone, Rank};
 
 use crate::cluster::scenario::Prices;
 use crate::cluster::stopwatch::Splits;
-use crate::cluster::world::{Kinds, World};
+use crate::cluster::world::{Kinds, Meter, World};
 
 /// The phase in which the main job solves.
 const SOLVE: u32 = 5;
@@ -74,7 +74,8 @@ impl EpochFigures {
             [splits.stored_at, fed[fed.len() / 2], *fed.last()?, applied_at, solved_at, heard_at];
         let mut reached = due;
         let steps = ends.map(|end| {
-            let took = end.saturating_sub(reached);
+            // The replica that was first may have been replaced since.
+            let took = end.min(heard_at).saturating_sub(reached);
             reached += took;
             took
         });
@@ -101,6 +102,26 @@ pub(super) struct MachineFigures {
 }
 
 impl MachineFigures {
+    /// Begins to count afresh.
+    pub fn start(world: &mut World) {
+        world.meter = Some(Meter::new(world.scenario.machines()));
+        world.resources().reset_counts();
+    }
+
+    /// Those of every machine since then, in order of their messages.
+    pub fn read(world: &mut World, periods: u64) -> Vec<MachineFigures> {
+        let meter = world.meter.take().expect("it is set before the first timed epoch");
+        let busy = Vec::from_iter(world.resources().take_busy_times());
+        let tallies = world.scenario.nodes().zip(meter.messages());
+        let mut machines = Vec::from_iter(tallies.map(|(node, (mut kinds, peers))| {
+            kinds.values_mut().for_each(|count| *count /= periods);
+            let rank = world.process(node).engine.as_ref().map(|it| it.engine.setup().rank);
+            MachineFigures { node, rank, kinds, peers, busy: busy[node.index()] / periods as u32 }
+        }));
+        machines.sort_by_key(MachineFigures::messages);
+        machines
+    }
+
     pub fn messages(&self) -> u64 {
         self.kinds.values().sum()
     }
@@ -131,6 +152,8 @@ pub struct Figures {
     pub(super) machines: Vec<MachineFigures>,
     pub(super) takers: Vec<NodeId>,
     pub(super) leader: Option<NodeId>,
+    /// How many terms began after the load.
+    pub elections: u64,
     /// From the freezing of the largest minority to the next announcement, if the run had one.
     pub stall: Option<Duration>,
 }
@@ -149,6 +172,11 @@ impl Figures {
     /// The most epochs that passed with no checkpoint sealed. A failure replays up to twice as many.
     pub fn checkpoint_age(&self) -> u64 {
         self.epochs.iter().map(|it| it.checkpoint_age).max().unwrap_or(0)
+    }
+
+    /// Those of the epochs from the `first` timed one on, counting from 0.
+    pub fn since(&self, first: usize) -> Figures {
+        Figures { epochs: self.epochs[first..].to_vec(), ..self.clone() }
     }
 
     /// The most packets that any machine sent and received in a second, on average.
@@ -207,6 +235,7 @@ impl fmt::Display for Figures {
         show("median spare", 50, &|it| it.rank.is_none())?;
         show("median taker", 50, &|it| self.takers.contains(&it.node))?;
         show("leader", 50, &|it| Some(it.node) == self.leader)?;
+        writeln!(f, "There were {} elections.", self.elections)?;
         self.stall
             .iter()
             .try_for_each(|it| writeln!(f, "Freezing the largest minority cost {it:.1?}."))

@@ -4,7 +4,9 @@
 //! cost is in [`Prices`](super::scenario::Prices). `docs/latency.md` says how far to trust the figures.
 
 mod figures;
+mod freeze;
 mod producers;
+mod starvation;
 mod trial;
 
 pub use self::figures::{Figures, Step};

@@ -58,15 +58,19 @@ impl Producers {
         }
         arrivals.sort_by_key(|&(at, ..)| at);
         for (at, node, request) in arrivals {
-            sim.run_for(at - sim.now())?;
+            sim.run_for(at.saturating_sub(sim.now()))?;
+            // While the leader hands over, a real producer is refused and tries again.
+            if !sim.world.is_serving(node) {
+                sim.wait("a taker to serve", |sim| sim.world.is_serving(node))?;
+            }
             if let (Request::Batch(batch), Some(prices)) =
                 (&request, &mut sim.world.scenario.prices)
             {
                 prices.batch_fragment_bytes =
                     batch.payload.len() as u64 * weight / u64::from(needed);
             }
-            let process = sim.world.process(node);
-            let local = process.clock.read(at);
+            let (now, process) = (sim.now(), sim.world.process(node));
+            let local = process.clock.read(now);
             match request {
                 Request::Batch(batch) => process.node.submit(batch, local),
                 Request::Vote(part) => process.node.close(epoch, Some(part), local),

@@ -8,14 +8,16 @@ use tidewater_dataflow::Epoch;
 use tidewater_workload::{Recipe, Shape, Workload, oracle};
 
 use super::figures::{EpochFigures, Figures, MachineFigures};
+use super::freeze::time_a_recovery;
 use super::producers::{PERIOD, Producers};
+use super::starvation::{Role, Spell};
 use crate::cluster::bugs::Bug;
 use crate::cluster::phases::form;
 use crate::cluster::promise::{Promise, Verdict, Violation};
-use crate::cluster::random::{Random, seconds};
+use crate::cluster::random::seconds;
 use crate::cluster::scenario::{Prices, Scenario, Trace};
 use crate::cluster::simulation::Simulation;
-use crate::cluster::world::{Meter, World};
+use crate::cluster::world::World;
 
 /// The nodes take so many epochs to learn the rhythm of the closes.
 const UNTIMED_EPOCHS: u64 = 2;
@@ -62,9 +64,9 @@ pub struct Trial {
     /// The machine that is slow, if there is such a machine [default: the first with no special role]
     #[arg(long, value_name = "NODE")]
     pub slow: Option<u32>,
-    /// How many times as long that machine takes
-    #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(1..=100))]
-    pub slowdown: u32,
+    /// Hold a machine to a quarter of its speed for the first three quarters of the epochs
+    #[arg(long, value_name = "ROLE")]
+    pub starve: Option<Role>,
     /// Decides the graph, the leader and all jitter
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -104,9 +106,11 @@ impl Trial {
 
     fn play(&self, mut producers: Producers) -> Result<Figures, Violation> {
         let sim = &mut self.load(&mut producers)?;
+        let term = |sim: &Simulation| sim.world.node(NodeId(0)).ledger().term();
+        let first_term = term(sim);
         let (start, last, mut timed) = (sim.now(), UNTIMED_EPOCHS + self.epochs, Vec::new());
         let (mut first_unsaved, mut checkpoint_age) = (Epoch(0), 0);
-        let mut unsaved_at_half_time = Epoch(0);
+        let (mut unsaved_at_half_time, mut spell) = (Epoch(0), None);
         for epoch in (1..=last).map(Epoch) {
             let due = start + PERIOD * epoch.0 as u32;
             producers.send(sim, epoch, due)?;
@@ -122,12 +126,15 @@ impl Trial {
                 "epoch {epoch} is due: {sealed} MB sealed, {pending} MB pending"
             ));
             if epoch.0 == UNTIMED_EPOCHS {
-                self.start_meters(&mut sim.world);
+                MachineFigures::start(&mut sim.world);
+                let begin = |it| Spell::begin(it, 3 * self.epochs / 4, &mut sim.world, &producers);
+                spell = self.starve.map(begin);
             } else if epoch.0 > UNTIMED_EPOCHS {
+                spell.iter_mut().for_each(|it| it.advance(&mut sim.world, &mut producers));
                 timed.push((epoch, due, checkpoint_age));
             }
         }
-        let machines = Self::read_meters(&mut sim.world, self.epochs);
+        let machines = MachineFigures::read(&mut sim.world, self.epochs);
         wait_for_announcement(sim, Epoch(last))?;
         sim.wait_until(sim.now() + seconds(120), "the saved epochs to be trimmed", |sim| {
             sim.world.node(NodeId(0)).ledger().state().checkpoints().first_untrimmed()
@@ -147,75 +154,16 @@ impl Trial {
         let epochs = timed.into_iter().map(of).collect::<Option<_>>();
         let epochs =
             epochs.ok_or_else(|| Promise::Overload.broken("the workers were moved".to_owned()))?;
-        let leader = sim.world.leader();
-        let stall = self.freeze.then(|| self.time_a_recovery(sim, &mut producers, Epoch(last + 1)));
-        Ok(Figures { epochs, machines, takers: producers.nodes, leader, stall: stall.transpose()? })
-    }
-
-    /// How long `epoch` takes if the largest minority freezes once its producers know that it has closed.
-    fn time_a_recovery(
-        &self,
-        sim: &mut Simulation,
-        producers: &mut Producers,
-        epoch: Epoch,
-    ) -> Result<Duration, Violation> {
-        producers.send(sim, epoch, sim.now() + PERIOD)?;
-        let knows =
-            |sim: &Simulation, node| sim.world.node(node).ledger().state().open_epoch() > epoch;
-        while !producers.nodes.iter().all(|&node| knows(sim, node)) {
-            sim.run_for(Prices::HOP.0)?;
-        }
-        let (began, leader) = (sim.now(), sim.world.leader());
-        let mut nodes = Vec::from_iter(sim.world.scenario.nodes());
-        Random::new(self.seed, "frozen").shuffle(&mut nodes);
-        nodes.sort_by_key(|node| Some(*node) != leader);
-        let survivors = nodes.split_off((nodes.len() - 1) / 2);
-        nodes
-            .iter()
-            .for_each(|it| sim.world.machines[it.index()].paused_until = began + seconds(3600));
-        let announced = |sim: &Simulation| {
-            sim.world.node(survivors[0]).announcements().get(epoch).map(|it| it.digest)
-        };
-        while self.trace.is_some() && announced(sim).is_none() && sim.now() < began + seconds(120) {
-            self.tell_of_a_period(sim, survivors[0])?;
-        }
-        sim.wait_until(began + seconds(120), "the recovery", |sim| announced(sim).is_some())?;
-        let expected = oracle::digests(&producers.workload, epoch.0..epoch.0 + 1);
-        let is_right = announced(sim) == expected.expect("the graph is small").pop();
-        Promise::Correctness.require(is_right, || format!("epoch {epoch} has a wrong digest"))?;
-        let splits = &sim.stopwatch.as_ref().expect("this run is timed").epochs[&epoch];
-        Ok(splits.announced_at[&survivors[0]] - began)
-    }
-
-    /// Runs for a period, and logs what `node` then waits for, and what the median survivor did.
-    fn tell_of_a_period(&self, sim: &mut Simulation, node: NodeId) -> Verdict {
-        self.start_meters(&mut sim.world);
-        sim.run_for(PERIOD)?;
-        let median = Self::read_meters(&mut sim.world, 1).remove(self.machines as usize * 3 / 4);
-        let status = sim.world.node(node).status();
-        let first =
-            Vec::from_iter(status.generations.iter().map(|it| (it.nodes.len(), it.first_epoch)));
-        let blocker = status.holding_back.map(|it| (it.epoch, it.reason));
-        sim.world.log(format_args!("generations {first:?}, {blocker:?}; {median}"));
-        Ok(())
-    }
-
-    fn start_meters(&self, world: &mut World) {
-        world.meter = Some(Meter::new(self.machines));
-        world.resources().reset_counts();
-    }
-
-    fn read_meters(world: &mut World, periods: u64) -> Vec<MachineFigures> {
-        let meter = world.meter.take().expect("it is set before the first timed epoch");
-        let busy = Vec::from_iter(world.resources().take_busy_times());
-        let tallies = world.scenario.nodes().zip(meter.messages());
-        let mut machines = Vec::from_iter(tallies.map(|(node, (mut kinds, peers))| {
-            kinds.values_mut().for_each(|count| *count /= periods);
-            let rank = world.process(node).engine.as_ref().map(|it| it.engine.setup().rank);
-            MachineFigures { node, rank, kinds, peers, busy: busy[node.index()] / periods as u32 }
-        }));
-        machines.sort_by_key(MachineFigures::messages);
-        machines
+        let (leader, elections) = (sim.world.leader(), term(sim) - first_term);
+        let stall = self.freeze.then(|| time_a_recovery(sim, &mut producers, Epoch(last + 1)));
+        Ok(Figures {
+            epochs,
+            machines,
+            takers: producers.nodes,
+            leader,
+            elections,
+            stall: stall.transpose()?,
+        })
     }
 
     /// A cluster that has computed and saved the initial graph.
@@ -237,7 +185,7 @@ impl Trial {
         };
         let slow = self.slow.map(NodeId).or(sim.world.scenario.nodes().find(is_plain));
         for node in sim.world.scenario.nodes() {
-            let slowdown = if Some(node) == slow { self.slowdown } else { 1 };
+            let slowdown = if Some(node) == slow { 2 } else { 1 };
             sim.world.resources().set_speeds(node, prices.speeds(slowdown.into()));
             let sync = Prices::SYNC.0 * slowdown;
             sim.world.machines[node.index()].disk.slow_syncs = Some((Duration::ZERO, sync));
@@ -247,6 +195,14 @@ impl Trial {
         producers.send(&mut sim, Epoch(0), due)?;
         wait_for_announcement(&mut sim, Epoch(0))?;
         sim.run_for(PERIOD)?;
+        sim.wait("the first checkpoint", |sim| {
+            sim.world
+                .node(NodeId(0))
+                .ledger()
+                .state()
+                .pending_checkpoint()
+                .is_none_or(|it| it.cut().epoch > Epoch(0))
+        })?;
         sim.world.scenario.prices = Some(prices);
         Ok(sim)
     }

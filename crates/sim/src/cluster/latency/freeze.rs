@@ -1,0 +1,61 @@
+//! Times the recovery from losing the largest minority.
+
+use std::time::Duration;
+
+use tidewater_cluster::NodeId;
+use tidewater_dataflow::Epoch;
+use tidewater_workload::oracle;
+
+use super::figures::MachineFigures;
+use super::producers::{PERIOD, Producers};
+use crate::cluster::promise::{Promise, Verdict, Violation};
+use crate::cluster::random::{Random, seconds};
+use crate::cluster::scenario::Prices;
+use crate::cluster::simulation::Simulation;
+
+/// How long `epoch` takes if the largest minority freezes once its producers know that it has closed.
+pub fn time_a_recovery(
+    sim: &mut Simulation,
+    producers: &mut Producers,
+    epoch: Epoch,
+) -> Result<Duration, Violation> {
+    producers.send(sim, epoch, sim.now() + PERIOD)?;
+    let knows = |sim: &Simulation, node| sim.world.node(node).ledger().state().open_epoch() > epoch;
+    while !producers.nodes.iter().all(|&node| knows(sim, node)) {
+        sim.run_for(Prices::HOP.0)?;
+    }
+    let (began, leader) = (sim.now(), sim.world.leader());
+    let mut nodes = Vec::from_iter(sim.world.scenario.nodes());
+    Random::new(sim.world.scenario.seed, "frozen").shuffle(&mut nodes);
+    nodes.sort_by_key(|node| Some(*node) != leader);
+    let survivors = nodes.split_off((nodes.len() - 1) / 2);
+    nodes.iter().for_each(|it| sim.world.machines[it.index()].paused_until = began + seconds(3600));
+    let announced = |sim: &Simulation| {
+        sim.world.node(survivors[0]).announcements().get(epoch).map(|it| it.digest)
+    };
+    while sim.world.scenario.trace.is_some()
+        && announced(sim).is_none()
+        && sim.now() < began + seconds(120)
+    {
+        tell_of_a_period(sim, survivors[0])?;
+    }
+    sim.wait_until(began + seconds(120), "the recovery", |sim| announced(sim).is_some())?;
+    let expected = oracle::digests(&producers.workload, epoch.0..epoch.0 + 1);
+    let is_right = announced(sim) == expected.expect("the graph is small").pop();
+    Promise::Correctness.require(is_right, || format!("epoch {epoch} has a wrong digest"))?;
+    let splits = &sim.stopwatch.as_ref().expect("this run is timed").epochs[&epoch];
+    Ok(splits.announced_at[&survivors[0]] - began)
+}
+
+/// Runs for a period, and logs what `node` then waits for, and what the median survivor did.
+fn tell_of_a_period(sim: &mut Simulation, node: NodeId) -> Verdict {
+    MachineFigures::start(&mut sim.world);
+    sim.run_for(PERIOD)?;
+    let median = MachineFigures::read(&mut sim.world, 1).remove(sim.world.machines.len() * 3 / 4);
+    let status = sim.world.node(node).status();
+    let first =
+        Vec::from_iter(status.generations.iter().map(|it| (it.nodes.len(), it.first_epoch)));
+    let blocker = status.holding_back.map(|it| (it.epoch, it.reason));
+    sim.world.log(format_args!("generations {first:?}, {blocker:?}; {median}"));
+    Ok(())
+}
