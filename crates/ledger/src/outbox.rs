@@ -8,9 +8,10 @@ use crate::membership::Applied;
 use crate::message::{Body, Envelope};
 use crate::node_set::NodeSet;
 use crate::relay::Relays;
+use crate::state::Storing;
 use crate::{
-    ClusterId, Config, DiskId, DiskRequest, Effect, Failure, Membership, Message, NodeId, Reply,
-    Task, Ticket, Urgency,
+    ClusterId, Config, DiskId, DiskRequest, Effect, Failure, Message, NodeId, Reply, State, Task,
+    Ticket, Urgency,
 };
 
 /// Gathers effects until the next poll.
@@ -30,8 +31,8 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(config: &Config, membership: &Membership) -> Self {
-        let (node, relays) = (config.node, Relays::new(config, membership));
+    pub fn new(config: &Config, state: &State) -> Self {
+        let (node, relays) = (config.node, Relays::new(config, state));
         let (applied, effects, loopback) = Default::default();
         Self {
             node,
@@ -73,8 +74,9 @@ impl Outbox {
 
     /// Answers `origin` by the way that its envelope came.
     pub fn reply(&mut self, origin: NodeId, envelope: Envelope) {
-        let (to, body) = self.relays.reply(origin, envelope);
-        self.send(to, body);
+        if let Some(direct) = self.relays.reply(origin, envelope) {
+            self.send(origin, direct);
+        }
     }
 
     pub fn send_all(&mut self, messages: Vec<(NodeId, Body)>) {
@@ -119,6 +121,12 @@ impl blobs::Outputs for Outbox {
 
     fn reply(&mut self, writer: NodeId, message: FragmentMessage) {
         self.reply(writer, Envelope::Fragment(message));
+    }
+
+    fn give_notice(&mut self, storing: Storing) {
+        if let Some(leader) = self.relays.leader {
+            self.send(leader, Body::Storing(storing));
+        }
     }
 
     fn disk(&mut self, request: DiskRequest) -> DiskId {

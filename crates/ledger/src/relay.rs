@@ -2,56 +2,92 @@
 //!
 //! ```text
 //!  origin ──Spread──▶ one relay in each group ──Passed──▶ the rest of its group
-//!  origin ◀─Gathered─ the same relay ◀───────────Reply─── each of them
+//!  origin ◀─Gathered─ the same relay ◀──────────Replies── each of them
 //! ```
 //!
 //! Relays carry only first attempts. Whatever is resent is addressed to the node itself and is
 //! answered likewise, so a dead or cut-off relay costs time and nothing else.
 //!
-//! On a sparse [`Grid`] the groups are its columns, and the relays are the origin's
-//! row. Otherwise nodes are grouped by their ids modulo a power of two. Two or four replicas divide
-//! the nodes in the same way, so a paused relay holds up only the replica that it is holding up
-//! already.
+//! On a sparse [`Grid`], all steady writers send small fragments through the same relays, which pass them on
+//! once a tick. A holder then gets one packet, makes one sync and sends one reply, however many write.
 
+mod choice;
 mod gathering;
 mod slow;
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::time::Duration;
 
+use self::choice::Choice;
 use self::gathering::Gathering;
 use self::slow::SlowRelays;
 use crate::message::{Body, Envelope, RelayMessage, Topic};
 use crate::node_set::NodeSet;
-use crate::{Config, Grid, Membership, NodeId};
+use crate::timing::{RELAY_GATHER, SHARED_TICK_PER_HOLDER, STEADY_WRITER_PERIOD};
+use crate::{Config, Grid, NodeId, State};
 
-/// Off the grid there are no more groups than this. Each costs the origin four packets.
-const MOST_GROUPS: usize = 8;
+/// A node that writes less uses the relays in its own row, and so needs no more connections.
+const BLOBS_OF_A_STEADY_WRITER: u32 = 5;
 
 /// Messages to send, each with its receiver.
 type Outgoing = Vec<(NodeId, Body)>;
 
+/// Replies that are to share a packet, each with the origin that it is for.
+#[derive(Default)]
+struct Replies {
+    made: Vec<(NodeId, Envelope)>,
+    /// How many envelopes came in the relay's last packet, if several did.
+    expected: usize,
+    due: Option<Duration>,
+}
+
 pub(crate) struct Relays {
     node: NodeId,
-    pub grid: Grid,
+    choice: Choice,
+    /// The leader, and how many nodes it reaches, as of the last poll.
+    pub leader: Option<NodeId>,
+    pub reachable: u32,
     /// The fewest nodes that are worth relaying to.
     threshold: usize,
     /// The relay that brought an origin's last envelope, if one did. Replies go back the same way.
     routes: BTreeMap<(NodeId, Topic), NodeId>,
     gatherings: BTreeMap<(NodeId, Topic), Gathering>,
+    /// What this node holds for each holder as a shared relay, and until when.
+    held: BTreeMap<NodeId, Vec<(NodeId, Envelope)>>,
+    next_tick: Option<Duration>,
+    /// Its own replies, by the relay that they are to go through.
+    replies: BTreeMap<NodeId, Replies>,
     slow: SlowRelays,
+    /// The blobs that this node has spread, halved at the end of each period, and when that next is.
+    recent_blobs: (u32, Duration),
 }
 
 impl Relays {
-    pub fn new(config: &Config, membership: &Membership) -> Self {
+    pub fn new(config: &Config, state: &State) -> Self {
         Self {
             node: config.node,
-            grid: Grid::new(membership.nodes(), config.mesh_up_to),
+            choice: Choice::new(config.node, state, config.mesh_up_to),
+            leader: None,
+            reachable: 0,
             threshold: config.relay_from as usize,
             routes: BTreeMap::new(),
             gatherings: BTreeMap::new(),
+            held: BTreeMap::new(),
+            next_tick: None,
+            replies: BTreeMap::new(),
             slow: SlowRelays::default(),
+            recent_blobs: Default::default(),
         }
+    }
+
+    /// To be called after a close, and whenever the nodes or the members of a replica have changed.
+    pub fn follow(&mut self, config: &Config, state: &State) {
+        self.choice = Choice::new(self.node, state, config.mesh_up_to);
+    }
+
+    pub fn grid(&self) -> &Grid {
+        &self.choice.grid
     }
 
     pub fn heard_directly(&mut self, from: NodeId, topic: Topic) {
@@ -59,27 +95,31 @@ impl Relays {
     }
 
     pub fn wake_at(&self) -> Duration {
-        self.gatherings.values().filter_map(Gathering::due).min().unwrap_or(Duration::MAX)
+        let gathered = self.gatherings.values().filter_map(Gathering::due);
+        let own = self.replies.values().filter_map(|it| it.due);
+        gathered.chain(own).chain(self.next_tick).min().unwrap_or(Duration::MAX)
     }
 
     /// Addresses many envelopes at once. Those for nodes that are not `responsive` go directly.
     pub fn spread(&mut self, envelopes: Vec<(NodeId, Envelope)>, responsive: &NodeSet) -> Outgoing {
         let is_worthwhile = envelopes.len() >= self.threshold;
-        let count = match self.grid.is_sparse() {
-            true => self.grid.columns(),
-            false => (responsive.len() as usize).isqrt().next_power_of_two().min(MOST_GROUPS),
-        };
+        let is_shared = envelopes.first().is_some_and(|it| self.choice.may_share(&it.1));
+        self.recent_blobs.0 += u32::from(is_shared);
+        let is_shared = is_shared && self.recent_blobs.0 >= BLOBS_OF_A_STEADY_WRITER;
+        let count = self.choice.groups(responsive);
         let (mut groups, mut outgoing) = (vec![Vec::new(); count], Vec::new());
         for (to, envelope) in envelopes {
             if is_worthwhile && to != self.node && responsive.contains(to) {
-                groups[self.group_of(to, count)].push((to, envelope));
+                groups[self.choice.group_of(to, count)].push((to, envelope));
             } else {
                 outgoing.push((to, envelope.into()));
             }
         }
         for mut group in groups.into_iter().filter(|group| !group.is_empty()) {
             group.sort_by_key(|&(to, _)| to);
-            let relay = self.relay_among(&group, count);
+            let shared =
+                self.choice.shared_relay(&group, self.leader, &self.slow).filter(|_| is_shared);
+            let relay = shared.unwrap_or_else(|| self.choice.own_relay(&group, count, &self.slow));
             if group[0].1.subject().is_some() {
                 self.slow.asked(group[0].1.topic(), relay);
             }
@@ -92,29 +132,13 @@ impl Relays {
         outgoing
     }
 
-    fn group_of(&self, node: NodeId, groups: usize) -> usize {
-        if self.grid.is_sparse() { self.grid.place_of(node).1 } else { node.index() % groups }
-    }
-
-    /// Always the same relay for one origin unless it is slow, and different ones for different origins.
-    fn relay_among(&self, group: &[(NodeId, Envelope)], groups: usize) -> NodeId {
-        let index = if self.grid.is_sparse() {
-            let row_of = |node| self.grid.place_of(node).0;
-            group.partition_point(|&(node, _)| row_of(node) < row_of(self.node))
-        } else {
-            self.node.index() + self.node.index() / groups
+    /// Answers `origin` by the way that its envelope came. Returns the answer if it is to go directly.
+    pub fn reply(&mut self, origin: NodeId, envelope: Envelope) -> Option<Envelope> {
+        let Some(&relay) = self.routes.get(&(origin, envelope.topic())) else {
+            return Some(envelope);
         };
-        let in_turn = group.iter().cycle().skip(index % group.len()).take(group.len());
-        let quickest = in_turn.min_by_key(|(node, it)| self.slow.slowness(it.topic(), *node));
-        quickest.expect("a group is not empty").0
-    }
-
-    /// Addresses an answer to `origin` so that it goes by the way that its envelope came.
-    pub fn reply(&self, origin: NodeId, envelope: Envelope) -> (NodeId, Body) {
-        match self.routes.get(&(origin, envelope.topic())) {
-            Some(&relay) => (relay, RelayMessage::Reply { origin, envelope }.into()),
-            None => (origin, envelope.into()),
-        }
+        self.replies.entry(relay).or_default().made.push((origin, envelope));
+        None
     }
 
     /// Does a relay's part. Also returns the envelopes that are for this node, with their senders.
@@ -126,13 +150,21 @@ impl Relays {
     ) -> (Outgoing, Vec<(NodeId, Envelope)>) {
         match message {
             RelayMessage::Spread(envelopes) => (self.pass_on(from, envelopes, now), Vec::new()),
-            RelayMessage::Passed { origin, envelope } => {
-                self.routes.insert((origin, envelope.topic()), from);
-                (Vec::new(), vec![(origin, envelope)])
+            RelayMessage::Passed(envelopes) => {
+                self.routes
+                    .extend(envelopes.iter().map(|(origin, it)| ((*origin, it.topic()), from)));
+                if envelopes.len() > 1 {
+                    self.replies.entry(from).or_default().expected = envelopes.len();
+                }
+                (Vec::new(), envelopes)
             }
-            RelayMessage::Reply { origin, envelope } => {
-                let gathering = self.gatherings.entry((origin, envelope.topic())).or_default();
-                gathering.add(from, envelope, now);
+            RelayMessage::Replies(replies) => {
+                for (origin, reply) in replies {
+                    self.gatherings
+                        .entry((origin, reply.topic()))
+                        .or_default()
+                        .add(from, reply, now);
+                }
                 Default::default()
             }
             RelayMessage::Gathered(replies) => {
@@ -150,25 +182,51 @@ impl Relays {
         envelopes: Vec<(Vec<NodeId>, Envelope)>,
         now: Duration,
     ) -> Outgoing {
+        let grid = &self.choice.grid;
+        let is_thrifty = grid.is_sparse() && 16 * self.reachable as usize > 15 * grid.nodes().len();
+        let tick = SHARED_TICK_PER_HOLDER * grid.columns() as u32;
         if let Some((_, first)) = envelopes.first()
             && let Some(subject) = first.subject()
         {
             let gathering = self.gatherings.entry((origin, first.topic())).or_default();
             let asked = envelopes.iter().filter(|(_, it)| it.subject() == Some(subject));
-            gathering.expect(subject, asked.flat_map(|(nodes, _)| nodes).copied().collect(), now);
+            let awaited = asked.flat_map(|(nodes, _)| nodes).copied().collect();
+            gathering.expect(subject, awaited, is_thrifty, now);
         }
         let mut outgoing = Vec::new();
         for (nodes, envelope) in envelopes {
-            let passed = Body::from(RelayMessage::Passed { origin, envelope });
-            outgoing.extend(nodes.into_iter().map(|node| (node, passed.clone())));
+            if self.choice.may_share(&envelope) && self.choice.is_spare(self.node) {
+                self.next_tick.get_or_insert(now + tick);
+                for node in nodes {
+                    self.held.entry(node).or_default().push((origin, envelope.clone()));
+                }
+            } else {
+                let passed = Body::from(RelayMessage::Passed(vec![(origin, envelope)]));
+                outgoing.extend(nodes.into_iter().map(|node| (node, passed.clone())));
+            }
         }
         outgoing
     }
 
-    /// The replies that their origins may be waiting for, or that have been held long enough.
-    pub fn due_replies(&mut self, now: Duration) -> Outgoing {
+    /// What this node has held back, as a relay or for one, and is now to send.
+    pub fn take_due(&mut self, now: Duration) -> Outgoing {
         self.slow.set_time(now);
-        let mut outgoing = Vec::new();
+        if now >= self.recent_blobs.1 {
+            self.recent_blobs = (self.recent_blobs.0 / 2, now + STEADY_WRITER_PERIOD);
+        }
+        let is_due = |_: &NodeId, it: &mut Replies| {
+            !it.made.is_empty()
+                && (it.made.len() >= it.expected
+                    || now >= *it.due.get_or_insert(now + RELAY_GATHER))
+        };
+        let replies = self.replies.extract_if(.., is_due);
+        let mut outgoing = Outgoing::from_iter(
+            replies.map(|(to, it)| (to, RelayMessage::Replies(it.made).into())),
+        );
+        if self.next_tick.take_if(|tick| *tick <= now).is_some() {
+            let held = mem::take(&mut self.held).into_iter();
+            outgoing.extend(held.map(|(to, all)| (to, RelayMessage::Passed(all).into())));
+        }
         self.gatherings.retain(|&(origin, _), gathering| {
             let replies = gathering.take_if_due(now);
             outgoing.extend(replies.map(|it| (origin, RelayMessage::Gathered(it).into())));
@@ -181,8 +239,9 @@ impl Relays {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::State;
+    use crate::blobs::FragmentMessage;
     use crate::message::{Kind, RaftMessage};
+    use crate::{BlobId, Urgency};
 
     const ORIGIN: NodeId = NodeId(9);
     const ENVELOPE: Envelope =
@@ -190,11 +249,11 @@ mod tests {
 
     #[test]
     fn a_relay_that_is_much_slower_than_the_others_is_passed_over_for_a_while() {
-        let mut origin = Relays::new(&Config::new(ORIGIN, 64), State::new(64).membership());
+        let mut origin = Relays::new(&Config::new(ORIGIN, 64), &State::new(64));
         let nodes: NodeSet = (0..64).map(NodeId).filter(|&it| it != ORIGIN).collect();
         let mut round = |now: Duration, slow: Option<NodeId>| {
             let sent = origin.spread(nodes.iter().map(|it| (it, ENVELOPE)).collect(), &nodes);
-            origin.due_replies(now);
+            origin.take_due(now);
             for &(relay, _) in &sent {
                 let took = if Some(relay) == slow { 40 } else { 8 + u64::from(relay.0 % 8) };
                 let reply = RelayMessage::Gathered(vec![(relay, ENVELOPE)]);
@@ -209,5 +268,34 @@ mod tests {
         assert!(later[39][0] != usual[0] && later[39][1..] == usual[1..]);
         round(at(4000), None);
         assert_eq!(round(at(4001), None), usual);
+    }
+
+    #[test]
+    fn on_a_sparse_grid_a_holder_gets_the_small_fragments_of_all_writers_in_one_packet() {
+        let nodes: NodeSet = (0..144).map(NodeId).collect();
+        let relays = |node| Relays::new(&Config::new(node, 144), &State::new(144));
+        let mut all = Vec::from_iter(nodes.iter().map(relays));
+        let (blob, urgency, fragment) = (BlobId::default(), Urgency::Urgent, vec![0; 2000].into());
+        let store = FragmentMessage::Store { blob, urgency, still_to_copy: 0, fragment };
+        for writer in (1..132).step_by(11) {
+            all[writer].recent_blobs.0 = BLOBS_OF_A_STEADY_WRITER;
+            let envelopes = nodes.iter().map(|it| (it, Envelope::Fragment(store.clone())));
+            for (relay, body) in all[writer].spread(envelopes.collect(), &nodes) {
+                if let Body::Relay(spread) = body {
+                    let from = NodeId(writer as u32);
+                    assert!(all[relay.index()].receive(from, spread, Duration::ZERO).0.is_empty());
+                }
+            }
+        }
+        let passed =
+            Vec::from_iter(all.iter_mut().flat_map(|it| it.take_due(12 * SHARED_TICK_PER_HOLDER)));
+        assert_eq!(passed.len(), 144);
+
+        let (holder, Body::Relay(packet)) = passed[0].clone() else { panic!("{passed:?}") };
+        let holder = &mut all[holder.index()];
+        let (_, envelopes) = holder.receive(NodeId(132), packet, 12 * SHARED_TICK_PER_HOLDER);
+        assert_eq!(envelopes.len(), 12);
+        envelopes.into_iter().for_each(|(writer, it)| assert!(holder.reply(writer, it).is_none()));
+        assert_eq!(holder.take_due(12 * SHARED_TICK_PER_HOLDER).len(), 1);
     }
 }

@@ -31,8 +31,28 @@ pub const LINGER_PER_SIDE: Duration = Duration::from_millis(1);
 /// about this long, and an entry that left sooner would be in the way of the one that closes the epoch.
 pub const LINGER_FOR_LAST_BATCHES: Duration = Duration::from_millis(25);
 
-/// The same for a command that no epoch waits for. An entry costs every node a sync.
+/// The longest that a leader holds the log for the batches that it has forecast. To give up costs every
+/// replica a recovery, which takes longer.
+pub const FORECAST_KEPT_FOR: Duration = Duration::from_secs(1);
+
+/// A blob that takes longer than this to store shows that forecasts might not be kept.
+pub const STORED_IN_TIME: Duration = Duration::from_millis(300);
+
+/// For how long there are then none: longer than the gaps between a slow machine's stalls.
+pub const NO_FORECASTS_AFTER_LATE_BLOB: Duration = Duration::from_secs(5);
+
+/// The same after a forecast has proved wrong, so that a lasting cause costs few recoveries.
+pub const NO_FORECASTS_AFTER_WRONG_ONE: Duration = Duration::from_secs(600);
+
+/// How long a command lingers if no epoch waits for it. An entry costs every node a sync.
 pub const BACKGROUND_LINGER_PER_NODE: Duration = Duration::from_millis(2);
+
+/// On a sparse grid, the least time from one entry to the next, unless an epoch or a recovery waits for that.
+/// An entry costs the leader and each relay two packets for each node on a side. It is at most a heartbeat.
+pub const ENTRY_GAP_PER_NODE: Duration = Duration::from_micros(300);
+
+/// There, a follower that is being sent entries gets only one heartbeat in so many.
+pub const HEARTBEATS_AMONG_ENTRIES: u64 = 3;
 
 /// The least time between two of the leader's probes for reads, each of which costs it two packets
 /// for every node.
@@ -40,6 +60,16 @@ pub const PROBE_EVERY_PER_NODE: Duration = Duration::from_micros(100);
 
 /// The longest that a reply waits at a relay for the rest of its group. Most syncs are over by then.
 pub const RELAY_GATHER: Duration = Duration::from_millis(15);
+
+/// The same where replies are to ride on the next packet. Under load, the next entry or blob comes by then.
+pub const THRIFTY_RELAY_GATHER: Duration = Duration::from_millis(110);
+
+/// How long a shared relay holds a fragment for others, for each node in its column. On the slowest machines
+/// the packets of one tick take it half as long.
+pub const SHARED_TICK_PER_HOLDER: Duration = Duration::from_micros(1500);
+
+/// About the time over which a node counts its blobs, to tell whether it writes steadily.
+pub const STEADY_WRITER_PERIOD: Duration = Duration::from_secs(1);
 
 /// After so long a relay takes a reply for lost. One that still comes is passed on all the same.
 pub const RELAY_AWAITS: Duration = Duration::from_millis(500);

@@ -92,7 +92,7 @@ impl<'a> Digest<'a> {
 fn is_passed_on(received: &Event, sent: &Event) -> bool {
     (received.kind, sent.kind) == (Kind::Received, Kind::Sent)
         && (received.label, received.index) == (sent.label, sent.index)
-        && ["append", "commit", "heartbeat", "store"].contains(&sent.label)
+        && ["append", "commit", "heartbeat", "store", "forecast"].contains(&sent.label)
 }
 
 fn may_cause(cause: &Event, event: &Event, epoch: u64) -> bool {
@@ -115,7 +115,7 @@ fn may_cause(cause: &Event, event: &Event, epoch: u64) -> bool {
         (_, "advance" | "complete") => is_step || is_input || heard(&["report", "advance"]),
         (Kind::Mark, "announced") => is_news,
         (Kind::Mark, "fed" | "batch fed") => {
-            is_news || heard(&["pushed"]) || is(Kind::Task, &["coding"])
+            is_news || heard(&["pushed", "forecast"]) || is(Kind::Task, &["coding"])
         }
         (Kind::Sent, "append" | "commit" | "heartbeat") | (Kind::Disk, "log") => {
             is_news || is_proposal
@@ -126,7 +126,8 @@ fn may_cause(cause: &Event, event: &Event, epoch: u64) -> bool {
         (Kind::Sent, "propose batch") => is_alike || is_stored,
         (Kind::Sent, "stored") => is_alike || is(Kind::Disk, &["fragment"]),
         (Kind::Disk, "fragment") => heard(&["store"]) || is(Kind::Task, &["coding"]),
-        (Kind::Sent, "store" | "pushed") => is(Kind::Task, &["coding"]),
+        (Kind::Sent, "store" | "pushed" | "storing") => is_alike || is(Kind::Task, &["coding"]),
+        (Kind::Sent, "forecast") => is_proposal || heard(&["storing"]),
         (Kind::Sent, "fetched") => heard(&["fetch"]),
         (Kind::Sent, "fetch") => is_news,
         (Kind::Task, _) | (Kind::Sent, "forward") => {

@@ -1,11 +1,12 @@
-//! Starts on batches and closes as soon as they are logged, two rounds of Raft before they are final.
+//! Starts on batches and closes as soon as they are logged or forecast, well before they are final.
 //!
-//! A member feeds its share of the batches that [the log foretells](tidewater_ledger::Ledger::foreseen),
+//! A member feeds its share of the batches that [are foreseen](tidewater_ledger::Ledger::foreseen_epoch),
 //! and at a close ends the input. But no epoch completes until every member has also closed it. The invariant:
 //! a member closes an epoch only if the rows that it fed are, byte for byte, its share of the final ones,
 //! and it gave the job the final time of the close. Those are all that a job can learn of an epoch.
 //!
-//! A guess can be wrong only after a change of leader, and its replica must then start again. So there
+//! A guess can be wrong only if the leader changes, or an epoch's last batch is not stored as it was
+//! forecast. Its replica must then start again. So there
 //! is none before the first checkpoint, nor while the workers may hold the last copy of anything.
 
 use std::time::Duration;
@@ -53,17 +54,17 @@ impl Guess {
         next: Place,
         is_ours: impl Fn(&Batch) -> bool,
     ) {
-        let Some(foreseen) = cx.ledger.foreseen().filter(|_| self.end.is_none()) else { return };
-        let logged = foreseen.epoch(next.epoch).and_then(|it| it.batches.get(next.index..));
-        for batch in logged.unwrap_or_default().iter().filter(|it| is_ours(it) && it.len > 0) {
+        let foreseen = cx.ledger.foreseen_epoch(next.epoch);
+        let Some(foreseen) = foreseen.filter(|_| self.end.is_none()) else { return };
+        for batch in foreseen.batches().skip(next.index).filter(|it| is_ours(it) && it.len > 0) {
             if !self.batches.iter().any(|(fed, _)| is_same(fed, batch)) {
                 let Some(rows) = cx.ledger.foreseen_payload(batch) else { return };
                 engine.feed(&batch.input, next.epoch, rows.clone());
                 self.batches.push((batch.clone(), rows));
             }
         }
-        if next.epoch < foreseen.open_epoch() {
-            let closed_at = foreseen.closed_at(next.epoch);
+        if foreseen.is_closed {
+            let closed_at = foreseen.closed_at;
             closed_at.into_iter().for_each(|at| engine.set_closed_at(next.epoch, at.0));
             engine.end_input();
             self.end = Some((cx.now, closed_at));

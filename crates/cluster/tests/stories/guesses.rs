@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tidewater_cluster::NewBatch;
-use tidewater_cluster::ledger::Timestamp;
+use tidewater_cluster::ledger::{After, Timestamp, Vote};
+use tidewater_cluster::{NewBatch, Part};
 use tidewater_dataflow::{Epoch, Scope, Watch};
 
 use crate::world::{Packet, World};
@@ -109,6 +109,24 @@ impl Story {
         misled
     }
 
+    /// Votes to close after `last`, and sends that through a follower. Returns the follower once workers
+    /// have ended the epoch, which must be before the batch is stored.
+    fn forecast(&mut self, last: NewBatch) -> u32 {
+        let (world, epoch) = (&mut self.world, self.open);
+        let (leader, vote) = (world.leader(0), After::new(&last.input, &last.producer, 1));
+        let (taker, part) =
+            ((leader + 1) % NODES, Part { index: 0, of: 1, vote: Vote::After(vote) });
+        (0..NODES)
+            .for_each(|it| world.act(it, |node, now| node.set_clock(Timestamp(1 << 40), now)));
+        world.run_for(Duration::from_millis(250));
+        world.slow_syncs(Duration::from_millis(100));
+        world.act(leader, |node, now| node.close(epoch, Some(part), now));
+        world.act(taker, |node, now| node.submit(last, now));
+        world.run_until(|_| self.ended.lock().unwrap().last().unwrap().0 == epoch);
+        assert!(world.node(taker).ledger().pending_bytes() > 0);
+        taker
+    }
+
     /// Closes the epoch with only the misled replica computing. The world checks each digest that is announced.
     fn goes_on_rightly(mut self, misled: &[u32]) {
         let others = (0..NODES).filter(|it| !misled.contains(it));
@@ -151,4 +169,33 @@ fn a_batch_that_was_fed_and_never_became_final_is_not_counted() {
     let stray = job::batches(epoch).map(|it| NewBatch { producer: "stray".into(), ..it }).next();
     let misled = story.mislead(stray);
     story.goes_on_rightly(&misled);
+}
+
+#[test]
+fn workers_finish_with_an_epoch_before_its_last_batch_is_stored_and_nothing_gets_in_ahead_of_that()
+{
+    let mut story = Story::begin();
+    let (epoch, generations) = (story.world.send_rows(0), story.world.generations.clone());
+    let taker = story.forecast(job::ballast_of(1, 0));
+    let (leader, world) = (story.world.leader(0), &mut story.world);
+    world.pause(taker, true);
+    let stray = NewBatch { producer: "stray".into(), ..job::batches(epoch).next().unwrap() };
+    let stray = world.act(leader, |node, now| node.submit(stray, now));
+    world.act(leader, |node, now| node.close(epoch, None, now));
+    world.run_for(Duration::from_millis(500));
+    world.pause(taker, false);
+    world.finish_epochs(0, 2);
+    assert!(world.answer(leader, stray).unwrap().is_err());
+    assert_eq!(world.generations, generations);
+}
+
+#[test]
+fn a_batch_that_was_forecast_and_never_stored_is_not_counted() {
+    let mut story = Story::begin();
+    let epoch = story.world.send_rows(0);
+    let stray = NewBatch { producer: "stray".into(), ..job::batches(epoch).next().unwrap() };
+    let (leader, taker) = (story.world.leader(0), story.forecast(stray));
+    story.world.kill(taker);
+    story.world.close(leader, epoch);
+    story.world.finish_epochs(leader, 2);
 }

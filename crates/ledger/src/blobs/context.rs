@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::message::FragmentMessage;
 use super::task::Task;
 use crate::node_set::NodeSet;
+use crate::state::Storing;
 use crate::timing::{HUNG_REQUEST_TIMEOUTS, LONGEST_PROBE_GAP, PROBE_INTERVAL_PER_NODE};
 use crate::{Config, DiskId, DiskRequest, Failure, Incarnation, NodeId, Reply, State, Ticket};
 
@@ -39,7 +40,12 @@ impl Context<'_> {
     /// The longest gap between two probes of one peer. All nodes may be probing all others.
     pub(super) fn longest_probe_interval(&self) -> Duration {
         let usual = self.config.election_timeout.min(LONGEST_PROBE_GAP);
-        usual.max(PROBE_INTERVAL_PER_NODE * self.config.nodes)
+        usual.max(self.time_to_probe_all())
+    }
+
+    /// The least time over which a node may probe every other, if all do so at once.
+    pub(super) fn time_to_probe_all(&self) -> Duration {
+        PROBE_INTERVAL_PER_NODE * self.config.nodes
     }
 
     /// When to probe next about something that has `waited` so long: ever more seldom.
@@ -65,6 +71,8 @@ pub(crate) trait Outputs {
     fn spread(&mut self, messages: Vec<(NodeId, FragmentMessage)>, lively: &NodeSet);
     /// Answers a writer by the way that its last message came.
     fn reply(&mut self, writer: NodeId, message: FragmentMessage);
+    /// Tells the leader, if there is one, of batches that are being stored.
+    fn give_notice(&mut self, storing: Storing);
     fn disk(&mut self, request: DiskRequest) -> DiskId;
     fn run(&mut self, task: Task);
     fn answer(&mut self, ticket: Ticket, result: Result<Reply, Failure>);

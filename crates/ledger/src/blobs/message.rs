@@ -31,6 +31,7 @@ pub(crate) enum FragmentMessage {
     Stored {
         blob: BlobId,
         incarnation: Incarnation,
+        urgency: Urgency,
     } = 3,
     Refused {
         blob: BlobId,

@@ -22,6 +22,7 @@ pub(super) fn of_envelope(envelope: &Envelope) -> Label {
             Kind::HeartbeatReply(_) => ("heartbeat reply", 0),
             _ => ("raft", 0),
         },
+        Envelope::Forecast(forecast) => ("forecast", forecast.after.at.index),
         Envelope::Fragment(message) => match message {
             FragmentMessage::Store { blob, .. } => ("store", number_of(blob)),
             FragmentMessage::Stored { blob, .. } => ("stored", number_of(blob)),
@@ -37,16 +38,7 @@ pub(super) fn of_envelope(envelope: &Envelope) -> Label {
 
 /// A relay's message is named for the latest entry or blob that it concerns.
 pub(super) fn of_relayed(message: &RelayMessage) -> Label {
-    let envelope = match message {
-        RelayMessage::Spread(all) => all.last().map(|it| &it.1),
-        RelayMessage::Gathered(all) => {
-            all.iter().map(|it| &it.1).max_by_key(|it| of_envelope(it).1)
-        }
-        RelayMessage::Passed { envelope, .. } | RelayMessage::Reply { envelope, .. } => {
-            Some(envelope)
-        }
-    };
-    envelope.map_or(("relay", 0), of_envelope)
+    message.envelopes().map(of_envelope).max_by_key(|label| label.1).unwrap_or(("relay", 0))
 }
 
 pub(super) fn of_proposal(commands: &[Command]) -> Label {

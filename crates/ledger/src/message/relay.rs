@@ -1,9 +1,13 @@
 //! The messages that may go through a relay, and those in which relays carry them.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 
 use super::raft::{Kind, RaftMessage};
 use crate::blobs::FragmentMessage;
+use crate::state::Forecast;
 use crate::{BlobId, NodeId};
 
 /// A message that may be relayed.
@@ -11,6 +15,7 @@ use crate::{BlobId, NodeId};
 pub(crate) enum Envelope {
     Raft(RaftMessage),
     Fragment(FragmentMessage),
+    Forecast(Arc<Forecast>),
 }
 
 /// Keeps apart the replies that one origin gets as leader and as writer, which sync separately.
@@ -32,9 +37,13 @@ pub(crate) enum Subject {
 impl Envelope {
     pub fn topic(&self) -> Topic {
         match self {
-            Self::Raft(_) => Topic::Raft,
+            Self::Raft(_) | Self::Forecast(_) => Topic::Raft,
             Self::Fragment(_) => Topic::Fragment,
         }
+    }
+
+    pub fn fragment(&self) -> Option<&Bytes> {
+        if let Self::Fragment(message) = self { message.fragment() } else { None }
     }
 
     /// `None` unless it is a question that relays gather the replies to, or such a reply.
@@ -51,7 +60,7 @@ impl Envelope {
                 _ => None,
             },
             Self::Fragment(Store { blob, .. } | Stored { blob, .. }) => Some(Subject::Blob(*blob)),
-            Self::Fragment(_) => None,
+            Self::Fragment(_) | Self::Forecast(_) => None,
         }
     }
 }
@@ -62,20 +71,25 @@ impl Envelope {
 pub(crate) enum RelayMessage {
     /// Envelopes, each with the nodes that are to get it.
     Spread(Vec<(Vec<NodeId>, Envelope)>) = 0,
-    Passed {
-        origin: NodeId,
-        envelope: Envelope,
-    } = 1,
-    Reply {
-        origin: NodeId,
-        envelope: Envelope,
-    } = 2,
+    /// Envelopes for the receiver, each with its origin.
+    Passed(Vec<(NodeId, Envelope)>) = 1,
+    /// The sender's replies, each with the origin that it is for.
+    Replies(Vec<(NodeId, Envelope)>) = 2,
+    /// Replies for the receiver, each with the node that made it.
     Gathered(Vec<(NodeId, Envelope)>) = 3,
 }
 
 impl RelayMessage {
+    pub fn envelopes(&self) -> impl Iterator<Item = &Envelope> {
+        let (spread, others) = match self {
+            Self::Spread(all) => (&all[..], &[][..]),
+            Self::Passed(all) | Self::Replies(all) | Self::Gathered(all) => (&[][..], &all[..]),
+        };
+        spread.iter().map(|it| &it.1).chain(others.iter().map(|it| &it.1))
+    }
+
     /// Whether its envelopes are from others than its sender.
     pub fn is_second_hand(&self) -> bool {
-        matches!(self, Self::Passed { .. } | Self::Gathered(_))
+        matches!(self, Self::Passed(_) | Self::Gathered(_))
     }
 }

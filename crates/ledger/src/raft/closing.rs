@@ -69,6 +69,10 @@ impl Closing {
         is_met && self.awaited.remove(&producer).is_some()
     }
 
+    pub fn awaits_only_batches(&self) -> bool {
+        self.role() == Role::AmongTheLast
+    }
+
     fn role(&self) -> Role {
         match (self.voted.len() >= self.parts as usize, self.awaited.is_empty()) {
             (false, _) => Role::Early,

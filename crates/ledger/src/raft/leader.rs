@@ -3,7 +3,8 @@
 //!
 //! News of a commit rides on the next entry if one is leaving. If not, it goes at once to the nodes
 //! that wait for it, and to the rest with the next heartbeat. An entry that needs a record of its commit
-//! to be [final](super::finality) gets that at once, in an entry of its own if no other is due.
+//! to be [final](super::finality) gets that in an entry of its own if no other is due. That leaves at once,
+//! unless it must keep the [gap](super::group_commit) between entries.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -12,7 +13,8 @@ use std::time::Duration;
 use super::clocks::Clocks;
 use super::congestion::Congestion;
 use super::driver::RaftDriver;
-use super::group_commit::GroupCommit;
+use super::forecaster::Forecaster;
+use super::group_commit::{GroupCommit, NextEntry, blob_of_batches, entry_gap};
 use super::reads::Prober;
 use super::resends::Resends;
 use crate::config::planted;
@@ -20,10 +22,10 @@ use crate::disk::encode;
 use crate::message::{Envelope, Kind, RaftMessage};
 use crate::node_set::NodeSet;
 use crate::outbox::Outbox;
-use crate::position::Position;
+use crate::position::{HashedPosition, Position};
 use crate::state::{Action, Changes, Command};
-use crate::timing::{RESEND_ENTRIES_TIMEOUTS, RESEND_LOG_TIMEOUTS, TICK};
-use crate::{Config, Membership, NodeId, StateEvent};
+use crate::timing::{HEARTBEATS_AMONG_ENTRIES, RESEND_ENTRIES_TIMEOUTS, RESEND_LOG_TIMEOUTS, TICK};
+use crate::{Config, Membership, NodeId, State, StateEvent};
 
 /// Entries that come to no more than this, for all followers together, cost little to send twice.
 const CHEAP_RESEND_BYTES: usize = 256 << 10;
@@ -42,16 +44,23 @@ pub(super) struct Leader {
     leases: BTreeMap<NodeId, Duration>,
     pub reachable: NodeSet,
     waiting: GroupCommit,
+    pub forecaster: Forecaster,
     /// Those of them that answered the last heartbeats, and so can be reached through relays.
     responsive: NodeSet,
     /// The nodes that wait to hear of what has been applied.
     audience: NodeSet,
+    has_news_for_all: bool,
     /// The nodes that have taken batches, or requests to close, since the last announcement.
     takers: NodeSet,
     /// Those that are to be told of an announcement directly, since their clients probably wait for it.
     listeners: NodeSet,
     /// The commit that its latest entry records.
     recorded: u64,
+    /// The last entry whose record is to follow without a gap, and when any other's is due.
+    hurried: u64,
+    record_due: Option<Duration>,
+    /// What the last heartbeat to all said of the reachable nodes and the slack.
+    told: (NodeSet, Duration),
     next_tick: Duration,
     /// Where the log ended at the last two ticks, the earlier first.
     ends: [u64; 2],
@@ -86,11 +95,16 @@ impl Leader {
             leases: presumed.iter().map(|node| (node, grace)).collect(),
             reachable: NodeSet::default(),
             waiting: GroupCommit::default(),
+            forecaster: Forecaster::default(),
             responsive: NodeSet::default(),
             audience: NodeSet::default(),
+            has_news_for_all: false,
             takers: NodeSet::default(),
             listeners: NodeSet::default(),
             recorded: 0,
+            hurried: 0,
+            record_due: None,
+            told: Default::default(),
             next_tick: now + TICK,
             ends: [0; 2],
             recent_ends: [u64::MAX; 2],
@@ -114,7 +128,19 @@ impl Leader {
         {
             self.takers.insert(origin.node);
         }
+        self.forecaster.note_command(blob_of_batches(&command), now);
         self.waiting.add(command, config, now);
+    }
+
+    /// Tells every node how the open epoch will close, if that is now known. `log` has the state that the
+    /// log leads to, and its end.
+    pub fn forecast(&mut self, log: (&State, HashedPosition), now: Duration, out: &mut Outbox) {
+        let time = self.clocks.time(now);
+        if let Some(forecast) = self.forecaster.advance(log, time, &mut self.waiting, now) {
+            let envelope = Envelope::Forecast(forecast.into());
+            let envelopes = self.reachable.iter().map(|node| (node, envelope.clone()));
+            out.spread(envelopes.collect(), &self.responsive);
+        }
     }
 
     pub fn hear(&mut self, follower: NodeId, config: &Config, now: Duration) {
@@ -149,7 +175,7 @@ impl Leader {
 
     pub fn wake_at(&self, driver: &RaftDriver) -> Duration {
         let timers = self.waiting.due(driver.in_flight()).into_iter().chain(self.next_close);
-        timers.chain(self.prober.wake_at()).min().unwrap_or(Duration::MAX)
+        timers.chain(self.record_due).chain(self.prober.wake_at()).min().unwrap_or(Duration::MAX)
     }
 
     /// A new leader has `grace` in which to hear from a majority for the first time.
@@ -170,13 +196,13 @@ impl Leader {
         now: Duration,
         out: &mut Outbox,
     ) {
-        let lease = |node| self.leases.get(&node).copied().unwrap_or_default();
         let peers = || membership.nodes().filter(|&node| node != config.node);
         self.congestion.on_heartbeat(&self.reachable, config);
         let slack = self.congestion.slack();
-        let is_there = |&node: &NodeId| {
-            node == config.node || self.leases.get(&node).is_some_and(|&until| now < until + slack)
-        };
+        // More slack does not revive a lease that has run out.
+        self.leases.retain(|_, until| now < *until + slack);
+        let lease = |node| self.leases.get(&node).copied().unwrap_or_default();
+        let is_there = |node: &NodeId| *node == config.node || self.leases.contains_key(node);
         self.reachable = membership.nodes().filter(is_there).collect();
         let recent = now + config.election_timeout.saturating_sub(5 * config.heartbeat / 2);
         // Missed entries are resent directly. One that stays behind must show that it can be reached
@@ -193,7 +219,15 @@ impl Leader {
             reachable: self.reachable.clone(),
             slack_millis: slack.as_millis() as u32,
         };
-        self.tell(peers(), kind, out);
+        // An entry shows as well as a heartbeat that both ends are alive.
+        let is_needless = mem::replace(&mut self.told, (self.reachable.clone(), slack))
+            == self.told
+            && !entry_gap(config).is_zero()
+            && self.responsive.len() >= config.relay_from
+            && self.recent_ends[0] < self.recent_ends[1]
+            && !self.heartbeats_sent.is_multiple_of(HEARTBEATS_AMONG_ENTRIES);
+        let is_spared = |node| is_needless && self.responsive.contains(node);
+        self.tell(peers().filter(|&node| !is_spared(node)), kind, out);
         for peer in peers().filter(|&peer| !self.reachable.contains(peer)) {
             driver.report_unreachable(peer);
         }
@@ -252,21 +286,30 @@ impl Leader {
             self.tell(followers, Kind::Commit(driver.hashed_commit()), out);
         }
         let audience = mem::take(&mut self.audience);
+        let has_news_for_all = mem::take(&mut self.has_news_for_all);
         let lags = planted!(config, ExtraCommitRound);
         let most_in_flight = if lags { 1 } else { MOST_IN_FLIGHT };
         let owes_record = awaited > self.recorded && driver.in_flight() < most_in_flight;
-        let due = self.waiting.take_if_due(driver.in_flight(), now);
-        if let Some(mut commands) = due.or(owes_record.then(Vec::new)) {
+        let due = self.waiting.take_if_due(driver.in_flight(), self.clocks.time(now), now);
+        let gap = entry_gap(config);
+        let is_hurried = gap.is_zero() || self.hurried > self.recorded;
+        let is_gathering = !self.waiting.commands().is_empty();
+        let record_due = if is_hurried { now } else { self.waiting.gap_ends };
+        self.record_due = (owes_record && (is_hurried || !is_gathering)).then_some(record_due);
+        let record = self.record_due.filter(|&due| due <= now).map(|_| NextEntry::default());
+        // The next entry will soon tell those who wait only for their own batches and chunks.
+        let may_wait = !is_hurried && (owes_record || is_gathering) && !has_news_for_all;
+        if let Some(NextEntry { mut commands, time, is_hurried }) = due.or(record) {
             let earlier = mem::replace(&mut self.commit_at_entry, driver.commit());
             let through = if lags { earlier } else { driver.commit() };
             self.recorded = through.index;
             let keep_seconds = config.keep.as_secs().try_into().unwrap_or(u32::MAX);
-            // A bare record gets no time, or it would need a record of its own, and so on for ever.
-            let time = self.clocks.time(now).filter(|_| !commands.is_empty());
             commands.splice(..0, time.map(|now| Command::Clock { now, keep_seconds }));
             commands.push(synced_record(through, driver));
             driver.propose(encode(&commands), &self.responsive);
-        } else if audience.len() > 0 {
+            (self.record_due, self.waiting.gap_ends) = (None, now + gap);
+            self.hurried = if is_hurried { driver.last().index } else { self.hurried };
+        } else if audience.len() > 0 && !may_wait {
             let followers = audience.iter().filter(|&node| node != config.node);
             self.tell(followers, Kind::Commit(driver.hashed_commit()), out);
         }
@@ -287,7 +330,7 @@ impl Leader {
     /// A batch matters at once only to the node that took it. Any other event matters to all.
     pub fn note_applied(&mut self, changes: &Changes) {
         if changes.events.iter().any(|event| !matches!(event, StateEvent::Batch(_))) {
-            self.audience = self.reachable.clone();
+            (self.audience, self.has_news_for_all) = (self.reachable.clone(), true);
         }
         for event in &changes.events {
             match event {

@@ -3,13 +3,17 @@
 //! An origin can do nothing with fewer replies than its quorum, and has little use for more. So a relay
 //! sends a packet when its group has given its share of that quorum, another a little later in case
 //! other groups are slow, and a last one for the rest. That is three packets, however large the group.
+//!
+//! On a sparse grid the origin has so many relays that their packets are what it waits for. So while nearly
+//! all nodes are up, a relay there is *thrifty*: it sends only the second packet, and the rest of the replies
+//! ride on its next.
 
 use std::mem;
 use std::time::Duration;
 
 use crate::NodeId;
 use crate::message::{Envelope, Subject};
-use crate::timing::{RELAY_AWAITS, RELAY_GATHER};
+use crate::timing::{RELAY_AWAITS, RELAY_GATHER, THRIFTY_RELAY_GATHER};
 
 #[derive(Default)]
 pub(super) struct Gathering {
@@ -17,43 +21,53 @@ pub(super) struct Gathering {
     questions: Vec<Question>,
     replies: Vec<(NodeId, Envelope)>,
     due: Option<Duration>,
+    /// The longest that it holds a reply.
+    patience: Duration,
 }
 
 /// Envelopes on one subject that a relay has passed on together.
 struct Question {
     subject: Subject,
-    asked: usize,
+    /// The numbers of awaited nodes at which it sends what it has.
+    sends_at: Vec<usize>,
     awaited: Vec<NodeId>,
     expires_at: Duration,
 }
 
-impl Question {
-    /// Whether the reply that has just come is one that the origin may be waiting for.
-    fn has_news(&self) -> bool {
-        let twelfths: &[usize] = match self.subject {
-            Subject::Entry(_) | Subject::Probe(_) => &[6, 8],
-            Subject::Blob(_) => &[9, 10],
-            Subject::Heartbeat => &[],
-        };
-        let answered = self.asked - self.awaited.len();
-        self.awaited.is_empty() || twelfths.iter().any(|it| answered == self.asked * it / 12 + 1)
-    }
-}
-
 impl Gathering {
-    pub fn expect(&mut self, subject: Subject, awaited: Vec<NodeId>, now: Duration) {
+    pub fn expect(
+        &mut self,
+        subject: Subject,
+        awaited: Vec<NodeId>,
+        is_thrifty: bool,
+        now: Duration,
+    ) {
         // Nothing tells one heartbeat's replies from the last one's.
         self.questions.retain(|it| it.subject != subject);
-        let (asked, expires_at) = (awaited.len(), now + RELAY_AWAITS);
-        self.questions.push(Question { subject, asked, awaited, expires_at });
+        let twelfths: &[usize] = match (subject, is_thrifty) {
+            (Subject::Entry(_) | Subject::Probe(_), false) => &[6, 8, 12],
+            (Subject::Entry(_) | Subject::Probe(_), true) => &[8],
+            (Subject::Blob(_), false) => &[9, 10, 12],
+            (Subject::Blob(_), true) => &[11],
+            (Subject::Heartbeat, _) => &[12],
+        };
+        self.patience = if is_thrifty { THRIFTY_RELAY_GATHER } else { RELAY_GATHER };
+        let left = |share| awaited.len().saturating_sub(awaited.len() * share / 12 + 1);
+        let sends_at = twelfths.iter().map(left).collect();
+        self.questions.push(Question {
+            subject,
+            sends_at,
+            awaited,
+            expires_at: now + RELAY_AWAITS,
+        });
     }
 
     pub fn add(&mut self, from: NodeId, reply: Envelope, now: Duration) {
-        let due = self.due.get_or_insert(now + RELAY_GATHER);
+        let due = self.due.get_or_insert(now + self.patience.max(RELAY_GATHER));
         let subject = reply.subject();
         if let Some(question) = self.questions.iter_mut().find(|it| Some(it.subject) == subject) {
             question.awaited.retain(|&node| node != from);
-            *due = if question.has_news() { now } else { *due };
+            *due = if question.sends_at.contains(&question.awaited.len()) { now } else { *due };
         }
         self.replies.push((from, reply));
     }
@@ -80,7 +94,7 @@ mod tests {
     fn expecting(subjects: &[Subject]) -> Gathering {
         let mut gathering = Gathering::default();
         for &subject in subjects {
-            gathering.expect(subject, (1..=32).map(NodeId).collect(), Duration::ZERO);
+            gathering.expect(subject, (1..=32).map(NodeId).collect(), false, Duration::ZERO);
         }
         gathering
     }
@@ -102,6 +116,17 @@ mod tests {
             assert_eq!(packets(&mut gathering, Kind::Appended { index }, 32), [17, 22, 32]);
         }
         assert!(gathering.is_over());
+    }
+
+    #[test]
+    fn a_thrifty_relay_sends_one_packet_for_each_entry() {
+        let mut gathering = Gathering::default();
+        for index in [7, 8] {
+            let nodes = (1..=32).map(NodeId).collect();
+            gathering.expect(Subject::Entry(index), nodes, true, Duration::ZERO);
+            assert_eq!(packets(&mut gathering, Kind::Appended { index }, 32), [22]);
+        }
+        assert_eq!(gathering.take_if_due(THRIFTY_RELAY_GATHER).map(|it| it.len()), Some(10));
     }
 
     #[test]

@@ -44,6 +44,12 @@ pub struct EpochRecord {
     pub is_bulk_load: bool,
 }
 
+impl EpochRecord {
+    fn batches_of(&self, producer: u128) -> u32 {
+        self.ids.iter().filter(|(id, _)| id.producer == producer).count() as u32
+    }
+}
+
 /// A batch that was in the ledger, and that a salvage could not decode, or has left out.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MissingBatch {
@@ -198,9 +204,17 @@ impl Epochs {
             return Err(Failure::PartsDisagree { of });
         }
         let votes = self.votes.get_or_insert_with(|| Votes::new(of));
-        let ids = self.records.get(&epoch).map_or(&[][..], |record| &record.ids);
-        votes.cast(part, |from| ids.iter().filter(|(id, _)| id.producer == from).count() as u32);
+        votes.cast(part, |from| self.records.get(&epoch).map_or(0, |it| it.batches_of(from)));
         Ok(self.is_voted_closed())
+    }
+
+    pub fn votes(&self) -> Option<&Votes> {
+        self.votes.as_ref()
+    }
+
+    /// How many batches the open epoch has from `producer`.
+    pub fn batches_of(&self, producer: u128) -> u32 {
+        self.records.get(&self.open).map_or(0, |record| record.batches_of(producer))
     }
 
     pub fn are_all_parts_idle(&self) -> bool {

@@ -19,6 +19,7 @@ mod checkpoints;
 mod command;
 mod earlier_bookmarks;
 mod epochs;
+mod forecast;
 mod generations;
 mod lifetimes;
 mod manifest;
@@ -61,6 +62,8 @@ pub(crate) use self::command::{
 use self::earlier_bookmarks::EarlierBookmarks;
 use self::epochs::Epochs;
 pub use self::epochs::{EpochRecord, MissingBatch};
+use self::forecast::Draft;
+pub(crate) use self::forecast::{Forecast, Storing};
 use self::generations::Generations;
 pub(crate) use self::lifetimes::LIFETIME_TICKS;
 use self::lifetimes::Lifetimes;
@@ -446,6 +449,10 @@ impl State {
 
     pub(crate) fn earliest_next_close(&self) -> Option<Timestamp> {
         self.times.earliest_next_close()
+    }
+
+    pub(crate) fn draft(&self) -> Draft<'_> {
+        Draft::of(&self.epochs, &self.times)
     }
 
     pub(crate) fn clock(&self) -> u64 {

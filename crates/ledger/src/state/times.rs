@@ -35,6 +35,12 @@ impl Times {
         (self.clock, self.keep_seconds) = (Some(now), keep_seconds);
     }
 
+    /// A copy with only what decides when the `open` epoch closes.
+    pub fn latest_only(&self, open: Epoch) -> Times {
+        let last = self.closed.range(..open).next_back().map(|(&epoch, &at)| (epoch, at));
+        Times { closed: last.into_iter().collect(), ..*self }
+    }
+
     pub fn of(&self, closed: Epoch) -> Option<Timestamp> {
         self.closed.get(&closed).copied()
     }

@@ -80,7 +80,7 @@ fn a_relay_is_not_believed_until_it_knows_of_the_latest_change_of_nodes() {
         world.deliver(relay, receiver, message.clone());
         world.machines[receiver].packets_sent > before
     };
-    let heartbeat = overhear(&mut world, "Passed { origin", |world| world.run_for(seconds(1)));
+    let heartbeat = overhear(&mut world, "Passed([", |world| world.run_for(seconds(1)));
     assert!(is_answered(&mut world, &heartbeat));
     ask(&mut world, leader, &[], &[removed]).unwrap();
     await_nodes(&mut world, &Vec::from_iter((0..5).filter(|&it| it != removed)));

@@ -60,13 +60,14 @@ impl Content {
         }
     }
 
+    pub fn headers(&self, part_hashes: &[u64]) -> Vec<BatchHeader> {
+        let Self::Batches(batches) = self else { return Vec::new() };
+        batches.iter().zip(part_hashes).map(|((_, batch, _), &hash)| header(batch, hash)).collect()
+    }
+
     pub fn into_action(self, descriptor: Descriptor, part_hashes: &[u64]) -> Action {
         match self {
-            Self::Batches(batches) => {
-                let hashed = batches.into_iter().zip(part_hashes);
-                let batches = hashed.map(|((_, batch, _), &hash)| header(batch, hash)).collect();
-                Action::Batches { descriptor, batches }
-            }
+            Self::Batches(_) => Action::Batches { descriptor, batches: self.headers(part_hashes) },
             Self::Replacement(name, _) => Action::Replace { name, descriptor },
             Self::Chunks(_, cut, chunks) => {
                 Action::Chunks { descriptor, cut, chunks: chunks.into_iter().map(saved).collect() }
@@ -75,10 +76,10 @@ impl Content {
     }
 }
 
-fn header(batch: NewBatch, content_hash: u64) -> BatchHeader {
-    let NewBatch { input, producer, sequence, epoch, rows, payload, room } = batch;
-    let id = BatchId::new(&input, &producer, sequence);
-    BatchHeader { input, id, epoch, rows, len: payload.len() as u64, content_hash, room }
+fn header(batch: &NewBatch, content_hash: u64) -> BatchHeader {
+    let &NewBatch { ref input, ref producer, sequence, epoch, rows, ref payload, room } = batch;
+    let (id, len) = (BatchId::new(input, producer, sequence), payload.len() as u64);
+    BatchHeader { input: input.clone(), id, epoch, rows, len, content_hash, room }
 }
 
 fn saved(chunk: NewChunk) -> SavedChunk {
