@@ -22,6 +22,8 @@ struct Peer {
     /// Whether the writer or the reader wants it pinged.
     is_awaited: bool,
     next_ping_at: Duration,
+    /// The same if nobody wants it pinged, and it is only in doubt.
+    next_check_at: Duration,
     disk: DiskWaits,
     /// When the leader last ceased to hear it.
     dropped_out_at: Option<Duration>,
@@ -116,11 +118,15 @@ impl Peers {
         }
         for (&node, peer) in &mut self.peers {
             let is_in_doubt = peer.unanswered_since.is_some() || peer.disk != DiskWaits::default();
-            let is_wanted = peer.is_awaited || (is_in_doubt && context.reachable.contains(node));
+            let is_wanted = peer.is_awaited
+                || (is_in_doubt
+                    && context.now >= peer.next_check_at
+                    && context.reachable.contains(node));
             if is_wanted && context.now >= peer.next_ping_at {
                 let since = *peer.unanswered_since.get_or_insert(context.now);
                 let waited = (context.now - since).max(self.round_trip.outlier());
                 (peer.is_awaited, peer.next_ping_at) = (false, context.next_probe_at(waited));
+                peer.next_check_at = context.now + context.time_to_probe_all();
                 context.out.send(
                     node,
                     FragmentMessage::Ping { oldest_undelivered: oldest_undelivered(node) },

@@ -20,6 +20,7 @@ use crate::blobs::message::FragmentMessage;
 use crate::blobs::peers::Peers;
 use crate::config::planted;
 use crate::node_set::NodeSet;
+use crate::timing::THRIFTY_RELAY_GATHER;
 use crate::{BlobId, NodeId, Urgency};
 
 /// A larger fragment goes directly: its bytes would cost a relay more than its packet saves.
@@ -30,6 +31,9 @@ const FRAGMENT_OVERHEAD: usize = 256;
 
 /// A holder that loses its fragments this many times running is making no progress.
 const MAX_LOSSES: u32 = 4;
+
+/// In a large cluster, how many late holders of batches, and of bulk, are probed at one heartbeat.
+const PROBES_PER_HEARTBEAT: [usize; 2] = [16, 2];
 
 struct Fragment {
     bytes: Bytes,
@@ -306,6 +310,7 @@ impl SendQueues {
     pub fn on_heartbeat(&mut self, peers: &mut Peers, context: &mut Context) {
         let slow_holders = self.queues.values().filter(|queue| queue.trailing_bytes() > 0).count();
         let most_trailing = 2 * context.window_bytes() / slow_holders.max(1);
+        let mut due = Vec::new();
         for (&(holder, urgency), queue) in &mut self.queues {
             // The first may be waiting for its invitation, however large it is.
             queue
@@ -320,14 +325,38 @@ impl SendQueues {
                 continue;
             };
             let usual = self.confirmation[urgency as usize].outlier();
-            let late = usual.max(context.config.heartbeat).min(context.longest_probe_interval());
+            // Bulk is often seconds late, and in a large cluster relays hold the last confirmations back.
+            let least = context.time_to_probe_all();
+            let least = if urgency == Urgency::Bulk {
+                least
+            } else {
+                (least / 4).min(3 * THRIFTY_RELAY_GATHER)
+            };
+            let late = usual
+                .max(least)
+                .max(context.config.heartbeat)
+                .min(context.longest_probe_interval());
             if planted!(context.config, LateIsLost) {
                 resend_if_late(holder, urgency, queue, context);
             }
-            if waited < late || context.now < queue.next_probe_at {
-                continue;
+            if waited >= late && context.now >= queue.next_probe_at {
+                let next_probe_at =
+                    context.next_probe_at(waited.max(usual)).max(context.now + least);
+                due.push((queue.next_probe_at, holder, urgency, late, next_probe_at));
             }
-            queue.next_probe_at = context.next_probe_at(waited.max(usual));
+        }
+        // When most holders are late, this node or the whole cluster is busy, and probes would add to that.
+        let is_rationed = context.config.nodes > context.config.relay_from;
+        let mut rations = if is_rationed { PROBES_PER_HEARTBEAT } else { [usize::MAX; 2] };
+        due.sort_by_key(|&(since, ..)| is_rationed.then_some(since));
+        for (_, holder, urgency, late, next_probe_at) in due {
+            let queue = self.queues.get_mut(&(holder, urgency)).expect("it is due");
+            // A holder that heard nothing of a trailing fragment would rebuild it.
+            if queue.oldest().is_some_and(|(_, it)| it.status != Status::Trailing) {
+                let Some(left) = rations[urgency as usize].checked_sub(1) else { continue };
+                rations[urgency as usize] = left;
+            }
+            queue.next_probe_at = next_probe_at;
             peers.ping(holder);
             queue.offers(context).into_iter().for_each(|offer| context.out.send(holder, offer));
             let overdue = queue.in_flight.iter().filter(|(_, it)| context.now >= it.sent_at + late);
