@@ -273,6 +273,12 @@ pub(crate) const RECEIPT_TIMEOUT: Duration = millis(300);
 pub(crate) const PAYLOAD_PATIENCE: Duration = millis(400);
 /// Nobody waits for one bulk message, so those gather for longer.
 pub(crate) const BULK_GAP: Duration = millis(20);
+/// A corner gathers the bulk of others for a *tick* more, which grows with the number of savers. The longest
+/// still lets a checkpoint's last fragments arrive before the close.
+pub(crate) const BULK_TICK_PER_NODE: Duration = Duration::from_micros(400);
+pub(crate) const LONGEST_BULK_TICK: Duration = millis(100);
+/// A receipt for bulk, or for its confirmations, waits so many ticks more for a bundle to ride on.
+pub(crate) const UNHURRIED_RECEIPT_TICKS: u32 = 4;
 /// If many neighbours have lately been given up on and then answered, all are overloaded. Going round
 /// them would add copies and connections to the load, so each such neighbour buys the rest this long.
 pub(crate) const SLACK_PER_LATE_NEIGHBOUR: Duration = millis(150);

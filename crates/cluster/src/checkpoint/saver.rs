@@ -27,8 +27,6 @@ const CHUNKS_PER_BUDGET: usize = 3;
 /// However small the budget, a chunk's fragments may be this large. A blob costs a packet to
 /// every node, so on a busy member smaller chunks would only add to what slows it.
 const LEAST_FRAGMENT_BYTES: usize = 64 << 10;
-/// The same on a sparse grid, where fragments share their packets anyway.
-const LEAST_RELAYED_FRAGMENT_BYTES: usize = 32 << 10;
 /// Smaller chunks than this share a blob, to save those packets. Larger ones do not, since a restore
 /// that deals the workers differently must fetch the whole blob for each.
 const SHARED_BLOB_BYTES: usize = 512 << 10;
@@ -254,11 +252,7 @@ impl Saver {
             self.store(cx, chunks);
         }
         self.budget.has_head_start = self.frees_room;
-        let fragment = match cx.ledger.grid().is_sparse() {
-            true => LEAST_RELAYED_FRAGMENT_BYTES,
-            false => LEAST_FRAGMENT_BYTES,
-        };
-        let least = LEAST_BYTES.max(fragment * cost::fragments_per_chunk(cx));
+        let least = LEAST_BYTES.max(LEAST_FRAGMENT_BYTES * cost::fragments_per_chunk(cx));
         let max_bytes =
             (self.budget.allowance(time) / CHUNKS_PER_BUDGET).max(least).min(full_bytes);
         if let Some(&(worker, _)) = self.unsaved.front()

@@ -9,6 +9,9 @@
 //! becomes an envelope, and the envelopes for one neighbour share a bundle. A node then has about 2√N
 //! connections, and its packets are bounded by those, however many nodes it writes to or hears from.
 //!
+//! A checkpoint sends every node a fragment of every chunk. So a corner passes those on only once a tick,
+//! and their confirmations go back through that same corner, together.
+//!
 //! **If two nodes can talk directly, no third can keep them apart.** A neighbour that gives no
 //! receipt in time is *silent* until it does. A sender goes straight to the receiver when its relay
 //! is silent, and a relay whose way on is silent returns the envelope, for the sender to do the same.
@@ -24,7 +27,10 @@ use tidewater_ledger::{Grid, Ledger, NodeId};
 use super::hop::Hop;
 use crate::driver::Effect;
 use crate::protocol::{Bundle, Content, Envelope, Lane, Message, Wire};
-use crate::timing::{LATE_NEIGHBOUR_REMEMBERED, MOST_SLACK, SLACK_PER_LATE_NEIGHBOUR};
+use crate::timing::{
+    BULK_TICK_PER_NODE, LATE_NEIGHBOUR_REMEMBERED, LONGEST_BULK_TICK, MOST_SLACK,
+    SLACK_PER_LATE_NEIGHBOUR,
+};
 
 /// So many neighbours that were given up on, and then answered, are a sign of overload.
 const LATE_NEIGHBOURS_IN_OVERLOAD: usize = 5;
@@ -74,13 +80,26 @@ pub(crate) struct Router {
     detours: BTreeMap<NodeId, Way>,
     /// The neighbour, sender and receiver of each hello that has come over a present connection.
     hellos: BTreeSet<[NodeId; 3]>,
+    /// How much longer than its own bulk this node holds that of others.
+    bulk_tick: Duration,
     effects: Vec<Effect>,
 }
 
 impl Router {
     pub fn new(us: NodeId, seed: u64) -> Router {
-        let (hops, agenda, late_neighbours, detours, hellos, effects) = Default::default();
-        Router { us, hops, first_number: seed, agenda, late_neighbours, detours, hellos, effects }
+        let (hops, agenda, late_neighbours, detours, hellos, bulk_tick, effects) =
+            Default::default();
+        Router {
+            us,
+            hops,
+            first_number: seed,
+            agenda,
+            late_neighbours,
+            detours,
+            hellos,
+            bulk_tick,
+            effects,
+        }
     }
 
     pub(super) fn detour(&mut self, to: NodeId, way: Way) {
@@ -111,6 +130,8 @@ impl Router {
         if !is_sparse && self.hops.is_empty() && self.detours.is_empty() {
             return effects;
         }
+        self.bulk_tick =
+            LONGEST_BULK_TICK.min(BULK_TICK_PER_NODE * map.grid().nodes().len() as u32);
         let must_drop = effects.iter().any(|effect| matches!(effect, Effect::DropQueued));
         for effect in effects {
             match effect {
@@ -126,10 +147,7 @@ impl Router {
                     };
                     match (message.lane(urgency), message.0) {
                         (lane, Wire::Direct(content)) if may_relay(&content) => {
-                            let corners = map.grid().corners(self.us, to);
-                            let mut corners = corners.filter(|&it| !map.is_poorly_linked(it));
-                            let corner =
-                                corners.clone().find(|&it| map.seems_up(it)).or(corners.next());
+                            let corner = self.corner(to, &content, map);
                             let is_on_a_detour = detour.is_some();
                             let envelope = Envelope { from: self.us, to, is_on_a_detour, content };
                             self.send(envelope, detour.or(corner), lane, now);
@@ -153,6 +171,12 @@ impl Router {
             self.effects.push(Effect::DropQueued);
         }
         std::mem::take(&mut self.effects)
+    }
+
+    fn corner(&self, to: NodeId, content: &Content, map: &impl Map) -> Option<NodeId> {
+        let (one, other) = if content.confirms_bulk() { (to, self.us) } else { (self.us, to) };
+        let mut corners = map.grid().corners(one, other).filter(|&it| !map.is_poorly_linked(it));
+        corners.clone().find(|&it| map.seems_up(it)).or(corners.next())
     }
 
     /// Does a relay's part, and returns the messages that are for this node, with their senders.
@@ -179,9 +203,9 @@ impl Router {
                 // The receiver takes a relay's word for who sent it.
                 (false, false) if envelope.from != from => {}
                 (false, false) if self.hop(envelope.to).may_take(lane, now) => {
-                    self.hop(envelope.to).queue(envelope, lane);
+                    self.hop(envelope.to).queue(envelope, lane, false, now);
                 }
-                (false, false) => self.give_back(envelope, lane),
+                (false, false) => self.give_back(envelope, lane, now),
             }
         }
         ours
@@ -189,7 +213,7 @@ impl Router {
 
     /// Bytes have just crossed the link to `neighbour`, after waiting long in its queues.
     pub fn link_is_backed_up(&mut self, neighbour: NodeId, now: Duration) {
-        self.hops.entry(neighbour).and_modify(|hop| hop.backed_up_at = now);
+        self.hops.entry(neighbour).and_modify(|hop| hop.backed_up_at = Some(now));
     }
 
     /// Whether silence is, for now, likelier to mean overload than a broken link.
@@ -205,7 +229,7 @@ impl Router {
 
     fn send(&mut self, envelope: Envelope, relay: Option<NodeId>, lane: Lane, now: Duration) {
         match relay.filter(|&relay| self.hop(relay).may_take(lane, now)) {
-            Some(relay) => self.hop(relay).queue(envelope, lane),
+            Some(relay) => self.hop(relay).queue(envelope, lane, true, now),
             None => self.send_direct(envelope, lane),
         }
     }
@@ -215,17 +239,18 @@ impl Router {
     }
 
     /// Returns an envelope that its next hop would not take to its sender, which may be this node.
-    fn give_back(&mut self, envelope: Envelope, lane: Lane) {
+    fn give_back(&mut self, envelope: Envelope, lane: Lane, now: Duration) {
         if envelope.from == self.us {
             self.send_direct(envelope, lane);
         } else {
-            self.hop(envelope.from).queue(envelope, lane);
+            self.hop(envelope.from).queue(envelope, lane, false, now);
         }
     }
 
     /// The hop is attended to at the next dispatch.
     fn hop(&mut self, neighbour: NodeId) -> &mut Hop {
         let hop = self.hops.entry(neighbour).or_insert_with(|| Hop::new(self.first_number));
+        hop.tick = self.bulk_tick;
         if hop.on_agenda != Some(Duration::ZERO) {
             if let Some(due) = hop.on_agenda.replace(Duration::ZERO) {
                 self.agenda.remove(&(due, neighbour));
@@ -248,7 +273,7 @@ impl Router {
         self.agenda.extend(hop.on_agenda.map(|due| (due, to)));
         // One that was already on its way back is dropped: its sender will miss our receipts.
         for envelope in undelivered.into_iter().filter(|envelope| envelope.from != to) {
-            self.give_back(envelope, Lane::Control);
+            self.give_back(envelope, Lane::Control, now);
         }
     }
 }

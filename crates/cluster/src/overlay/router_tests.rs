@@ -16,6 +16,8 @@ struct Network {
     delay: Duration,
     in_flight: VecDeque<(Duration, NodeId, Effect)>,
     cut: BTreeSet<(u32, u32)>,
+    /// A link that carries all but bulk.
+    stuck_bulk: Option<(u32, u32)>,
     unsent: Vec<Vec<Effect>>,
     /// Each packet's two ends, and each delivered message's.
     packets: Vec<(u32, u32)>,
@@ -54,6 +56,7 @@ impl Network {
             delay,
             in_flight,
             cut,
+            stuck_bulk: None,
             unsent,
             packets,
             delivered,
@@ -86,10 +89,11 @@ impl Network {
     }
 
     fn carry(&mut self, from: NodeId, effect: Effect) {
-        let Effect::Send { to, message, .. } = effect else { panic!("{effect:?}") };
+        let Effect::Send { to, message, urgency } = effect else { panic!("{effect:?}") };
         self.packets.push((from.0, to.0));
         let messages = match message.0 {
             _ if self.cut.contains(&(from.0, to.0)) => Vec::new(),
+            _ if urgency == Urgency::Bulk && self.stuck_bulk == Some((from.0, to.0)) => Vec::new(),
             Wire::Direct(content) => vec![(from, content)],
             Wire::Restore(_) => unreachable!("only a host sends that"),
             Wire::Bundle(bundle) => self.overlays[to.index()].receive(from, bundle, self.now),
@@ -230,4 +234,37 @@ fn a_node_whose_link_is_poor_is_given_nothing_to_relay() {
         network.run(100);
         assert!(network.delivered.contains(&(0, 3)) && network.packets[0] == (0, first_hop));
     }
+}
+
+#[test]
+fn bulk_that_has_gone_round_a_relay_returns_only_once_the_old_bundles_have_left_the_link() {
+    let mut network = Network::new(4);
+    network.cut.insert((0, 1));
+    for millis in [1100, 10] {
+        network.send(0, 3, Urgency::Bulk);
+        network.run(millis);
+    }
+    network.cut.clear();
+    for is_stuck in [true, false] {
+        network.stuck_bulk = is_stuck.then_some((0, 1));
+        for _ in 0..5 {
+            network.packets.clear();
+            network.send(0, 3, Urgency::Bulk);
+            network.run(400);
+        }
+        assert_eq!(network.packets.contains(&(0, 3)), is_stuck);
+    }
+}
+
+#[test]
+fn a_corner_passes_on_the_bulk_of_many_senders_once_a_tick() {
+    let mut network = Network::new(256);
+    for turn in 0..100 {
+        network.send(1 + turn % 15, 16, Urgency::Bulk);
+        network.run(10);
+    }
+    network.run(1000);
+    assert_eq!(network.delivered.len(), 15);
+    let count = |ends| network.packets.iter().filter(|&&it| it == ends).count();
+    assert!(count((0, 16)) <= 10 && count((16, 0)) <= 3);
 }

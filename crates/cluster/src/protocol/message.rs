@@ -267,10 +267,14 @@ impl Content {
         matches!(**body, Ping { .. } | Pong { .. } | Probe { .. } | ProbeReply { .. } | Detour(_))
     }
 
+    pub(crate) fn confirms_bulk(&self) -> bool {
+        matches!(self, Content::Ledger(message) if message.confirms_bulk())
+    }
+
     /// Whether it takes a relay only if its link is broken. A snapshot is copied into each bundle.
     pub(crate) fn is_best_sent_direct(&self) -> bool {
         match self {
-            Content::Ledger(message) => message.snapshot().is_some(),
+            Content::Ledger(it) => it.snapshot().is_some() || it.links_relay_and_origin(),
             Content::Node(_, body) => {
                 matches!(&**body, Body::Answer(answer) if answer.size() >= DIRECT_BYTES)
             }
