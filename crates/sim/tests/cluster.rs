@@ -85,6 +85,14 @@ fn every_promise_holds_when_workers_have_started_on_closes_that_are_then_lost() 
 }
 
 #[test]
+fn every_promise_holds_when_batches_that_were_forecast_are_held_up() {
+    let arguments = Arguments { guesses: true, forecasts: true, sparse: true, ..first_seeds(24) };
+    let (failures, coverage) = explore(&arguments, None);
+    assert_eq!(failures, []);
+    assert!(coverage.runs_with("forecasts upset") >= 4);
+}
+
+#[test]
 fn every_promise_holds_while_a_straggler_is_being_relieved() {
     let (failures, coverage) = explore(&Arguments { straggler: true, ..first_seeds(100) }, None);
     assert_eq!(failures, []);

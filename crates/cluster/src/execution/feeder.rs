@@ -16,6 +16,7 @@ use tidewater_progress::{Epoch, Generation, Rank};
 
 use super::guess::Guess;
 use super::held::Held;
+use crate::config::planted;
 use crate::context::{Context, Waiter};
 use crate::placement::Plan;
 use crate::protocol::{HeartbeatReply, Place};
@@ -218,7 +219,9 @@ impl Feeder {
             }
             match self.queue.front()? {
                 &Step::Close(closed) if closed.epoch < horizon => {
-                    let Ok(guessed_at) = std::mem::take(&mut self.guess).confirm(closed.at) else {
+                    let checked = std::mem::take(&mut self.guess).confirm(closed.at).ok();
+                    let Some(guessed_at) = checked.or(planted!(cx, UncheckedGuess).then_some(None))
+                    else {
                         self.has_guessed_wrong = true;
                         return None;
                     };

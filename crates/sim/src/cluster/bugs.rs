@@ -80,6 +80,8 @@ pub enum Bug {
     KeepsReplacedSegments,
     /// The epochs that a seal keeps for another replica are never trimmed.
     NeverTrims,
+    /// A member does not compare what it guessed with what became final. It takes `--guesses`.
+    UncheckedGuess,
     /// Workers begin the open epoch though they may yet have to cut before it. It takes `--lulls`.
     IgnoredPause,
     /// A restore keeps the keys that increments remove.
@@ -129,6 +131,7 @@ impl Bug {
             Bug::KeepsHalfRestored => Some(PlantedBug::KeepsHalfRestored),
             Bug::KeepsReplacedSegments => Some(PlantedBug::KeepsReplacedSegments),
             Bug::NeverTrims => Some(PlantedBug::NeverTrims),
+            Bug::UncheckedGuess => Some(PlantedBug::UncheckedGuess),
             Bug::LateIsLost => Some(PlantedBug::LateIsLost),
             Bug::IgnoredFailure => Some(PlantedBug::IgnoredFailure),
             Bug::StaleGeneration

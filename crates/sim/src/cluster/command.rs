@@ -73,6 +73,9 @@ pub struct Arguments {
     /// Have a replica start on closes that are not final, lose some of those, and add each close's time to the digest
     #[arg(long, conflicts_with_all = ["overload", "releases", "resume", "strangers"])]
     pub guesses: bool,
+    /// With --guesses, vote ahead of the last batches, and hold up some of those once the leader has forecast them
+    #[arg(long, requires = "guesses")]
+    pub forecasts: bool,
     /// Forward every small batch to the leader, as when there are many producers
     #[arg(long)]
     pub forward: bool,
@@ -136,6 +139,8 @@ impl Arguments {
         }
         if self.guesses {
             drawn.add_guesses();
+            drawn.load.votes_early |= self.forecasts;
+            drawn.faults.upsets_forecasts = self.forecasts;
         }
         if self.sparse {
             drawn.config.ledger.mesh_up_to = 0;
@@ -157,6 +162,7 @@ impl Arguments {
             self.lossy.then(|| " --lossy".to_owned()),
             self.lulls.then(|| " --lulls".to_owned()),
             self.guesses.then(|| " --guesses".to_owned()),
+            self.forecasts.then(|| " --forecasts".to_owned()),
             self.forward.then(|| " --forward".to_owned()),
             self.slow_disks.then(|| " --slow-disks".to_owned()),
             self.tight_disks.then(|| " --tight-disks".to_owned()),

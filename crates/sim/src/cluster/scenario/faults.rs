@@ -141,6 +141,8 @@ pub struct FaultPlan {
     pub resumes_a_machine: bool,
     /// Whether the ending waits for a leader that it can take away.
     pub awaits_leader: bool,
+    /// Whether some batches are held up just after the leader has forecast them.
+    pub upsets_forecasts: bool,
     /// Whether new builds are brought in by rolling upgrades.
     pub has_rollouts: bool,
     /// Whether some disks become slow during the fault phase.
@@ -174,6 +176,7 @@ impl FaultPlan {
             restores_cold_copy: false,
             resumes_a_machine: false,
             awaits_leader: false,
+            upsets_forecasts: false,
             slows_disks: false,
             ends_on_slow_disks: false,
             stays_lossy: false,
