@@ -81,7 +81,9 @@ impl Rollouts {
                 .then(|| Request::RollOut(self.draw(unannounced), self.builds.resumes)),
             Some(_) if self.random.one_in(150) => Some(Request::Resume),
             Some(it) => {
-                self.random.one_in(100).then_some(Request::RollOut(it.from, self.builds.resumes))
+                let has_taken_over = self.builds.current == it.to && it.from.0 < it.to.0;
+                let turns_round = self.random.one_in(if has_taken_over { 8 } else { 100 });
+                turns_round.then_some(Request::RollOut(it.from, self.builds.resumes))
             }
         }
     }
