@@ -110,6 +110,9 @@ pub enum Availability {
     /// This node hears no leader.
     #[error("this node cannot reach a majority of the cluster; try another node")]
     NoMajority,
+    /// A write of this node's log has not ended.
+    #[error("a write of this node's log is stuck; check its disk, and meanwhile try another node")]
+    StalledLog,
     /// This node's disk is a copy, and it hears no leader that could bring it up to date.
     #[error(
         "this node's data folder is a copy, and may be old, so it waits for a majority of nodes that \

@@ -416,7 +416,11 @@ impl Control {
             Some(why @ NotServing::Ledger(Availability::DisksLost { .. })) => {
                 error!(%why, "disks are lost")
             }
-            Some(why @ NotServing::Ledger(Availability::Copied | Availability::TwoHistories)) => {
+            Some(
+                why @ NotServing::Ledger(
+                    Availability::Copied | Availability::StalledLog | Availability::TwoHistories,
+                ),
+            ) => {
                 warn!(%why, "not serving")
             }
             Some(doubt) if before.doubt.is_none() => warn!(why = %doubt, "no longer serving"),

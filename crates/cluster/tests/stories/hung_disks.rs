@@ -1,6 +1,6 @@
 //! One request hangs on a disk that goes on finishing all the others.
 
-use tidewater_cluster::{DiskRequest, Unready, Urgency};
+use tidewater_cluster::{Availability, DiskRequest, NotServing, Unready, Urgency};
 
 use crate::world::World;
 use crate::{frequent_checkpoints, seconds};
@@ -20,6 +20,17 @@ fn a_read_that_hangs_is_asked_of_another_node_and_its_own_is_not_ready() {
     world.finish_epochs(1, 1);
     world.run_until(|world| unready(world, 0) == Some(Unready::HungDisk));
     assert_eq!([1, 2].map(|node| unready(&world, node)), [None; 2]);
+}
+
+#[test]
+fn a_node_whose_log_is_stuck_says_so_though_that_leaves_no_majority() {
+    for stuck in 0..2 {
+        let mut world = World::new(2, |_| {});
+        world.hang(stuck, |request| matches!(request, DiskRequest::WriteLog { .. }));
+        world.run_for(seconds(30));
+        let why = NotServing::Ledger(Availability::StalledLog);
+        assert_eq!(unready(&world, stuck), Some(Unready::NotServing(why)));
+    }
 }
 
 #[test]
