@@ -38,7 +38,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [repair-never-ends-under-load](repair-never-ends-under-load.md) | A node's repair never ended under load |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
 | [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |
-| [slow-counters-leave-no-majority](slow-counters-leave-no-majority.md) | A cluster had no majority while the kernel's counters were slow to read |
 | [slow-save-lets-input-pile-up](slow-save-lets-input-pile-up.md) | Input that goes on during a slow save piles up, and the next wait is for all of it |
 | [sound-node-is-unready-with-a-long-election-timeout](sound-node-is-unready-with-a-long-election-timeout.md) | With a long `election_timeout`, one node's crash makes a sound node unready |
 | [stack-overflow-kills-the-nodes-at-every-replay](stack-overflow-kills-the-nodes-at-every-replay.md) | A job that overflows its stack kills the nodes at every replay |
@@ -230,6 +229,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [shared-load-causes-an-election-or-a-generation](shared-load-causes-an-election-or-a-generation.md) | Shared load causes an election, or a new generation |
 | [shrink-to-two-leaves-a-batch-on-half-of-each-disk](shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) | After a shrink to two nodes, one lost disk lost an acknowledged batch |
 | [simulator-times-a-recovery-from-before-a-flawed-upgrade](simulator-times-a-recovery-from-before-a-flawed-upgrade.md) | The simulator timed a recovery from before a flawed upgrade took effect |
+| [slow-counters-leave-no-majority](slow-counters-leave-no-majority.md) | A cluster had no majority while the kernel's counters were slow to read |
 | [slow-disks-stop-input-with-a-long-election-timeout](slow-disks-stop-input-with-a-long-election-timeout.md) | With a long `election_timeout`, slow disks stop all input |
 | [small-batches-are-refused-for-memory](small-batches-are-refused-for-memory.md) | Small batches got all input refused for memory |
 | [small-node-refuses-input-that-fits](small-node-refuses-input-that-fits.md) | A small node refuses input that would fit, with `429` for ever |

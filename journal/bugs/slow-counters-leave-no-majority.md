@@ -1,6 +1,6 @@
 # A cluster had no majority while the kernel's counters were slow to read
 
-**Partly fixed.**
+**Fixed.**
 
 **How it showed.** In a check from outside, every `openat` of every node was delayed by 150 ms. There was no majority
 until the delay ended. Delaying only those under `/proc`, even by 30 ms, did the same. Nothing was lost.
@@ -15,7 +15,7 @@ figures. A delay of 30 ms is now harmless.
 
 **Cost.** One more thread. Saturation and stolen time are up to half a second older.
 
-**Still open.** The control thread reads the node's memory itself, from five files, ten times a second. With the first
-delay, of 150 ms, a later check still had no majority for 39 s. Moving that too has not been tried: admission would have
-to allow for a reading that is older than the batches which it has taken since.
-`known_bug_a_cluster_has_no_majority_while_memory_takes_seconds_to_measure`
+**Memory.** The control thread went on measuring that itself, from five files, ten times a second. With the delay of 150
+ms, a later check still had no majority for 39 s. Admission needs a fresh reading, so we left it on that thread. It now
+reads one file, which stays open, as does the one with the machine's processor time. The test is
+`epochs_are_announced_while_every_file_of_counters_takes_seconds_to_open`.

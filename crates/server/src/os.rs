@@ -1,6 +1,7 @@
 //! What a node asks of the operating system, besides plain files and connected sockets. Nothing here
 //! decides anything, and a system that cannot answer gives a harmless default.
 
+mod counters;
 mod cpu;
 mod descriptors;
 mod listen;

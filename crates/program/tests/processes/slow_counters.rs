@@ -48,9 +48,7 @@ fn epochs_are_announced_while_processor_time_takes_seconds_to_measure() {
     announce_an_epoch_with_slow("/schedstat", "150000");
 }
 
-/// The control thread still reads that itself.
 #[test]
-#[should_panic(expected = "Unavailable")]
-fn known_bug_a_cluster_has_no_majority_while_memory_takes_seconds_to_measure() {
+fn epochs_are_announced_while_every_file_of_counters_takes_seconds_to_open() {
     announce_an_epoch_with_slow("/proc/", "3000000");
 }

@@ -6,7 +6,10 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
+use super::counters::Counters;
 use crate::config::{Config, NodeAddresses};
+
+static STATUS: Counters = Counters::at("/proc/self/status");
 
 /// Asks the operating system about this process.
 pub(crate) struct MemoryGauge {
@@ -22,7 +25,12 @@ impl MemoryGauge {
 
     /// The process's resident size. It leaves out the page cache, which the kernel can take back.
     pub(crate) fn used_bytes(&mut self) -> Option<u64> {
-        self.refresh(self.process).map(sysinfo::Process::memory).filter(|&bytes| bytes > 0)
+        // The control thread asks, and `sysinfo` would open five files each time.
+        let status = STATUS.read().unwrap_or_default();
+        let kibibytes = status.lines().find_map(|it| it.strip_prefix("VmRSS:")?.strip_suffix("kB"));
+        (kibibytes.and_then(|it| it.trim().parse().ok()).map(|it: u64| it << 10))
+            .or_else(|| self.refresh(self.process).map(sysinfo::Process::memory))
+            .filter(|&bytes| bytes > 0)
     }
 
     /// The limit of this process's cgroup, or its share of the machine if that is less. A limit that

@@ -1,5 +1,9 @@
 //! How much of its processor time a virtual machine is losing to other tenants of its host.
 
+use super::counters::Counters;
+
+static STAT: Counters = Counters::at("/proc/stat");
+
 /// How much of the past each sample keeps. At two a second, about ten seconds are remembered.
 const KEPT: f64 = 0.95;
 /// Added to each sample's busy ticks, so that an idle machine's few ticks say little.
@@ -23,7 +27,7 @@ pub(crate) struct Ticks {
 impl Steal {
     /// The share of the time that this machine lately wanted and did not get, in percent.
     pub(crate) fn measure(&mut self) -> u8 {
-        self.take_in(&std::fs::read_to_string("/proc/stat").unwrap_or_default())
+        self.take_in(&STAT.read().unwrap_or_default())
     }
 
     fn take_in(&mut self, stat: &str) -> u8 {
@@ -40,7 +44,7 @@ impl Ticks {
     pub(crate) const MICROS: u64 = 10_000;
 
     pub(crate) fn read() -> Option<Ticks> {
-        Ticks::parse(&std::fs::read_to_string("/proc/stat").ok()?)
+        Ticks::parse(&STAT.read()?)
     }
 
     fn parse(stat: &str) -> Option<Ticks> {
