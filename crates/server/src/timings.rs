@@ -52,6 +52,10 @@ pub(crate) const REFUSAL_QUOTA_PERIOD: Duration = Duration::from_secs(60);
 
 /// The time allowed for reaching a peer, and again for the handshake.
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// In a large cluster a connection is closed once unused for this long, or twice that. By then its pings
+/// have cost as much as another handshake would.
+pub(crate) const IDLE_CONNECTION: Duration = Duration::from_secs(20);
+
 /// The first pause between two attempts to reach a peer. It doubles with each.
 pub(crate) const SHORTEST_REDIAL_PAUSE: Duration = Duration::from_millis(50);
 /// A connection is given up once no byte at all has come for this long beyond the ping period. TCP

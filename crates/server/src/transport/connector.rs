@@ -5,6 +5,7 @@
 //! and hangs up, which makes the higher one dial back at once.
 
 use std::io;
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -202,12 +203,15 @@ impl Connector {
             }
             Some(()) = idle => None,
         };
-        // The peer may have been the one to find it idle.
-        let has_failed = error.as_ref().is_some_and(|error| {
-            upkeep.close_idle_after.is_none() || error.kind() != io::ErrorKind::UnexpectedEof
-        });
+        // The peer may have been the one to find it idle. A ping that crosses its close brings a reset.
         let quiet_for = Duration::from_micros(recorder.now() - delivered_at);
-        let was_idle = !has_failed && upkeep.close_idle_after.is_some_and(|it| quiet_for > it / 2);
+        let was_idle = upkeep.close_idle_after.is_some_and(|it| quiet_for > it / 2)
+            && error
+                .as_ref()
+                .is_none_or(|it| matches!(it.kind(), UnexpectedEof | ConnectionReset | BrokenPipe));
+        let has_failed = error.as_ref().is_some_and(|error| {
+            !was_idle && (upkeep.close_idle_after.is_none() || error.kind() != UnexpectedEof)
+        });
         if let Some(error) = error.filter(|_| !was_idle) {
             traffic.disconnected();
             info!(peer = self.id.0, %error, "lost a connection");

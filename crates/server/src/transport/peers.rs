@@ -17,6 +17,7 @@ use super::window::Senders;
 use crate::Address;
 use crate::config::MAX_NODES;
 use crate::metrics::Traffic;
+use crate::timings::IDLE_CONNECTION;
 use tidewater_cluster::Lane;
 
 /// Up to here, every pair stays connected, so that no message ever waits for a handshake. Beyond
@@ -203,7 +204,7 @@ impl Upkeep {
         Upkeep {
             ping_every: per_node(10, 2000),
             longest_pause: per_node(50, 6000),
-            close_idle_after: (nodes > FULL_MESH_NODES).then_some(Duration::from_secs(60)),
+            close_idle_after: (nodes > FULL_MESH_NODES).then_some(IDLE_CONNECTION),
         }
     }
 }
