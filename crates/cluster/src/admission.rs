@@ -16,7 +16,7 @@ use crate::checkpoint::{DiskSpace, UnsavedWork};
 use crate::context::Context;
 use crate::execution::Runtime;
 use crate::health::FailureDetector;
-use crate::placement::fewest_nodes;
+use crate::placement::fewest_members;
 use crate::protocol::{Backpressure, Failure, HeartbeatReply, Shortage, limit_of};
 use crate::timing::SHORTAGE_SHOWN;
 
@@ -216,7 +216,7 @@ pub(crate) fn vet(cx: &Context, resize: &Resize, news: &HeartbeatReply) -> Resul
     let added = resize.add.iter().map(|&(node, _)| node);
     let mut remaining = BTreeSet::from_iter(membership.target_nodes().chain(added));
     remaining.retain(|node| !resize.remove.contains(node));
-    let fewest = fewest_nodes(remaining.len() as u32, cx.config.replicas);
+    let fewest = fewest_members(remaining.len() as u32, &cx.config);
     let needed = cx.memory.forecast(cx.state(), fewest).needed(0);
     let limit = limit_of(cx.smallest_budget(news).1);
     let gives_up_memory =

@@ -11,7 +11,7 @@ use crate::config::Config;
 use crate::driver::{Effect, Task, Work};
 use crate::holds::Holds;
 use crate::memory::{Forecast, Memory};
-use crate::placement::fewest_nodes;
+use crate::placement::fewest_members;
 use crate::protocol::{
     Body, Content, Failure, HeartbeatReply, MemoryStatus, Position, Reply, WrongBuild,
 };
@@ -123,7 +123,7 @@ impl Context {
     /// The fewest nodes that may have to hold the job, now or once any change of nodes is over.
     pub fn fewest_nodes(&self) -> u32 {
         let voters = self.voters().min(self.state().membership().target_nodes().count() as u32);
-        fewest_nodes(voters, self.config.replicas)
+        fewest_members(voters, &self.config)
     }
 
     /// As this node tells it to others, and so without a mere guess.

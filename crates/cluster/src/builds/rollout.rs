@@ -8,6 +8,7 @@ use tidewater_ledger::{Build, BuildStep, NodeId};
 
 use crate::context::{Context, Waiter};
 use crate::placement::Mixed;
+use crate::placement::most_members;
 use crate::protocol::limit_of;
 use crate::timing::{READERS_MOVE_ON, REPEAT_EVERY};
 
@@ -69,7 +70,7 @@ pub(crate) fn mixed_builds(
         shadows,
         wants_trial: builds.candidate().is_some(),
         replicas: cx.config.replicas as usize,
-        share: cx.voters().div_ceil(cx.config.replicas) as usize,
+        share: most_members(cx.voters(), &cx.config) as usize,
         fewest: fewest as usize,
         fewest_that_fit: (1..fewest).find(fits).unwrap_or(fewest) as usize,
     })

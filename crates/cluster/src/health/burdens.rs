@@ -18,6 +18,8 @@ use crate::timing::{
 };
 
 const LEADING: f64 = 70.0;
+/// On a sparse grid, all that the leader says and hears passes through its row or its column.
+const NEXT_TO_THE_LEADER: f64 = 10.0;
 const TAKING_INPUT: f64 = 25.0;
 const LATE_WITH_SAVES: f64 = 70.0;
 /// If more than one node in so many takes input, each takes too little of it to count.
@@ -106,7 +108,15 @@ impl Burdens {
 
     pub fn of(&self, cx: &Context, node: NodeId) -> u32 {
         let average = self.averages.get(&node).copied().unwrap_or(0.0);
-        (average + LEADING * f64::from(node == cx.node())) as u32
+        let grid = cx.ledger.grid();
+        let office = if node == cx.node() {
+            LEADING
+        } else if grid.is_sparse() && grid.corners(cx.node(), node).next().is_none() {
+            NEXT_TO_THE_LEADER
+        } else {
+            0.0
+        };
+        (average + office) as u32
     }
 
     /// The burden that a swap of members for spares must take off a generation to be worth making now.
@@ -120,7 +130,9 @@ impl Burdens {
         } else {
             (SWAP_BY_RESTORE_AFTER, 2 * LEAST_GAIN)
         };
-        if cx.now >= seen_at.max(measured_since) + wait { gain } else { u32::MAX }
+        // Under a backlog every member looks burdened, and a replay would only add to it.
+        let keeps_up = cx.state().unannounced().next() >= cx.state().open_epoch();
+        if keeps_up && cx.now >= seen_at.max(measured_since) + wait { gain } else { u32::MAX }
     }
 }
 

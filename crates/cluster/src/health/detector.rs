@@ -12,9 +12,11 @@ use super::{FlapDamping, Monitor};
 use crate::builds::mixed_builds;
 use crate::checkpoint::{DiskSpace, cost};
 use crate::context::Context;
-use crate::placement::{NodeHealth, Presence, Running, Survey};
+use crate::placement::{
+    NodeHealth, Presence, Running, Survey, holders_of_checkpoint, most_members,
+};
 use crate::protocol::{Blocker, Heartbeat, MemberStatus, Place, Position, Signals, Symptom};
-use crate::timing::{LASTING_LOSS, SLOW_LEADER, WAIT_AFTER_LOSS};
+use crate::timing::{LASTING_LOSS, SLOW_LEADER, WAIT_AFTER_LOSS, WAIT_FOR_WORKERS};
 
 pub(crate) struct FailureDetector {
     /// By node.
@@ -227,10 +229,12 @@ impl FailureDetector {
         self.entries.get(node.index()).is_some_and(|entry| entry.is_heartbeat_overdue(cx))
     }
 
-    /// Whether `node` has been back for longer than a first failure keeps a node out.
-    pub fn has_outlasted_first_damping(&self, cx: &Context, node: NodeId) -> bool {
+    /// Whether `node` has been back for longer than a first failure keeps a node out, but may still be
+    /// waiting for workers before it says that it is ready.
+    pub fn may_wait_in_vain(&self, cx: &Context, node: NodeId) -> bool {
         let waited = cx.now - self.entries[node.index()].present_since;
         waited > cx.config.failure_timeout + cx.timings.heartbeat_overdue
+            && waited < WAIT_FOR_WORKERS
     }
 
     /// How much less time `node` has for the job than the median node, in percent.
@@ -306,10 +310,15 @@ impl FailureDetector {
     }
 
     pub fn survey(&self, cx: &Context, damping: &FlapDamping, straggler: Option<NodeId>) -> Survey {
+        let members = cx.generations_and_shadows().flat_map(|it| &it.members).map(|it| it.node);
+        // Those of a replica that has just been stopped may still have theirs.
+        let holders = holders_of_checkpoint(cx.state(), &cx.config).into_iter().flatten();
+        let holders = BTreeSet::from_iter(holders.chain(members));
         let health = |(node, entry): (NodeId, &Entry)| NodeHealth {
             incarnation: cx.state().incarnation(node),
             stopped: entry.stopped,
             burden: self.burden(cx, node),
+            holds_workers: holders.contains(&node),
             is_voter: cx.state().membership().is_voter(node),
             presence: entry.presence(cx, self.timeout),
             lacks_disks: entry.lacks_disks(cx),
@@ -341,6 +350,7 @@ impl FailureDetector {
             has_unreadable: may_have_lost || cx.state().unreadable_blobs() > 0,
             replicas: (0..places).map(running).collect(),
             mixed,
+            most_members: most_members(cx.voters(), &cx.config) as usize,
         }
     }
 

@@ -9,6 +9,9 @@ use crate::admission;
 use crate::checkpoint::Scheduler;
 use crate::protocol::{Backpressure, Bottleneck, HeartbeatReply};
 
+/// Every node gets the whole list several times a second. Any that it omits stop waiting by themselves.
+const MOST_LEFT_OUT: usize = 32;
+
 /// The news that follows the `last`.
 pub(super) fn gather(
     situation: Situation,
@@ -65,8 +68,7 @@ pub(super) fn left_out(
     let members = BTreeSet::from_iter(
         cx.generations_and_shadows().flat_map(|it| &it.members).map(|it| it.node),
     );
-    let is_left_out =
-        |node| !members.contains(&node) && detector.has_outlasted_first_damping(cx, node);
+    let is_left_out = |node| !members.contains(&node) && detector.may_wait_in_vain(cx, node);
     let runs = detector.heartbeats().map(|(node, it)| (node, it.incarnation));
-    runs.filter(|&(node, _)| is_left_out(node)).collect()
+    runs.filter(|&(node, _)| is_left_out(node)).take(MOST_LEFT_OUT).collect()
 }

@@ -10,13 +10,15 @@ mod mixed;
 mod plan;
 mod planner;
 mod ranks;
+mod size;
 mod spares;
 
 pub(crate) use self::mixed::Mixed;
-pub use self::plan::fewest_nodes;
 pub(crate) use self::plan::{
     Cause, Plan, SlowNode, first_epoch, holders_in, holders_of_checkpoint, place_workers, placement,
 };
 pub(crate) use self::planner::{Change, NodeHealth, Presence, Running, Survey, next_change};
 pub(crate) use self::ranks::{Burdens, assign_ranks, give_the_root_a_share};
+pub use self::size::fewest_nodes;
+pub(crate) use self::size::{fewest_members, most_members};
 pub(crate) use self::spares::FEWEST_WITH_SPARES;

@@ -141,18 +141,6 @@ fn limits(members: &[Member], slow_nodes: &[SlowNode], workers: u32) -> Vec<u32>
     members.iter().map(limit).collect()
 }
 
-/// The fewest nodes that a replica runs on, of the cluster's `voters`, before it stops.
-pub(crate) fn fewest_in_home(voters: u32, replicas: u32) -> u32 {
-    (3 * (voters / replicas)).div_ceil(4)
-}
-
-/// The fewest nodes that may have to hold one copy of the job's state: a bare majority, or what is
-/// left of one of several replicas if that is fewer.
-pub fn fewest_nodes(voters: u32, replicas: u32) -> u32 {
-    let majority = voters / 2 + 1;
-    if replicas > 1 { fewest_in_home(voters, replicas).clamp(1, majority) } else { majority }
-}
-
 /// The first epoch after the checkpoint that a generation starts from.
 pub(crate) fn first_epoch(record: &GenerationRecord) -> Epoch {
     record.base.map_or(Epoch(0), |base| base.epoch.next())

@@ -4,6 +4,8 @@
 //! whose id is `r` modulo `R`. A replica that has lost too much of its home stops, and the others carry on
 //! undisturbed. If none is left, a single replica runs on every node that remains. With one replica, only
 //! that applies. When it is split up again, it keeps as many of its members as it can.
+//!
+//! In a large cluster a replica takes [only some](super::size) of the nodes that it could have.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -12,8 +14,9 @@ use tidewater_ledger::{Incarnation, Member, NodeId};
 
 use super::cover::BadLinks;
 use super::mixed::{Fit, Mixed};
-use super::plan::{Cause, fewest_in_home};
-use super::spares::{FEWEST_WITH_SPARES, Incumbent, choose_members, most_spares};
+use super::plan::Cause;
+use super::size::fewest_in_home;
+use super::spares::{FEWEST_WITH_SPARES, Incumbent, choose_few, choose_members, most_spares};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Presence {
@@ -38,6 +41,8 @@ pub(crate) struct NodeHealth {
     pub lacks_disks: bool,
     /// How much less time it has for the job than the median node, in percent.
     pub burden: u32,
+    /// Whether it has the state of some workers, which a generation could take over.
+    pub holds_workers: bool,
     /// How often it has lately cost a generation, and whether it must wait for that.
     pub penalty: u32,
     pub is_suppressed: bool,
@@ -69,6 +74,8 @@ pub(crate) struct Survey {
     /// any gain in speed or balance.
     pub has_unreadable: bool,
     pub replicas: Vec<Running>,
+    /// The most members that each of several replicas has.
+    pub most_members: usize,
     /// Present while nodes or generations of two builds are there.
     pub mixed: Option<Mixed>,
 }
@@ -105,8 +112,8 @@ pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
         let wanted =
             survey.without_spares(home.clone(), is_sound.then_some(&survey.replicas[replica]));
         let is_unchanged = wanted == current.iter().map(|member| member.node).collect();
-        let is_blocked =
-            wanted.iter().any(|&it| survey.replica_of(it).is_some_and(|r| r != replica));
+        let others = survey.replicas.iter().enumerate().filter(|it| it.0 != replica);
+        let is_blocked = others.flat_map(|it| &it.1.members).any(|it| wanted.contains(&it.node));
         // When nodes change homes, replicas can each wait for another's. One must stop first, and
         // a broken one at once: it may have a checkpoint pending, which the others would wait for.
         if is_blocked && (is_divided || (survey.has_unreadable && !current.is_empty())) {
@@ -286,8 +293,11 @@ impl Survey {
     fn relieved(&self, partitioned: &BTreeSet<NodeId>) -> Option<NodeId> {
         let straggler = self.straggler.filter(|_| !self.has_unreadable)?;
         let fit = self.ids().filter(|&node| self.is_fit(node, partitioned));
-        let (members, mut out): (Vec<_>, Vec<_>) = fit.partition(|&node| self.is_member(node));
-        out.retain(|&node| self.voters() < FEWEST_WITH_SPARES || self.health(node).is_suppressed);
+        // In a large cluster, a spare is as good as a member.
+        let (members, out): (Vec<_>, Vec<_>) = fit.partition(|&node| {
+            (self.voters() >= FEWEST_WITH_SPARES && !self.health(node).is_suppressed)
+                || self.is_member(node)
+        });
         let can_spare =
             members.len() > self.voters() / 2 + 1 && out.len() < self.voters().div_ceil(8);
         can_spare.then_some(straggler)
@@ -415,14 +425,20 @@ impl Survey {
             members: it.members.iter().map(|member| member.node).collect(),
             least_gain: it.least_gain,
         });
-        choose_members(home, spares, |node| self.health(node).burden, incumbent)
+        let burden = |node| self.health(node).burden;
+        // A merged replica has a restore and a backlog to get through, and no other to leave nodes for.
+        let most = if is_merged { replicas * self.most_members } else { self.most_members };
+        match self.most_members < share {
+            true => choose_few(home, most, burden, |it| self.health(it).holds_workers, incumbent),
+            false => choose_members(home, spares, burden, incumbent),
+        }
     }
 
     /// Whether the first replica runs alone, on more than its share of the nodes.
     fn is_merged(&self) -> bool {
         let (first, others) = self.replicas.split_first().expect("a cluster has a replica");
         let voters = first.members.iter().filter(|it| self.health(it.node).is_voter).count();
-        voters > self.voters().div_ceil(self.replicas.len())
+        voters > self.most_members
             && others.iter().all(|it| it.members.is_empty())
             && !self.has_homes_by_id()
     }

@@ -6,6 +6,10 @@ use super::*;
 
 /// A cluster that has settled with every node present.
 fn settled(nodes: usize, replicas: usize) -> Survey {
+    settled_on(nodes, replicas, nodes.div_ceil(replicas))
+}
+
+fn settled_on(nodes: usize, replicas: usize, most_members: usize) -> Survey {
     let health = NodeHealth {
         incarnation: Some(Incarnation(1)),
         stopped: None,
@@ -13,6 +17,7 @@ fn settled(nodes: usize, replicas: usize) -> Survey {
         presence: Presence::Present,
         lacks_disks: false,
         burden: 0,
+        holds_workers: false,
         penalty: 0,
         is_suppressed: false,
         may_stand_by: true,
@@ -24,6 +29,7 @@ fn settled(nodes: usize, replicas: usize) -> Survey {
         poor_links: BTreeSet::new(),
         straggler: None,
         has_unreadable: false,
+        most_members,
         mixed: None,
         replicas: vec![Running::default(); replicas],
     };
@@ -36,6 +42,7 @@ fn settle(survey: &mut Survey) -> Vec<(u32, Vec<u32>)> {
     let mut history = Vec::new();
     while let Some(Change { replica, members, .. }) = next_change(survey) {
         history.push((replica, members.iter().map(|member| member.node.0).collect()));
+        members.iter().for_each(|it| survey.nodes[it.node.index()].holds_workers = true);
         survey.replicas[replica as usize] = Running { members, overtaken: false, least_gain: 30 };
         assert!(history.len() < 10, "it never settles: {history:?}");
     }
@@ -331,6 +338,35 @@ fn a_large_replica_swaps_its_most_burdened_members_for_spares_if_that_gains_enou
     assert_eq!(settle(&mut survey), []);
     set(&mut survey, &Vec::from_iter(65..128), Presence::Gone);
     assert_eq!(settle(&mut survey), [(1, vec![]), (0, Vec::from_iter(0..65))]);
+}
+
+#[test]
+fn among_many_spares_one_takes_a_lost_members_place_and_keeps_it() {
+    let mut survey = settled_on(250, 2, 64);
+    set(&mut survey, &[7, 200], Presence::Gone);
+    let members = Vec::from_iter((120..250).step_by(2).filter(|&it| it != 200));
+    assert_eq!(settle(&mut survey), [(0, members)]);
+    set(&mut survey, &[7, 200], Presence::Present);
+    (130..250).for_each(|node| survey.nodes[node].burden = 10);
+    assert_eq!(settle(&mut survey), []);
+    survey.nodes[249].burden = 70;
+    assert_eq!(settle(&mut survey), [(1, Vec::from_iter((121..249).step_by(2)))]);
+}
+
+#[test]
+fn a_bare_majority_of_a_thousand_runs_one_replica_of_twice_the_size_until_the_rest_return() {
+    for stride in [1, 2, 7, 998] {
+        let mut survey = settled_on(1000, 2, 125);
+        let sizes = |it: &Survey| [0, 1].map(|replica| it.replicas[replica].members.len());
+        let lost = Vec::from_iter((0..499).map(|it| 1 + it * stride % 999));
+        set(&mut survey, &lost, Presence::Gone);
+        settle(&mut survey);
+        assert_eq!(sizes(&survey), [if stride == 2 { 125 } else { 250 }, 0]);
+        assert!(!survey.is_broken(0));
+        set(&mut survey, &lost, Presence::Present);
+        settle(&mut survey);
+        assert_eq!(sizes(&survey), [125; 2]);
+    }
 }
 
 #[test]

@@ -14,6 +14,10 @@ pub(crate) const FEWEST_WITH_SPARES: usize = 24;
 /// A node with a greater burden is worth more as a spare than as a member.
 pub(super) const BEARABLE_BURDEN: u32 = 8;
 
+/// How much less burdened than a node that holds workers another must be, to take its place among many
+/// spares. It would have to fetch them, and its burden would rise once it had work.
+const COST_OF_MOVING: u32 = 2 * BEARABLE_BURDEN;
+
 /// The most spares among so many nodes. A replica's state fits on three quarters of them.
 pub(super) fn most_spares(nodes: usize) -> usize {
     3 * nodes / 16
@@ -42,6 +46,28 @@ pub(super) fn choose_members(
         it.members.is_subset(&home)
             && it.members.len() + spares >= home.len()
             && worth(&best) < worth(&it.members) + i64::from(it.least_gain)
+    };
+    incumbent.filter(will_do).map_or(best, |it| it.members)
+}
+
+/// The members of a replica that needs only `count` of the nodes of its `home`.
+pub(super) fn choose_few(
+    home: BTreeSet<NodeId>,
+    count: usize,
+    burden: impl Fn(NodeId) -> u32,
+    holds_workers: impl Fn(NodeId) -> bool,
+    incumbent: Option<Incumbent>,
+) -> BTreeSet<NodeId> {
+    let cost = |node| burden(node) + if holds_workers(node) { 0 } else { COST_OF_MOVING };
+    let mut nodes = Vec::from_iter(home.iter().copied());
+    // Clients that list every node tend to send to the first few.
+    nodes.sort_by_cached_key(|&node| (cost(node), Reverse(node)));
+    let best = nodes.into_iter().take(count).collect();
+    let total = |members: &BTreeSet<NodeId>| members.iter().map(|&it| burden(it)).sum::<u32>();
+    let will_do = |it: &Incumbent| {
+        it.members.is_subset(&home)
+            && it.members.len() == count
+            && total(&it.members) < total(&best).saturating_add(it.least_gain)
     };
     incumbent.filter(will_do).map_or(best, |it| it.members)
 }

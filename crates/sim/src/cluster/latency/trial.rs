@@ -31,7 +31,7 @@ pub struct Trial {
     /// The cores of each. A machine with one handles its packets on that too
     #[arg(long, default_value_t = 4, value_parser = value_parser!(u64).range(1..=4))]
     pub cores: u64,
-    /// The workers of one replica. More take longer to simulate [default: 4 a machine, up to 512]
+    /// The workers of one replica [default: as `init` chooses]
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     pub workers: Option<u32>,
     /// How many copies of the job race each other
@@ -166,10 +166,22 @@ impl Trial {
         })
     }
 
+    fn are_replicas_at_work(&self, world: &World) -> bool {
+        let state = world.node(NodeId(0)).ledger().state();
+        let has_engine = |node: NodeId| {
+            world.machines[node.index()].process.iter().any(|it| it.engine.is_some())
+        };
+        (0..self.replicas).all(|replica| {
+            state
+                .generation(replica)
+                .is_some_and(|it| it.members.iter().all(|it| has_engine(it.node)))
+        })
+    }
+
     /// A cluster that has computed and saved the initial graph.
     fn load(&self, producers: &mut Producers) -> Result<Simulation, Violation> {
         let prices = Prices { weight: self.weight(), batch_fragment_bytes: 0, cores: self.cores };
-        let workers = self.workers.unwrap_or((4 * self.machines).min(512));
+        let workers = self.workers.unwrap_or((4 * self.machines).min(512).max(self.machines));
         let mut scenario = Scenario::timed(self.machines, self.replicas, workers, prices);
         scenario.config.checkpoints.every_epochs = self.checkpoint_every;
         if self.full_saves {
@@ -190,7 +202,7 @@ impl Trial {
             let sync = Prices::SYNC.0 * slowdown;
             sim.world.machines[node.index()].disk.slow_syncs = Some((Duration::ZERO, sync));
         }
-        sim.wait("the workers", |sim| sim.world.are_all_at_work())?;
+        sim.wait("the workers", |sim| self.are_replicas_at_work(&sim.world))?;
         let due = sim.now() + PERIOD;
         producers.send(&mut sim, Epoch(0), due)?;
         wait_for_announcement(&mut sim, Epoch(0))?;

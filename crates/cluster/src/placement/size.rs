@@ -1,0 +1,62 @@
+//! How many nodes a replica runs on.
+//!
+//! Each further member adds packets to every hop of an epoch, and another machine to wait for. So in a
+//! large cluster a replica's size follows its workers, which stand for the load, and the other nodes are
+//! [spares](super::spares). `journal/replica-size.md` has the figures.
+
+use crate::config::Config;
+
+const WORKERS_PER_MEMBER: u32 = 8;
+/// A replica may have so many members however few workers it has.
+const LEAST_LIMIT: u32 = 64;
+
+/// The most members of each replica while there are several. A lone replica has every node.
+pub(crate) fn most_members(voters: u32, config: &Config) -> u32 {
+    let limit = (config.workers / WORKERS_PER_MEMBER).max(LEAST_LIMIT).min(voters);
+    // Nodes are added for their memory or their processors, so replicas grow with the cluster.
+    let grown = (limit * voters).div_ceil(config.ledger.initial_nodes).max(limit);
+    // A limit that left only a few nodes out would keep a replica from doing without its burdened ones.
+    let is_limited = config.replicas > 1 && grown < fewest_in_home(voters, config.replicas);
+    if is_limited { grown } else { voters.div_ceil(config.replicas) }
+}
+
+/// The fewest nodes that a replica's home may have, of the cluster's `voters`, before it stops.
+pub(super) fn fewest_in_home(voters: u32, replicas: u32) -> u32 {
+    (3 * (voters / replicas)).div_ceil(4)
+}
+
+/// The fewest nodes that may be left to hold one copy of the job's state: a bare majority, or what is
+/// left of one of several replicas' homes if that is fewer.
+pub fn fewest_nodes(voters: u32, replicas: u32) -> u32 {
+    let majority = voters / 2 + 1;
+    if replicas > 1 { fewest_in_home(voters, replicas).clamp(1, majority) } else { majority }
+}
+
+/// The fewest members that a replica may have, and so the nodes on which its state must fit.
+pub(crate) fn fewest_members(voters: u32, config: &Config) -> u32 {
+    fewest_nodes(voters, config.replicas).min(most_members(voters, config)).max(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_ledger::NodeId;
+
+    use super::*;
+
+    /// The fewest and the most members, once so many `founders` have become so many `voters`.
+    fn members(founders: u32, voters: u32, replicas: u32, workers: u32) -> [u32; 2] {
+        let config = Config { replicas, ..Config::new(NodeId(0), founders, workers) };
+        [fewest_members(voters, &config), most_members(voters, &config)]
+    }
+
+    #[test]
+    fn replicas_follow_their_workers_and_grow_with_the_cluster() {
+        assert_eq!(members(128, 128, 2, 512), [48, 64]);
+        assert_eq!(members(250, 250, 2, 512), [64, 64]);
+        assert_eq!(members(1000, 1000, 2, 1000), [125, 125]);
+        assert_eq!(members(250, 250, 2, 1000), [94, 125]);
+        assert_eq!(members(250, 250, 1, 1000), [126, 250]);
+        assert_eq!(members(250, 500, 2, 512), [128, 128]);
+        assert_eq!(members(16, 400, 2, 64), [150, 200]);
+    }
+}
