@@ -19,12 +19,13 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::thread;
+use std::sync::{Arc, mpsc};
 
 use super::files::{BLOCK_BYTES, WITNESS, is_bad_block, is_witness, names_in};
 use crate::durable::private;
+use crate::os::Priority;
 use crate::security::random_bytes;
+use crate::threads::ThreadPool;
 
 /// The ids of the last write that is known to be durable, and of the last that was begun.
 pub(super) type Writes = [u64; 2];
@@ -40,6 +41,8 @@ pub(super) struct Witness {
     file: Arc<File>,
     writes: Writes,
     older_slot: u64,
+    /// These sync the folder and the file while the writer syncs the log.
+    helpers: Arc<ThreadPool>,
 }
 
 impl Witness {
@@ -64,10 +67,10 @@ impl Witness {
     }
 
     fn named(folder: &Path, writes: Writes) -> io::Result<Witness> {
-        let file =
-            File::options().read(true).write(true).open(folder.join(name_for(writes)))?.into();
+        let file = open(&folder.join(name_for(writes)))?;
         let open_folder = File::open(folder)?.into();
-        Ok(Witness { folder: folder.to_owned(), open_folder, file, writes, older_slot: 0 })
+        let helpers = ThreadPool::spawn("disk-log", 2, Priority::Prompt).into();
+        Ok(Witness { folder: folder.to_owned(), open_folder, file, writes, older_slot: 0, helpers })
     }
 
     pub(super) fn path(&self) -> PathBuf {
@@ -85,7 +88,7 @@ impl Witness {
         if self.is_missing() {
             private::create(&self.path())?.sync_all()?;
         }
-        self.file = Witness::named(&self.folder, self.writes)?.file;
+        self.file = open(&self.path())?;
         Ok(())
     }
 
@@ -139,16 +142,13 @@ impl Witness {
         let padding = vec![0; slot.len().next_multiple_of(BLOCK_BYTES) - slot.len()];
         self.file.write_all_at(&[slot, &padding].concat(), self.older_slot)?;
         self.rename(writes)?;
-        let syncs: [&(dyn Fn() -> io::Result<()> + Sync); 2] =
-            [&|| self.open_folder.sync_all(), &|| self.file.sync_data()];
-        thread::scope(|scope| {
-            let helpers =
-                syncs.map(|sync| (thread::Builder::new().spawn_scoped(scope, sync), sync));
-            log.sync_data()?;
-            helpers.into_iter().try_for_each(|(helper, sync)| {
-                helper.map_or_else(|_| sync(), |it| it.join().expect("a sync does not panic"))
-            })
-        })?;
+        let (done, results) = mpsc::channel();
+        let (folder, file, also_done) = (self.open_folder.clone(), self.file.clone(), done.clone());
+        self.helpers.add(move || drop(done.send(folder.sync_all())));
+        self.helpers.add(move || drop(also_done.send(file.sync_data())));
+        let synced = log.sync_data();
+        let [first, second] = [(); 2].map(|()| results.recv().expect("a sync does not panic"));
+        synced.and(first).and(second)?;
         self.rename([writes[1]; 2])?;
         self.older_slot = SLOT_BYTES - self.older_slot;
         Ok(())
@@ -159,6 +159,10 @@ impl Witness {
         self.writes = writes;
         Ok(())
     }
+}
+
+fn open(path: &Path) -> io::Result<Arc<File>> {
+    File::options().read(true).write(true).open(path).map(Arc::new)
 }
 
 /// A count would be used twice, if a backup saw a write that a power cut then undid.
