@@ -4,11 +4,13 @@
 //! for either ahead of time. Here a *bucket* is one line, with twelve tags and their positions. A position
 //! that finds its bucket full goes on to the next, and each bucket counts those that have passed it.
 
-use crate::prefetch::prefetch;
+use crate::prefetch::Prefetcher;
 
 const LANES: usize = 12;
 /// The most positions for each bucket, on average.
 const FULL: usize = 10;
+/// How many buckets are prefetched for a look-up. Those after the first cost next to nothing.
+const PREFETCHED: usize = 3;
 
 /// A hash table of four-byte positions, for an index that is too large for the processor's cache.
 ///
@@ -71,27 +73,23 @@ impl PositionTable {
         self.len == 0
     }
 
-    /// Starts to fetch what a use of `hash` will read.
+    /// Adds what a use of `hash` will read.
     #[inline]
-    pub fn prefetch(&self, hash: u64) {
-        self.buckets.get(self.home(hash)).into_iter().for_each(prefetch);
+    pub fn prefetch(&self, hash: u64, prefetcher: &mut Prefetcher) {
+        let onwards = &self.buckets[self.home(hash)..];
+        prefetcher.add(&onwards[..onwards.len().min(PREFETCHED)]);
     }
 
-    /// Starts to fetch the whole table.
-    pub fn prefetch_all(&self) {
-        prefetch(&*self.buckets);
+    /// Adds the whole table.
+    pub fn prefetch_all(&self, prefetcher: &mut Prefetcher) {
+        prefetcher.add(&*self.buckets);
     }
 
-    /// The position that `hash` most likely stands for. It reads no key, and only the line that was
-    /// [prefetched](Self::prefetch), so it may be wrong either way: use it to prefetch more.
+    /// The position that `hash` most likely stands for. It reads no key, so it may be another key's: use it
+    /// to prefetch more.
     #[inline]
     pub fn guess(&self, hash: u64) -> Option<u32> {
-        let bucket = self.buckets.get(self.home(hash))?;
-        let lane = first_of(bucket.lanes_with(tag(hash)));
-        if lane.is_none() && bucket.passed > 0 {
-            prefetch(&self.buckets[self.after(self.home(hash))]);
-        }
-        Some(bucket.positions[lane?])
+        self.find(hash, |_| true)
     }
 
     /// The position with this hash that `is_wanted`.

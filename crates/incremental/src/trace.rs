@@ -103,9 +103,7 @@ impl<K: Data, V: Data> Open<'_, K, V> {
             let mut keys = Vec::from_iter(keys.cloned());
             keys.dedup();
             self.histories.prefetch(&keys);
-            keys.iter()
-                .filter_map(|key| self.histories.get(key)?.inline().first())
-                .for_each(prefetch);
+            prefetch(keys.iter().filter_map(|key| self.histories.get(key)?.inline().first()));
         }
     }
 

@@ -67,6 +67,11 @@ impl Blocks<'_> {
         block.home(self.saved.workers) == self.saved.home
     }
 
+    /// Brings the blocks with these indexes into the cache, though not their vertices.
+    pub fn prefetch(&self, indexes: &[u32]) {
+        self.blocks.prefetch(indexes);
+    }
+
     pub fn weight(&self) -> u64 {
         self.blocks.iter().map(|(_, block)| block.weight()).sum()
     }

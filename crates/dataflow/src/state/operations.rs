@@ -77,10 +77,16 @@ impl OperationLog {
         }
     }
 
+    /// What has been recorded.
+    #[inline]
+    pub fn bytes(&self) -> &[u8] {
+        self.0.as_ref().map_or(&[], |recording| &recording.bytes)
+    }
+
     /// How many bytes have been recorded.
     #[inline]
     pub fn len(&self) -> usize {
-        self.0.as_ref().map_or(0, |recording| recording.bytes.len())
+        self.bytes().len()
     }
 
     /// Whether none have.

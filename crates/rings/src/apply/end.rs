@@ -45,7 +45,10 @@ impl Message {
     #[inline]
     pub fn needs(&self) -> Needs {
         match *self {
-            Self::ToOwner(end) => Needs::Owner(end.account),
+            Self::ToOwner(end) => Needs::Place(end.address()),
+            Self::ToHome(block, end @ End { delta: ..0, .. }) => {
+                Needs::Block(block, Want::Removal(end.account, end.far))
+            }
             Self::ToHome(block, end) => Needs::Block(block, Want::Change(end.account, end.far)),
             Self::ToDeputy(_) | Self::Sample(_) | Self::Homes(_) => Needs::Nothing,
         }

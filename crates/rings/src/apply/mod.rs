@@ -24,7 +24,7 @@ use crate::directory::Place;
 use crate::ids::{BlockId, SegmentId};
 use crate::load::Staging;
 use crate::map::Map;
-use crate::phase::{Context, Phase, handle_by_block};
+use crate::phase::{Context, Phase, handle_in_batches};
 
 /// The round in which hot accounts are spread.
 pub const SPREADING: u32 = 1;
@@ -75,6 +75,21 @@ impl Apply {
     /// What must be spread before the ends that this worker has held back are applied.
     pub fn spreads(&self, cx: &mut Context) -> Vec<Spread> {
         self.hot.spreads(self.samples.addresses(), &cx.directory, cx.limits.hot, cx.random)
+    }
+
+    /// The block that an owner must forward an end to, unless it keeps the end. It may know the `place` already.
+    #[inline]
+    fn home_for(&mut self, end: End, place: Option<Place>, cx: &mut Context) -> Option<BlockId> {
+        let place = place.or_else(|| cx.directory.place_of(end.address()));
+        match place.unwrap_or_else(|| self.add_account(end.account, cx)) {
+            Place::Block(block) => {
+                (!self.hot.holds_back(end, block, cx.limits.hot, cx.random)).then_some(block)
+            }
+            Place::Staged(number) => {
+                self.staging.add_end(number, end.far, end.delta.into());
+                None
+            }
+        }
     }
 
     fn add_account(&mut self, account: u64, cx: &mut Context) -> Place {
@@ -131,33 +146,47 @@ impl Phase for Apply {
     fn handle(&mut self, messages: Vec<Message>, cx: &mut Context, out: &mut Vec<Message>) {
         let (mut at_home, mut at_owner) = (Vec::with_capacity(messages.len()), messages);
         at_home.extend(at_owner.extract_if(.., |message| matches!(message, Message::ToHome(..))));
-        handle_by_block(at_owner, cx, Message::needs, |message, cx| {
-            let end = match message {
-                Message::ToOwner(end) => end,
-                Message::ToHome(..) => return,
-                Message::ToDeputy(end) => return self.deputy.take(end, cx, out),
-                Message::Sample(address) => {
-                    let is_staged =
-                        matches!(cx.directory.place_of(address), Some(Place::Staged(_)));
-                    return self.samples.add(address, is_staged, out);
+        handle_in_batches(at_owner, cx, Message::needs, |batch, found, cx| {
+            self.staging.prefetch(&found.places);
+            let mut places = found.places.iter().copied();
+            for message in batch {
+                match message {
+                    Message::ToOwner(end) => {
+                        if let Some(block) = self.home_for(end, places.next().flatten(), cx) {
+                            let next =
+                                if cx.blocks.is_local(block) { &mut at_home } else { &mut *out };
+                            next.push(Message::ToHome(block, end));
+                        }
+                    }
+                    Message::ToHome(..) => {}
+                    Message::ToDeputy(end) => self.deputy.take(end, cx, out),
+                    Message::Sample(address) => {
+                        let is_staged =
+                            matches!(cx.directory.place_of(address), Some(Place::Staged(_)));
+                        self.samples.add(address, is_staged, out);
+                    }
+                    Message::Homes(homes) => self.deputy.hear(homes.0, homes.1),
                 }
-                Message::Homes(homes) => return self.deputy.hear(homes.0, homes.1),
-            };
-            let place = cx.directory.place_of(end.address());
-            let block = match place.unwrap_or_else(|| self.add_account(end.account, cx)) {
-                Place::Block(block) => block,
-                Place::Staged(it) => return self.staging.add_end(it, end.far, end.delta.into()),
-            };
-            if !self.hot.holds_back(end, block, cx.limits.hot, cx.random) {
-                let next = if cx.blocks.is_local(block) { &mut at_home } else { &mut *out };
-                next.push(Message::ToHome(block, end));
             }
         });
-        handle_by_block(at_home, cx, Message::needs, |message, cx| {
-            let Message::ToHome(block, End { account, far, delta }) = message else { return };
-            let labels = cx.blocks[block].apply(account, far, delta).into_iter().flatten();
-            if let Some(touched) = &mut self.touched {
-                touched.extend(labels.map(|(label, touch)| (SegmentId { block, label }, touch)));
+        self.touched.iter_mut().for_each(|it| it.reserve(at_home.len().min(cx.limits.step) / 4));
+        handle_in_batches(at_home, cx, Message::needs, |batch, found, cx| {
+            let (mut batch, mut guesses) = (batch.peekable(), found.guesses.as_chunks().0.iter());
+            while let Some(&Message::ToHome(id, _)) = batch.peek() {
+                let block = &mut cx.blocks[id];
+                let vertices = block.vertices();
+                while let Some(Message::ToHome(_, End { account, far, delta })) =
+                    batch.next_if(|it| matches!(*it, Message::ToHome(block, _) if block == id))
+                {
+                    // Once a vertex has been split, a guess may name the wrong part.
+                    let guesses = guesses.next().copied().filter(|_| block.vertices() == vertices);
+                    let labels = block.apply((account, far), delta, guesses.unwrap_or_default());
+                    if let Some(touched) = &mut self.touched {
+                        for (label, touch) in labels.into_iter().flatten() {
+                            touched.insert(SegmentId { block: id, label }, touch);
+                        }
+                    }
+                }
             }
         });
         if self.added.len() >= cx.limits.staged() {

@@ -15,6 +15,7 @@ use crate::ids::{Label, Slot};
 pub fn write(graph: &Graph, segments: &Segments, bytes: &mut Vec<u8>) -> io::Result<()> {
     let origin = |label| (segments[label].weight > 0).then(|| segments.origin(label));
     (segments.labels().map(origin).collect::<Vec<_>>(), graph.slots()).serialize(bytes)?;
+    graph.warm_ends();
     for slot in 0..graph.slots() {
         if graph.is_used(slot) {
             put(u64::from(graph.label(slot)) + 1, bytes);
@@ -29,12 +30,13 @@ pub fn write(graph: &Graph, segments: &Segments, bytes: &mut Vec<u8>) -> io::Res
 pub fn read(seed: u64, bytes: &mut &[u8]) -> io::Result<(Graph, Segments)> {
     let (origins, slots) = <(Vec<_>, Slot)>::deserialize(bytes)?;
     let (mut graph, mut segments) = (Graph::new(seed, slots), Segments::with_origins(origins));
+    let lists = &mut Default::default();
     for slot in 0..slots {
         let Some(label) = varint::read::<Label, _>(bytes)?.checked_sub(1) else {
             graph.release(slot);
             continue;
         };
-        graph.read((slot, label), |far| far, bytes)?;
+        graph.read((slot, label), lists, bytes)?;
         segments.set_root(label, slot);
         segments.grow(label, graph.measure(&[slot]));
     }

@@ -7,7 +7,7 @@
 use std::io;
 
 use smallvec::SmallVec;
-use tidewater::prefetch;
+use tidewater::Prefetcher;
 
 use super::graph::{Graph, InnerEnd, OuterEnd};
 use super::journal::Journal;
@@ -50,16 +50,19 @@ pub fn redo(
 ) -> io::Result<()> {
     let bytes = &mut operation::after_version(VERSION, log)?;
     let mut batch = SmallVec::<[_; PREFETCHED]>::new();
+    let prefetcher = &mut Prefetcher::default();
     loop {
         while batch.len() < PREFETCHED
             && let Some((slot, operation)) = operation::read(bytes)?
         {
-            graph.prefetch_vertex(slot);
+            graph.prefetch_vertex(slot, prefetcher);
             batch.push((slot, operation));
         }
+        prefetcher.fetch();
         for &(slot, operation) in batch.iter().filter(|it| it.0 < graph.slots()) {
-            prefetch_for(graph, slot, operation);
+            prefetch_for(graph, slot, operation, prefetcher);
         }
+        prefetcher.fetch();
         batch.iter().try_for_each(|it| perform(graph, it.0, it.1)).ok_or_else(misfit)?;
         if batch.len() < PREFETCHED {
             break;
@@ -71,20 +74,19 @@ pub fn redo(
 }
 
 #[inline]
-fn prefetch_for(graph: &Graph, slot: Slot, operation: Operation) {
+fn prefetch_for(graph: &Graph, slot: Slot, operation: Operation, prefetcher: &mut Prefetcher) {
     use Operation::*;
     match operation {
         AddInner { .. } | SetInnerSum { .. } | RemoveInner { .. } => {
-            prefetch(graph.inner(slot));
+            graph.prefetch_inner(slot, prefetcher);
         }
         AddOuter { .. } | SetOuterSum { .. } | RemoveOuter { .. } => {
-            prefetch(graph.outer(slot));
+            prefetcher.add(graph.outer(slot));
         }
-        AddVertex { account, .. } => graph.index().prefetch(account),
+        AddVertex { account, .. } => graph.index().prefetch(account, prefetcher),
         RemoveVertex => {
-            graph.index().prefetch(graph.account(slot));
-            prefetch(graph.inner(slot));
-            prefetch(graph.outer(slot));
+            graph.prefetch_removal(slot, prefetcher);
+            graph.prefetch_inner(slot, prefetcher);
         }
         SetLabel(_) | SetRange(_) | SetLargeSum { .. } => {}
     }

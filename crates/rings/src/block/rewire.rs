@@ -3,8 +3,9 @@
 //! Each keeps the invariant that an inner end has its twin at the vertex that it leads to.
 
 use super::graph::{Graph, InnerEnd, OuterEnd, TO_NEXT, TO_PREVIOUS};
+use super::index::Guess;
 use super::sums::Sum;
-use crate::ids::{Address, Range, Slot, key};
+use crate::ids::{Range, Slot, key};
 
 /// What a change did to the live outer ends of its vertex's segment.
 pub enum Effect {
@@ -20,7 +21,8 @@ pub enum Effect {
 }
 
 /// Adds `delta`, which is 1 or -1, to the sum at a vertex's end of its link to `far`.
-pub fn change(graph: &mut Graph, slot: Slot, far: u64, delta: i8) -> Effect {
+#[inline]
+pub fn change(graph: &mut Graph, slot: Slot, (far, twin): (u64, Guess), delta: i8) -> Effect {
     if let Some(position) = graph.outer_position(slot, far) {
         let old = graph.outer(slot)[position].sum;
         let sum = graph.add_to_sum((slot, far), old, delta);
@@ -32,7 +34,7 @@ pub fn change(graph: &mut Graph, slot: Slot, far: u64, delta: i8) -> Effect {
         return if old > 0 { Effect::Closed } else { Effect::Nothing };
     }
 
-    let twin = graph.find(Address::of_end(far, graph.account(slot)));
+    let twin = graph.find_end((far, graph.account(slot)), twin);
     let twin = twin.filter(|&twin| graph.label(twin) == graph.label(slot));
     let position = twin.and_then(|twin| graph.inner_position(slot, twin));
     let Some((twin, position)) = twin.zip(position) else {

@@ -4,24 +4,51 @@
 //! its weight, as in a tree, each is likely to be needed, and the threshold lets them all in.
 
 use fastrand::Rng;
+use smallvec::SmallVec;
 
 use super::segments::Segment;
 use crate::ids::Address;
 use crate::link::Link;
-use crate::map::Map;
 
 /// About how many links a sample has, if it does not have them all.
 const AIMED_AT: u64 = 12;
 
 #[derive(Clone)]
 pub struct Sample {
-    /// By its hash, each link and the vertex at its far end.
-    links: Map<u128, (Link, Address)>,
+    /// In order.
+    links: SmallVec<[Drawn; 4]>,
     threshold: u32,
     /// It differs between segments, so that two neighbours do not favour the same link.
     salt: u32,
     /// The size at which the threshold is lowered.
     most: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Drawn {
+    draw: u32,
+    words: [u64; 2],
+    is_chain: bool,
+    /// Which of the link's [ends](Link::ends) is the far one.
+    leads_to_second: bool,
+}
+
+impl Drawn {
+    #[inline]
+    fn order(&self) -> (u32, [u64; 2], bool) {
+        (self.draw, self.words, self.is_chain)
+    }
+
+    #[inline]
+    fn link(&self) -> Link {
+        let [a, b] = self.words;
+        if self.is_chain { Link::Chain { account: a, boundary: b } } else { Link::Accounts(a, b) }
+    }
+
+    #[inline]
+    fn far(&self) -> Address {
+        self.link().ends()[usize::from(self.leads_to_second)]
+    }
 }
 
 /// How many of a segment's links out to probe: `probes`, or all if it has few for its weight.
@@ -40,7 +67,7 @@ impl Sample {
         let most = 8 * few(weight) + 2 * AIMED_AT as u32;
         let threshold = if links_out <= most / 2 { u32::MAX } else { thinned(u32::MAX, links_out) };
         let salt = (root ^ weight << 12).wrapping_mul(0x9E37_79B9);
-        Self { links: Map::default(), threshold, salt, most }
+        Self { links: SmallVec::new(), threshold, salt, most }
     }
 
     pub fn len(&self) -> usize {
@@ -49,21 +76,30 @@ impl Sample {
 
     /// Returns whether that has changed the sample.
     #[inline]
-    pub fn toggle(&mut self, hash: u128, end: (Link, Address)) -> bool {
-        let is_drawn = draw(hash, self.salt) <= self.threshold;
-        if is_drawn && self.links.remove(&hash).is_none() {
-            self.links.insert(hash, end);
-            if self.links.len() > self.most as usize {
-                self.threshold = thinned(self.threshold, self.most);
-                self.links.retain(|&hash, _| draw(hash, self.salt) <= self.threshold);
-            }
+    pub fn toggle(&mut self, hash: u128, (link, far): (Link, Address)) -> bool {
+        let draw = ((hash >> 64) as u32).wrapping_add(self.salt);
+        if draw > self.threshold {
+            return false;
         }
-        is_drawn
+        let (is_chain, leads_to_second) = match link {
+            Link::Accounts(_, second) => (false, far.account == second),
+            Link::Chain { boundary, .. } => (true, far.key == boundary),
+        };
+        let drawn = Drawn { draw, words: link.words(), is_chain, leads_to_second };
+        match self.links.binary_search_by_key(&drawn.order(), Drawn::order) {
+            Ok(position) => _ = self.links.remove(position),
+            Err(position) => self.links.insert(position, drawn),
+        }
+        if self.links.len() > self.most as usize {
+            self.threshold = thinned(self.threshold, self.most);
+            self.links.retain(|it| it.draw <= self.threshold);
+            self.links.shrink_to_fit();
+        }
+        true
     }
 
-    /// Each link, with its hash.
-    pub fn links(&self) -> impl Iterator<Item = (Link, u128)> {
-        self.links.iter().map(|(&hash, &(link, _))| (link, hash))
+    pub fn links(&self) -> impl Iterator<Item = Link> {
+        self.links.iter().map(Drawn::link)
     }
 
     /// The far ends of up to `count` of the links.
@@ -73,13 +109,8 @@ impl Sample {
         random: &mut Rng,
     ) -> impl Iterator<Item = Address> + use<'_> {
         let skipped = if count < self.len() { random.usize(..self.len()) } else { 0 };
-        self.links.values().map(|it| it.1).cycle().skip(skipped).take(count.min(self.len()))
+        self.links[skipped..].iter().chain(&self.links[..skipped]).take(count).map(Drawn::far)
     }
-}
-
-#[inline]
-fn draw(hash: u128, salt: u32) -> u32 {
-    ((hash >> 64) as u32).wrapping_add(salt)
 }
 
 /// The threshold that lets in about [`AIMED_AT`] links, where `threshold` lets in `links`.

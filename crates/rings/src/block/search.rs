@@ -1,40 +1,44 @@
 //! Breadth-first searches along the inner links of a block.
 
+use smallvec::{SmallVec, smallvec};
+
 use super::graph::Graph;
 use crate::ids::{Label, Slot};
 use crate::map::Map;
+
+/// Some vertices. Most segments that split off or move have very few.
+pub type Slots = SmallVec<[Slot; 16]>;
 
 /// What became of a segment that has just lost the link between two vertices.
 pub enum Outcome {
     Connected,
     /// These are all the vertices of one side, which is the smaller or not much larger.
-    Split(Vec<Slot>),
+    Split(Slots),
     /// The allowance ran out first.
     Unknown,
 }
 
 /// Every vertex that inner links connect to one of `roots`, nearest first.
-pub fn reach(graph: &mut Graph, roots: &[Slot]) -> Vec<Slot> {
+pub fn reach(graph: &mut Graph, roots: &[Slot]) -> Slots {
     search_tree(graph, roots, |_| {})
 }
 
 /// Like [`reach`], and for each vertex after the roots, tells the position of the one that led to it.
-fn search_tree(graph: &mut Graph, roots: &[Slot], mut parent: impl FnMut(usize)) -> Vec<Slot> {
-    let mut found = Vec::with_capacity(8);
-    found.extend_from_slice(roots);
-    roots.iter().for_each(|&root| *graph.mark(root) = 1);
+fn search_tree(graph: &mut Graph, roots: &[Slot], mut parent: impl FnMut(usize)) -> Slots {
+    let mut found = Slots::from_slice(roots);
+    roots.iter().for_each(|&root| _ = graph.mark(root, 1));
     let mut position = 0;
     while let Some(&slot) = found.get(position) {
         for number in 0..graph.inner_degree(slot) {
             let far = graph.neighbour(slot, number);
-            if std::mem::replace(graph.mark(far), 1) == 0 {
+            if graph.mark(far, 1) == 0 {
                 found.push(far);
                 parent(position);
             }
         }
         position += 1;
     }
-    found.iter().for_each(|&slot| *graph.mark(slot) = 0);
+    graph.unmark(&found);
     found
 }
 
@@ -42,7 +46,7 @@ fn search_tree(graph: &mut Graph, roots: &[Slot], mut parent: impl FnMut(usize))
 /// cost, which comes out of `allowance`, is about twice the weight of the smaller side.
 pub fn from_both_ends(graph: &mut Graph, ends: [Slot; 2], allowance: &mut u64) -> Outcome {
     if let Some(leaf) = ends.into_iter().find(|&end| graph.inner_degree(end) == 0) {
-        return Outcome::Split(vec![leaf]);
+        return Outcome::Split(smallvec![leaf]);
     }
     let mut sides = [1, 2].map(|mark| Side::new(graph, ends[usize::from(mark - 1)], mark));
     let outcome = loop {
@@ -58,13 +62,13 @@ pub fn from_both_ends(graph: &mut Graph, ends: [Slot; 2], allowance: &mut u64) -
             break Outcome::Split(side.found.clone());
         }
     };
-    sides.iter().flat_map(|side| &side.found).for_each(|&slot| *graph.mark(slot) = 0);
+    sides.iter().for_each(|side| graph.unmark(&side.found));
     outcome
 }
 
 struct Side {
     mark: u8,
-    found: Vec<Slot>,
+    found: Slots,
     /// How many of those have had their links followed. Some have not.
     done: usize,
     cost: u64,
@@ -72,10 +76,8 @@ struct Side {
 
 impl Side {
     fn new(graph: &mut Graph, start: Slot, mark: u8) -> Self {
-        *graph.mark(start) = mark;
-        let mut found = Vec::with_capacity(16);
-        found.push(start);
-        Self { mark, found, done: 0, cost: 0 }
+        graph.mark(start, mark);
+        Self { mark, found: smallvec![start], done: 0, cost: 0 }
     }
 
     #[inline]
@@ -88,14 +90,14 @@ impl Side {
     fn meets_the_other(&mut self, graph: &mut Graph) -> bool {
         let slot = self.found[self.done];
         (self.cost, self.done) = (self.cost_after_next(graph), self.done + 1);
+        graph.prefetch_neighbours(slot);
         (0..graph.inner_degree(slot)).any(|number| {
             let far = graph.neighbour(slot, number);
-            let mark = graph.mark(far);
-            if *mark == 0 {
-                *mark = self.mark;
+            let old = graph.mark(far, self.mark);
+            if old == 0 {
                 self.found.push(far);
             }
-            *mark != self.mark
+            old != 0 && old != self.mark
         })
     }
 }
@@ -133,7 +135,7 @@ pub fn partition(graph: &mut Graph, root: Slot, most: u32) -> Vec<Vec<Slot>> {
 }
 
 /// Finds the connected parts of the segments that are `chosen`, and returns them by segment.
-pub fn components(graph: &mut Graph, chosen: impl Fn(Label) -> bool) -> Map<Label, Vec<Vec<Slot>>> {
+pub fn components(graph: &mut Graph, chosen: impl Fn(Label) -> bool) -> Map<Label, Vec<Slots>> {
     let (mut is_seen, mut parts) =
         (vec![false; graph.slots() as usize], Map::<_, Vec<_>>::default());
     for slot in 0..graph.slots() {

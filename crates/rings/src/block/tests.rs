@@ -6,7 +6,7 @@ fn block_with_a_hub() -> Block {
     let settings = Settings { keys: borsh::from_slice(&[7; 24]).unwrap(), degree: 8, cached: 4 };
     let mut block = Block::new(settings, Epoch(0));
     block.add_account(0);
-    (1..1000).for_each(|far| _ = block.apply(0, far, 1));
+    (1..1000).for_each(|far| _ = block.apply((0, far), 1, Default::default()));
     block
 }
 
@@ -25,7 +25,7 @@ fn a_part_that_has_just_arrived_is_not_spread_again() {
 fn a_hub_that_loses_its_links_leaves_nothing_behind() {
     let mut block = block_with_a_hub();
     assert!(block.vertices() > 1000 / 8, "it is split into parts");
-    (1..1000).for_each(|far| _ = block.apply(0, far, -1));
+    (1..1000).for_each(|far| _ = block.apply((0, far), -1, Default::default()));
 
     let (label, ring) = (block.unsolved()[0], Ring { id: 0, size: 1 });
     let Summary { members, boundary } = block.summary(label);
@@ -43,7 +43,7 @@ fn new_block(random: &mut Rng) -> Block {
     (0..ACCOUNTS).for_each(|account| block.add_account(account));
     // Sums just short of needing the table, so that later changes take them in and out of it.
     for (account, far, delta) in [(1, 2, 1), (2, 1, 1), (1, ACCOUNTS, -1)] {
-        (0..127).for_each(|_| _ = block.apply(account, far, delta));
+        (0..127).for_each(|_| _ = block.apply((account, far), delta, Default::default()));
     }
     churn(&mut block, random);
     block
@@ -56,9 +56,9 @@ fn churn(block: &mut Block, random: &mut Rng) {
     for _ in 0..random.usize(..12) {
         let from = random.u64(..ACCOUNTS) >> random.u8(..4);
         let (to, delta) = (random.u64(from + 1..ACCOUNTS + 2), if random.bool() { 1 } else { -1 });
-        block.apply(from, to, delta);
+        block.apply((from, to), delta, Default::default());
         if to < ACCOUNTS {
-            block.apply(to, from, delta);
+            block.apply((to, from), delta, Default::default());
         }
     }
     block.verify();
@@ -184,7 +184,10 @@ fn a_log_gives_up_when_it_outgrows_its_block_or_the_block_is_repacked() {
     let mut block = block_with_a_hub();
     let flap = |times| {
         move |it: &mut Block| {
-            [1, -1].repeat(times).into_iter().for_each(|delta| _ = it.apply(0, 1, delta))
+            [1, -1]
+                .repeat(times)
+                .into_iter()
+                .for_each(|delta| _ = it.apply((0, 1), delta, Default::default()))
         }
     };
     assert!(logged(&mut block, flap(10)).is_some_and(|log| log.len() < 400));

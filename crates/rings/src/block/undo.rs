@@ -7,6 +7,7 @@
 use std::io;
 
 use borsh::BorshDeserialize;
+use tidewater::Prefetcher;
 
 use super::graph::{Graph, InnerEnd, OuterEnd};
 use super::journal::Journal;
@@ -54,8 +55,12 @@ pub fn undo(
     {
         reversals.push((slot, Reversal::deserialize(&mut log)?));
     }
+    let prefetcher = &mut Prefetcher::default();
     for batch in reversals.rchunks(PREFETCHED) {
-        batch.iter().for_each(|&(slot, _)| graph.prefetch_vertex(slot));
+        batch.iter().for_each(|&(slot, _)| graph.prefetch_vertex(slot, prefetcher));
+        prefetcher.fetch();
+        batch.iter().for_each(|&(slot, _)| graph.prefetch_ends(slot, prefetcher));
+        prefetcher.fetch();
         batch.iter().rev().try_for_each(|it| perform(graph, it.0, it.1)).ok_or_else(misfit)?;
     }
     graph.truncate(slots);

@@ -2,6 +2,8 @@
 //!
 //! Redoing a log fills whichever numbers the log names, so any of them can be taken out at once.
 
+use tidewater::Prefetcher;
+
 #[derive(Clone, Default)]
 pub struct Vacancies {
     words: Vec<u64>,
@@ -17,6 +19,16 @@ fn place(number: u32) -> (usize, u64) {
 impl Vacancies {
     pub fn len(&self) -> usize {
         self.len
+    }
+
+    #[inline]
+    pub fn prefetch(&self, number: u32, prefetcher: &mut Prefetcher) {
+        self.words.get(place(number).0).into_iter().for_each(|word| prefetcher.add(word));
+    }
+
+    #[inline]
+    pub fn prefetch_first(&self, prefetcher: &mut Prefetcher) {
+        self.prefetch(64 * self.first as u32, prefetcher);
     }
 
     pub fn insert(&mut self, number: u32) {

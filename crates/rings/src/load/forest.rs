@@ -70,20 +70,23 @@ impl Forest {
     /// Has some of the vertices that are due `act`, and returns how many they were.
     pub fn take_due(&mut self, mut act: impl FnMut(&mut Self, Id)) -> usize {
         let ids = self.due.split_off(self.due.len().saturating_sub(PREFETCHED));
-        ids.iter().for_each(|&id| prefetch(&self[id]));
-        ids.iter().for_each(|&id| self.prefetch_ends(id));
+        prefetch(ids.iter().map(|&id| &self[id]));
+        self.prefetch_ends(ids.iter().copied());
         ids.iter().for_each(|&id| act(self, id));
         ids.len()
     }
 
     #[inline]
-    pub fn prefetch_account(&self, number: u32) {
-        prefetch(&self[Id(number / ACCOUNTS, number % ACCOUNTS)]);
+    pub fn prefetch_accounts(&self, numbers: impl Iterator<Item = u32> + Clone) {
+        let places = numbers.map(|it| (&self.shards[(it / ACCOUNTS) as usize], it % ACCOUNTS));
+        prefetch(places.clone().map(|(shard, _)| shard));
+        prefetch(places.clone().map(|(shard, number)| &shard.vertices[number as usize]));
+        prefetch(places.filter_map(|(shard, number)| shard.short_lows(number)));
     }
 
     #[inline]
-    pub fn prefetch_ends(&self, Id(shard, vertex): Id) {
-        prefetch(self.shards[shard as usize].ends(vertex));
+    pub fn prefetch_ends(&self, ids: impl Iterator<Item = Id>) {
+        prefetch(ids.map(|Id(shard, vertex)| self.shards[shard as usize].ends(vertex)));
     }
 
     /// The vertex of the staged account with that number whose range holds `key`.

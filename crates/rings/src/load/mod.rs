@@ -13,15 +13,13 @@ mod message;
 mod shard;
 mod staging;
 
-use smallvec::SmallVec;
-
 use self::delivery::Inbox;
 use self::forest::{Forest, Id, Step};
 use self::lots::Lots;
 use self::message::Message;
 use self::shard::Parent;
 pub use self::staging::Staging;
-use crate::block::PREFETCHED;
+use crate::block::{Few, PREFETCHED};
 use crate::change::mix;
 use crate::directory::Place;
 use crate::limits::Limits;
@@ -117,24 +115,20 @@ impl Load {
     }
 
     /// Looks up the staged vertex that each message is for, with all their cache misses overlapping.
-    fn find(&self, messages: &[Message], cx: &Context) -> SmallVec<[Option<Id>; PREFETCHED]> {
+    fn find(&self, messages: &[Message], cx: &Context) -> Few<Option<Id>> {
         let addresses = || messages.iter().map(Message::address);
-        let accounts =
-            SmallVec::<[_; PREFETCHED]>::from_iter(addresses().flatten().map(|it| it.account));
-        cx.directory.prefetch(&accounts);
-        let numbers = SmallVec::<[_; PREFETCHED]>::from_iter(addresses().map(|address| {
-            let Place::Staged(number) = cx.directory.place_of(address?)? else { return None };
-            self.forest.prefetch_account(number);
-            Some((number, address?.key))
+        let mut places = cx.directory.places_of(&Few::from_iter(addresses().flatten())).into_iter();
+        let numbers = Few::from_iter(addresses().map(|address| {
+            let key = address?.key;
+            let Place::Staged(number) = places.next()?? else { return None };
+            Some((number, key))
         }));
+        self.forest.prefetch_accounts(numbers.iter().flatten().map(|it| it.0));
         let find = |(number, key)| self.forest.find(number, key);
-        let ids = SmallVec::from_iter(numbers.into_iter().map(|it| it.map(find)));
-        ids.iter().flatten().for_each(|&id| tidewater::prefetch(&self.forest[id]));
-        for pair in messages.iter().zip(&ids) {
-            if let (Message::Echo(..), &Some(id)) = pair {
-                self.forest.prefetch_ends(id);
-            }
-        }
+        let ids = Few::from_iter(numbers.into_iter().map(|it| it.map(find)));
+        tidewater::prefetch(ids.iter().flatten().map(|&id| &self.forest[id]));
+        let echoes = messages.iter().zip(&ids).filter(|it| matches!(it.0, Message::Echo(..)));
+        self.forest.prefetch_ends(echoes.filter_map(|it| *it.1));
         ids
     }
 

@@ -14,6 +14,9 @@ pub const ACCOUNTS: u32 = 1 << 12;
 
 const CHUNK: usize = CHUNK_BYTES / size_of::<End>();
 
+/// The most parts of an account whose bounds are prefetched.
+const PREFETCHED_PARTS: u32 = 128;
+
 /// Marks an end that leads to a child.
 const CHILD: u16 = 1 << 15;
 
@@ -42,6 +45,7 @@ pub enum Parent {
 }
 
 #[derive(Clone, Copy)]
+#[repr(C, packed)]
 pub struct Vertex {
     pub account: u64,
     /// Until it has a parent, this is the XOR of the keys of the links on which it has heard nothing.
@@ -95,13 +99,11 @@ impl End {
 impl Vertex {
     /// One that has these `ends`, which it puts among the `lists`, and so many chain links.
     fn new(account: u64, ends: &[End], chain_links: u8, lists: &mut Arena<End>) -> Self {
-        let span = lists.new_list(ends.len());
-        lists.get_mut(span).copy_from_slice(ends);
         let live = || ends.iter().filter(|end| end.is_live());
         Self {
             account,
             via: live().fold(0, |keys, end| keys ^ end.key),
-            ends: span,
+            ends: lists.add(ends),
             weight: 1 + ends.len() as u32 + u32::from(chain_links),
             block: BlockId(u32::MAX),
             offered: 0,
@@ -121,6 +123,12 @@ impl Shard {
     /// The account's number is how many there were before it.
     pub fn add_account(&mut self, account: u64) {
         self.vertices.push(Vertex::new(account, &[], 0, &mut self.lists));
+    }
+
+    /// The chunks of ends, of which the last is being filled.
+    #[inline]
+    pub fn arrived(&self) -> &Vec<Vec<End>> {
+        &self.arrived
     }
 
     /// `sum` may be large only if it is the first for its link.
@@ -146,9 +154,9 @@ impl Shard {
     }
 
     fn take_sorted(&mut self) -> Vec<End> {
-        let mut ends = std::mem::take(&mut self.arrived).concat();
+        let mut ends = by_number(&std::mem::take(&mut self.arrived));
         // The stable sort only merges with the part that is sorted already.
-        ends.sort_by_key(|end| u128::from(end.number) << 64 | u128::from(end.key));
+        ends.chunk_by_mut(|a, b| a.number == b.number).for_each(|it| it.sort_by_key(|end| end.key));
         let large_sums = &mut self.large_sums;
         ends.dedup_by(|next, end| {
             if next.link() != end.link() {
@@ -204,6 +212,15 @@ impl Shard {
         start as u32 + lows.partition_point(|&low| low <= key) as u32 - 1
     }
 
+    /// What [`Self::find`] searches for an account that has been split, unless that is so long that it
+    /// stays cached.
+    #[inline]
+    pub fn short_lows(&self, number: u32) -> Option<&[u64]> {
+        let Vertex { parent, via: start, weight, .. } = self.vertices[number as usize];
+        (parent == Parent::Split && weight <= PREFETCHED_PARTS)
+            .then(|| &self.lows[start as usize - self.accounts()..][..weight as usize])
+    }
+
     #[inline]
     pub fn range(&self, vertex: u32) -> Range {
         let Some(part) = (vertex as usize).checked_sub(self.accounts()) else { return Range::ALL };
@@ -234,6 +251,19 @@ impl Shard {
     fn accounts(&self) -> usize {
         self.vertices.len() - self.lows.len()
     }
+}
+
+/// All these ends, in the order of their accounts' numbers, and otherwise as they came.
+fn by_number(chunks: &[Vec<End>]) -> Vec<End> {
+    let (mut next, mut count) = (vec![0; ACCOUNTS as usize], 0);
+    chunks.iter().flatten().for_each(|end| next[usize::from(end.number)] += 1);
+    next.iter_mut().for_each(|it| count += std::mem::replace(it, count));
+    let mut ends = vec![End::default(); count];
+    chunks.iter().flatten().for_each(|end| {
+        ends[next[usize::from(end.number)]] = *end;
+        next[usize::from(end.number)] += 1;
+    });
+    ends
 }
 
 #[cfg(test)]

@@ -2,8 +2,10 @@
 //!
 //! Each has a number, which the directory holds in place of a block.
 
+use tidewater::{Prefetcher, prefetch};
+
 use super::shard::{ACCOUNTS, Shard};
-use crate::directory::Directory;
+use crate::directory::{Directory, Place};
 use crate::ids::key;
 
 #[derive(Default)]
@@ -28,6 +30,22 @@ impl Staging {
         self.accounts += 1;
         directory.stage(account, number);
         number
+    }
+
+    /// Fetches what it takes to add ends at those of these places that are staged.
+    pub fn prefetch(&self, places: &[Option<Place>]) {
+        if self.is_empty() {
+            return;
+        }
+        let shards = places.iter().filter_map(|place| {
+            let Place::Staged(number) = (*place)? else { return None };
+            Some(self.shards[(number / ACCOUNTS) as usize].arrived())
+        });
+        prefetch(shards.clone());
+        prefetch(shards.clone().filter_map(|chunks| chunks.last()));
+        let mut prefetcher = Prefetcher::default();
+        shards.filter_map(|chunks| chunks.last()).for_each(|last| prefetcher.add_end(last));
+        prefetcher.fetch();
     }
 
     /// `sum` must be 1 or -1, unless it is the first for its link.

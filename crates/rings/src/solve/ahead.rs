@@ -157,7 +157,7 @@ impl Message {
     #[inline]
     fn needs(&self) -> Needs {
         match self {
-            Self::ToOwner(dispatch) => Needs::Owner(dispatch.to.account),
+            Self::ToOwner(dispatch) => Needs::Place(dispatch.to),
             Self::ToHome(..) | Self::GiveUp(_) => Needs::Nothing,
         }
     }
