@@ -46,7 +46,7 @@ pub struct Settled {
 impl SavedBlocks {
     pub fn new(scope: &Scope, settings: Settings) -> Self {
         let blocks = scope.keyed_with("blocks", Placement::Local, Packing::one_by_one());
-        let blocks = blocks.with_operations(Block::OPERATIONS).with_undo(Block::UNDOING);
+        let blocks = blocks.with_operations(Block::OPERATIONS).with_lasting_undo(Block::UNDOING);
         let settled = Arc::default();
         Self { home: scope.worker(), workers: scope.workers(), settings, blocks, settled }
     }

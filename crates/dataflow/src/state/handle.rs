@@ -82,7 +82,15 @@ impl<K: Record + Hash + Eq, V: Record> State<K, V> {
     /// replaced through a reference, the worker is restored from its checkpoint instead.
     #[must_use]
     pub fn with_undo(self, undoing: Operations<V>) -> Self {
-        self.map.lock().set_undoing(undoing);
+        self.map.lock().set_undoing(undoing, false);
+        self
+    }
+
+    /// Like [`Self::with_undo`], with the promise that no log gives up, and no value is replaced through a
+    /// reference. A full save then needs no copy of the values that change while it goes on.
+    #[must_use]
+    pub fn with_lasting_undo(self, undoing: Operations<V>) -> Self {
+        self.map.lock().set_undoing(undoing, true);
         self
     }
 
@@ -114,9 +122,10 @@ impl<K: Record + Hash + Eq, V: Record> Saveable for State<K, V> {
     fn save_some(&self, epoch: Epoch, turn: usize, chunk: &mut ChunkWriter) -> Option<usize> {
         // Saving comes straight back for the lock, so it is handed to a worker that is waiting.
         let mut map = self.lock();
-        let next = map.save_some(epoch, turn, chunk);
+        let (next, deferred) = map.save_some(epoch, turn, chunk)?;
         MutexGuard::unlock_fair(map);
-        next
+        deferred.into_iter().for_each(|it| it.write(&self.ownership.name, self.packing, chunk));
+        Some(next)
     }
 
     fn restore(&self, Section { segment, mut items }: Section) -> Result<(), RestoreError> {

@@ -36,7 +36,7 @@ pub struct Operations<V> {
 #[derive(Debug, Default)]
 pub struct OperationLog(Option<Recording>);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Recording {
     /// Stands for the state, the key and the cut that the log began from.
     stamp: u64,
@@ -107,6 +107,7 @@ impl OperationLog {
 ///
 /// A job may move a value to another key, log and all. That log says nothing of what the key had at
 /// the cut, so each log is stamped.
+#[derive(Clone)]
 pub(super) struct Logging<V> {
     pub operations: Operations<V>,
     /// Another for each state and each cut.
@@ -132,6 +133,27 @@ impl<V> Logging<V> {
         }
         let Recording { before, bytes, .. } = log(value).0.take()?;
         Some(Log { operations: bytes, before, after: fingerprint(value) })
+    }
+
+    /// A copy of an entry that, unlike a clone, has the value's log too.
+    pub fn copy<K: Clone>(&self, entry: &mut (K, V)) -> (K, V)
+    where
+        V: Clone,
+    {
+        let (log, mut copy) = (self.operations.log, entry.clone());
+        log(&mut copy.1).0.clone_from(&log(&mut entry.1).0);
+        copy
+    }
+
+    /// Takes such a copy back to the cut, if these are the operations that undo.
+    pub fn undo<K: BorshSerialize>(&self, mut entry: (K, V)) -> (K, V) {
+        let log = self.end(&mut entry, true).expect("a lasting undo log is never given up");
+        if !log.operations.is_empty() {
+            (self.operations.redo)(&mut entry.1, &log.operations)
+                .expect("a value can undo its log");
+        }
+        assert_eq!((self.operations.fingerprint)(&entry.1), log.before, "undoing restores a value");
+        entry
     }
 }
 

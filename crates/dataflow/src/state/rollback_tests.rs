@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use borsh::BorshDeserialize;
 use fastrand::Rng;
@@ -171,6 +172,50 @@ fn undo_logs_that_outgrow_their_limit_are_dropped_and_begin_again_at_the_next_cu
     }
     check::<u64>(|step| step);
     check::<Logged>(|_| 0);
+}
+
+#[test]
+fn a_full_save_from_lasting_undo_logs_has_each_value_as_it_was_at_the_cut() {
+    for seed in 0..40 {
+        let (mut random, worker) = (Rng::with_seed(seed), Worker::<Logged>::start(0, None));
+        let (map, restored) =
+            (worker.map.clone().with_lasting_undo(SUBTRACTIONS), Worker::<Logged>::start(1, None));
+        (0..300).for_each(|key| worker.add(key, key.into()));
+        let expected = worker.contents();
+        worker.cut(1);
+        loop {
+            (0..200).for_each(|_| worker.add(random.u16(..320), 1));
+            match random.u8(..10) {
+                0 => _ = map.lock().remove(&random.u16(..300)),
+                1 => _ = map.lock().insert(random.u16(..300), Logged::default()),
+                2 => worker.cuts.keep_undo(Epoch(0), 0),
+                3 => worker.cuts.forget_changes(),
+                _ => {}
+            }
+            let Saved::Chunk { bytes, last, segments, .. } = worker.states.save(Epoch(1), 1) else {
+                panic!("the save was abandoned");
+            };
+            restored.states.restore(&bytes, segments).unwrap();
+            if last {
+                break;
+            }
+        }
+        assert_eq!(restored.contents(), expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_full_save_copies_a_value_with_a_lasting_undo_log_only_when_its_turn_comes() {
+    static UNDONE: AtomicUsize = AtomicUsize::new(0);
+    let worker = Worker::<Logged>::start(0, None);
+    let finish = |_: &mut Logged| _ = UNDONE.fetch_add(1, Relaxed);
+    drop(worker.map.clone().with_lasting_undo(Operations { finish, ..SUBTRACTIONS }));
+    (0..10).for_each(|key| worker.add(key, 1));
+    worker.cut(1);
+    (0..7).for_each(|key| worker.add(key, 1));
+    assert_eq!(UNDONE.load(Relaxed), 0);
+    worker.states.save(Epoch(1), usize::MAX);
+    assert_eq!(UNDONE.load(Relaxed), 7);
 }
 
 #[test]

@@ -3,6 +3,9 @@
 //! An entry that the cut still needs is written aside before its first change, as a pre-image. The
 //! invariant: each entry that the cut needs is written exactly once, as it was at the cut.
 //!
+//! In a full save, pre-images can come to a copy of the whole map. So a value whose undo log leads back to the
+//! cut is *deferred* instead: it changes freely, and when its turn comes a copy of it is undone and written.
+//!
 //! Segments take *turns*, in the order in which they will next get images. So the first chunks of a save
 //! are the first that later images make needless.
 
@@ -27,6 +30,22 @@ pub(super) struct Saving<K, V> {
     first: usize,
     /// Every segment whose turn is before this one has been written.
     next: usize,
+    /// While entries may be deferred, what undoes them.
+    undoing: Option<Logging<V>>,
+}
+
+/// A copy of a deferred entry, which is written once the map is no longer locked.
+pub(super) struct Deferred<K, V> {
+    entry: (K, V),
+    segment: usize,
+    undoing: Logging<V>,
+}
+
+impl<K: Record, V> Deferred<K, V> {
+    pub fn write(self, name: &str, packing: Packing<K, V>, chunk: &mut ChunkWriter) {
+        let entry = self.undoing.undo(self.entry);
+        chunk.add(name, self.segment, true, |bytes| packing.write_run(&[&entry], bytes));
+    }
 }
 
 pub(super) struct Encoder<K, V> {
@@ -38,22 +57,35 @@ pub(super) struct Encoder<K, V> {
 struct Unsaved<K> {
     positions: Positions,
     removed: Vec<K>,
+    deferred: Positions,
     /// In blocks, so that no change ever has to copy them all.
     pre_images: Vec<Vec<u8>>,
 }
 
-impl<K: Record + Eq, V> Saving<K, V> {
+impl<K: Record + Eq, V: Clone> Saving<K, V> {
     /// `needs` gives each segment's entries to write, and its keys to write as removed.
     pub fn new(
         cut: Cut,
         encoder: Encoder<K, V>,
         needs: impl IntoIterator<Item = (Positions, Vec<K>)>,
     ) -> Self {
-        let unsaved = |(positions, removed)| Unsaved { positions, removed, pre_images: Vec::new() };
+        let unsaved = |(positions, removed)| Unsaved {
+            positions,
+            removed,
+            deferred: Positions::default(),
+            pre_images: Vec::new(),
+        };
         let follows_images =
             |&it: &usize| cut.images().contains(it - 1) && !cut.images().contains(it);
         let first = (1..SegmentSet::COUNT).find(follows_images).unwrap_or(0);
-        Self { cut, encoder, unsaved: needs.into_iter().map(unsaved).collect(), first, next: 0 }
+        Self {
+            cut,
+            encoder,
+            unsaved: needs.into_iter().map(unsaved).collect(),
+            first,
+            next: 0,
+            undoing: None,
+        }
     }
 
     #[inline]
@@ -65,11 +97,37 @@ impl<K: Record + Eq, V> Saving<K, V> {
         self.cut.epoch
     }
 
-    /// Keeps an entry's pre-image, if the cut still needs it.
+    /// Lets a full save defer entries, none of which may have changed yet.
+    pub fn defer_with(&mut self, undoing: Logging<V>) {
+        self.undoing = self.cut.increment.is_none().then_some(undoing);
+    }
+
+    pub fn is_deferring(&self) -> bool {
+        self.undoing.is_some()
+    }
+
+    /// Keeps the pre-images of all deferred entries, and defers no more. That must come before an entry is
+    /// removed or replaced, or its undo log ends.
+    pub fn stop_deferring(&mut self, segments: &mut [Segment<K, V>]) {
+        let Some(undoing) = self.undoing.take() else { return };
+        for (number, segment) in segments.iter_mut().enumerate() {
+            while let Some(position) = self.unsaved[number].deferred.pop() {
+                self.keep_pre_image(
+                    number,
+                    &mut undoing.undo(undoing.copy(segment.entry_mut(position))),
+                );
+            }
+        }
+    }
+
+    /// Keeps an entry's pre-image or defers it, if the cut still needs it.
     #[inline]
     pub fn before_change(&mut self, segment: usize, position: usize, entry: &mut (K, V)) {
         if self.is_unwritten(segment) && self.unsaved[segment].positions.take(position) {
-            self.keep_pre_image(segment, entry);
+            match self.undoing {
+                Some(_) => _ = self.unsaved[segment].deferred.insert(position),
+                None => self.keep_pre_image(segment, entry),
+            }
         }
     }
 
@@ -97,7 +155,7 @@ impl<K: Record + Eq, V> Saving<K, V> {
         segments: &mut [Segment<K, V>],
         turn: usize,
         chunk: &mut ChunkWriter,
-    ) -> usize {
+    ) -> (usize, Option<Deferred<K, V>>) {
         let spared = chunk.room().saturating_sub(SAVE_BYTES);
         while self.next < SegmentSet::COUNT {
             let segment = (self.first + self.next) % SegmentSet::COUNT;
@@ -109,21 +167,30 @@ impl<K: Record + Eq, V> Saving<K, V> {
             let is_image = self.cut.images().contains(segment);
             let room = chunk.room().saturating_sub(spared);
             if room == 0 || self.next > turn {
-                return self.next;
+                return (self.next, None);
+            }
+            if let Some(undoing) = self.undoing.clone()
+                && let Some(position) = unsaved.deferred.pop()
+            {
+                let entry = undoing.copy(segments[segment].entry_mut(position));
+                return (self.next, Some(Deferred { entry, segment, undoing }));
             }
             chunk.add(name, segment, is_image, |bytes| {
                 let enough = bytes.len() + room;
                 unsaved.write(&self.encoder, &mut segments[segment], is_image, bytes, enough);
             });
         }
-        self.unsaved = Vec::new();
-        SegmentSet::COUNT
+        (self.unsaved, self.undoing) = (Vec::new(), None);
+        (SegmentSet::COUNT, None)
     }
 }
 
 impl<K: Record + Eq> Unsaved<K> {
     fn is_empty(&self) -> bool {
-        self.pre_images.is_empty() && self.removed.is_empty() && self.positions.is_empty()
+        self.pre_images.is_empty()
+            && self.removed.is_empty()
+            && self.positions.is_empty()
+            && self.deferred.is_empty()
     }
 
     /// Writes until nothing is left, or `bytes` has `enough`.
