@@ -218,9 +218,8 @@ impl Parts {
         let transport = Arc::new(transport.with_initial_nodes(config.initial_nodes()));
         let runner =
             EngineRunner::spawn(threads, queue_bytes(memory), transport.clone(), events.clone());
-        // Some will be waiting for a worker's lock, so even one core gets several.
-        let read_threads = threads.clamp(4, 8);
-        let settings = node_settings(&job, &config, options, memory, read_threads)?;
+        let settings = node_settings(&job, &config, options, memory, threads)?;
+        let read_threads = settings.answers_at_once + settings.quick_answers_at_once;
         let restorer = Arc::new(Restorer::new(
             Job::clone(&job),
             config.ids.describe(&job.name),
@@ -273,7 +272,7 @@ impl Parts {
             control.runner.inbox(),
             strangers_room,
         ));
-        let clients = runtime("clients", threads.div_ceil(4).clamp(2, 4), &recorder)?;
+        let clients = runtime("clients", threads.div_ceil(4).clamp(2, 8), &recorder)?;
         let mut gateway = Gateway::new(events.clone(), view.subscribe(), config.workers);
         gateway.longer_history.clone_from(&job.longer_history);
         let gateway = Arc::new(gateway);
@@ -346,7 +345,7 @@ fn node_settings(
     config: &Config,
     options: &Options,
     memory: u64,
-    read_threads: usize,
+    threads: usize,
 ) -> Result<tidewater_cluster::Config> {
     let mut settings = tidewater_cluster::Config::new(
         NodeId(options.id),
@@ -361,7 +360,10 @@ fn node_settings(
     settings.replicas = config.replicas;
     config.timing.apply_to(&mut settings);
     settings.memory_budget = memory;
-    settings.answers_at_once = read_threads;
+    // Some will be waiting for a worker's lock, so even one core gets several.
+    settings.answers_at_once = threads.clamp(4, 8);
+    // Each busy worker may hold up both steps of a look-up.
+    settings.quick_answers_at_once = 2 * threads + 2;
     settings.max_unreceived_bytes = queue_bytes(memory) / 2;
     settings.ledger.max_pending_bytes = queue_bytes(memory);
     settings.ledger.fingerprint = config.fingerprint(&job.name);
