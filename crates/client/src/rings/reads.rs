@@ -19,7 +19,7 @@ use crate::nodes::Nodes;
 const LARGEST_PAGE: usize = 10_000;
 /// A body may have 1 MiB, and no id takes over 2 KiB of it.
 const FULL_BODY_BYTES: usize = (1 << 20) - 2048;
-const LOOKUPS_AT_A_TIME: usize = 4;
+const LOOKUPS_AT_A_TIME: usize = 8;
 
 /// Reads the rings job as of one epoch: see [`Client::rings`](crate::Client::rings).
 #[derive(Clone)]
@@ -117,7 +117,9 @@ impl<I: AccountId> Rings<I> {
 
     async fn lookup_page(&self, body: Vec<u8>) -> Result<Read<Vec<Account<I>>>, Error> {
         let body = Batch { content_type: "application/json", body: body.into() };
-        self.read("/v1/lookup?", Kind::Post(body)).await
+        let reply = self.fetch("/v1/lookup?", Kind::Post(body)).await?;
+        // The pages of one look-up share a task, which could parse only a million accounts a second.
+        tokio::task::spawn_blocking(move || parse(&reply)).await.expect("parsing does not panic")
     }
 
     fn pages<T>(&self, path: String) -> Pages<T> {
@@ -126,8 +128,12 @@ impl<I: AccountId> Rings<I> {
     }
 
     async fn read<T: DeserializeOwned>(&self, path: &str, kind: Kind<'_>) -> Result<T, Error> {
+        parse(&self.fetch(path, kind).await?)
+    }
+
+    async fn fetch(&self, path: &str, kind: Kind<'_>) -> Result<bytes::Bytes, Error> {
         let epoch = self.epoch.map_or(String::new(), |epoch| format!("&epoch={epoch}"));
-        parse(&fetch(&self.nodes, Call { path: format!("{path}{epoch}"), kind }).await?)
+        fetch(&self.nodes, Call { path: format!("{path}{epoch}"), kind }).await
     }
 }
 

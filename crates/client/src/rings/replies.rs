@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub type Kinds = BTreeMap<String, u64>;
 
 /// How replies name an account.
-pub trait AccountId: DeserializeOwned + Clone {
+pub trait AccountId: DeserializeOwned + Clone + Send + 'static {
     /// How requests do.
     type Given: Display;
 }

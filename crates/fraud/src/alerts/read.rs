@@ -94,11 +94,19 @@ impl Alerts {
         let &(ring, body) = self.rings.get(place)?;
         let Body { size, kinds, flagged, flagged_members, was, joined, broken, truncated, .. } =
             self.bodies[body].clone();
-        let mut left = broken.iter().flat_map(|old| self.remains[&old.0].lacked_by(ring)).collect();
+        let mut left = Vec::new();
+        broken.iter().for_each(|old| self.remains[&old.0].lacked_by(ring, &mut left));
         if broken.len() > 1 {
             keep_smallest(&mut left);
         }
         Some(Alert { ring, size, kinds, flagged, flagged_members, was, joined, left, truncated })
+    }
+
+    /// About the memory that they take.
+    pub fn bytes(&self) -> usize {
+        let of_remains = self.remains.values().map(|it| 2 * it.accounts().len());
+        8 * (2 * self.rings.len()
+            + self.bodies.iter().map(Body::weight).chain(of_remains).sum::<usize>())
     }
 
     /// Every account and ring that they name, and perhaps others, some more than once.

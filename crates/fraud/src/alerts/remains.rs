@@ -3,13 +3,14 @@
 //! They are enough to tell each of those rings the smallest [`LISTED`] members that it lacks.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::share::LISTED;
 
 /// Each is an account and its new ring.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default)]
 pub struct Remains(Vec<(u64, u64)>);
 
 impl Remains {
@@ -46,8 +47,33 @@ impl Remains {
         self.0.iter().map(|it| it.0)
     }
 
-    /// The smallest that are not in `ring`.
-    pub fn lacked_by(&self, ring: u64) -> impl Iterator<Item = u64> {
-        self.0.iter().filter(move |it| it.1 != ring).map(|it| it.0).take(LISTED)
+    /// Appends the smallest that are not in `ring`.
+    pub fn lacked_by(&self, ring: u64, accounts: &mut Vec<u64>) {
+        accounts.reserve(self.0.len().min(LISTED));
+        accounts.extend(self.0.iter().filter(|it| it.1 != ring).map(|it| it.0).take(LISTED));
+    }
+}
+
+/// These give what deriving them would, several times faster. Remains are most of the bytes of alerts.
+impl BorshSerialize for Remains {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let pairs =
+            Vec::from_iter(self.0.iter().map(|it| [it.0.to_le_bytes(), it.1.to_le_bytes()]));
+        (pairs.len() as u32).serialize(writer)?;
+        writer.write_all(pairs.as_flattened().as_flattened())
+    }
+}
+
+impl BorshDeserialize for Remains {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let count = u32::deserialize_reader(reader)? as usize;
+        if count > 2 * LISTED {
+            return Err(io::Error::other("these remains have not been trimmed"));
+        }
+        let mut pairs = vec![[[0; 8]; 2]; count];
+        reader.read_exact(pairs.as_flattened_mut().as_flattened_mut())?;
+        Ok(Self(
+            pairs.iter().map(|it| (u64::from_le_bytes(it[0]), u64::from_le_bytes(it[1]))).collect(),
+        ))
     }
 }

@@ -122,7 +122,7 @@ async fn gather(
         next: found.next.map(|ring| ring.to_string()),
         rings: Vec::new(),
     });
-    let bytes = 2 * size_of::<u64>() * found.ids().count() + names.bytes();
+    let bytes = found.bytes() + names.bytes();
     let rings = (0..).map_while(move |place| {
         let mut json = Vec::from_iter((place > 0).then_some(b','));
         write(found.get(place)?, (&naming, &names), &mut json);

@@ -8,8 +8,10 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use tidewater::{AsOf, Problem, Record, Router, Snapshot, WorkerId, Workers};
+use tokio::sync::{OnceCell, Semaphore};
 
 use super::batcher::Batcher;
+use crate::tables::FLAGGED;
 
 /// A snapshot keeps to one replica, which may stall or be replaced, so it is not shared for long.
 const SHARED_FOR: Duration = Duration::from_millis(50);
@@ -17,6 +19,8 @@ const SHARED_FOR: Duration = Duration::from_millis(50);
 const REFRESHES_AT_A_TIME: usize = 2;
 
 pub struct Latest {
+    /// Sharing takes one more question, so one request at a time has a snapshot to itself.
+    alone: Semaphore,
     refreshes: Arc<Batcher<(), Arc<Shared>>>,
     last: Mutex<Option<Arc<Shared>>>,
 }
@@ -24,15 +28,19 @@ pub struct Latest {
 pub struct Shared {
     pub snapshot: Snapshot,
     since: Instant,
-    /// Held by the question whose answer will settle the replica. If that fails, so do those behind it.
-    first: tokio::sync::Mutex<Result<(), Problem>>,
+    /// Set once questions can be asked side by side, and will all go to one replica.
+    settled: OnceCell<Result<(), Problem>>,
     /// By worker and name, a [`Batcher`] of that question's keys.
     batchers: Mutex<foldhash::HashMap<(WorkerId, String), Arc<dyn Any + Send + Sync>>>,
 }
 
 impl Default for Latest {
     fn default() -> Self {
-        Self { refreshes: Batcher::new(REFRESHES_AT_A_TIME), last: Mutex::default() }
+        Self {
+            alone: Semaphore::new(1),
+            refreshes: Batcher::new(REFRESHES_AT_A_TIME),
+            last: Mutex::default(),
+        }
     }
 }
 
@@ -43,6 +51,9 @@ impl Latest {
         workers: &Workers,
         read: impl Fn(Arc<Shared>) -> F,
     ) -> Result<T, Problem> {
+        if let Ok(_turn) = self.alone.try_acquire() {
+            return read(Shared::new(workers.as_of(None).await?, Ok(()).into())).await;
+        }
         let began = Instant::now();
         loop {
             let (this, workers) = (self.clone(), workers.clone());
@@ -67,12 +78,15 @@ impl Latest {
         last.take_if(|it| {
             it.snapshot.epoch() != snapshot.epoch() || it.since.elapsed() > SHARED_FOR
         });
-        let (since, first, batchers) = (Instant::now(), Ok(()).into(), Mutex::default());
-        last.get_or_insert_with(|| Arc::new(Shared { snapshot, since, first, batchers })).clone()
+        last.get_or_insert_with(|| Shared::new(snapshot, OnceCell::new())).clone()
     }
 }
 
 impl Shared {
+    fn new(snapshot: Snapshot, settled: OnceCell<Result<(), Problem>>) -> Arc<Self> {
+        Arc::new(Self { snapshot, since: Instant::now(), settled, batchers: Mutex::default() })
+    }
+
     fn batcher<K: Record, A: Record>(&self, worker: WorkerId, name: &str) -> Arc<Batcher<K, A>> {
         let mut batchers = self.batchers.lock().expect("nothing panics there");
         let batcher = batchers.entry((worker, name.to_owned()));
@@ -116,14 +130,9 @@ impl AsOf for Shared {
         worker: fn(&Router, &K) -> WorkerId,
     ) -> Result<Vec<A>, Problem> {
         let [key] = keys else { return self.snapshot.ask_by_key(name, keys, worker).await };
-        if !self.snapshot.has_replica() {
-            let mut first = self.first.lock().await;
-            first.clone()?;
-            if !self.snapshot.has_replica() {
-                let answers = self.snapshot.ask_by_key(name, keys, worker).await;
-                return answers.inspect_err(|problem| *first = Err(problem.clone()));
-            }
-        }
+        // Any answer settles the replica, and this one never waits for a worker's step.
+        let settle = async || FLAGGED.get(&self.snapshot, &[0]).await.map(drop);
+        self.settled.get_or_init(settle).await.clone()?;
         let batcher = self.batcher(worker(&self.router(), key), name);
         let (snapshot, name) = (self.snapshot.clone(), name.to_owned());
         let ask =
