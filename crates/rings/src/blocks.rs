@@ -72,6 +72,11 @@ impl Blocks<'_> {
         self.blocks.prefetch(indexes);
     }
 
+    /// Lets others lock them during `work`.
+    pub fn unlocked<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        MutexGuard::unlocked(&mut self.settled, || MutexGuard::unlocked(&mut self.blocks, work))
+    }
+
     pub fn weight(&self) -> u64 {
         self.blocks.iter().map(|(_, block)| block.weight()).sum()
     }

@@ -67,6 +67,11 @@ impl SavedDefaultRing {
 }
 
 impl DefaultRing<'_> {
+    /// Lets others lock it during `work`.
+    pub fn unlocked<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        Locked::unlocked(&mut self.0, work)
+    }
+
     pub fn set(&mut self, epoch: Epoch, answer: Answer, listing: Listing) {
         self.0.insert(epoch, (answer, listing));
     }

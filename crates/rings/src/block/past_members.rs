@@ -88,6 +88,8 @@ impl PastMembers {
         let open = then.rings.iter().filter(|it| wanted.contains(it.0 as usize));
         let open: Map<Label, Ring> = open.copied().collect();
         open.keys().for_each(|&label| wanted.remove(label as usize));
+        let cached = self.cached(block, &wanted);
+        cached.keys().for_each(|&label| wanted.remove(label as usize));
         let mut closed: Map<Label, Ring> = wanted.ones().map(|it| (it as Label, NOBODY)).collect();
         match self.search(block, &closed) {
             Some(unchanged) => unchanged.into_iter().for_each(|(account, label)| {
@@ -100,9 +102,25 @@ impl PastMembers {
                 count(account, closed.get_mut(&label).expect("it is wanted"));
             }
         }
+        closed.extend(cached);
         let ring_of =
             |label| open.get(&label).map_or_else(|| (closed[&label], true), |&it| (it, false));
         labels.into_iter().map(|label| label.map(ring_of)).collect()
+    }
+
+    /// Those of some segments that the block has a summary of, and that have lost and gained no member.
+    fn cached(&self, block: &Block, labels: &FixedBitSet) -> Map<Label, Ring> {
+        let ring =
+            |label| block.cache.members(label).map(|it| Ring { id: it.least, size: it.count });
+        let labels = labels.ones().map(|it| it as Label);
+        let mut rings: Map<_, _> = labels.filter_map(|it| Some((it, ring(it)?))).collect();
+        if !rings.is_empty() {
+            let slots = self.changed.ones().map(|it| it as Slot);
+            let now = slots.filter(|&it| block.graph.is_used(it)).map(|it| block.graph.label(it));
+            let then = self.relabelled.values().copied().chain(self.departed.iter().map(|it| it.1));
+            now.chain(then).for_each(|label| _ = rings.remove(&label));
+        }
+        rings
     }
 
     /// Counts the unchanged members of some segments, in one pass over the block.

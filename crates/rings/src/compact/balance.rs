@@ -68,7 +68,10 @@ impl Balance {
             return None;
         }
         self.split_a_block |= is_too_heavy && vertices > 1;
-        let bundles = cx.blocks[id].repack(cx.limits.fill(), !holds_too_much);
+        // This takes tens of milliseconds, which look-ups must not wait for.
+        let (mut copy, fill) = (cx.blocks[id].copy_to_repack(), cx.limits.fill());
+        let bundles = cx.unlocked(|| copy.repack(fill, !holds_too_much));
+        cx.blocks[id].replace_by(copy);
         self.shipped += weight;
         self.weight = self.weight.saturating_sub(weight) + cx.blocks[id].weight();
         bundles.into_iter().for_each(|bundle| self.send(bundle, cx.id, out));
