@@ -279,6 +279,9 @@ pub(crate) const BULK_TICK_PER_NODE: Duration = Duration::from_micros(400);
 pub(crate) const LONGEST_BULK_TICK: Duration = millis(100);
 /// A receipt for bulk, or for its confirmations, waits so many ticks more for a bundle to ride on.
 pub(crate) const UNHURRIED_RECEIPT_TICKS: u32 = 4;
+/// Two nodes talk directly once they have talked in every epoch for so long, and until they pause for so long.
+pub(crate) const SHORT_CUT_EARNED_AFTER: Duration = seconds(3);
+pub(crate) const SHORT_CUT_LAPSES_AFTER: Duration = millis(1500);
 /// If many neighbours have lately been given up on and then answered, all are overloaded. Going round
 /// them would add copies and connections to the load, so each such neighbour buys the rest this long.
 pub(crate) const SLACK_PER_LATE_NEIGHBOUR: Duration = millis(150);

@@ -10,6 +10,8 @@
 //! Everything that relays does so along these rows and columns, so all of it shares about 2√n
 //! connections a node. Nodes need not agree on the grid: if they do not, it only costs connections.
 
+use std::collections::BTreeSet;
+
 use crate::NodeId;
 
 /// The cluster's nodes, in rows and columns. The last row may be short.
@@ -18,6 +20,8 @@ pub struct Grid {
     nodes: Vec<NodeId>,
     columns: usize,
     is_sparse: bool,
+    /// By column, the nodes that have no workers. Empty unless they are at least a third of all.
+    spares: Vec<Vec<NodeId>>,
 }
 
 impl Grid {
@@ -25,7 +29,27 @@ impl Grid {
     pub fn new(nodes: impl Iterator<Item = NodeId>, mesh_up_to: u32) -> Self {
         let nodes: Vec<_> = nodes.collect();
         let columns = nodes.len().saturating_sub(1).isqrt() + 1;
-        Self { is_sparse: nodes.len() > mesh_up_to as usize, nodes, columns }
+        Self { is_sparse: nodes.len() > mesh_up_to as usize, nodes, columns, spares: Vec::new() }
+    }
+
+    /// The same grid, told which nodes have workers.
+    pub fn with_members(mut self, members: &BTreeSet<NodeId>) -> Self {
+        let spares_in = |column| {
+            let nodes = self.nodes.iter().skip(column).step_by(self.columns);
+            nodes.copied().filter(|it| !members.contains(it)).collect()
+        };
+        let has_enough = 3 * members.len() <= 2 * self.nodes.len();
+        self.spares = (0..self.columns).filter(|_| has_enough).map(spares_in).collect();
+        self
+    }
+
+    /// If `from` has workers, the nodes without any that can stand in for its corner on the way to `to`, the
+    /// best first. They are in the column of `to`, and each row has its own favourite.
+    pub fn spares_between(&self, from: NodeId, to: NodeId) -> impl Iterator<Item = NodeId> {
+        let spares_by = |node| self.spares.get(self.place_of(node).1).map_or(&[][..], |it| it);
+        let spares = if spares_by(from).contains(&from) { &[] } else { spares_by(to) };
+        let (before, after) = spares.split_at(self.place_of(from).0 % spares.len().max(1));
+        after.iter().chain(before).copied()
     }
 
     /// Every node, in order.

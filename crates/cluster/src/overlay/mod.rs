@@ -10,6 +10,7 @@ mod detours;
 mod hop;
 mod neighbourhood;
 mod router;
+mod short_cuts;
 
 pub(crate) use self::aggregator::Aggregator;
 pub(crate) use self::detours::Detours;

@@ -10,7 +10,8 @@
 //! connections, and its packets are bounded by those, however many nodes it writes to or hears from.
 //!
 //! A checkpoint sends every node a fragment of every chunk. So a corner passes those on only once a tick,
-//! and their confirmations go back through that same corner, together.
+//! and their confirmations go back through that same corner, together. Where many nodes have no workers,
+//! one of those stands in for the corner, so that one replica's checkpoint does not slow the others.
 //!
 //! **If two nodes can talk directly, no third can keep them apart.** A neighbour that gives no
 //! receipt in time is *silent* until it does. A sender goes straight to the receiver when its relay
@@ -22,9 +23,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_ledger::{Grid, Ledger, NodeId};
+use tidewater_ledger::{Grid, Ledger, NodeId, Urgency};
 
 use super::hop::Hop;
+use super::short_cuts::{ShortCut, ShortCuts};
 use crate::driver::Effect;
 use crate::protocol::{Bundle, Content, Envelope, Lane, Message, Wire};
 use crate::timing::{
@@ -40,6 +42,7 @@ pub(crate) trait Map {
     fn grid(&self) -> &Grid;
     /// This only helps to choose between two corners.
     fn seems_up(&self, node: NodeId) -> bool;
+    fn leader(&self) -> Option<NodeId>;
     /// Such a relay gives just enough receipts to be trusted, and loses much of what it is given.
     fn is_poorly_linked(&self, node: NodeId) -> bool;
 }
@@ -47,6 +50,10 @@ pub(crate) trait Map {
 impl Map for Ledger {
     fn grid(&self) -> &Grid {
         self.grid()
+    }
+
+    fn leader(&self) -> Option<NodeId> {
+        self.leader()
     }
 
     fn seems_up(&self, node: NodeId) -> bool {
@@ -82,6 +89,7 @@ pub(crate) struct Router {
     hellos: BTreeSet<[NodeId; 3]>,
     /// How much longer than its own bulk this node holds that of others.
     bulk_tick: Duration,
+    short_cuts: ShortCuts,
     effects: Vec<Effect>,
 }
 
@@ -98,6 +106,7 @@ impl Router {
             detours,
             hellos,
             bulk_tick,
+            short_cuts: ShortCuts::default(),
             effects,
         }
     }
@@ -138,24 +147,7 @@ impl Router {
                 Effect::Send { to, message, urgency }
                     if is_sparse || self.detours.contains_key(&to) =>
                 {
-                    let is_ledgers = matches!(message.0, Wire::Direct(Content::Ledger(_)));
-                    let way = self.detours.get(&to).filter(|it| it.carries_ledger || !is_ledgers);
-                    let detour = way.map(|way| way.relay);
-                    let may_relay = |content: &Content| {
-                        !content.tests_a_link()
-                            && (detour.is_some() || (is_sparse && !content.is_best_sent_direct()))
-                    };
-                    match (message.lane(urgency), message.0) {
-                        (lane, Wire::Direct(content)) if may_relay(&content) => {
-                            let corner = self.corner(to, &content, map);
-                            let is_on_a_detour = detour.is_some();
-                            let envelope = Envelope { from: self.us, to, is_on_a_detour, content };
-                            self.send(envelope, detour.or(corner), lane, now);
-                        }
-                        (_, wire) => {
-                            self.effects.push(Effect::Send { to, message: Message(wire), urgency })
-                        }
-                    }
+                    self.route(to, message, urgency, map, now)
                 }
                 other => self.effects.push(other),
             }
@@ -173,8 +165,58 @@ impl Router {
         std::mem::take(&mut self.effects)
     }
 
-    fn corner(&self, to: NodeId, content: &Content, map: &impl Map) -> Option<NodeId> {
+    fn route(
+        &mut self,
+        to: NodeId,
+        message: Message,
+        urgency: Urgency,
+        map: &impl Map,
+        now: Duration,
+    ) {
+        let is_ledgers = matches!(message.0, Wire::Direct(Content::Ledger(_)));
+        let way = self.detours.get(&to).filter(|it| it.carries_ledger || !is_ledgers);
+        let detour = way.map(|way| way.relay);
+        let may_relay = |content: &Content| {
+            !content.tests_a_link()
+                && (detour.is_some() || (map.grid().is_sparse() && !content.is_best_sent_direct()))
+        };
+        let (lane, content) = match (message.lane(urgency), message.0) {
+            (lane, Wire::Direct(content)) if may_relay(&content) => (lane, content),
+            (_, wire) => {
+                return self.effects.push(Effect::Send { to, message: Message(wire), urgency });
+            }
+        };
+        let relay = detour.or_else(|| self.corner(to, &content, lane, map, now));
+        let envelope = Envelope { from: self.us, to, is_on_a_detour: detour.is_some(), content };
+        let is_far = detour.is_none() && relay.is_some();
+        let may_cut = is_far && map.leader().is_some_and(|it| it == to || it == self.us);
+        match may_cut.then(|| self.short_cuts.consider(to, &envelope.content, now)).flatten() {
+            Some(ShortCut::Instead) => return self.send_direct(envelope, lane),
+            Some(ShortCut::AsWell) => self.send_direct(envelope.clone(), lane),
+            None => {}
+        }
+        self.send(envelope, relay, lane, now);
+    }
+
+    fn corner(
+        &mut self,
+        to: NodeId,
+        content: &Content,
+        lane: Lane,
+        map: &impl Map,
+        now: Duration,
+    ) -> Option<NodeId> {
         let (one, other) = if content.confirms_bulk() { (to, self.us) } else { (self.us, to) };
+        let is_free = |&it: &NodeId| map.seems_up(it) && map.leader() != Some(it);
+        if (lane == Lane::Bulk || content.confirms_bulk())
+            && let Some(spare) = map.grid().spares_between(one, other).find(is_free)
+        {
+            if spare == other {
+                return None;
+            } else if !map.is_poorly_linked(spare) && self.hop(spare).may_take(lane, now) {
+                return Some(spare);
+            }
+        }
         let mut corners = map.grid().corners(one, other).filter(|&it| !map.is_poorly_linked(it));
         corners.clone().find(|&it| map.seems_up(it)).or(corners.next())
     }

@@ -34,6 +34,10 @@ impl Map for Chart {
         &self.grid
     }
 
+    fn leader(&self) -> Option<NodeId> {
+        None
+    }
+
     fn seems_up(&self, _: NodeId) -> bool {
         true
     }
@@ -267,4 +271,23 @@ fn a_corner_passes_on_the_bulk_of_many_senders_once_a_tick() {
     assert_eq!(network.delivered.len(), 15);
     let count = |ends| network.packets.iter().filter(|&&it| it == ends).count();
     assert!(count((0, 16)) <= 10 && count((16, 0)) <= 3);
+}
+
+#[test]
+fn a_members_bulk_is_relayed_by_nodes_without_workers_for_as_long_as_they_answer() {
+    let mut network = Network::new(16);
+    let members = (8..16).map(NodeId).collect();
+    network.chart.grid = network.chart.grid.with_members(&members);
+    (0..15).for_each(|to| network.send(15, to, Urgency::Bulk));
+    network.run(100);
+    assert_eq!(network.delivered.len(), 15);
+    assert!(network.packets.iter().all(|&(from, to)| from < 8 || to < 8));
+
+    network.cut.extend((0..8).map(|spare| (15, spare)));
+    for _ in 0..2 {
+        network.packets.clear();
+        network.send(15, 8, Urgency::Bulk);
+        network.run(1100);
+    }
+    assert!(network.packets.contains(&(12, 8)));
 }

@@ -48,7 +48,9 @@ impl Choice {
                 |rank| if plain.contains(&rank) { Duty::Computes } else { Duty::AlsoCoordinates };
             duties.extend(members.iter().enumerate().map(|(rank, it)| (it.node, duty(rank))));
         }
-        Self { node, grid: Grid::new(state.membership().nodes(), mesh_up_to), duties }
+        let members = state.replicas().flatten().map(|it| it.node).collect();
+        let grid = Grid::new(state.membership().nodes(), mesh_up_to).with_members(&members);
+        Self { node, grid, duties }
     }
 
     pub fn groups(&self, responsive: &NodeSet) -> usize {
