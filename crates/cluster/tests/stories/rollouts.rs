@@ -114,6 +114,14 @@ fn with_two_replicas_a_rollout_delays_no_epoch_and_raises_the_format_only_at_its
 }
 
 #[test]
+fn a_rollout_delays_no_epoch_in_a_cluster_that_has_spares() {
+    let mut roll = Roll::begin(24, 2, NEW);
+    roll.restart(&roll.nodes_to_restart(), NEW);
+    roll.expect_only(NEW);
+    roll.expect_no_delay();
+}
+
+#[test]
 fn a_rollout_gets_to_its_end_in_any_order_and_with_one_replica() {
     for (nodes, replicas) in [(3, 1), (4, 1), (5, 1), (3, 2), (6, 2), (8, 2)] {
         let mut roll = Roll::begin(nodes, replicas, NEW);
