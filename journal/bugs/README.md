@@ -35,7 +35,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [one-replica-runs-though-all-nodes-are-ready](one-replica-runs-though-all-nodes-are-ready.md) | Only one replica runs, though every node is ready |
 | [open-epoch-outgrows-tight-disks](open-epoch-outgrows-tight-disks.md) | An open epoch that takes half of the disks, with the last checkpoint, never completes |
 | [queues-on-the-grid-outgrow-their-bound](queues-on-the-grid-outgrow-their-bound.md) | A machine's queues outgrow their bound |
-| [repair-never-ends-under-load](repair-never-ends-under-load.md) | A node's repair never ended under load |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
 | [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |
 | [slow-save-lets-input-pile-up](slow-save-lets-input-pile-up.md) | Input that goes on during a slow save piles up, and the next wait is for all of it |
@@ -190,6 +189,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [removed-node-can-still-forge-announcements](removed-node-can-still-forge-announcements.md) | A removed node's key could forge an announcement |
 | [removed-node-never-stops](removed-node-never-stops.md) | A removed node ran on for ever, saying that it had no majority |
 | [repair-fills-the-room-kept-for-a-checkpoint](repair-fills-the-room-kept-for-a-checkpoint.md) | Repair filled the room that was kept for a checkpoint |
+| [repair-never-ends-under-load](repair-never-ends-under-load.md) | A node's repair never ended under load |
 | [replay-cannot-resend-a-batch-that-a-salvage-lost](replay-cannot-resend-a-batch-that-a-salvage-lost.md) | `replay` could not send again a batch that a salvage had lost |
 | [replay-cannot-restart-after-300-epochs](replay-cannot-restart-after-300-epochs.md) | A `replay --part` producer could not be restarted after epoch 300 |
 | [replay-closes-epochs-of-bad-input](replay-closes-epochs-of-bad-input.md) | `replay` closed epochs of input that was cut off or out of order |

@@ -1,6 +1,6 @@
 # A node's repair never ended under load
 
-**Partly fixed.** What is left takes a node that goes on missing much of the load.
+**Fixed.**
 
 **How it showed.** It was suspected from the code, and seven tries on real processes had not shown it. In the ledger's
 simulated world, eight writers kept sending large batches to nine slow disks. The one that had been wiped rebuilt none
@@ -20,11 +20,13 @@ without.
 **The cost.** An eighth of the queue's bound and one fragment more may wait for the disk, and writers' fragments for
 that node wait behind them.
 
-**What is left.** Repair stores one window for each sync, and nothing slows the writers for it, since no write waits for
-the slowest holders. So a node that misses fragments as fast as that stays unready until the load eases. With 100
-fragments to rebuild, and four of the eight writers unable to reach it, it lacked 111 to 113 for two minutes. With two
-such writers it was whole in a minute. A slow link to it does the same. The test is
-`known_bug_a_disk_that_misses_fragments_as_fast_as_it_rebuilds_them_is_never_whole`.
+**A node that went on missing half of the load** still stayed unready: with four of the eight writers unable to reach
+it, it lacked 111 to 113 fragments for two minutes. We blamed the room for storing, and had rebuilt fragments wait for
+room instead of being dropped. That changed nothing: it rebuilt 3.3 a second, and missed 3.3. A blob that is larger than
+the reader's window was fetched alone, at one read of the slow disks each. Background reads and rebuilt fragments now
+always have room for two, as writers do. The test is
+`a_disk_is_rebuilt_though_it_goes_on_missing_half_of_the_fragments`. A node whose link is too slow to fetch what it
+misses still cannot catch up until the load eases.
 
 **What failed.** Room for all that repair works on at once, 8 MiB, is far more than the simulator's small machines give
 their writers. One of its seeds then outgrew its bound on memory, and in another a bare majority was late with a

@@ -176,8 +176,7 @@ fn a_disk_is_rebuilt_though_writers_never_leave_any_room_for_large_fragments() {
 
 /// Four of the eight writers cannot reach the wiped node, which so has their fragments to rebuild too.
 #[test]
-#[should_panic(expected = "repair does not keep up")]
-fn known_bug_a_disk_that_misses_fragments_as_fast_as_it_rebuilds_them_is_never_whole() {
+fn a_disk_is_rebuilt_though_it_goes_on_missing_half_of_the_fragments() {
     let mut world = World::with(9, 0, |config| config.max_pending_bytes = 100_000);
     let mut large =
         (0..).map(|it| NewBatch { payload: vec![7; 150_000].into(), ..batch(it, None) });

@@ -307,7 +307,9 @@ impl Reader {
             let (lane, len) = (read.urgency as usize, read.coding.len as usize);
             let is_cut_off = read.coding.nodes > 1 && answering.len() < read.coding.needed;
             let taken = if is_cut_off { begun } else { expected };
-            let has_room = taken[lane] <= context.window_bytes();
+            // With one blob at a time, a node could not rebuild fragments as fast as it may miss them.
+            let second = if read.urgency == Urgency::Bulk { len } else { 0 };
+            let has_room = taken[lane] <= context.window_bytes().max(second);
             if has_room {
                 begun[lane] += len;
                 expected[lane] += len;
