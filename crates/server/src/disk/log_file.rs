@@ -195,11 +195,17 @@ fn read_around_bad_blocks(
 #[derive(Clone)]
 pub(super) struct Records {
     path: PathBuf,
+    file: Fingerprint,
     end: u64,
     checksum: u32,
 }
 
 impl Records {
+    /// Whether another file has taken the place of theirs, as at each of the ledger's snapshots.
+    pub(super) fn are_replaced(&self) -> bool {
+        self.file.is_replaced_by(Fingerprint::of(&self.path))
+    }
+
     /// Whether the device is seen to hold something else. A lack of descriptors shows nothing.
     /// Calls `on_read` as each read begins.
     pub(super) fn are_damaged(&self, on_read: impl Fn()) -> bool {
@@ -389,7 +395,7 @@ impl LogFile {
 
     pub(super) fn records(&self) -> Records {
         let checksum = self.checksum.clone().finalize();
-        Records { path: self.path.clone(), end: self.end, checksum }
+        Records { path: self.path.clone(), file: self.left_as, end: self.end, checksum }
     }
 
     /// Returns once the write is durable. After a failure it may be there, whole, or not at all.

@@ -78,18 +78,23 @@ impl ScrubbedLog {
                 other => other,
             };
             let records = self.records.lock().clone();
-            let is_damaged = self.is_damaged.load(Relaxed)
-                || records.are_damaged(|| *self.reading_since.lock() = Some(Instant::now()));
-            *self.reading_since.lock() = None;
-            // The file may merely have been replaced meanwhile, so the log looks for itself.
-            if is_damaged {
-                self.is_damaged.store(true, Relaxed);
+            if self.read_back(&records) {
                 self.change(|log| log.mend(false));
             }
             due = last.insert(Pass { began: now, ended: Instant::now() }).next_is_due();
             // After one that has overrun, each of these would otherwise get a pass of its own.
             requests.try_iter().for_each(drop);
         }
+    }
+
+    /// Returns whether the log must look for itself. That waits for its writer, so damage is shown at once.
+    /// But a file that has been replaced meanwhile differs from these `records` without being damaged.
+    fn read_back(&self, records: &Records) -> bool {
+        let differs = self.is_damaged.load(Relaxed)
+            || records.are_damaged(|| *self.reading_since.lock() = Some(Instant::now()));
+        *self.reading_since.lock() = None;
+        self.is_damaged.fetch_or(differs && !records.are_replaced(), Relaxed);
+        differs
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut Log) -> T) -> T {
@@ -106,6 +111,21 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+    use crate::disk::folder::{Folder, Owner};
+
+    #[test]
+    fn a_log_that_is_trimmed_during_a_pass_is_not_taken_for_damaged() {
+        let (dir, node) = (tempfile::tempdir().unwrap(), tidewater_ledger::NodeId(0));
+        let owner = Owner { cluster: "test".into(), fingerprint: 1, node, ids: Default::default() };
+        let log = ScrubbedLog::new(
+            Log::open(Folder::open(dir.path(), &owner).unwrap().into()).unwrap().0,
+        );
+        log.write(vec![(LogKey(100), Some(vec![7; 2 << 20].into()))]).unwrap();
+        let before = log.records.lock().clone();
+        log.write(vec![(LogKey(100), None)]).unwrap();
+        assert!(log.read_back(&before), "the file has been replaced");
+        assert!(!log.is_in_doubt(Instant::now()));
+    }
 
     /// The worst damage comes just after a pass has begun, to the first byte that it read.
     #[test]
