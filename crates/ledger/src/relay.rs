@@ -20,11 +20,11 @@ use std::mem;
 use std::time::Duration;
 
 use self::choice::Choice;
-use self::gathering::Gathering;
+use self::gathering::{Gathering, Pace};
 use self::slow::SlowRelays;
 use crate::message::{Body, Envelope, RelayMessage, Topic};
 use crate::node_set::NodeSet;
-use crate::timing::{RELAY_GATHER, SHARED_TICK_PER_HOLDER, STEADY_WRITER_PERIOD};
+use crate::timing::{SHARED_TICK_PER_HOLDER, SPARSE_RELAY_GATHER, STEADY_WRITER_PERIOD};
 use crate::{Config, Grid, NodeId, State};
 
 /// A node that writes less uses the relays in its own row, and so needs no more connections.
@@ -183,7 +183,11 @@ impl Relays {
         now: Duration,
     ) -> Outgoing {
         let grid = &self.choice.grid;
-        let is_thrifty = grid.is_sparse() && 16 * self.reachable as usize > 15 * grid.nodes().len();
+        let pace = match grid.is_sparse() {
+            false => Pace::Quick,
+            true if 16 * self.reachable as usize > 15 * grid.nodes().len() => Pace::Thrifty,
+            true => Pace::Sparse,
+        };
         let tick = SHARED_TICK_PER_HOLDER * grid.columns() as u32;
         if let Some((_, first)) = envelopes.first()
             && let Some(subject) = first.subject()
@@ -191,7 +195,7 @@ impl Relays {
             let gathering = self.gatherings.entry((origin, first.topic())).or_default();
             let asked = envelopes.iter().filter(|(_, it)| it.subject() == Some(subject));
             let awaited = asked.flat_map(|(nodes, _)| nodes).copied().collect();
-            gathering.expect(subject, awaited, is_thrifty, now);
+            gathering.expect(subject, awaited, pace, now);
         }
         let mut outgoing = Vec::new();
         for (nodes, envelope) in envelopes {
@@ -217,7 +221,7 @@ impl Relays {
         let is_due = |_: &NodeId, it: &mut Replies| {
             !it.made.is_empty()
                 && (it.made.len() >= it.expected
-                    || now >= *it.due.get_or_insert(now + RELAY_GATHER))
+                    || now >= *it.due.get_or_insert(now + SPARSE_RELAY_GATHER))
         };
         let replies = self.replies.extract_if(.., is_due);
         let mut outgoing = Outgoing::from_iter(

@@ -54,12 +54,18 @@ pub const ENTRY_GAP_PER_NODE: Duration = Duration::from_micros(300);
 /// There, a follower that is being sent entries gets only one heartbeat in so many.
 pub const HEARTBEATS_AMONG_ENTRIES: u64 = 3;
 
+/// And one that is out of reach gets one in so many, which is still more than one in an election timeout.
+pub const HEARTBEATS_TO_THE_GONE: u64 = 8;
+
 /// The least time between two of the leader's probes for reads, each of which costs it two packets
 /// for every node.
 pub const PROBE_EVERY_PER_NODE: Duration = Duration::from_micros(100);
 
 /// The longest that a reply waits at a relay for the rest of its group. Most syncs are over by then.
-pub const RELAY_GATHER: Duration = Duration::from_millis(15);
+pub const RELAY_GATHER: Duration = Duration::from_millis(6);
+
+/// The same on a sparse grid, whose groups are larger and whose machines may be slower.
+pub const SPARSE_RELAY_GATHER: Duration = Duration::from_millis(15);
 
 /// The same where replies are to ride on the next packet. Under load, the next entry or blob comes by then.
 pub const THRIFTY_RELAY_GATHER: Duration = Duration::from_millis(110);

@@ -24,7 +24,10 @@ use crate::node_set::NodeSet;
 use crate::outbox::Outbox;
 use crate::position::{HashedPosition, Position};
 use crate::state::{Action, Changes, Command};
-use crate::timing::{HEARTBEATS_AMONG_ENTRIES, RESEND_ENTRIES_TIMEOUTS, RESEND_LOG_TIMEOUTS, TICK};
+use crate::timing::{
+    HEARTBEATS_AMONG_ENTRIES, HEARTBEATS_TO_THE_GONE, RESEND_ENTRIES_TIMEOUTS, RESEND_LOG_TIMEOUTS,
+    TICK,
+};
 use crate::{Config, Membership, NodeId, State, StateEvent};
 
 /// Entries that come to no more than this, for all followers together, cost little to send twice.
@@ -226,7 +229,17 @@ impl Leader {
             && self.responsive.len() >= config.relay_from
             && self.recent_ends[0] < self.recent_ends[1]
             && !self.heartbeats_sent.is_multiple_of(HEARTBEATS_AMONG_ENTRIES);
-        let is_spared = |node| is_needless && self.responsive.contains(node);
+        // Each heartbeat to a node that is gone is a packet of its own, and hundreds may be gone.
+        let is_rationed = !entry_gap(config).is_zero()
+            && config.nodes > config.relay_from
+            && membership.is_quorum(&self.reachable);
+        let has_turn = |node: NodeId| {
+            (self.heartbeats_sent + u64::from(node.0)).is_multiple_of(HEARTBEATS_TO_THE_GONE)
+        };
+        let is_spared = |node| match self.reachable.contains(node) {
+            true => is_needless && self.responsive.contains(node),
+            false => is_rationed && !has_turn(node),
+        };
         self.tell(peers().filter(|&node| !is_spared(node)), kind, out);
         for peer in peers().filter(|&peer| !self.reachable.contains(peer)) {
             driver.report_unreachable(peer);
@@ -289,7 +302,10 @@ impl Leader {
         let has_news_for_all = mem::take(&mut self.has_news_for_all);
         let lags = planted!(config, ExtraCommitRound);
         let most_in_flight = if lags { 1 } else { MOST_IN_FLIGHT };
-        let owes_record = awaited > self.recorded && driver.in_flight() < most_in_flight;
+        // The record of an entry that is hurried will do for this one too, and should find the disks idle.
+        let gives_way = config.nodes > config.relay_from && self.hurried > driver.commit().index;
+        let owes_record =
+            awaited > self.recorded && !gives_way && driver.in_flight() < most_in_flight;
         let due = self.waiting.take_if_due(driver.in_flight(), self.clocks.time(now), now);
         let gap = entry_gap(config);
         let is_hurried = gap.is_zero() || self.hurried > self.recorded;

@@ -135,7 +135,8 @@ impl Prober {
     ) {
         let term = driver.term();
         self.end_round(log, membership, config, out);
-        if self.wake_at().is_some_and(|at| at <= now) {
+        let is_new = self.wake_at().is_some_and(|at| at <= now);
+        if is_new {
             self.probing = mem::take(&mut self.waiting);
             self.confirmed = [config.node].into_iter().collect();
             (self.round, self.is_due) = (self.round + 1, true);
@@ -143,7 +144,15 @@ impl Prober {
         }
         if mem::take(&mut self.is_due) {
             let probe = Envelope::Raft(RaftMessage { term, kind: Kind::Probe(self.round) });
-            let silent = membership.nodes().filter(|&node| !self.confirmed.contains(node));
+            // The others cost a packet each, so a large cluster tries without them first.
+            let mut quick = responsive.clone();
+            quick.insert(config.node);
+            let is_enough =
+                is_new && quick.len() > config.relay_from && membership.is_quorum(&quick);
+            let is_asked = |&node: &NodeId| {
+                !self.confirmed.contains(node) && (!is_enough || quick.contains(node))
+            };
+            let silent = membership.nodes().filter(is_asked);
             out.spread(silent.map(|node| (node, probe.clone())).collect(), responsive);
         }
         // A leader that is a majority by itself need wait for nobody.

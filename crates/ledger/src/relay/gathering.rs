@@ -13,7 +13,16 @@ use std::time::Duration;
 
 use crate::NodeId;
 use crate::message::{Envelope, Subject};
-use crate::timing::{RELAY_AWAITS, RELAY_GATHER, THRIFTY_RELAY_GATHER};
+use crate::timing::{RELAY_AWAITS, RELAY_GATHER, SPARSE_RELAY_GATHER, THRIFTY_RELAY_GATHER};
+
+/// How soon a relay sends replies on.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Pace {
+    #[default]
+    Quick,
+    Sparse,
+    Thrifty,
+}
 
 #[derive(Default)]
 pub(super) struct Gathering {
@@ -21,8 +30,7 @@ pub(super) struct Gathering {
     questions: Vec<Question>,
     replies: Vec<(NodeId, Envelope)>,
     due: Option<Duration>,
-    /// The longest that it holds a reply.
-    patience: Duration,
+    pace: Pace,
 }
 
 /// Envelopes on one subject that a relay has passed on together.
@@ -35,23 +43,17 @@ struct Question {
 }
 
 impl Gathering {
-    pub fn expect(
-        &mut self,
-        subject: Subject,
-        awaited: Vec<NodeId>,
-        is_thrifty: bool,
-        now: Duration,
-    ) {
+    pub fn expect(&mut self, subject: Subject, awaited: Vec<NodeId>, pace: Pace, now: Duration) {
         // Nothing tells one heartbeat's replies from the last one's.
         self.questions.retain(|it| it.subject != subject);
-        let twelfths: &[usize] = match (subject, is_thrifty) {
+        let twelfths: &[usize] = match (subject, pace == Pace::Thrifty) {
             (Subject::Entry(_) | Subject::Probe(_), false) => &[6, 8, 12],
             (Subject::Entry(_) | Subject::Probe(_), true) => &[8],
             (Subject::Blob(_), false) => &[9, 10, 12],
             (Subject::Blob(_), true) => &[11],
             (Subject::Heartbeat, _) => &[12],
         };
-        self.patience = if is_thrifty { THRIFTY_RELAY_GATHER } else { RELAY_GATHER };
+        self.pace = pace;
         let left = |share| awaited.len().saturating_sub(awaited.len() * share / 12 + 1);
         let sends_at = twelfths.iter().map(left).collect();
         self.questions.push(Question {
@@ -63,7 +65,12 @@ impl Gathering {
     }
 
     pub fn add(&mut self, from: NodeId, reply: Envelope, now: Duration) {
-        let due = self.due.get_or_insert(now + self.patience.max(RELAY_GATHER));
+        let patience = match self.pace {
+            Pace::Quick => RELAY_GATHER,
+            Pace::Sparse => SPARSE_RELAY_GATHER,
+            Pace::Thrifty => THRIFTY_RELAY_GATHER,
+        };
+        let due = self.due.get_or_insert(now + patience);
         let subject = reply.subject();
         if let Some(question) = self.questions.iter_mut().find(|it| Some(it.subject) == subject) {
             question.awaited.retain(|&node| node != from);
@@ -94,7 +101,7 @@ mod tests {
     fn expecting(subjects: &[Subject]) -> Gathering {
         let mut gathering = Gathering::default();
         for &subject in subjects {
-            gathering.expect(subject, (1..=32).map(NodeId).collect(), false, Duration::ZERO);
+            gathering.expect(subject, (1..=32).map(NodeId).collect(), Pace::Quick, Duration::ZERO);
         }
         gathering
     }
@@ -123,7 +130,7 @@ mod tests {
         let mut gathering = Gathering::default();
         for index in [7, 8] {
             let nodes = (1..=32).map(NodeId).collect();
-            gathering.expect(Subject::Entry(index), nodes, true, Duration::ZERO);
+            gathering.expect(Subject::Entry(index), nodes, Pace::Thrifty, Duration::ZERO);
             assert_eq!(packets(&mut gathering, Kind::Appended { index }, 32), [22]);
         }
         assert_eq!(gathering.take_if_due(THRIFTY_RELAY_GATHER).map(|it| it.len()), Some(10));
