@@ -593,6 +593,12 @@ mod planted {
     }
 
     #[test]
+    fn a_forecast_that_is_trusted_without_a_check_is_caught() {
+        let arguments = Arguments { guesses: true, forecasts: true, ..Arguments::default() };
+        assert!(is_caught_with(&arguments, Bug::UncheckedGuess, Promise::Correctness));
+    }
+
+    #[test]
     fn a_survivor_that_is_kept_wrongly_is_caught() {
         for bug in
             [Bug::WrongCut, Bug::KeepsHalfRestored, Bug::KeptAddedKeys, Bug::KeepsReplacedSegments]
