@@ -1,6 +1,6 @@
 # A machine's queues outgrow their bound
 
-**Partly fixed.**
+**Fixed.**
 
 **How it showed,** in the simulator only, and first with `--overload --sparse`, which keeps a small cluster to the grid
 of one of over 128. While caps differed and machines crashed, one had up to a third more queued than twice
@@ -44,8 +44,15 @@ fewer batches share a blob, so the same input takes more packets and descriptors
 **It came back** in one seed on the grid, at 103% of the bound, once checkpoints had fragments of 64 KiB. Most of the
 fullest machine's bytes were in the payload lane. Keeping restores in the bulk lane gave 100.1%, and fewer reads at once
 changed nothing. We guessed that the machine was a relay, and bounded what a relay holds for others. That bound was
-never reached, so it was taken out again. The bytes are therefore the machine's own, probably its answers to many
-readers.
+never reached, so it was taken out again. Our next guess, a holder's answers to many readers, was wrong too.
 
-On a sparse grid, fragments are back at 32 KiB, with which the test passes. That removes the trigger, and perhaps not
-the cause. A bound on a holder's answers is left to try.
+**That cause** showed when we listed the lanes again. Three quarters of the bytes were the machine's own fragments, with up
+to three copies of one for the same holder. On its slow link, bytes were seen to cross only once in a second or two, and a
+relay was given up 0.4 s after the last such sign. A probe then went directly, overtook its fragment, and found it missing.
+By then the relay was trusted again, so the copy was queued behind the first.
+
+**That fix.** A link that has lately been backed up gets its whole 3 s. And a lane that has gone round a relay returns
+only once the relay has confirmed its last bundle, or an empty one behind that. With fragments of 64 KiB, 32 seeds then
+passed. The fullest reached 91%, with no fragment queued twice. The test above is unchanged, and
+`bulk_that_has_gone_round_a_relay_returns_only_once_the_old_bundles_have_left_the_link` is new. A holder's answers are
+still bounded only by each reader's window.
