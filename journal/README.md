@@ -28,6 +28,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [early-cut-off](early-cut-off.md) | End the early part of an epoch's input before the close, so that most of its solving is done by then. |
 | [engine-modules](engine-modules.md) | Fail on any import cycle between modules, and keep digests and epoch 0 out of the engine's core. |
 | [exchange-flow-control](exchange-flow-control.md) | Pace records by a window, pause long work while queues are full, and never refuse what has arrived. |
+| [forecasting-the-close](forecasting-the-close.md) | The leader tells the members how an epoch will close while its last batches are still being stored. |
 | [from-scratch](from-scratch.md) | Keep each change with its iteration, limit loops, and test every epoch against a run from scratch. |
 | [heavy-roles](heavy-roles.md) | The root of a large replica gets 8 children, and is neither the leader nor a taker of input. |
 | [own-jobs](own-jobs.md) | Give a job's author operators that cannot depend on order, and a kit that names the mistake. |
@@ -81,6 +82,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [rolling-upgrades](rolling-upgrades.md) | Try a new build as a shadow of the old one, and raise one format for disk and wire only when every node has it. |
 | [running-ahead](running-ahead.md) | Beginning an epoch at its first commit gains 10 ms. It is built, and not yet in the product. |
 | [salvage](salvage.md) | When most disks are lost, say so, and make a new cluster offline from what can be decoded. |
+| [shared-relays](shared-relays.md) | Share relays among writers, gather replies by the quorum, and pace entries and probes. |
 | [slow-disks](slow-disks.md) | Give an election no deadline, and back off every other wait for the disks. |
 | [slow-recoveries](slow-recoveries.md) | Seal a checkpoint before announcing a bulk load, keep queues short, and let catching up come first. |
 | [smaller-checkpoints](smaller-checkpoints.md) | Let the job pack its own tables, and go on saving them whole. |

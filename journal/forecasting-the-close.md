@@ -20,8 +20,8 @@ their feeders after 12 to 23 ms. The rest went on storing them (18 ms), on waiti
 
 A taker tells the leader of each blob as soon as it is coded. Once the votes are in, and those blobs would close the
 epoch, the leader sends out their list and the time of the close. It then logs no more commands until their descriptors
-have come, and puts those first. So a hedged copy, a stray batch or a forced close cannot make the forecast wrong. Safety
-still rests only on [each member's check](starting-early.md) against the final epoch.
+have come, and puts those first. So a hedged copy, a stray batch or a forced close cannot make the forecast wrong.
+Safety still rests only on [each member's check](starting-early.md) against the final epoch.
 
 ## What it gains
 
@@ -36,13 +36,13 @@ The second row is within that set-up's noise. The real runs were on different ma
 ## What it costs
 
 A forecast is wrong if the leader changes before the entry is logged, or if a last batch takes over a second to store.
-Each replica then gets a new generation. That window is about 25 ms of each epoch, so about one death of a taker in forty
-now costs a recovery, where it cost a retry. A slow last batch can also no longer be overtaken by its hedge.
+Each replica then gets a new generation. That window is about 25 ms of each epoch, so about one death of a taker in
+forty now costs a recovery, where it cost a retry. A slow last batch can also no longer be overtaken by its hedge.
 
-So there is no forecast for 5 s after any blob has taken over 300 ms, nor for ten minutes after a wrong one, nor while an
-earlier epoch is unannounced. Closes by a timer, and votes that name no batches, are not forecast.
+So there is no forecast for 5 s after any blob has taken over 300 ms, nor for ten minutes after a wrong one, nor while
+an earlier epoch is unannounced. Closes by a timer, and votes that name no batches, are not forecast.
 
 ## Tests
 
-The stories are in the cluster's `guesses.rs`. `sim cluster --guesses --forecasts` silences takers just after their
+The stories are in the cluster's `guesses.rs`. `sim cluster --forecasts` silences takers just after their
 batches are forecast, and must catch the planted `unchecked-guess`.

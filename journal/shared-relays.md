@@ -11,9 +11,9 @@ sent 96 confirmations, 86 receipts and 52 pings of holders a second. In virtual 
 
 ## What each change gains
 
-These are from `sim latency --machines 250 --cores 1`, with two replicas of 64, takers that have no workers, one seed and
-10 epochs. Each row leaves out one change. Messages are those sent and received in a second. **The counts are sound, and
-the totals are not:** runs that differ in one detail vary by 50 ms with no checkpoint, and by hundreds with one.
+These are from `sim latency --machines 250 --cores 1`, with two replicas of 64, takers that have no workers, one seed
+and 10 epochs. Each row leaves out one change. Messages are those sent and received in a second. **The counts are sound,
+and the totals are not:** runs that differ in one detail vary by 50 ms with no checkpoint, and by hundreds with one.
 
 | With no checkpoint being saved | Median member's messages | Leader's | Announce, ms | In all |
 |---|--:|--:|--:|--:|
@@ -35,16 +35,16 @@ the totals are not:** runs that differ in one detail vary by 50 ms with no check
 - **Gathering by the quorum** took a taker's replies for one blob from about 56 packets to 23 on 128 real machines.
 - **In all,** an earlier set-up with replicas of 48 and a checkpoint running went from 626 ms to 405, with
   [the forecast](forecasting-the-close.md), and its leader from 3,850 messages a second to 1,600.
-- **We did not show that the bulk tick, or spares as corners, shorten an epoch.** Both save messages, and both rows above
-  are quicker without them. Spares as corners gave 677 ms against 1,308 in another pair of runs, and 1,168 against 979
-  in a third.
+- **We did not show that the bulk tick, or spares as corners, shorten an epoch.** Both save messages, and both rows
+  above are quicker without them. Spares as corners gave 677 ms against 1,308 in another pair of runs, and 1,168 against
+  979 in a third.
 - **300 ms is missed on these machines.** Every node stores a fragment of every chunk, so one replica's checkpoint slows
   the other. Through a second increment, epochs took 340 to 830 ms.
 
 ## Wrong guesses
 
-- **A shared relay on a member, or on the leader, is worse than none.** With every other node a member, the first attempt
-  took 166 ms against 138. So a column shares a relay only if it has a node with no other duty.
+- **A shared relay on a member, or on the leader, is worse than none.** With every other node a member, the first
+  attempt took 166 ms against 138. So a column shares a relay only if it has a node with no other duty.
 - **We let a reply wait 15 ms for its group.** On 128 real machines one closing entry then left after 91 ms, and others
   after 42 to 48, against 40 before. Off the sparse grid it now waits 6.
 - **A dead node is not free.** After 124 of 250 were frozen, the new leader sent 1,700 heartbeats a second and lost
@@ -54,5 +54,5 @@ the totals are not:** runs that differ in one detail vary by 50 ms with no check
 
 - **One relay for each column's bulk.** It would carry all of the column's bytes, which one core cannot.
 - **A third level of relays at 1,000 machines.** By arithmetic a round would take 37 ms instead of 45.
-- **Descriptors in bulk.** Those that arrive together already share an entry, and chunks can share a blob. The leader still
-  gets two messages for each blob of batches.
+- **Descriptors in bulk.** Those that arrive together already share an entry, and chunks can share a blob. The leader
+  still gets two messages for each blob of batches.

@@ -46,10 +46,10 @@ fullest machine's bytes were in the payload lane. Keeping restores in the bulk l
 changed nothing. We guessed that the machine was a relay, and bounded what a relay holds for others. That bound was
 never reached, so it was taken out again. Our next guess, a holder's answers to many readers, was wrong too.
 
-**That cause** showed when we listed the lanes again. Three quarters of the bytes were the machine's own fragments, with up
-to three copies of one for the same holder. On its slow link, bytes were seen to cross only once in a second or two, and a
-relay was given up 0.4 s after the last such sign. A probe then went directly, overtook its fragment, and found it missing.
-By then the relay was trusted again, so the copy was queued behind the first.
+**That cause** showed when we listed the lanes again. Three quarters of the bytes were the machine's own fragments, with
+up to three copies of one for the same holder. On its slow link, bytes were seen to cross only once in a second or two,
+and a relay was given up 0.4 s after the last such sign. A probe then went directly, overtook its fragment, and found it
+missing. By then the relay was trusted again, so the copy was queued behind the first.
 
 **That fix.** A link that has lately been backed up gets its whole 3 s. And a lane that has gone round a relay returns
 only once the relay has confirmed its last bundle, or an empty one behind that. With fragments of 64 KiB, 32 seeds then

@@ -73,8 +73,8 @@ pub struct Arguments {
     /// Have a replica start on closes that are not final, lose some of those, and add each close's time to the digest
     #[arg(long, conflicts_with_all = ["overload", "releases", "resume", "strangers"])]
     pub guesses: bool,
-    /// With --guesses, vote ahead of the last batches, and hold up some of those once the leader has forecast them
-    #[arg(long, requires = "guesses")]
+    /// Like --guesses, but also vote ahead of the last batches, and hold up some of those once the leader has forecast them
+    #[arg(long, conflicts_with_all = ["overload", "releases", "resume", "strangers"])]
     pub forecasts: bool,
     /// Forward every small batch to the leader, as when there are many producers
     #[arg(long)]
@@ -100,7 +100,8 @@ impl Arguments {
         let Options { machines, workers, .. } = self.options;
         // A machine can be resumed only where one can be spared.
         let machines = machines.or(self.resume.then_some([3, 3, 4, 5, 5, 7][seed as usize % 6]));
-        let machines = machines.or(self.guesses.then_some([5, 6, 7, 9][seed as usize % 4]));
+        let guesses = self.guesses || self.forecasts;
+        let machines = machines.or(guesses.then_some([5, 6, 7, 9][seed as usize % 4]));
         let mut drawn = match self.overload || self.overrides != Overrides::default() {
             true => Scenario::overloaded(seed, edition, machines, workers, &self.overrides),
             false => Scenario::with_faults(seed, edition, machines, workers),
@@ -137,7 +138,7 @@ impl Arguments {
         if self.lulls {
             drawn.add_lulls();
         }
-        if self.guesses {
+        if guesses {
             drawn.add_guesses();
             drawn.load.votes_early |= self.forecasts;
             drawn.faults.upsets_forecasts = self.forecasts;
