@@ -41,14 +41,17 @@ impl Prices {
     pub const NANOS_PER_BYTE: u64 = 22;
     /// A packet costs each of its ends 80 µs, which is as long as this many bytes take.
     pub const PACKET_COST_IN_BYTES: u64 = LINK_BYTES_PER_SECOND * 80 / 1_000_000;
-    /// The part of that which the sender can measure.
-    pub const WRITE: Duration = micros(25);
     pub const LARGEST_PACKET_BYTES: u64 = 64 << 10;
 
     /// A hop takes this, and up to so much more.
     pub const HOP: (Duration, Duration) = (micros(1100), micros(200));
     /// The same for a sync.
     pub const SYNC: (Duration, Duration) = (micros(2500), millis(1));
+
+    /// The part of a packet's cost that its sender can measure.
+    pub fn write(&self) -> Duration {
+        micros(if self.cores == 1 { 150 } else { 25 })
+    }
 
     pub fn are_packets_free(&self) -> bool {
         self.weight == self.while_loading().weight
