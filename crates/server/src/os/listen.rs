@@ -1,10 +1,10 @@
-//! Listening sockets.
+//! Sockets that listen, and those that call peers.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use anyhow::{Context, Result};
-use socket2::{Domain, Socket, Type};
-use tokio::net::{TcpListener, TcpStream};
+use socket2::{Domain, SockRef, Socket, Type};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::config::Address;
 use crate::timings::ACCEPT_RETRY;
@@ -37,6 +37,23 @@ pub(crate) fn bind(address: &Address) -> Result<std::net::TcpListener> {
     };
     let advice = "stop whatever uses that port, or change it in cluster.toml";
     Ok(listen().with_context(|| format!("cannot listen on {local} ({advice})"))?.into())
+}
+
+/// Connects to the first of `addresses` that answers.
+pub(crate) async fn connect(addresses: &[SocketAddr]) -> std::io::Result<TcpStream> {
+    let call = async |address: SocketAddr| {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        avoid_bbr(&SockRef::from(&socket));
+        socket.connect(address).await
+    };
+    let mut outcome = Err(std::io::Error::other("its name has no address"));
+    for &address in addresses {
+        outcome = call(address).await;
+        if outcome.is_ok() {
+            break;
+        }
+    }
+    outcome
 }
 
 /// BBR spaces packets out by the rate that it has measured, and a connection that carries a short burst
