@@ -97,6 +97,7 @@ impl Control {
             if self.now() >= measure_memory_at {
                 measure_memory_at = self.now() + MEASURE_MEMORY_EVERY;
                 self.trace.measure_machine();
+                self.node.set_stolen_time(self.cpu.latest().stolen_percent);
                 if let Some(bytes) = self.gauge.used_bytes() {
                     self.node.set_used_memory(bytes);
                 }
@@ -105,7 +106,6 @@ impl Control {
                 measure_machine_at = self.now() + MEASURE_MACHINE_EVERY;
                 self.node.set_free_disk(self.disk.room_bytes());
                 self.node.set_has_quarantine(self.disk.quarantined_copies() > 0);
-                self.node.set_stolen_time(self.cpu.latest().stolen_percent);
                 self.transport.note_removals(|node| self.node.ledger().has_left(node));
                 self.measure_saturation();
                 self.patrol(None);
