@@ -35,6 +35,7 @@
 //! | `execution`, `query` | One member's work for its generation, and look-ups |
 //! | `health` | Which nodes are gone, cut off or slow |
 //! | `admission`, `full_epoch`, `builds`, `status` | Whether to take input, which build may run, and what to tell people |
+//! | `upkeep` | When the ledger's repairs and copies give way |
 //! | `leader`, `node` | The leader's duties, and the whole |
 
 mod admission;
@@ -59,6 +60,7 @@ mod protocol;
 mod query;
 mod status;
 mod timing;
+mod upkeep;
 
 pub use admission::Verdict;
 pub use builds::{BuildStatus, RolloutStatus};

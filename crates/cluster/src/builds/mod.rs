@@ -2,6 +2,7 @@
 //!
 //! A node of any other build takes no workers, no input and no look-up, and soon stops.
 
+mod handovers;
 mod read_back;
 mod rollout;
 mod status;
@@ -9,11 +10,8 @@ mod takeover;
 mod trial;
 mod upgrade_hold;
 
-pub(crate) use self::read_back::ReadBack;
+pub(crate) use self::handovers::Handovers;
 pub use self::rollout::RolloutStatus;
 pub(crate) use self::rollout::{Arrival, mixed_builds};
 pub use self::status::BuildStatus;
-pub(crate) use self::status::WrongBuildTimer;
-pub(crate) use self::takeover::Takeover;
 pub(crate) use self::trial::Trial;
-pub(crate) use self::upgrade_hold::UpgradeHold;
