@@ -45,6 +45,8 @@ use tidewater_cluster::Lane;
 const SMALL_MESSAGE_BYTES: usize = 64 << 10;
 /// Events that arrive together share one step, and so one sync, but timers must get their turn.
 const MAX_BURST: usize = 1024;
+/// A node that loses so much of its processor time tells producers that it is slow.
+const SLOW_FROM_PERCENT: u8 = 30;
 
 /// The node, and everything that its effects act on.
 pub(crate) struct Control {
@@ -395,7 +397,8 @@ impl Control {
         self.view.send_if_modified(|view| {
             let mut changed = std::mem::replace(&mut view.health, health) != health;
             self.node.bottlenecks().clone_into(&mut view.bottlenecks);
-            view.stolen_percent = self.cpu.latest().stolen_percent;
+            view.is_slow = self.cpu.latest().stolen_percent >= SLOW_FROM_PERCENT
+                || self.node.has_idler_peers();
             view.horizons = self.node.horizons();
             view.follow_tokens(ledger.state().access().tokens());
             let is_awaited = ledger.state().unannounced() < ledger.state().open_epoch();

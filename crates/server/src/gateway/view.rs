@@ -21,8 +21,8 @@ const KEPT_ANNOUNCEMENTS: usize = 4096;
 pub(crate) struct View {
     pub(crate) health: Health,
     pub(crate) bottlenecks: Vec<Bottleneck>,
-    /// The share of its processor time that this node is losing, in percent.
-    pub(crate) stolen_percent: u8,
+    /// Whether another node would probably take a batch sooner.
+    pub(crate) is_slow: bool,
     /// The oldest epochs that may be read.
     pub(crate) horizons: Horizons,
     /// A close changes this, but wakes no watcher.

@@ -26,9 +26,8 @@ const MEMBERSHIP_HEADER: &str = "tidewater-membership";
 const NAME_HEADER: &str = "tidewater-name";
 /// Tells a producer that the node is working through input, so that it should not give up.
 const BUSY_HEADER: &str = "tidewater-busy";
-/// Tells a producer that another node would probably be quicker, since this one loses so much processor time.
+/// Tells a producer that another node would probably be quicker.
 const SLOW_HEADER: &str = "tidewater-slow";
-const SLOW_FROM_PERCENT: u8 = 30;
 
 pub(super) async fn guard(
     State(api): State<Arc<Api>>,
@@ -64,7 +63,7 @@ pub(super) async fn guard(
     if is_early || (may_be_busy && api.is_busy()) {
         response.headers_mut().insert(BUSY_HEADER, HeaderValue::from_static("true"));
     }
-    if api.gateway.view.borrow().stolen_percent >= SLOW_FROM_PERCENT {
+    if api.gateway.view.borrow().is_slow {
         response.headers_mut().insert(SLOW_HEADER, HeaderValue::from_static("true"));
     }
     if need == Need::Read && response.status().is_success() {

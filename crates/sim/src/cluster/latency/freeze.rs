@@ -51,11 +51,13 @@ pub fn time_a_recovery(
 fn tell_of_a_period(sim: &mut Simulation, node: NodeId) -> Verdict {
     MachineFigures::start(&mut sim.world);
     sim.run_for(PERIOD)?;
-    let median = MachineFigures::read(&mut sim.world, 1).remove(sim.world.machines.len() * 3 / 4);
+    let all = MachineFigures::read(&mut sim.world, 1);
+    let (median, busiest) = (&all[all.len() * 3 / 4], &all[all.len() - 1]);
     let status = sim.world.node(node).status();
     let first =
         Vec::from_iter(status.generations.iter().map(|it| (it.nodes.len(), it.first_epoch)));
     let blocker = status.holding_back.map(|it| (it.epoch, it.reason));
     sim.world.log(format_args!("generations {first:?}, {blocker:?}; {median}"));
+    sim.world.log(format_args!("{:?} leads, and the busiest is {busiest}", sim.world.leader()));
     Ok(())
 }

@@ -13,6 +13,7 @@ use crate::cluster::promise::Verdict;
 use crate::cluster::random::{Random, millis, seconds};
 use crate::cluster::scenario::Prices;
 use crate::cluster::simulation::Simulation;
+use crate::cluster::world::World;
 
 pub const PERIOD: Duration = seconds(1);
 
@@ -47,6 +48,7 @@ impl Producers {
         let weight = sim.world.scenario.prices.expect("this run is timed").weight;
         let machines = sim.world.scenario.machines();
         let needed = fragments_needed(machines, machines, Urgency::Urgent).expect("all are up");
+        self.leave_slow_nodes(&sim.world);
         let mut arrivals = Vec::new();
         for (producer, &node) in (0..).zip(&self.nodes) {
             for (thousandths, request) in self.requests(producer, epoch) {
@@ -80,6 +82,19 @@ impl Producers {
             sim.world.schedule_step(node);
         }
         Ok(())
+    }
+
+    /// Both clients leave a node that says that it is slow.
+    fn leave_slow_nodes(&mut self, world: &World) {
+        let machines = world.scenario.machines();
+        let is_quick = |&node: &NodeId| {
+            world.scenario.hardware.starved != Some(node) && !world.node(node).has_idler_peers()
+        };
+        for node in &mut self.nodes {
+            let mut tried =
+                (0..machines).map(|it| NodeId((node.0 + it * (machines * 3 / 8 + 3)) % machines));
+            *node = tried.find(is_quick).unwrap_or(*node);
+        }
     }
 
     /// One producer's requests for an epoch, each with its departure.

@@ -49,17 +49,13 @@ impl Spell {
     }
 
     /// Call it as each further epoch falls due.
-    pub fn advance(&mut self, world: &mut World, producers: &mut Producers) {
+    pub fn advance(&mut self, world: &mut World) {
         self.age += 1;
         if self.age == self.length {
             self.slow_down(world, 1);
         }
         let knows = (EPOCHS_TO_NOTICE..self.length + EPOCHS_TO_NOTICE).contains(&self.age);
         world.scenario.hardware.starved = knows.then_some(self.node);
-        // Both clients leave a node that says that it is slow.
-        for node in producers.nodes.iter_mut().filter(|node| knows && **node == self.node) {
-            node.0 = (node.0 + 1) % world.scenario.machines();
-        }
     }
 
     fn slow_down(&self, world: &mut World, times: u64) {

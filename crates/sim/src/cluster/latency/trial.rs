@@ -130,7 +130,7 @@ impl Trial {
                 let begin = |it| Spell::begin(it, 3 * self.epochs / 4, &mut sim.world, &producers);
                 spell = self.starve.map(begin);
             } else if epoch.0 > UNTIMED_EPOCHS {
-                spell.iter_mut().for_each(|it| it.advance(&mut sim.world, &mut producers));
+                spell.iter_mut().for_each(|it| it.advance(&mut sim.world));
                 timed.push((epoch, due, checkpoint_age));
             }
         }
