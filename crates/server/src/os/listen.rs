@@ -1,10 +1,10 @@
-//! Sockets that listen, and those that call peers.
+//! Listening sockets.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use anyhow::{Context, Result};
-use socket2::{Domain, SockRef, Socket, Type};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use socket2::{Domain, Socket, Type};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::config::Address;
 use crate::timings::ACCEPT_RETRY;
@@ -30,40 +30,12 @@ pub(crate) fn bind(address: &Address) -> Result<std::net::TcpListener> {
         }
         socket.set_reuse_address(true)?;
         socket.set_nonblocking(true)?;
-        avoid_bbr(&socket);
         socket.bind(&local.into())?;
         socket.listen(4096)?;
         Ok(socket)
     };
     let advice = "stop whatever uses that port, or change it in cluster.toml";
     Ok(listen().with_context(|| format!("cannot listen on {local} ({advice})"))?.into())
-}
-
-/// Connects to the first of `addresses` that answers.
-pub(crate) async fn connect(addresses: &[SocketAddr]) -> std::io::Result<TcpStream> {
-    let call = async |address: SocketAddr| {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        avoid_bbr(&SockRef::from(&socket));
-        socket.connect(address).await
-    };
-    let mut outcome = Err(std::io::Error::other("its name has no address"));
-    for &address in addresses {
-        outcome = call(address).await;
-        if outcome.is_ok() {
-            break;
-        }
-    }
-    outcome
-}
-
-/// BBR spaces packets out by the rate that it has measured, and a connection that carries a short burst
-/// each second shows it a low one. This is only a hint, and a process without privileges may get Reno.
-#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
-fn avoid_bbr(socket: &Socket) {
-    #[cfg(target_os = "linux")]
-    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
-        socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno")).ok();
-    }
 }
 
 /// The next connection. Failures, such as running out of descriptors, are waited out.

@@ -15,7 +15,7 @@ use tokio::time::{interval, timeout};
 use super::handshake::{Greeting, refusal};
 use super::names::look_up;
 use crate::Address;
-use crate::os::{self, PacketCounter};
+use crate::os::PacketCounter;
 use crate::security::{Stream, Tls};
 use crate::timings::CONNECT_TIMEOUT;
 
@@ -102,7 +102,7 @@ async fn reach(found: &[SocketAddr], again: Duration) -> io::Result<TcpStream> {
     let (mut attempts, mut tick) = (FuturesUnordered::new(), interval(again));
     loop {
         tokio::select! {
-            _ = tick.tick() => attempts.push(os::connect(found)),
+            _ = tick.tick() => attempts.push(TcpStream::connect(found)),
             Some(outcome) = attempts.next() => return outcome,
         }
     }
