@@ -24,7 +24,8 @@ const TAKING_INPUT: f64 = 25.0;
 const LATE_WITH_SAVES: f64 = 70.0;
 /// If more than one node in so many takes input, each takes too little of it to count.
 const TAKERS_ONE_IN: u32 = 6;
-/// The burden that a swap must take off a replica. One that needs a whole restore must gain twice that.
+/// The burden that a swap must take off a replica. One that needs a whole restore, or that no other
+/// replica covers for, must gain twice that.
 const LEAST_GAIN: u32 = 30;
 
 #[derive(Default)]
@@ -125,7 +126,9 @@ impl Burdens {
         let measured_since = self.measured.map_or(cx.now, |(since, _)| since);
         let (wait, gain) = if cx.state().checkpoint().is_none() && seen_at <= measured_since {
             (FIRST_SWAP_AFTER, LEAST_GAIN)
-        } else if cx.state().checkpoints().is_owner(record.generation) {
+        } else if cx.state().checkpoints().is_owner(record.generation)
+            && cx.generations().count() > 1
+        {
             (SWAP_BY_ROLLBACK_AFTER, LEAST_GAIN)
         } else {
             (SWAP_BY_RESTORE_AFTER, 2 * LEAST_GAIN)

@@ -25,7 +25,11 @@ impl Seating {
     pub fn of(change: &Change, Situation { cx, detector, .. }: Situation) -> Seating {
         let (state, mut members) = (cx.state(), change.members.clone());
         let signals = Vec::from_iter(detector.heartbeats().map(|(node, it)| (node, it.signals)));
-        let slow_nodes = shares::slow_nodes(&signals, &members, cx.config.workers);
+        let mut slow_nodes = shares::slow_nodes(&signals, &members, cx.config.workers);
+        // The leader of hundreds of nodes has no time to serve a restore.
+        if cx.ledger.grid().is_sparse() && slow_nodes.iter().all(|it| it.node != cx.node()) {
+            slow_nodes.insert(0, SlowNode { node: cx.node(), max_workers: cx.config.workers });
+        }
         let mut held = holders_of_checkpoint(state, &cx.config);
         let burdens = Burdens {
             leader: cx.node(),

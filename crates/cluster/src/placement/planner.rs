@@ -426,8 +426,10 @@ impl Survey {
             least_gain: it.least_gain,
         });
         let burden = |node| self.health(node).burden;
-        // A merged replica has a restore and a backlog to get through, and no other to leave nodes for.
-        let most = if is_merged { replicas * self.most_members } else { self.most_members };
+        // A merged replica has a restore and a backlog to get through. But even a bare majority keeps some
+        // spares, since a leader that had to restore as well would lose its office.
+        let merged = (replicas * self.most_members).min(fewest - fewest / 8).max(self.most_members);
+        let most = if is_merged { merged } else { self.most_members };
         match self.most_members < share {
             true => choose_few(home, most, burden, |it| self.health(it).holds_workers, incumbent),
             false => choose_members(home, spares, burden, incumbent),
