@@ -169,7 +169,8 @@ impl Read {
         let index = self.candidates.iter().position(keeps_up).or_else(last_resort)?;
         let node = self.candidates.remove(index)?;
         if !is_up(&node) {
-            self.candidates.extend(std::mem::take(&mut self.lost).into_iter().filter(is_up));
+            // During an election none is known to be up, so the others are not forgotten.
+            self.candidates.extend(self.lost.extract_if(.., is_up));
         }
         Some(node)
     }
@@ -459,3 +460,7 @@ impl Reader {
         }
     }
 }
+
+#[cfg(test)]
+#[path = "reader_tests.rs"]
+mod tests;
