@@ -179,6 +179,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [quota-defeats-the-ballast](quota-defeats-the-ballast.md) | A quota, or a lack of inodes, defeated the log's ballast |
 | [quota-stops-a-large-log](quota-stops-a-large-log.md) | At a quota, a large log could not take its next snapshot |
 | [read-ahead-keeps-whole-blobs](read-ahead-keeps-whole-blobs.md) | Small batches that were read ahead kept large blobs in memory |
+| [read-forgets-holders-in-an-election](read-forgets-holders-in-an-election.md) | A read forgot live holders during an election |
 | [read-tries-every-dead-node-first](read-tries-every-dead-node-first.md) | After one lost fragment, a read tried every dead node before it asked again |
 | [records-with-a-time-never-end](records-with-a-time-never-end.md) | Each record of a commit had a time, and so needed another record |
 | [refused-addition-leaves-a-key-that-is-believed](refused-addition-leaves-a-key-that-is-believed.md) | An `add-node` that was refused left a key which the cluster believed |

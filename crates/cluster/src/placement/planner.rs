@@ -420,6 +420,7 @@ impl Survey {
         let share = voters / replicas;
         let is_merged = replicas > 1 && home.len() > voters.div_ceil(replicas);
         let fewest = if is_merged { voters / 2 + 1 } else { share - most_spares(share) };
+        let fewest = self.mixed.as_ref().map_or(fewest, |it| it.fewest.max(fewest));
         let spares = most_spares(home.len()).min(home.len().saturating_sub(fewest));
         let incumbent = sound.map(|it| Incumbent {
             members: it.members.iter().map(|member| member.node).collect(),
