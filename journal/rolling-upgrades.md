@@ -38,11 +38,19 @@ program truly cannot decode any of them.
 
 On four local nodes with two replicas and epochs of 200 ms, two producers sent 188,000 changes during one upgrade. The
 longest time from a close to the announcement of the next epoch was 0.45 s, on a machine with a load average of 90.
-Nothing has been measured at scale.
+
+We also upgraded between two copies of the release program during `bench --shape identity --scale 0.01 --epochs 70`, on
+a shared machine. Each row is one run, and every answer was right. Nothing has been measured on real machines.
+
+| Nodes | Replicas | The upgrade took | Median epoch | Worst epoch |
+|--:|--:|--:|--:|--:|
+| 4 | 2 | 34 s | 30 ms | 109 ms |
+| 3 | 1 | 30 s | 32 ms | 956 ms |
 
 The simulator's `--rollouts` restarts nodes in any order during its faults. In its first 300 seeds, builds took over 241
 times, 96 trials failed, 4 rollouts went back after the take-over, and the format rose 111 times. No answer was wrong.
-Four seeds stalled because the simulated operator waited for nodes that had been removed.
+Four seeds stalled because the simulated operator waited for nodes that had been removed. With that mended, 1,500 runs
+passed.
 
 ## What it costs
 
