@@ -8,7 +8,9 @@ use crate::config::Config;
 
 const WORKERS_PER_MEMBER: u32 = 8;
 /// A replica may have so many members however few workers it has.
-const LEAST_LIMIT: u32 = 64;
+const LEAST_LIMIT: u32 = 16;
+/// A cluster that was formed with up to so many nodes uses them all.
+const SMALL_CLUSTER: u32 = 128;
 
 /// The most members of each replica while there are several. A lone replica has every node.
 pub(crate) fn most_members(voters: u32, config: &Config) -> u32 {
@@ -16,7 +18,9 @@ pub(crate) fn most_members(voters: u32, config: &Config) -> u32 {
     // Nodes are added for their memory or their processors, so replicas grow with the cluster.
     let grown = (limit * voters).div_ceil(config.ledger.initial_nodes).max(limit);
     // A limit that left only a few nodes out would keep a replica from doing without its burdened ones.
-    let is_limited = config.replicas > 1 && grown < fewest_in_home(voters, config.replicas);
+    let is_limited = config.replicas > 1
+        && config.ledger.initial_nodes > SMALL_CLUSTER
+        && grown < fewest_in_home(voters, config.replicas);
     if is_limited { grown } else { voters.div_ceil(config.replicas) }
 }
 
@@ -53,6 +57,8 @@ mod tests {
     fn replicas_follow_their_workers_and_grow_with_the_cluster() {
         assert_eq!(members(128, 128, 2, 512), [48, 64]);
         assert_eq!(members(250, 250, 2, 512), [64, 64]);
+        assert_eq!(members(128, 128, 2, 64), [48, 64]);
+        assert_eq!(members(250, 250, 2, 200), [25, 25]);
         assert_eq!(members(1000, 1000, 2, 1000), [125, 125]);
         assert_eq!(members(250, 250, 2, 1000), [94, 125]);
         assert_eq!(members(250, 250, 1, 1000), [126, 250]);
