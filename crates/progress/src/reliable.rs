@@ -107,13 +107,19 @@ impl<T: Clone> Endpoint<T> {
 
     /// To be called at a steady pace, slower than a round trip, while the channel is not quiet.
     pub fn tick(&mut self) -> Option<Packet<T>> {
-        // The peer acknowledges at its own next tick, so two of ours have to pass.
+        self.tick_thriftily(false)
+    }
+
+    /// The same. If packets are costly and payloads are leaving, it leaves acknowledging to the next of those.
+    pub fn tick_thriftily(&mut self, are_packets_costly: bool) -> Option<Packet<T>> {
+        // The peer acknowledges within two ticks of its own, so two of ours have to pass.
         let overdue = self.is_overdue();
+        let is_sending = are_packets_costly && self.sent > self.sent_at_ticks[0];
         self.sent_at_ticks = [self.sent, self.sent_at_ticks[0]];
         if overdue {
             Some(self.packet(Content::Probe { sent: self.sent, resends: self.resends }))
         } else {
-            self.owes_acknowledgement.then(|| self.acknowledge())
+            (self.owes_acknowledgement && !is_sending).then(|| self.acknowledge())
         }
     }
 
@@ -190,6 +196,18 @@ mod tests {
             for from in 0..2 {
                 self.in_flight.extend(self.ends[from].tick().map(|packet| (1 - from, packet)));
             }
+        }
+    }
+
+    #[test]
+    fn ends_that_both_keep_sending_need_no_other_packets() {
+        let mut pair = Pair::default();
+        for payload in 0..10 {
+            for from in 0..2 {
+                let packet = pair.ends[from].send(payload);
+                pair.deliver((1 - from, packet));
+            }
+            assert_eq!(pair.ends.each_mut().map(|it| it.tick_thriftily(true)), [None, None]);
         }
     }
 

@@ -132,8 +132,8 @@ impl Exchange {
     }
 
     /// To be called at a steady pace while the exchange is not quiet, to repair lost packets.
-    pub fn tick(&self) {
-        self.send_queues.lock().tick();
+    pub fn tick(&self, are_packets_costly: bool) {
+        self.send_queues.lock().tick(are_packets_costly);
     }
 
     pub fn take_packets(&self) -> Vec<(Rank, Packet<Payload>)> {

@@ -133,9 +133,11 @@ impl SendQueues {
         self.give_credit(relayed);
     }
 
-    pub fn tick(&mut self) {
+    pub fn tick(&mut self, are_packets_costly: bool) {
         for (rank, peer) in &mut self.peers {
-            self.outgoing.extend(peer.endpoint.tick().map(|packet| (*rank, packet)));
+            self.outgoing.extend(
+                peer.endpoint.tick_thriftily(are_packets_costly).map(|packet| (*rank, packet)),
+            );
         }
     }
 

@@ -213,7 +213,7 @@ impl Flusher {
                 timers.next_advance = if self.is_root { now + pacing.advance_gap } else { now };
             }
             Duty::Tick => {
-                core.exchange.tick();
+                core.exchange.tick(self.cost.is_high());
                 core.progress.lock().tick();
                 timers.next_tick = None;
             }
