@@ -35,12 +35,14 @@ pub struct Producers {
     pub workload: Workload,
     /// The node that each sends to, and hears announcements from.
     pub nodes: Vec<NodeId>,
+    /// The machine that runs at half speed, to which none moves.
+    pub shunned: Option<NodeId>,
     random: Random,
 }
 
 impl Producers {
     pub fn new(workload: Workload, nodes: Vec<NodeId>, seed: u64) -> Producers {
-        Producers { workload, nodes, random: Random::new(seed, "producers") }
+        Producers { workload, nodes, shunned: None, random: Random::new(seed, "producers") }
     }
 
     /// Runs the simulation until all of an epoch that is `due` at that time has reached the nodes.
@@ -90,10 +92,10 @@ impl Producers {
         let is_quick = |&node: &NodeId| {
             world.scenario.hardware.starved != Some(node) && !world.node(node).has_idler_peers()
         };
-        for node in &mut self.nodes {
+        for node in self.nodes.iter_mut().filter(|node| !is_quick(node)) {
             let mut tried =
                 (0..machines).map(|it| NodeId((node.0 + it * (machines * 3 / 8 + 3)) % machines));
-            *node = tried.find(is_quick).unwrap_or(*node);
+            *node = tried.find(|it| is_quick(it) && Some(*it) != self.shunned).unwrap_or(*node);
         }
     }
 

@@ -196,6 +196,7 @@ impl Trial {
             node.0 >= self.replicas && Some(*node) != leader && !producers.nodes.contains(node)
         };
         let slow = self.slow.map(NodeId).or(sim.world.scenario.nodes().find(is_plain));
+        producers.shunned = slow;
         for node in sim.world.scenario.nodes() {
             let slowdown = if Some(node) == slow { 2 } else { 1 };
             sim.world.resources().set_speeds(node, prices.speeds(slowdown.into()));
