@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_ledger::NodeId;
+use tidewater_ledger::{Config, NodeId};
 
 use crate::context::Context;
 use crate::overlay::Neighbourhood;
@@ -71,8 +71,10 @@ impl LinkProber {
             return;
         }
         // Where every answer is slow, a late one is no sign of a broken link.
-        let least = cx.timings.stalled;
-        self.next_round = cx.now + (innocent_silence / 5).clamp(least, 4 * least);
+        // Nor is it among hundreds of nodes, where a restore has each make many connections at once.
+        let stalled = cx.timings.stalled;
+        let least = if cx.voters() > Config::MESH_UP_TO { 2 * stalled } else { stalled };
+        self.next_round = cx.now + (innocent_silence / 5).clamp(least, 4 * stalled);
         let (before, reachable) = (std::mem::take(&mut self.unanswered), cx.ledger.reachable());
         let is_there = |node: &NodeId| reachable.binary_search(node).is_ok();
         let (heard, missed): (Vec<_>, Vec<_>) = before.keys().partition(|node| before[node] == 0);
