@@ -7,7 +7,7 @@
 //! frontier has passed the changes, the probes that wait are exactly those of the plans that hold.
 //!
 //! A vertex that moved would leave its probes behind. So a worker that is going to cause moves has all
-//! workers give up, and they probe once solving begins.
+//! workers give up, and they probe again once the moves are over.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::hash_map::Entry;
@@ -34,6 +34,11 @@ pub struct Ahead {
     blocks: Vec<BlockId>,
     /// The segments that have changed since they were last looked at.
     touched: Map<SegmentId, Touch>,
+    /// Those that are to be looked at again when the epoch has closed, and whether it has.
+    postponed: Map<SegmentId, Touch>,
+    has_closed: bool,
+    /// Whether every change has been applied, and every move made.
+    is_resumed: bool,
     /// Probes for new accounts, which have overtaken the first change to those.
     early: Vec<Dispatch>,
     /// A probe and its withdrawal cancel, whichever comes first.
@@ -53,6 +58,7 @@ enum State {
 impl Ahead {
     pub fn begin_epoch(&mut self, cx: &Context) {
         self.reset(if cx.epoch == Epoch(0) { State::GivenUp } else { State::Compacting }, cx);
+        (self.has_closed, self.is_resumed) = (false, false);
     }
 
     /// Whether it must be told of every segment that changes.
@@ -62,6 +68,28 @@ impl Ahead {
 
     pub fn revise(&mut self, touched: Map<SegmentId, Touch>) {
         self.touched.extend(touched);
+    }
+
+    pub fn close(&mut self) {
+        self.has_closed = true;
+        self.touched.extend(self.postponed.drain());
+    }
+
+    /// Whether it must be run again when the epoch has closed.
+    pub fn has_postponed(&self) -> bool {
+        !self.postponed.is_empty()
+    }
+
+    pub fn has_given_up(&self) -> bool {
+        self.state == State::GivenUp
+    }
+
+    /// The phase, as it runs once the moves for which it gave up are over.
+    pub fn resumed(&mut self) -> &mut Self {
+        if !std::mem::replace(&mut self.is_resumed, true) {
+            self.state = State::Compacting;
+        }
+        self
     }
 
     /// Vertices are going to move before this epoch is solved.
@@ -83,7 +111,7 @@ impl Ahead {
         self.state = state;
         self.planner.reset(cx);
         self.waiting.clear();
-        (self.blocks, self.touched, self.early) = Default::default();
+        (self.blocks, self.touched, self.postponed, self.early) = Default::default();
     }
 
     fn forward(&mut self, dispatch: Dispatch, cx: &Context, out: &mut Vec<Message>) {
@@ -108,6 +136,9 @@ impl Phase for Ahead {
             (self.state, self.blocks) = (State::Probing, cx.blocks.ids().collect());
         }
         if let Some(block) = self.blocks.pop() {
+            if self.is_resumed {
+                cx.blocks[block].verify();
+            }
             self.planner.survey(block, cx, |_| {});
             return Some(1);
         }
@@ -118,6 +149,8 @@ impl Phase for Ahead {
             // A heavy segment keeps most of its probes, and a light one would send them all again.
             if segment.links_out == 0 || touch == Touch::Half && !is_heavy {
                 self.planner.withdraw(id, &mut send);
+            } else if is_heavy && !self.has_closed && self.planner.can_wait(id, segment.links_out) {
+                self.postponed.insert(id, Touch::Whole);
             } else if !is_heavy || !self.planner.keeps_probes(id, cx) {
                 self.planner.enqueue(id);
             }

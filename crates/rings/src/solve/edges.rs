@@ -6,6 +6,9 @@ use tidewater::WorkerId;
 use crate::ids::SegmentId;
 use crate::map::Map;
 
+/// With more edges than this for each set, most are likely to be repeats.
+const REPEATED_ABOVE: usize = 4;
+
 /// Names a set within one epoch. Each worker gives out indexes in order.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Number {
@@ -86,6 +89,10 @@ impl Edges {
                 _ => {}
             }
             self.sets += 1;
+        }
+        if self.pairs.len() > REPEATED_ABOVE * usize::from(self.sets) {
+            self.pairs.sort_unstable_by_key(|(own, far)| (*own, far.key()));
+            self.pairs.dedup_by_key(|(own, far)| (*own, far.key()));
         }
     }
 }

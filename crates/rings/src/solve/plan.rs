@@ -35,6 +35,9 @@ const SPARSE_BELOW_ONE_IN: u32 = 8;
 /// The most links out that a hooked segment has.
 const MOST_OF_A_HOOKED: u32 = 12;
 
+/// A plan with many probes is not made again before the close for a difference of one link in so many.
+const WAITS_FOR_ONE_IN: usize = 8;
+
 /// To plan a segment takes about as long as to handle so many messages.
 pub const MESSAGES_FOR_A_SEGMENT: usize = 4;
 
@@ -156,6 +159,13 @@ impl Planner {
     pub fn keeps_probes(&self, id: SegmentId, cx: &Context) -> bool {
         Reader(&cx.blocks[id.block]).is_as_probed(id.label)
             && self.plans.get(&id).is_some_and(|plan| plan.is_lasting)
+    }
+
+    /// Whether a segment has so nearly the links that it probes that a new plan is not yet worthwhile. Each
+    /// change within it gives it a link out for a moment, until both ends have been applied.
+    pub fn can_wait(&self, id: SegmentId, links_out: u32) -> bool {
+        let probes = self.plans.get(&id).map_or(0, |plan| plan.links.len());
+        probes.abs_diff(links_out as usize) < probes / WAITS_FOR_ONE_IN
     }
 
     pub fn queued(&self) -> usize {

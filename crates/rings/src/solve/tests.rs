@@ -58,10 +58,13 @@ fn a_link_that_took_a_search_to_find_is_not_searched_for_again() {
 }
 
 #[test]
-fn short_new_chains_cost_one_message_each_way_for_an_account() {
-    let mut run = cluster(Limits::default(), 0);
-    run.finish_epoch();
-    let all = messages(&mut run, (0..4000).filter(|it| it % 40 > 0).map(|it| (it - 1, it)));
-    assert!(!all.iter().any(|it| matches!(it, Message::Unite(..) | Message::Report(_))));
-    assert!(all.len() <= 2 * 4000, "{}", all.len());
+fn short_new_chains_need_no_forest_even_beside_a_hot_account() {
+    for spokes in [0, 200] {
+        let mut run = cluster(Limits { hot: 64, ..Limits::default() }, 0);
+        run.finish_epoch();
+        let chains = (0..4000).filter(|it| it % 40 > 0).map(|it| (it - 1, it));
+        let all = messages(&mut run, chains.chain((0..spokes).map(|it| (5000, 6000 + it))));
+        assert!(!all.iter().any(|it| matches!(it, Message::Find(..) | Message::Unite(..))));
+        assert!(all.len() <= 2 * 4000, "{}", all.len());
+    }
 }
