@@ -25,6 +25,9 @@ pub struct Limits {
     pub labelled: usize,
     /// The most segments that all workers hook.
     pub hooked: usize,
+    /// A worker hooks none unless it had so many that it could have hooked in the last epoch. A probe that
+    /// reaches a hooked segment costs two hops among all workers, which is not worth a few edges.
+    pub hookable: usize,
     /// The parts of giant rings with few links out are hooked if the others have so many times more.
     pub dense: u64,
     /// The most probes that a worker sends while an epoch's changes are still being applied.
@@ -54,6 +57,7 @@ impl Default for Limits {
             probes: 3,
             labelled: 1 << 21,
             hooked: 1 << 21,
+            hookable: 160,
             dense: 64,
             ahead: 1 << 14,
             reported: 1 << 9,
@@ -86,6 +90,7 @@ impl Limits {
             dense: one_of(&[0, 1]).into(),
             ahead: one_of(&[5, 10_000, 10_000]) as usize,
             hooked: one_of(&[0, 24, 10_000]) as usize,
+            hookable: 0,
         }
     }
 

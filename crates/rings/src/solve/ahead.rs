@@ -19,6 +19,10 @@ use crate::ids::{BlockId, SegmentId};
 use crate::map::Map;
 use crate::phase::{Context, Needs, Phase, Routed, handle_by_block};
 
+/// A worker makes so many passes over its blocks ahead. All workers would wait for one that made a pass
+/// after the close, but where every block needs one, to make it early would only repeat it.
+const PASSES: usize = 2;
+
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     ToOwner(Dispatch),
@@ -39,6 +43,7 @@ pub struct Ahead {
     has_closed: bool,
     /// Whether every change has been applied, and every move made.
     is_resumed: bool,
+    passes: usize,
     /// Probes for new accounts, which have overtaken the first change to those.
     early: Vec<Dispatch>,
     /// A probe and its withdrawal cancel, whichever comes first.
@@ -58,7 +63,7 @@ enum State {
 impl Ahead {
     pub fn begin_epoch(&mut self, cx: &Context) {
         self.reset(if cx.epoch == Epoch(0) { State::GivenUp } else { State::Compacting }, cx);
-        (self.has_closed, self.is_resumed) = (false, false);
+        (self.has_closed, self.is_resumed, self.passes) = (false, false, 0);
     }
 
     /// Whether it must be told of every segment that changes.
@@ -146,8 +151,10 @@ impl Phase for Ahead {
         for (id, touch) in std::mem::take(&mut self.touched) {
             let segment = cx.blocks[id.block].segment(id.label);
             let is_heavy = segment.weight >= cx.limits.heavy;
-            // A heavy segment keeps most of its probes, and a light one would send them all again.
-            if segment.links_out == 0 || touch == Touch::Half && !is_heavy {
+            if segment.is_unverified {
+                self.planner.enqueue(id);
+            } else if segment.links_out == 0 || touch == Touch::Half && !is_heavy {
+                // A heavy segment keeps most of its probes, and a light one would send them all again.
                 self.planner.withdraw(id, &mut send);
             } else if is_heavy && !self.has_closed && self.planner.can_wait(id, segment.links_out) {
                 self.postponed.insert(id, Touch::Whole);
@@ -158,7 +165,12 @@ impl Phase for Ahead {
         if let Some(id) = self.planner.next() {
             let segment = cx.blocks[id.block].segment(id.label);
             let is_ready = segment.links_out > 0 && !segment.is_unverified;
-            if is_ready && self.planner.sent() < cx.limits.ahead {
+            if segment.is_unverified && self.passes < PASSES {
+                self.passes += 1;
+                self.planner.withdraw(id, send);
+                cx.blocks[id.block].verify();
+                self.blocks.push(id.block);
+            } else if is_ready && self.planner.sent() < cx.limits.ahead {
                 self.planner.plan_ahead(id, cx, send);
             } else {
                 self.planner.withdraw(id, send);

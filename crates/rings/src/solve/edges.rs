@@ -21,6 +21,7 @@ pub struct Number {
 pub struct Numbering {
     indexes: Map<SegmentId, u16>,
     ids: Vec<SegmentId>,
+    most: u16,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -55,10 +56,14 @@ impl Number {
 }
 
 impl Numbering {
+    pub fn up_to(most: usize) -> Self {
+        Self { most: most.try_into().unwrap_or(u16::MAX), ..Self::default() }
+    }
+
     /// A set's index, unless it has none and they have run out.
     pub fn index_of(&mut self, id: SegmentId) -> Option<u16> {
         let next = self.ids.len() as u16;
-        if next == u16::MAX {
+        if next == self.most {
             return self.indexes.get(&id).copied();
         }
         let index = *self.indexes.entry(id).or_insert(next);

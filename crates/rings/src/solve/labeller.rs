@@ -19,47 +19,45 @@ const ROOT: u32 = 1 << 31;
 
 #[derive(Default)]
 pub struct Labeller {
-    received: Vec<(WorkerId, Edges)>,
+    /// The workers that have been heard from, each with how many sets it has numbered.
+    heard: Vec<(WorkerId, u16)>,
+    /// By a set's index, and then by its worker.
     parents: Vec<u32>,
 }
 
 impl Labeller {
     /// Takes a worker's edges. Once all workers' are in, it sends the labels.
     pub fn receive(&mut self, from: WorkerId, edges: Edges, workers: u32, out: &mut Vec<Message>) {
-        self.received.push((from, edges));
-        if self.received.len() < workers as usize {
+        let place =
+            |worker: WorkerId, index| usize::from(index) * workers as usize + worker.index();
+        let indexes = edges.pairs.iter().map(|it| it.1.index + 1).fold(edges.sets, u16::max);
+        self.parents.resize(place(WorkerId(0), indexes).max(self.parents.len()), ROOT + 1);
+        for (own, far) in edges.pairs {
+            self.unite(place(far.worker(), far.index), place(from, own));
+        }
+        for own in edges.coordinated {
+            let (root, size) = self.root(place(from, own));
+            self.parents[root] = ROOT + size.max(MOST_AT_A_ROOT + 1);
+        }
+        self.heard.push((from, edges.sets));
+        if self.heard.len() < workers as usize {
             return;
         }
-        let mut all = std::mem::take(&mut self.received);
-        all.sort_unstable_by_key(|it| it.0);
-        let (mut firsts, mut numbers) = (Vec::new(), Vec::new());
-        for (worker, edges) in &all {
-            firsts.push(numbers.len());
-            numbers.extend((0..edges.sets).map(|index| Number::new(*worker, index)));
-        }
-        self.parents.clear();
-        self.parents.resize(numbers.len(), ROOT + 1);
-        for ((_, edges), &first) in all.iter().zip(&firsts) {
-            for &(own, far) in &edges.pairs {
-                let far = firsts[far.worker().index()] + usize::from(far.index);
-                self.unite(far, first + usize::from(own));
-            }
-            for &own in &edges.coordinated {
-                let (root, size) = self.root(first + usize::from(own));
-                self.parents[root] = ROOT + size.max(MOST_AT_A_ROOT + 1);
-            }
-        }
-        for ((worker, edges), &first) in all.iter().zip(&firsts).filter(|it| it.0.1.sets > 0) {
-            let mut labels = Labels::default();
-            for index in 0..edges.sets {
-                match self.root(first + usize::from(index)) {
-                    (_, 1) => {}
-                    (root, ..=MOST_AT_A_ROOT) => labels.small.push((index, numbers[root])),
-                    (root, _) => labels.large.push((index, numbers[root])),
+        for (worker, sets) in std::mem::take(&mut self.heard).into_iter().filter(|it| it.1 > 0) {
+            let mut labels = Labels { large: Vec::new(), small: Vec::with_capacity(sets.into()) };
+            for index in 0..sets {
+                let (root, size) = self.root(place(worker, index));
+                let root = root as u32;
+                let label = (index, Number::new(WorkerId(root % workers), (root / workers) as u16));
+                match size {
+                    1 => {}
+                    2..=MOST_AT_A_ROOT => labels.small.push(label),
+                    _ => labels.large.push(label),
                 }
             }
-            out.push(Message::Labels(*worker, labels.into()));
+            out.push(Message::Labels(worker, labels.into()));
         }
+        self.parents.clear();
     }
 
     /// A tie goes to `far`, which is on a random worker, so labels are spread evenly.

@@ -75,6 +75,9 @@ pub struct Solve {
     /// While this worker waits for its labels: the probes that have come meanwhile, which will then find
     /// fewer sets to unite.
     deferred: Option<Vec<Message>>,
+    /// The verdicts that it has given meanwhile. They would take processor time from the slowest workers,
+    /// for whose edges all are waiting.
+    held: Vec<Message>,
     labeller: Labeller,
     forest: Forest,
     reporter: Reporter,
@@ -256,7 +259,8 @@ impl Solve {
             if cx.blocks.is_local(child.block) {
                 self.pass_down(child, verdict, cx, out);
             } else {
-                out.push(Message::Verdict(child, verdict));
+                let queue = if self.deferred.is_some() { &mut self.held } else { &mut *out };
+                queue.push(Message::Verdict(child, verdict));
             }
         }
     }
@@ -278,6 +282,7 @@ impl Solve {
             Message::Edges(from, it) => self.labeller.receive(from, *it, cx.router.workers(), out),
             Message::Labels(_, labels) => {
                 self.take_labels(*labels, out);
+                out.append(&mut self.held);
                 let deferred = self.deferred.take().expect("it has asked for them");
                 handle_by_block(deferred, cx, Message::needs, |it, cx| {
                     self.handle_one(it, cx, out)

@@ -3,8 +3,9 @@
 //! Two kinds of segment need no message of their own once solving has begun:
 //!
 //! - A *leaf* is a light segment with one link out. Its totals travel with its probe.
-//! - A part of a giant ring that has few links out is *hooked*, if nearly all links here lead out of
-//!   other parts. It acts as a leaf, on one of its links, since that very likely leads to such a part too.
+//! - A part of a giant ring that has few links out is *hooked*, if its worker has many such parts, and
+//!   nearly all links here lead out of others.
+//!   It acts as a leaf, on one of its links, since that very likely leads to such a part too.
 //!   Its other links are probed only if some probe reaches it.
 //!
 //! A plan holds until the segment gains or loses a link out or a vertex. So it can be made
@@ -51,6 +52,8 @@ pub struct Planner {
     sparse_links: u64,
     /// How many more segments may be hooked.
     hooks: usize,
+    /// How many plans would be hooked if there were no such limit.
+    hookable: usize,
     hubs: Hubs,
     pub bridges: Bridges,
     pub numbering: Numbering,
@@ -67,6 +70,7 @@ pub struct Plan {
     pub old_term: u64,
     /// Whether it is heavy, and probes only links of its sample. Most changes leave such a plan as it is.
     is_lasting: bool,
+    is_hookable: bool,
     /// The links that it probes, in the order of their far ends.
     links: SmallVec<[(Address, Route); 2]>,
 }
@@ -120,9 +124,19 @@ impl Planner {
         let planned = plans.len();
         plans.clear();
         plans.shrink_to(2 * planned);
-        let hooks = cx.limits.hooked / cx.router.workers() as usize;
+        let is_worthwhile = self.hookable >= cx.limits.hookable;
+        let hooks = if is_worthwhile { cx.limits.hooked / cx.router.workers() as usize } else { 0 };
+        let numbering = Numbering::up_to(cx.limits.labelled / cx.router.workers() as usize);
         let bridges = std::mem::take(&mut self.bridges);
-        *self = Self { plans, bridges, hooks, hubs: Hubs::new(salt), salt, ..Self::default() };
+        *self = Self {
+            plans,
+            bridges,
+            hooks,
+            numbering,
+            hubs: Hubs::new(salt),
+            salt,
+            ..Self::default()
+        };
     }
 
     pub fn hubs(&self) -> &Hubs {
@@ -205,7 +219,8 @@ impl Planner {
         cx: &mut Context,
         mut send: impl FnMut(Dispatch),
     ) -> Plan {
-        let (old, may_hook) = (self.remove(id), self.may_hook(id, cx));
+        let (old, is_hookable) = (self.remove(id), self.is_hookable(id, cx));
+        self.hookable += usize::from(is_hookable);
         let block = &mut cx.blocks[id.block];
         let (segment, (totals, old_term)) = (*block.segment(id.label), totals_of(block, id.label));
         let is_heavy = segment.weight >= cx.limits.heavy;
@@ -218,7 +233,7 @@ impl Planner {
             old.map_or_else(Default::default, |it| (it.name.class == Name::HEAVY, it.links));
         let mut links = SmallVec::<[_; 2]>::new();
         let mut new = SmallVec::<[_; 8]>::new();
-        if may_hook {
+        if is_hookable && self.hooks > 0 {
             let ends = self.far_ends(&mut cx.blocks[id.block], id, 1).into_iter();
             new.extend(ends.map(|far| (far, self.proxy_for((id, far), &old, cx, &mut send))));
             new.retain(|(_, proxy)| proxy.is_none());
@@ -268,7 +283,15 @@ impl Planner {
             (false, false) => Kind::ProbesSome,
         };
         self.hooks -= usize::from(kind == Kind::Hooked);
-        Plan { name, kind, totals, old_term, is_lasting: is_heavy && bridges == 0, links }
+        Plan {
+            name,
+            kind,
+            totals,
+            old_term,
+            is_lasting: is_heavy && bridges == 0,
+            is_hookable,
+            links,
+        }
     }
 
     /// The far ends of some of a segment's links out, in order. Within an epoch the choice seldom changes.
@@ -288,14 +311,14 @@ impl Planner {
 
     fn remove(&mut self, id: SegmentId) -> Option<Plan> {
         let plan = self.plans.remove(&id)?;
+        self.hookable -= usize::from(plan.is_hookable);
         self.hooks += usize::from(plan.kind == Kind::Hooked);
         Some(plan)
     }
 
-    fn may_hook(&self, SegmentId { block, label }: SegmentId, cx: &Context) -> bool {
+    fn is_hookable(&self, SegmentId { block, label }: SegmentId, cx: &Context) -> bool {
         let (block, limits) = (&cx.blocks[block], &cx.limits);
-        self.hooks > 0
-            && self.dense_links >= limits.dense * self.sparse_links
+        self.dense_links >= limits.dense * self.sparse_links
             && (2..=MOST_OF_A_HOOKED).contains(&block.segment(label).links_out)
             && block.segment(label).weight < limits.heavy
             && was_in_a_giant(block, label, limits.block)
