@@ -14,3 +14,7 @@ reading it could also unite two rings, though no test or run gave a wrong answer
 
 **Test.** `two_links_to_one_address_leave_no_probe_behind_when_changes_trickle_in`. The random tests missed it because
 they feed an epoch's changes in a few batches, so a segment was seldom planned three times. This one feeds them singly.
+
+**What is not proved.** A run on 250 machines panicked likewise, in epoch 14. The test gives the same panic, and 3 of 24
+small graphs of `identity-skewed` had such a pair of links straight after their load. But those three did not panic in
+20 epochs, so we have not reproduced it with that workload.
