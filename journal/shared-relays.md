@@ -40,6 +40,9 @@ and the totals are not:** runs that differ in one detail vary by 50 ms with no c
   979 in a third.
 - **300 ms is missed on these machines.** Every node stores a fragment of every chunk, so one replica's checkpoint slows
   the other. Through a second increment, epochs took 340 to 830 ms.
+- **On 250 real machines it still did not keep up,** at 2.5 s an epoch. That run lacked spares as corners, the direct
+  digest, and the rationed heartbeats.
+- **We have no figure for 1,000 machines.** That simulation was stopped after nine minutes, with six epochs sent.
 
 ## Wrong guesses
 
