@@ -78,3 +78,8 @@ first 60 epochs searched. Neither of these clearly helped, so we kept neither.
 
 - Eight more rounds of compaction after a load: 3 of 150 epochs searched, all among the first 23.
 - Sparse segments with many links asking to merge up to 32 times as often: 2 of 100.
+
+## Still unexplained
+
+Every second epoch is 27 to 34 ms slower, on both graphs. Whether those are the odd or the even ones differs between
+runs, and in one run their batches were also acknowledged 12 ms later. So the cause is probably outside the job.
