@@ -38,7 +38,7 @@ and columns from the same `Grid`. The engine's grid has the same shape but is la
 connections while every node has a seat, and adds its own after a failure.
 
 Nothing is relayed this way up to 128 nodes. A hop costs 1.2 ms and relaying doubles a checkpoint's bytes, while 127
-connections cost little. [docs/scaling.md](../docs/scaling.md) has the result.
+connections cost little. The results are below.
 
 ## What failed
 
@@ -102,3 +102,109 @@ had the quietest machine as well as the latest code, so it did not show that the
 | `a962dae` | 39 | 7 s | 40, 0 | Up to 14 s | 16 s | Never caught up |
 | With the grid, before any cure for overload | 39 | 7 s | | No majority for two minutes; gave up | | |
 | `6d5c387`, before the grid | | 14 s | 40, 0 | 5 to 10 s | About 25 s | Never caught up |
+
+## Control traffic and connections, from 125 to 1,000 machines
+
+**From the simulator,** running whole nodes as they ship, without faults. Packets cost no CPU, so these too are counts.
+Each machine has 4 workers. An epoch closes every second and takes 40 iterations. About 15 batches a second arrive at
+random nodes, and so do two look-ups, of which one reads the whole feed. One checkpoint falls in the 20 seconds
+measured. *Control* is all but progress and records: Raft, fragments, reports, pings and look-ups.
+
+Above 128 machines, all of it but pings goes along a row of a grid and down a column, in bundles. A relay that gives no
+receipt is gone round, so two machines that can talk directly never depend on a third.
+Up to 128, everyone talks to everyone, to save the hop.
+
+| Sent and received | 125 | 250 | 500 | 1,000 | growth |
+|---|--:|--:|--:|--:|--:|
+| **Machines talked to in 20 s, most** | 124 | 59 | 104 | 122 | **1.0×** |
+| The same, median | 124 | 31 | 44 | 62 | 0.5× |
+| **Control messages a second, busiest machine** | 1,575 | 1,709 | 2,455 | 3,427 | **2.2×** |
+| The same, median | 240 | 208 | 220 | 265 | 1.1× |
+| Progress messages a second, busiest machine | 1,161 | 1,563 | 2,006 | 1,625 | 1.4× |
+| Control bytes a second, busiest machine | 302,806 | 550,771 | 1,204,025 | 3,148,416 | 10.4× |
+| **While the cluster forms: machines talked to, most** | 124 | 58 | 85 | 117 | **0.9×** |
+| **While the cluster forms: control messages in all, busiest** | 8,935 | 7,902 | 10,917 | 17,303 | **1.9×** |
+
+Our aim was connections and control messages that grow no faster than √N, which is 2.8×. **That is met, both while a
+cluster forms and while it runs.** Starting from 125 flatters us, since that cluster is a full mesh. From 250 to 1,000,
+where √N doubles, the four rows in bold grow 2.07, 2.01, 2.02 and 2.19 times. The busiest machine has about 4√N
+connections, twice the median's.
+
+What still grows faster:
+
+- **Bytes grow a little faster than N.** Every machine stores a fragment of every blob and applies its descriptor, and
+  every worker saves at least one chunk. At 1,000 machines a checkpoint is 4,000 descriptors of about 275 bytes, which
+  the leader sends to each of 32 relays: 1.8 of its 3.1 MB a second. Packing them would change the factor and not the
+  growth, and at under 2% of what a machine can move we have left it.
+- **A shared relay handles two packets for each blob of batches,** and has a connection to each node that takes them
+  steadily. Without nodes that have no workers, no relay is shared, and every node handles those packets.
+- **Faults cost connections.** Two machines whose two corners are both dead talk directly: a quarter of all pairs, when
+  half the machines are lost. When a link is found broken, nodes ping every other, since
+  [without that](overlay.md#what-failed) recovery missed its 30 seconds. A badly overloaded cluster ends up
+  fully connected for the same reasons.
+- **A node added after the cluster formed** stays connected to all, because they may not know its address.
+
+```sh
+cargo xtask sim cluster --machines 1000 --seeds 0 --json    # 5 minutes, 9 GB
+cargo xtask sim cluster --sparse --seeds 1000               # storms of faults, with small clusters made to use the grid
+```
+
+## Faults at 1,000 machines
+
+**From the simulator.** Each run is a [storm of faults](simulating-the-cluster.md) that ends with 499 of the
+1,000 machines destroyed, the leader among them. The other 501 then have 30 seconds to finish every stalled epoch,
+accept and announce a new batch, and answer a look-up. All five promises are checked.
+
+| Workers | Seeds | Lost the leader | And exactly 499 of 1,000 | Violations | Recovery, median | Recovery, worst |
+|--:|--:|--:|--:|--:|--:|--:|
+| 100 | 130 (0 to 129) | 130 | **106** | **0** | 8.9 s | 22.8 s |
+| 4,000 | 17 (of 0 to 23) | 17 | 14 | 0 | 8.1 s | 15.0 s |
+
+In the other runs the storm had added or removed machines, so they lost about half of another number, from 13 to 1,004.
+That is why we ran more than 100. Before the ending, each run waits up to a minute for a leader that can be lost without
+leaving too few sound disks. Of the 130, 65 restored a checkpoint and 113 rebuilt fragments.
+
+**With 4,000 workers, seven seeds have no verdict.** We stopped 9, 10, 15, 16 and 17 after 16 to 36 minutes each, still
+in their storms, and 22 and 23 for want of memory. So that row leans towards the storms that are cheap to simulate.
+
+The ending in which the 499 stay half alive has not been run at this size since the grid came. At earlier commits it
+passed 100 seeds at 140 machines, and 400 at 52.
+
+These runs show that the logic ends, not that real machines would keep up: packets cost nothing in the simulator, and
+the job's state is tiny. The first attempt did find [a flood of messages](bugs-found-by-the-simulator.md)
+whenever hundreds of nodes started at once.
+
+```sh
+# Usually 3 minutes and 4 GB a seed, but up to 30 minutes; with --workers 4000, 16 GB or more. Each thread runs one seed.
+RAYON_NUM_THREADS=4 cargo xtask sim cluster --machines 1000 --workers 100 --ending leader-destroyed --await-leader --seeds 130 --unmeasured
+```
+
+## What breaks first at 10,000 machines
+
+**This is arithmetic, not measurement.** It takes a packet to cost a machine 80 µs and a machine to move 200 MB a
+second, as on our virtual machines, so that one saturates at about 12,000 packets a second. It keeps the load on each
+machine as it is at the target: 16,000 changes a second and 320 MB of saved state, which it saves at four chunks of 4
+MiB a second. Today's code stops at 1,024 nodes.
+
+| Cost | At 128 | At 10,000 | |
+|---|--:|--:|---|
+| Chunk and batch descriptors that every machine applies during a checkpoint. Each is about 150 bytes, and a bit for each machine. | 700 a second | 54,000 a second | |
+| The bytes in which the leader sends those to each of √N relays | 2 MB a second | 7,500 MB a second | **Saturates near 2,000 machines** |
+| Checkpoint fragments that a machine stores. It sends as many, and above 128 relays as many again. | 512 a second, of 70 KB | 40,000 a second, of 900 bytes | |
+| Their packets, in bundles 20 ms apart on each link, with about as many for the replies: 200√N | 2,000 a second, unbundled | 20,000 a second | Saturates near 3,600; unbundled, near 750 |
+| Batch fragments that a machine stores. Each batch goes to every machine; one machine in eight takes 11 batches a second. | 176 a second | 14,000 a second | Saturates near 4,000, with the replies |
+| The leader's CPU for one Raft entry: 0.2 ms at 128 voters, and 5 to 6 at 1,000 | 0.2 ms | 60 ms or more | Two entries lie on the way to a close |
+| The leader's control messages: 3,400 a second at 1,000, growing as √N | 1,700 | 11,000 | Saturates near 10,000 |
+| Neighbours in the grid, 2√N | 22 | 198 | 16 ms to write once to each, at every hop |
+| Levels of the progress tree, and the root's children | 2, 11 | 3, 22 | One more hop each way |
+
+The second row can be checked. In the simulator at 1,000 machines it predicts 1.8 MB a second for the one checkpoint's
+descriptors, and the busiest machine's control traffic rose by 1.8 when we added that checkpoint.
+
+So progress tracking, which we feared most, is the last to go. **The first is storage that tells every machine of every
+blob,** at about 2,000. That is the price of surviving the loss of *any* minority. Larger chunks would put it off.
+Beyond that, a blob would have to go to a random sample of a few hundred machines, which survives any minority only with
+high probability, and Raft's voters would have to be such a sample too.
+
+The other limit is not a count. An epoch ends with its slowest machine, and a failure restarts a whole replica. If each
+machine fails once a year, 10,000 of them restart it 27 times a day, each time for several seconds.

@@ -12,8 +12,7 @@ A second replica covers for a slow member. Nothing covered for a slow relay, lea
 - **A relay** is passed over for five minutes once it answers in over twice the median relay's time.
 - **The leader** hands over between two epochs once it runs at under three quarters of the median node's speed. It does
   so only with 24 nodes or more.
-- **A taker** says in its replies that it is slow, and the Rust client moves to another node. The Python client does
-  not.
+- **A taker** says in its replies that it is slow, and both clients move to another node.
 
 Each of these moves a role after the fact. Sending everything by two paths would also save the first epochs, but
 packets are what a large cluster is short of. That was argued, not measured.
@@ -29,6 +28,24 @@ We ran 24 processes on 4 cores of a busy machine, and stopped one of them for th
 
 The noise was large: single epochs took up to 424 ms after the handover. Every digest was right. **We have not shown on
 real machines that epochs stay within 300 ms with a slow machine,** and the first one or two of a slow spell do not.
+
+## Each role in turn
+
+The worst epoch, in ms, with one node at a quarter of its speed. The first row is
+`sim latency --machines 32 --epochs 32 --starve ROLE`. The second is
+`scripts/slow-machine.py --nodes 24 --scale 0.001 --seconds 20`, on 4 cores of a busy machine.
+
+| | A root | The leader | A taker | A member |
+|---|--:|--:|--:|--:|
+| Virtual time | 170 | 261 | 170 | 127 |
+| Processes | 223 | 599 | 133 | 284 |
+
+In virtual time the root and the taker were the same node. With processes, the leader's first three epochs took over
+300 ms, and no others did. A node now acts on its stalls up to a second sooner. While the slow member was in the replica
+that saves, one checkpoint took 20 epochs, and the next took four.
+
+The guard also showed the leader handing over just as a close arrived, which refused a request. It now waits for the
+idle part of an epoch. A successor keeps the office for a minute, since leading may be what slows a small machine.
 
 ## A checkpoint's traffic
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the two plots of docs/scaling.md from the tables on that page, into docs/plots.
+"""Draws the plot of docs/scaling.md from the table on that page, into docs/plots.
 
     scripts/plot-traffic.py
 """
@@ -25,7 +25,7 @@ def number(cell):
 def draw(axes, title, machines, series):
     """Both axes are logarithmic, so growth as any power of the cluster's size is a straight line."""
     for name, values in series.items():
-        axes.loglog(machines, values, ":" if name.startswith("growth") else "o-", label=name)
+        axes.loglog(machines, values, "o-", label=name)
     axes.set_xticks(machines, labels=[f"{count:,}" for count in machines])
     axes.set_xticks([], minor=True)
     axes.set(title=title, xlabel="simulated machines")
@@ -44,23 +44,6 @@ def progress_traffic(rows):
     return figure
 
 
-def control_traffic(rows):
-    def figures(heading):
-        return next([number(cell) for cell in row[1:-1]] for row in rows if row[0] == heading)
-
-    machines = figures("Sent and received")
-    figure, panels = plotting.panels(2)
-    for axes, unit in zip(panels, ["messages", "bytes"]):
-        title = f"Control {unit} a second, busiest machine"
-        series = {"simulated": figures(title)}
-        for name, power in {"growth as √N": 0.5, "growth as N": 1}.items():
-            series[name] = [series["simulated"][0] * (count / machines[0]) ** power for count in machines]
-        draw(axes, title, machines, series)
-    figure.legend(*axes.get_legend_handles_labels(), loc="outside lower center", ncols=4)
-    return figure
-
-
 if __name__ == "__main__":
     tables = table_rows((DOCS / "scaling.md").read_text())
     plotting.save(progress_traffic(tables), DOCS / "plots/progress-traffic.svg")
-    plotting.save(control_traffic(tables), DOCS / "plots/control-traffic.svg")
