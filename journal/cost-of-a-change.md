@@ -1,11 +1,12 @@
 # What a change costs
 
-**The rings job.** Keep the huge pages, and handle an open epoch's messages in instalments.
+**The rings job.** Keep the huge pages, handle an open epoch's messages in instalments, and prefetch in bursts.
 
 ## The problem
 
-A change cost 17 µs of CPU at `edfac79`, and the aim was 6. That aim is missed: it still costs 11 to 13 on one node, and
-20 on two small ones.
+A change cost 17 µs of CPU at `edfac79`, and the aim was 6. That aim is missed. On a quiet machine, where
+`edfac79` takes 12.9 µs, a change now takes 10.2. The sections are in the order of the work, and
+[the last](#what-is-left) has the latest stages.
 
 ## The stages
 
@@ -75,7 +76,104 @@ size, and nothing when there is little input.
 The simulator does not model a cold cache. It gave 133 ms without instalments and 135 with them on 128 machines. On 16
 they added 0.3 to 2.8 ms, over five seeds.
 
+## A fair comparison
+
+`scripts/cost.py` runs two nodes of 4 cores, and counts from epoch 16. The versions ran alternately, three times each,
+on a machine that ran nothing but the two shapes side by side. Every answer was right. The two tables are from different
+machines, of which the second loaded `edfac79` a fifth more slowly.
+
+| Scale 0.0625, 55 epochs | `payments`: `edfac79` | `7e8ca10` | `identity`: `edfac79` | `7e8ca10` |
+|---|--:|--:|--:|--:|
+| µs a change | 9.8, 9.7, 9.8 | 11.5, 11.6, 11.3 | 8.6, 9.5, 10.0 | 10.3, 10.5, 10.5 |
+| Bytes written for a change | 41 | 770 | 169 | 694 |
+| µs a loaded row | 6.3 | 2.4 | 8.8 | 3.3 |
+| Peak GiB, multiplied up to scale 1 | 69 | 81 | 63 | 74 |
+
+That was not yet fair, since at this scale `edfac79` saved no checkpoint of `payments`. At twice the scale it does. The
+second table has the changes below, and that day's changes to solving.
+
+| Scale 0.125, 60 epochs | `payments`: `edfac79` | Now | `identity`: `edfac79` | Now |
+|---|--:|--:|--:|--:|
+| µs a change | 14.0, 12.9, 12.8 | **10.6, 10.2, 10.2** | 13.0, 12.1, 11.1 | **10.1, 9.9, 9.5** |
+| Bytes written for a change | 684 | 899 | 485 | 798 |
+| p50, ms | 66, 61, 61 | 46, 42, 43 | 74, 66, 62 | 57, 60, 57 |
+| Worst, ms | 97, 177, 223 | 72, 81, 107 | 121, 116, 151 | 102, 95, 118 |
+| µs a loaded row | 7.7, 7.7, 7.3 | 2.6, 2.6, 2.4 | 10.3, 9.5, 9.1 | 3.6, 3.4, 3.2 |
+| Load, s | 139 | 50 | 63 | 25 |
+| Peak GiB, multiplied up to scale 1 | 77 | 78 | 60 | 59 |
+
+## A prefetch is not free
+
+We had believed that prefetching had little more to give, because the time had moved into the prefetch instructions. Our
+next idea was to spread them through the work, so that the two would overlap. A small C program showed the opposite. It
+prefetched 64 random lines in 2 GiB of huge pages, with some arithmetic for each.
+
+| ns for each line | The arithmetic alone | Each prefetch beside its arithmetic | All 64 prefetches first |
+|---|--:|--:|--:|
+| | 1 | 18 | 12 |
+| | 11 | 67 | 20 |
+| | 30 | 156 | 45 |
+| | 93 | 210 | 114 |
+
+A read that depended on the last took 310 ns. We infer that a prefetch cannot retire until its address is translated, so
+only those within one reorder buffer overlap. Ours were about a hundred instructions apart. For values of 16 lines,
+asking for every first line before any other took 29 ns a value, against 61. `Prefetcher` does both.
+
+## What each change gained
+
+These are from single profiles of `payments` at scale 0.05, on two nodes of 2 busy cores, without link-time
+optimisation. Each figure is for the functions that the change touched. Code that did not change became about a fifth
+cheaper between the first profile and the last, as the machine grew quieter, so **a fifth of each gain is noise.**
+
+| Change | ns a change, before | After |
+|---|--:|--:|
+| Prefetching in bursts, and far more: a block's logs and tables, overflow buckets, and the start of each search | 1,940 | 1,320 |
+| Applying reuses what the prefetching found in the directory and the block's index, and finds each block once | 880 | about 100 |
+| Split searches: three inner ends lie in the vertex, blocks are loaded depth first, and short lists are not allocated | 460 | 150 |
+| Carving a segment: its sample is a sorted list within its entry, and a short undo log keeps no table of slots | 370 | 160 |
+| Merging: index buckets are fetched together, and a new index has room to spare | 1,480 | 780 |
+| Repacking arenas: a list that shrinks keeps its room; then short lists are copied without a branch | 360 | 230; 110 |
+| LZ4 without checks of bounds | 650 | 500 |
+| Two lasting threads sync the log's witness | 770 | 650 |
+| **All of the workers' steps** | **9,600** | **5,400** |
+| **All other threads** | **5,500** | **4,300** |
+
+The last two changes are within that noise. We had expected more of the threads, but the syncs themselves are the cost.
+
+**A full save no longer packs every block at once.** The epoch after the cut touches them all, and each was packed
+before its first change. Now a block changes freely, and at its turn a copy is taken back with its undo log. The peak of
+a load at scale 0.05 fell from 4,421 to 3,555 MiB for `payments`, and from 3,572 to 3,004 for `identity`. But `payments`
+then grew by 450 MiB in 20 epochs, so the peak of a long run fell little. Undo logs can be dropped, and the blocks are
+then packed after all. So the forecast of memory still allows for that.
+
+**The awkward shapes.** We ran the job alone on all 38 shapes, at scale 0.002 for 12 epochs, once, with the old and the
+new build sharing a core. For 35 the median epoch took 0.59 to 1.07 times the CPU of `7e8ca10`. `hot-spot` took 1.69,
+and 1.06 over 400 epochs. `grid` took 1.30 and `grid-cut` 1.20, in a build that also had a new planner for solving.
+Peak memory was 0.91 to 1.07 times as much, but 1.12 for `old-bridges`.
+
+**Not done, and why.**
+
+- One log for undo and redo. Writing both took about 250 ns a change.
+- A vertex of 64 bytes with its outer ends inside. By arithmetic it adds 8 to 13 GB to a replica, to save a read that
+  now costs 12 to 30 ns.
+- Direct writes of checkpoints. They might save 450 ns, but a segment file would be unwatched for the whole of each
+  write, and not only while it is copied to the cache.
+
 ## What is left
 
-Compaction, solving, split searches and their journals are half of the job, and nearly all follow from tiny pieces that
-split off. Neither a shorter path for those nor a layout with one cache line for each vertex has been tried.
+| Stage, in the last profile | ns a change |
+|---|--:|
+| Fetching ahead for applying, with the directory | 1,090 |
+| Applying, without searches | 880 |
+| Tiny pieces: searching, carving and merging | 1,340 |
+| Solving and sweeping | 840 |
+| Exchange, and the rest of the workers' steps | 980 |
+| Checkpoints: packing, compressing and writing | 1,640 |
+| The log's syncs, the control thread, transport and HTTP | 2,860 |
+| **In all** | **9,630** |
+
+No function has over 6% of the samples. A change saves about 400 bytes, of which two thirds are images that keep the
+chain short. Fewer of those would cost recovery time. Tiny pieces would stop moving only if solving kept its sets from
+one epoch to the next.
+
+As a load completes, a node's forecast of memory is several times too high for about 0.3 s. We have not found why.
