@@ -122,7 +122,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | Entry | In short |
 |---|---|
 | [alerts](alerts.md) | A stage after solving stores each epoch's alerts, which costs 20 to 35 ms an epoch with 100,000 flags. |
-| [cost-of-a-change](cost-of-a-change.md) | Keep the huge pages, and handle an open epoch's messages in instalments. |
+| [cost-of-a-change](cost-of-a-change.md) | Keep the huge pages, handle an open epoch's messages in instalments, and prefetch in bursts. |
 | [deputies](deputies.md) | Have 64 workers hold back one account's flood of changes, so that its owner handles only the first few. |
 | [fast-rings](fast-rings.md) | Keep small rings whole in one place, and large ones as ranked trees under a handle. |
 | [fewer-cache-misses](fewer-cache-misses.md) | Tables that are searched in one cache line, and true prefetches, took 28% off the job's CPU for `payments` and 12% for `identity`. |

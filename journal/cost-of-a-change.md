@@ -176,4 +176,7 @@ No function has over 6% of the samples. A change saves about 400 bytes, of which
 chain short. Fewer of those would cost recovery time. Tiny pieces would stop moving only if solving kept its sets from
 one epoch to the next.
 
+With epochs of 100 ms, three nodes on four busy cores ran `payments` at scale 0.01 with p50 23 ms and p99 45, at 48 µs a
+change.
+
 As a load completes, a node's forecast of memory is several times too high for about 0.3 s. We have not found why.

@@ -127,6 +127,8 @@ pub(crate) struct Forecast {
     input: u64,
     /// The part of that which is in closed epochs.
     closed: u64,
+    /// The part that is not in the first of its epochs.
+    later: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -271,6 +273,7 @@ impl Memory {
             most_workers: self.workers.div_ceil(fewest_nodes.into()),
             input: input / self.workers,
             closed: closed / self.workers,
+            later: state.computable_bytes_from(basis.unfinished.next()) / self.workers,
             basis,
         }
     }
@@ -284,7 +287,7 @@ impl Memory {
 impl Forecast {
     /// The same for a job that has no state and no input.
     pub fn at_best(&self) -> Forecast {
-        Forecast { basis: Basis::default(), ledger: 0, input: 0, closed: 0, ..*self }
+        Forecast { basis: Basis::default(), ledger: 0, input: 0, closed: 0, later: 0, ..*self }
     }
 
     /// What the node would need with so many `more` bytes of input.
@@ -298,9 +301,11 @@ impl Forecast {
         let like_the_last = more.min(computed as f64 + GUESS_WEIGHT_BYTES) * expansion;
         let likely = so_far + like_the_last.max(more * USUAL_EXPANSION);
         let unseen = uncomputed + more;
-        let old_state = settled as f64 + self.closed as f64 * USUAL_EXPANSION;
-        let dearest =
-            (unseen * MAX_EXPANSION).min(unseen * USUAL_EXPANSION + old_state * MOST_REWORK);
+        // What a closed epoch makes can be reworked only by the rows of a later one.
+        let of_closed = (self.closed as f64 * USUAL_EXPANSION * MOST_REWORK)
+            .min((self.later as f64 + more) * (MAX_EXPANSION - USUAL_EXPANSION));
+        let rework = settled as f64 * MOST_REWORK + of_closed;
+        let dearest = (unseen * MAX_EXPANSION).min(unseen * USUAL_EXPANSION + rework);
         let growth = likely.max(growth as f64 + dearest) as u64;
         let most = self.most_workers;
         self.empty + self.ledger + peak(most * (settled + buffers), most * growth).max(most * size)

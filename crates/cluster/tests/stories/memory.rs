@@ -328,6 +328,15 @@ fn rows_may_also_rework_what_an_epoch_that_has_just_closed_will_make() {
 }
 
 #[test]
+fn closing_an_epoch_does_not_make_its_uncomputed_rows_dearer() {
+    let mut world = small_cluster();
+    (0..3).for_each(|node| world.slow_down(node, u64::MAX, 1));
+    (0..2).for_each(|it| submit(&mut world, 0, job::ballast(it)).unwrap());
+    world.close(0, Epoch(1));
+    submit(&mut world, 0, job::ballast_of(16, 2)).unwrap();
+}
+
+#[test]
 fn a_node_without_workers_or_with_a_larger_budget_takes_only_what_the_others_can_finish() {
     let mut world = World::new(12, |config| {
         config.memory_budget = if config.ledger.node == NodeId(3) { 100 * MIB } else { 1000 * MIB };
