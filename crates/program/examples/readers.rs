@@ -23,6 +23,7 @@ const UNDER_WAY_ONE_IN: usize = 20;
 
 #[tokio::main]
 async fn main() -> Result<()> {
+    tidewater::allow_many_connections();
     let to = std::env::args().nth(1).context("give the nodes")?;
     let numbers: Vec<usize> =
         std::env::args().skip(2).map(|it| it.parse()).collect::<Result<_, _>>()?;

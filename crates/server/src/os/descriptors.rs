@@ -36,4 +36,8 @@ pub fn allow_many_connections() {
     if current.is_some() && current < wanted {
         setrlimit(Resource::Nofile, Rlimit { current: wanted, maximum }).ok();
     }
+    // Once there are threads, each doubling of the table stops all that open anything, for up to tens of
+    // milliseconds. So it is grown now, to hold all the connections that are accepted.
+    let highest = wanted.map_or(0, |it| it / 2).saturating_sub(1);
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32).ok();
 }
