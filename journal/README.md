@@ -136,6 +136,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [probing-ahead](probing-ahead.md) | Send probes while changes are applied, drop the compaction at the cut-off, and keep the coordinator's input small. |
 | [ranks](ranks.md) | Note neighbours' ranks on links, give hubs slack, and lower a rank only for an orphan. |
 | [reads-and-history](reads-and-history.md) | Reads undo only what has changed since their epoch, and each worker keeps the history that fits in its share of the bytes. |
+| [reads-beside-epochs](reads-beside-epochs.md) | Look-ups are gathered by worker, and long work on a block is done on a copy, with no lock held. |
 | [rings-state](rings-state.md) | Pack the state, page the hubs, and fetch for many messages at once. |
 | [rings-tail](rings-tail.md) | Dissolve a ring in three hops, send a loss straight to one piece, and hurry deep losses after the close. |
 | [rings-waiting](rings-waiting.md) | Run free, work before the close, and wait twice. |

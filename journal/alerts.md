@@ -18,8 +18,8 @@ giant's smallest members come from a cache for each segment, which follows the b
 
 ## What the timing showed
 
-[benchmarks.md](../docs/benchmarks.md#beside-a-fraud-team) has the final figures. Every aim for reads under load is
-missed. These were the steps, on four busy cores at scale 0.02 unless it says otherwise.
+[benchmarks.md](../docs/benchmarks.md#beside-a-fraud-team) has the final figures. [Later work](reads-beside-epochs.md)
+has an entry of its own. These were the steps, on four busy cores at scale 0.02 unless it says otherwise.
 
 | Finding | Change | Effect by itself |
 |---|---|---|
@@ -36,5 +36,3 @@ These are untried:
 
 - Find the flagged accounts' segments while the epoch is open, as solving does with its probes.
 - Send stored pages of alerts as they are, and write their JSON on several threads.
-- Give reads a lock for each block. They now wait for a worker's whole step, which probably sets their p99.
-- Let a search read a hub's links in the order in which they are stored. Each page now reads all of them.

@@ -22,7 +22,7 @@ it. The tests of lost records, elections and restores passed unchanged.
 | The producer's time, under `LogAppendTime` | Old fingerprints of such records cannot be compared, so their leader epoch is. New ones have 40 bits, which tells them apart. |
 | A limit on what it decompresses | Replies of 64 KiB, and no further request while one is unread. |
 | gzip in several members | From reading its source: it drops the later members, silently if one ends between records. We define that function, and the linker takes ours. |
-| Two Snappy streams in a batch | [Nothing](bugs/kafka-stops-at-two-snappy-streams.md). |
+| Two Snappy streams in a batch | [We define those functions too](bugs/kafka-stops-at-two-snappy-streams.md). |
 
 A partition's end is its high watermark, and not its last stable offset. So an open transaction holds up all partitions.
 Otherwise a record behind it would be overtaken, and a ring announced that never existed.
@@ -54,6 +54,7 @@ sending one took 31 and then 30 ms, though to different clusters. The two change
 the second trial passed its limit of 130 s for all five encodings, where the others took 102, while its host kept its
 CPUs waiting for 506 s.
 
-**The aim of 2M a second is missed.** Of JSON's 7.1 s, fetching takes 4.8 and decoding 1.6, one after the other. Writing
-rounds and sending them take 4.4 s beside those. Fetching while decoding should therefore give about 2.2M, but was not
-tried. The connector spends 1.8 µs of CPU on a record, where the old one spent 0.8.
+Of JSON's 7.1 s, fetching took 4.8 and decoding 1.6, one after the other. Writing rounds and sending them took 4.4 s
+beside those. So the queues are now topped up while a round is decoded, for which we predicted 2.2M a second. One run
+gave 2.18M for JSON and 1.82M for Debezium's, though not alternately with the code before. The connector spends 1.8 µs
+of CPU on a record, where the old one spent 0.8.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Times the main job on one node of this machine: alone, then with 100,000 flagged accounts and their
-# alerts, and then with readers too. First: cargo build --release --bin tidewater --example readers
+# Times the main job on one node of this machine: alone, then with 100,000 flagged accounts, their
+# alerts, and other readers. First: cargo build --release --bin tidewater --example readers
 #
 #   scripts/readers-bench.sh SHAPE SCALE SECONDS LOOK_UPS_A_SECOND
 set -euo pipefail
@@ -29,10 +29,6 @@ with_readers() {
     main_job "$(sed -n 's/^reading from epoch //p' "$folder/readers")"
 }
 echo "== alone"
-main_job 10
-echo "== flags and alerts"
-with_readers 100000 0 0 0
-echo "== and look-ups"
-with_readers 0 "$look_ups" 0 0
-echo "== and paths and an export"
-with_readers 0 "$look_ups" 20 1
+main_job 6
+echo "== with readers"
+with_readers 100000 "$look_ups" 20 1
