@@ -74,6 +74,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [path-to-a-close](path-to-a-close.md) | Linger for company, relay, and send the close along with the last batch. |
 | [quarantine](quarantine.md) | A log that is given up is kept with its fragments, and raises an alarm. |
 | [quicker-increments](quicker-increments.md) | An increment must outrun the changes on its slowest member, within the idle part of each epoch. |
+| [quicker-recovery](quicker-recovery.md) | Have every survivor fetch, save more often, and stop waiting for the dead. |
 | [readiness](readiness.md) | A node is ready only when its disk is whole, and data that cannot be read is listed in the ledger. |
 | [replicas](replicas.md) | Two replicas hide a lost machine, at twice the state. They are the default from 16 hosts up. |
 | [restarted-leader](restarted-leader.md) | Store the last term led, so that a resumed leader is exposed even after a restart. |

@@ -91,6 +91,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [follower-far-behind-catches-up-slowly](follower-far-behind-catches-up-slowly.md) | A follower that was far behind caught up at two entries a sync |
 | [form-with-a-stale-file-makes-a-second-cluster](form-with-a-stale-file-makes-a-second-cluster.md) | `form` with a stale file made a second cluster, which acknowledged input |
 | [fragment-of-a-lost-cluster-is-read-as-wrong-bytes](fragment-of-a-lost-cluster-is-read-as-wrong-bytes.md) | After a salvage, a fragment of the lost cluster was read as wrong bytes |
+| [frozen-nodes-seem-to-return](frozen-nodes-seem-to-return.md) | Frozen nodes seem to return when the rest grow busy |
 | [honest-force-contradicts-an-announcement](honest-force-contradicts-an-announcement.md) | `--force` contradicts an announcement, even when the operator's word is true |
 | [hung-checkpoint-writes-stop-checkpoints-unseen](hung-checkpoint-writes-stop-checkpoints-unseen.md) | Hung checkpoint writes stopped all checkpoints, unseen |
 | [idle-cluster-answers-no-look-up-after-a-job-change](idle-cluster-answers-no-look-up-after-a-job-change.md) | After a job change, an idle cluster answers no look-up of the latest epoch |
@@ -139,6 +140,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [leaked-key-cannot-be-replaced-after-resize](leaked-key-cannot-be-replaced-after-resize.md) | A leaked key cannot be replaced once a node has been added |
 | [leftover-fragment-makes-a-ready-node-unready](leftover-fragment-makes-a-ready-node-unready.md) | A fragment from before a restart made a ready node unready for a moment |
 | [load-doubles-the-rows-of-a-cut-off-file](load-doubles-the-rows-of-a-cut-off-file.md) | `load` took cut-off input for the whole, and then applied its rows twice |
+| [load-on-many-machines-is-not-saved](load-on-many-machines-is-not-saved.md) | A load on many machines is too small to be saved |
 | [long-checkpoint-holds-each-epoch](long-checkpoint-holds-each-epoch.md) | Late in a long checkpoint, each epoch was held back until its close |
 | [look-up-of-latest-epoch-is-gone](look-up-of-latest-epoch-is-gone.md) | A look-up that names no epoch gets a final `410` |
 | [look-ups-that-timed-out-keep-input-stalled](look-ups-that-timed-out-keep-input-stalled.md) | A burst of look-ups stops all input, long after the last has timed out |

@@ -45,4 +45,5 @@ With [increments on tight disks](../increments-on-tight-disks.md) it is over fou
 `a_state_can_grow_to_four_fifths_of_the_disks_through_failures_and_is_then_told_why_it_cannot`. Nothing can remove it,
 since a job can make its state as large as it likes.
 
-**Still open.** The replaced disk that is not rebuilt while no other majority is whole.
+**Still open.** The replaced disk that is not rebuilt while no other majority is whole. We tried to have it follow the
+whole disks alone. A passing shortage on one of those then cost it its reserve, as in the first flaw above.

@@ -203,13 +203,9 @@ fn every_promise_holds_when_small_batches_are_forwarded_to_the_leader() {
 
 /// See `journal/bugs/four-of-seven-on-tight-disks-refuse-input.md`.
 #[test]
-#[should_panic(expected = "input is still refused")]
-fn known_bug_four_nodes_of_seven_on_tight_disks_can_go_on_refusing_input() {
+fn four_nodes_of_seven_on_tight_disks_take_input_again() {
     let arguments = Arguments { tight_disks: true, edition: Some(12), ..Arguments::default() };
-    if let Some(violation) = run(arguments.scenario(940_172, None)).violation {
-        assert_eq!(violation.promise, tidewater_sim::cluster::Promise::Completion);
-        panic!("input is still refused: {}", violation.detail);
-    }
+    assert_eq!(run(arguments.scenario(940_172, None)).violation, None);
 }
 
 /// In the first, no checkpoint was tried. In the others, each leader resigned before it had made one.

@@ -62,3 +62,19 @@ fn nodes_that_freeze_along_with_the_leader_cost_one_failure_timeout_and_one_gene
     world.finish_epochs((leader + 7) % 16, 3);
     assert_eq!(world.generations.len(), 3);
 }
+
+#[test]
+fn frozen_nodes_do_not_seem_to_return_when_the_rest_grow_busy() {
+    let mut world = World::new(7, |_| {});
+    world.finish_epochs(0, 1);
+    let nodes = Vec::from_iter((0..7).map(|place| (world.leader(0) + place) % 7));
+    let reached = |world: &World| world.node(nodes[0]).ledger().reachable().len();
+    nodes[4..].iter().for_each(|&node| world.pause(node, true));
+    world.run_until(|world| reached(world) == 4);
+    for step in 0..60 {
+        nodes[1..4].iter().for_each(|&node| world.pause(node, step % 10 < 7));
+        world.run_for(seconds(1) / 10);
+        assert_eq!(reached(&world), 4);
+    }
+    assert!(world.node(nodes[0]).ledger().slack() > seconds(1));
+}

@@ -705,6 +705,37 @@ fn workers_that_replace_those_saving_to_make_room_go_on_saving_without_waiting_f
 }
 
 #[test]
+#[should_panic(expected = "the new saver saves in full")]
+fn known_bug_four_nodes_of_seven_on_tight_disks_can_go_on_refusing_input() {
+    let mut world = World::running(job::keeping_cargo(), 7, crate::frequent_checkpoints);
+    (0..4).for_each(|sequence| insist_with(&mut world, &job::cargo(sequence)));
+    world.finish_epochs(0, 5);
+    world.run_for(seconds(10));
+    while world.node(0).status().checkpointing.is_some() {
+        world.finish_epochs(0, 1);
+        world.run_for(seconds(2));
+    }
+    // A full save fits only while all nodes are up, and input waits for it.
+    let epoch = world.send_rows(0);
+    (0..7).for_each(|node| world.leave_room(node, 1000 << 10));
+    world.run_until(|world| world.node(0).status().checkpointing.is_some());
+    world.hang_saves(6, true);
+    world.close(0, epoch);
+    world.run_until(|world| world.has_hung_save(6));
+    let pending = |world: &World| {
+        let pending = world.node(0).ledger().state().pending_checkpoint();
+        pending.map(|it| (it.cut().epoch, it.is_increment()))
+    };
+    assert_eq!(pending(&world), Some((epoch, false)));
+
+    (4..7).for_each(|node| world.kill(node));
+    world.run_until(|world| world.members(0).len() == 4);
+    assert_eq!(pending(&world), Some((epoch, true)), "the new saver saves in full");
+    world.run_until(|world| world.node(0).status().checkpoint.is_some_and(|it| it.epoch == epoch));
+    assert_eq!(world.generations.len(), 2);
+}
+
+#[test]
 fn a_restarted_replica_that_is_to_make_room_gives_an_older_one_no_head_start() {
     let mut world = World::new(3, |config| {
         crate::frequent_checkpoints(config);

@@ -28,6 +28,15 @@ fn no_checkpoint_is_planned_for_a_generation_that_has_just_been_stopped() {
 }
 
 #[test]
+fn a_bulk_load_need_be_no_larger_on_many_nodes_than_on_sixteen() {
+    let per_node = batch(1, None).payload.len() as u64 / 16;
+    let mut world = World::with(32, 0, move |config| config.bulk_bytes_per_node = per_node);
+    world.submit(0, batch(1, None)).unwrap();
+    world.close(0, 0).unwrap();
+    assert_eq!(world.ledger(0).state().unsaved_bulk_load(), Some(Epoch(0)));
+}
+
+#[test]
 fn a_bulk_load_that_the_old_build_will_never_compute_does_not_bar_an_upgrade() {
     let mut world = World::with(3, 0, |config| config.bulk_bytes_per_node = 1);
     world.close(0, 0).unwrap();
