@@ -41,7 +41,7 @@ We blamed the look-ups' p99 on repacks, but it did not move when they stopped ho
 the worst time less a hundredth of the run, which is what a single stall gives. On an idle node, the first 3 s at 5,000
 a second had a p99 of 217 ms, and the next had 17. Linux doubles a process's table of descriptors as connections
 arrive, and each doubling stopped every thread that opened one, for up to 34 ms. A node now grows the table before it
-starts its threads. That has not been timed on 32 cores.
+starts its threads. The same trial then gave 11 and 62 ms, on a very busy machine. It has not been timed on 32 cores.
 
 ## With no such input in use
 
