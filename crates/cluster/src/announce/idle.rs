@@ -36,6 +36,11 @@ impl IdleWindow {
         self.predictor.forecast().map_or(self.last_gap, |forecast| forecast.period)
     }
 
+    /// When the next close should come, going by the same.
+    pub fn next_close_at(&self) -> Duration {
+        self.predictor.forecast().map_or(self.last_close + self.last_gap, |it| it.close_at)
+    }
+
     pub fn all_announced(&mut self, now: Duration) {
         if self.busy_since.take().is_some() {
             let forecast = self.predictor.forecast();
@@ -57,8 +62,7 @@ impl IdleWindow {
         avoids_early_part: bool,
     ) -> Option<Duration> {
         let Timings { close_margin: margin, longest_yield, .. } = *timings;
-        let close_at =
-            self.predictor.forecast().map_or(self.last_close + self.last_gap, |it| it.close_at);
+        let close_at = self.next_close_at();
         let is_early_part = |cut_off_at: Duration| {
             (cut_off_at.saturating_sub(SHORTEST_QUEUE)..cut_off_at + longest_yield).contains(&now)
                 && now >= self.idle_since + share_of_period(self.period())

@@ -72,7 +72,7 @@ impl Pause {
     }
 
     /// `unfinished` is the first epoch that is not complete, and `unclosed` the engine's open one. This
-    /// member `is_cramped` if what waits in it may be why input is refused. Steady closes foretell
+    /// member `is_cramped` if what waits in it may be why input is refused. The last closes foretell
     /// the next, at `close_at`.
     pub fn advance(
         &mut self,
@@ -80,7 +80,7 @@ impl Pause {
         engine: &Engine,
         (unfinished, unclosed): (Epoch, Epoch),
         is_cramped: bool,
-        close_at: Option<Duration>,
+        close_at: Duration,
     ) {
         self.measure(cx, unfinished);
         let last = cx.state().checkpoints().last_closed_if_unsaved();
@@ -107,8 +107,8 @@ impl Pause {
             let unsaved = self.took.iter().filter(|(epoch, _)| Some(**epoch) > covered);
             let is_much = unsaved.map(|(_, took)| took).sum::<Duration>() > LONGEST_UNSAVED;
             // That close would end the pause before any offer, with the whole epoch still to compute.
-            let is_close_near =
-                close_at.is_some_and(|at| (cx.now..cx.now + WAIT_FOR_CLOSE).contains(&at));
+            // Closes come early or late for a while after any stall.
+            let is_close_near = close_at.abs_diff(cx.now) < WAIT_FOR_CLOSE;
             let must_wait =
                 (is_much && !(has_batch && is_close_near)) || planted!(cx, PauseUntilClose);
             // One lapse after another would keep taking the place of the cuts that closes bring, or

@@ -539,6 +539,22 @@ fn steady_input_is_computed_before_its_close_however_long_a_save_takes() {
 }
 
 #[test]
+fn so_it_is_if_the_closes_come_unevenly() {
+    let arrived = Arc::<AtomicUsize>::default();
+    let mut world = World::running(job::doing_chores_and_counting(arrived.clone()), 3, |_| {});
+    (0..3).for_each(|node| world.slow_saves(node, seconds(15)));
+    for (sequence, millis) in (0..50).zip([750, 2000, 1200].into_iter().cycle()) {
+        let counted = NewBatch { input: "counted".into(), ..job::chore(sequence) };
+        let rows = counted.rows as usize;
+        world.submit_at_once(vec![(0, job::chore(sequence)), (0, counted)]);
+        let epoch = world.send_rows(0);
+        world.run_for(Duration::from_millis(millis));
+        assert_eq!(arrived.swap(0, Ordering::Relaxed), rows, "in epoch {epoch}");
+        world.close(0, epoch);
+    }
+}
+
+#[test]
 fn the_checkpoint_that_input_waits_for_holds_back_no_close_and_needs_no_vote() {
     let (mut world, mut producer) = (with_chores(each_second), Producer::default());
     fail_while_saving(&mut world, &mut producer, 5);
