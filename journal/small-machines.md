@@ -34,3 +34,8 @@ Both were at scale 0.25, and neither kept up. They took 67 core-hours. Their few
 - **Four replicas of 128 workers** had not loaded `payments` after 200 s. The machines sent each other 150 GB of
   fragments for 4.3 GB of batches. Admission refused input six times, though no machine used over 0.8 GiB.
 - In both, the leader restarted every replica 10 to 19 s into the load, to rebalance the workers.
+
+## The second question
+
+Replicas are now sized by their workers, writers share relays, pings are rationed, and the solver takes four hops. Do
+250 machines now keep up, and what is left on the critical path?

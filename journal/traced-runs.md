@@ -37,6 +37,17 @@ seven? One machine has neither their cores nor their memory and links.
 Batches are now fed as they are logged, packets are paced by their cost, and planned moves wait for a short replay. With
 default settings and nothing rotating, is p99 within 300 ms over 300 epochs on 128 machines? Would a third replica help?
 
+## The fifth question
+
+The solver now takes four hops, members start on a forecast of the close, and increments come every second epoch. The
+guard says 124 ms, and it has been wrong before. Is p99 within 300 ms, or 200, for both graphs on the target's cluster?
+Is recovery within 12 s? Half of each machine's connections use BBR and half CUBIC: which of them stall?
+
+## The sixth question
+
+The fifth run showed the labeller waiting for the slowest worker, and entries queued ahead of the announcement. Both are
+mended. Is p99 now within 300 ms over 300 epochs of each graph?
+
 ## The runs
 
 All ran at scale 1 on virtual machines of 4 cores, with TLS, and with seed 8101 for `payments` and 8102 for
