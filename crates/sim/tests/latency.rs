@@ -33,13 +33,24 @@ const ON_16: Bounds = Bounds {
 
 const ON_128: Bounds = Bounds {
     machines: 128,
-    in_all: 142,
-    worst: 175,
-    to_close: 35,
-    to_compute: 70,
-    to_announce: 39,
+    in_all: 116,
+    worst: 150,
+    to_close: 29,
+    to_compute: 58,
+    to_announce: 34,
     checkpoint_age: 10,
     busiest_packets: 4200,
+};
+
+const ON_250_SMALL: Bounds = Bounds {
+    machines: 250,
+    in_all: 400,
+    worst: 560,
+    to_close: 95,
+    to_compute: 220,
+    to_announce: 120,
+    checkpoint_age: 9,
+    busiest_packets: 1750,
 };
 
 const ON_1000: Bounds = Bounds {
@@ -86,6 +97,13 @@ fn announcements_are_as_quick_as_they_were_on_16_machines() {
 #[test]
 fn announcements_are_as_quick_as_they_were_on_128_machines() {
     ON_128.check();
+}
+
+#[test]
+fn announcements_are_as_quick_as_they_were_on_250_machines_of_one_core() {
+    let flags = "latency --machines 250 --cores 1 --epochs 8 --weight 96 --shape identity-skewed";
+    let figures = Trial::parse_from(flags.split(' ')).run().unwrap();
+    assert_eq!(ON_250_SMALL.exceeded_by(&figures), [""; 0]);
 }
 
 /// A checkpoint of this size takes minutes to simulate for each epoch, so none is taken.
