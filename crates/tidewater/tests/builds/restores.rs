@@ -22,6 +22,7 @@ fn another_build_restores_a_backup_but_halts_if_it_gives_other_digests() {
     old.pay(0, 5);
     old.pay(1, POISON);
     wait_until("the job halts", || !old.status()["job_failure"].is_null());
+    assert_eq!(old.digests(1), digests(&[5]));
     old.run(First, &format!("backup {} --to 127.0.0.1:{}", store_of(&old), old.port));
 
     let (mended, _nodes) = restore(Mended, &store_of(&old));
