@@ -336,6 +336,8 @@ impl Phase for Solve {
     type Message = Message;
 
     fn begin(&mut self, round: u32, cx: &mut Context, out: &mut Vec<Message>) {
+        #[cfg(test)]
+        assert!(round < 1000, "the searches make no progress");
         (self.round, self.has_begun, self.may_settle) = (round, false, false);
         self.forest.begin_round();
         self.reporter.begin_round();
