@@ -53,7 +53,7 @@ mended. Is p99 now within 300 ms over 300 epochs of each graph?
 All ran at scale 1 on virtual machines of 4 cores, with TLS, and with seed 8101 for `payments` and 8102 for
 `identity-skewed`. Each question had a fresh set of machines, so rows with different numbers were not timed side by
 side, and runs differ by about a fifth. Latency is as the slowest of eight producers saw it. It leaves out the five
-epochs before a freeze, while traces were being saved. In all they took 428 core-hours.
+epochs before a freeze, while traces were being saved. In all they took 716 core-hours, of which about 55 were wasted on an idle cluster.
 
 | Question | Code | Graph | Load, s | Epochs | p50 / p90 / worst, ms | Over 300 ms | Close | Solve | 63 frozen, s |
 |--:|---|---|--:|--:|--:|--:|--:|--:|--:|
@@ -64,8 +64,12 @@ epochs before a freeze, while traces were being saved. In all they took 428 core
 | | | `identity-skewed` | 55 | 70 | 343 / 396 / 501 | 66 | 90 | 161 | |
 | 4 | 25cb7745, as it ships | `payments` | 84 | 300 | 217 / 244 / 322 | 4 | 75 | 62 | 18.5 |
 | | | `identity-skewed` | 53 | 150 | 326 / 373 / 433 | 122 | 77 | 159 | 16.1 |
+| 5 | 12dea23b | `payments` | 77 | 70 | 201 / 215 / 254 | 0 | 84 | 61 | 13.5 |
+| | | `identity-skewed` | 51 | 100 | 290 / 325 / 344 | 34 | 98 | 117 | 10.7 |
+| 6 | 9cc9cd96; seeds 8201 and 8202 | `payments` | 81 | 300 | 194 / 221 / 375 | 6 | 81 | 50 | 11.8 |
+| | | `identity-skewed` | 50 | 300 | 243 / 274 / 319 | 9 | 92 | 87 | |
 
-## What they say
+## What the first four say
 
 - **`payments` misses the target by one epoch.** Its p99 was 302 ms. Three of its four late epochs came in the first 22.
 - **`identity-skewed` misses it by far.** We expected 275 ms at the median, once links found by a search were
@@ -82,3 +86,19 @@ epochs before a freeze, while traces were being saved. In all they took 428 core
 - **Sixteen machines take the load, and do not keep up.** At c503df40 they loaded `payments` in 254 s, with a peak of
   5.5 GiB each. An epoch then took 1.2 to 1.6 s, input stopped twice for saves, and epoch 60 was 45 s late. The run
   ended before it had got over losing seven.
+
+## What the fifth and sixth say
+
+- **Both graphs miss the target narrowly.** In the sixth, p99 was 349 ms for `payments` and 310 for `identity-skewed`.
+- **`payments` has a better median and a worse tail than in the fourth.** Five of its six late epochs were among the
+  first 53, and three of those came together, just after the leader had swapped some members of a replica. Late epochs
+  of `identity-skewed` bunched too, at 120 to 128. We have not read those traces.
+- **The fourth run of `identity-skewed` had hidden a failure.** One replica stopped in epoch 1 on the solver's assertion
+  that only a probe is withdrawn, and started again. We had read the latencies and digests, but not the logs.
+- **Four hops gained less than the guard foresaw.** Solving fell from 159 ms to 117, because the labeller waited 40 ms
+  for the slowest worker. With less for workers to do after the close, it fell to 87.
+- **In the fifth, every second epoch was 27 ms slower,** in step with the increments. In the sixth that was gone from
+  `payments`. The machines and the code both differed, so we cannot credit either.
+- **BBR was a wrong guess.** Connections with it and with CUBIC stalled alike.
+- **Recovery is now about 12 s,** with a shorter replay and with the fetching shared. The backlog is the larger part of
+  the outage.
