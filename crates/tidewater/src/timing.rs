@@ -30,7 +30,7 @@ pub(crate) const AUDIT_PATIENCE: Duration = Duration::from_secs(5);
 /// How long `status` waits for nodes that are up to form their cluster, or to elect a leader.
 pub(crate) const WAIT_FOR_MAJORITY: Duration = Duration::from_secs(15);
 
-/// How long `add-node` gives the leader's heartbeats to tell every node which members are up.
+/// How long a change of nodes gives the leader's heartbeats to tell every node which members are up.
 pub(crate) const WAIT_FOR_NEWS_OF_MEMBERS: Duration = Duration::from_secs(2);
 
 /// How long `form` waits for every node to be up and empty.

@@ -124,14 +124,14 @@ async fn change(client: &Client, change: &serde_json::Value) -> Result<Committed
     Ok(serde_json::from_slice::<Begun>(&client.post("/v1/nodes", change).await?)?.committed)
 }
 
-/// An addition can be refused while a member is down, and the node that is asked may have yet to hear
+/// A change can be refused while a member is down, and the node that is asked may have yet to hear
 /// that one has just come up. So a refusal is believed only the second time.
-async fn change_patiently(client: &Client, addition: &serde_json::Value) -> Result<Committed> {
-    match change(client, addition).await {
+async fn change_patiently(client: &Client, request: &serde_json::Value) -> Result<Committed> {
+    match change(client, request).await {
         Err(error) if matches!(error.downcast_ref(), Some(Error::Rejected(it)) if it.status == 409) =>
         {
             tokio::time::sleep(WAIT_FOR_NEWS_OF_MEMBERS).await;
-            change(client, addition).await
+            change(client, request).await
         }
         outcome => outcome,
     }
@@ -153,7 +153,7 @@ fn instructions(config: &Config, ids: &[usize]) -> String {
 impl RemoveNode {
     pub(super) async fn run(self) -> Result<()> {
         let (_, client) = self.resizing.open()?;
-        change(&client, &json!({ "remove": self.ids })).await?;
+        change_patiently(&client, &json!({ "remove": self.ids })).await?;
         self.resizing.see_through(&client, &[], &self.ids).await
     }
 }
