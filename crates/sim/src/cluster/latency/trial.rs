@@ -171,6 +171,10 @@ impl Trial {
         let has_engine = |node: NodeId| {
             world.machines[node.index()].process.iter().any(|it| it.engine.is_some())
         };
+        // Only a larger cluster may leave more than a few nodes spare.
+        if self.machines <= 128 && !world.are_all_at_work() {
+            return false;
+        }
         (0..self.replicas).all(|replica| {
             state
                 .generation(replica)
