@@ -65,6 +65,7 @@ fn short_new_chains_need_no_forest_even_beside_a_hot_account() {
         let chains = (0..4000).filter(|it| it % 40 > 0).map(|it| (it - 1, it));
         let all = messages(&mut run, chains.chain((0..spokes).map(|it| (5000, 6000 + it))));
         assert!(!all.iter().any(|it| matches!(it, Message::Find(..) | Message::Unite(..))));
+        assert!(spokes > 0 || !all.iter().any(|it| matches!(it, Message::Report(_))));
         assert!(all.len() <= 2 * 4000, "{}", all.len());
     }
 }
