@@ -70,6 +70,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [membership](membership.md) | Copy every blob for a new set of nodes before that set has any say. |
 | [old-disks](old-disks.md) | Record each start and each confirmation in the ledger, so that an empty or old disk cannot vote as its former self. |
 | [one-handshake](one-handshake.md) | Let the ledger decide when a connection opens, on the proof of a ping and not of a sleep, so that a resumed machine can be simulated. |
+| [one-way-to-plan](one-way-to-plan.md) | We built a single ledger command that plans any checkpoint, and have not merged it. |
 | [overlay](overlay.md) | Above 128 nodes, bundle all control traffic over one grid, and go round a relay that gives no receipt. |
 | [path-to-a-close](path-to-a-close.md) | Linger for company, relay, and send the close along with the last batch. |
 | [quarantine](quarantine.md) | A log that is given up is kept with its fragments, and raises an alarm. |

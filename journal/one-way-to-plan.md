@@ -7,8 +7,9 @@ to start a saver. Only one could ask for an increment. A late cut always saved i
 a new saver inherited its kind from the last, though
 [that might no longer fit](bugs/four-of-seven-on-tight-disks-refuse-input.md).
 
-In [the patch](../experiments/one-plan-command.patch), `Plan` says who saves, and how many segments get images. A full save is a checkpoint with all of them, and is what a
-saver makes if it cannot extend the chain. `Scheduler::images` gives that number for every cut that the leader plans.
+In [the patch](../experiments/one-plan-command.patch), `Plan` says who saves, and how many segments get images. A full
+save is a checkpoint with all of them, and is what a saver makes if it cannot extend the chain. `Scheduler::images`
+gives that number for every cut that the leader plans.
 
 ## Why it is not merged
 

@@ -45,14 +45,14 @@ Replicas are now sized by their workers, writers share relays, pings are ratione
 It ran `identity-skewed` at scale 0.25 on two replicas of 64 members, with the code of
 [the fifth run on 128 machines](traced-runs.md#the-runs). All 55 epochs were checked and right. It took 54 core-hours.
 
-- **It did not keep up.** The load took 114 s. The first epochs took 1.1 to 1.3 s, and the average was 2.5 s, since input
-  was refused while checkpoints were late. Epoch 40 was 63 s behind. There was no election.
+- **It did not keep up.** The load took 114 s. The first epochs took 1.1 to 1.3 s, and the average was 2.5 s, since
+  input was refused while checkpoints were late. Epoch 40 was 63 s behind. There was no election.
 - **With 124 frozen, the leader among them, the delay grew by another 57 s.** The restore started again after 5 s,
   because a busy node seemed unable to reach the others.
 - **Packets are still the cost.** A member's workers used 0.08 of its core, and it sent about 1,300 messages of the
   dataflow and 270 of control for each epoch. Solving fell from 550 ms to about 260.
-- **Saving costs more than the job.** An epoch took 0.95 s with no save under way, and 2.2 s with one. A member that saves
-  sent 9 MB of checkpoint for each epoch, and 2 MB of records.
+- **Saving costs more than the job.** An epoch took 0.95 s with no save under way, and 2.2 s with one. A member that
+  saves sent 9 MB of checkpoint for each epoch, and 2 MB of records.
 
 Later changes give links longer to answer, let acknowledgements ride on records, and relay checkpoints through idle
 nodes. They have not run on these machines. Nor have smaller replicas, such as `--workers 288` gives.

@@ -188,6 +188,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [records-with-a-time-never-end](records-with-a-time-never-end.md) | Each record of a commit had a time, and so needed another record |
 | [refused-addition-leaves-a-key-that-is-believed](refused-addition-leaves-a-key-that-is-believed.md) | An `add-node` that was refused left a key which the cluster believed |
 | [refused-batches-hold-their-room](refused-batches-hold-their-room.md) | The fragments of refused batches keep a tight disk full for a minute |
+| [removal-just-after-a-restart-is-refused](removal-just-after-a-restart-is-refused.md) | `remove-node` was refused just after a restart, though every node was up |
 | [removal-stalls-under-a-leader-that-is-cut-off](removal-stalls-under-a-leader-that-is-cut-off.md) | A removal did not end while its leader was cut off from a node that stays |
 | [remove-node-changes-another-cluster](remove-node-changes-another-cluster.md) | `remove-node` removed a node of another cluster on the same ports |
 | [remove-node-waits-for-a-close](remove-node-waits-for-a-close.md) | `remove-node` waited for a close that never came |

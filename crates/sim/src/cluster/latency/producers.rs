@@ -37,12 +37,15 @@ pub struct Producers {
     pub nodes: Vec<NodeId>,
     /// The machine that runs at half speed, to which none moves.
     pub shunned: Option<NodeId>,
+    /// Whether they wait for a node that does not serve. Otherwise its refusal fails the run.
+    pub may_wait: bool,
     random: Random,
 }
 
 impl Producers {
     pub fn new(workload: Workload, nodes: Vec<NodeId>, seed: u64) -> Producers {
-        Producers { workload, nodes, shunned: None, random: Random::new(seed, "producers") }
+        let random = Random::new(seed, "producers");
+        Producers { workload, nodes, shunned: None, may_wait: false, random }
     }
 
     /// Runs the simulation until all of an epoch that is `due` at that time has reached the nodes.
@@ -64,7 +67,7 @@ impl Producers {
         for (at, node, request) in arrivals {
             sim.run_for(at.saturating_sub(sim.now()))?;
             // While the leader hands over, a real producer is refused and tries again.
-            if !sim.world.is_serving(node) {
+            if self.may_wait && !sim.world.is_serving(node) {
                 sim.wait("a taker to serve", |sim| sim.world.is_serving(node))?;
             }
             if let (Request::Batch(batch), Some(prices)) =

@@ -129,6 +129,7 @@ impl Trial {
                 MachineFigures::start(&mut sim.world);
                 let begin = |it| Spell::begin(it, 3 * self.epochs / 4, &mut sim.world, &producers);
                 spell = self.starve.map(begin);
+                producers.may_wait = self.starve == Some(Role::Leader);
             } else if epoch.0 > UNTIMED_EPOCHS {
                 spell.iter_mut().for_each(|it| it.advance(&mut sim.world));
                 timed.push((epoch, due, checkpoint_age));
