@@ -41,3 +41,17 @@ fn a_link_that_took_a_search_to_find_is_not_searched_for_again() {
         assert!(first >= 10 && next < 10, "{first}, and then {next}");
     }
 }
+
+#[test]
+fn pairs_whose_probes_were_sent_ahead_are_solved_in_one_hop() {
+    let hops_of_solving = |limits, seed| {
+        let mut trial = Trial::within(limits, 4, 16, seed);
+        trial.epoch(&[], Ending::Finish);
+        trial.epoch(&chain(&[1, 2]), Ending::Finish);
+        trial.run.wait_for(Epoch(1)).iterations - 5
+    };
+    (0..10).for_each(|seed| assert_eq!(hops_of_solving(Limits::default(), seed), 1));
+    assert!(
+        (0..10).any(|seed| hops_of_solving(Limits { ahead: 0, ..Limits::default() }, seed) > 1)
+    );
+}
