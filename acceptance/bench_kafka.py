@@ -1,4 +1,4 @@
-"""Times `tidewater kafka` on a backlog in each encoding. docs/kafka.md has the command and the results."""
+"""Times `tidewater kafka` on a backlog in each encoding. journal/kafka-client.md has the command."""
 
 import argparse
 import contextlib

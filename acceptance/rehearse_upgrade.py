@@ -1,4 +1,4 @@
-"""Upgrades a running cluster of a released program by the runbook's steps, while a producer sends to it.
+"""Upgrades a running cluster of a released program as docs/upgrades.md says, while a producer sends to it.
 
 It needs that program, so the test command cannot run it. With `TIDEWATER_PROGRAM` naming today's:
 

@@ -2,7 +2,7 @@
 
 Why Tidewater is as it is. Each entry is one decision: the problem and how we knew, the options with their numbers, what
 we chose, and what we got wrong. Where a choice was argued and not measured, the entry says so. An entry describes its
-own moment; for how things work now, see [docs/](../docs/README.md).
+own moment; for how things work now, see [the manual](../README.md#the-manual).
 
 [The bugs](bugs/README.md) have an index of their own. `cargo xtask wrap` writes both indexes from the entries. After
 its title, a decision opens with its topic in bold and a one-line summary, and a bug with its state in bold.
@@ -174,6 +174,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [measuring-latency](measuring-latency.md) | Fix every due instant in advance, and let skew count against us. |
 | [outside-check-of-rollbacks-and-alerts](outside-check-of-rollbacks-and-alerts.md) | In 33 runs with 398 faults, no acknowledged batch was lost, and no digest or ring was wrong. The check found three bugs, which are now fixed. One of them lost alerts on their way to Kafka. The check used only the documents and the program, without the source. Its last runs were on dd19842b. |
 | [outside-check-of-upgrades-and-tokens](outside-check-of-upgrades-and-tokens.md) | In 43 runs with about 250 faults, no acknowledged batch was lost, no answer was wrong, no secret leaked and no job failed. The last 14 runs were on 99a5f20d. The check used only the documents and the program. |
+| [promises](promises.md) | Not a decision: every promise, the checks of it, and their latest results. |
 | [quick-gains-on-128-machines](quick-gains-on-128-machines.md) | Measure on the target's cluster what the changes to the pause, the roles, the solve and the checkpoints have gained. |
 | [runs](runs.md) | Not a decision: every measurement of the whole system, with its commit and its command. |
 | [simulating-the-cluster](simulating-the-cluster.md) | Run the shipping node through storms of faults, heal only a bare majority, and judge by what clients were told. |
@@ -182,5 +183,6 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [test-time](test-time.md) | Compile the product once for all the tests. A cold run on two cores still takes 21 minutes. |
 | [traced-runs](traced-runs.md) | Find which machines, queues and waits make an epoch late on the target's cluster. |
 | [unseen-workloads](unseen-workloads.md) | Try 31 workloads that the job was not tuned on. Chains were fixed; a lost anchor is still slow. |
+| [what-a-cluster-needs](what-a-cluster-needs.md) | Sweep the stories of slow disks and poor links, and state where promise 5 stops holding. |
 | [workload](workload.md) | Make every epoch a pure function of the seed, and check it by halving time. |
 | [worst-recovery](worst-recovery.md) | Time two faults at their worst moments. |

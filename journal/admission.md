@@ -74,7 +74,7 @@ Measured from the instant of the cap, announced rows were as little as 40% of ac
 twenty or more epochs filling the pipeline, so the script now waits 20 s before it measures. A disk of 1 MiB/s was 96%
 busy at any load, since every sync writes whole pages; we use 2 MiB/s, and it is still always busy.
 
-[The results](../docs/overload.md#measured) miss the aim for disks: the lowest point is 67% of the peak. An earlier
+[The results](runs.md#under-overload) miss the aim for disks: the lowest point is 67% of the peak. An earlier
 sweep had all its points past capacity within 81% of the highest, and we report the later one, which is of the later
 code. Four more runs show what varies:
 
@@ -99,3 +99,68 @@ clients and nodes together. It does not show what a flood of clients that ignore
 
 Three came: the second that a batch should take to store, the second for which one waits to be admitted, and the 30 s
 for which a client asks first.
+
+## The rules in full
+
+### What a node admits
+
+[`admission.rs`](../crates/server/src/gateway/admission.rs) has three rules. None assumes a speed.
+
+- **The window** bounds the bytes that the node is storing at once. It shrinks while batches take over a second to
+  store, and grows while they take less and others wait. It stays between 1 and 32 MiB, and two batches of any size
+  always fit, with room beside them for small ones.
+- **The fair queue** holds the batches that have been read and do not fit yet. Each producer gets an equal share of the
+  bytes that leave it, so a live producer's small batch passes a backfill.
+- **A batch is refused before its body is read** once that queue holds a window's worth, unless its producer has nothing
+  waiting and asks for under half of what the others have. It is also refused while the job is far behind, has
+  [too much unsaved](../crates/cluster/README.md#a-bound-on-the-replay), or is
+  [short of memory or disk space](../docs/runbook.md#input-is-refused). If the cause may pass, the node first waits a
+  second for it to. One that has been read is refused if it would itself not fit in memory.
+
+Every cause but the full queue comes from one [verdict](../crates/cluster/src/admission.rs), which the simulator's
+clients get too.
+
+| Verdict | When | What the node does with a batch |
+|---|---|---|
+| `Take` | Nothing is short. | It reads and stores it. |
+| `Wait` | The job is behind, or has too much unsaved. Or memory is short only because of what is reserved for input that the workers are computing. | It holds one that it has read. Any other gets `429` after a second. |
+| `Refuse` | The disks are full, or the memory that has been measured leaves no room. | It answers `429`. |
+
+A batch that has been read is never refused for being late, and a body is timed out only if it stops for 30 s. A body
+that is still arriving takes no part of the window, so [slow clients](slow-clients.md#the-limits-in-full) hold up
+no one.
+
+### How a producer finds the rate
+
+The Rust and Python clients follow the same rules, and `replay`, `bench` and the Kafka connector use the Rust client.
+
+| The question | The rule |
+|---|---|
+| How many batches are on their way? | The oldest 32 at most, those for earlier epochs first. A `429` halves that window, and each window's worth of acknowledgements adds one. In Python the window is the client's, and in Rust each producer's. |
+| What follows a `429`? | A pause of `Retry-After` and up to a quarter more, and then the next node. For 30 s the client asks before it uploads 64 KiB or more. |
+| When does a batch go to a second node? | When the first fails, ignores a probe, or has said for 10 s that it has no input in hand. Probes are given longer while batches are slow. |
+| When is a late batch hedged? | Only by the Rust client, and only while batches usually take under 100 ms. Hedges and prompt retries of large batches come out of a budget: one for every 16 acknowledgements, of which four can be saved up. |
+| When does a client give up? | After its `stall_timeout`, 120 s by default, in which no batch was acknowledged and no node said that it was busy; or once attempts that failed have taken that long. |
+
+### When a resource is saturated
+
+A resource is *saturated* on a node when it has been busy for 70% of about the last 5 s. For the network it is 20%,
+since connections take turns on a link.
+
+| Resource | It is busy while |
+|---|---|
+| `network` | Most of the node's connections to its peers have bytes that their congestion windows hold back. |
+| `disk` | Fragments are being written and synced. |
+| `cpu` | The process has as many threads running, or waiting to run, as it has cores, so a crowded host shows too. Only Linux tells us this. |
+
+Each node tells the leader in its heartbeat, and the leader tells every node. So `status`, the console and each `429`
+name the resource and the nodes. Prometheus has `tidewater_saturated`, and
+[an alert](../docs/runbook.md#short-of-network-disk-or-cpu). No decision rests on any of these.
+
+### Limits
+
+- Fairness is between producers' names on one node. A client that makes up a name for each batch gets more than its
+  share.
+- A live producer's batch still waits for the large ones that its node is already storing, and its epoch waits behind
+  those that a backfill has filled.
+- A client that neither asks first nor sends `Expect: 100-continue` uploads a refused body in vain.

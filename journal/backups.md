@@ -58,3 +58,18 @@ would avoid that. What the archive costs in latency has not been measured on a q
 - A node looked for the store's folder on the thread that also guards the disks, so a hung mount would have stopped
   both.
 - `grow` dropped the archive from the new cluster's configuration.
+
+## How it works
+
+The ledger [records](../crates/ledger/src/state/backups/mod.rs) which blobs are to be copied, in shares of 16 MiB, and
+keeps each until its share is reported as copied. The nodes that are up divide the shares between them. Each
+[copies](../crates/server/src/archive.rs) two blobs at a time, on one thread of background priority, and pauses from
+shortly before an epoch's close until its announcement. The node that began the backup then checks that every blob is in
+the store, and writes the *manifest*, which is a snapshot of the ledger.
+
+The archive adds every later entry of the log, and the blobs of its batches. A restore
+[applies those entries](../crates/ledger/src/replay.rs) to a manifest until it reaches its epoch. It then makes the new
+cluster's log and fragments [as a salvage does](../crates/ledger/src/successor.rs). Each node writes its folder beside
+its empty one, and [takes it up](../crates/server/src/disk/staged.rs) only when all are whole.
+[`layout.rs`](../crates/server/src/archive/layout.rs) lists the files. Each has a format number and a checksum, and
+every later release opens them.

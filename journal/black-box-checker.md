@@ -101,7 +101,7 @@ on busier hosts. Two replicas took 0.4 to 3.2 s then, and 0.4 to 1.5 s at 876f93
 machines and eight runs on one, found no new bug. Nor did a shorter one on 16 machines at febc250, after the last fix to
 the Rust client.
 
-No run has shown a wrong digest, or a halved or doubled batch. [docs/promises.md](../docs/promises.md) has all the
+No run has shown a wrong digest, or a halved or doubled batch. [journal/promises.md](promises.md) has all the
 times.
 
 ## The checker's own mistakes

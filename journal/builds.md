@@ -94,3 +94,32 @@ and cured nothing, so [the seat now makes way by itself](last-stalls.md#a-seat-t
 "It can be recomputed" is a claim about the code as well as the data. And what is said without a vote cannot be counted
 afterwards: that is the true price of our short path to an announcement, and an operator pays it on the rare day that
 needs `--force`.
+
+## The requests behind the commands
+
+`POST /v1/build` with `{"build": HEX, "equal_answers": false}` begins a job change, and with `true` an upgrade. It may
+add `"give_up": EPOCH`, or for an upgrade `"rolling": true`. `POST /v1/build/resume` calls either off. Both need the
+admin token, and `409` says why one was refused. They reply as `GET /v1/build` does, with these fields, which
+`/v1/status` has too:
+
+| Field | Meaning |
+|---|---|
+| `build`, `next_build` | The build that announces, and null or the one that is about to take over. |
+| `job_since` | The first epoch after the last job change or upgrade. Look-ups of earlier ones get `410`. |
+| `job_failure` | Null, or the `operator`, `epoch` and `message` of the failure that has [halted the job](../docs/runbook.md#the-job-has-failed). |
+| `fenced_epoch`, `fence_reason` | Null, or the first epoch that a failure or a handover holds back, and what it waits for. |
+| `upgrade_undone` | Null, or why the last upgrade failed its trial. |
+| `disk_format` | The [format](../docs/formats.md) in which the cluster stores data. |
+| `rollout` | Null, or the build that a [rolling upgrade](../docs/upgrades.md#a-rolling-upgrade) is going `to`, its `step` in words, and the `nodes_to_restart`, in order. |
+
+A resume or a handover also calls off any earlier request that a node still has in hand, which gets `503`. But to a
+node, a request that is repeated, or that reaches it late, is a new one. So the commands first ask
+`GET /v1/build/resume`, which gives `{"resumes": N}`, a count of both kinds. They add that field to the body of every
+attempt, on either route. Once the count has risen, such a request changes nothing. It gets `200` if what it asks for is
+already so, and otherwise `409 conflict`.
+
+A handover begins, or is called off, only once the nodes have
+[read their data back](../crates/cluster/README.md#if-the-job-fails-or-changes). An upgrade may first wait for epochs to
+be tried on. If either takes over 5 s, the reply is `409 reading-back`, and nothing has changed. Ask the same node again
+within 5 s, or it starts over. While data is [unreadable](../docs/runbook.md#unreadable-data), the reply is
+`409 conflict`, unless that handover has begun already and is only asked for again.

@@ -64,3 +64,19 @@ the client a short proof of what it was told, and make handing it back the defau
 
 It does not help a producer that follows no announcements: its acknowledged batch can be lost with the copy, and nothing
 tells it.
+
+## Every disk restored from a copy: the rules in full
+
+Folders that are copied back from a backup [get no vote](../crates/ledger/README.md#with-a-copied-folder), and serve
+again only through `salvage`, as a new cluster. But if every node's whole disk is put back, no node can detect it. The
+cluster loses everything since, and announces those epochs again with whatever it is sent next. That is
+[outside the promises](../docs/concepts.md#the-one-assumption).
+
+Clients can. Each announcement has a [`chain`](../docs/api.md#follow-announcements), which they hand back when they
+resume. The Rust and Python clients, `watch`, `replay`, `bench`, the console and the Kafka connector all stop at another
+history. There are three limits:
+
+- A client notices only once the restored cluster has reached the last epoch that it heard of. Until then it is sent
+  nothing, and if its stall timeout runs out first, it stops for the same reason.
+- A client that follows no announcements has no chain. Its acknowledged batches may be gone, and nothing tells it.
+- A chain whose announcement is [no longer kept](../docs/api.md#what-is-kept) cannot be compared.

@@ -3,7 +3,7 @@
 **Measuring and testing.** Not a decision: every run of that checker, with its commit, its seed and its faults.
 
 Each run of [the checker](black-box-checker.md) that we have kept, with its commit. A section describes its own moment.
-[docs/promises.md](../docs/promises.md) says what is promised and checked now.
+[journal/promises.md](promises.md) says what is promised and checked now.
 
 ## On 16 machines
 
@@ -108,10 +108,10 @@ On one machine, at the same commit:
 | | 3, and 5 | 1 | None | `checker/run refound` | | | Passed |
 
 In 20101, bits were flipped in an outdated list of the log's tables. The node read its log back and carried on, as
-[durability.md](../docs/durability.md#when-a-disk-goes-wrong) says that it will, but the test demanded a stop. For such
-a file the test now accepts that, if the node noticed and its next start finds the log sound. It was reviewed
-separately, and made to pass and to fail with the harm forced onto such a file; the same seed then passed, but with
-other victims. In 20102, the shell that had started the run ended, and its SIGHUP killed seven paused nodes.
+[crates/ledger/README.md](../crates/ledger/README.md#when-a-disk-goes-wrong) says that it will, but the test demanded a
+stop. For such a file the test now accepts that, if the node noticed and its next start finds the log sound. It was
+reviewed separately, and made to pass and to fail with the harm forced onto such a file; the same seed then passed, but
+with other victims. In 20102, the shell that had started the run ended, and its SIGHUP killed seven paused nodes.
 
 ## On one machine
 
@@ -137,7 +137,7 @@ replacing every disk in turn, restoring a cold copy, starting empty nodes, chang
 | Algorithm | Runs | Faults | Acknowledged batches | Look-ups | Wrong answers or lost batches | Longest from a close to its announcement |
 |---|--:|--:|--:|--:|--:|--:|
 | Ranked trees | 53 | 509 | 43,022 | 165,953 | 0 | 13 s |
-| [Segments](../docs/rings.md) | 58 | 696 | 78,515 | 129,659 | 0 | 12 s |
+| [Segments](../crates/rings/README.md) | 58 | 696 | 78,515 | 129,659 | 0 | 12 s |
 
 Three runs reported a stall of 31 to 33 s. In each, the check's own client had kept retrying a paused node, and so had
 not closed the epoch. For the two with the ranked trees, a second reader confirmed that from the records, and their
@@ -172,7 +172,7 @@ the repository.
    at 311b2dd, and at b4a1da8 at a load average of 40 to 100. At 6b39fbc, with other work holding that at 100 to 600,
    six of its recoveries took 31 to 44 s. Three idle nodes took 47.6 s in the same spell; one of them needed 39 s just
    to start. They did settle, and no answer was wrong. Slow disks do the same:
-   [with syncs of 4 s](../docs/durability.md#slow-disks), a restart of the leader takes about a minute.
+   [with syncs of 4 s](slow-disks.md#slow-disks-the-rules-in-full), a restart of the leader takes about a minute.
 2. **So it can with far too little network.** Seed 54 sends all 16 nodes' traffic through one Python proxy of about 190
    MB/s, and used to start generations without end. It passed at 311b2dd, but only once in five runs from b4a1da8 to
    647f5be. The last of those took 61.5 s after nodes were added amid crashes.

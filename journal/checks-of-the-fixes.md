@@ -2,7 +2,7 @@
 
 **Measuring and testing.** Not a decision: each independent check of the promises since cef0337, with its violations.
 
-Not a decision: each check of [the list of promises](../docs/promises.md#every-promise-and-its-latest-result), by
+Not a decision: each check of [the list of promises](promises.md#every-promise-and-its-latest-result), by
 somebody who had not read the code. Every node was its own process, on one machine.
 
 ## While the fixes were landing

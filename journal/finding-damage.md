@@ -130,3 +130,16 @@ Simply not counting them would let an operator move on to the next disk, and a l
 fragment. So the node takes its confirmation back, in the log: one number for each node, the tick through which it is
 not to be counted on. In a story with one orphan, the count now reaches 0 within 8 s. A second story has the late
 descriptor refused.
+
+## Finding damage: the rules in full
+
+| Damage to fragments | Found |
+|---|---|
+| From before a start | By reading everything back at full speed. |
+| A file deleted, replaced, cut short or written to | Within half a second, and before `/metrics` or `/readyz` answers: the node compares each file's inode, length and time with what it left. That is [still broken](../docs/known-issues.md) for a write at the very moment of one of the node's own to that file, which only the scrub finds. |
+| A read that fails, or a reader's complaint | At once. |
+| Rot that leaves no other sign | By a *scrub*, which reads the device itself, not the page cache, and paces itself to finish in 5 minutes, unless writes are waiting for a slow disk. `tidewater_scrub_age_seconds` bounds how long ago each fragment was last seen to be sound. |
+
+Any of these puts *every* fragment in doubt, and `tidewater_missing_fragments` counts each until it has been read back.
+One whose descriptor has not committed cannot be checked, so after 5 s the node records in the log that no descriptor
+may count on it, and stops counting it.

@@ -5,7 +5,7 @@ has stalled.
 
 Senders keep a window of unfinished bytes, send again only what a probe finds lost, and give up only what has stopped
 progressing. A load that never finished on links of 100 Mbit/s now takes about as long as its bytes need.
-[docs/flow-control.md](../docs/flow-control.md) has the rules as they stand.
+[journal/flow-control.md](#the-rules-in-full) has the rules as they stand.
 
 ## The problem
 
@@ -188,3 +188,128 @@ all.
 - The small test over a slow network failed twice in its first 11 runs. The one failure whose logs we kept was the
   test's own: it counted generations from when the nodes were ready, which can be before the first begins. It now allows
   exactly one in all. It also counted bytes in the middle of the load's checkpoint, and now waits for that to end.
+
+## The rules in full
+
+A *writer* is a node that stores a blob, a *reader* is one that reads it back, and a *holder* is any node in its role of
+keeping one fragment. No rule below assumes the speed of a link or a disk.
+
+```text
+ writer                          transport                         holder
+ send queue for each holder ─▶ lane ─▶ congestion window ─▶ TCP ─▶ disk ─▶ sync
+     ▲                                        ▲                │             │
+     │                                        └───── echo ─────┘             │
+     └──────────────────────── "stored": frees the window ───────────────────┘
+```
+
+### Senders are paced by what receivers have finished
+
+A writer keeps only a window of bytes in flight to each holder, and a holder's sync is what frees it. So the slower of
+the link and the disk sets the pace. The other fragments wait in the writer's
+[send queues](../crates/ledger/src/blobs/write/send_queues.rs), from which they can still be withdrawn. A
+[reader](../crates/ledger/src/blobs/read/reader.rs) likewise fetches a window of blobs at a time, in the order in which
+they were asked for. Batches and checkpoints have separate windows. A fragment that is too large for all writers to send
+one at once is first offered, and goes when its holder [invites](../crates/ledger/src/blobs/store/invitations.rs) it.
+
+A write does not wait for the slowest quarter of the holders. Their fragments are delivered afterwards, and the writer
+tells those holders so, since rebuilding a fragment means fetching its whole blob. Only a holder that falls too far
+behind is left to rebuild.
+
+### Lateness is never cured by more work
+
+| The question | The rule |
+|---|---|
+| When is a fragment sent again? | When a *probe* finds it missing. The probe travels in the same lane, behind the fragment, so it cannot arrive while the fragment is still queued. |
+| Does that hold [on the grid](overlay.md#what-grows-with-the-cluster)? | Fragments and probes keep to a relay until it has been silent for 0.4 s longer than control messages allow, and 3 s more if its link was backed up. They return to it once that has drained. A node with a poor link is given nothing to relay. |
+| When is a fetch answered again? | When it is a new one. A holder ignores a copy of any of the last 1,024. |
+| When has a holder *stalled*? | When it has not answered a ping for a second, or says that its disk has finished nothing for a second, or has lost its fragments four times running. Pings overtake fragments. The second is stretched by what is usual just now, and is five for a checkpoint. |
+| When is a blob coded afresh, for fewer holders? | Only when those that have confirmed it and those that have not stalled are too few for this coding, and enough for another. |
+| When does a write fail? | When too many holders refuse it, or after 5 s in which too few were working on it (30 s for a checkpoint). Its fragments then leave the queues. A write that is progressing has no deadline. |
+| When does a reader ask another holder? | When one lacks the fragment or has stalled. A holder that is merely behind the others is *hedged* from a budget: 4 MiB, and an eighth of the bytes that arrive. |
+| When is a look-up asked again? | After a pause that doubles, but not while its answer is coming in. Nor does it give up on a member while any long answer is coming from there. |
+| When are log entries or a snapshot sent again? | After a pause that doubles for as long as the follower stays where it was. |
+
+Holders sweep a fragment whose descriptor has not committed within a minute, which is a
+[safety rule](../crates/ledger/README.md#how-data-is-stored). A writer that is still delivering a blob after half of
+that time [extends its lifetime](../crates/ledger/src/state/lifetimes.rs) through the log.
+
+### Telling a busy node from a dead one
+
+Each connection has four lanes. In order of urgency they carry control messages such as votes and pings, records and
+progress, the fragments of batches, and checkpoints and repair. A more urgent lane overtakes the others, but only until
+the bytes have left the process. Five more rules deal with the queues of the kernel and the network.
+
+- **Each lane but the first has a [congestion window](../crates/server/src/transport/window.rs).** The peer echoes marks
+  in the stream, and the window shrinks while echoes show a queue of over 30 ms, or 8 ms for checkpoints. Either limit
+  is at least 0.5 ms for each connection that is sending, or a hundred connections would each be left with tiny packets.
+  A node's connections share a least window, which they lose too if echoes take 200 ms. Clients' uploads are held to a
+  fixed receive buffer for the same reason.
+- **A connection is replaced only after [silence](../crates/server/src/transport/silence.rs),** which bytes of any kind
+  end. That takes about 2 s, or 8 s if one of the node's connections has lately come back from a gap, as they do when a
+  full queue drops packets.
+- **The leader measures the gaps in its followers' answers.** What most of them have lately shown gives a
+  [*slack*](../crates/ledger/src/raft/congestion.rs) of up to 4 s, which every node adds to the election timeout, and to
+  its waits for holders and for the members of a generation. It fades only once most gaps are short again. On a healthy
+  cluster the slack is zero, whatever a minority does.
+- **Bytes that arrive excuse a silence.** The transport says when a link is *backed up*: an echo, or one stretch of
+  bytes, has taken over 200 ms. The leader then counts that follower's gap before it has ended, and a follower waits for
+  that leader up to 4 s longer. The wait is as short as ever once the bytes stop. No read or write rests on it.
+- **A node says when producers' batches fill its link.** It must go on sending heartbeats, but has four times as long to
+  keep up with the ledger. Pings that it misses do not count for 10 s, nor while bytes still cross that link. If it is
+  the leader, that goes for every node.
+
+### The bounds
+
+`Q` is a sixteenth of a node's memory budget, and from 16 to 256 MiB. The
+[memory forecast](../docs/runbook.md#short-of-memory) measures the whole process, and so includes these.
+
+| Queue | Bytes | When it is full |
+|---|--:|---|
+| Batches that a node is storing | `Q` | The batch is refused. Admission keeps far below this. |
+| Batches that have been coded | Six groups. A group's fragments come to at most `Q / 4`, unless it is one batch. | The next waits. |
+| Fragments in flight, to all holders together | `Q / 8` for batches and as much for checkpoints, and one more fragment for each holder | The next waits. |
+| Fragments for slow holders, after their write is over | `Q / 4`, or one fragment for each | The oldest is dropped, and its holder rebuilds it. |
+| Blobs being read | `Q / 8` for batches and as much for checkpoints, and one more blob | The next waits. |
+| Recent batches, kept for feeding | `Q / 4`, and what the first row leaves free | The oldest is dropped. |
+| Blobs of batches that are read ahead of the workers | 64 MiB, and one more | The next waits. |
+| Blobs of batches that are fed, and [held](readiness.md#data-that-cannot-be-read) in case they are lost | 16 MiB, and one more | The member feeds no more until the rest of its replica has caught up. |
+| Log entries on their way to a follower that is far behind | One message of 1 MiB, or less so that one for each node comes to 128 MiB. A snapshot is shared by all who need it. | The next waits for its sync. |
+| Messages waiting in one lane of one connection | 256 MiB, and one more message of any length | The message is dropped and counted, and its sender tries again. |
+| Messages waiting for the control thread | `Q`, and one more message of any length | The same. |
+| Fragments waiting for the disk | `Q`, and `Q / 8` and one more fragment for those that repair has rebuilt | Windows and invitations keep it from filling, unless the disk hangs. The fragment is then dropped. |
+
+The transport's lanes hold what those windows let through. They share each fragment's bytes with its writer, and copy
+none. On the grid a bundle is a copy, and a relay also holds what its neighbours' windows let through.
+
+No message is too long to be delivered. A receiver sets memory aside as the bytes come, and at most 1 MiB on the word of
+a header. What one step of a worker sends is cut, between records, into packets of at most about 16 MiB. Three things
+cannot be cut: one record, one value of a saved state, and one worker's answer to a look-up. If one of them takes over
+4 GB, the job or the look-up fails and says so.
+
+### Limits
+
+- On links of 25 Mbit/s, a load has cost a few connections, and a needless generation, while its uploads arrived. 128
+  nodes on 7 cores held an election or two. Both loads [finished](#real-machines). Neither has
+  been measured since the last two rules above were added.
+- If a connection's share of its link is only a few KB/s, there can still be an election or a generation. That is
+  [an open bug](bugs/links-too-slow-for-heartbeats.md), with tests.
+- A small batch does not overtake a large one that the same node is already storing.
+- With several replicas, a member feeds
+  [at most about 100 MiB/s](bugs/each-replica-lacks-a-lost-batch.md#two-batches-of-one-epoch) of one epoch,
+  and only 16 MiB more while there is no leader.
+- One connection uploads at most about 256 KiB in each round trip. A distant producer should send several batches at
+  once.
+- A batch that is coded for a bare majority is sent whole, or by halves, to every survivor. That is
+  [the price](../crates/ledger/README.md#how-data-is-stored) of "any majority".
+
+### Tests
+
+```sh
+cargo test -p tidewater-ledger slow_links                       # fragments that are queued for minutes
+cargo test -p tidewater-program --test processes slow_network     # five processes over 100 Mbit/s
+cargo xtask sim cluster --overload --seeds 100                  # finite links, disks and processors
+scripts/shaped-load.py --nodes 9 --mbit 400 -- --scale 0.01     # a larger load, with its figures
+```
+
+The second and the last need `unshare`, `ip` and `tc`, and root or unprivileged user namespaces. Without them the second
+says that it was skipped.

@@ -125,3 +125,44 @@ change to a node moves the rest. A kept seed is no substitute for a test that se
 When no rule on a node can be right both times, ask the operator: each guard that we had added instead only made the bad
 case rarer. And a limit hides more than the thing that it was put there for. Whoever lifts one should aim the simulator
 at the cases that it used to forbid, since the usual seeds seldom go there.
+
+## Forming only once: the rules in full
+
+A node with an empty folder cannot tell its first day from the day after it lost its disk. So it never forms a cluster
+by itself, and waits in silence until a cluster writes to it. That holds whatever its `cluster.toml` lists and whoever
+it can reach.
+
+1. Each node gives its empty folder a random id, and syncs that.
+2. `form` reads every node's (`GET /v1/formation`). If any node has joined a cluster, or does not answer, it sends
+   nothing.
+3. It sends the list to node 0 (`POST /v1/formation`, with an admin token). If that node's folder is still the empty one
+   in the list, it draws the cluster's id and syncs it with the list. That one write is the decision.
+4. Node 0 probes the others, which learn both. A node whose folder is not in the list has lost its disk since, and does
+   not vote.
+
+A crash therefore leaves one cluster or none, and a second or late request changes nothing. A `cluster.toml` to which
+nodes have been added, or from which any were removed, is not formed again: run `init` for a new one.
+
+Step 3 also takes a *ticket*: a hash of the cluster's name, its tokens and the id of node 0's empty folder. Only the
+[permit](../crates/tidewater/src/permit.rs) gives one. That is a file which `init` leaves, and which records the first
+folder that it is asked about, or else a `salvage`, and refuses every other. A copy of the permit is not valid, and a
+copy of an empty data folder gets a new id. So one `init` makes one cluster, however its folder and its ticket are
+copied.
+
+Another `init` makes another cluster, with its own credentials. Without credentials, `--name` can give it the first
+one's name. If such a *second cluster* is formed on the first one's initial machines, it
+[gives way](../crates/ledger/src/rejoin/later_nodes.rs): a node quarantines its log once a majority of another cluster
+of its name has replied to it from sound disks, all with ids that its own cluster has never given out. Of a pair, the
+other node is enough. A cluster that `salvage` made never gives way.
+
+## The requests behind the command
+
+The command `form` makes these two requests. `GET /v1/formation` gives one node's `empty_folder` (an id, if its folder
+is empty), its `cluster` (if it has joined one), a hash of its `settings`, and how many `nodes` its `cluster.toml`
+lists. `POST /v1/formation` to node 0, with `{"folders": […], "ticket": TICKET}`, lists every node's `empty_folder` in
+order, with what the command `ticket` prints for the first. It needs the admin token. `200` means that the node has
+joined a cluster or is about to, and `409` says why it formed none. [forming.md](#forming-only-once-the-rules-in-full)
+says why that is safe.
+
+`form --from` first repeats `POST /v1/formation/restore` to every node until all name one `cluster`, and then gives that
+to node 0 as `restored`.

@@ -40,8 +40,8 @@ include a few other changes, and the benchmark's producer.
 
 ## Speed
 
-JSON, on a quiet machine of 32 cores, alternately with the old client. [docs/kafka.md](../docs/kafka.md#speed) has the
-method.
+JSON, on a quiet machine of 32 cores, alternately with the old client. [journal/kafka-client.md](#a-backlog-on-32-cores)
+has the method.
 
 | Trial | Job | Old client, million a second | New |
 |---|---|--:|--:|
@@ -58,3 +58,23 @@ Of JSON's 7.1 s, fetching took 4.8 and decoding 1.6, one after the other. Writin
 beside those. So the queues are now topped up while a round is decoded, for which we predicted 2.2M a second. One run
 gave 2.18M for JSON and 1.82M for Debezium's, though not alternately with the code before. The connector spends 1.8 µs
 of CPU on a record, where the old one spent 0.8.
+
+## A backlog on 32 cores
+
+This is how fast a backlog of 12M records is applied, from the connector's start to the last announcement. The topic has
+12 partitions and LZ4. One broker, the connector and three nodes share 32 cores. The links are among 2,000 accounts, so
+that the job is not the limit. Each figure is from one run.
+
+| Encoding | Million records a second | The connector's CPU for each, µs |
+|---|--:|--:|
+| JSON | 2.18 | 1.8 |
+| Debezium's JSON | 1.82 | 3.9 |
+
+```sh
+acceptance/install && cargo build --release --bin tidewater --example fill_topic
+export TIDEWATER_TOOLS=target/acceptance TIDEWATER_PROGRAM=target/release/tidewater
+target/acceptance/venv/bin/python acceptance/bench_kafka.py --records 12000000
+```
+
+The connector took up to 510 MiB. It asks for 64 KiB of a partition at a time, since each reply is decompressed whole.
+If the brokers are far away, raise `max.partition.fetch.bytes`.

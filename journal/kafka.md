@@ -56,3 +56,21 @@ leader epochs and topic settings. The connector then made its six requests itsel
 once, while 12,000 records arrive; the ring's size shows that none is missing, and the announcements' counts that none
 came twice. Others leave a round unsent, cut the broker's power, salvage the cluster, and restart after the cluster has
 forgotten the last batch.
+
+## The rules in full
+
+The cluster applies a batch id at most once. So before the connector sends a batch, it writes the batch's number and
+offsets to `NAME.progress`. Such a record is a *round*. After a crash it reads the last round, fetches the same offsets
+and sends the same batch again.
+
+The topic, the progress and the cluster can each lose data or be replaced, so the connector checks each against the
+others. A round holds the topic's id and a fingerprint of each partition's last record. Batches are numbered without
+gaps, and the cluster takes each only if it has the one before. At a start it is also asked about the one after. The
+connector skips nothing that it cannot prove was applied, and sends nothing under a new id that may have been.
+[The journal](kafka.md) has the reasoning.
+
+A round also holds the latest [`Tidewater-Membership`](../docs/api.md#stay-with-one-cluster) that was heard of, which so
+outlives a restart.
+
+A broker that is down, or silent for ten seconds, is waited out on new connections, with a line on standard error. Only
+at its start does the connector give up, if a login or a certificate is refused, or no broker answers for 30 seconds.

@@ -81,3 +81,18 @@ On 16 machines, where eight seeds gave 94 to 110 ms in all:
 | A pause until each close | 24 | 39 | 20 | 140 |
 
 An extra round moves the total by little more than the seed does. So each part has a bound of its own.
+
+## Where the time went before closes were forecast
+
+Median milliseconds in virtual time, from the commands above. These runs did not forecast the close, and the one on
+1,000 machines waited for final entries.
+
+| Step | It ends when | 16 machines | 128 | 1,000 |
+|---|---|--:|--:|--:|
+| Store | The last batch is on enough disks | 16 | 24 | 23 |
+| Close | Half of the members have ended the epoch's input | 17 | 6 | 41 |
+| Read | All have, including those that had to fetch a batch | 0 | 1 | 3 |
+| Apply | The last changes are applied | 9 | 16 | 10 |
+| Solve | The root finds the epoch complete | 12 | 44 | 62 |
+| Announce | The digest is final, and every producer has heard it | 20 | 39 | 50 |
+| **In all** |  | **76** | **130** | **193** |

@@ -31,7 +31,7 @@ there was one, so every node gives the same flag for an epoch, and no stored ann
 
 ## Slices cost the rings job memory
 
-[The page on loading](../docs/load.md#speed-and-memory) has the set-up. Each line is one run.
+[The page on loading](#each-format) has the set-up. Each line is one run.
 
 | Epochs | Waits for each announcement | Time | The node's peak |
 |---:|---|---:|---:|
@@ -60,3 +60,20 @@ alternating runs on batches of 64,000 rows, in one program with thin LTO.
 | 5 digits, quoted | 61 | 65 | 69 |
 
 The last column was not worth a second way of splitting a row, and was dropped.
+
+## Each format
+
+The job's computation sets the pace. These are single runs of 10M links with random 64-bit ids and skewed degrees, into
+a new node of 4 workers, which shared 4 cores of a busy machine with the client. `load` itself took at most 125 MiB.
+
+| Input | Checking | In all | The node's peak memory |
+|---|---:|---:|---:|
+| CSV, in five epochs | 3.0 s | 52 s | 3.9 GiB |
+| Gzipped CSV | 4.1 s | 53 s | 3.9 GiB |
+| Parquet | 2.2 s | 49 s | 3.9 GiB |
+| Feather | 2.0 s | 48 s | 4.0 GiB |
+| CSV, in one epoch | 2.7 s | 36 s | 1.2 GiB |
+
+**The rings job needs about three times the memory for a graph that is loaded in several epochs.** That happens with a
+timer, or beyond 4M rows for each worker. If memory is tight, use manual epochs and an `--epoch-rows` above the number
+of rows. A node's failure then has the whole load computed again.

@@ -10,7 +10,7 @@ moved 3.4 times. A loaded row cost 8 to 10 µs of CPU, where a model on one thre
 
 ## The design, and what lost on paper
 
-[The page on the job](../docs/rings.md#an-epoch) describes it.
+[The page on the job](../crates/rings/README.md#an-epoch) describes it.
 
 | Question | Chosen | What lost, and why |
 |---|---|---|

@@ -66,3 +66,21 @@ used to excuse a node that carried on after harm to an outdated list of tables. 
 
 A library is worth having when its promises are the ones that you need. This one's were nearly so, and the code that
 closed the gap grew longer than the thing itself would have been.
+
+## The log's file: the rules in full
+
+Each node keeps its log in one append-only file, `tidewater-log/log`, with a checksum on each write. A file that ends in
+nonsense is normal after a power cut. But damage to the last few synced writes looks the same, and must not turn the log
+into a plausible older one.
+
+So the file begins with two *slots*. Each write goes to the end of the file and also to the older slot, under one sync.
+At a start, a write that is torn or damaged is taken from its slot. If the sound writes still stop short of the newer
+slot's, or neither slot can be read, the log is a lost disk. A write that is too large for a slot, 256 KiB, is appended
+twice instead. When the ledger takes a snapshot of its state and drops the entries behind it, the file is replaced by a
+shorter one.
+
+A running node has the whole log in memory, and a new file is always made from that. It reads its file back from the
+device every 10 s, before `/readyz` or `/metrics` answers (unless it just has), and as it stops. (A pass begins every
+5 s, so that holds for a disk that can read the file in 5 s. A slower one is read without rest.) A file
+that is not what it wrote is replaced. That also catches a write by something else in the very instant of one of its
+own. If there is no room for a new file, the node is not ready, and confirms no write, until there is.

@@ -83,3 +83,13 @@ it, and a thousand miss it,** with 7 epochs of 100 over, two of them the first t
 about as long as with four producers, so what is left is in the acknowledgements. With a thousand, the leader's one core
 was 94% busy, of which 21 points went to other tenants, while two other nodes were 34% and 57% busy. The next things to
 try are to collect on a node other than the leader, and to have each node forward several batches in one packet.
+
+## The rules in full
+
+A blob costs every node packets and a sync, and the workers a round of messages, however few rows it holds. So once
+eight or more producers are sending, each node [forwards](../crates/ledger/src/forwarding.rs) its batches of up to 16
+KiB to the leader, which stores them in one blob every 25 ms, or less often while it is busy. The cluster then makes at
+most 40 such blobs a second, however many producers and nodes there are.
+
+At most 2 MiB may wait on the leader. A node stores a batch itself if its share of that is used up, if the leader
+changes or declines, or if no word comes in 5 s. The batch's id keeps it from being applied twice.

@@ -41,3 +41,40 @@ request; if it ignores one for 100 ms, the request also goes to the next node, a
 
 For announcements no timeout works, since a silent node looks just like an unfinished epoch. The client listens to two
 nodes at once. The Python client does neither: it tries one node at a time, and a paused node costs it two seconds.
+
+## The schedule of a benchmark
+
+```text
+ start           due
+   │ ▪ ▪ ▪ ▪ ▪ ▪ ▪▪│──── acknowledged ──── closed ──────── announced
+        batches    └──────────────── latency ─────────────────┘
+```
+
+Latency runs from the instant at which an epoch is *due* to close until its announcement reaches the client. Due
+instants are fixed in advance, so a backlog, a late acknowledgement and refused input all count as waiting.
+
+An epoch's rows arise evenly across its second, and none is sent before it arises. Each producer sends ten batches
+(`--batches`), and one more at the due instant with the last 3% of the rows. Its request to close leaves with that
+batch, and counts once all are in. Each epoch's line gives `acknowledged_ms`, `closed_ms` and `latency_ms`, all from the
+due instant.
+
+Epoch 0 is not timed. Its line, and `load_s` in the summary, say how long it took from its first row.
+
+## Many producers in one process
+
+With `--producers N`, one `bench` or `replay` process plays N producers, each with its own name, connections and home
+node. They take turns across the second, so that each has a batch in every epoch; `--batches` counts the batches of all
+together, and with `--burst` all send at the due instant. The process asks for the close once all are acknowledged,
+which costs one commit more than a single producer's close.
+
+## Comparing programs
+
+```sh
+scripts/shapes.py old=/tmp/old/tidewater new=target/release/tidewater --scale 0.1 --epochs 30 --seeds 1 2 3
+```
+
+This runs each program in turn on every shape, or on those given with `--shapes`. It prints a Markdown table of
+latency, loading time, the nodes' memory and CPU time, and whether the answers were right. The last program feeds and
+checks all the runs, so the others need not know the shapes, though they must serve the same HTTP API. A run that dies
+or passes `--timeout` is marked as such, and the rest go on. Its latencies cover only the epochs that were
+announced, so they flatter it.

@@ -125,3 +125,56 @@ We also grew 8 processes to 16 and shrank them back, once, on one 32-core machin
 ms, the worst while growing 531 ms, and the worst while shrinking 2.2 s. That is a small state and no real network: with
 a large one, the pause is the time to load a checkpoint. A leader that is leaving simply resigns, which costs an
 election that a hand-over could save.
+
+## The rules in full
+
+### Old disks after a change of nodes
+
+A disk from before the cluster grew remembers a smaller cluster, and a minority of today's nodes can be a majority of
+that one. So a cluster grows only if one restored machine, with the members that are down, is no majority of its present
+nodes. A member counts as down a few seconds after it fails. One that fails just before a growth or during it is a
+second failed machine, which the [assumption](../docs/concepts.md) covers. A cluster of one
+[grows into a new cluster](../docs/operating.md#growing-a-cluster-of-one-node) instead. For several restored machines,
+and for clusters that an earlier release grew from one node, there are three guards:
+
+- A folder that is restored by copying [has no vote](../crates/ledger/README.md#with-a-copied-folder) until a majority
+  has brought it up to date.
+- `add-node` and `remove-node` end by writing `committed` into `cluster.toml`: the place of a log entry that is later
+  than the change. A node that has this file elects no log which lacks that entry, its own included. Every majority of
+  sound disks has the entry, so this delays no recovery.
+- Clients [hand back](../docs/api.md#stay-with-one-cluster) the latest version of the membership that they have heard
+  of, and a node that is behind it does not serve them.
+
+Machines that get past all three [may carry on by themselves](../crates/ledger/README.md#what-cannot-be-detected), but
+the others do not follow them. Each message says how far its sender has applied the log. A node believes nothing from a
+sender that has gone past any step of a change of nodes without applying it, and has that sender quarantine its log.
+
+A node may meet such a sender when it knows that the step has committed, but has yet to apply it. It then
+[cuts itself off](../crates/ledger/src/contested_change.rs) for up to 5 s, and listens only for a peer that has applied
+the step. If there is one, it ignores the sender, which is about to be quarantined. If not, it hears the sender out.
+
+To put *all* the disks back to before a change, stop the nodes that were added since, put back the `cluster.toml` of
+that time too, and restart the clients.
+
+### Whom a node believes
+
+A connection proves only an id. So every message carries its sender's *credentials*: its cluster's id, and how far it
+has applied the log. [`membership/standing.rs`](../crates/ledger/src/membership/standing.rs) judges each one as it
+comes.
+
+| The sender | What becomes of its message |
+|---|---|
+| A current member | It is believed. Outside the ledger, not if its log's hash differs from the receiver's at the same place. |
+| In this cluster, with an id that the receiver has yet to see added | Only the ledger believes it, since it may be the leader. |
+| In another cluster, or in none | Only probes and their replies pass. |
+| It has gone on without a change of nodes | It is told to quarantine its log. |
+| Its id has been removed, whatever it claims | It is told to stop. Its hellos and its bundles are ignored. |
+
+A removed node may have missed the end of its removal. So one that hears no leader, and cannot stand for election, pings
+the others in turn until it is told. All that it knows may have been removed too, so the leader also pings one removed
+node each second, in turn, and tells any that answers.
+
+A relay passes on only what it has had from the sender itself. A bundle keeps each sender's credentials, and the ledger
+believes a relay only if that knows of the latest change of nodes. The job's packets do not pass through the ledger, so
+each ends with a random number that its sender drew when it started, and that must be the one which the log records for
+that member of the generation.

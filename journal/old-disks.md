@@ -221,7 +221,7 @@ A restart on a bare majority takes 2 s longer, and about 8 s if the best log's o
 
 If a disk goes back, and every node that knows of anything it forgot is unreachable, the survivors are indistinguishable
 from a sound majority that we have promised to carry on with. That is a majority failed;
-[the documents](../docs/durability.md#what-cannot-be-detected) have the argument.
+[the documents](../crates/ledger/README.md#what-cannot-be-detected) have the argument.
 
 Two things in the `raft` crate had to be worked round. A leader never lowers its idea of what a follower has, and would
 ignore a wiped one for ever, so we reset it on a contradicting rejection. And a follower believes the commit index in a
@@ -229,3 +229,20 @@ heartbeat, so ours carry none that Raft sees.
 
 Our first roll call called everyone again whenever it heard from someone new. That is fine for five nodes, and swamped
 the network when hundreds started at once; it now calls back only the caller.
+
+## Two histories: the rules in full
+
+If a majority fails at once, as when [a disk goes back unseen](../crates/ledger/README.md#what-cannot-be-detected), two
+histories can commit, even in one term. The node that caused that is usually a lost disk by then, so the two sides may
+be no majority without each other. One side therefore *yields*, in
+[`raft/yielding.rs`](../crates/ledger/src/raft/yielding.rs): its nodes stop, keep a copy of their logs in quarantine,
+and start again with empty logs, but with their votes. They never again elect a log that ends before the commit that
+they yielded to, so nothing that the histories share can be lost.
+
+A node yields to a later leader that lacks its commits, or to a history that has committed further than its own. What
+only its history had is then only in the copy, and `status` warns of that. If two logs differ only in entries that
+neither knows to have committed, either may be the true one, and neither yields, but for a node that only fetched its
+own, once it and the candidates that have a rival entry are a majority without its author. An entry that a client has
+heard of is [final](../crates/ledger/README.md#the-rule), so each node that made it so, and has not gone back, can show
+its commit. Unless the other nodes can elect a leader without one of them, they say so, and wait for an operator to
+[salvage](../docs/runbook.md#a-majority-of-the-disks-is-lost) the cluster.

@@ -36,8 +36,8 @@ the machine is.
 
 One wait is left. A node that does not lead gives its silent peers 2 s, as a starting node does. No safety rule can
 replace it: without it one dead peer would stop a majority, and
-[the case that it leaves](../docs/durability.md#what-cannot-be-detected) cannot be told from a crash. The two waits are
-now one constant. The sleep of 20 ms and a poll every 5 ms went.
+[the case that it leaves](../crates/ledger/README.md#what-cannot-be-detected) cannot be told from a crash. The two waits
+are now one constant. The sleep of 20 ms and a poll every 5 ms went.
 
 The hello now also has the receiver's sync record, so a peer that has restarted can expose a resumed follower, which it
 could not before. We needed that, because stamps are now only on the ledger's messages, at 21 bytes each, and two idle
@@ -110,3 +110,41 @@ are emulated, so the times mean little.
 and named an earlier latest epoch than it had before. It cannot know better until it has heard from a peer, so only a
 round trip for every such read would prevent it. The documents now list it as a limit, and the checker still reports it.
 That round trip has [since been added](bugs/paused-leader-vouches-for-stale-status.md).
+
+## A machine resumed from a snapshot: the rules in full
+
+Pausing or migrating a machine is safe. One that is put *back* to a snapshot, with its memory, has forgotten things too,
+but it makes no start, and so sends no probes. If it was leading, it would fill places in the log a second time in one
+term, which Raft cannot see. We call those *false entries*.
+
+Its old connections are useless, because their other ends have moved on. So the defence is a **handshake on every new
+connection,** in [`rejoin/handshake.rs`](../crates/ledger/src/rejoin/handshake.rs). Each end sends a *hello*, and the
+connection carries nothing else, not even the job's records, until both ledgers have opened it. An end that waits sends
+pings, so it may wait for any time.
+
+1. **A hello exposes it.** Each of the ledger's messages has a *stamp*, a running hash of when its sender has sent to
+   that peer, and a hello repeats the last stamp that came. A hello also has what a probe's reply says of the log: its
+   end, the latest commit, and the receiver's sync record. That part comes from the disk, so a peer that has restarted
+   can still give it. A process that is shown a stamp, a sync or an entry of its own which it does not remember
+   quarantines its log and stops. So it does on finding a request of its own in the log that it does not remember.
+2. **It is not heard before that.** The first peer that it reaches may be one that cannot tell. So a new connection
+   opens only once a ping, sent after the connection came, has been answered by a member over another. A resumed machine
+   has no other that works. Without such an answer:
+   - a leader opens nothing until it has left office, however long that takes, and first drops all that it has queued;
+   - any other node waits for a hello from every peer, or for 2 s, as a starting node does. It then votes by
+     [the same rules](../crates/ledger/README.md#whom-it-may-vote-for). If it has led, it lets no peer fetch the entries
+     that it had not committed.
+3. **A false entry is not applied.** Each place in the log has a hash of all that comes before, which goes with every
+   append, commit and request for a vote. A leader that contradicts its own entries is told so, and stops. Its disk
+   records the last term that it led, so that holds after a restart too. No node votes for, or fetches, a log whose last
+   entries contradict its own, nor one whose owner wrote them as leader, if they contradict the end of any peer's log. A
+   node whose entry a later leader contradicts quarantines its log and stops, or
+   [yields](old-disks.md#two-histories-the-rules-in-full).
+
+Start it again, and it rejoins as a lost disk.
+
+Some hypervisors say when a machine has been loaded from a snapshot, through the VMClock device. A node that can read
+that [stops before it says anything](../crates/server/src/os/snapshots.rs), and its folder then counts as
+[a copy](../crates/ledger/README.md#with-a-copied-folder). It cannot tell whether anything was forgotten, so a machine
+that was only saved and loaded again is treated alike. The [limits](../crates/ledger/README.md#what-cannot-be-detected)
+on resumed machines are for those without the device.

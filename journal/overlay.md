@@ -208,3 +208,20 @@ high probability, and Raft's voters would have to be such a sample too.
 
 The other limit is not a count. An epoch ends with its slowest machine, and a failure restarts a whole replica. If each
 machine fails once a year, 10,000 of them restart it 27 times a day, each time for several seconds.
+
+## What grows with the cluster
+
+Above 128 nodes, messages travel along the rows and columns of a grid, so a node has about 2√N connections. Two nodes
+that can talk directly never depend on a third.
+
+| A node's work | How it grows |
+|---|---|
+| Exchanging records | As the square root of its replica's size |
+| Pings | Not at all: a few each second |
+| The leader's messages | As √N |
+| Storing fragments | With the whole cluster's input, since every node holds a part of every batch |
+| Connections after a fault | Up to N. Nodes go round dead relays, and one that suspects a link tries all the others, 96 a second. |
+
+An unused connection is closed within 40 s. A node that was added after the cluster formed stays connected to all,
+because they may not know its address. We expect storage to be the first hard limit, at about 2,000 nodes: telling every
+node of every blob is the price of surviving the loss of any minority.

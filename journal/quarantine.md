@@ -58,3 +58,18 @@ and had *that* node quarantined, after which the cluster stalled.
 
 Each of these paths was right if the others had the data, and each ran in just the cases where they might not. Three
 ways of giving up a log are now one, which deletes nothing.
+
+## Nothing that may be a last copy is deleted: the rules in full
+
+A node cannot tell whether the others have everything that it has. So whenever it gives up its log, it *quarantines* it:
+the log moves to `quarantine/N` in the data folder, beside hard links to all the fragments and a file that gives the
+reason. The node then rejoins as a lost disk. Only an operator removes a copy, and until then every node's `status`
+warns of it. [The runbook](../docs/runbook.md#a-quarantined-copy) says what to do.
+
+| What could be deleted | When |
+|---|---|
+| A log that is damaged or missing, whose machine went back in time, or whose committed entries the cluster has replaced | Never. It is quarantined with the fragments. |
+| The end of a log | When a leader replaces entries that this node does not know to have committed. |
+| A fragment | When the ledger has let go of its blob, or its descriptor can no longer commit. A corrupt one is replaced only by a sound one. |
+| The copy of a blob from before a change of nodes | When the new set takes over, which waits until a majority of it has read its own copy back from the device. That copy is made again first if any of its nodes has restarted during the copying, or the copy was found to be unreadable. |
+| A file of fragments | When none of them is wanted, or none has a header left. One that cannot be read is kept. |

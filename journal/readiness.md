@@ -72,3 +72,47 @@ nodes may be down while a minority of disks is harmed. Each cleared in time for 
 
 A safety condition that takes two signals will be checked by one. And tests should wait as the deployment does, not as
 the author knows to.
+
+## The rules in full
+
+### When a node is ready
+
+A node is *whole* when it has the log up to the record of its own start, and a sound fragment of every blob. It is
+*ready*, and `/readyz` is `200`, when it is whole and serving. So a node is not ready:
+
+- after any start, until it has read back all its fragments and rebuilt those that it lacks, including those of blobs
+  that were written while it was down or catching up;
+- from any [sign of damage](finding-damage.md#finding-damage-the-rules-in-full) until it has done the same again;
+- while [its log's file](log-file.md#the-logs-file-the-rules-in-full) is known to be damaged, or a request to its disk
+  [hangs](../crates/ledger/README.md#when-a-disk-goes-wrong);
+- after a start in a cluster with several replicas, until
+  [its replica has caught up](../crates/cluster/README.md#a-planned-stop).
+
+There are two allowances, so that readiness holds steady under load and through the faults of others.
+
+- **A fragment may be 15 s late.** No write waits for the slowest holders, so a busy node always lacks a few of the
+  newest. Those descriptors do not count on it: every majority can read their blobs without it. If one is later than
+  that, as on a full disk, the node is not ready until it has all that it then lacked.
+- **An election may take 5 s.** Nobody serves between one leader and the next. A node that was serving stays ready for
+  that long, and for as long again after each split vote, and so one that is cut off takes 5 s to say that it is not. On
+  [slow disks](slow-disks.md#slow-disks-the-rules-in-full) both are longer, by four times the back-off. A node that has
+  itself been paused for a second gets no such allowance, and serves again only once a majority has answered a question
+  that it put after the pause.
+
+### Data that cannot be read
+
+If a majority fails at once, the log may outlive the fragments that it refers to. A node that tries to read or rebuild
+such a blob hears from every node that is up, and gets too few fragments. It then has the blob listed in the ledger as
+*unreadable*. That takes about 2 s from the time that any node finds its own fragment missing. A large loss is listed
+8 MiB at a time, but the chunks of a pending checkpoint wait for nothing else.
+
+While anything is listed, every node refuses input, is not ready, and says why in `status`, in its log and in
+`tidewater_unreadable_blobs`. Epochs can still be closed. A blob leaves the list once it can be read, as when a node
+returns with its disk, or once a checkpoint replaces it. [The runbook](../docs/runbook.md#unreadable-data) says what to
+do.
+
+A node that still has the payload of a listed blob in memory [stores it again](../crates/ledger/src/blobs/rescue.rs). It
+has it while that is in its cache, or waits to be fed, or was fed ahead of its replica's oldest unfinished epoch. With
+several replicas, a member also [holds](bugs/each-replica-lacks-a-lost-batch.md) what it has fed until all of
+its replica has read as far. When a generation is overtaken, or ends while data is unreadable, what waits or is held
+goes back into the cache.

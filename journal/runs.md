@@ -3,12 +3,12 @@
 **Measuring and testing.** Not a decision: every measurement of the whole system, with its commit and its command.
 
 Every measurement of the whole system that we have kept, each with its commit and its command. A section describes its
-own moment, so what it calls unfixed may have been fixed since. [docs/benchmarks.md](../docs/benchmarks.md) has the
+own moment, so what it calls unfixed may have been fixed since. [docs/performance.md](../docs/performance.md) has the
 current figures.
 
 Latency runs from the instant at which an epoch is due to close until a client has its announcement.
-[benchmarking.md](../docs/benchmarking.md) says how it is timed and checked. Durable acknowledgements and checkpoints
-are on in every run.
+[performance.md](../docs/performance.md#the-target-and-what-is-timed) says how it is timed and checked. Durable
+acknowledgements and checkpoints are on in every run.
 
 ## On many machines
 
@@ -391,10 +391,10 @@ tidewater bench --nodes 3 --shape SHAPE --scale 0.01 --epochs 30 --seed SEED
 
 ## Every shape
 
-This is the first race, when the ranked trees were the default. [The current figures](../docs/benchmarks.md#every-shape)
+This is the first race, when the ranked trees were the default. [The current figures](#every-shape-with-segments)
 are better for `star` and `caterpillar`, and worse for `late-graph`.
 
-**Of the 35 [awkward shapes](../docs/benchmarking.md#awkward-shapes), the default keeps 5 within 300 ms, and
+**Of the 35 [awkward shapes](../docs/reference/commands.md#tidewater-generate), the default keeps 5 within 300 ms, and
 [segments](segments.md) keep 32.** This is one node on an otherwise idle machine of 32 cores, at scale 0.1, for
 20 epochs, with one run each on seed 501. Every run that finished had every digest right. A run was stopped after 60 s
 for the default (`6a94f51`), and after 90 s for segments, loading included. Its figures then cover only the epochs that
@@ -658,3 +658,109 @@ scale 0.01, and every one of its digests was checked.
 tidewater bench --nodes 3 --shape SHAPE --scale 0.01 --epochs 70 --seed 21        # and 22, 23
 tidewater bench --to "$NODES" --part "$I/2" --shape SHAPE --scale 0.01 --epochs 40 --seed 101 --no-check --json   # 102 for identity
 ```
+
+## Every shape, with segments
+
+The two graphs above are ordinary days. There are also 35
+[awkward shapes](../docs/reference/commands.md#tidewater-generate), such as a fraudster might choose. These four were
+run at scale 1, on 64 machines of 4 cores, for 22 epochs.
+
+| Shape | p50 / worst, ms | |
+|---|--:|---|
+| `ladder` | 146 / 178 | |
+| `twins` | 292 / 699 | |
+| `tree` | 387 / 704 | |
+| `hub-loss` | 2,131 / 4,635 | It falls 2 s behind each time that the hub's 5M links go or come, and does not catch up in ten epochs. |
+
+All 35 were run at scale 0.1, as one node on a quiet machine of 32 cores, for 20 epochs. **33 stay within 300 ms.**
+`caterpillar` has nine tenths of its accounts change segment within a few epochs. `late-graph` brings a whole graph in
+one epoch, which takes two loads' time, and much memory for the log of its links.
+
+The second column is the [ranked trees](fast-rings.md), the algorithm before, on another seed. Those runs
+were stopped after 60 s, loading included, and their figures cover only the epochs that were announced. CPU is left out
+where an epoch has only a few changes.
+
+| Shape | Before: p50 / worst, ms | Now: p50 / worst, ms | Load, s | Peak, GiB | CPU, µs a change |
+|---|--:|--:|--:|--:|--:|
+| `twins` | 7,221 / 23,106; stopped in epoch 3 | 29 / 185 | 27.5 | 6.8 | 13.1 |
+| `hub-loss` | 15 / 20; stopped in epoch 5 | 53 / 272 | 20.9 | 7.9 | 23.3 |
+| `hub-shatter` | 26 / 26,414; stopped in epoch 7 | 27 / 170 | 19.1 | 8.7 | 16.7 |
+| `ladder` | stopped in epoch 0 | 12 / 25 | 26.0 | 7.0 | – |
+| `tree` | 203 / 1,651 | 29 / 134 | 22.2 | 6.7 | 15.5 |
+| `grid` | stopped in epoch 1 | 13 / 24 | 26.6 | 7.4 | 5.4 |
+| `path` | stopped in epoch 0 | 8 / 17 | 24.5 | 6.8 | – |
+| `deep-tree` | 21,230 / 21,230; stopped in epoch 2 | 61 / 124 | 23.0 | 7.8 | 28.1 |
+| `shuffle` | stopped in epoch 0 | 220 / 272 | 22.9 | 17.6 | 39.0 |
+| `join` | stopped in epoch 0 | 100 / 157 | 23.1 | 12.8 | 23.2 |
+| `new-hub` | stopped in epoch 1 | 45 / 108 | 18.7 | 11.0 | 13.1 |
+| `old-bridges` | 943 / 13,700; stopped in epoch 3 | 40 / 57 | 30.2 | 7.2 | 21.0 |
+| `nested` | 15,299 / 15,299; stopped in epoch 2 | 42 / 168 | 32.1 | 7.4 | 18.5 |
+| `clusters` | stopped in epoch 1 | 27 / 126 | 29.9 | 7.2 | 13.5 |
+| `cliques` | 22,456 / 22,456; stopped in epoch 2 | 14 / 22 | 13.7 | 3.3 | 10.4 |
+| `critical` | 5,176 / 10,435 | 75 / 91 | 9.5 | 6.0 | 21.6 |
+| `pop-up-hubs` | 23,403 / 33,323; stopped in epoch 4 | 46 / 94 | 16.3 | 13.4 | 21.7 |
+| `star` | stopped in epoch 0 | 39 / 54 | 36.7 | 6.9 | 10.5 |
+| `broom` | 14 / 18 | 32 / 58 | 18.0 | 6.8 | 9.7 |
+| `caterpillar` | 382 / 382; stopped in epoch 2 | 208 / 725 | 15.7 | 26.5 | 63.6 |
+| `path-storm` | 8,069 / 27,646; stopped in epoch 3 | 162 / 185 | 20.5 | 18.5 | 41.3 |
+| `new-path` | 220 / 273 | 58 / 78 | 0.2 | 2.4 | 8.0 |
+| `cycles` | 11,227 / 18,467; stopped in epoch 6 | 59 / 92 | 22.4 | 7.9 | 100.1 |
+| `chords` | stopped in epoch 0 | 135 / 161 | 21.3 | 6.8 | 21.8 |
+| `hot-spot` | stopped in epoch 0 | 34 / 48 | 21.8 | 6.8 | 2.4 |
+| `ladder-storm` | stopped in epoch 1 | 165 / 174 | 21.0 | 14.3 | 30.9 |
+| `late-rungs` | stopped in epoch 0 | 26 / 72 | 22.6 | 6.8 | 3.9 |
+| `grid-critical` | stopped in epoch 1 | 64 / 72 | 19.1 | 6.4 | 19.2 |
+| `grid-cut` | stopped in epoch 0 | 27 / 59 | 26.8 | 7.3 | 38.7 |
+| `stairs` | 32,051 / 32,051; stopped in epoch 2 | 31 / 127 | 18.1 | 7.7 | 11.2 |
+| `ageing` | 13 / 19 | 138 / 168 | 26.8 | 7.3 | 26.7 |
+| `late-graph` | 40,227 / 50,227 | 51,891 / 61,891 | 0.0 | 52.2 | 9.3 |
+| `one-pair` | 18,097 / 32,242; stopped in epoch 12 | 21 / 60 | 21.9 | 6.6 | 1.1 |
+| `negative` | 28 / 46 | 74 / 96 | 10.4 | 7.8 | 8.9 |
+| `colliding-ids` | 15 / 25 | 28 / 59 | 25.6 | 6.3 | 14.2 |
+
+```sh
+scripts/shapes.py new=target/release/tidewater --scale 0.1 --epochs 20 --seeds 801 --timeout 150
+```
+
+## Under overload
+
+These figures are from before [the fixes since cef0337](cost-of-the-fixes.md).
+
+![Goodput against offered load, short of network, disk and CPU](plots/overload.svg)
+
+Five node processes with TLS ran on one busy machine of 32 cores, each with a link and a disk of its own. Four producers
+offered epochs of 40,000 rows at a fixed rate, from half of capacity to ten times. Each point is one run: 20 s under the
+cap, 60 s measured, and then the cap was lifted. Every digest was right. [The record](plots/overload.jsonl) has each
+point.
+
+| Each node's cap | Peak, rows announced a second | The resource is busy there | Lowest point past capacity | Closed epochs are announced, once the cap ends |
+|---|--:|--:|--:|--:|
+| A link of 25 Mbit/s | 55,000 | 84% | 88% of the peak | within 5.4 s |
+| A disk of 2 MiB/s | 109,000 | 100% | **67% of the peak** | within 1.3 s |
+| A fifth of a core | 86,000 | 95% | 89% of the peak | within 5.3 s |
+
+- **The disk misses our aim of 80%.** Its goodput does not fall with load, but varies from 73,000 to 126,000 with how
+  much of the minute goes on checkpoints, which take about half of such a disk.
+- On capped links, acknowledged rows peak higher, at 65,000, while closed epochs are still piling up. Their lowest point
+  is 73% of that.
+- There was no new generation in the 18 runs, and one election, on a capped link.
+- In eight runs, those with the least backlog, latency was under 300 ms again within another 30 s. The other ten were
+  stopped then, before they had caught up.
+- Amid five to nine times the capacity, a live producer's small batches were acknowledged in 0.2 to 1.4 s at the median,
+  and 4.3 s at worst. A batch of 16 MiB took 22 s over the capped link, and under 3 s under the other caps.
+
+```sh
+sudo scripts/overload.py sweep network disk cpu > docs/plots/overload.jsonl
+scripts/overload.py plot docs/plots/overload.jsonl docs/plots/overload.svg
+sudo scripts/overload.py --beside point network 500000      # with a live producer and a batch of 16 MiB
+```
+
+**Many producers still cost latency on small machines,** where the leader's core is the limit. These are
+[single runs](many-producers.md#measured) of 100 epochs of 32,000 rows, on 16 machines of 1 core. The aim is
+300 ms at p99.
+
+| Producers | p50 / p99 in ms |
+|---|--:|
+| 64, with one batch each in an epoch | 104 / 185 |
+| 64, with eleven each | 167 / **318** |
+| 1,000, with one each | 162 / **581** |

@@ -6,7 +6,7 @@ ranked trees, though ordinary days are slower.
 The rings job now keeps accounts in connected groups, and solves the small graph of those. Hostile graphs that stalled
 it for minutes take well under a second. **The price is slower ordinary days:** on 128 machines p50 is 210 to 240 ms,
 where the [ranked trees](fast-rings.md) took 150 to 220, and 4 epochs of 140 missed the target.
-[rings.md](../docs/rings.md) explains the algorithm. The ranked trees are at commit `2154db2`, in
+[crates/rings/README.md](../crates/rings/README.md) explains the algorithm. The ranked trees are at commit `2154db2`, in
 `crates/rings/src/labels`.
 
 ## The problem
@@ -135,7 +135,7 @@ p99 in ms.
 | `identity`, the same | 60 / 89 | 81 / 119 |
 | `payments`, 128 machines, scale 1; on different days | 151 / 204, 218 / 357 | 211 / 411 |
 | `identity`, the same | 217 / 260 | 240 / 306 |
-| Awkward shapes that a machine finishes 20 epochs of, at scale 0.1 | 8 of 35 | [All, and 33 within 300 ms](../docs/benchmarks.md#every-shape) |
+| Awkward shapes that a machine finishes 20 epochs of, at scale 0.1 | 8 of 35 | [All, and 33 within 300 ms](runs.md#every-shape-with-segments) |
 | `twins`, scale 1 on 64 machines | 9 to 21 s further behind in each epoch, at an eighth of that | 292 / 699 |
 | Memory of a replica at scale 1, `payments`, GiB | 72 | 105 |
 

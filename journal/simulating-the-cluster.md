@@ -113,8 +113,8 @@ machines and on 120 seeds of 128. None failed, and the slowest took 16.1 s.
 - Races between threads inside an engine. Steps are interleaved, but each is whole.
 - A process that dies, leaving writes unsynced, on a machine that loses power later. Here every crash is a loss of
   power.
-- Runs of 1,000 machines are on the same code but cost minutes each, so there are few. [Scaling](../docs/scaling.md) has
-  them.
+- Runs of 1,000 machines are on the same code but cost minutes each, so there are few.
+  [Scaling](../docs/performance.md#simulated-clusters) has them.
 
 ## Using it
 

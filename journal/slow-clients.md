@@ -60,3 +60,32 @@ its terminal and takes its nodes with it, since a trial cluster that outlived it
 ## What it taught us
 
 For each bound, ask who decides how long it is held. If the client does, the bound needs a rule for who goes.
+
+## The limits in full
+
+| What | At most | When there is no more |
+|---|--:|---|
+| Connections that have made a request that their token allows | 4,096 | One of them is closed. |
+| Other connections, including those in a TLS handshake | 2,048, in 1/64 of `--memory` | One of them is closed. |
+| Unfinished handshakes on the peers' port | 1,024, in as much again | One of them is closed. |
+| Bodies on their way in, or waiting for their turn | 256 MiB | A slow upload gets `429`. If none is slow, the new one does. |
+| Alerts, and feeds of up to 32 MiB, on their way out | 512 MiB | A slow reader's connection is closed. If none is slow within 5 s, the new request gets `429`. |
+| Longer feeds, exports and long evidence | 8 | The same. |
+| Requests for paths, hubs, evidence or a ring's links | 4 | Others wait. After 5 s the request gets `429`. |
+| Questions that its workers are answering, for look-ups and feeds on any node | 4 to 8 | Others wait, and each kind has its turn. After 5 s the request gets `429`. |
+| Questions that wait | 4,096 | The request gets `429`. |
+| Answers of one kind on their way to the nodes that asked | 1/32 of `--memory`, up to 128 MiB | Those questions wait. |
+
+A body is *slow* once the node has spent a second in all waiting for its client. The one to go is from the address that
+holds the most, and of those the one that the node has waited for longest. The oldest holders, up to half of each limit,
+never go, so that some finish however slow the network is. A node that may open fewer than 16,384 files allows
+connections in proportion.
+
+A connection that has shown no token counts for 24 KiB and twice the bytes that it has carried, up to 384 KiB. A
+handshake on the peers' port counts for 96 KiB. Each port allows them at least 8 MiB.
+
+Reads have threads of their own, so no batch waits for one. When a reader hangs up, or its time runs out, every node
+drops the work that it has not begun. A reader's time does not run out while a worker is at work on its question, for up
+to ten minutes, and up to 16 questions of that kind from its node wait meanwhile without a `429`.
+
+Even with room to spare, a node drops a connection that has been idle or unread for 30 seconds.

@@ -72,3 +72,14 @@ rows three, four and six were always there, a millisecond wide.
 Two limits remain, both argued and not measured. A leader must be heard once a second. And a batch's descriptor must
 commit within 60 s of its fragments being coded, which syncs of about 15 s would use up; the ledger's tests go up to 10
 s.
+
+## Slow disks: the rules in full
+
+If a majority's syncs are slow, the cluster is slower and keeps working. An election has no deadline: it is given up
+only when a majority has synced its votes and still has no leader. The other waits for disks, such as a request's 5 s
+and a hung disk's 3 s, back off. A timeout of 1 s doubles whenever a commit takes over half of it, and halves whenever
+one takes under a quarter, and each of those waits is longer by as much as it has grown. A request waits at least three
+times that timeout, since it may wait for six commits. A silent leader is noticed in 1 to 2 s regardless, unless the
+cluster is [congested](flow-control.md#telling-a-busy-node-from-a-dead-one).
+
+Input has been tested with syncs of up to 10 s. [A later sweep](what-a-cluster-needs.md#syncs) times recoveries.

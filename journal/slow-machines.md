@@ -53,3 +53,17 @@ With 127 connections, even the smallest packets of fragments made a longer queue
 beyond 4 KiB. The target is now at least 0.5 ms for each sender. In a model of a link that is bound by packets, the
 share of it that fragments used rose from 20% to 57%. The queue there reached 86 ms, so a checkpoint can still delay an
 epoch.
+
+## The rules in full
+
+| Its role | What keeps it from delaying epochs |
+|---|---|
+| A member of a replica | The other replica announces. In time the member [loses its workers](../crates/cluster/README.md). |
+| A holder of fragments, or a voter | A batch waits for three quarters of the nodes, and an entry for half. |
+| A relay | Whoever sends through it [times its answers](../crates/ledger/src/relay/slow.rs), and uses another for five minutes if it takes over twice as long as the median relay. |
+| The leader | With 24 nodes or more, it [hands over](../crates/cluster/src/leader/successor.rs) between two epochs once it runs at under three quarters of the median node's speed. |
+| A taker of input | It [tells producers](../docs/api.md#when-the-cluster-is-overloaded) that it is slow, and the Rust and Python clients move on. |
+
+A node's speed is judged by the processor time that its host steals, or by the time in which its process stands still,
+whichever is more. Noticing that takes about a second, so a slow leader makes an epoch or two late.
+`scripts/slow-machine.py` times each case with real processes.

@@ -72,7 +72,7 @@ entries, of which `identity`'s logs add about 1.3 MB an epoch, or 0.3%.
 In `payments`, five sixths of the pages of long lists change in 20 epochs. Suppose an increment every 20 epochs, and a
 whole checkpoint in place of every fifth. Saving would then send 45% of today's bytes for `payments`, and 39% for
 `identity`. But the unluckiest restore would read 2.2 and 2.0 times as much, and restoring is what
-[promise 5](../docs/promises.md) is shortest of. Whole checkpoints at two fifths of the rate would save as much, and
+[promise 5](promises.md) is shortest of. Whole checkpoints at two fifths of the rate would save as much, and
 lengthen the replay instead. **So increments are no clear win for `payments`. For `identity`, whose replay is slow, they
 probably are one.** We did not build them.
 

@@ -51,3 +51,24 @@ is the whole process. Each text id has about 24 bytes.
 
 The busy machine's noise is larger than the cost of sightings or of a limit. In this history nearly every change merges
 or splits a ring, so the base is dear. On a graph with cheaper changes the ratio would be higher.
+
+## How the stages work
+
+The code is in [`crates/fraud`](../crates/fraud/src/lib.rs). It adds two *stages* to
+[an epoch of the rings algorithm](../crates/rings/README.md#an-epoch). A worker that has rows or state for a stage tells
+worker 0, which tells the rest, while the epoch is still open. An epoch in which no worker does so has no such stage.
+
+**Before solving, the [links stage](../crates/fraud/src/links/mod.rs) decides which links connect.** Changes from
+`links` go straight to the algorithm, which holds one sum for each pair. The stage corrects that sum: to at least 1 for
+a sighted pair, and to -1 for a link that may not connect. Only such pairs have a record of their true sum and `until`.
+While any limit is set, each account also has a count of its links. The stage works after the close, in up to four
+rounds, and looks up every pair that the epoch has changed. An account that starts or stops connecting costs one change
+for each of its links, or for each unit of their sums.
+
+**After solving, the [watch stage](../crates/fraud/src/watch/mod.rs) finds the alerts,** in up to three rounds. It looks
+up every flagged account in every epoch, and sends one message for each ring that has changed. It reads the members only
+of rings that have an alert, and of a giant ring only the smallest, which it caches. The alerts are stored before the
+epoch is complete, so they are ready when it is announced.
+
+**Text ids are [turned into codes](../crates/fraud/src/names.rs)** before all of that. A row whose ids are known passes
+at once, and one with a new id waits for the close. The watch stage releases the codes of unused ids.

@@ -29,9 +29,9 @@ of the nodes, so the cascade grows with the cluster, which is why 16 machines ha
 ## The rule
 
 A member whose signals stand out is charged for the time in which its replica is late. It is relieved when that exceeds
-the restore and the replay. [docs/recovery.md](../docs/recovery.md#a-node-that-is-slow-but-never-dead) has the details.
-It is the rule that we already had for a machine short of processor time, and the other two turned out to be cases of
-it:
+the restore and the replay. [crates/cluster/README.md](../crates/cluster/README.md#a-node-that-is-slow-but-never-dead)
+has the details. It is the rule that we already had for a machine short of processor time, and the other two turned out
+to be cases of it:
 
 - *A choked link is acted on after one stalled epoch.* A stall runs up a second of lateness each second.
 - *A very slow link is acted on with no stall, if recovery is cheap.* A move that ends within the latency target costs

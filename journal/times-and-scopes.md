@@ -14,7 +14,8 @@ left as a TODO in timely's tracker. We looked for restrictions that remove those
 them.
 
 These choices were made by argument, not by measurement. What we can measure is that the result gives the same frontiers
-as timely's tracker, and that the simulator finds no early frontier; [docs/progress.md](../docs/progress.md) has both.
+as timely's tracker, and that the simulator finds no early frontier;
+[crates/progress/README.md](../crates/progress/README.md) has both.
 
 ## One type of time
 

@@ -84,5 +84,40 @@ tree at 24 children, which adds a level above 601 machines and changes nothing b
 The extra hops cost next to nothing here, since ten children need a third of the pacing. But the cluster as a whole
 sends 2.5 times the progress messages, and no real machines have run it.
 
-[docs/scaling.md](../docs/scaling.md) carries the table on to 1,000 machines, and
-[docs/progress.md](../docs/progress.md) says why the tree is safe.
+[The last section](#traffic-from-125-to-1000-machines) carries the table on to 1,000 machines, and
+[crates/progress/README.md](../crates/progress/README.md) says why the tree is safe.
+
+## Traffic from 125 to 1,000 machines
+
+In the simulator, 8 times the machines give the busiest one 1.4 times the progress messages and 1.7 times the bytes. The
+job has 20 epochs in flight, of 40 iterations each, and every worker sends a record in every iteration. The figures are
+for one epoch, and count what a machine sends and receives.
+
+![The busiest machine's messages and bytes for each epoch](plots/progress-traffic.svg)
+
+| workers | machines | traffic | messages | bytes | busiest: messages | busiest: bytes |
+|--:|--:|---|--:|--:|--:|--:|
+| 500 | 125 | naive broadcast | 7,566,535 | 754,448,354 | 121,065 | 12,071,174 |
+| 500 | 125 | sums by machine | 503,063 | 86,226,200 | 8,049 | 1,379,619 |
+| 500 | 125 | tree | 8,866 | 1,054,852 | 860 | 167,996 |
+| 500 | 125 | (records) | 20,138 | 960,988 | 337 | 16,088 |
+| 1,000 | 250 | naive broadcast | 23,667,462 | 2,743,052,344 | 189,340 | 21,944,419 |
+| 1,000 | 250 | sums by machine | 1,707,850 | 326,325,813 | 13,663 | 2,610,607 |
+| 1,000 | 250 | tree | 16,554 | 2,034,703 | 1,131 | 232,717 |
+| 1,000 | 250 | (records) | 66,826 | 3,323,972 | 564 | 28,086 |
+| 2,000 | 500 | naive broadcast | 76,727,578 | 10,115,460,802 | 306,910 | 40,461,843 |
+| 2,000 | 500 | sums by machine | 5,382,525 | 1,177,028,225 | 21,530 | 4,708,113 |
+| 2,000 | 500 | tree | 26,273 | 3,442,653 | 1,212 | 276,639 |
+| 2,000 | 500 | (records) | 137,558 | 6,822,170 | 574 | 28,533 |
+| 4,000 | 1,000 | naive broadcast | 526,597,457 | 49,786,817,509 | 1,053,195 | 99,573,635 |
+| 4,000 | 1,000 | sums by machine | 45,208,400 | 6,443,452,250 | 90,417 | 12,886,904 |
+| 4,000 | 1,000 | tree | 100,709 | 10,526,550 | 1,175 | 286,567 |
+| 4,000 | 1,000 | (records) | 297,185 | 14,402,378 | 626 | 30,423 |
+
+The first two rows of each size count the engine's reports once for each node that a broadcast would reach.
+
+
+```sh
+cargo run --release -p tidewater-sim --example progress_traffic -- 500 1000 2000 4000    # 10 minutes or more
+scripts/plot-traffic.py
+```

@@ -27,8 +27,8 @@ and 90 at 0.1.
 
 **Input refused** is the time for which `status` said so, asked of a random node about 30 times a second. It never did
 during a load without a fault. After the faults the reason was
-[the bound on the replay](../docs/recovery.md#a-bound-on-the-replay), except for about 30 s of the last row, when it was
-the forecast of memory. The producer had nothing to send while it waited for its load.
+[the bound on the replay](../crates/cluster/README.md#a-bound-on-the-replay), except for about 30 s of the last row,
+when it was the forecast of memory. The producer had nothing to send while it waited for its load.
 
 **Not measured:** cef0337 under the same faults, a last fault late in the recovery, and scale 1. The nodes share one
 disk and talk over loopback, and the four that are left have all 32 cores, so separate machines would lose more.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plot of docs/scaling.md from the table on that page, into docs/plots.
+"""Draws the plot of journal/tree-of-sums.md from its last table, into journal/plots.
 
     scripts/plot-traffic.py
 """
@@ -9,7 +9,7 @@ from pathlib import Path
 
 import plotting
 
-DOCS = Path(__file__).parent.parent / "docs"
+JOURNAL = Path(__file__).parent.parent / "journal"
 KINDS = ["naive broadcast", "sums by machine", "tree", "(records)"]
 
 
@@ -45,5 +45,5 @@ def progress_traffic(rows):
 
 
 if __name__ == "__main__":
-    tables = table_rows((DOCS / "scaling.md").read_text())
-    plotting.save(progress_traffic(tables), DOCS / "plots/progress-traffic.svg")
+    tables = table_rows((JOURNAL / "tree-of-sums.md").read_text().split("## Traffic from")[1])
+    plotting.save(progress_traffic(tables), JOURNAL / "plots/progress-traffic.svg")

@@ -9,8 +9,8 @@ recoveries took 9.7, 15.5, 24.8 and 44.1 s.
 unannounced epochs, but not unsaved ones.
 
 **Fix.** Once the cluster is behind with 10 s of unsaved work, input and the timer
-[wait for the checkpoint](../../docs/recovery.md#a-bound-on-the-replay) (`cluster/src/checkpoint/unsaved.rs`). What
-shaped the rule:
+[wait for the checkpoint](../../crates/cluster/README.md#a-bound-on-the-replay) (`cluster/src/checkpoint/unsaved.rs`).
+What shaped the rule:
 
 - Input waits only for a checkpoint whose epoch has closed, so it
   [cannot deadlock](tight-disks-stall-an-epoch-for-good.md). A batch that a vote names waits like any other. To

@@ -30,7 +30,7 @@ checkpoint is saved. Its last batch waited 68 s to be taken, where it had waited
 **A second fix, for what that forecast missed.** A load was still acknowledged whole if it was far slower for its size
 than earlier input, if it was sent ahead to a node that had timed nothing, or if it came during the rest of a save that
 took over 15 s. The last two left 36 and 32 s of work unsaved. One rule covers all three, since it goes by what the
-epochs have taken: [a quiet cluster saves its last closed epoch](../../docs/recovery.md#a-bound-on-the-replay)
+epochs have taken: [a quiet cluster saves its last closed epoch](../../crates/cluster/README.md#a-bound-on-the-replay)
 (`cluster/src/execution/pause.rs`). Workers cannot cut at an epoch once they have begun the next, even an empty one,
 since the main job compacts as an epoch starts. So they no longer begin it until they know that little is unsaved. The
 tests are `a_load_that_is_far_slower_than_earlier_input_is_not_left_unsaved` and its like for the other two cases, and

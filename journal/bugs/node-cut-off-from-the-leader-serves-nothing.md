@@ -11,10 +11,11 @@ their own link. Its pre-votes were refused, rightly, so nothing changed. A node 
 in much the same case: it gave its status, but no look-up could gather every worker's answer.
 
 **The fix.** Such a node makes a [detour](../../crates/cluster/src/overlay/detours.rs) through a third, using the router
-that large clusters already have. [recovery.md](../../docs/recovery.md#a-node-that-is-cut-off-from-some-others) has the
-rules. Raft and the read index are unchanged, so a status still takes a word from a majority. Each message keeps its
-sender's credentials. A detour begins with the hellos of a connection, since a resumed machine could otherwise reach a
-peer that would have exposed it.
+that large clusters already have.
+[crates/cluster/README.md](../../crates/cluster/README.md#a-node-that-is-cut-off-from-some-others) has the rules. Raft
+and the read index are unchanged, so a status still takes a word from a majority. Each message keeps its sender's
+credentials. A detour begins with the hellos of a connection, since a resumed machine could otherwise reach a peer that
+would have exposed it.
 
 **Members were left out at first,** on the grounds that one which is cut off from another soon loses its workers. But
 only a stalled epoch finds a broken link. On an idle cluster, with epochs that had no use for the link, or between two

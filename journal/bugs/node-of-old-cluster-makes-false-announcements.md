@@ -9,7 +9,7 @@ The new one announced 30 of the old epochs, 22 of which it had never closed.
 job's packets were believed from any open connection.
 
 **The fix.** One rule, in the ledger's `membership/standing.rs`:
-[a node believes](../../docs/durability.md#whom-a-node-believes) only the current members of its own cluster and
+[a node believes](../membership.md#whom-a-node-believes) only the current members of its own cluster and
 history. Every message carries credentials, inside a bundle too. Each of the job's packets names the run of its sender,
 which the log records.
 

@@ -6,9 +6,9 @@ A leader that got SIGTERM just exited, so the others acknowledged nothing for ov
 flapping. And a restarted node was ready as soon as the *other* replica had announced, so an operator who followed the
 runbook then stopped that one too.
 
-**Fix.** See [a planned stop](../../docs/recovery.md#a-planned-stop). On three real processes, the longest wait for an
-acknowledgement was then 0.1, 0.0 and 0.0 s in three stops of the leader. On six, a rolling restart left no gap of over
-2 s between announcements, and each node was ready after 0.6 to 1.6 s.
+**Fix.** See [a planned stop](../../crates/cluster/README.md#a-planned-stop). On three real processes, the longest wait
+for an acknowledgement was then 0.1, 0.0 and 0.0 s in three stops of the leader. On six, a rolling restart left no gap
+of over 2 s between announcements, and each node was ready after 0.6 to 1.6 s.
 
 `scripts/planned-changes.py` ran seven nodes at scale 0.01, with assertions on, on four cores of a very busy machine.
 Each row is one run, and every answer was right. Scale 0.1 on a quiet machine has not been measured.

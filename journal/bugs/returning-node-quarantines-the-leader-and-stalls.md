@@ -10,11 +10,11 @@ ever.
 that leader's entry. Nothing settled a dispute between two voters. And the only way to give up a log was to become a
 lost disk, which with the old disk makes two of three.
 
-**The fix.** A node can now [yield](../../docs/durability.md#two-histories): it keeps a copy of its log in quarantine,
-empties the log, and keeps its vote, with a floor that protects all that the histories share. The history that has
-committed further stays. Voters that dispute each other exchange their commits to find out which that is. A hello also
-names the leader that wrote its last entry, so a second leader of a term no longer takes the first one's entries for its
-own forgotten work.
+**The fix.** A node can now [yield](../old-disks.md#two-histories-the-rules-in-full): it keeps a copy of its log in
+quarantine, empties the log, and keeps its vote, with a floor that protects all that the histories share. The history
+that has committed further stays. Voters that dispute each other exchange their commits to find out which that is. A
+hello also names the leader that wrote its last entry, so a second leader of a term no longer takes the first one's
+entries for its own forgotten work.
 
 **The test** is `a_node_that_returns_with_another_history_…` in the ledger's `rivals.rs`, with either history the
 longer, trimmed or not, and either node restored. 3,000 seeds passed once; it keeps 350.

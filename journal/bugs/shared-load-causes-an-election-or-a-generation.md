@@ -36,8 +36,8 @@ every other. [Real links of 25 Mbit/s](../flow-control.md#real-machines) showed 
 leader's heartbeats were late, that node even stopped sending its own.
 
 **The fix.** The node says that its link is full, and goes on sending heartbeats to the last leader that it knew.
-[The leader is then patient](../../docs/flow-control.md#busy-is-not-dead) in all but silence. Late uploads are reported
-every 1 KiB, and not 8, or a leader that took them resigned as slow before it knew of them.
+[The leader is then patient](../flow-control.md#telling-a-busy-node-from-a-dead-one) in all but silence. Late uploads
+are reported every 1 KiB, and not 8, or a leader that took them resigned as slow before it knew of them.
 
 **What failed.** Asking that the node's round trips be long too: pings are small, and get their fair share at once.
 Waiting 5 s longer for pings, whatever the link carries, left 11 runs of 48.

@@ -2,8 +2,9 @@
 
 **Fixed.** Found by reading the code, and shown only in the ledger's tests.
 
-**The cause.** The [handshake](../../docs/durability.md#a-machine-resumed-from-a-snapshot) took stamps and answers to
-pings from any sender that had not been removed, even one of another cluster or of none. That could do harm in two ways:
+**The cause.** The [handshake](../one-handshake.md#a-machine-resumed-from-a-snapshot-the-rules-in-full) took stamps and
+answers to pings from any sender that had not been removed, even one of another cluster or of none. That could do harm
+in two ways:
 
 - A stranger that ran under a member's id replaced that member's last stamp. If the member was then resumed from a
   snapshot, the hello that should have exposed it showed it the stranger's stamp. A stranger's start is in no log, so

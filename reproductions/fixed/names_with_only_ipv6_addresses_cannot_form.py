@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A cluster could not be formed if its hosts' names had only IPv6 addresses, as in an IPv6 Kubernetes cluster.
 
-docs/api.md: a node listens "on every interface" unless its address is loopback. For a name, it bound 0.0.0.0
+docs/operating.md: a node listens "on every interface" unless its address is loopback. For a name, it bound 0.0.0.0
 alone, so `form`, the peers and the kubelet's probes were all refused. With --control, the names have IPv4 addresses.
 """
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """While the first of two name servers is silent, nodes that restarted never found each other again.
 
-docs/api.md: "Once faults stop and any majority of the nodes can reach each other, stalled epochs are announced within
+Promise 5: "Once faults stop and any majority of the nodes can reach each other, stalled epochs are announced within
 30 seconds." The C library turns to the second server after 5 s, so other programs are only slowed. But a node
 gave the look-up and the connection 3 s together, and dropped the late answer.
 With --control, both servers answer.

@@ -2,7 +2,7 @@
 # Racy: which connections lose the most is a matter of luck.
 """Five sound nodes share one full link with a short queue, and some lose their workers for being lossy.
 
-docs/flow-control.md: when the network is too slow for the load, "there is no election and no new generation". Here all
+When the network is too slow for the load, "there is no election and no new generation". Here all
 traffic shares 50 Mbit/s and a queue of 60 KB, which drops what does not fit. No node is worse off than another.
 With --control the queue holds 4 MB. Needs root, unshare, ip and tc.
 """

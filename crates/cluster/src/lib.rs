@@ -18,7 +18,7 @@
 //! An epoch is announced when the ledger records its digest, and every later run is held to that.
 //!
 //! A [`Node`] has no sockets, disks, clocks or threads. Events and the time go in, [`Effect`]s
-//! come out, and so the simulator runs the very code that ships. `docs/recovery.md` tells the
+//! come out, and so the simulator runs the very code that ships. `README.md` tells the
 //! same story for operators.
 //!
 //! Each module uses only those above it. Start with `Node::poll`, then `execution` and `leader`.

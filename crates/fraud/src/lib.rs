@@ -1,7 +1,7 @@
 //! The main job as a fraud team uses it: all that comes before the rings are solved, and after.
 //!
 //! The crate `rings` has the algorithm. This one decides which links connect, watches the rings of flagged
-//! accounts, and serves all of it over HTTP. `docs/inputs.md` explains how.
+//! accounts, and serves all of it over HTTP. `journal/stages-around-the-rings.md` explains how.
 //!
 //! | To see | Read |
 //! |---|---|

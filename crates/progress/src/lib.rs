@@ -12,7 +12,7 @@
 //! ```
 //!
 //! The invariant: **no frontier is ever ahead of the work that is really outstanding.**
-//! `docs/progress.md` gives the argument. Nothing here has a socket, a clock or a thread.
+//! The crate's `README.md` gives the argument. Nothing here has a socket, a clock or a thread.
 //!
 //! Each module uses only those above it, so this is also the order to read them in:
 //!

@@ -1,4 +1,4 @@
-//! Runs the commands that the README and the guide give, and checks the code that the guide quotes.
+//! Runs the commands that the manual walks a reader through, and checks the code that the guide quotes.
 //!
 //! A document's `sh` and `console` blocks run in one shell, in order. In a `console` block a command
 //! follows `$ ` and the other lines are what it must print, where `…` stands for anything.
@@ -9,7 +9,7 @@ use std::net::TcpListener;
 
 use crate::command::{Outcome, command, output, root};
 
-const DOCUMENTS: [&str; 2] = ["README.md", "docs/guide.md"];
+const DOCUMENTS: [&str; 3] = ["README.md", "docs/guide.md", "docs/backups.md"];
 /// The guide's job, which it promises to be under 25 lines, with one more for `main`.
 const JOB: &str = "examples/hops/src/lib.rs";
 const QUOTABLE: [&str; 2] = [JOB, "examples/hops/tests/oracle.rs"];

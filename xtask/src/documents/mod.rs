@@ -11,8 +11,9 @@ use std::path::PathBuf;
 
 use crate::command::{Outcome, root};
 
-const FOLDERS: [&str; 8] =
-    [".", "checker", "deploy", "docs", "docs/plots", "journal", "journal/bugs", "reproductions"];
+/// Each crate's folder has pages too. Those in `docs/reference` are generated, and left as they are.
+const FOLDERS: [&str; 7] =
+    [".", "checker", "deploy", "docs", "journal", "journal/bugs", "reproductions"];
 
 pub fn check() -> Outcome {
     check_pages()?;
@@ -49,9 +50,9 @@ fn check_pages() -> Outcome {
 /// The path and the text of each Markdown page.
 fn pages() -> Outcome<Vec<(PathBuf, String)>> {
     let mut pages = Vec::new();
-    for folder in FOLDERS {
-        let files = fs::read_dir(root().join(folder)).into_iter().flatten().flatten();
-        for path in files.map(|file| file.path()) {
+    let list = |folder| fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+    for folder in FOLDERS.map(|it| root().join(it)).into_iter().chain(list(root().join("crates"))) {
+        for path in list(folder) {
             if path.extension().is_some_and(|extension| extension == "md") {
                 let page = fs::read_to_string(&path);
                 let page = page.map_err(|error| format!("{}: {error}", path.display()))?;

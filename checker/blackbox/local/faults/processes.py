@@ -46,7 +46,7 @@ def flap(nemesis: Nemesis) -> None:
 
 
 def rolling_restart(nemesis: Nemesis) -> None:
-    """As the runbook has it."""
+    """As docs/upgrades.md has it."""
     for node in nemesis.cluster.nodes:
         nemesis.cluster.send(SIGTERM, [node])
         if (code := nemesis.cluster.await_exit(node)) != 0:

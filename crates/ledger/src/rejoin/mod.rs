@@ -30,7 +30,7 @@
 //! from a sound disk: [`Rejoin::abstains`] says why that is safe.
 //!
 //! A machine that is put back with its memory makes no start. The [`handshake`] on each new
-//! connection deals with that. `docs/durability.md` tells the whole story.
+//! connection deals with that. The crate's `README.md` tells the whole story.
 
 mod handshake;
 mod identity;

@@ -15,6 +15,7 @@ mod moving;
 mod private_files;
 mod program;
 mod reads;
+mod reference;
 mod releases;
 mod resizing;
 mod salvage;

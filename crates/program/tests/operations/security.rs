@@ -121,7 +121,7 @@ fn no_other_user_can_read_a_data_folder() {
     assert_eq!(mode_after_a_start(), 0o750);
 }
 
-/// The steps are those of the runbook's "Credentials".
+/// The steps are those of "Replacing leaked keys" in `docs/security.md`.
 #[test]
 fn a_leaked_key_is_replaced_in_a_cluster_that_has_grown_and_shrunk() {
     let site = Site::new();

@@ -65,10 +65,10 @@ fn no_epoch_has_over_twice_the_usual_changes_unless_a_hot_account_or_a_whole_gra
 
 #[test]
 fn every_shape_is_found_by_its_name_and_described_in_the_guide() {
-    let guide = include_str!("../../../../docs/benchmarking.md");
+    let guide = include_str!("../../../../docs/reference/commands.md");
     for &shape in Shape::ALL {
         assert_eq!(shape.name().parse::<Shape>().unwrap(), shape);
         let row = format!("| `{shape}` | {} |", shape.description());
-        assert!(guide.contains(&row), "docs/benchmarking.md lacks this row:\n{row}");
+        assert!(guide.contains(&row), "docs/reference/commands.md lacks this row:\n{row}");
     }
 }

@@ -1,7 +1,7 @@
 //! Times the main job in virtual time, from each epoch's close to its announcement.
 //!
 //! The nodes, the ledger, the engine, the checkpoints and the job are the ones that ship. What they
-//! cost is in [`Prices`](super::scenario::Prices). `docs/latency.md` says how far to trust the figures.
+//! cost is in [`Prices`](super::scenario::Prices). `README.md` says how far to trust the figures.
 
 mod figures;
 mod freeze;

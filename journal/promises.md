@@ -1,12 +1,14 @@
 # The promises, and the evidence for them
 
+**Measuring and testing.** Not a decision: every promise, the checks of it, and their latest results.
+
 Three things test the promises. The [black-box checker](../checker) was written from these documents alone. It records
 what real clients send to real processes while nodes fail, and checks the record. `cargo xtask sim cluster` runs the
 shipping node logic under simulated networks and disks. `cargo xtask sim progress` does the same for
-[progress tracking](progress.md). The checker is a step of `cargo xtask test`.
+[progress tracking](../crates/progress/README.md). The checker is a step of `cargo xtask test`.
 
 The checks named after the first table are functions in [`checker/blackbox/verify`](../checker/blackbox/verify). Their
-figures are from [the longer run on 16 machines](../journal/checker-runs.md#on-16-machines), **which was made before the
+figures are from [the longer run on 16 machines](checker-runs.md#on-16-machines), **which was made before the
 redesign and with the earlier algorithm for rings.** See also [what has been run](#what-has-been-run), and
 [what is known to be broken](#known-to-be-broken).
 
@@ -15,16 +17,16 @@ redesign and with the earlier algorithm for rings.** See also [what has been run
 This list was made from the documents at commit cef0337, by somebody who had not read the code, and is never shortened.
 They check it with every node as its own process, under load and faults, by recording what clients send and get back.
 "Held" means only that this found nothing. Each case of **broken** is among the
-[known issues](known-issues.md), whether that check or a test of our own shows it.
+[known issues](../docs/known-issues.md), whether that check or a test of our own shows it.
 A fork breaks many promises at once: P11 to P14, P16 to P18, P23, P25, P28 and P29 held only outside the forks of P1.
-[The journal](../journal/checks-of-the-fixes.md) has each check, with its failing runs.
+[The journal](checks-of-the-fixes.md) has each check, with its failing runs.
 
-P52 and later were added in the same way. [The latest check](../journal/check-of-increments-and-reads.md) says which
+P52 and later were added in the same way. [The latest check](check-of-increments-and-reads.md) says which
 code it ran on, and what it left out.
 
 | | Promise | Result |
 |---|---|---|
-| P1 | An acknowledged batch is never lost, whatever crashes or restarts. | **Broken** by machines that go back in time unseen, which is outside [the assumption](design.md#what-the-promises-assume). |
+| P1 | An acknowledged batch is never lost, whatever crashes or restarts. | **Broken** by machines that go back in time unseen, which is outside [the assumption](../docs/concepts.md#the-one-assumption). |
 | P2 | An epoch is announced only after its close, with all its acknowledged input in the output. | **Broken** where those fork the cluster. |
 | P3 | An announcement is never retracted or contradicted, on any node, after any recovery. | **Broken** likewise. |
 | P4 | Each epoch's output equals one failure-free run over the acknowledged input. | **Broken** likewise. |
@@ -32,15 +34,15 @@ code it ran on, and what it left out.
 | P6 | Refused input is never applied, and no batch is half applied or doubled. | Held. |
 | P7 | Once faults stop and any majority can reach each other, stalled epochs complete within 30 s, with no operator. | **Broken** by work that a recovery repeats, by tight disks, by some patterns of poor links, by a thin link, by frozen workers, and by a fork during a growth. |
 | P8 | A node that comes back with an old or empty disk catches up before it votes or answers. No node names a "latest epoch" older than one a client had before it started. | **Broken** by restores without a trace. |
-| P9 | *Target:* 99% of epochs are announced within 300 ms of closing, at 2M changes a second among 400M accounts on 128 machines, with hot accounts and slow workers. | Not exercised. [Narrowly missed](benchmarks.md) before. |
-| P10 | *Target:* works on up to 1,000 machines, without progress traffic growing as workers squared. | Not exercised. [Shown only in the simulator](scaling.md). |
+| P9 | *Target:* 99% of epochs are announced within 300 ms of closing, at 2M changes a second among 400M accounts on 128 machines, with hot accounts and slow workers. | Not exercised. [Narrowly missed](../docs/performance.md) before. |
+| P10 | *Target:* works on up to 1,000 machines, without progress traffic growing as workers squared. | Not exercised. [Shown only in the simulator](../docs/performance.md#simulated-clusters). |
 | P11 | Sending an id again, to any node, gives the same reply and applies nothing twice. Sequences may skip and come in any order. | Held. |
 | P12 | The same id with other rows gets `409 batch-conflict`; only one version is applied. | Held. |
 | P13 | A pinned batch joins its epoch or none. Up to 20 ahead is taken; further gets `epoch-ahead`. | Held. |
 | P14 | Every failed `PUT` says `refused` or `unknown`. Resending settles an unknown, and `epoch-closed` is final. | Held. |
 | P15 | CSV and Arrow (any integer width or strings, any column order, up to 32 MiB) mean the same. One bad row, a wrong type or too large a body refuses the whole batch. | Held. |
 | P16 | Ids are remembered for 300 epochs (up to a million). A forgotten id gets `410` and is never applied again. | Held. |
-| P17 | Sessions are not rationed, and last 300 epochs after their last batch. An ended one gets `410`; one beyond the open epoch `409`. Names in use never wait. | **Broken** in a salvaged cluster, for [sessions that lack its id](../journal/bugs/salvaged-cluster-shuts-out-a-late-session.md). Held otherwise. |
+| P17 | Sessions are not rationed, and last 300 epochs after their last batch. An ended one gets `410`; one beyond the open epoch `409`. Names in use never wait. | **Broken** in a salvaged cluster, for [sessions that lack its id](bugs/salvaged-cluster-shuts-out-a-late-session.md). Held otherwise. |
 | P18 | A close fixes the epoch for good and opens the next. Closing again is harmless, and closing ahead gets `409`. | Held. |
 | P19 | With `part`, an epoch closes only when all K have voted. With `after`, a vote counts only when the epoch has N batches of that producer. | Held. |
 | P20 | A minority acknowledges nothing. | **Broken** as P1 is. |
@@ -51,7 +53,7 @@ code it ran on, and what it left out.
 | P25 | An account's ring and size are right as of the epoch named, which is an announced one. An epoch that is not closed gets `404`. | Held in these runs. |
 | P26 | Pages of members are right, ascending and complete. | Held. |
 | P27 | Pages of links, with their sums, are right, ascending and complete. | Held. |
-| P28 | An announced epoch can be read on any node: announcements and changes for 300 epochs, look-ups for 20, at least, counted in epochs closed after its announcement. Older ones get `410`, never a wrong answer, as do look-ups and a job's own feed from before a change of build. | Held in these runs. **Broken** for a node that has [no sound detour](../journal/bugs/node-with-no-sound-detour-serves-nothing.md) to the leader. |
+| P28 | An announced epoch can be read on any node: announcements and changes for 300 epochs, look-ups for 20, at least, counted in epochs closed after its announcement. Older ones get `410`, never a wrong answer, as do look-ups and a job's own feed from before a change of build. | Held in these runs. **Broken** for a node that has [no sound detour](bugs/node-with-no-sound-detour-serves-nothing.md) to the leader. |
 | P29 | A node answers status `200` only when it can vouch for it: its epochs and chain are true, and a node that is cut off says `503` and ends its streams. | Held. |
 | P30 | No fault needs an operator: no node exits by itself (but for the documented stops), and every node that comes back serves and becomes ready. | **Broken** by disks that are outgrown, by a stack overflow, by frozen workers, and by a fork during a growth. |
 | P31 | A wiped, old or corrupt disk is rebuilt. `/readyz` `200` means whole, so disks can be replaced in turn going by it alone. | Held in these runs. **Broken** where the state has outgrown the disks, and no other majority is whole, and under a load that repair cannot keep up with. |
@@ -104,7 +106,7 @@ code it ran on, and what it left out.
 | P78 | Survivors of a failure roll back in memory, and only lost workers are fetched. No answer changes, however often that happens. | Answers held. What was fetched was not measured. |
 | P79 | Workers are fetched ahead of a node's return or a resize. A failure meanwhile changes no answer. | Answers held. The pause was not measured. |
 | P80 | A leader that gets SIGTERM hands over and exits with 0. Nothing is lost if it is killed or frozen meanwhile. | Held. |
-| P81 | Checkpoints on nearly full disks restore the same state, and input goes on. | Answers held. **Broken** at a bare majority, where input stopped, which is a [known issue](known-issues.md). |
+| P81 | Checkpoints on nearly full disks restore the same state, and input goes on. | Answers held. **Broken** at a bare majority, where input stopped, which is a [known issue](../docs/known-issues.md). |
 | P82 | Rings are exact for any shape of graph, including bulk loads, hubs, floods of changes to one account, long chains and splits of a giant ring. | Held. |
 | P83 | Nodes without workers give the same answers. Above 48 nodes, work on a close that never becomes final leaves no trace. | Held on 50 nodes. Whether such work was begun cannot be seen from outside. |
 | P84 | A sighted pair keeps its greatest `until`, and is linked in exactly the epochs that close before it. An unlink forgets a pair before the epoch's other rows. | Held. |
@@ -132,14 +134,14 @@ code it ran on, and what it left out.
 | P106 | Above 48 nodes, no client sees the result of a wrong guess. | Held. |
 | P107 | Above 128 nodes, where traffic is relayed, P1 to P7 hold. | Answers held. Two recoveries took 46 s, far short of CPU. |
 
-[Another journal entry](../journal/outside-check-of-rollbacks-and-alerts.md) has the runs for P71, P74, P75 and P78 to
-P95, and [a third](../journal/outside-check-of-upgrades-and-tokens.md) has those from P96 on.
+[Another journal entry](outside-check-of-rollbacks-and-alerts.md) has the runs for P71, P74, P75 and P78 to
+P95, and [a third](outside-check-of-upgrades-and-tokens.md) has those from P96 on.
 
 ## The five promises
 
 They are to hold while failed nodes are a minority. A node with a wiped, rolled-back or damaged disk counts as failed
 until it has rebuilt it. Every case in which one does not is a bug, and among the
-[known issues](known-issues.md).
+[known issues](../docs/known-issues.md).
 
 | | Promise | Checks | Evidence |
 |--:|---|---|---|
@@ -153,39 +155,39 @@ until it has rebuilt it. Every case in which one does not is a bug, and among th
 
 | Promise | Where | Check |
 |---|---|---|
-| Sending an id again, to any node, gives the same reply and applies nothing twice. Other rows under it get `409`. | [api](api.md#send-a-batch) | `batches_have_one_fate`, with resends and one id raced on two nodes |
+| Sending an id again, to any node, gives the same reply and applies nothing twice. Other rows under it get `409`. | [api](../docs/api.md#send-a-batch) | `batches_have_one_fate`, with resends and one id raced on two nodes |
 | A pinned batch joins its epoch or none, and `epoch-closed` is final. | api | `batches_have_one_fate` |
 | Every failed `PUT` says `refused` or `unknown`, and every unknown can be settled. | api | `failures_say_what_became_of_the_batch`, `batches_have_one_fate` |
 | Sequences may skip, and come in any order. Ids are kept for 300 epochs. | api | `failures_say_what_became_of_the_batch` |
-| A close fixes the epoch for good. Closing again is harmless, and closing ahead is refused. | [api](api.md#close-an-epoch) | `closed_epochs_take_nothing_more` |
+| A close fixes the epoch for good. Closing again is harmless, and closing ahead is refused. | [api](../docs/api.md#close-an-epoch) | `closed_epochs_take_nothing_more` |
 | An epoch waits for all `K` votes, and for the batches that `after` names. | api | `announcements_follow_their_close`, `batches_have_one_fate`. On one machine only. |
-| A subscriber resumes on any node with no gap and no repeat. `Last-Event-ID` overrides `from`. | [api](api.md#follow-announcements) | `announcements_come_in_order` |
+| A subscriber resumes on any node with no gap and no repeat. `Last-Event-ID` overrides `from`. | [api](../docs/api.md#follow-announcements) | `announcements_come_in_order` |
 | An epoch has one `chain`, on every node and after every recovery, and no node lets a subscriber resume on another. | api | `announcements_are_final`, `chains_tell_histories_apart` |
-| Every reply from the feed, renames first, leads from one output to the next. | [api](api.md#read-what-changed) | `the_feed_leads_to_each_output`, for every epoch |
-| Look-ups and pages of members are as of an announced epoch. | [api](api.md#look-up) | `look_ups_match_the_output` |
-| An announced epoch can be read on any node, for at least 300 epochs or 20. Once it is no longer kept it is `410`, never wrong. | [api](api.md#what-is-kept) | `announced_epochs_can_be_read_anywhere` |
-| A restarted node does not answer about "the latest epoch" until it has caught up. | [recovery](recovery.md#what-clients-see) | `no_node_goes_back_in_time`. **Found broken; fixed.** |
-| A minority acknowledges nothing. | [runbook](runbook.md#no-majority) | `a_minority_acknowledges_nothing` |
+| Every reply from the feed, renames first, leads from one output to the next. | [api](../docs/api.md#read-what-changed) | `the_feed_leads_to_each_output`, for every epoch |
+| Look-ups and pages of members are as of an announced epoch. | [api](../docs/investigating.md) | `look_ups_match_the_output` |
+| An announced epoch can be read on any node, for at least 300 epochs or 20. Once it is no longer kept it is `410`, never wrong. | [api](../docs/api.md#what-is-kept) | `announced_epochs_can_be_read_anywhere` |
+| A restarted node does not answer about "the latest epoch" until it has caught up. | [recovery](../crates/cluster/README.md#a-node-that-comes-back) | `no_node_goes_back_in_time`. **Found broken; fixed.** |
+| A minority acknowledges nothing. | [runbook](../docs/runbook.md#no-majority) | `a_minority_acknowledges_nothing` |
 | The cluster id never changes. | api | `it_is_one_sound_cluster` |
-| A read token cannot write. | [api](api.md#credentials) | `batches_have_one_fate` |
-| No token, a false one, TLS 1.2 and a peer without a certificate are turned away. | [api](api.md#credentials) | The client `intruder` |
-| A body of over 16 MiB is read. One of over 32, of another type or for another cluster is refused. | [api](api.md#errors) | The client `intruder` |
-| A node with a wiped, old or corrupt disk rebuilds it by itself. | [durability](durability.md#when-a-disk-goes-wrong) | The faults `wipe`, `roll-back` and `corrupt`, and then the loss of other nodes. **Found broken** for corrupt fragments, and for [one kind of corrupt log](../journal/black-box-checker.md#bugs-found); both fixed. |
-| Disks can be replaced in turn, going by `/readyz` alone. A cluster that cannot read its data says so and refuses input. | [durability](durability.md#when-a-node-is-ready) | `processes/readiness.rs`, and the simulator's last act. **Found broken**; fixed. |
-| A node that may hold the last copy of something keeps it and raises an alarm. | [durability](durability.md#nothing-that-may-be-a-last-copy-is-deleted) | `processes/quarantine.rs`. **Found broken**; fixed. |
-| A node with a full disk carries on, and needs no restart. | [runbook](runbook.md#a-full-disk) | The fault `full-disk`. **Found broken**; fixed. |
-| An old disk or a torn log is exposed by any one node that knows better. | [durability](durability.md#what-cannot-be-detected) | The fault `roll-back-barely-seen`: those who forgot and those who never knew make a majority |
-| Fragments harmed under a running node are counted before `/metrics` answers, and rebuilt. | [durability](durability.md#finding-damage) | The faults `damage-fragments` and `rot`: other disks are wiped the moment that it says it is whole |
-| A node whose log is harmed while it runs stops, and needs only a restart. | [durability](durability.md#when-a-disk-goes-wrong) | The fault `damage-log`. **Found broken** in two ways; fixed. |
-| A cluster may grow until its initial nodes are a minority. Wiped and cut off, they form no second cluster. | [durability](durability.md#forming-only-once) | The fault `outgrow-originals` |
-| Removed nodes stop. Started again with empty folders, they form no second cluster. | [durability](durability.md#forming-only-once) | `checker/run refound` |
-| A machine resumed from a snapshot stops, harms no other, and needs only a restart. | [durability](durability.md#a-machine-resumed-from-a-snapshot) | The fault `resume-snapshot`, on QEMU machines |
-| A crash of `form` or of any node while the cluster forms does no harm, nor do two `form`s at once. | [api](api.md#running-a-cluster) | The start of every run with `--harder` |
-| SIGTERM ends a node with 0, and a rolling restart is safe. | [runbook](runbook.md#restarts-and-upgrades) | The fault `rolling-restart` |
-| The cluster settles with links left cut, with a flapping node, and after overload. | [recovery](recovery.md#how-a-failure-is-noticed) | The faults `partition-left`, `flap` and `starve` |
-| Nodes are added and removed, dead or alive, with nothing lost or changed. | [runbook](runbook.md#adding-and-removing-nodes) | The fault `resize`, and on 16 machines the replacement of an initial node and the removal of seven dead nodes |
-| Replicas change no answer. | [recovery](recovery.md#replicas) | Every check, with `--replicas`. The fault `outage` makes them give way to one, and split again. |
-| No fault needs an operator. | recovery | `every_surviving_node_serves_again`; a node that exits by itself fails a local run. [Still broken](known-issues.md) by faults that the checker does not make. |
+| A read token cannot write. | [api](../docs/security.md#credentials) | `batches_have_one_fate` |
+| No token, a false one, TLS 1.2 and a peer without a certificate are turned away. | [api](../docs/security.md#credentials) | The client `intruder` |
+| A body of over 16 MiB is read. One of over 32, of another type or for another cluster is refused. | [api](../docs/api.md#errors) | The client `intruder` |
+| A node with a wiped, old or corrupt disk rebuilds it by itself. | [durability](../crates/ledger/README.md#when-a-disk-goes-wrong) | The faults `wipe`, `roll-back` and `corrupt`, and then the loss of other nodes. **Found broken** for corrupt fragments, and for [one kind of corrupt log](black-box-checker.md#bugs-found); both fixed. |
+| Disks can be replaced in turn, going by `/readyz` alone. A cluster that cannot read its data says so and refuses input. | [durability](readiness.md#when-a-node-is-ready) | `processes/readiness.rs`, and the simulator's last act. **Found broken**; fixed. |
+| A node that may hold the last copy of something keeps it and raises an alarm. | [durability](quarantine.md#nothing-that-may-be-a-last-copy-is-deleted-the-rules-in-full) | `processes/quarantine.rs`. **Found broken**; fixed. |
+| A node with a full disk carries on, and needs no restart. | [runbook](../docs/runbook.md#a-full-disk) | The fault `full-disk`. **Found broken**; fixed. |
+| An old disk or a torn log is exposed by any one node that knows better. | [durability](../crates/ledger/README.md#what-cannot-be-detected) | The fault `roll-back-barely-seen`: those who forgot and those who never knew make a majority |
+| Fragments harmed under a running node are counted before `/metrics` answers, and rebuilt. | [durability](finding-damage.md#finding-damage-the-rules-in-full) | The faults `damage-fragments` and `rot`: other disks are wiped the moment that it says it is whole |
+| A node whose log is harmed while it runs stops, and needs only a restart. | [durability](../crates/ledger/README.md#when-a-disk-goes-wrong) | The fault `damage-log`. **Found broken** in two ways; fixed. |
+| A cluster may grow until its initial nodes are a minority. Wiped and cut off, they form no second cluster. | [durability](forming.md#forming-only-once-the-rules-in-full) | The fault `outgrow-originals` |
+| Removed nodes stop. Started again with empty folders, they form no second cluster. | [durability](forming.md#forming-only-once-the-rules-in-full) | `checker/run refound` |
+| A machine resumed from a snapshot stops, harms no other, and needs only a restart. | [durability](one-handshake.md#a-machine-resumed-from-a-snapshot-the-rules-in-full) | The fault `resume-snapshot`, on QEMU machines |
+| A crash of `form` or of any node while the cluster forms does no harm, nor do two `form`s at once. | [api](../docs/operating.md#start-a-cluster) | The start of every run with `--harder` |
+| SIGTERM ends a node with 0, and a rolling restart is safe. | [runbook](../docs/upgrades.md) | The fault `rolling-restart` |
+| The cluster settles with links left cut, with a flapping node, and after overload. | [recovery](../crates/cluster/README.md#how-a-failure-is-noticed) | The faults `partition-left`, `flap` and `starve` |
+| Nodes are added and removed, dead or alive, with nothing lost or changed. | [runbook](../docs/operating.md#adding-and-removing-nodes) | The fault `resize`, and on 16 machines the replacement of an initial node and the removal of seven dead nodes |
+| Replicas change no answer. | [recovery](../crates/cluster/README.md#replicas) | Every check, with `--replicas`. The fault `outage` makes them give way to one, and split again. |
+| No fault needs an operator. | recovery | `every_surviving_node_serves_again`; a node that exits by itself fails a local run. [Still broken](../docs/known-issues.md) by faults that the checker does not make. |
 
 Under load, the feed and look-ups are checked for the checker's own accounts, and digests and row counts for all.
 
@@ -195,47 +197,47 @@ Under load, the feed and look-ups are checked for the checker's own accounts, an
 |---|---|
 | Kafka's records are applied exactly once, through crashes. | [`test_kafka.py`](../acceptance/test_kafka.py) |
 | The Python client retries safely, sends Arrow tables, and refuses another cluster. | [`test_python_client.py`](../acceptance/test_python_client.py) |
-| Input is refused while the state still fits on a majority, and room is kept for a checkpoint. | `memory.rs` in `crates/program/tests/operations`, and `memory.rs` and `space.rs` in `crates/cluster/tests/stories`. **Found broken**; fixed for memory, but [still broken](known-issues.md) on tight disks. |
+| Input is refused while the state still fits on a majority, and room is kept for a checkpoint. | `memory.rs` in `crates/program/tests/operations`, and `memory.rs` and `space.rs` in `crates/cluster/tests/stories`. **Found broken**; fixed for memory, but [still broken](../docs/known-issues.md) on tight disks. |
 | Every client stops when all disks are restored from a copy. | `cold_copy.rs` in `crates/program/tests/processes` and in the simulator, and the three files in `acceptance` |
-| No build contradicts an announcement. A job's failure leaves the nodes up, and a job change cures it. | [`builds`](../crates/tidewater/tests/builds/main.rs) on real processes, and `cargo xtask sim cluster --releases`. [Still broken](known-issues.md) by a stack overflow. |
-| Short of network, disk or CPU, the cluster is slower and nothing worse. | `cargo xtask sim cluster --overload`: [what it checks](../journal/finite-resources.md#the-checks). [Still broken](known-issues.md) on the slowest links. |
+| No build contradicts an announcement. A job's failure leaves the nodes up, and a job change cures it. | [`builds`](../crates/tidewater/tests/builds/main.rs) on real processes, and `cargo xtask sim cluster --releases`. [Still broken](../docs/known-issues.md) by a stack overflow. |
+| Short of network, disk or CPU, the cluster is slower and nothing worse. | `cargo xtask sim cluster --overload`: [what it checks](finite-resources.md#the-checks). [Still broken](../docs/known-issues.md) on the slowest links. |
 | The console says what is wrong, and nothing without a token. | [`test_console.py`](../acceptance/test_console.py) |
-| Frontiers are exact, in any job. | [progress.md](progress.md#how-it-is-tested). The checker runs only rings. |
-| Latency, memory, relief of a slow node, and clusters of over 16 nodes | [benchmarks.md](benchmarks.md) and [scaling.md](scaling.md) |
+| Frontiers are exact, in any job. | [crates/progress/README.md](../crates/progress/README.md#how-it-is-tested). The checker runs only rings. |
+| Latency, memory, relief of a slow node, and clusters of over 16 nodes | [performance.md](../docs/performance.md) |
 | The README's commands print what it shows. | `cargo xtask test documents` |
 
 Nor does it try a disk that hangs or fails a sync, the warning that no checkpoint fits, the alarm for digests that
 differ, a change of tokens or certificates, a folder of another node or format, the limits on connections and producers,
 the loss of a majority of the disks, Arrow batches under faults, or how soon a failure is noticed. It accepts `429` and
-`503` at any time. It cannot see whether [a log was fetched](durability.md#whom-it-may-vote-for); `peers_ahead.rs` in
-`crates/ledger` tests that.
+`503` at any time. It cannot see whether [a log was fetched](../crates/ledger/README.md#whom-it-may-vote-for);
+`peers_ahead.rs` in `crates/ledger` tests that.
 
-[The journal](../journal/black-box-checker.md) tells of the bugs that it found.
+[The journal](black-box-checker.md) tells of the bugs that it found.
 
 ## What has been run
 
-[The journal](../journal/checker-runs.md) has each run, with its commit, its seed and its faults. None gave a wrong
+[The journal](checker-runs.md) has each run, with its commit, its seed and its faults. None gave a wrong
 answer or lost a batch, though runs of the fault `resume-snapshot` have failed, by giving one stale status, and once by
-missing the 30 s. [That status is fixed](../journal/bugs/paused-leader-vouches-for-stale-status.md), but the fault has
-not been run since. All but the last were made before [the redesign](../journal/redesign.md), and all before
-[the fixes since cef0337](../journal/checks-of-the-fixes.md).
+missing the 30 s. [That status is fixed](bugs/paused-leader-vouches-for-stale-status.md), but the fault has
+not been run since. All but the last were made before [the redesign](redesign.md), and all before
+[the fixes since cef0337](checks-of-the-fixes.md).
 
 | Where | What | Longest recovery |
 |---|---|--:|
-| [16 machines, at a tenth of the target's load](../journal/checker-runs.md#on-16-machines) | 22 faults, among them power loss, full and harmed disks, skewed clocks and resizing | 11.9 s |
-| [The same, with a harsher plan](../journal/checker-runs.md#again-after-the-last-fix) | 20 faults, most of them during a checkpoint | 19.2 s |
-| [One machine, with 3 to 9 nodes](../journal/checker-runs.md#on-one-machine) | The faults that need a hand on a node's files or memory. Two runs failed, through a wrong test and a wrong launch. | 12.4 s |
-| [One machine, by two separate checks](../journal/checker-runs.md#after-the-fixes-for-lost-data) | 1,205 faults in 111 runs, and operators' mistakes | 13 s |
-| [One machine, by another separate check](../journal/checker-runs.md#after-the-redesign) | 453 faults in 32 runs, on awkward graphs | 24.9 s |
+| [16 machines, at a tenth of the target's load](checker-runs.md#on-16-machines) | 22 faults, among them power loss, full and harmed disks, skewed clocks and resizing | 11.9 s |
+| [The same, with a harsher plan](checker-runs.md#again-after-the-last-fix) | 20 faults, most of them during a checkpoint | 19.2 s |
+| [One machine, with 3 to 9 nodes](checker-runs.md#on-one-machine) | The faults that need a hand on a node's files or memory. Two runs failed, through a wrong test and a wrong launch. | 12.4 s |
+| [One machine, by two separate checks](checker-runs.md#after-the-fixes-for-lost-data) | 1,205 faults in 111 runs, and operators' mistakes | 13 s |
+| [One machine, by another separate check](checker-runs.md#after-the-redesign) | 453 faults in 32 runs, on awkward graphs | 24.9 s |
 
 ## Known to be broken
 
-The [known issues](known-issues.md) have every bug that a test shows. These misses of the 30 s were
+The [known issues](../docs/known-issues.md) have every bug that a test shows. These misses of the 30 s were
 seen with the earlier algorithm for rings, and have not been repeated since.
 
 1. **With far too little CPU.** With 16 nodes on one machine whose load average was 100 to 600, six recoveries took 31
    to 44 s. They did settle, and no answer was wrong. Slow disks do the same:
-   [with syncs of 4 s](durability.md#slow-disks), a restart of the leader takes about a minute.
+   [with syncs of 4 s](slow-disks.md#slow-disks-the-rules-in-full), a restart of the leader takes about a minute.
 2. **With far too little network.** With all 16 nodes' traffic sent through one proxy of about 190 MB/s, only one run in
-   five passed, and one recovery took 61.5 s. [These runs](../journal/checker-runs.md#short-of-cpu-or-network) were made
-   before senders became [paced by their receivers](flow-control.md).
+   five passed, and one recovery took 61.5 s. [These runs](checker-runs.md#short-of-cpu-or-network) were made
+   before senders became [paced by their receivers](flow-control.md#the-rules-in-full).
