@@ -41,3 +41,25 @@ removes dead nodes, whose data takes just under half of their disks. Two thresho
 
 Whatever frees a resource needs some of it first, so that part must be kept from those who use it up. And a guess may
 decide when to try something, but must not forbid the only way out.
+
+## The rule in full
+
+Only a checkpoint frees any disk, so each node keeps room for one: as much as its share of the last checkpoint and of
+the input since. If an increment would need less, it keeps only its share of 15 times that input. It refuses batches
+once `tidewater_disk_room_bytes` is down to that, and carries on voting. Nor does it rebuild batches into that room, so
+it is not ready until the next checkpoint. While such nodes are a minority, input and checkpoints go on without them.
+When too many nodes do, input gets `429`. **That clears by itself** once a checkpoint is sealed. If no close comes
+within 3 s, the workers start afresh and save the epochs that have closed. Only if the open epoch's own input fills the
+room must you close that epoch, or give the disks more. A batch that names that epoch could then never be taken, so
+after 90 s it gets `413`, and `bench` and `replay` stop and say why.
+
+While nodes are down, each of the rest needs more for a checkpoint. It keeps that room too, if it still has it, so an
+epoch can then hold less. And if a resize's copies do not fit beside that room, input waits while a checkpoint goes
+first.
+
+If it does not clear, the checkpoint has filled the disks, or nodes are down. `status` and the
+`429` then say so. A checkpoint can grow to about four fifths of the room. **Keep it under half,** since `upgrade`,
+`change-job`, a resize and a bulk load each need room for a second copy. Closed epochs are still announced, and a
+replaced disk is still rebuilt if a majority of the nodes are whole. Free some space or grow the volume, and input
+resumes by itself; no restart is needed. A quarter more room than there has been is tried at once, and less than that
+may wait for up to an hour. Never delete files inside a data folder.

@@ -78,3 +78,20 @@ latency, loading time, the nodes' memory and CPU time, and whether the answers w
 checks all the runs, so the others need not know the shapes, though they must serve the same HTTP API. A run that dies
 or passes `--timeout` is marked as such, and the rest go on. Its latencies cover only the epochs that were
 announced, so they flatter it.
+
+## The workload's options
+
+| Flag | Effect |
+|---|---|
+| `--rate 2` | Twice the changes, on a graph of the same size. |
+| `--burst` | All of an epoch's rows are held back until the due instant. |
+| `--hot 0.1`, `--hot none` | The hot account takes that share of the changes, or does not exist. By default it takes 1%, and 10% in epochs 15 to 24 of every 100. |
+| `--hot-size 8` | The hot account has that many times its usual links. At scale 0.125, this gives it all 5M. |
+| `--no-upheavals` | Leaves out the changes that rename the largest ring. By default, in every 80 epochs, its smallest account arrives at 7 and leaves at 27, and the hot account joins another ring at 47 and leaves at 67. Those epochs' lines say so. |
+
+In the awkward shapes, counts of accounts and changes shrink with the scale, while the sizes of groups stay as they are
+until the graph is too small for them. `--rate` applies to all the traffic that grows with the scale, and `--hot-size`
+to `hub-loss` and `hub-shatter`. `--hot` and `--no-upheavals` have no effect here. A producer holds its part of an epoch
+in memory, at 24 bytes a change, so give `late-graph` many producers or a small scale.
+
+Of N nodes listed, producer `I` of `K` sends to node `I × N / K`, and to the seven after it when it has much to send.

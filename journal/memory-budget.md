@@ -92,3 +92,17 @@ room for about 3,400. So growth beyond 1 GiB, and beyond what reworking the old 
 We weighed raising the limit from 75% to 85%, so that small nodes could also fill 70% of a majority's budgets. But a
 full save adds a fifth or more to a node, and 85% and a fifth is over the budget. By the formula, a node of 16 GiB fills
 73%, and one of 2 GiB about 62%.
+
+## The rule in full
+
+Each node has a memory budget: its `--memory`, or else its cgroup's limit or its share of the machine. Each also
+forecasts what it would need once all acknowledged input is computed, if failures left as few nodes as may have to hold
+the job. That is a bare majority, or three quarters of one replica's nodes if there are several replicas. A batch that
+would take a forecast over 75% of the smallest budget gets `429`, unless it may fit once earlier input has been computed
+and measured. It then waits for that. The forecast counts what other nodes are
+accepting at the same moment, but not the input of epochs after the open one, which is
+kept small. So a node may use well under half of its budget when that happens.
+A node that is idle and under the limit lets the reservation for its next rows pass it by a sixth of the budget, or 64
+MiB if that is less. It always leaves the process 40 MiB for itself. A batch that would not fit under the limit beside
+those, even in an empty cluster, gets `413`, and a cluster that has had no input takes any other. Closes, announcements,
+reads and checkpoints go on.

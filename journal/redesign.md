@@ -115,3 +115,37 @@ Older entries keep the words of their time. [The glossary](../docs/glossary.md) 
 | report, bulletin, courier, letter | Heartbeat, heartbeat reply, aggregator, envelope |
 | roster, reputation, probation, laggard | Failure detector, flap damping, slow or stale node |
 | beat, lull, outlay, courtesy, patience | Close predictor, idle window, save plan, yielding, timeout |
+
+## Words of the code
+
+The code and this journal use these terms besides those of [the glossary](../docs/glossary.md).
+
+| Term | Meaning |
+|---|---|
+| **part** | One producer's share of an epoch. An epoch can be made to close when all its parts have been sent. |
+| **time** | An epoch, and an iteration for each enclosing loop. Every record has one. |
+| **capability** | An operator's right to send records at a time |
+| **complete** | Said of an epoch that is closed, and has no record or capability left anywhere |
+| **report** | The changes that some steps made to the counts of records and capabilities. Reports are summed up a tree. |
+| **exchange** | The passing of records between workers. A *frame* is some records of one time, for one worker. |
+| **cut-off** | A moment shortly before a close, at which a job may start to finish the input that it has so far |
+| **rollback** | Taking a worker that is still in memory back to a checkpoint, by its undo log |
+| **member** | A node of a generation. Its *rank* is its number there, from 0. |
+| **latency target** | How soon after its close an epoch should be announced: 300 ms, unless `cluster.toml` says otherwise |
+| **straggler** | A node that works, but so slowly that it holds its generation back. To *relieve* it is to start a generation without it. |
+| **detour** | A way through a third node, for the messages of two whose own link is broken or poor |
+| **fence** | The first epoch that a failed or outgoing build may not compute |
+| **heartbeat** | A message that is repeated to show that its sender is there. Those that go to the leader also say how the node is doing. |
+| **blob** | A group of batches, or a chunk of a checkpoint |
+| **incarnation** | One run of a node's process, named by the log entry that recorded its start. A generation names its members' incarnations, so a node that restarts is no longer a member. |
+| **rejoin** | What a node does at each start, to learn whether its disk is as new as the others remember it |
+| **yield** | To give up a log for a rival history, keeping a copy of it and the node's vote |
+| **scrub** | Reading fragments and the log back, to find damage |
+| **admission** | A node's decision to take a batch or to refuse it for now |
+| **window** | The most bytes that a sender may have given a receiver which that receiver has not finished with |
+| **lane** | One of several queues to a peer, so that small urgent messages can overtake bulk |
+| **hedge** | A copy of a late request, sent to another node before the first has failed |
+| **saturated** | Of a resource: busy for nearly all of the last few seconds |
+| **probe** | A small question that finds something out: whether the data ahead of it was lost, what a peer knows of a starting node, or where a link leads |
+| **slack** | What is added to every timeout for silence while most nodes' messages are coming late |
+| **goodput** | The rows a second that are acknowledged and announced, as opposed to offered |

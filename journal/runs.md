@@ -750,8 +750,8 @@ point.
   and 4.3 s at worst. A batch of 16 MiB took 22 s over the capped link, and under 3 s under the other caps.
 
 ```sh
-sudo scripts/overload.py sweep network disk cpu > docs/plots/overload.jsonl
-scripts/overload.py plot docs/plots/overload.jsonl docs/plots/overload.svg
+sudo scripts/overload.py sweep network disk cpu > journal/plots/overload.jsonl
+scripts/overload.py plot journal/plots/overload.jsonl journal/plots/overload.svg
 sudo scripts/overload.py --beside point network 500000      # with a live producer and a batch of 16 MiB
 ```
 

@@ -5,7 +5,7 @@
 //!
 //! Accounts live in *segments*: connected groups of bounded size, each whole on one worker. An epoch
 //! finds which segments make up each ring, so its cost follows its changes, and not the number of
-//! accounts that change ring. `docs/rings.md` explains that, and argues that it is right.
+//! accounts that change ring. `README.md` explains that, and argues that it is right.
 //!
 //! | To see | Read |
 //! |---|---|
