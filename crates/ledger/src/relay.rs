@@ -245,11 +245,31 @@ mod tests {
     use super::*;
     use crate::blobs::FragmentMessage;
     use crate::message::{Kind, RaftMessage};
+    use crate::timing::{RELAY_AWAITS, RELAY_GATHER};
     use crate::{BlobId, Urgency};
 
     const ORIGIN: NodeId = NodeId(9);
     const ENVELOPE: Envelope =
         Envelope::Raft(RaftMessage { term: 1, kind: Kind::HeartbeatReply(None) });
+
+    #[test]
+    fn a_fresh_spread_after_a_lost_reply_is_answered_with_one_packet() {
+        let mut relay = Relays::new(&Config::new(NodeId(0), 10), &State::new(10));
+        // For each reply in turn, whether it makes the relay send the origin a packet.
+        let round = |relay: &mut Relays, replying: &[u32], now| {
+            let envelopes = vec![([1, 2, 3].map(NodeId).into(), ENVELOPE)];
+            relay.receive(ORIGIN, RelayMessage::Spread(envelopes), now);
+            Vec::from_iter(replying.iter().map(|&node| {
+                relay.receive(NodeId(node), RelayMessage::Replies(vec![(ORIGIN, ENVELOPE)]), now);
+                !relay.take_due(now).is_empty()
+            }))
+        };
+        for (lost_at, pause) in [(Duration::ZERO, RELAY_GATHER), (RELAY_AWAITS, RELAY_AWAITS)] {
+            assert_eq!(round(&mut relay, &[2, 3], lost_at), [false; 2]);
+            assert_eq!(relay.take_due(lost_at + RELAY_GATHER).len(), 1);
+            assert_eq!(round(&mut relay, &[1, 2, 3], lost_at + pause), [false, false, true]);
+        }
+    }
 
     #[test]
     fn a_relay_that_is_much_slower_than_the_others_is_passed_over_for_a_while() {
