@@ -93,7 +93,7 @@ an idle cluster.
 - **Both graphs miss the target narrowly.** In the sixth, p99 was 349 ms for `payments` and 310 for `identity-skewed`.
 - **`payments` has a better median and a worse tail than in the fourth.** Five of its six late epochs were among the
   first 53, and three of those came together, just after the leader had swapped some members of a replica. Late epochs
-  of `identity-skewed` bunched too, at 120 to 128. We have not read those traces.
+  of `identity-skewed` bunched too, at 120 to 128. [Their traces](late-epochs.md) explain most of them.
 - **The fourth run of `identity-skewed` had hidden a failure.** One replica stopped in epoch 1 on the solver's assertion
   that only a probe is withdrawn, and started again. We had read the latencies and digests, but not the logs.
 - **Four hops gained less than the guard foresaw.** Solving fell from 159 ms to 117, because the labeller waited 40 ms

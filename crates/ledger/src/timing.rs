@@ -44,6 +44,9 @@ pub const NO_FORECASTS_AFTER_LATE_BLOB: Duration = Duration::from_secs(5);
 /// The same after a forecast has proved wrong, so that a lasting cause costs few recoveries.
 pub const NO_FORECASTS_AFTER_WRONG_ONE: Duration = Duration::from_secs(600);
 
+/// A lull begins this long after a node has applied an announcement. By then it has passed the news on.
+pub const LULL_AFTER_ANNOUNCEMENT: Duration = Duration::from_millis(50);
+
 /// How long a command lingers if no epoch waits for it. An entry costs every node a sync.
 pub const BACKGROUND_LINGER_PER_NODE: Duration = Duration::from_millis(2);
 

@@ -6,6 +6,7 @@ use rand::rngs::StdRng;
 
 use super::backoff::Backoff;
 use super::clocks::Reading;
+use super::compaction::Compaction;
 use super::driver::RaftDriver;
 use super::election_timer::ElectionTimer;
 use super::finality::Finality;
@@ -68,6 +69,7 @@ pub(crate) struct Consensus {
     yielding: Option<Yielding>,
     fetches: LogFetches,
     reader: Reader,
+    compaction: Compaction,
 }
 
 impl Consensus {
@@ -102,6 +104,7 @@ impl Consensus {
             yielding: None,
             fetches: LogFetches::default(),
             reader: Reader::default(),
+            compaction: Compaction::default(),
         };
         consensus.reconfigure(membership);
         consensus
@@ -757,8 +760,9 @@ impl Consensus {
         Vec::new()
     }
 
-    /// Lets a leader know who is waiting to hear of what it has just applied.
-    pub fn note_applied(&mut self, changes: &Changes) {
+    /// Takes what the state has just applied, which tells a leader who is waiting to hear of it.
+    pub fn note_applied(&mut self, changes: &Changes, now: Duration) {
+        self.compaction.note_applied(changes, now);
         if let Some(leader) = &mut self.leading {
             leader.note_applied(changes);
         }
@@ -820,16 +824,13 @@ impl Consensus {
     }
 
     /// Trims the log behind `state`, if it has grown long enough, and notes its format on the disk.
-    pub fn compact(&mut self, state: &State, writer: &mut LogWriter) {
+    pub fn compact(&mut self, state: &State, writer: &mut LogWriter, now: Duration) {
         self.driver.log_mut().raise_format(state.format(), writer);
-        let (log, every) = (self.driver.log(), self.config.snapshot_every);
-        // Were all nodes to write a snapshot at once, the next commit would wait for it.
-        let stagger = 1.0 + f64::from(self.config.node.0) / f64::from(4 * self.membership.ids());
         if !self.is_yielding()
-            && state.format() >= crate::format::OLDEST_SPOKEN_FORMAT
-            && log.wants_snapshot(state.applied(), every, stagger)
+            && self.compaction.is_due(self.driver.log(), state, &self.config, now)
         {
-            self.driver.compact(state.applied(), &encode(state), every / 2, writer);
+            let keep = self.config.snapshot_every / 2;
+            self.driver.compact(state.applied(), &encode(state), keep, writer);
         }
     }
 }

@@ -293,9 +293,9 @@ impl Log {
 
     /// Whether a snapshot at `applied` is worth writing. Waiting until the entries outweigh the
     /// last one keeps the cost of a large state in proportion to the traffic.
-    pub(super) fn wants_snapshot(&self, applied: u64, every: u64, stagger: f64) -> bool {
-        (applied - self.snapshot.at.index) as f64 >= every.max(1) as f64 * stagger
-            && self.bytes_since_snapshot as f64 >= self.snapshot.data.len() as f64 * stagger
+    pub(super) fn wants_snapshot(&self, applied: u64, every: u64, share: f64) -> bool {
+        (applied - self.snapshot.at.index) as f64 >= every.max(1) as f64 * share
+            && self.bytes_since_snapshot as f64 >= self.snapshot.data.len() as f64 * share
     }
 
     /// Replaces the stored entries through `index` with the state that they led to.
