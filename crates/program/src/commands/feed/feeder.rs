@@ -35,7 +35,7 @@ use super::{Pace, Source};
 const EPOCHS_AHEAD: usize = 16;
 
 pub struct Feeder {
-    /// One for each producer that this process plays. The first also closes epochs, and listens.
+    /// One for each producer that this process plays. The first also listens.
     pub clients: Vec<Client>,
     pub part: Part,
     /// Without a pace, each epoch is due as soon as the last is announced.
@@ -208,9 +208,10 @@ impl Run {
         let (epoch, batches) = (sent.epoch, sent.in_flight.started);
         let Feeder { clients, part, .. } = &self.feeder;
         let is_finished = epoch < self.acknowledged.load(Relaxed);
+        let voter = sent.in_flight.voter(&clients[0], *part);
         let vote = async |after| match is_finished {
             true => Ok(()),
-            false => lanes::close(&clients[0], epoch, *part, after).await,
+            false => lanes::close(&voter, epoch, *part, after).await,
         };
         let drain = async { sent.in_flight.drain_to(0).await.map(|()| sent.due.elapsed()) };
         // A vote can wait for one producer's batches, so with more it leaves once all are in.

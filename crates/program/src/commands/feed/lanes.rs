@@ -28,6 +28,8 @@ pub(super) struct InFlight {
     unacknowledged: JoinSet<Result<()>>,
     /// How many have been started in all.
     pub started: u32,
+    /// The lane that the latest took.
+    last_lane: Option<Producer>,
 }
 
 pub(super) struct Lanes {
@@ -48,12 +50,12 @@ impl Lanes {
     pub fn new(clients: &[Client], part: Part, first_open: u64) -> Self {
         let producers: Vec<Producer> = match clients {
             [client] => {
-                let producer = client.producer(LINKS, &name(part));
+                let producer = producer_of(client, part);
                 (0..LANES).map(|lane| producer.shifted(lane)).collect()
             }
             _ => {
                 let parts = clients.iter().zip(part.split(clients.len() as u64));
-                parts.map(|(client, part)| client.producer(LINKS, &name(part))).collect()
+                parts.map(|(client, part)| producer_of(client, part)).collect()
             }
         };
         let producers = producers.into_iter().map(Arc::new).collect();
@@ -95,6 +97,7 @@ impl Lanes {
         let (producer, sequence) = (self.free_lane(lane).clone(), self.next_sequence);
         self.next_sequence += 1;
         in_flight.started += 1;
+        in_flight.last_lane = Some(Producer::clone(&producer));
         in_flight.unacknowledged.spawn(async move {
             let batch = encode(&changes)?;
             let mut pause = AHEAD_PAUSES[0];
@@ -117,6 +120,11 @@ impl Lanes {
 }
 
 impl InFlight {
+    /// The vote to close follows the last batch, since only batches learn to avoid a slow node.
+    pub fn voter(&self, client: &Client, part: Part) -> Producer {
+        self.last_lane.clone().unwrap_or_else(|| producer_of(client, part))
+    }
+
     /// Waits until at most `remaining` batches are unacknowledged.
     pub async fn drain_to(&mut self, remaining: usize) -> Result<()> {
         while self.unacknowledged.len() > remaining {
@@ -126,8 +134,8 @@ impl InFlight {
     }
 }
 
-fn name(part: Part) -> String {
-    format!("load-{}-of-{}", part.index(), part.count())
+fn producer_of(client: &Client, part: Part) -> Producer {
+    client.producer(LINKS, &format!("load-{}-of-{}", part.index(), part.count()))
 }
 
 pub(super) async fn back_off(pause: &mut Duration) {
@@ -135,13 +143,56 @@ pub(super) async fn back_off(pause: &mut Duration) {
     *pause = (*pause * 2).min(AHEAD_PAUSES[1]);
 }
 
-/// Says that this part is done with `epoch` once so many `batches` of its producer are in.
-pub(super) async fn close(client: &Client, epoch: u64, part: Part, batches: u32) -> Result<()> {
-    let (producer, mut pause) = (client.producer(LINKS, &name(part)), AHEAD_PAUSES[0]);
+/// Says that this part is done with `epoch` once so many `batches` of that `producer` are in.
+pub(super) async fn close(producer: &Producer, epoch: u64, part: Part, batches: u32) -> Result<()> {
+    let mut pause = AHEAD_PAUSES[0];
     loop {
         match producer.close_after(batches, epoch, part.index(), part.count()).await {
             Err(error) if error.code() == Some("epoch-ahead") => back_off(&mut pause).await,
             outcome => return outcome.with_context(|| format!("cannot close epoch {epoch}")),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use tidewater::client::Options;
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy, sink};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// A node that acknowledges anything with these `headers`, and reports the first line of each request.
+    async fn node(headers: &'static str) -> (String, mpsc::Receiver<String>) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, (heard, requests)) = (listener.local_addr().unwrap(), mpsc::channel());
+        let reply = format!("HTTP/1.1 200 OK\r\n{headers}connection: close\r\n\r\n{{\"epoch\":1}}");
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                let (mut socket, mut line) = (BufReader::new(socket), String::new());
+                socket.read_line(&mut line).await.unwrap();
+                heard.send(line).unwrap();
+                socket.write_all(reply.as_bytes()).await.unwrap();
+                socket.shutdown().await.unwrap();
+                copy(&mut socket, &mut sink()).await.ok();
+            }
+        });
+        (address.to_string(), requests)
+    }
+
+    #[tokio::test]
+    async fn the_vote_does_not_go_to_a_slow_node_that_the_batches_have_left() {
+        let (slow, quick) = (node("tidewater-slow: true\r\n").await, node("").await);
+        let patient = Options { quiet: Duration::from_secs(60), ..Options::default() };
+        let clients = [Client::with_options([slow.0, quick.0], patient).unwrap()];
+        let (mut lanes, mut in_flight) =
+            (Lanes::new(&clients, Part::WHOLE, 1), InFlight::default());
+        lanes.send(0, 1, vec![Change { from: 1, to: 2, delta: 1 }], &mut in_flight);
+        in_flight.drain_to(0).await.unwrap();
+        close(&in_flight.voter(&clients[0], Part::WHOLE), 1, Part::WHOLE, 1).await.unwrap();
+        assert!(slow.1.try_recv().unwrap().starts_with("PUT "));
+        assert!(quick.1.try_recv().unwrap().starts_with("POST /v1/epochs/1/close"));
     }
 }
