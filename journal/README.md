@@ -170,6 +170,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Add up what the fixes for lost data and stalls cost in latency, disk and formats. |
 | [epoch-trace](epoch-trace.md) | Every node always records what it does, and one command finds an epoch's critical path. |
 | [finite-resources](finite-resources.md) | Give the simulator links, disks and processors that run out, and check that they are busy with work that is needed. |
+| [late-epochs](late-epochs.md) | Take the ledger's snapshots just after an announcement, and send each vote with its last batch. Leave the close and the announcement as they are. |
 | [latency-guard](latency-guard.md) | The real nodes run the real job on a small graph in virtual time, with each record charged as many. |
 | [measuring-latency](measuring-latency.md) | Fix every due instant in advance, and let skew count against us. |
 | [outside-check-of-rollbacks-and-alerts](outside-check-of-rollbacks-and-alerts.md) | In 33 runs with 398 faults, no acknowledged batch was lost, and no digest or ring was wrong. The check found three bugs, which are now fixed. One of them lost alerts on their way to Kafka. The check used only the documents and the program, without the source. Its last runs were on dd19842b. |

@@ -6,8 +6,8 @@ batch. Leave the close and the announcement as they are.
 ## The problem
 
 In the [sixth traced run](traced-runs.md), 6 epochs of `payments` and 9 of `identity-skewed` took over 300 ms. Only
-seven epochs had traces from every node, since one epoch's come to about 15 MB. Three of those were late. For the rest we
-had only each node's timings.
+seven epochs had traces from every node, since one epoch's come to about 15 MB. Three of those were late. For the rest
+we had only each node's timings.
 
 ## A usual epoch
 

@@ -9,8 +9,11 @@
 
 The first machines are the nodes, in the order of `--hosts`. The next `--feeders` generate the load, in `--parts`
 producers each. A node leaves its log, its timings and its use of memory and CPU in `--out`, and a producer its record.
-Gather those, and run `tidewater check part-*.jsonl` and `tidewater trace *.trace` on any machine. If the cluster does
-not form, every machine stops with an error. Linux only.
+Gather those, and run `tidewater check part-*.jsonl` and `tidewater trace *.trace` on any machine. Those traces are
+large, so they cover few epochs. With `--explain-at`, the feeders also leave reports on many. That slows the next 20
+epochs or so, which the run must have, and which should not be counted.
+
+If the cluster does not form, every machine stops with an error. Linux only.
 """
 
 import argparse
@@ -28,9 +31,12 @@ import sys
 import time
 import urllib.request
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 PORT = 7400
+# How many slow epochs each feeder explains.
+EXPLAINED = 7
 
 
 def get(options, path, parse=json.load, index=None):
@@ -171,6 +177,28 @@ def serve(options, deadline):
         time.sleep(3)
 
 
+def explain(options: argparse.Namespace, record: Path) -> bool:
+    """Runs `tidewater trace` on this feeder's share of the epochs: the slowest, and one of middling latency.
+
+    Returns False if the producer's `record` has yet to reach `--explain-at`."""
+    lines = record.read_text().split("\n")[2:-1][: options.explain_at]
+    if len(lines) < options.explain_at:
+        return False
+    share = map(json.loads, lines[options.index - len(options.hosts) :: options.feeders])
+    epochs = [it["epoch"] for it in sorted(share, key=lambda it: -it["latency_ms"])]
+    words = [options.program, "trace", "--to", f"{options.hosts[0]}:{PORT}", "--ca", options.cluster / "ca.pem"]
+    words += ["--token-file", options.cluster / "read.token"]
+
+    def report(epoch: int) -> None:
+        with open(options.out / f"epoch-{epoch}.txt", "w") as file:
+            subprocess.run(["nice", *words, "--epoch", str(epoch)], stdout=file, stderr=file)
+
+    # A node packs one trace at a time, so more requests would only time out.
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(report, sorted({*epochs[:EXPLAINED], *epochs[len(epochs) // 2 :][:1]})))
+    return True
+
+
 def feed(options, deadline):
     form = [options.program, "form", options.cluster, "--ticket", options.ticket]
     if subprocess.run(form, stdout=subprocess.DEVNULL).returncode:
@@ -183,7 +211,9 @@ def feed(options, deadline):
         with open(options.out / f"part-{part}.jsonl", "w") as record:
             share = f"{part}/{options.feeders * options.parts}"
             producers.append(subprocess.Popen([*words, "--part", share], stdout=record))
+    has_explained = not options.explain_at
     while time.monotonic() < deadline and any(producer.poll() is None for producer in producers):
+        has_explained = has_explained or explain(options, options.out / f"part-{first}.jsonl")
         time.sleep(0.2)
     for producer in producers:
         producer.kill()
@@ -205,6 +235,7 @@ def main():
     parser.add_argument("--parts", type=int, default=2)
     parser.add_argument("--epochs", type=int, default=30)
     parser.add_argument("--freeze-at", type=int, help="the epoch after which the largest minority is frozen for good")
+    parser.add_argument("--explain-at", type=int, help="the epoch after which feeders report on the slowest so far")
     parser.add_argument("--timeout", type=float, default=540, help="seconds")
     parser.add_argument("--forming-timeout", type=float, default=60, help="seconds that a node waits for its cluster")
     parser.add_argument("--data", required=True, type=Path, help="the node's folder, which is deleted")
@@ -216,6 +247,8 @@ def main():
     options = parser.parse_intermixed_args()
     if options.prepare and options.index != 0:
         parser.error("--prepare is for machine 0")
+    if options.explain_at and options.explain_at >= options.epochs:
+        parser.error("--explain-at must be less than --epochs, since the nodes stop after the last")
     options.out.mkdir(parents=True, exist_ok=True)
     if options.prepare:
         return prepare(options)

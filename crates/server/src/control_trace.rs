@@ -43,7 +43,9 @@ impl ControlTrace {
 
     pub(crate) fn disk_asked(&mut self, id: DiskId, request: &DiskRequest) {
         let (label, bytes) = match request {
-            DiskRequest::WriteLog(_) => ("log", 0),
+            DiskRequest::WriteLog(changes) => {
+                ("log", changes.iter().flat_map(|it| &it.1).map(|it| it.len() as u64).sum())
+            }
             DiskRequest::PutFragment { bytes, urgency: Urgency::Urgent, .. } => {
                 ("fragment", bytes.len() as u64)
             }

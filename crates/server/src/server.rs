@@ -335,9 +335,10 @@ fn queue_bytes(memory: u64) -> usize {
     (memory / 16).clamp(16 << 20, 256 << 20) as usize
 }
 
-/// What a node keeps of its trace. The most is a few minutes' worth, in a busy cluster of 128.
+/// What a node keeps of its trace. The most is about ten minutes' worth, in a busy cluster of 128.
+/// A small machine can spare a smaller share.
 fn trace_bytes(memory: u64) -> usize {
-    (memory / 512).min(32 << 20) as usize
+    (memory.saturating_sub(4 << 30) / 96).max(memory / 512).min(128 << 20) as usize
 }
 
 fn node_settings(

@@ -40,9 +40,9 @@ pub(crate) fn cause<'a>(
     event: &Event,
 ) -> Option<Event<'a>> {
     let began = occasion(merged, node, event).map_or(event.at, |it| it.at + INTAKE_MICROS);
-    // The control thread dates a disk's answer itself, in the course of its turn.
-    let is_in_time =
-        |it: &Event| ready_at(it) <= if it.kind == Kind::Disk { event.at } else { began };
+    // In the course of its turn, the control thread dates a disk's answer, and looks for a complete epoch.
+    let is_seen_late = |it: &Event| it.kind == Kind::Disk || it.label == "complete";
+    let is_in_time = |it: &Event| ready_at(it) <= if is_seen_late(it) { event.at } else { began };
     let last = |may_cause: &dyn Fn(&Event) -> bool| {
         let earlier = merged.before(node, asked_at(event).checked_sub(1)?);
         earlier.filter(|it| is_in_time(it) && may_cause(it)).max_by_key(|it| ready_at(it)).copied()
@@ -68,7 +68,11 @@ pub(crate) struct Digest<'a> {
 
 impl<'a> Digest<'a> {
     pub fn find(merged: &Merged<'a>) -> Option<Self> {
-        let is_root = |&(node, _): &(u64, _)| merged.roots.get(&node) == Some(&node);
+        // A trace names today's root, which may have replaced the epoch's.
+        let is_proposal = |it: &Event| (it.kind, it.label) == (Kind::Sent, "propose digest");
+        let is_root = |&(node, _): &(u64, _)| {
+            merged.roots.get(&node) == Some(&node) || merged.events[&node].iter().any(is_proposal)
+        };
         let (root, complete) = merged.marks("complete").into_iter().find(is_root)?;
         let is_sent = |it: &Event| (it.kind, it.label) == (Kind::Received, "propose digest");
         let sent =

@@ -54,6 +54,9 @@ impl Summary {
                 }
                 Kind::Written if event.lane != Event::BULK_LANE => add("queued", "socket", waited),
                 Kind::Machine if waited > 0 => add("queued", label, waited),
+                Kind::Machine if label == "stolen" => {
+                    add("stolen", "in 100 ms", cpu.saturating_mul(100_000) / took.max(1));
+                }
                 Kind::Disk => add("disk", label, took),
                 Kind::Request if took > 0 => add("request", label, took),
                 _ => {}
