@@ -106,7 +106,7 @@ impl Leader {
         self.trimming.follow(cx, announcer, situation.laggards(), input_waits);
 
         let straggler = self.stragglers.find(cx, announcer, detector, damping);
-        let survey = detector.survey(cx, damping, straggler.as_ref().map(|it| it.node));
+        let survey = detector.survey(cx, announcer, damping, straggler.as_ref().map(|it| it.node));
         let poorly_linked = survey.poorly_linked();
         self.detector.note_unsound(&poorly_linked, cx.now);
         let situation = Situation { cx, announcer, unsaved, detector: &self.detector, space };

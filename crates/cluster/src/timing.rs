@@ -205,7 +205,9 @@ pub(crate) const LATE_WITH_SAVE: Duration = millis(1500);
 pub(crate) const FIRST_SWAP_AFTER: Duration = seconds(6);
 /// How long a generation runs before a swap, if its members can keep their state, and if they cannot.
 pub(crate) const SWAP_BY_ROLLBACK_AFTER: Duration = seconds(60);
-pub(crate) const SWAP_BY_RESTORE_AFTER: Duration = seconds(300);
+pub(crate) const SWAP_BY_RESTORE_AFTER: Duration = seconds(120);
+/// The same if it is the only one, so that announcements wait for the swap.
+pub(crate) const SWAP_ALONE_AFTER: Duration = seconds(300);
 
 // Checkpoints.
 

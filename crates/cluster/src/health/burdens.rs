@@ -9,12 +9,13 @@ use std::time::Duration;
 use tidewater_ledger::{Cut, GenerationRecord, NodeId, State};
 use tidewater_progress::{Epoch, Generation, WorkerId};
 
+use crate::announce::Announcer;
 use crate::context::Context;
-use crate::placement::{FEWEST_WITH_SPARES, placement};
+use crate::placement::{FEWEST_WITH_SPARES, Threshold, placement};
 use crate::protocol::Signals;
 use crate::timing::{
     BURDEN_OF_SPARE_REMEMBERED, BURDEN_REMEMBERED, FIRST_SWAP_AFTER, LATE_WITH_SAVE,
-    SWAP_BY_RESTORE_AFTER, SWAP_BY_ROLLBACK_AFTER,
+    SWAP_ALONE_AFTER, SWAP_BY_RESTORE_AFTER, SWAP_BY_ROLLBACK_AFTER,
 };
 
 const LEADING: f64 = 70.0;
@@ -27,6 +28,10 @@ const TAKERS_ONE_IN: u32 = 6;
 /// The burden that a swap must take off a replica. One that needs a whole restore, or that no other
 /// replica covers for, must gain twice that.
 const LEAST_GAIN: u32 = 30;
+/// A replica that is first with under one epoch in so many is not missed while it starts again.
+const SELDOM_FIRST_ONE_IN: usize = 4;
+/// Any other is interrupted only for members that have lost half of their time.
+const CRIPPLING_BURDEN: u32 = 50;
 
 #[derive(Default)]
 pub(super) struct Burdens {
@@ -120,22 +125,34 @@ impl Burdens {
         (average + office) as u32
     }
 
-    /// The burden that a swap of members for spares must take off a generation to be worth making now.
-    pub fn least_gain(&self, cx: &Context, record: &GenerationRecord) -> u32 {
-        let seen_at = self.seen_at.get(&record.generation).copied().unwrap_or(cx.now);
+    /// What a swap of members for spares must gain a generation to be worth making now.
+    pub fn threshold(
+        &self,
+        cx: &Context,
+        announcer: &Announcer,
+        record: &GenerationRecord,
+    ) -> Threshold {
+        let (state, generation) = (cx.state(), record.generation);
+        let seen_at = self.seen_at.get(&generation).copied().unwrap_or(cx.now);
         let measured_since = self.measured.map_or(cx.now, |(since, _)| since);
-        let (wait, gain) = if cx.state().checkpoint().is_none() && seen_at <= measured_since {
+        let is_first = state.checkpoint().is_none() && seen_at <= measured_since;
+        let (wait, least_gain) = if is_first {
             (FIRST_SWAP_AFTER, LEAST_GAIN)
-        } else if cx.state().checkpoints().is_owner(record.generation)
-            && cx.generations().count() > 1
-        {
+        } else if cx.generations().count() == 1 {
+            (SWAP_ALONE_AFTER, 2 * LEAST_GAIN)
+        } else if state.checkpoints().is_owner(generation) {
             (SWAP_BY_ROLLBACK_AFTER, LEAST_GAIN)
         } else {
             (SWAP_BY_RESTORE_AFTER, 2 * LEAST_GAIN)
         };
         // Under a backlog every member looks burdened, and a replay would only add to it.
-        let keeps_up = cx.state().unannounced().next() >= cx.state().open_epoch();
-        if keeps_up && cx.now >= seen_at.max(measured_since) + wait { gain } else { u32::MAX }
+        let keeps_up = state.unannounced().next() >= state.open_epoch();
+        if !keeps_up || cx.now < seen_at.max(measured_since) + wait {
+            return Threshold::NEVER;
+        }
+        let all: usize = cx.generations().map(|it| announcer.recent_wins(it.generation)).sum();
+        let is_free = is_first || SELDOM_FIRST_ONE_IN * announcer.recent_wins(generation) < all;
+        Threshold { least_gain, least_burden: if is_free { 0 } else { CRIPPLING_BURDEN } }
     }
 }
 

@@ -9,6 +9,7 @@ use tidewater_progress::Generation;
 use super::burdens::Burdens;
 use super::poor_links::{Reports, delayed_by_losses};
 use super::{FlapDamping, Monitor};
+use crate::announce::Announcer;
 use crate::builds::mixed_builds;
 use crate::checkpoint::{DiskSpace, cost};
 use crate::context::Context;
@@ -309,7 +310,7 @@ impl FailureDetector {
         self.heartbeats().filter(|(_, it)| it.has_damage).map(|(node, _)| node)
     }
 
-    pub fn survey(&self, cx: &Context, damping: &FlapDamping, straggler: Option<NodeId>) -> Survey {
+    pub fn survey(&self, cx: &Context, announcer: &Announcer, damping: &FlapDamping, straggler: Option<NodeId>) -> Survey {
         let members = cx.generations_and_shadows().flat_map(|it| &it.members).map(|it| it.node);
         // Those of a replica that has just been stopped may still have theirs.
         let holders = holders_of_checkpoint(cx.state(), &cx.config).into_iter().flatten();
@@ -334,7 +335,7 @@ impl FailureDetector {
             cx.state().generation(replica).map_or_else(Running::default, |record| Running {
                 members: record.members.clone(),
                 overtaken: self.find_member(record, |it| it.overtaken).is_some(),
-                least_gain: self.burdens.least_gain(cx, record),
+                threshold: self.burdens.threshold(cx, announcer, record),
             })
         };
         let damaged = self.damaged().filter(|&it| cx.state().membership().is_voter(it)).count();

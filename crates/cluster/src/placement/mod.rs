@@ -21,4 +21,4 @@ pub(crate) use self::planner::{Change, NodeHealth, Presence, Running, Survey, ne
 pub(crate) use self::ranks::{Burdens, assign_ranks, give_the_root_a_share};
 pub use self::size::fewest_nodes;
 pub(crate) use self::size::{fewest_members, most_members};
-pub(crate) use self::spares::FEWEST_WITH_SPARES;
+pub(crate) use self::spares::{FEWEST_WITH_SPARES, Threshold};

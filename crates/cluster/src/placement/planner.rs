@@ -16,7 +16,7 @@ use super::cover::BadLinks;
 use super::mixed::{Fit, Mixed};
 use super::plan::Cause;
 use super::size::fewest_in_home;
-use super::spares::{FEWEST_WITH_SPARES, Incumbent, choose_few, choose_members, most_spares};
+use super::spares::{FEWEST_WITH_SPARES, Incumbent, Threshold, choose_few, choose_members, most_spares};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Presence {
@@ -55,8 +55,7 @@ pub(crate) struct NodeHealth {
 pub(crate) struct Running {
     pub members: Vec<Member>,
     pub overtaken: bool,
-    /// The burden that a swap of members for spares must take off it.
-    pub least_gain: u32,
+    pub threshold: Threshold,
 }
 
 #[derive(Clone, Debug)]
@@ -424,7 +423,7 @@ impl Survey {
         let spares = most_spares(home.len()).min(home.len().saturating_sub(fewest));
         let incumbent = sound.map(|it| Incumbent {
             members: it.members.iter().map(|member| member.node).collect(),
-            least_gain: it.least_gain,
+            threshold: it.threshold,
         });
         let burden = |node| self.health(node).burden;
         // A merged replica has a restore and a backlog to get through. But even a bare majority keeps some

@@ -43,7 +43,8 @@ fn settle(survey: &mut Survey) -> Vec<(u32, Vec<u32>)> {
     while let Some(Change { replica, members, .. }) = next_change(survey) {
         history.push((replica, members.iter().map(|member| member.node.0).collect()));
         members.iter().for_each(|it| survey.nodes[it.node.index()].holds_workers = true);
-        survey.replicas[replica as usize] = Running { members, overtaken: false, least_gain: 30 };
+        let threshold = Threshold { least_gain: 30, least_burden: 0 };
+        survey.replicas[replica as usize] = Running { members, overtaken: false, threshold };
         assert!(history.len() < 10, "it never settles: {history:?}");
     }
     history

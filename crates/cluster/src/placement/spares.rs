@@ -23,10 +23,34 @@ pub(super) fn most_spares(nodes: usize) -> usize {
     3 * nodes / 16
 }
 
-/// A generation that works, and what a successor must gain to be worth starting.
+/// What a swap of members for spares must gain to be worth making.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Threshold {
+    /// The burden that it must take off the replica.
+    pub least_gain: u32,
+    /// A node's burden counts towards that only if it is at least this.
+    pub least_burden: u32,
+}
+
+impl Threshold {
+    pub const NEVER: Threshold = Threshold { least_gain: u32::MAX, least_burden: 0 };
+}
+
+/// A generation that works.
 pub(super) struct Incumbent {
     pub members: BTreeSet<NodeId>,
-    pub least_gain: u32,
+    pub threshold: Threshold,
+}
+
+impl Incumbent {
+    fn is_outdone_by(&self, others: &BTreeSet<NodeId>, burden: impl Fn(NodeId) -> u32) -> bool {
+        let Threshold { least_gain, least_burden } = self.threshold;
+        let worth = |members: &BTreeSet<NodeId>| {
+            let burdens = members.iter().map(|&it| burden(it)).filter(|&it| it >= least_burden);
+            i64::from(BEARABLE_BURDEN) * members.len() as i64 - burdens.map(i64::from).sum::<i64>()
+        };
+        worth(others) >= worth(&self.members) + i64::from(least_gain)
+    }
 }
 
 /// The nodes of `home` that should be members, if so many may be `spares`.
@@ -39,13 +63,10 @@ pub(super) fn choose_members(
     let mut worst = Vec::from_iter(home.iter().copied().filter(|&it| burden(it) > BEARABLE_BURDEN));
     worst.sort_by_key(|&node| Reverse(burden(node)));
     let best = &home - &worst.into_iter().take(spares).collect();
-    let worth = |members: &BTreeSet<NodeId>| -> i64 {
-        members.iter().map(|&node| i64::from(BEARABLE_BURDEN) - i64::from(burden(node))).sum()
-    };
     let will_do = |it: &Incumbent| {
         it.members.is_subset(&home)
             && it.members.len() + spares >= home.len()
-            && worth(&best) < worth(&it.members) + i64::from(it.least_gain)
+            && !it.is_outdone_by(&best, &burden)
     };
     incumbent.filter(will_do).map_or(best, |it| it.members)
 }
@@ -63,11 +84,10 @@ pub(super) fn choose_few(
     // Clients that list every node tend to send to the first few.
     nodes.sort_by_cached_key(|&node| (cost(node), Reverse(node)));
     let best = nodes.into_iter().take(count).collect();
-    let total = |members: &BTreeSet<NodeId>| members.iter().map(|&it| burden(it)).sum::<u32>();
     let will_do = |it: &Incumbent| {
         it.members.is_subset(&home)
             && it.members.len() == count
-            && total(&it.members) < total(&best).saturating_add(it.least_gain)
+            && !it.is_outdone_by(&best, &burden)
     };
     incumbent.filter(will_do).map_or(best, |it| it.members)
 }

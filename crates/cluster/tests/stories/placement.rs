@@ -74,3 +74,42 @@ fn a_starved_leader_of_a_large_cluster_hands_over_once_to_a_quick_node() {
     world.finish_epochs(31, 2);
     assert_eq!(world.node(0).ledger().term(), term + 1);
 }
+
+#[test]
+fn the_replica_that_clients_rely_on_is_interrupted_only_for_a_crippled_member() {
+    let mut world = World::new(32, |config| {
+        frequent_checkpoints(config);
+        (config.replicas, config.workers, config.checkpoints.changes_one_in) = (2, 16, 0);
+    });
+    let run = |world: &mut World, epochs| {
+        for _ in 0..epochs {
+            world.finish_epochs(world.leader(0), 1);
+            world.run_for(seconds(2));
+        }
+    };
+    run(&mut world, 8);
+    let record = |world: &World, replica| {
+        world.node(0).ledger().state().generation(replica).unwrap().clone()
+    };
+    let saver = world.node(0).ledger().state().checkpoint().unwrap().cut().generation;
+    let ours = u32::from(record(&world, 1).generation == saver);
+    let last = |world: &World, replica| record(world, replica).members.last().unwrap().node.0;
+    let (burdened, rival) = (last(&world, ours), last(&world, 1 - ours));
+
+    world.slow_down(rival, 4, 1);
+    world.steal_from(burdened, 45);
+    run(&mut world, 40);
+    assert_eq!(record(&world, ours).generation, saver);
+
+    world.steal_from(burdened, 75);
+    run(&mut world, 10);
+    assert!(!world.members(0).contains(&burdened));
+
+    // Once the other replica is first, a swap costs the clients nothing.
+    let burdened = last(&world, ours);
+    world.slow_down(rival, 1, 1);
+    world.slow_down(burdened, 4, 1);
+    (0..32).for_each(|node| world.steal_from(node, if node == burdened { 45 } else { 0 }));
+    run(&mut world, 40);
+    assert!(!world.members(0).contains(&burdened));
+}
