@@ -199,6 +199,8 @@ pub(crate) const WAIT_FOR_COVER: Duration = seconds(300);
 pub(crate) const BURDEN_REMEMBERED: Duration = seconds(30);
 /// The same for a spare's, as it falls. A machine looks better than it is while it has no workers.
 pub(crate) const BURDEN_OF_SPARE_REMEMBERED: Duration = seconds(120);
+/// For how long a node's shortest round trips say how quick its machine is. That outlasts a load.
+pub(crate) const ROUND_TRIP_REMEMBERED: Duration = seconds(600);
 /// The least time after the median member at which another is late with a save. That is the next epoch.
 pub(crate) const LATE_WITH_SAVE: Duration = millis(1500);
 /// How long a new cluster takes input before its first swap. Until then there is little to replay.

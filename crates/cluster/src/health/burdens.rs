@@ -37,6 +37,7 @@ const CRIPPLING_BURDEN: u32 = 50;
 pub(super) struct Burdens {
     /// Each node's burden apart from leading, as a moving average.
     averages: BTreeMap<NodeId, f64>,
+    typical: Signals,
     /// When this leader first saw input, and when it last measured.
     measured: Option<(Duration, Duration)>,
     /// When it first saw each running generation.
@@ -71,11 +72,11 @@ impl Burdens {
             takers.clear();
         }
         self.follow_save(cx);
-        let typical = Signals::median(&Vec::from_iter(signals.iter().map(|it| it.1)));
+        self.typical = Signals::median(&Vec::from_iter(signals.iter().map(|it| it.1)));
         let members =
             BTreeSet::from_iter(cx.generations().flat_map(|it| &it.members).map(|it| it.node));
         for (node, signals) in signals {
-            let burden = signals.stolen_percent.saturating_sub(typical.stolen_percent) as f64
+            let burden = f64::from(self.stolen(*signals))
                 + TAKING_INPUT * f64::from(takers.contains(node))
                 + LATE_WITH_SAVES * f64::from(self.late.iter().all(|it| it.contains(node)));
             let average = self.averages.entry(*node).or_default();
@@ -110,6 +111,11 @@ impl Burdens {
                 unsaved().map(|it| saver.members[ranks[it as usize].index()].node).collect();
             save.is_judged = true;
         }
+    }
+
+    /// How much more is stolen from a node with these signals than from the median node.
+    pub fn stolen(&self, signals: Signals) -> u32 {
+        signals.stolen_percent.saturating_sub(self.typical.stolen_percent) as u32
     }
 
     pub fn of(&self, cx: &Context, node: NodeId) -> u32 {

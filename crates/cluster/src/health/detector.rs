@@ -8,6 +8,7 @@ use tidewater_progress::Generation;
 
 use super::burdens::Burdens;
 use super::poor_links::{Reports, delayed_by_losses};
+use super::speeds::Speeds;
 use super::{FlapDamping, Monitor};
 use crate::announce::Announcer;
 use crate::builds::mixed_builds;
@@ -28,6 +29,7 @@ pub(crate) struct FailureDetector {
     /// What a node's signals are held against, as of the last tick.
     baseline: Signals,
     burdens: Burdens,
+    speeds: Speeds,
 }
 
 struct Entry {
@@ -64,10 +66,10 @@ struct Entry {
 
 impl FailureDetector {
     pub fn new(cx: &Context, predecessor: Option<NodeId>, monitor: &Monitor) -> FailureDetector {
-        let (timeout, (entries, baseline, burdens)) =
+        let (timeout, (entries, baseline, burdens, speeds)) =
             (cx.config.failure_timeout, Default::default());
         let mut detector =
-            FailureDetector { entries, ticked_at: cx.now, timeout, baseline, burdens };
+            FailureDetector { entries, ticked_at: cx.now, timeout, baseline, burdens, speeds };
         detector.enrol_new_nodes(cx);
         // Nodes may have ended along with it. Without a predecessor, they may only be starting.
         for (node, entry) in cx.ids().zip(&mut detector.entries).filter(|_| predecessor.is_some()) {
@@ -143,6 +145,7 @@ impl FailureDetector {
         self.baseline = Signals::baseline(&signals);
         let by_node = Vec::from_iter(self.heartbeats().map(|(node, it)| (node, it.signals)));
         self.burdens.tick(cx, &by_node);
+        self.speeds.tick(gap, &by_node);
         // A bulk load is when a sound node is likeliest to seem dead, and also when a new generation
         // would have the most to replay. And where round trips are long, it would only add to the queues.
         self.timeout = (cost::bulk_replay_time(cx) / 2)
@@ -315,11 +318,15 @@ impl FailureDetector {
         // Those of a replica that has just been stopped may still have theirs.
         let holders = holders_of_checkpoint(cx.state(), &cx.config).into_iter().flatten();
         let holders = BTreeSet::from_iter(holders.chain(members));
+        // Without a checkpoint to go back to, every generation starts from nothing.
+        let is_state_kept = cx.state().checkpoint().is_some();
         let health = |(node, entry): (NodeId, &Entry)| NodeHealth {
             incarnation: cx.state().incarnation(node),
             stopped: entry.stopped,
             burden: self.burden(cx, node),
-            holds_workers: holders.contains(&node),
+            stolen: entry.heartbeat.as_ref().map_or(0, |it| self.burdens.stolen(it.signals)),
+            slowness: self.speeds.slowness(node),
+            holds_workers: is_state_kept && holders.contains(&node),
             is_voter: cx.state().membership().is_voter(node),
             presence: entry.presence(cx, self.timeout),
             lacks_disks: entry.lacks_disks(cx),

@@ -30,6 +30,7 @@ mod pauses;
 mod poor_links;
 mod readiness;
 pub(crate) mod shares;
+mod speeds;
 mod straggler;
 
 pub(crate) use self::burdens::recent_takers;

@@ -18,6 +18,9 @@ use super::plan::Cause;
 use super::size::fewest_in_home;
 use super::spares::{FEWEST_WITH_SPARES, Incumbent, Threshold, choose_few, choose_members, most_spares};
 
+/// Even a bare majority does without a few nodes that have this much of their time stolen, in percent.
+const STARVED: u32 = 25;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Presence {
     Present,
@@ -41,6 +44,10 @@ pub(crate) struct NodeHealth {
     pub lacks_disks: bool,
     /// How much less time it has for the job than the median node, in percent.
     pub burden: u32,
+    /// The part of that which other tenants of its host are taking just now.
+    pub stolen: u32,
+    /// How much longer than the quickest node's its round trips are at their best, in percent.
+    pub slowness: u32,
     /// Whether it has the state of some workers, which a generation could take over.
     pub holds_workers: bool,
     /// How often it has lately cost a generation, and whether it must wait for that.
@@ -109,7 +116,7 @@ pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
         let current = &survey.replicas[replica].members;
         let is_sound = fault.is_none() && !current.is_empty();
         let wanted =
-            survey.without_spares(home.clone(), is_sound.then_some(&survey.replicas[replica]));
+            survey.without_spares(home.clone(), is_divided, is_sound.then_some(&survey.replicas[replica]));
         let is_unchanged = wanted == current.iter().map(|member| member.node).collect();
         let others = survey.replicas.iter().enumerate().filter(|it| it.0 != replica);
         let is_blocked = others.flat_map(|it| &it.1.members).any(|it| wanted.contains(&it.node));
@@ -410,7 +417,7 @@ impl Survey {
     }
 
     /// The nodes of a replica's `home` that should be its members, given its generation if that is `sound`.
-    fn without_spares(&self, home: BTreeSet<NodeId>, sound: Option<&Running>) -> BTreeSet<NodeId> {
+    fn without_spares(&self, home: BTreeSet<NodeId>, is_divided: bool, sound: Option<&Running>) -> BTreeSet<NodeId> {
         let (voters, replicas) = (self.voters(), self.replicas.len());
         if voters < FEWEST_WITH_SPARES {
             return home;
@@ -429,10 +436,19 @@ impl Survey {
         // A merged replica has a restore and a backlog to get through. But even a bare majority keeps some
         // spares, since a leader that had to restore as well would lose its office.
         let merged = (replicas * self.most_members).min(fewest - fewest / 8).max(self.most_members);
-        let most = if is_merged { merged } else { self.most_members };
-        match self.most_members < share {
-            true => choose_few(home, most, burden, |it| self.health(it).holds_workers, incumbent),
-            false => choose_members(home, spares, burden, incumbent),
+        if self.most_members < share {
+            // To shrink for the loss of one more node would move half of the workers again.
+            let stays_merged = !is_divided && self.is_merged();
+            let most = if is_merged || stays_merged { merged } else { self.most_members };
+            let holds_workers = |node| self.health(node).holds_workers;
+            let slowness = |it| if holds_workers(it) { 0 } else { self.health(it).slowness };
+            choose_few(home, most, |it| burden(it) + slowness(it), holds_workers, incumbent)
+        } else if is_merged && spares == 0 && self.mixed.is_none() {
+            // A starved node would be given too few workers to shorten the restore.
+            let starved = |it| Some(self.health(it).stolen).filter(|&it| it >= STARVED);
+            choose_members(home, fewest / 16, |it| starved(it).unwrap_or(0), incumbent)
+        } else {
+            choose_members(home, spares, burden, incumbent)
         }
     }
 

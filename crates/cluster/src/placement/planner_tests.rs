@@ -20,6 +20,8 @@ fn settled_on(nodes: usize, replicas: usize, most_members: usize) -> Survey {
         holds_workers: false,
         penalty: 0,
         is_suppressed: false,
+        stolen: 0,
+        slowness: 0,
         may_stand_by: true,
     };
     let mut survey = Survey {
@@ -352,6 +354,34 @@ fn among_many_spares_one_takes_a_lost_members_place_and_keeps_it() {
     assert_eq!(settle(&mut survey), []);
     survey.nodes[249].burden = 70;
     assert_eq!(settle(&mut survey), [(1, Vec::from_iter((121..249).step_by(2)))]);
+}
+
+#[test]
+fn a_bare_majority_does_without_a_few_starved_nodes() {
+    let mut survey = settled(128, 2);
+    (0..9).for_each(|node| survey.nodes[node].stolen = 60 - node as u32);
+    set(&mut survey, &Vec::from_iter(65..128), Presence::Gone);
+    assert_eq!(settle(&mut survey), [(1, vec![]), (0, Vec::from_iter(4..65))]);
+    (0..9).for_each(|node| survey.nodes[node].stolen = 0);
+    assert_eq!(settle(&mut survey), []);
+}
+
+#[test]
+fn the_quickest_spare_replaces_a_member_but_displaces_none() {
+    let mut survey = settled_on(250, 2, 36);
+    (0..250).for_each(|node| survey.nodes[node].slowness = if node == 30 { 0 } else { 90 });
+    assert_eq!(settle(&mut survey), []);
+    set(&mut survey, &[200], Presence::Gone);
+    assert_eq!(settle(&mut survey)[0].1[..2], [30, 178]);
+}
+
+#[test]
+fn a_merged_replica_keeps_its_size_when_one_more_node_is_cut_off() {
+    let mut survey = settled_on(250, 2, 36);
+    set(&mut survey, &Vec::from_iter(126..250), Presence::Gone);
+    settle(&mut survey);
+    survey.broken_links = [(NodeId(124), NodeId(125))].into();
+    assert_eq!(Vec::from_iter(settle(&mut survey).iter().map(|it| it.1.len())), [72]);
 }
 
 #[test]
