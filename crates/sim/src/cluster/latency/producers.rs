@@ -26,6 +26,9 @@ const NANOS_PER_UPLOADED_BYTE: u64 = 10;
 /// How far apart the producers' clocks and threads may be. Traces of real runs show 7 to 10 ms.
 const SKEW: Duration = millis(8);
 
+/// A producer that has left a slow node stays with the next this long, and twice as long with each further one.
+const SHORTEST_STAY: Duration = millis(500);
+
 enum Request {
     Batch(NewBatch),
     Vote(Part),
@@ -35,8 +38,8 @@ pub struct Producers {
     pub workload: Workload,
     /// The node that each sends to, and hears announcements from.
     pub nodes: Vec<NodeId>,
-    /// The machine that runs at half speed, to which none moves.
-    pub shunned: Option<NodeId>,
+    /// When each may next leave a slow node, and how long it must then stay with the next.
+    stays: Vec<(Duration, Duration)>,
     /// Whether they wait for a node that does not serve. Otherwise its refusal fails the run.
     pub may_wait: bool,
     random: Random,
@@ -45,7 +48,8 @@ pub struct Producers {
 impl Producers {
     pub fn new(workload: Workload, nodes: Vec<NodeId>, seed: u64) -> Producers {
         let random = Random::new(seed, "producers");
-        Producers { workload, nodes, shunned: None, may_wait: false, random }
+        let stays = vec![(Duration::ZERO, SHORTEST_STAY); nodes.len()];
+        Producers { workload, nodes, stays, may_wait: false, random }
     }
 
     /// Runs the simulation until all of an epoch that is `due` at that time has reached the nodes.
@@ -53,18 +57,18 @@ impl Producers {
         let weight = sim.world.scenario.prices.expect("this run is timed").weight;
         let machines = sim.world.scenario.machines();
         let needed = fragments_needed(machines, machines, Urgency::Urgent).expect("all are up");
-        self.leave_slow_nodes(&sim.world);
         let mut arrivals = Vec::new();
-        for (producer, &node) in (0..).zip(&self.nodes) {
-            for (thousandths, request) in self.requests(producer, epoch) {
+        for producer in 0..self.nodes.len() {
+            for (thousandths, request) in self.requests(producer as u32, epoch) {
                 let bytes = if let Request::Batch(it) = &request { it.payload.len() } else { 0 };
                 let upload = Duration::from_nanos(bytes as u64 * weight * NANOS_PER_UPLOADED_BYTE);
                 let sent_at = due - PERIOD + PERIOD * thousandths / 1000 + self.random.up_to(SKEW);
-                arrivals.push((sent_at + Prices::HOP.0 + upload, node, request));
+                arrivals.push((sent_at + Prices::HOP.0 + upload, producer, request));
             }
         }
         arrivals.sort_by_key(|&(at, ..)| at);
-        for (at, node, request) in arrivals {
+        for (at, producer, request) in arrivals {
+            let (node, is_batch) = (self.nodes[producer], matches!(request, Request::Batch(_)));
             sim.run_for(at.saturating_sub(sim.now()))?;
             // While the leader hands over, a real producer is refused and tries again.
             if self.may_wait && !sim.world.is_serving(node) {
@@ -85,20 +89,22 @@ impl Producers {
             process.has_news = true;
             sim.stopwatch.as_mut().expect("this run is timed").storing.insert(node, epoch);
             sim.world.schedule_step(node);
+            if is_batch {
+                self.heed_speed(producer, &sim.world);
+            }
         }
         Ok(())
     }
 
-    /// Both clients leave a node that says that it is slow.
-    fn leave_slow_nodes(&mut self, world: &World) {
-        let machines = world.scenario.machines();
-        let is_quick = |&node: &NodeId| {
-            world.scenario.hardware.starved != Some(node) && !world.node(node).has_idler_peers()
-        };
-        for node in self.nodes.iter_mut().filter(|node| !is_quick(node)) {
-            let mut tried =
-                (0..machines).map(|it| NodeId((node.0 + it * (machines * 3 / 8 + 3)) % machines));
-            *node = tried.find(|it| is_quick(it) && Some(*it) != self.shunned).unwrap_or(*node);
+    /// As both clients do, a producer tries another node if the reply to a batch says that its own is slow.
+    fn heed_speed(&mut self, producer: usize, world: &World) {
+        let (node, stay) = (&mut self.nodes[producer], &mut self.stays[producer]);
+        if world.scenario.hardware.starved != Some(*node) && !world.node(*node).has_idler_peers() {
+            *stay = (Duration::ZERO, SHORTEST_STAY);
+        } else if world.now() >= stay.0 {
+            let machines = world.scenario.machines();
+            *node = NodeId((node.0 + machines * 3 / 8 + 3) % machines);
+            *stay = (world.now() + stay.1, 2 * stay.1);
         }
     }
 

@@ -59,7 +59,7 @@ impl Spell {
     }
 
     fn slow_down(&self, world: &mut World, times: u64) {
-        let speeds = world.scenario.prices.expect("this run is timed").speeds(times);
+        let speeds = world.scenario.prices.expect("this run is timed").speeds(self.node, times);
         world.resources().set_speeds(self.node, speeds);
     }
 }

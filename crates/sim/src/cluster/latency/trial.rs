@@ -201,10 +201,9 @@ impl Trial {
             node.0 >= self.replicas && Some(*node) != leader && !producers.nodes.contains(node)
         };
         let slow = self.slow.map(NodeId).or(sim.world.scenario.nodes().find(is_plain));
-        producers.shunned = slow;
         for node in sim.world.scenario.nodes() {
             let slowdown = if Some(node) == slow { 2 } else { 1 };
-            sim.world.resources().set_speeds(node, prices.speeds(slowdown.into()));
+            sim.world.resources().set_speeds(node, prices.speeds(node, slowdown.into()));
             let sync = Prices::SYNC.0 * slowdown;
             sim.world.machines[node.index()].disk.slow_syncs = Some((Duration::ZERO, sync));
         }
@@ -213,14 +212,6 @@ impl Trial {
         producers.send(&mut sim, Epoch(0), due)?;
         wait_for_announcement(&mut sim, Epoch(0))?;
         sim.run_for(PERIOD)?;
-        sim.wait("the first checkpoint", |sim| {
-            sim.world
-                .node(NodeId(0))
-                .ledger()
-                .state()
-                .pending_checkpoint()
-                .is_none_or(|it| it.cut().epoch > Epoch(0))
-        })?;
         sim.world.scenario.prices = Some(prices);
         Ok(sim)
     }

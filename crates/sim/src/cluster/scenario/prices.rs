@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewater_cluster::Urgency;
+use tidewater_cluster::{NodeId, Urgency};
 
 use super::overload::Speeds;
 use crate::cluster::random::{micros, millis};
@@ -16,6 +16,10 @@ const LINK_BYTES_PER_SECOND: u64 = 200_000_000;
 /// for the record's bytes on the network. With one core, where bytes cost more, it is doubled.
 const NANOS_PER_STEP: u64 = 10_000;
 const NANOS_PER_RECORD: u64 = 2500;
+
+/// How busy real machines of one core were with the same work, in percent of the median, by sixteenths.
+const SMALL_MACHINES: [u64; 16] =
+    [65, 78, 82, 85, 88, 91, 95, 98, 102, 106, 110, 115, 120, 128, 140, 175];
 
 /// A fragment's checksum, and its padding on average.
 const FRAGMENT_OVERHEAD: u64 = 40;
@@ -58,13 +62,25 @@ impl Prices {
     }
 
     /// The speeds of a machine that takes so many times as long as usual.
-    pub fn speeds(&self, slowdown: u64) -> Speeds {
+    pub fn speeds(&self, node: NodeId, slowdown: u64) -> Speeds {
         let Speeds { disk, processor, .. } = Speeds::UNCAPPED;
         Speeds {
             link: LINK_BYTES_PER_SECOND / slowdown,
             disk: disk / slowdown,
-            processor: processor * self.cores / slowdown,
+            processor: processor * self.cores * 100 / (slowdown * self.slowness(node)),
         }
+    }
+
+    /// How long a machine takes over any work, in percent of what the median machine does.
+    fn slowness(&self, node: NodeId) -> u64 {
+        let place = node.0.wrapping_mul(0x9E37_79B9) as u64 * SMALL_MACHINES.len() as u64;
+        if self.cores == 1 { SMALL_MACHINES[(place >> 32) as usize] } else { 100 }
+    }
+
+    /// While packets are free they still take each end's time, so that round trips show which machines are slow.
+    pub fn delay_of_free_packet(&self, ends: [NodeId; 2]) -> Duration {
+        let usual = Self::PACKET_COST_IN_BYTES * Self::NANOS_PER_BYTE * u64::from(self.cores == 1);
+        ends.into_iter().map(|it| Duration::from_nanos(usual * self.slowness(it) / 100)).sum()
     }
 
     /// The nanoseconds of a step that received and sent so many simulated records. It is charged for
