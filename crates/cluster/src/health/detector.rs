@@ -246,6 +246,11 @@ impl FailureDetector {
         self.burdens.of(cx, node)
     }
 
+    /// How much slower than the quickest its machine is, in percent. Only a large cluster has the choice.
+    pub fn slowness(&self, cx: &Context, node: NodeId) -> u32 {
+        if cx.ledger.grid().is_sparse() { self.speeds.slowness(node) } else { 0 }
+    }
+
     /// How `node` stands out from the rest, if it does.
     pub fn symptom(&self, node: NodeId) -> Option<Symptom> {
         self.entries.get(node.index())?.symptom(self.baseline)
@@ -325,7 +330,7 @@ impl FailureDetector {
             stopped: entry.stopped,
             burden: self.burden(cx, node),
             stolen: entry.heartbeat.as_ref().map_or(0, |it| self.burdens.stolen(it.signals)),
-            slowness: self.speeds.slowness(node),
+            slowness: self.slowness(cx, node),
             holds_workers: is_state_kept && holders.contains(&node),
             is_voter: cx.state().membership().is_voter(node),
             presence: entry.presence(cx, self.timeout),

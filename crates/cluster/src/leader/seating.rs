@@ -36,6 +36,7 @@ impl Seating {
             takers: recent_takers(state),
             slow: &slow_nodes,
             burden: &|node| detector.burden(cx, node),
+            slowness: &|node| detector.slowness(cx, node),
         };
         assign_ranks(&mut members, &burdens, &mut held[0]);
         let before = holders_in(state, change.replica, cx.config.workers);

@@ -23,6 +23,8 @@ pub(crate) struct Burdens<'a> {
     pub slow: &'a [SlowNode],
     /// Each node's measured burden.
     pub burden: &'a dyn Fn(NodeId) -> u32,
+    /// How much slower than the quickest machine it is, on the same scale.
+    pub slowness: &'a dyn Fn(NodeId) -> u32,
 }
 
 /// `coordinators` hold worker 0 now. In a large replica, only one that can be the last rank is left there.
@@ -31,7 +33,7 @@ pub(crate) fn assign_ranks(
     burdens: &Burdens,
     coordinators: &mut Vec<NodeId>,
 ) {
-    let Burdens { leader, takers, slow, burden } = burdens;
+    let Burdens { leader, takers, slow, burden, slowness } = burdens;
     let is_slow = |node| slow.iter().any(|it| it.node == node);
     if members.len() <= SMALL_REPLICA {
         if let Some(place) = members.iter().position(|member| member.node == *leader) {
@@ -41,7 +43,8 @@ pub(crate) fn assign_ranks(
     }
     // Clients that list every node tend to send to the first few, once they start.
     members.sort_by_key(|&Member { node, .. }| {
-        (is_slow(node), node == *leader, takers.contains(&node), burden(node), Reverse(node))
+        let handicap = burden(node) + slowness(node);
+        (is_slow(node), node == *leader, takers.contains(&node), handicap, Reverse(node))
     });
     let parents = Tree::new(members.len() as u32).parents();
     members[parents as usize..].reverse();
@@ -73,7 +76,7 @@ mod tests {
         let takers = takers.iter().copied().map(NodeId).collect();
         assign_ranks(
             &mut members,
-            &Burdens { leader: NodeId(leader), takers, slow, burden: &|_| 0 },
+            &Burdens { leader: NodeId(leader), takers, slow, burden: &|_| 0, slowness: &|_| 0 },
             &mut Vec::new(),
         );
         members.iter().map(|it| it.node.0).collect()

@@ -54,6 +54,11 @@ impl Producers {
 
     /// Runs the simulation until all of an epoch that is `due` at that time has reached the nodes.
     pub fn send(&mut self, sim: &mut Simulation, epoch: Epoch, due: Duration) -> Verdict {
+        self.send_over(sim, epoch, due, PERIOD)
+    }
+
+    /// The same for an epoch that lasts for `span`.
+    pub fn send_over(&mut self, sim: &mut Simulation, epoch: Epoch, due: Duration, span: Duration) -> Verdict {
         let weight = sim.world.scenario.prices.expect("this run is timed").weight;
         let machines = sim.world.scenario.machines();
         let needed = fragments_needed(machines, machines, Urgency::Urgent).expect("all are up");
@@ -62,7 +67,7 @@ impl Producers {
             for (thousandths, request) in self.requests(producer as u32, epoch) {
                 let bytes = if let Request::Batch(it) = &request { it.payload.len() } else { 0 };
                 let upload = Duration::from_nanos(bytes as u64 * weight * NANOS_PER_UPLOADED_BYTE);
-                let sent_at = due - PERIOD + PERIOD * thousandths / 1000 + self.random.up_to(SKEW);
+                let sent_at = due - span + span * thousandths / 1000 + self.random.up_to(SKEW);
                 arrivals.push((sent_at + Prices::HOP.0 + upload, producer, request));
             }
         }

@@ -22,6 +22,9 @@ use crate::cluster::world::World;
 /// The nodes take so many epochs to learn the rhythm of the closes.
 const UNTIMED_EPOCHS: u64 = 2;
 
+/// A real load takes minutes. This much lets the leader find out which of many small machines are quick.
+const LONG_LOAD: Duration = seconds(14);
+
 /// The settings of a timed run.
 #[derive(Clone, Debug, Parser)]
 pub struct Trial {
@@ -208,8 +211,9 @@ impl Trial {
             sim.world.machines[node.index()].disk.slow_syncs = Some((Duration::ZERO, sync));
         }
         sim.wait("the workers", |sim| self.are_replicas_at_work(&sim.world))?;
-        let due = sim.now() + PERIOD;
-        producers.send(&mut sim, Epoch(0), due)?;
+        let span = if self.cores == 1 { LONG_LOAD } else { PERIOD };
+        let due = sim.now() + span;
+        producers.send_over(&mut sim, Epoch(0), due, span)?;
         wait_for_announcement(&mut sim, Epoch(0))?;
         sim.run_for(PERIOD)?;
         sim.world.scenario.prices = Some(prices);
