@@ -11,10 +11,6 @@ use tidewater_server::{
 use crate::permit::Permit;
 
 pub(crate) const DEFAULT_PORT: u16 = 7400;
-/// `init` cannot see other machines, so it assumes a small one.
-const ASSUMED_CORES: u32 = 4;
-/// These carry two million changes a second. More would mean larger replicas, and so later announcements.
-const ENOUGH_WORKERS: u32 = 512;
 /// From this size, failures are frequent enough to be worth hiding: see `journal/replicas.md`.
 const HOSTS_FOR_TWO_REPLICAS: usize = 16;
 
@@ -31,7 +27,8 @@ pub(crate) struct Layout {
     #[arg(long, value_name = "P")]
     pub(crate) port: Option<u16>,
     /// Workers in one replica, for good. With hundreds of hosts, each of several replicas takes one
-    /// host for 8 workers [default: one for each core; or 4 a host up to 512, and at least 1 a host]
+    /// host for 8 workers [default: one for each core; or 4 a host up to 512; or from 200 hosts
+    /// with several replicas, 288; and at least 1 a host]
     #[arg(long, value_name = "W")]
     pub(crate) workers: Option<u32>,
     /// Copies of the computation that race on separate nodes [default: 1, or 2 from 16 hosts]
@@ -98,8 +95,7 @@ impl Layout {
         let cores = std::thread::available_parallelism().map_or(1, usize::from) as u32;
         let usual_workers = match self.hosts.is_empty() {
             true => cores.div_ceil(count.max(1)) * (count / replicas.max(1)).max(1),
-            // When replicas have lost too many nodes, a single one runs on all the rest.
-            false => (ASSUMED_CORES * count).min(ENOUGH_WORKERS).max(count),
+            false => tidewater_server::usual_workers(count, replicas),
         };
         let is_text = self.ids == Some(IdType::Text);
         ensure!(is_text || self.kinds.is_empty(), "--kinds needs --ids text");

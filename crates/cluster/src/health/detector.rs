@@ -318,7 +318,13 @@ impl FailureDetector {
         self.heartbeats().filter(|(_, it)| it.has_damage).map(|(node, _)| node)
     }
 
-    pub fn survey(&self, cx: &Context, announcer: &Announcer, damping: &FlapDamping, straggler: Option<NodeId>) -> Survey {
+    pub fn survey(
+        &self,
+        cx: &Context,
+        announcer: &Announcer,
+        damping: &FlapDamping,
+        straggler: Option<NodeId>,
+    ) -> Survey {
         let members = cx.generations_and_shadows().flat_map(|it| &it.members).map(|it| it.node);
         // Those of a replica that has just been stopped may still have theirs.
         let holders = holders_of_checkpoint(cx.state(), &cx.config).into_iter().flatten();

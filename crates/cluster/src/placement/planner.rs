@@ -16,7 +16,9 @@ use super::cover::BadLinks;
 use super::mixed::{Fit, Mixed};
 use super::plan::Cause;
 use super::size::fewest_in_home;
-use super::spares::{FEWEST_WITH_SPARES, Incumbent, Threshold, choose_few, choose_members, most_spares};
+use super::spares::{
+    FEWEST_WITH_SPARES, Incumbent, Threshold, choose_few, choose_members, most_spares,
+};
 
 /// Even a bare majority does without a few nodes that have this much of their time stolen, in percent.
 const STARVED: u32 = 25;
@@ -115,8 +117,11 @@ pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
     for (replica, (home, fault)) in layout.into_iter().zip(faults).enumerate() {
         let current = &survey.replicas[replica].members;
         let is_sound = fault.is_none() && !current.is_empty();
-        let wanted =
-            survey.without_spares(home.clone(), is_divided, is_sound.then_some(&survey.replicas[replica]));
+        let wanted = survey.without_spares(
+            home.clone(),
+            is_divided,
+            is_sound.then_some(&survey.replicas[replica]),
+        );
         let is_unchanged = wanted == current.iter().map(|member| member.node).collect();
         let others = survey.replicas.iter().enumerate().filter(|it| it.0 != replica);
         let is_blocked = others.flat_map(|it| &it.1.members).any(|it| wanted.contains(&it.node));
@@ -417,7 +422,12 @@ impl Survey {
     }
 
     /// The nodes of a replica's `home` that should be its members, given its generation if that is `sound`.
-    fn without_spares(&self, home: BTreeSet<NodeId>, is_divided: bool, sound: Option<&Running>) -> BTreeSet<NodeId> {
+    fn without_spares(
+        &self,
+        home: BTreeSet<NodeId>,
+        is_divided: bool,
+        sound: Option<&Running>,
+    ) -> BTreeSet<NodeId> {
         let (voters, replicas) = (self.voters(), self.replicas.len());
         if voters < FEWEST_WITH_SPARES {
             return home;

@@ -12,6 +12,21 @@ const LEAST_LIMIT: u32 = 16;
 /// A cluster that was formed with up to so many nodes uses them all.
 const SMALL_CLUSTER: u32 = 128;
 
+const ASSUMED_CORES: u32 = 4;
+/// These carry two million changes a second. More would mean larger replicas, and so later announcements.
+const ENOUGH_WORKERS: u32 = 512;
+/// So many machines are taken to be small ones, of which only the quickest third should be members.
+const SMALL_MACHINES_FROM: u32 = 200;
+const WORKERS_ON_SMALL_MACHINES: u32 = 36 * WORKERS_PER_MEMBER;
+
+/// The workers that suit so many machines, of which nothing else is known.
+pub fn usual_workers(hosts: u32, replicas: u32) -> u32 {
+    let are_small = replicas > 1 && hosts >= SMALL_MACHINES_FROM;
+    let enough = if are_small { WORKERS_ON_SMALL_MACHINES } else { ENOUGH_WORKERS };
+    // When replicas have lost too many nodes, a single one runs on all the rest.
+    (ASSUMED_CORES * hosts).min(enough).max(hosts)
+}
+
 /// The most members of each replica while there are several. A lone replica has every node.
 pub(crate) fn most_members(voters: u32, config: &Config) -> u32 {
     let limit = (config.workers / WORKERS_PER_MEMBER).max(LEAST_LIMIT).min(voters);
@@ -51,6 +66,12 @@ mod tests {
     fn members(founders: u32, voters: u32, replicas: u32, workers: u32) -> [u32; 2] {
         let config = Config { replicas, ..Config::new(NodeId(0), founders, workers) };
         [fewest_members(voters, &config), most_members(voters, &config)]
+    }
+
+    #[test]
+    fn by_default_hundreds_of_machines_leave_most_of_their_number_spare() {
+        let most = |hosts| members(hosts, hosts, 2, usual_workers(hosts, 2))[1];
+        assert_eq!([16, 128, 199, 250, 1000].map(most), [8, 64, 64, 36, 125]);
     }
 
     #[test]

@@ -58,7 +58,13 @@ impl Producers {
     }
 
     /// The same for an epoch that lasts for `span`.
-    pub fn send_over(&mut self, sim: &mut Simulation, epoch: Epoch, due: Duration, span: Duration) -> Verdict {
+    pub fn send_over(
+        &mut self,
+        sim: &mut Simulation,
+        epoch: Epoch,
+        due: Duration,
+        span: Duration,
+    ) -> Verdict {
         let weight = sim.world.scenario.prices.expect("this run is timed").weight;
         let machines = sim.world.scenario.machines();
         let needed = fragments_needed(machines, machines, Urgency::Urgent).expect("all are up");

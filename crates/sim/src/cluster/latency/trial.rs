@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use clap::{Parser, value_parser};
-use tidewater_cluster::NodeId;
+use tidewater_cluster::{NodeId, usual_workers};
 use tidewater_dataflow::Epoch;
 use tidewater_workload::{Recipe, Shape, Workload, oracle};
 
@@ -189,7 +189,7 @@ impl Trial {
     /// A cluster that has computed and saved the initial graph.
     fn load(&self, producers: &mut Producers) -> Result<Simulation, Violation> {
         let prices = Prices { weight: self.weight(), batch_fragment_bytes: 0, cores: self.cores };
-        let workers = self.workers.unwrap_or((4 * self.machines).min(512).max(self.machines));
+        let workers = self.workers.unwrap_or(usual_workers(self.machines, self.replicas));
         let mut scenario = Scenario::timed(self.machines, self.replicas, workers, prices);
         scenario.config.checkpoints.every_epochs = self.checkpoint_every;
         if self.full_saves {
