@@ -54,3 +54,30 @@ With 63 of 128 machines frozen, the election took 1.3 s, and the new leader then
 but its predecessor a whole failure timeout. It now counts the election as silence for each node that does not answer
 it. Stopping one replica and starting the merged one are still two commits, which were 135 ms apart. In a later run the
 merged replica started 1.5 s after the election, where it had taken 2.8.
+
+## When a swap is free
+
+The [sixth pair of runs](traced-runs.md#the-runs) on 128 machines had three swaps after the load, with no fault.
+
+| The replica that was swapped | Behind for | What clients saw |
+|---|--:|---|
+| The quicker one, in `payments` | 7 epochs | 366, 349, 325, 282 and 278 ms, and then a median of 190 in place of 220 |
+| The slower one, in `payments` | 40 epochs | A median of 195 ms, as before |
+| One of two that were alike, in `identity-skewed` | 4 epochs | No change, during it or afterwards |
+
+So what a swap costs is the other replica's latency. The rule had it backwards. The chain's owner could swap after 60 s
+because that is quick, even while clients relied on it. The other replica kept a machine that lost 1.7 of its 4 cores,
+since a restore had to wait 300 s.
+
+| Option | Verdict |
+|---|---|
+| No swaps after the load | Stolen time moves within minutes, so both replicas would come to have slow members. |
+| Swaps only once epochs are late | The late epochs are what we want to avoid, and the leader does not see the first 80 ms of one. |
+| **Swap a replica freely only if it was first with under a quarter of the last 32 epochs** | Chosen. A restore then waits 120 s. Once mended, that replica wins, and the other has its turn. |
+
+Any other replica, and a lone one, is interrupted only for members that have lost half of their time, or to take in
+nodes. We first blamed the late epochs 120 to 128 of `identity-skewed` on the fetching before its swap. The traces
+point to snapshots of the ledger instead.
+
+After a mass failure, a bare majority had to use every node. In one run its relays then included machines with 60% and
+26% stolen. It now leaves out up to one in 16, of those that lose a quarter or more. That has not been timed.
