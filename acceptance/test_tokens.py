@@ -206,6 +206,30 @@ def test_a_node_that_is_cut_off_stops_taking_named_tokens_within_the_time_that_a
     eventually(lambda: statuses(cluster, token) == [200] * 3)
 
 
+def test_a_node_that_loses_its_majority_confirms_no_unlogged_action_and_shows_accounts_to_no_token(cluster):
+    admin, reader = cluster.client("admin"), cluster.token("read")
+    epoch = admin.wait_for(admin.send([(1, 2, 1)])).epoch
+    token = admin.tokens.add("leaver")
+    with ThreadPoolExecutor(30) as pool:
+        revoked = pool.submit(reply, cluster, cluster.token("admin"), "POST", "/v1/tokens/leaver/revoke")
+        eventually(lambda: statuses(cluster, token) == [401] * 3)
+        for node in [1, 2]:
+            cluster.pause(node)
+        time.sleep(5)
+        # For all that node 0 knows, the others have revoked `read` meanwhile.
+        paths = [f"/v1/accounts/{account}?epoch={epoch}" for account in range(20)]
+        for refusal in pool.map(lambda path: reply(cluster, reader, "GET", path), paths):
+            assert refusal.status == 503 and b"cannot check the token" in refusal.read()
+        assert reply(cluster, reader, "GET", "/v1/timings").status == 200
+        is_confirmed = revoked.result().status == 200
+    cluster.stop()
+    for node in [1, 2]:
+        cluster.start(node)
+    assert not is_confirmed or "leaver/revoke" in str(admin.tokens.audit()["actions"])
+    admin.tokens.revoke("leaver")
+    assert "leaver/revoke" in str(admin.tokens.audit()["actions"])
+
+
 def test_neither_a_restore_nor_new_keys_leave_a_named_token_in_force(cluster, tmp_path):
     admin = cluster.client("admin")
     token = admin.tokens.add("checkout", send="links")

@@ -18,9 +18,9 @@ These were weighed on paper. Only the chosen one was built.
 | It asks a majority at every request | Every batch and close would wait for another round. |
 | **It asks a majority every 3 s while it is in use, and trusts the answer for 5 s** | No request waits. A revocation takes 5 s, and a node with no majority refuses named tokens. |
 
-The tokens from `init` follow the second row. Programs that use them may read announced epochs from a node with no
-majority, and an operator needs its metrics. Announcements and revocations share one log, so such a node has no epoch
-from after the revocation to show.
+The tokens from `init` first followed the second row, so that programs could read announced epochs from a node with no
+majority. That [was a leak](bugs/a-revoked-token-read-from-a-cut-off-node.md), and they now need the lease too for
+whatever names an account.
 
 A restore forgets named tokens, since the backup lacks any later revocation. Each is tied to `ca.pem`, so that
 `replace-keys` still voids every token. Refusals stay out of the ledger, or any stranger could make all disks sync.

@@ -155,7 +155,9 @@ impl Inbox for Current {
                 self.traffic.dropped(lane);
                 return Ok(());
             };
-            self.signals.events.send(Event::Message(from, borsh::from_slice(&message)?, room));
+            let message = borsh::from_slice(&message)
+                .inspect_err(|_| *self.traffic.undecodable.lock() = Some((from, Instant::now())))?;
+            self.signals.events.send(Event::Message(from, message, room));
         } else if let Some(handle) = self.handle()
             && let Some((rank, packet)) = handle.accept(from, message)
         {

@@ -10,11 +10,11 @@ mod view;
 
 use std::time::Duration;
 
-use tidewater_cluster::{Availability, Failure, Node, Reply, Ticket, ledger};
+use tidewater_cluster::{Availability, Failure, Node, NotServing, Reply, Ticket, ledger};
 use tidewater_dataflow::{Horizons, Reads};
 use tidewater_progress::Epoch;
 use tokio::sync::{Mutex, watch};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use self::admission::Admission;
 pub(crate) use self::admission::Turn;
@@ -83,6 +83,21 @@ impl Gateway {
             Some(doubt) = doubt => doubt.to_string(),
         };
         Err(Problem::unavailable(why))
+    }
+
+    /// Waits for `work` that needs a majority, for long enough to outlast an election.
+    pub(crate) async fn unless_doubt_lasts<T>(
+        &self,
+        work: impl Future<Output = T>,
+    ) -> Result<T, NotServing> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            if let Ok(outcome) = timeout(DOUBT_TIMEOUT, &mut work).await {
+                return Ok(outcome);
+            } else if let Some(doubt) = self.view.borrow().health.doubt {
+                return Err(doubt);
+            }
+        }
     }
 
     /// Reads the view once it can be trusted about `epoch`, or about which epoch is the latest.

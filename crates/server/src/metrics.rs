@@ -1,7 +1,9 @@
 //! Every Prometheus metric of a node, in one place.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -9,7 +11,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use tidewater_cluster::{Announcement, Backpressure, Resource, Statistics, Status, Timing};
+use tidewater_cluster::{Announcement, Backpressure, NodeId, Resource, Statistics, Status, Timing};
 
 use tidewater_cluster::Lane;
 
@@ -44,6 +46,8 @@ pub(crate) struct Metrics {
 pub(crate) struct Traffic {
     lanes: [LaneTraffic; Lane::ALL.len()],
     pub(crate) disconnections: Counter,
+    /// The peer that last sent a message which could not be decoded, and when.
+    pub(crate) undecodable: Arc<Mutex<Option<(NodeId, Instant)>>>,
 }
 
 #[derive(Clone, Default)]

@@ -22,7 +22,7 @@ pub struct Problem {
     title: &'static str,
     code: Code,
     /// What happened and what to do, for a person.
-    detail: String,
+    pub(crate) detail: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) outcome: Option<Outcome>,
     /// On a `410` for its producer's highest forgotten id: whether that was applied with these rows.

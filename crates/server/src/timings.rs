@@ -35,16 +35,16 @@ pub(crate) const LONGEST_GAUGE_PAUSE: Duration = Duration::from_secs(60);
 
 // Tokens.
 
-/// How long a node believes its list of named tokens after a majority has confirmed it. A revocation
+/// How long the status warns of a message that could not be decoded. Peers resend far more often.
+pub(crate) const UNDECODABLE_WARNING: Duration = Duration::from_secs(60);
+
+/// How long a node believes its list of tokens after a majority has confirmed it. A revocation
 /// takes this long.
 pub(crate) const TOKEN_LEASE: Duration = Duration::from_secs(5);
 /// When a node that is in use asks again. The rest of the lease covers an election.
 pub(crate) const RENEW_LEASE_AFTER: Duration = TOKEN_LEASE.saturating_sub(DOUBT_TIMEOUT);
 /// Any stranger can make a node ask, with a made-up token, but no more often than this.
 pub(crate) const SHORTEST_RENEWAL_PAUSE: Duration = Duration::from_millis(100);
-/// How long the reply to an administrator waits for the ledger to record the action. It is well under
-/// the time after which a client would ask another node.
-pub(crate) const AUDIT_WAIT: Duration = Duration::from_millis(500);
 /// How often each caller's quota of logged refusals is renewed.
 pub(crate) const REFUSAL_QUOTA_PERIOD: Duration = Duration::from_secs(60);
 

@@ -25,6 +25,8 @@ mod resumed;
 mod silence;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod undecodable;
 mod window;
 
 pub(crate) use self::accept::run;

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 use axum::body::{Body, HttpBody};
-use axum::extract::Request;
+use axum::extract::{MatchedPath, Request};
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode, Uri, header};
 use axum::middleware::Next;
@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tidewater_ledger::AuditEntry;
 
 use super::api::Api;
-use super::needs::Need;
+use super::needs::{FORMING, Need};
 use crate::problem::{Code, Problem};
 use crate::security::{Identity, Keyring, fit_for_log};
 
@@ -69,11 +69,14 @@ impl Caller {
             }
             _ => None,
         };
-        let Some(identity) = identity else {
+        let Some(mut identity) = identity else {
             let why = format!("no valid token; send `Authorization: Bearer` and {}", need.advice());
             api.audit.add_refusal(visit.entry(None, "", StatusCode::UNAUTHORIZED.as_u16()));
             return Err(Problem::new(Code::Unauthorized, why));
         };
+        if !need.is_sensitive(head.extensions.get().map_or("", MatchedPath::as_str)) {
+            identity.waive_lease_if_configured();
+        }
         let caller = Caller { visit, keyring: keyring.clone(), identity, refusal: OnceLock::new() };
         caller.check().await?;
         let Identity { name, rights, .. } = &caller.identity;
@@ -168,16 +171,20 @@ impl Action {
         let body = if response.status().is_success() { &body } else { "" };
         self.is_logged = true;
         let entry = self.caller.entry(body, response.status().as_u16());
-        self.caller.visit.api.audit.add_action(entry).await;
-        response
+        let logged = self.caller.visit.api.audit.add_action(entry);
+        // The reply to `form` confirms nothing: the ledger does not exist yet.
+        if !response.status().is_success() || self.caller.visit.uri.path() == FORMING {
+            return response;
+        }
+        logged.await.map(|()| response).into_response()
     }
 }
 
 impl Drop for Action {
     fn drop(&mut self) {
         if let (false, Ok(runtime)) = (self.is_logged, tokio::runtime::Handle::try_current()) {
-            let (api, entry) = (self.caller.visit.api.clone(), self.caller.entry("", HUNG_UP));
-            runtime.spawn(async move { api.audit.add_action(entry).await });
+            let _inside = runtime.enter();
+            drop(self.caller.visit.api.audit.add_action(self.caller.entry("", HUNG_UP)));
         }
     }
 }

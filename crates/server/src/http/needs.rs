@@ -19,6 +19,11 @@ const PROGRESS: [&str; 6] = [
     "/v1/closing",
     "/v1/status",
 ];
+/// Other reads that name no account, which an operator needs on a node that has no majority.
+const OPERATING: [&str; 4] =
+    ["/v1/build", "/v1/dataflow", "/v1/epochs/{epoch}/trace", "/v1/timings"];
+/// Begins the routes that are used before there is a cluster.
+pub(super) const FORMING: &str = "/v1/formation";
 const SENDING: [&str; 2] =
     ["/v1/inputs/{input}/batches/{producer}/{sequence}", "/v1/inputs/{input}/check"];
 const SECURITY: [&str; 2] = ["/v1/audit", "/v1/tokens"];
@@ -61,6 +66,13 @@ impl Need {
             _ if route == "/v1/epochs/{epoch}/close" => Need::Close,
             _ => Need::Admin,
         }
+    }
+
+    /// Whether a node that is cut off could give data away through `route`, or could hold an
+    /// administrator's request until it is back. Batches and closes it refuses by itself.
+    pub(super) fn is_sensitive(&self, route: &str) -> bool {
+        let is_private = *self == Need::Read && !OPERATING.contains(&route);
+        (is_private || *self == Need::Admin) && !route.starts_with(FORMING)
     }
 
     pub(super) fn is_met_by(&self, rights: &Rights, job: &Job) -> bool {

@@ -19,6 +19,7 @@ use crate::archive::ArchiveReport;
 use crate::metrics::Readings;
 use crate::problem::Problem;
 use crate::rows::Ids;
+use crate::timings::UNDECODABLE_WARNING;
 
 const CANNOT_CHECKPOINT: &str = "no checkpoint fits on the disks, so they are filling and a recovery \
                                  takes ever longer; bring back or remove any dead nodes, or free some space";
@@ -164,24 +165,47 @@ struct Checkpoint {
     ),
 )]
 pub(super) async fn status(State(api): State<Arc<Api>>) -> Result<Json<Status>, Problem> {
+    let Some(warning) = undecodable(&api) else { return read_status(&api).await.map(Json) };
+    let also = |other| format!("{warning}. Also, {other}");
+    match read_status(&api).await {
+        Ok(mut status) => {
+            status.warning = Some(status.warning.take().map_or(warning.clone(), also));
+            Ok(Json(status))
+        }
+        Err(problem) => Err(Problem::unavailable(also(problem.detail))),
+    }
+}
+
+fn undecodable(api: &Api) -> Option<String> {
+    let (peer, at) = (*api.metrics.traffic.undecodable.lock())?;
+    (at.elapsed() < UNDECODABLE_WARNING).then(|| {
+        format!(
+            "node {} cannot decode what node {} sends, so their builds cannot run side by side; \
+             run one build on every node",
+            api.node.0, peer.0
+        )
+    })
+}
+
+async fn read_status(api: &Api) -> Result<Status, Problem> {
     let refreshed = api.gateway.refresh().await;
     let Readings { status, next_node_id, ledger, .. } =
         api.gateway.events.readings().await.ok_or_else(Problem::stopping)?;
     let Some(doubt) = status.not_serving else {
         refreshed?;
-        let mut status = describe(&api, status, next_node_id, ledger.producer_names);
+        let mut status = describe(api, status, next_node_id, ledger.producer_names);
         if let Some(latest) = status.announced_epoch {
-            let oldest = oldest_epoch(&api, tidewater_progress::Epoch(latest)).await;
+            let oldest = oldest_epoch(api, tidewater_progress::Epoch(latest)).await;
             status.oldest_epoch = Some(oldest.0.max(status.builds.job_since));
         }
-        status.archive = archive_report(&api).await;
+        status.archive = archive_report(api).await;
         let warnings = status
             .warning
             .take()
             .into_iter()
             .chain(status.archive.as_ref().and_then(ArchiveReport::warning));
         status.warning = warnings.reduce(|first, second| format!("{first}. Also, {second}"));
-        return Ok(Json(status));
+        return Ok(status);
     };
     if let Some(why) = unreadable(&status) {
         return Err(Problem::unavailable(format!("{why} (also, {doubt})")));

@@ -15,7 +15,9 @@ use super::api::Api;
 use super::caller::Caller;
 use super::extract::Path;
 use crate::problem::Problem;
-use crate::security::{Keyring, NAMED_PREFIX, SECRET_BYTES, hash_of, random_bytes, take_step};
+use crate::security::{
+    Keyring, NAMED_PREFIX, SECRET_BYTES, hash_of, lacks_access, random_bytes, take_step,
+};
 
 const LONGEST_NAME: usize = 32;
 
@@ -125,7 +127,7 @@ pub(super) async fn add(
 
 /// Revoke a token
 ///
-/// The reply takes 5 s, after which even a node that is cut off refuses a named token. Safe to repeat.
+/// The reply takes 5 s, after which even a node that is cut off refuses the token. Safe to repeat.
 #[utoipa::path(
     post, path = "/v1/tokens/{name}/revoke", operation_id = "revoke_token",
     params(("name" = String, Path)),
@@ -159,11 +161,7 @@ pub(super) async fn revoke(
 }
 
 async fn change(api: &Api, step: AccessStep) -> Result<(), Problem> {
-    let must_wait = api.gateway.events.read(|node| {
-        let state = node.ledger().state();
-        state.format() == ledger::OLDEST_FORMAT && state.builds().is_on_trial()
-    });
-    if must_wait.await == Some(true) {
+    if lacks_access(&api.gateway).await {
         return Err(Problem::conflict(
             "tokens can be changed once the upgrade has passed its trial",
         ));

@@ -1,19 +1,20 @@
 //! The audit log: what administrators have done, and which requests were refused for their tokens.
 //!
 //! Every entry is a line in the node's own log. An action is also put in the ledger, where it outlives the
-//! node. A refusal is not, since anyone can cause one: it stays in memory, and each caller has a quota.
+//! node, and no success is confirmed before that. A refusal is not, since anyone can cause one: it stays in
+//! memory, and each caller has a quota.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_ledger::{AccessStep, AuditEntry};
+use tidewater_ledger::{AccessStep, AuditEntry, OLDEST_FORMAT};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::gateway::Gateway;
 use crate::problem::Problem;
-use crate::timings::{AUDIT_WAIT, REFUSAL_QUOTA_PERIOD, RETRY_AFTER};
+use crate::timings::{REFUSAL_QUOTA_PERIOD, RETRY_AFTER};
 
 const KEPT_REFUSALS: usize = 1000;
 /// In one period, so many refusals are logged for each token's name, and for each address that has none.
@@ -55,21 +56,35 @@ impl AuditLog {
         }
     }
 
-    /// Returns once the ledger has the action, or else soon, and goes on trying.
-    pub(crate) async fn add_action(&self, entry: AuditEntry) {
+    /// Succeeds once the ledger has the action. It fails if the node has no majority for longer than an
+    /// election takes. Failed or dropped, it goes on trying.
+    pub(crate) fn add_action(
+        &self,
+        entry: AuditEntry,
+    ) -> impl Future<Output = Result<(), Problem>> {
         let AuditEntry { from, token, request, status, .. } = &entry;
         tracing::info!(from, token, request, status, "an administrator's action");
-        let Ok(place) = self.unsaved.clone().try_acquire_owned() else { return };
-        let is_serving = self.gateway.view.borrow().health.doubt.is_none();
         let gateway = self.gateway.clone();
-        let saved = tokio::spawn(async move {
-            while take_step(&gateway, AccessStep::Audit(entry.clone())).await.is_err() {
-                sleep(RETRY_AFTER).await;
-            }
-            drop(place);
+        let saved = self.unsaved.clone().try_acquire_owned().map(|place| {
+            tokio::spawn(async move {
+                while take_step(&gateway, AccessStep::Audit(entry.clone())).await.is_err() {
+                    sleep(RETRY_AFTER).await;
+                }
+                drop(place);
+            })
         });
-        if is_serving {
-            timeout(AUDIT_WAIT, saved).await.ok();
+        async {
+            let why = match saved {
+                _ if lacks_access(&self.gateway).await => return Ok(()),
+                Ok(saved) => match self.gateway.unless_doubt_lasts(saved).await {
+                    Ok(saved) => return saved.map_err(|_| Problem::stopping()),
+                    Err(doubt) => doubt.to_string(),
+                },
+                Err(_) => "too many others are waiting for it".into(),
+            };
+            Err(Problem::unavailable(format!(
+                "this was done, but repeat it, since the audit log does not have it yet: {why}"
+            )))
         }
     }
 
@@ -105,6 +120,15 @@ impl Refusals {
         self.kept.push_back(entry.clone());
         true
     }
+}
+
+/// Whether the ledger is held to a format that has neither tokens nor actions, by an upgrade's trial.
+pub(crate) async fn lacks_access(gateway: &Gateway) -> bool {
+    let is_held = gateway.events.read(|node| {
+        let state = node.ledger().state();
+        state.format() == OLDEST_FORMAT && state.builds().is_on_trial()
+    });
+    is_held.await == Some(true)
 }
 
 /// Has the ledger commit `step`.

@@ -1,10 +1,10 @@
 //! Whose a token is, and whether it is still in force.
 //!
-//! A *configured* token is listed in `cluster.toml`, and is named for its role. It works on a node that
-//! has no majority, since an operator needs it most then, unless that node has heard of its revocation.
+//! A *configured* token is listed in `cluster.toml`, and is named for its role. A *named* token is in the
+//! ledger, as is every revocation. A node believes its copy of that only within a [`TOKEN_LEASE`] of asking
+//! a majority whether it is up to date. So one lease after a revocation, no node takes the token.
 //!
-//! A *named* token is in the ledger. A node believes its copy of that only within a [`TOKEN_LEASE`] of
-//! asking a majority whether it is up to date. So one lease after a revocation, no node takes the token.
+//! For some requests a configured token needs no lease: see [`Identity::waive_lease_if_configured`].
 
 use std::sync::Arc;
 
@@ -12,12 +12,12 @@ use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use tidewater_cluster::Node;
 use tidewater_ledger::{Rights, Token, TokenHash, Tokens};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use crate::config::TokenHashes;
 use crate::gateway::Gateway;
 use crate::problem::{Code, Problem};
-use crate::timings::{DOUBT_TIMEOUT, RENEW_LEASE_AFTER, SHORTEST_RENEWAL_PAUSE, TOKEN_LEASE};
+use crate::timings::{RENEW_LEASE_AFTER, SHORTEST_RENEWAL_PAUSE, TOKEN_LEASE};
 
 /// Begins the secret of every named token. Any other that a node does not know is surely false.
 pub(crate) const NAMED_PREFIX: &str = "tw-named-";
@@ -41,6 +41,14 @@ pub(crate) struct Identity {
     pub(crate) name: String,
     pub(crate) rights: Rights,
     is_named: bool,
+    needs_lease: bool,
+}
+
+impl Identity {
+    /// Lets a configured token work on a node that has no majority, unless that has heard of its revocation.
+    pub(crate) fn waive_lease_if_configured(&mut self) {
+        self.needs_lease = self.is_named;
+    }
 }
 
 impl Keyring {
@@ -56,6 +64,7 @@ impl Keyring {
             name: role.name().to_owned(),
             rights: role.rights(inputs),
             is_named: false,
+            needs_lease: true,
         });
         Keyring {
             configured: configured.collect(),
@@ -84,7 +93,7 @@ impl Keyring {
     pub(crate) async fn check(self: &Arc<Self>, identity: &Identity) -> Result<(), Problem> {
         let age = self.confirmed_at.lock().map_or(TOKEN_LEASE, |at| at.elapsed());
         self.check_not_revoked(identity)?;
-        if !identity.is_named || age < RENEW_LEASE_AFTER {
+        if !identity.needs_lease || age < RENEW_LEASE_AFTER {
             return Ok(());
         }
         if age >= TOKEN_LEASE {
@@ -99,7 +108,7 @@ impl Keyring {
         Ok(())
     }
 
-    /// Returns once no node can act on an older list of named tokens than this one has now.
+    /// Returns once no node can act on an older list of tokens than this one has now.
     pub(crate) async fn outwait_leases(&self) {
         let heard_at = self.gateway.view.borrow().tokens_heard_at;
         sleep_until(heard_at.map_or_else(Instant::now, Instant::from) + TOKEN_LEASE).await;
@@ -117,7 +126,13 @@ impl Keyring {
         self.configured.iter().find(|it| it.hash == hash).cloned().or_else(|| {
             let view = self.gateway.view.borrow();
             let Token { name, rights, authority, .. } = view.tokens.named().get(&hash)?.clone();
-            (authority == self.authority).then_some(Identity { hash, name, rights, is_named: true })
+            (authority == self.authority).then_some(Identity {
+                hash,
+                name,
+                rights,
+                is_named: true,
+                needs_lease: true,
+            })
         })
     }
 
@@ -130,18 +145,14 @@ impl Keyring {
 
     /// Waits until the node knows of every change before `time`, for long enough to outlast an election.
     async fn catch_up_to(&self, time: Instant) -> Result<(), Problem> {
-        let mut caught_up = std::pin::pin!(async {
+        let caught_up = self.gateway.unless_doubt_lasts(async {
             let mut next_at = self.renewal.lock().await;
             while *self.confirmed_at.lock() < Some(time) {
                 self.renew(&mut next_at).await;
             }
         });
-        while timeout(DOUBT_TIMEOUT, &mut caught_up).await.is_err() {
-            if let Some(doubt) = self.gateway.view.borrow().health.doubt {
-                return Err(Problem::unavailable(format!("cannot check the token, since {doubt}")));
-            }
-        }
-        Ok(())
+        let unable = |doubt| Problem::unavailable(format!("cannot check the token, since {doubt}"));
+        caught_up.await.map_err(unable)
     }
 
     async fn renew(&self, next_at: &mut Instant) {
