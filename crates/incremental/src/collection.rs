@@ -8,7 +8,7 @@ use std::rc::Rc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_dataflow::{Feedback, Limit, Record, Scope, Stream, Time, Watch};
 
-use crate::change::{Data, consolidate, times};
+use crate::change::{Data, consolidate, plus, times};
 use crate::distinct::distinct;
 use crate::index::Index;
 use crate::join::join;
@@ -238,15 +238,24 @@ impl<K: Data, V: Data> Collection<(K, V)> {
         V: Into<i64>,
     {
         // The digit at a place becomes the count of that place. `None` counts the rows.
-        let digits = self.changes.flat_map(|((key, value), delta)| {
-            let value: i64 = value.into();
-            let digit =
-                |place: u8| (Some(place), value / (1 << (place * DIGIT_BITS)) % (1 << DIGIT_BITS));
-            let digits =
-                [(None, 1), digit(0), digit(1), digit(2)].into_iter().filter(|it| it.1 != 0);
-            digits.map(move |(place, digit)| ((key.clone(), place), times(digit, delta)))
+        let digits = self.changes.map_batches("combine", |mut changes| {
+            changes.sort_unstable_by(|one, other| one.0.0.cmp(&other.0.0));
+            let mut digits = Vec::new();
+            for rows in changes.chunk_by(|one, other| one.0.0 == other.0.0) {
+                for place in [None, Some(0u8), Some(1), Some(2)] {
+                    let terms = rows.iter().map(|((_, value), delta)| {
+                        let value: i64 = value.clone().into();
+                        let digit =
+                            |place: u8| value / (1 << (place * DIGIT_BITS)) % (1 << DIGIT_BITS);
+                        times(place.map_or(1, digit), *delta)
+                    });
+                    let sum = terms.fold(0, plus);
+                    digits.extend((sum != 0).then(|| ((rows[0].0.0.clone(), place), sum)));
+                }
+            }
+            digits
         });
-        Collection::new(&digits).combined().reduce_as("sum", |_, mut digits| {
+        Collection::new(&digits).reduce_as("sum", |_, mut digits| {
             let terms = std::iter::from_fn(|| digits.next_signed()).map(|(place, sum)| {
                 place.map_or(0, |place| i128::from(sum) << (place * DIGIT_BITS))
             });

@@ -5,7 +5,9 @@
 //! made exactly once, in whatever order changes come, and the work can stop anywhere. A pair is sent
 //! at the least upper bound of its two times.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
 
 use tidewater_dataflow::{Capability, Input, OperatorBuilder, Output, Stream, Watch};
 
@@ -28,8 +30,8 @@ pub(crate) fn join<K: Data, V: Data, W: Data, I: IntoIterator<Item: Data>>(
             return;
         }
         let mut fuel = SLICE;
-        left.handle(&right, &mut fuel, &mut output, &logic);
-        right.handle(&left, &mut fuel, &mut output, |key, right, left| logic(key, left, right));
+        left.handle(&mut right, &mut fuel, &mut output, &logic);
+        right.handle(&mut left, &mut fuel, &mut output, |key, right, left| logic(key, left, right));
         if fuel == 0 {
             step.run_again();
         }
@@ -45,12 +47,19 @@ struct Side<K, V> {
     pending: VecDeque<Pending<K, V>>,
 }
 
+#[derive(Clone)]
 struct Pending<K, V> {
     capability: Capability,
     stamp: Stamp,
     batch: Batch<K, V>,
     /// How many of the batch's changes are no longer pending.
     handled: usize,
+}
+
+impl<K, V> Pending<K, V> {
+    fn rest(&self) -> &[((K, V), i64)] {
+        &self.batch[self.handled..]
+    }
 }
 
 impl<K: Data, V: Data> Side<K, V> {
@@ -78,11 +87,14 @@ impl<K: Data, V: Data> Side<K, V> {
     /// Handles pending changes until there are none, or no `fuel` is left.
     fn handle<W: Data, I: IntoIterator<Item: Data>>(
         &mut self,
-        other: &Side<K, W>,
+        other: &mut Side<K, W>,
         fuel: &mut usize,
         output: &mut Output<(I::Item, i64)>,
         logic: impl Fn(&K, &V, &W) -> I,
     ) {
+        if !self.pending.is_empty() {
+            other.merge_pending();
+        }
         while *fuel > 0
             && let Some(Pending { capability, stamp, batch, handled }) = self.pending.front_mut()
         {
@@ -119,6 +131,27 @@ impl<K: Data, V: Data> Side<K, V> {
         }
     }
 
+    /// Each read searches every pending batch. So this leaves only batches that are larger than all the
+    /// smaller ones of their time together, which copies a change a logarithmic number of times.
+    fn merge_pending(&mut self) {
+        let mut all = Vec::from(take(&mut self.pending));
+        all.sort_by_key(|it| (it.stamp, Reverse(it.rest().len())));
+        for mut batches in all.chunk_by(|one, other| one.stamp == other.stamp) {
+            let mut changes: usize = batches.iter().map(|it| it.rest().len()).sum();
+            while let [largest, others @ ..] = batches {
+                let mut kept = largest.clone();
+                (batches, changes) = (others, changes - largest.rest().len());
+                if changes >= largest.rest().len() {
+                    let mut merged = largest.rest().to_vec();
+                    take(&mut batches).iter().for_each(|it| merged.extend_from_slice(it.rest()));
+                    consolidate(&mut merged);
+                    (kept.batch, kept.handled) = (merged.into(), 0);
+                }
+                self.pending.push_back(kept);
+            }
+        }
+    }
+
     /// Sets `entries` to what this side's `trace` has for `key`, less the pending changes.
     fn read_handled<'a>(
         &'a self,
@@ -132,8 +165,8 @@ impl<K: Data, V: Data> Side<K, V> {
                 .push(((&it.value, self.depth.entered(self.contents.depth, it.stamp)), it.delta));
         });
         let in_trace = entries.len();
-        for Pending { stamp, batch, handled, .. } in &self.pending {
-            let rest = &batch[*handled..];
+        for pending @ Pending { stamp, .. } in &self.pending {
+            let rest = pending.rest();
             let from = &rest[rest.partition_point(|it| it.0.0 < *key)..];
             let changes = from.iter().take_while(|it| it.0.0 == *key);
             entries.extend(changes.map(|((_, value), delta)| ((value, *stamp), times(*delta, -1))));

@@ -152,6 +152,10 @@ impl<K: Data, V: Data> Open<'_, K, V> {
     fn add_inline(&mut self, key: &K, stamp: Stamp, changes: &[((K, V), i64)]) {
         let empty = || History::Few(Box::default());
         let history = self.histories.get_or_insert_with(key.clone(), empty);
+        let changes = &changes[recount(history.inline_mut(), stamp, changes)..];
+        if changes.is_empty() {
+            return;
+        }
         match replace(history, empty()) {
             History::One(entry) => merge([entry], stamp, changes, &mut self.merged),
             History::Few(entries) => merge(entries, stamp, changes, &mut self.merged),
@@ -195,6 +199,17 @@ impl<K: Data, V: Data> Open<'_, K, V> {
     }
 }
 
+/// Adds the first changes, for as long as they alter only counts, which takes no allocation. Returns how many.
+fn recount<K, V: Data>(entries: &mut [Entry<V>], stamp: Stamp, changes: &[((K, V), i64)]) -> usize {
+    let mut entries = entries.iter_mut();
+    let add = |((_, value), delta): &((K, V), i64)| {
+        let entry = entries.find(|it| (&it.value, it.stamp) == (value, stamp))?;
+        entry.delta = Some(plus(entry.delta, *delta)).filter(|&sum| sum != 0)?;
+        Some(())
+    };
+    changes.iter().map_while(add).count()
+}
+
 fn merge<K, V: Data>(
     entries: impl IntoIterator<Item = Entry<V>>,
     stamp: Stamp,
@@ -223,6 +238,14 @@ impl<V> History<V> {
             History::One(entry) => std::slice::from_ref(entry),
             History::Few(entries) => entries,
             History::Paged(_) => &[],
+        }
+    }
+
+    fn inline_mut(&mut self) -> &mut [Entry<V>] {
+        match self {
+            History::One(entry) => std::slice::from_mut(entry),
+            History::Few(entries) => entries,
+            History::Paged(_) => &mut [],
         }
     }
 }
