@@ -41,11 +41,13 @@ EXPLAINED = 7
 
 def get(options, path, parse=json.load, index=None):
     """A reply from this machine's node or the one at `index`, or None while it has none to give."""
-    token = (options.cluster / "read.token").read_text().strip()
-    url = f"https://{options.hosts[options.index if index is None else index]}:{PORT}{path}"
-    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
-    try:
+    address = f"{options.hosts[options.index if index is None else index]}:{PORT}{path}"
+    request, context = urllib.request.Request(f"http://{address}"), None
+    if (options.cluster / "ca.pem").exists():
+        token = (options.cluster / "read.token").read_text().strip()
+        request = urllib.request.Request(f"https://{address}", headers={"Authorization": f"Bearer {token}"})
         context = ssl.create_default_context(cafile=options.cluster / "ca.pem")
+    try:
         with urllib.request.urlopen(request, context=context, timeout=5) as reply:
             return parse(reply)
     except OSError:

@@ -1,4 +1,4 @@
-//! The jobs on Tidewater's collections, in one process with nothing durable.
+//! The jobs on Tidewater's collections.
 
 use std::time::Instant;
 
@@ -6,7 +6,8 @@ use tidewater_dataflow::{Epoch, Limit, Scope, Watch, digest_of_change};
 use tidewater_incremental::{Collection, graph};
 use tidewater_pool::Standalone;
 
-use crate::{Edge, Outcome, PAGERANK_ITERATIONS, Workload};
+use crate::workload::{Edge, Workload};
+use crate::{Outcome, PAGERANK_ITERATIONS};
 
 fn job(name: &str, edges: &Collection<Edge>) -> Collection<(u64, u64)> {
     match name {
@@ -42,23 +43,28 @@ fn pagerank(edges: &Collection<Edge>) -> Collection<(u64, u64)> {
     ranks.map(|(node, rank)| (node, rank as u64))
 }
 
+/// The job, with no output but the digest.
+pub fn dataflow(name: &str, edges: &Collection<Edge>) {
+    job(name, edges).changes().unary::<()>("digest", Watch::Nothing, |input, _, step| {
+        for (capability, changes) in input {
+            let terms = changes.iter().map(|(row, delta)| digest_of_change(row, *delta));
+            step.add_to_digest(&capability, terms.fold(0, u64::wrapping_add));
+        }
+    });
+}
+
+/// Runs it in one process, with nothing durable.
 pub fn run(name: String, threads: usize, workload: Workload) -> Outcome {
-    let dataflow = move |scope: &Scope| {
-        let rows = job(&name, &Collection::new(&scope.input("edges")));
-        rows.changes().unary::<()>("digest", Watch::Nothing, |input, _, step| {
-            for (capability, changes) in input {
-                let terms = changes.iter().map(|(row, delta)| digest_of_change(row, *delta));
-                step.add_to_digest(&capability, terms.fold(0, u64::wrapping_add));
-            }
-        });
-    };
-    let run = Standalone::start(dataflow, threads as u32, threads).unwrap();
-    let time = |(epoch, changes): (Epoch, &Vec<_>)| {
+    let build = move |scope: &Scope| dataflow(&name, &Collection::new(&scope.input("edges")));
+    let run = Standalone::start(build, threads as u32, threads).unwrap();
+    let time = |epoch: Epoch| {
+        let changes = if epoch.0 == 0 { workload.load(0, 1) } else { workload.epoch(epoch.0) };
         let start = Instant::now();
         changes.chunks(50_000).for_each(|batch| run.feed("edges", epoch, batch));
+        drop(changes);
         run.engine().close(epoch, false);
         let digest = run.wait_for(epoch).digest_change;
         (start.elapsed(), digest)
     };
-    (0..).map(Epoch).zip(&workload).map(time).collect()
+    (0..=workload.epochs).map(Epoch).map(time).collect()
 }

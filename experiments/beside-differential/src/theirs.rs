@@ -1,8 +1,8 @@
 //! The jobs on differential-dataflow, with its own graph algorithms where it has them.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use differential_dataflow::algorithms::graphs::{bfs, propagate::propagate_at, scc};
 use differential_dataflow::input::Input;
@@ -10,9 +10,11 @@ use differential_dataflow::operators::{CountTotal, Iterate};
 use differential_dataflow::{AsCollection, VecCollection};
 use tidewater_dataflow::digest_of_change;
 use timely::dataflow::ProbeHandle;
-use timely::dataflow::operators::vec::Filter;
+use timely::dataflow::operators::vec::{Filter, ToStream};
+use timely::dataflow::operators::{Exchange, Inspect, Probe};
 
-use crate::{Edge, Outcome, PAGERANK_ITERATIONS, Workload};
+use crate::workload::{Edge, Workload};
+use crate::{Outcome, PAGERANK_ITERATIONS};
 
 type Rows<'scope> = VecCollection<'scope, u32, Edge>;
 
@@ -57,30 +59,62 @@ fn pagerank(edges: Rows) -> Rows {
     ranks.map(|(node, rank)| (node, rank as u64))
 }
 
-pub fn run(name: String, threads: usize, workload: Workload) -> Outcome {
-    let workers = timely::execute(timely::Config::process(threads), move |worker| {
-        let (probe, digest) = (ProbeHandle::new(), Rc::new(Cell::new(0u64)));
+/// After the load comes a rest. Then each epoch follows the last at once, for at most so long.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    pub rest: Duration,
+    pub longest: Duration,
+}
+
+/// Every worker feeds a share of the load, and the first feeds the rest. Only its process has an outcome.
+pub fn run(name: String, config: timely::Config, workload: Workload, pace: Pace) -> Outcome {
+    let workers = timely::execute(config, move |worker| {
+        let digests = Rc::new(RefCell::new(vec![0u64; workload.epochs as usize + 1]));
+        let probe = ProbeHandle::new();
         let mut input = worker.dataflow(|scope| {
-            let ((input, edges), digest) = (scope.new_collection(), digest.clone());
-            let note = move |(row, _, delta): &(Edge, u32, isize)| {
-                digest.update(|it| it.wrapping_add(digest_of_change(row, *delta as i64)));
+            let ((input, edges), digests) = (scope.new_collection(), digests.clone());
+            let note = move |(row, epoch, delta): &(Edge, u32, isize)| {
+                let digest = &mut digests.borrow_mut()[*epoch as usize];
+                *digest = digest.wrapping_add(digest_of_change(row, *delta as i64));
             };
             job(&name, edges).inspect(note).probe_with(&probe);
             input
         });
-        let time = |(next, changes): (u32, &Vec<(Edge, i64)>)| {
+        let (mut times, mut began) = (Vec::new(), None);
+        let mut changes = workload.load(worker.index() as u64, worker.peers() as u64);
+        for next in 1.. {
             let start = Instant::now();
-            let share = changes.iter().skip(worker.index()).step_by(threads);
-            share.for_each(|&(edge, delta)| input.update(edge, delta as isize));
+            changes.into_iter().for_each(|(edge, delta)| input.update(edge, delta as isize));
+            if worker.index() > 0 {
+                break;
+            }
             input.advance_to(next);
             input.flush();
             worker.step_or_park_while(None, || probe.less_than(&next));
-            (start.elapsed(), digest.take())
+            times.push(start.elapsed());
+            let began = *began.get_or_insert(Instant::now() + pace.rest);
+            worker.step_or_park_while(Some(pace.rest / 100), || Instant::now() < began);
+            if u64::from(next) > workload.epochs || began.elapsed() >= pace.longest {
+                break;
+            }
+            changes = workload.epoch(next.into());
+        }
+        drop(input);
+        worker.step_or_park_while(None, || !probe.done());
+
+        // The digests are added up only now, so that no epoch pays for it.
+        let (own, all) = (digests.replace_with(|it| vec![0; it.len()]), digests.clone());
+        let add = move |more: &Vec<u64>| {
+            all.borrow_mut()
+                .iter_mut()
+                .zip(more)
+                .for_each(|(it, more)| *it = it.wrapping_add(*more))
         };
-        Outcome::from_iter((1..).zip(&workload).map(time))
+        worker.dataflow(|scope| {
+            _ = [own].to_stream(scope).exchange(|_| 0).inspect(add).probe_with(&probe)
+        });
+        worker.step_or_park_while(None, || !probe.done());
+        Outcome::from_iter(times.into_iter().zip(digests.take()))
     });
-    let add = |all: Outcome, more: Outcome| {
-        all.iter().zip(more).map(|(first, it)| (first.0, first.1.wrapping_add(it.1))).collect()
-    };
-    workers.unwrap().join().into_iter().map(Result::unwrap).reduce(add).unwrap()
+    workers.unwrap().join().into_iter().flat_map(Result::unwrap).collect()
 }
