@@ -54,8 +54,8 @@ def time_epochs(options: argparse.Namespace, job: str, role: str, *more: int) ->
 
 def summary(times: list[float]) -> str:
     epochs = sorted(times[1:])
-    p50, p99 = (epochs[math.ceil(len(epochs) * share) - 1] for share in (0.5, 0.99))
-    return f"load {times[0] / 1000:.1f} s; {len(epochs)} epochs: p50 {p50:.0f}, p99 {p99:.0f}, worst {epochs[-1]:.0f} ms"
+    p50, p99, worst = (epochs[math.ceil(len(epochs) * share) - 1] for share in (0.5, 0.99, 1))
+    return f"load {times[0] / 1000:.1f} s; {len(epochs)} epochs: p50 {p50:.0f}, p99 {p99:.0f}, worst {worst:.0f} ms"
 
 
 def feed(options: argparse.Namespace, job: str) -> None:
