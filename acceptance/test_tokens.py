@@ -230,6 +230,25 @@ def test_a_node_that_loses_its_majority_confirms_no_unlogged_action_and_shows_ac
     assert "leaver/revoke" in str(admin.tokens.audit()["actions"])
 
 
+def test_an_action_whose_fate_is_unknown_is_logged_with_its_body(cluster):
+    admin = cluster.client("admin")
+
+    def is_cut_short():
+        wait_for_all(cluster)
+        reply(cluster, cluster.token("admin"), "GET", "/v1/tokens")
+        for node in [1, 2]:
+            cluster.pause(node)
+        answer = reply(cluster, cluster.token("admin"), "POST", "/v1/tokens", '{"name": "unsure"}')
+        for node in [1, 2]:
+            cluster.processes[node].send_signal(signal.SIGCONT)
+        assert answer.status == 503
+        return b"cannot check the token" not in answer.read()
+
+    eventually(is_cut_short)
+    [action] = eventually(lambda: admin.tokens.audit()["actions"])
+    assert (action["status"], action["request"]) == (503, 'POST /v1/tokens {"name":"unsure"}')
+
+
 def test_neither_a_restore_nor_new_keys_leave_a_named_token_in_force(cluster, tmp_path):
     admin = cluster.client("admin")
     token = admin.tokens.add("checkout", send="links")

@@ -48,8 +48,10 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 
 | Entry | In short |
 |---|---|
+| [a-confirmed-action-was-not-in-the-audit-log](a-confirmed-action-was-not-in-the-audit-log.md) | An administrator's action was confirmed, and was not in the audit log |
 | [a-job-change-kept-stale-collections](a-job-change-kept-stale-collections.md) | A job change kept collections that the old functions had made |
 | [a-probe-was-left-behind](a-probe-was-left-behind.md) | A probe was withdrawn twice, and another never |
+| [a-revoked-token-read-from-a-cut-off-node](a-revoked-token-read-from-a-cut-off-node.md) | A revoked token from `init` could read from a node that was cut off |
 | [a-search-never-ended](a-search-never-ended.md) | The rings solver could search for ever |
 | [a-trimmed-log-passed-for-damaged](a-trimmed-log-passed-for-damaged.md) | A log that had just been trimmed passed for damaged |
 | [abandoned-reads-exhaust-memory](abandoned-reads-exhaust-memory.md) | Readers who hang up take a node past its memory budget |
@@ -159,6 +161,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [new-node-crashes-on-another-nodes-fragments](new-node-crashes-on-another-nodes-fragments.md) | A new node crashed at every start on another node's fragments |
 | [no-election-with-longer-timeout](no-election-with-longer-timeout.md) | With a longer `election_timeout`, a connected majority never elected a leader |
 | [no-leader-after-death-while-growing](no-leader-after-death-while-growing.md) | No leader was elected after one death while the cluster grew |
+| [no-warning-of-undecodable-messages](no-warning-of-undecodable-messages.md) | The status gave no warning when two builds could not decode each other |
 | [node-aborts-when-refused-a-thread](node-aborts-when-refused-a-thread.md) | A node aborted if the system refused it one more thread |
 | [node-of-old-cluster-makes-false-announcements](node-of-old-cluster-makes-false-announcements.md) | A surviving node of an old cluster made a new one announce the old one's epochs |
 | [one-hung-read-stalls-the-cluster](one-hung-read-stalls-the-cluster.md) | One hung read on one disk stopped all announcements |

@@ -12,6 +12,9 @@ revocation waits 5 s between its commit and its reply, which is long enough to l
 clients repeat the request at another node, which logs it. Two cases have no log to wait for: `form`, and the trial of
 an upgrade from disk format 15. Their entries are saved as soon as there is one.
 
+The check also found a token that was added by a request which got `503`, and whose entry did not say which token. Such
+an entry now has the request's body.
+
 Logging the request before acting would also cover an action that is never confirmed. It was not done, because an entry
 has the reply's status, and would have to be stored twice.
 

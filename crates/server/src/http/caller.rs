@@ -168,7 +168,10 @@ impl Action {
         });
         let response = next.run(request).await;
         let body = String::from_utf8_lossy(&copy.lock()).into_owned();
-        let body = if response.status().is_success() { &body } else { "" };
+        // A handler gives `503` only for a body that is well formed, and the action may yet take effect.
+        let is_unsure = response.status() == StatusCode::SERVICE_UNAVAILABLE
+            && self.caller.refusal.get().is_none();
+        let body = if response.status().is_success() || is_unsure { &body } else { "" };
         self.is_logged = true;
         let entry = self.caller.entry(body, response.status().as_u16());
         let logged = self.caller.visit.api.audit.add_action(entry);
