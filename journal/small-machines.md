@@ -56,3 +56,8 @@ It ran `identity-skewed` at scale 0.25 on two replicas of 64 members, with the c
 
 Later changes give links longer to answer, let acknowledgements ride on records, and relay checkpoints through idle
 nodes. They have not run on these machines. Nor have smaller replicas, such as `--workers 288` gives.
+
+## The third question
+
+The default for 200 machines or more is now two replicas of 36 quick members. The guard, given the spread of speeds
+that the second run showed, foresees 282 ms, and 18 s after a freeze. Do 250 real machines agree?

@@ -48,6 +48,12 @@ Is recovery within 12 s? Half of each machine's connections use BBR and half CUB
 The fifth run showed the labeller waiting for the slowest worker, and entries queued ahead of the announcement. Both are
 mended. Is p99 now within 300 ms over 300 epochs of each graph?
 
+## The seventh question
+
+Snapshots of the ledger now fall in the lull after an announcement, and the replica that clients rely on is no longer
+swapped. Is p99 within 300 ms over 300 epochs of each graph, twice? What do `twins`, `tree`, `hub-loss`, bursts and
+higher rates give? The target names 128 machines, and their stolen time is in the tail, so no smaller cluster will do.
+
 ## The runs
 
 All ran at scale 1 on virtual machines of 4 cores, with TLS, and with seed 8101 for `payments` and 8102 for
