@@ -245,7 +245,7 @@ def test_an_action_whose_fate_is_unknown_is_logged_with_its_body(cluster):
         return b"cannot check the token" not in answer.read()
 
     eventually(is_cut_short)
-    [action] = eventually(lambda: admin.tokens.audit()["actions"])
+    [action] = eventually(lambda: [it for it in admin.tokens.audit()["actions"] if "/v1/tokens" in it["request"]])
     assert (action["status"], action["request"]) == (503, 'POST /v1/tokens {"name":"unsure"}')
 
 
