@@ -16,6 +16,7 @@ use std::time::Duration;
 use crate::membership::Applied;
 use crate::position::Position;
 use crate::raft::Entry;
+use crate::state::apply;
 use crate::timing::CONTESTED_CHANGE_TIMEOUTS;
 use crate::{Config, Hello, NewConnection, NodeId, State};
 
@@ -89,7 +90,7 @@ impl ContestedChange {
         if self.tried.is_none_or(|(tried, _)| tried != last) {
             let mut ahead = state.clone();
             let change = held.take_while(|it| it.at <= last).find_map(|it| {
-                ahead.apply(it.at, &it.data, it.commands.clone());
+                apply(&mut ahead, it.at, &it.data, it.commands.clone());
                 (ahead.membership().version >= membership)
                     .then_some(Applied { through: it.at, membership })
             });

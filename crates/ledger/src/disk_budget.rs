@@ -4,6 +4,7 @@
 
 use crate::node_set::NodeSet;
 use crate::placement::{Placement, fragments_needed};
+use crate::state::resizing::joiners_are_ready;
 use crate::{Checkpoint, State, Urgency};
 
 /// The changes that a byte of input is assumed to make at most. The main job makes eleven.
@@ -127,6 +128,6 @@ pub(crate) fn room_to_save(state: &State, up: &NodeSet, free: u64) -> u64 {
 
 /// The room that each of the nodes that are `up` needs for copies of so many `stale_bytes`.
 pub(crate) fn room_to_copy(state: &State, up: &NodeSet, stale_bytes: u64) -> u64 {
-    let bytes = if state.joiners_are_ready(up) { stale_bytes } else { 0 };
+    let bytes = if joiners_are_ready(state, up) { stale_bytes } else { 0 };
     bytes / u64::from(Placement::for_replacement(state.membership(), up).needed)
 }

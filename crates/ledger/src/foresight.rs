@@ -13,7 +13,7 @@ use tidewater_progress::Epoch;
 use crate::code::Coding;
 use crate::position::LogHash;
 use crate::raft::Log;
-use crate::state::{Command, Forecast};
+use crate::state::{Command, Forecast, apply};
 use crate::{Batch, BlobId, State, Timestamp};
 
 #[derive(Default)]
@@ -88,7 +88,7 @@ impl Foresight {
         {
             let (at, data) = log.entry(state.applied() + 1);
             let Ok(commands) = Command::all_in(&data) else { return };
-            state.apply(at, &data, commands);
+            apply(state, at, &data, commands);
             *applied_hash = hash;
         }
     }

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use tidewater_progress::Epoch;
 
-use crate::state::Command;
 use crate::state::salvaged::SalvagedState;
+use crate::state::{Command, apply};
 use crate::{Builds, ClusterId, EpochRecord, LoggedEntry, State, StateEvent, Timestamp};
 
 /// Why a backup and its archive do not give what was asked for.
@@ -80,7 +80,7 @@ impl Replay {
             return Err(unreadable("it belongs to another history of the cluster"));
         }
         let commands = Command::all_in(data).map_err(unreadable)?;
-        for event in self.state.apply(*at, data, commands).events {
+        for event in apply(&mut self.state, *at, data, commands).events {
             if let StateEvent::Closed(epoch) = event {
                 self.closed.extend(self.state.epoch(epoch).map(|it| (epoch, it.clone())));
             }

@@ -12,7 +12,7 @@ use crate::disk::{key, load};
 use crate::position::Position;
 use crate::raft::Log;
 use crate::rejoin::Identity;
-use crate::state::{Changes, Command};
+use crate::state::{Changes, Command, apply};
 use crate::{ClusterId, LogKey, NodeId, State, StateEvent};
 
 /// All that one node's log store holds.
@@ -70,7 +70,7 @@ impl Survivor {
         let mut state = self.snapshot.clone();
         watch(&state, &Changes::default());
         for (at, data) in self.log.entries_after_snapshot() {
-            let changes = state.apply(at, data, commands_in(data));
+            let changes = apply(&mut state, at, data, commands_in(data));
             watch(&state, &changes);
         }
         state

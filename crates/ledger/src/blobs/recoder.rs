@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::context::Context;
 use super::read::Reader;
 use super::write::Writer;
+use crate::state::resizing::joiners_are_ready;
 use crate::{BlobId, NodeId, Urgency};
 
 /// How much is copied at once.
@@ -46,7 +47,7 @@ impl Recoder {
             stale.contains(&name) && now < job.progressed_at + context.stall_timeout()
         });
         // With some of the new nodes missing, the copies would have to be far larger.
-        if stale.is_empty() || !state.joiners_are_ready(context.reachable) {
+        if stale.is_empty() || !joiners_are_ready(state, context.reachable) {
             return;
         }
         let target = state.membership().target().iter();

@@ -7,7 +7,7 @@ mod samples;
 use self::samples::{assert_messages_pinned, assert_pinned, samples, unhex};
 use crate::format::write_header;
 use crate::position::Position;
-use crate::state::Command;
+use crate::state::{Command, apply, fit_for_log};
 use crate::{Config, FORMAT, Message, OLDEST_FORMAT, State};
 
 /// The latest format that users may have on their disks. A release sets this to `FORMAT`.
@@ -77,7 +77,7 @@ fn released_commands_do_what_they_did() {
     for (index, line) in (1..).zip(released(15, "history.txt").lines()) {
         let (entry, snapshot) = line.split_once(' ').map(|(a, b)| (unhex(a), unhex(b))).unwrap();
         let commands = Command::all_in(&entry).unwrap();
-        replayed.apply(Position { term: 1, index }, &entry, commands.clone());
+        apply(&mut replayed, Position { term: 1, index }, &entry, commands.clone());
         assert_eq!(
             borsh::from_slice(&snapshot).ok().as_ref(),
             Some(&replayed),
@@ -88,7 +88,8 @@ fn released_commands_do_what_they_did() {
         let mut both =
             [borsh::from_slice(&written).expect("the decoder mirrors `State`"), replayed.clone()];
         for state in &mut both {
-            state.apply(
+            apply(
+                state,
                 Position { term: 1, index: index + 1 },
                 &[],
                 vec![Command::UseFormat(FORMAT)],
@@ -133,7 +134,7 @@ fn a_leader_raises_the_format_only_once_its_build_has_passed_its_trial() {
         let case = (state.builds().current == crate::Build(12), state.builds().is_on_trial());
         // The command that raises the format stands here for any that is new in it.
         let config = Config { build: crate::Build(12), ..Config::new(crate::NodeId(0), 3) };
-        let logged = state.fit_for_log(vec![Command::Tick, raise.clone()], &config);
+        let logged = fit_for_log(&state, vec![Command::Tick, raise.clone()], &config);
         match case {
             (true, false) => assert_eq!(logged, [raise.clone(), Command::Tick, raise.clone()]),
             _ => assert_eq!(logged, [Command::Tick]),

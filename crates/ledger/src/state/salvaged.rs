@@ -16,6 +16,7 @@ use super::command::ClusterSettings;
 use super::epochs::{EpochRecord, MissingBatch};
 use super::members::Members;
 use super::runs::Runs;
+use super::transition::announce;
 use crate::code::Coding;
 use crate::{BlobId, Build, ClusterId};
 
@@ -39,7 +40,7 @@ impl SalvagedState {
     pub fn seal_kept_checkpoint(&mut self) {
         let changes = &mut Changes::default();
         self.0.change_checkpoints(changes, Checkpoints::seal);
-        self.0.announce(changes);
+        announce(&mut self.0, changes);
         self.follow_builds();
     }
 

@@ -1,0 +1,500 @@
+//! Applies one log entry to the state. No command changes the state in any other way.
+//!
+//! This file hands each command to the parts that it concerns, and keeps the rules that span them: only a
+//! running generation has an epoch recorded, and no epoch is trimmed until it is announced.
+
+use tidewater_progress::{Epoch, Generation};
+
+use super::backups::Pins;
+use super::checkpoints::{self, Checkpoints};
+use super::command::{Action, BatchHeader, ClusterSettings, Command, Descriptor, SavedChunk};
+use super::resizing::may_advance;
+use super::{BackupStep, Changes, Checkpoint, Outcome, Part, Resize, Start, State, StateEvent};
+use crate::membership::Stage;
+use crate::node_set::NodeSet;
+use crate::placement::is_readable_by;
+use crate::position::Position;
+use crate::time::CloseAt;
+use crate::{
+    BlobId, BuildStep, Computed, Cut, Failure, Incarnation, Member, NewGeneration, NodeId, Reply,
+};
+
+/// Applies the next log entry, whose `data` holds these `commands`.
+pub(crate) fn apply(
+    state: &mut State,
+    at: Position,
+    data: &[u8],
+    commands: Vec<Command>,
+) -> Changes {
+    assert_eq!(at.index, state.applied + 1, "entries are applied in order");
+    state.applied = at.index;
+    state.terms.note_applied(at, data);
+    // Only now, since a restore may go back to any epoch that the entry before has announced.
+    state.earlier_bookmarks.forget_before(state.unannounced());
+    let mut changes = Changes::default();
+    let mut transition = Transition { state, at, changes: &mut changes };
+    for command in commands {
+        transition.apply_command(command);
+        transition.change_checkpoints(Checkpoints::plan_for_bulk_load);
+        transition.change_checkpoints(Checkpoints::make_full_if_needed);
+    }
+    if transition.state.backups.is_any_running() {
+        transition.follow_backups(data);
+    }
+    changes
+}
+
+/// The entry `at` one place, while it is being applied.
+struct Transition<'a> {
+    state: &'a mut State,
+    at: Position,
+    changes: &'a mut Changes,
+}
+
+impl Transition<'_> {
+    fn follow_backups(&mut self, data: &[u8]) {
+        let begun = self.state.backups.running().contains_key(&self.at.index).then(|| {
+            let announced = self.state.announcements.latest().map(|it| (it.epoch, it.digest));
+            (announced, self.state.builds.current, self.state.blobs_to_recover())
+        });
+        let now =
+            (self.state.clock, self.state.membership().voter_count(), self.state.unannounced());
+        let pins = &mut Pins { catalog: &mut self.state.catalog, changes: self.changes };
+        begun
+            .into_iter()
+            .for_each(|contents| self.state.backups.fill(self.at.index, contents, pins));
+        self.state.backups.follow((self.at, data), now, pins);
+    }
+
+    fn apply_command(&mut self, command: Command) {
+        match command {
+            Command::Tick => {
+                self.state.clock += 1;
+                self.state.lifetimes.forget_expired(self.state.clock);
+            }
+            Command::Synced { through, nodes } => self.state.runs.note_synced(through, &nodes),
+            #[cfg(feature = "planted-bugs")]
+            Command::UseFormat(format) if format > self.state.format.max(crate::FORMAT) => {
+                (self.state.format, self.state.rehearsals) = (format, Some(0))
+            }
+            #[cfg(feature = "planted-bugs")]
+            Command::Rehearsal => {
+                *self.state.rehearsals.as_mut().expect("the format has risen") += 1
+            }
+            Command::UseFormat(format) => self.state.format = self.state.format.max(format),
+            Command::Clock { now, keep_seconds } => self.state.times.set_clock(now, keep_seconds),
+            Command::CloseOpenEpoch => self.close_open_epoch(),
+            Command::AdvanceMembership { version } => self.advance_membership(version),
+            Command::Start { node, nonce, replaces, settings } => {
+                if self.state.incarnation(node) == replaces
+                    && self.state.membership().contains(node)
+                {
+                    self.start(node, nonce, settings);
+                }
+            }
+            Command::Request { origin, serial, floor, action } => {
+                let serial = crate::marks::unmarked(serial);
+                if self.state.runs.admit(origin, serial, floor) {
+                    let outcome = self.act(action);
+                    self.change_checkpoints(Checkpoints::seal_if_whole);
+                    announce(self.state, self.changes);
+                    self.change_checkpoints(Checkpoints::drop_if_orphaned);
+                    let has_saver = self.has_saver();
+                    let (builds, mut context) = self.state.builds_mut();
+                    builds.follow(has_saver, &mut context);
+                    self.change_checkpoints(Checkpoints::drop_if_orphaned);
+                    self.change_checkpoints(Checkpoints::trim_unneeded);
+                    self.changes.outcomes.push((origin, serial, outcome));
+                }
+            }
+        }
+    }
+
+    fn start(&mut self, node: NodeId, nonce: u64, settings: ClusterSettings) {
+        // A salvaged cluster has its predecessor's, by which the checkpoint's keys were placed.
+        // One without that checkpoint has only the secret, by which its batches were hashed.
+        let ClusterSettings { secret, .. } = self.state.settings;
+        if self.state.settings == (ClusterSettings { secret, ..Default::default() }) {
+            self.state.settings =
+                if secret == 0 { settings } else { ClusterSettings { secret, ..settings } };
+            self.state.builds.current = settings.first_build;
+        }
+        let incarnation = Incarnation(self.state.applied);
+        // It may be back with another disk. The new set has no say yet, so nothing else would notice
+        // if a majority of that had lost the copies that were made for it.
+        let membership = self.state.membership();
+        let is_copied_to =
+            membership.stage() == Stage::Preparing && membership.target().contains(node);
+        if is_copied_to && self.state.incarnation(node).is_some() {
+            self.state.catalog.doubt_replacements(self.changes);
+        }
+        self.state.read_back.forget(node);
+        self.state.builds.rollout.iter_mut().for_each(|it| _ = it.arrived.remove(&node));
+        self.state.runs.start(node, Start { incarnation, nonce });
+        self.changes.events.push(StateEvent::Started(Member { node, incarnation }));
+    }
+
+    fn act(&mut self, action: Action) -> Outcome {
+        let result = match action {
+            Action::Nothing => Ok(()),
+            Action::Batches { descriptor, batches } => {
+                let results = self.add_batches(&descriptor, batches);
+                self.state.catalog.release_if_unused(descriptor.blob, self.changes);
+                return Outcome::Each(results);
+            }
+            Action::Close { epoch, part } => self.close(epoch, part, None),
+            Action::CloseAt { epoch, part, at } => self.close(epoch, part, Some(at)),
+            Action::Access(step) => self.state.access.take_step(step).map_err(Failure::Token),
+            Action::SetBookmark(bookmark) => {
+                let oldest = self.state.announcements.oldest().map_or(Epoch(0), |it| it.epoch);
+                let name = bookmark.name.clone();
+                let before =
+                    self.state.bookmarks.list(&name, "").next().filter(|it| it.name == name);
+                let result = self.state.bookmarks.set(bookmark, oldest, self.state.open_epoch());
+                result.map(|()| self.state.earlier_bookmarks.note(name, before, &self.state.epochs))
+            }
+            // Half way through a handover, it is not settled which build the checkpoint is for.
+            Action::Backup(BackupStep::Begin { .. }) if self.state.builds.handover.is_some() => {
+                Err(Failure::Superseded)
+            }
+            Action::Backup(step) => {
+                let begins = matches!(step, BackupStep::Begin { .. });
+                let pins = &mut Pins { catalog: &mut self.state.catalog, changes: self.changes };
+                match self.state.backups.take_step(step, (self.at.index, self.state.clock), pins) {
+                    Ok(()) if begins => return Outcome::STATE,
+                    result => result,
+                }
+            }
+            Action::StartGeneration(new) => self.start_generation(new).map(drop),
+            Action::StartShadow(_) if self.state.builds.candidate().is_none() => {
+                Err(Failure::Superseded)
+            }
+            Action::StartShadow(new) => self.start_generation(new).map(|shadow| {
+                self.state.builds.rollout.iter_mut().for_each(|it| _ = it.shadows.insert(shadow))
+            }),
+            Action::Record(generation, list) => self.record(generation, list),
+            Action::PlanCheckpoint(generation) => {
+                self.change_checkpoints(|it, cx| it.plan_at_open_epoch(generation, cx))
+            }
+            Action::StartSaver(new) => self.start_saver(new),
+            Action::CutEarlier(new) => self.cut_earlier(new),
+            Action::CutLate(cut) => self.change_checkpoints(|it, cx| it.cut_late(cut, cx)),
+            Action::PlanIncrement { generation, segments } => {
+                self.change_checkpoints(|it, cx| it.plan_increment(generation, segments, cx))
+            }
+            Action::Chunk { descriptor, header } => {
+                let chunk = header.whole_blob(descriptor.coding.len);
+                self.add_chunks(&descriptor, header.cut, (&[chunk], None))
+            }
+            Action::Chunks { descriptor, cut, chunks } => {
+                self.add_chunks(&descriptor, cut, (&chunks, Some(0)))
+            }
+            Action::Summarize { cut, .. } | Action::Conclude { cut, .. }
+                if cut.epoch >= self.state.announcements.unrecorded() =>
+            {
+                Err(Failure::Superseded)
+            }
+            Action::Summarize { cut, workers, summary } => self.state.checkpoints.summarize(
+                cut,
+                (workers, summary, None),
+                self.state.open_epoch(),
+            ),
+            Action::Conclude { cut, workers, summary } => {
+                let summary = (workers, summary, Some(self.state.builds.current));
+                self.state.checkpoints.summarize(cut, summary, self.state.open_epoch())
+            }
+            Action::Trim(end) => {
+                self.change_checkpoints(|it, cx| it.trim_before(end, cx));
+                Ok(())
+            }
+            // Either could drop what may be the last copy, and a failure is reported again.
+            Action::Abandon(_)
+            | Action::Build(
+                BuildStep::Failed(..) | BuildStep::Contradicted(..) | BuildStep::NewHistory(..),
+            ) if self.state.checkpoints().kept().is_some() => Err(Failure::Unreadable),
+            Action::Abandon(cut) => {
+                self.change_checkpoints(|it, cx| it.abandon(cut, cx));
+                Ok(())
+            }
+            Action::GiveUpKept(cut) => {
+                self.change_checkpoints(|it, cx| it.give_up_kept(cut, cx));
+                Ok(())
+            }
+            Action::Resize(resize) => self.resize(resize),
+            Action::Build(step) if self.state.builds.is_called_off(&step) => {
+                Err(Failure::CalledOff)
+            }
+            Action::Build(step)
+                if self.state.unreadable_blobs() > 0
+                    && self.state.builds.may_end_last_copy(&step) =>
+            {
+                Err(Failure::Unreadable)
+            }
+            Action::Build(step) => {
+                let (builds, mut context) = self.state.builds_mut();
+                builds.take_step(step, &mut context).map_err(Failure::Build)
+            }
+            Action::Replace { name, descriptor } => {
+                let result = self.add_replacement(name, &descriptor);
+                self.state.catalog.release_if_unused(descriptor.blob, self.changes);
+                result
+            }
+            Action::ListUnreadable { add, remove } => {
+                self.state.catalog.list_unreadable(add, &remove, self.changes);
+                Ok(())
+            }
+            Action::Extend(blobs) => {
+                blobs
+                    .into_iter()
+                    .for_each(|blob| self.state.lifetimes.extend(blob, self.state.clock));
+                Ok(())
+            }
+            Action::Shorten { blobs, ticks } => {
+                let expiry = self.state.clock.saturating_add(ticks);
+                blobs.into_iter().for_each(|blob| self.state.lifetimes.shorten(blob, expiry));
+                Ok(())
+            }
+            Action::ReadBack { node, round } => {
+                self.state.read_back.note_done(node, round);
+                Ok(())
+            }
+            Action::Revoke { node, through } => {
+                self.state.runs.revoke(node, through);
+                Ok(())
+            }
+        };
+        Outcome::All(result.map(|()| Reply::Done))
+    }
+
+    fn add_batches(
+        &mut self,
+        descriptor: &Descriptor,
+        headers: Vec<BatchHeader>,
+    ) -> Vec<Result<Reply, Failure>> {
+        let (stored, mut offset) = (self.check_descriptor(descriptor), 0);
+        let mut add = |header: BatchHeader| {
+            let place = (descriptor.blob, offset);
+            offset += header.len;
+            if let Some(joined) = self.state.epochs.ids().find(header.id, header.content_hash)? {
+                return Ok(joined);
+            }
+            let epoch = self.state.epochs.add(
+                header,
+                place,
+                stored.clone(),
+                &self.state.settings,
+                self.state.clock,
+                self.changes,
+            )?;
+            self.refer_to(descriptor);
+            Ok(epoch)
+        };
+        let results = headers.into_iter().map(|it| add(it).map(Reply::Acknowledged)).collect();
+        if self.state.epochs.is_voted_closed() {
+            self.close_open_epoch();
+        }
+        results
+    }
+
+    /// Whether any majority of `set` can read a blob.
+    ///
+    /// Fragments land before their descriptor, and can be gone by the time it commits: swept as
+    /// orphans, or lost with the disk of a holder that has restarted or found damage since.
+    fn is_stored_for(&self, set: &NodeSet, descriptor: &Descriptor) -> bool {
+        self.state.clock <= self.state.expiry(descriptor.blob)
+            && is_readable_by(
+                set,
+                &self.state.runs.unbroken_holders(descriptor),
+                descriptor.coding.needed,
+            )
+    }
+
+    fn check_descriptor(&self, descriptor: &Descriptor) -> Result<(), Failure> {
+        match self.state.membership().electorates().all(|set| self.is_stored_for(set, descriptor)) {
+            true => Ok(()),
+            false => Err(Failure::NotStored { disks_full: false }),
+        }
+    }
+
+    fn refer_to(&mut self, descriptor: &Descriptor) {
+        let is_stale = !self.is_stored_for(self.state.membership().target(), descriptor);
+        self.state.catalog.refer_to(descriptor, is_stale, self.changes);
+    }
+
+    fn close(
+        &mut self,
+        epoch: Epoch,
+        part: Option<Part>,
+        at: Option<CloseAt>,
+    ) -> Result<(), Failure> {
+        self.state.times.check(epoch, at, self.state.open_epoch())?;
+        let closes = self.state.epochs.ask_to_close(epoch, part)?;
+        if epoch == self.state.open_epoch() {
+            self.state.times.ask(epoch, at);
+        }
+        if closes {
+            self.close_open_epoch();
+        }
+        Ok(())
+    }
+
+    fn close_open_epoch(&mut self) {
+        let saved_bytes = self.state.checkpoint().map_or(0, Checkpoint::bytes);
+        self.state.times.close(self.state.open_epoch());
+        self.state.epochs.close(
+            &self.state.settings,
+            self.state.membership().voter_count(),
+            saved_bytes,
+            self.changes,
+        );
+    }
+
+    fn start_generation(&mut self, new: NewGeneration) -> Result<Generation, Failure> {
+        let is_live_voter = |member: &Member| {
+            self.state.incarnation(member.node) == Some(member.incarnation)
+                && self.state.membership().is_voter(member.node)
+        };
+        if !new.members.iter().all(is_live_voter) {
+            return Err(Failure::Superseded);
+        }
+        let record =
+            self.state.generations.start(new, self.state.checkpoint().map(Checkpoint::cut))?;
+        let generation = record.generation;
+        self.change_checkpoints(Checkpoints::drop_if_orphaned);
+        self.changes.events.push(StateEvent::Generation(record));
+        self.change_checkpoints(|it, cx| it.plan_for_job_change(generation, cx));
+        Ok(generation)
+    }
+
+    /// A fence or a handover stops every generation, so any but a shadow may have what it computes recorded.
+    fn record(&mut self, generation: Generation, list: Vec<Computed>) -> Result<(), Failure> {
+        if !self.state.generations.is_running(generation)
+            || !self.state.builds.may_record(generation, self.state.clock)
+        {
+            return Err(Failure::Superseded);
+        }
+        for computed in list {
+            if computed.epoch < self.state.open_epoch()
+                && !self.state.builds.is_fenced(computed.epoch)
+                && let Some(contents) = self.state.epochs.records().get(&computed.epoch)
+            {
+                self.state.announcements.record(computed, contents);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a generation is saving, or has given up a job change's checkpoint. That one goes on
+    /// serving until the leader replaces it, since another would be no likelier to find room.
+    fn has_saver(&self) -> bool {
+        let last = self.state.builds.sealing_before().and_then(|fence| fence.0.checked_sub(1));
+        let saver = last.and_then(|epoch| self.state.epoch(Epoch(epoch))?.cut_for);
+        self.state.pending_checkpoint().is_some()
+            || saver.is_some_and(|it| self.state.generations.is_running(it))
+    }
+
+    /// Workers that have begun the open epoch cannot go back, so new ones replay up to it.
+    fn cut_earlier(&mut self, new: NewGeneration) -> Result<(), Failure> {
+        let saver = self
+            .state
+            .checkpoints()
+            .saver_awaiting_close()
+            .filter(|it| Some(it.generation) == new.replaces);
+        saver.ok_or(Failure::Superseded)?;
+        self.start_saver(new)
+    }
+
+    fn start_saver(&mut self, new: NewGeneration) -> Result<(), Failure> {
+        let images = self.state.pending_checkpoint().map(Checkpoint::images);
+        let generation = self.start_generation(new)?;
+        self.change_checkpoints(|it, cx| it.plan_for_saver(generation, images, cx));
+        Ok(())
+    }
+
+    fn add_chunks(
+        &mut self,
+        descriptor: &Descriptor,
+        cut: Cut,
+        (chunks, offset): (&[SavedChunk], Option<u64>),
+    ) -> Result<(), Failure> {
+        let added = self.check_descriptor(descriptor).and_then(|()| {
+            self.state.checkpoints.add_chunks(
+                cut,
+                chunks,
+                (descriptor.blob, offset),
+                self.state.open_epoch(),
+            )
+        });
+        let result = added.map(|added| (0..added).for_each(|_| self.refer_to(descriptor)));
+        self.state.catalog.release_if_unused(descriptor.blob, self.changes);
+        result
+    }
+
+    fn change_checkpoints<T>(
+        &mut self,
+        change: impl FnOnce(&mut Checkpoints, &mut checkpoints::Context) -> T,
+    ) -> T {
+        self.state.change_checkpoints(self.changes, change)
+    }
+
+    fn resize(&mut self, resize: Resize) -> Result<(), Failure> {
+        // Another aim drops the copies that were made for this one.
+        if self.state.members.is_altered_by(&resize) && self.state.catalog.depends_on_replacements()
+        {
+            return Err(Failure::Unreadable);
+        }
+        if self.state.members.resize(resize, self.at)? {
+            self.state
+                .catalog
+                .start_over(self.state.membership().stage() == Stage::Preparing, self.changes);
+            self.note_new_membership();
+        }
+        Ok(())
+    }
+
+    fn add_replacement(&mut self, name: BlobId, copy: &Descriptor) -> Result<(), Failure> {
+        if !self.is_stored_for(self.state.membership().target(), copy) {
+            return Err(Failure::NotStored { disks_full: false });
+        }
+        if self.state.catalog.stale().contains(&name) {
+            self.state.read_back.start_over(self.state.applied);
+        }
+        self.state.catalog.add_replacement(name, copy, self.changes);
+        Ok(())
+    }
+
+    /// Ends the stage that the membership was in at `version`.
+    ///
+    /// A leader proposes this only after applying that version. So a node that has the command in
+    /// its log knows that the stage before has committed, and is never more than one stage behind.
+    /// Any two neighbouring stages' quorums overlap, which is all that Raft needs.
+    fn advance_membership(&mut self, version: u64) {
+        if version == self.state.membership().version && may_advance(self.state) {
+            self.state.members.advance(self.at);
+            if self.state.membership().stage() == Stage::Leaving {
+                self.state.catalog.switch_to_replacements(self.changes);
+            }
+            self.note_new_membership();
+        }
+    }
+
+    fn note_new_membership(&mut self) {
+        self.state.read_back.start_over(self.state.applied);
+        self.state.runs.keep_only(self.state.members.membership());
+        self.changes.events.push(StateEvent::Membership(self.state.membership().stage()));
+    }
+}
+
+/// Announces whatever is recorded and waits for no bulk load, and forgets what that makes too old.
+pub(super) fn announce(state: &mut State, changes: &mut Changes) {
+    let open = state.open_epoch();
+    state.announcements.release(state.unsaved_bulk_load().unwrap_or(open), open, changes);
+    let retained = state.settings.retained_epochs;
+    state.announcements.latest().into_iter().for_each(|it| state.times.age(it.epoch));
+    let first = state.restores_from.unwrap_or(state.first_epoch());
+    state.announcements.trim(first, retained, state.kept_from());
+    state.announcements.oldest().into_iter().for_each(|it| state.times.forget_before(it.epoch));
+    // The latest epoch is one of those whose ids are retained.
+    let horizon = state.announcements.horizon(retained.saturating_sub(1));
+    state.epochs.age_ids(horizon, state.unannounced());
+}
