@@ -5,15 +5,14 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 
 use super::backoff::Backoff;
+use super::candidacy::Candidacy;
 use super::clocks::Reading;
 use super::compaction::Compaction;
 use super::driver::RaftDriver;
 use super::election_timer::ElectionTimer;
-use super::finality::Finality;
-use super::finality::{Entry, Final};
+use super::finality::{Entry, Final, Finality};
 use super::following::Following;
-use super::forks::GONE_BACK;
-use super::forks::{Fork, Forks};
+use super::forks::{Fork, Forks, GONE_BACK};
 use super::heard_commits::HeardCommits;
 use super::leader::Leader;
 use super::log::Log;
@@ -50,8 +49,7 @@ pub(crate) struct Consensus {
     finality: Finality,
     timer: ElectionTimer,
     backoff: Backoff,
-    /// While this node is a candidate: those who have answered its last pre-vote by granting it.
-    would_start_again: NodeSet,
+    candidacy: Candidacy,
     leading: Option<Leader>,
     pub holds_epoch_timer: bool,
     /// The time of day, if the host gives it.
@@ -91,7 +89,7 @@ impl Consensus {
             timer: ElectionTimer::new(config, rng, now),
             // Requests wait no longer for a longer election timeout, so they must back off as soon.
             backoff: Backoff::new(config.election_timeout.min(ELECTION_TIMEOUT)),
-            would_start_again: NodeSet::default(),
+            candidacy: Candidacy::default(),
             leading: None,
             holds_epoch_timer: false,
             clock: None,
@@ -387,52 +385,11 @@ impl Consensus {
 
     /// Whether a peer's log contradicts this one, and nothing shows which of them is true.
     pub fn is_tied(&self) -> bool {
-        self.forks.tied == Some(self.last())
+        self.forks.is_tied(&self.driver)
     }
 
     pub fn is_yielding(&self) -> bool {
         self.yielding.is_some()
-    }
-
-    /// Shows a peer this node's own entry at the first of these places where the two differ, if any.
-    fn show_rival(&self, peer: NodeId, places: &[HashedPosition], out: &mut Outbox) {
-        let Some(at) = places.iter().find(|it| self.driver.differs_from(it)).map(|it| it.at) else {
-            return;
-        };
-        let place = HashedPosition { at, hash: self.driver.hash(at).expect("it differs") };
-        let kind = Kind::Rival { place, commit: self.driver.hashed_commit() };
-        out.send(peer, RaftMessage { term: self.term(), kind });
-    }
-
-    /// Settles which of two logs that refuse each other is to give way, if either has committed the
-    /// `place` where they differ. Otherwise either may be the true one.
-    fn hear_rival(
-        &mut self,
-        (from, applied): (NodeId, Applied),
-        place: HashedPosition,
-        theirs: HashedPosition,
-        now: Duration,
-        out: &mut Outbox,
-    ) {
-        let ours = self.driver.hashed_commit();
-        if !self.driver.differs_from(&place) {
-            return;
-        }
-        if ours.at.max(theirs.at) < place.at {
-            // The peer is told once, so that it can say so too.
-            if self.forks.tied.replace(self.last()) != Some(self.last()) {
-                self.show_rival(from, &[place], out);
-            }
-            // That may show the peer that the logs part only among entries that it has fetched.
-            if ours.at > theirs.at {
-                out.send(from, RaftMessage { term: self.term(), kind: Kind::Commit(ours) });
-            }
-        } else if (ours.at, ours.hash.0) > (theirs.at, theirs.hash.0) {
-            self.show_rival(from, &[place], out);
-        } else if self.leader(now).is_none() {
-            let fork = self.forks.give_way(place.at, theirs.at, &self.driver);
-            self.meet_fork(fork, (from, applied), self.term(), now, out);
-        }
     }
 
     /// Does our part for a message, and returns whether the `raft` crate is to have it too. Each
@@ -478,9 +435,7 @@ impl Consensus {
             }
             Kind::Rejected { .. } => true,
             Kind::AskVote { is_pre_vote, last, tail, is_author } => {
-                if self.forks.disputes(tail, *is_author, &self.driver) {
-                    out.send(from, RaftMessage { term, kind: Kind::Disputed(*last) });
-                    self.show_rival(from, tail, out);
+                if self.forks.refuses((from, term, *last), tail, *is_author, &self.driver, out) {
                     let (nodes, membership) = ((self.config.node, from), &self.membership);
                     if !is_author
                         && let Some(at) =
@@ -506,7 +461,11 @@ impl Consensus {
                 may_vote
             }
             &Kind::Vote { granted, is_pre_vote } => {
-                !granted || self.hear_grant(from, term, is_pre_vote, participation)
+                let may_win = self.may_elect(self.last(), participation);
+                let Self { candidacy, driver, membership, .. } = self;
+                !granted
+                    || (may_win
+                        && candidacy.hear_grant(from, term, is_pre_vote, driver, membership))
             }
             Kind::StepDown | Kind::HandOver(_) => {
                 if self.leader(now) == Some(from) && self.following.ends_with(term, now) {
@@ -559,7 +518,10 @@ impl Consensus {
                 false
             }
             &Kind::Rival { place, commit } => {
-                self.hear_rival((from, applied), place, commit, now, out);
+                let fork = self.forks.hear_rival(from, place, commit, &self.driver, out);
+                if let Some(fork) = fork.filter(|_| is_leaderless) {
+                    self.meet_fork(fork, (from, applied), self.term(), now, out);
+                }
                 false
             }
             Kind::FetchLog(after) => {
@@ -576,10 +538,9 @@ impl Consensus {
                     matches!(*tail, LogTail::Entries { commit, .. } if end.index < commit);
                 let is_better =
                     end > self.last() || is_part || matches!(tail, LogTail::Snapshot(_));
-                if self.forks.disputes(&places, *is_author, &self.driver) {
-                    out.send(from, RaftMessage { term, kind: Kind::Disputed(end) });
-                    self.show_rival(from, &places, out);
-                } else if is_better && participation.follows && is_leaderless {
+                let is_refused =
+                    self.forks.refuses((from, term, end), &places, *is_author, &self.driver, out);
+                if !is_refused && is_better && participation.follows && is_leaderless {
                     let committed = self.commit();
                     self.learn_term(term);
                     let before = self.last();
@@ -608,26 +569,6 @@ impl Consensus {
         let Kind::HeartbeatReply(time) = message.kind else { return true };
         leader.clocks.hear(from, time.map(|time| Reading { time, taken: now }));
         leader.may_chase(from, &self.driver, &self.config, now)
-    }
-
-    /// Returns whether the `raft` crate is to count a vote for this node. It cannot count the
-    /// pre-votes that a candidate has [asked for](Self::stand) by itself.
-    fn hear_grant(
-        &mut self,
-        from: NodeId,
-        term: u64,
-        is_pre_vote: bool,
-        participation: Participation,
-    ) -> bool {
-        let may_win = self.may_elect(self.last(), participation);
-        let is_own_count = is_pre_vote && self.driver.is_candidate() && term > self.term();
-        if may_win && is_own_count {
-            self.would_start_again.insert(from);
-            if self.membership.is_quorum(&self.would_start_again) {
-                self.driver.campaign();
-            }
-        }
-        may_win && !is_own_count
     }
 
     /// Puts off the election if a leader's message is [news](Following::hear), and returns whether it is.
@@ -731,10 +672,8 @@ impl Consensus {
 
     /// The work of each heartbeat.
     pub fn on_heartbeat(&mut self, participation: Participation, now: Duration, out: &mut Outbox) {
-        if self.driver.is_candidate() && self.driver.is_syncing() && !participation.is_stalled {
-            for node in self.membership.nodes().filter(|&node| node != self.config.node) {
-                out.send(node, RaftMessage { term: self.term(), kind: Kind::Campaigning });
-            }
+        if !participation.is_stalled {
+            Candidacy::on_heartbeat(&self.driver, &self.membership, &self.config, out);
         }
         self.reader.on_heartbeat(now, out);
         let backoff = self.backoff();
@@ -787,7 +726,8 @@ impl Consensus {
                 && self.membership.may_lead(self.config.node)
             {
                 self.timer.arm(now);
-                self.stand(now, out);
+                self.candidacy.stand(&mut self.driver, &self.membership, &self.config, out);
+                self.notice_role(now, out);
             } else {
                 self.timer.arm_soon(now);
             }
@@ -799,27 +739,6 @@ impl Consensus {
             let lacks_time = expects_time && leader.clocks.time(now).is_none();
             leader.run_epoch_timer(self.holds_epoch_timer || lacks_time, &self.config, now);
             leader.advance(&mut self.driver, self.finality.awaited(), &self.config, now, out);
-        }
-    }
-
-    /// Begins with a pre-vote. Raft would have a candidate stop counting its votes for that, though
-    /// they may only be waiting for slow disks. So a candidate asks by itself, and gives its election
-    /// up only once a majority, with nothing left to sync, would start again.
-    fn stand(&mut self, now: Duration, out: &mut Outbox) {
-        // A node that was added may have the best log, and not know that it has become a voter. It
-        // would neither vote for this node nor stand itself.
-        let is_added = |&it: &NodeId| it.0 >= self.config.initial_nodes && it != self.config.node;
-        for node in self.membership.nodes().filter(is_added) {
-            let kind = Kind::Commit(self.driver.hashed_commit());
-            out.send(node, RaftMessage { term: self.term(), kind });
-        }
-        if self.driver.is_candidate() && !planted!(self.config, ElectionDeadline) {
-            self.would_start_again = [self.config.node].into_iter().collect();
-            let peers = self.membership.nodes().filter(|&node| node != self.config.node);
-            self.driver.ask_for_pre_votes(peers, out);
-        } else {
-            self.driver.campaign();
-            self.notice_role(now, out);
         }
     }
 

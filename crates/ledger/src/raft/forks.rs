@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 
 use super::driver::RaftDriver;
 use super::log::Log;
-use crate::message::RaftMessage;
+use crate::message::{Kind, RaftMessage};
 use crate::node_set::NodeSet;
+use crate::outbox::Outbox;
 use crate::position::{HashedPosition, Position};
 use crate::{Membership, NodeId};
 
@@ -42,7 +43,7 @@ pub(super) struct Forks {
     /// The end of this node's log when it was last suspected of ending in false entries.
     pub disputed: Option<Position>,
     /// The end of this node's log when it last met a rival, with neither known to have committed.
-    pub tied: Option<Position>,
+    tied: Option<Position>,
     /// Where this node's log ended before it fetched a peer's, and after. Both are the latter once it
     /// has heard a leader, to which it may have confirmed what it fetched.
     pub fetched: Option<(Position, Position)>,
@@ -94,7 +95,7 @@ impl Forks {
 
     /// For a log whose entry at `place` is contradicted by a further `commit` than its own. A node that
     /// wrote both has gone back in time, and so has forgotten more than its log.
-    pub fn give_way(&self, place: Position, commit: Position, driver: &RaftDriver) -> Fork {
+    fn give_way(&self, place: Position, commit: Position, driver: &RaftDriver) -> Fork {
         match driver.log().is_sole_author(place.term) {
             true => Fork::Ours(MISLED),
             false => Fork::Yield(commit),
@@ -142,14 +143,64 @@ impl Forks {
         membership.is_quorum(&self.witnesses).then(|| before.max(driver.commit()))
     }
 
-    /// Whether to refuse a log with these places. When two peers differ, a third cannot tell which has
-    /// the false entry, unless one is the author of both. That one has gone back in time.
-    pub fn disputes(
+    /// Whether a peer's log contradicts this one, and nothing shows which of them is true.
+    pub fn is_tied(&self, driver: &RaftDriver) -> bool {
+        self.tied == Some(driver.last())
+    }
+
+    /// Settles which of two logs that refuse each other is to give way, if either has committed the
+    /// `place` where they differ. Otherwise either may be the true one. Returns a fork if it is this log.
+    pub fn hear_rival(
+        &mut self,
+        from: NodeId,
+        place: HashedPosition,
+        theirs: HashedPosition,
+        driver: &RaftDriver,
+        out: &mut Outbox,
+    ) -> Option<Fork> {
+        let ours = driver.hashed_commit();
+        if !driver.differs_from(&place) {
+            return None;
+        }
+        if ours.at.max(theirs.at) < place.at {
+            // The peer is told once, so that it can say so too.
+            if self.tied.replace(driver.last()) != Some(driver.last()) {
+                show_rival(from, &[place], driver, out);
+            }
+            // That may show the peer that the logs part only among entries that it has fetched.
+            if ours.at > theirs.at {
+                out.send(from, RaftMessage { term: driver.term(), kind: Kind::Commit(ours) });
+            }
+            None
+        } else if (ours.at, ours.hash.0) > (theirs.at, theirs.hash.0) {
+            show_rival(from, &[place], driver, out);
+            None
+        } else {
+            Some(self.give_way(place.at, theirs.at, driver))
+        }
+    }
+
+    /// Whether this node disputes the log that a `peer` has offered in `term`, with that `end`. If so, it
+    /// tells the peer, and shows why.
+    pub fn refuses(
         &self,
+        (peer, term, end): (NodeId, u64, Position),
         places: &[HashedPosition],
         is_author: bool,
         driver: &RaftDriver,
+        out: &mut Outbox,
     ) -> bool {
+        let is_disputed = self.disputes(places, is_author, driver);
+        if is_disputed {
+            out.send(peer, RaftMessage { term, kind: Kind::Disputed(end) });
+            show_rival(peer, places, driver, out);
+        }
+        is_disputed
+    }
+
+    /// Whether to refuse a log with these places. When two peers differ, a third cannot tell which has
+    /// the false entry, unless one is the author of both. That one has gone back in time.
+    fn disputes(&self, places: &[HashedPosition], is_author: bool, driver: &RaftDriver) -> bool {
         let last_term = places.last().map(|place| place.at.term);
         let has_rival = |place: &HashedPosition| {
             Some(place.at.term) == last_term
@@ -157,4 +208,14 @@ impl Forks {
         };
         places.iter().any(|place| driver.differs_from(place) || (is_author && has_rival(place)))
     }
+}
+
+/// Shows a peer this node's own entry at the first of these places where the two differ, if any.
+fn show_rival(peer: NodeId, places: &[HashedPosition], driver: &RaftDriver, out: &mut Outbox) {
+    let Some(at) = places.iter().find(|it| driver.differs_from(it)).map(|it| it.at) else {
+        return;
+    };
+    let place = HashedPosition { at, hash: driver.hash(at).expect("it differs") };
+    let kind = Kind::Rival { place, commit: driver.hashed_commit() };
+    out.send(peer, RaftMessage { term: driver.term(), kind });
 }
