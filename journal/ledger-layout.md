@@ -80,3 +80,15 @@ to write them: a part that hides its data needs accessors, and arguments for wha
 
 We kept `rand` beside `fastrand`. The cluster's public id and its secret come from one generator, so that has to be a
 cryptographic one.
+
+## The three largest files
+
+| File | Lines before | After | What left it |
+|---|--:|--:|---|
+| `state/mod.rs` | 1,068 | about 520 | Applying an entry, reading a snapshot, the stages of a resize, and the gate on formats |
+| `ledger.rs` | 1,056 | about 640 | The loop that routes messages and applies entries |
+| `raft/consensus.rs` | 835 | about 750 | Standing for election, settling rival logs, and when to take a snapshot |
+
+Thirty seeds of the simulator in each of four modes printed the same counts before and after the moves. The public face
+still reads the fields of `Parts` directly, since to hide them would take a second copy of each of its methods. The rest
+of `Consensus` is mostly one match on the kinds of message, and we kept that whole.
