@@ -153,10 +153,11 @@ impl Phase for Ahead {
             let is_heavy = segment.weight >= cx.limits.heavy;
             if segment.is_unverified {
                 self.planner.enqueue(id);
-            } else if segment.links_out == 0 || touch == Touch::Half && !is_heavy {
-                // A heavy segment keeps most of its probes, and a light one would send them all again.
+            } else if segment.links_out == 0
+                || touch == Touch::Half && !is_heavy && self.planner.has_few_probes(id)
+            {
                 self.planner.withdraw(id, &mut send);
-            } else if is_heavy && !self.has_closed && self.planner.can_wait(id, segment.links_out) {
+            } else if !self.has_closed && self.planner.can_wait(id, segment.links_out) {
                 self.postponed.insert(id, Touch::Whole);
             } else if !is_heavy || !self.planner.keeps_probes(id, cx) {
                 self.planner.enqueue(id);

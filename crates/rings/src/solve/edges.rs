@@ -9,6 +9,9 @@ use crate::map::Map;
 /// With more edges than this for each set, most are likely to be repeats.
 const REPEATED_ABOVE: usize = 4;
 
+/// A component is taken to be large if one worker has so many of its sets, or has no more of any other.
+const MANY_ON_A_WORKER: usize = 8;
+
 /// Names a set within one epoch. Each worker gives out indexes in order.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Number {
@@ -39,6 +42,17 @@ pub struct Labels {
     /// In components that are large, or have a coordinated set.
     pub large: Vec<(u16, Number)>,
     pub small: Vec<(u16, Number)>,
+}
+
+impl Labels {
+    /// The indexes of the sets whose components seem small, whether or not those are coordinated.
+    pub fn in_small_components(&self) -> Vec<u16> {
+        let mut counts = Map::<u32, usize>::default();
+        self.large.iter().for_each(|it| *counts.entry(it.1.key()).or_default() += 1);
+        let many = counts.values().max().map_or(0, |&most| most.min(MANY_ON_A_WORKER));
+        let rare = self.large.iter().filter(|it| counts[&it.1.key()] < many);
+        self.small.iter().chain(rare).map(|it| it.0).collect()
+    }
 }
 
 impl Number {

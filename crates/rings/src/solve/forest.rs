@@ -97,7 +97,7 @@ impl Forest {
 
     pub fn add(&mut self, plan: &Plan) {
         let Plan { name, kind, totals, .. } = *plan;
-        let role = if matches!(kind, Kind::Leaf | Kind::Hooked) {
+        let role = if kind.sends_totals() {
             Role::Sent(plan.hook())
         } else if name.is_coordinated() {
             self.grown.push(name.id);
@@ -170,6 +170,13 @@ impl Forest {
     /// Whether a local segment has sent a direct probe along each of its links out.
     pub fn probes_all(&self, id: SegmentId) -> bool {
         self.nodes[&id].kind == Kind::ProbesAll
+    }
+
+    /// Whether a local segment has kept its totals, and has not probed all its links, and its ring is not known.
+    pub fn is_sampling(&self, id: SegmentId) -> bool {
+        self.nodes
+            .get(&id)
+            .is_some_and(|it| it.kind == Kind::ProbesSome && self.climb(it.name).is_some())
     }
 
     /// A probe has reached the local segment `target`, which has kept its totals.

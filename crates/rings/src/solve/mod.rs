@@ -29,6 +29,7 @@ mod forest;
 mod hubs;
 mod labeller;
 mod message;
+mod outliers;
 mod plan;
 mod proxy;
 mod reporter;
@@ -45,7 +46,7 @@ use self::forest::{Forest, Found};
 use self::labeller::Labeller;
 pub use self::message::Message;
 use self::message::{Name, Probe, Verdict};
-use self::plan::{Dispatch, share_of};
+use self::plan::{Dispatch, all_far_ends, share_of};
 use self::proxy::is_proxy;
 use self::reporter::Reporter;
 use self::search::{Salts, Search};
@@ -198,6 +199,19 @@ impl Solve {
         }
     }
 
+    /// If the set with this index is a new [outlier](outliers), probes all its links. They leave in the name of a
+    /// proxy, since the coordinator unites sets in fewer hops than the forest does.
+    fn probe_if_outlier(&mut self, index: u16, cx: &mut Context, out: &mut Vec<Message>) {
+        let id = self.ahead.planner.numbering.id(index);
+        if !is_proxy(id) && self.forest.is_sampling(id) && self.ahead.planner.outliers.add(id, cx) {
+            let part = proxy::of_part(id.block, index);
+            self.forest.add_proxy(part);
+            self.forest.attach(id, part, out);
+            let ends = all_far_ends(&mut cx.blocks[id.block], id.label).into_iter();
+            out.extend(ends.map(|far| Message::Find(Probe::Direct(Name::promoted(part)), far)));
+        }
+    }
+
     /// The set that takes a hooked segment's place. If that is new, it probes the segment's links.
     fn proxy_of_hooked(
         &mut self,
@@ -281,7 +295,9 @@ impl Solve {
             }
             Message::Edges(from, it) => self.labeller.receive(from, *it, cx.router.workers(), out),
             Message::Labels(_, labels) => {
+                let indexes = labels.in_small_components();
                 self.take_labels(*labels, out);
+                indexes.into_iter().for_each(|index| self.probe_if_outlier(index, cx, out));
                 out.append(&mut self.held);
                 let deferred = self.deferred.take().expect("it has asked for them");
                 handle_by_block(deferred, cx, Message::needs, |it, cx| {

@@ -20,6 +20,7 @@ use super::bridges::Bridges;
 use super::edges::{Number, Numbering};
 use super::hubs::Hubs;
 use super::message::{Name, Probe};
+use super::outliers::Outliers;
 use super::totals::Totals;
 use crate::block::{Block, Members, Reader, probes_for};
 use crate::ids::{Address, BlockId, Label, SegmentId, key};
@@ -56,6 +57,7 @@ pub struct Planner {
     hookable: usize,
     hubs: Hubs,
     pub bridges: Bridges,
+    pub outliers: Outliers,
     pub numbering: Numbering,
     salt: u64,
     /// How many probes have left.
@@ -110,6 +112,12 @@ pub struct Dispatch {
     index: Option<u16>,
 }
 
+impl Kind {
+    pub fn sends_totals(self) -> bool {
+        matches!(self, Self::Leaf | Self::Hooked)
+    }
+}
+
 impl Dispatch {
     pub fn source(&self, workers: u32) -> Option<Number> {
         let worker = || WorkerId((self.ticket.0 % u64::from(workers)) as u32);
@@ -127,10 +135,10 @@ impl Planner {
         let is_worthwhile = self.hookable >= cx.limits.hookable;
         let hooks = if is_worthwhile { cx.limits.hooked / cx.router.workers() as usize } else { 0 };
         let numbering = Numbering::up_to(cx.limits.labelled / cx.router.workers() as usize);
-        let bridges = std::mem::take(&mut self.bridges);
         *self = Self {
             plans,
-            bridges,
+            bridges: std::mem::take(&mut self.bridges),
+            outliers: std::mem::take(&mut self.outliers),
             hooks,
             numbering,
             hubs: Hubs::new(salt),
@@ -178,8 +186,17 @@ impl Planner {
     /// Whether a segment has so nearly the links that it probes that a new plan is not yet worthwhile. Each
     /// change within it gives it a link out for a moment, until both ends have been applied.
     pub fn can_wait(&self, id: SegmentId, links_out: u32) -> bool {
-        let probes = self.plans.get(&id).map_or(0, |plan| plan.links.len());
+        let probes = self.probes_of(id);
         probes.abs_diff(links_out as usize) < probes / WAITS_FOR_ONE_IN
+    }
+
+    /// Whether a segment has too few probes ever to wait for such a passing link to go.
+    pub fn has_few_probes(&self, id: SegmentId) -> bool {
+        self.probes_of(id) < 2 * WAITS_FOR_ONE_IN
+    }
+
+    fn probes_of(&self, id: SegmentId) -> usize {
+        self.plans.get(&id).map_or(0, |plan| plan.links.len())
     }
 
     pub fn queued(&self) -> usize {
@@ -229,8 +246,16 @@ impl Planner {
             count = count
                 .max((DIRECT_FOR_EACH_SAMPLED * cx.limits.probes).min(segment.links_out as usize));
         }
-        let (was_heavy, old) =
-            old.map_or_else(Default::default, |it| (it.name.class == Name::HEAVY, it.links));
+        let is_outlier = self.outliers.renew(id, cx);
+        if is_outlier {
+            count = segment.links_out as usize;
+        }
+        let class = if is_heavy { Name::HEAVY } else { segment.weight.ilog2() as u8 };
+        let name = Name { id, class };
+        // A probe that carries no totals says only its source's name.
+        let keeps_probes = (is_heavy || segment.links_out > 1)
+            && old.as_ref().is_some_and(|it| it.name == name && !it.kind.sends_totals());
+        let old = old.map(|it| it.links).unwrap_or_default();
         let mut links = SmallVec::<[_; 2]>::new();
         let mut new = SmallVec::<[_; 8]>::new();
         if is_hookable && self.hooks > 0 {
@@ -241,7 +266,10 @@ impl Planner {
         let is_hooked = !new.is_empty();
         let mut bridges = 0;
         if !is_hooked {
-            let mut ends = self.far_ends(&mut cx.blocks[id.block], id, count);
+            let mut ends = match is_outlier {
+                true => all_far_ends(&mut cx.blocks[id.block], id.label),
+                false => self.far_ends(&mut cx.blocks[id.block], id, count),
+            };
             if count < segment.links_out as usize && segment.links_out > 1 {
                 ends.extend(self.bridges.of(id, &cx.blocks[id.block]).inspect(|_| bridges += 1));
                 ends.sort_unstable();
@@ -249,7 +277,7 @@ impl Planner {
             }
             for far in ends {
                 match old.binary_search_by_key(&far, |it| it.0) {
-                    Ok(place) if is_heavy && was_heavy => links.push(old[place]),
+                    Ok(place) if keeps_probes => links.push(old[place]),
                     _ => new.push((far, self.proxy_for((id, far), &old, cx, &mut send))),
                 }
             }
@@ -259,8 +287,6 @@ impl Planner {
 
         let sends_any = new.iter().any(|(_, proxy)| proxy.is_none());
         let sends_totals = !is_heavy && sends_any && (is_hooked || segment.links_out == 1);
-        let class = if is_heavy { Name::HEAVY } else { segment.weight.ilog2() as u8 };
-        let name = Name { id, class };
         let most_direct = if is_heavy { DIRECT_FOR_EACH_SAMPLED * cx.limits.probes } else { count };
         let mut direct = links.iter().filter(|it| matches!(it.1, Route::Direct(_))).count();
         for (far, proxy) in new {
@@ -288,7 +314,7 @@ impl Planner {
             kind,
             totals,
             old_term,
-            is_lasting: is_heavy && bridges == 0,
+            is_lasting: is_heavy && bridges == 0 && !is_outlier,
             is_hookable,
             links,
         }
@@ -303,10 +329,7 @@ impl Planner {
     ) -> SmallVec<[Address; 8]> {
         let (mut ends, (_, seed)) = (SmallVec::new(), Name { id, class: 0 }.rank(!self.salt));
         block.far_ends(id.label, count, &mut Rng::with_seed(seed), |far| ends.push(far));
-        ends.sort_unstable();
-        // A chain link can have the same far end as another link, and a plan tells its probes apart by those.
-        ends.dedup();
-        ends
+        in_order(ends)
     }
 
     fn remove(&mut self, id: SegmentId) -> Option<Plan> {
@@ -368,6 +391,20 @@ impl Plan {
             .iter()
             .filter_map(|it| if let Route::Combined(id) = it.1 { Some(id) } else { None })
     }
+}
+
+/// The far ends of all of a segment's links out, in order.
+pub fn all_far_ends(block: &mut Block, label: Label) -> SmallVec<[Address; 8]> {
+    let mut ends = SmallVec::new();
+    block.all_far_ends(label, |far| ends.push(far));
+    in_order(ends)
+}
+
+fn in_order(mut ends: SmallVec<[Address; 8]>) -> SmallVec<[Address; 8]> {
+    ends.sort_unstable();
+    // A chain link can have the same far end as another link, and a plan tells its probes apart by those.
+    ends.dedup();
+    ends
 }
 
 fn withdrawal((to, route): (Address, Route)) -> Option<Dispatch> {

@@ -69,3 +69,39 @@ fn short_new_chains_need_no_forest_even_beside_a_hot_account() {
         assert!(all.len() <= 2 * 4000, "{}", all.len());
     }
 }
+
+/// Makes a segment of each of so many paths of 1,000 accounts. No compaction will merge them.
+fn paths(count: u64, limits: Limits, seed: u64) -> TestCluster {
+    let mut run = cluster(Limits { effort: 0, bulk: 1, ..limits }, seed);
+    messages(&mut run, (0..count * 1000).filter(|it| it % 1000 > 0).map(|it| (it - 1, it)));
+    run
+}
+
+/// Links between a path and the next.
+fn rungs(path: u64, count: u64) -> impl Iterator<Item = (u64, u64)> {
+    (0..count).map(move |it| (1000 * path + 4 * it, 1000 * (path + 1) + 4 * it))
+}
+
+#[test]
+fn two_segments_whose_samples_find_only_each_other_need_no_search() {
+    for seed in 0..3 {
+        let mut run = paths(4, Limits::default(), seed);
+        assert!(!searched(messages(
+            &mut run,
+            rungs(0, 200).chain(rungs(2, 200)).chain([(1, 2001)])
+        )));
+        // Only a worker that has changes probes ahead.
+        let next = messages(&mut run, (5000..5100).map(|it| (it, it + 100)));
+        assert!(!next.iter().any(|it| matches!(it, Message::Find(..))));
+    }
+}
+
+#[test]
+fn a_light_segment_that_keeps_gaining_links_probes_each_of_them_once() {
+    let mut run = paths(2, Limits { ahead: 64, ..Limits::default() }, 0);
+    for (from, to) in rungs(0, 24) {
+        run.feed(LINKS, &[Change { from, to, delta: 1 }]);
+        run.cut_off();
+    }
+    assert!(!messages(&mut run, []).iter().any(|it| matches!(it, Message::Find(..))));
+}

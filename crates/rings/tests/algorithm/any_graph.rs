@@ -167,6 +167,34 @@ fn two_links_to_one_address_leave_no_probe_behind_when_changes_trickle_in() {
     }
 }
 
+/// Most probes stay within a clump. When changes trickle in, each plan is also revised many times.
+#[test]
+fn clumps_with_few_links_between_them_match_the_oracle() {
+    for seed in seeds(10) {
+        let mut gamble = Gamble::new(seed, |random| Limits {
+            cached: 0,
+            heavy: random.choice([60, 10_000]).unwrap(),
+            probes: 1,
+            labelled: 10_000,
+            ahead: 10_000,
+            ..Limits::tiny(random)
+        });
+        let mut random = gamble.random.fork();
+        let (clumps, size) = (random.u64(2..8), random.u64(4..10));
+        for _ in 0..10 {
+            gamble.trial.trickles = random.bool();
+            let mut links = gamble.trial.links();
+            links.retain(|_| random.u8(..6) == 0);
+            let new = (0..clumps * size).map(|from| match random.u8(..25) {
+                0 => ((from, random.u64(..clumps * size)), 1),
+                _ => ((from, from / size * size + random.u64(..size)), 1),
+            });
+            gamble.epoch(links.into_iter().map(|link| (link, -1)).chain(new));
+        }
+        gamble.trial.epoch(&[], Ending::Finish);
+    }
+}
+
 #[test]
 fn a_chain_thousands_deep_is_followed_to_its_end() {
     erode((0..3000).map(|id| (id, id + 1)));
