@@ -11,7 +11,7 @@ use tidewater_progress::{SegmentSet, WorkerId};
 use super::budget::LEAST_BYTES;
 use super::cost::{saved_bytes, state_bytes};
 use crate::context::Context;
-use crate::timing::SLOW_INCREMENT;
+use crate::timing::{SAVE_DEADLINE, SLOW_INCREMENT};
 
 /// A restore reads a chunk of each increment for each worker, and this keeps them to 64.
 const FEWEST_SEGMENTS: u64 = 2;
@@ -32,10 +32,11 @@ const COST_ONE_IN: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Increments {
-    /// The one that is being saved, and when its epoch closed.
-    saving: Option<(Cut, Duration)>,
-    /// How long the last took from then to its seal.
+    /// The checkpoint that is being saved, when its epoch closed, and whether it is an increment.
+    saving: Option<(Cut, Duration, bool)>,
+    /// How long the last increment took from then to its seal, and the last save of either kind.
     took: Duration,
+    save_took: Duration,
     /// The input of the epochs that the latest one covers.
     input_bytes: u64,
 }
@@ -43,15 +44,23 @@ pub(super) struct Increments {
 impl Increments {
     pub fn follow(&mut self, cx: &Context) {
         let is_increment = cx.state().pending_checkpoint().is_some_and(|it| it.is_increment());
-        let cut = cx.state().checkpoints().closed_cut().filter(|_| is_increment);
-        if let Some((_, since)) = self.saving.take_if(|(saving, _)| Some(*saving) != cut) {
-            self.took = cx.now - since;
+        let cut = cx.state().checkpoints().closed_cut();
+        if let Some((_, since, was_increment)) = self.saving.take_if(|it| Some(it.0) != cut) {
+            self.save_took = cx.now - since;
+            self.took = if was_increment { self.save_took } else { self.took };
         }
         if let Some(cut) = cut.filter(|_| self.saving.is_none()) {
-            let later = cx.state().batch_bytes_from(cut.epoch.next());
-            self.input_bytes = cx.state().retained_batch_bytes() - later;
-            self.saving = Some((cut, cx.now));
+            if is_increment {
+                let later = cx.state().batch_bytes_from(cut.epoch.next());
+                self.input_bytes = cx.state().retained_batch_bytes() - later;
+            }
+            self.saving = Some((cut, cx.now, is_increment));
         }
+    }
+
+    /// How far behind the last save may itself have put the replica that made it.
+    pub fn excusable_lag(&self) -> Duration {
+        (2 * self.save_took).min(SAVE_DEADLINE)
     }
 
     /// What the unsaved epochs must have cost before an increment is worth saving.
@@ -76,8 +85,8 @@ impl Increments {
     pub fn segments(&self, cx: &Context, slack: u64) -> Option<u32> {
         let (sealed, policy) = (cx.state().checkpoint()?, &cx.config.checkpoints);
         let changes = sealed.change_bytes().max(cx.state().retained_batch_bytes());
-        // Increments that take long are given fewer images, down to half, and the chain grows instead.
-        let haste = (SLOW_INCREMENT.div_duration_f64(self.took) / 2.0).clamp(0.5, 1.0);
+        // Increments that take long are given fewer images, down to a quarter, and the chain grows instead.
+        let haste = (SLOW_INCREMENT.div_duration_f64(self.took) / 2.0).clamp(0.25, 1.0);
         let images_per_change = policy.changes_one_in.saturating_sub(1) as f64 * haste;
         let one_in = (1.0 + images_per_change).min(policy.changes_one_in as f64);
         // A chain is larger than its state. It must leave room for a full save, and take little from input.
@@ -96,7 +105,7 @@ impl Increments {
         }
         // A young chain is short, and needs no more images than it will once it has settled.
         let settled =
-            (sealed.image_bytes() as f64 * (1.0 + 1.0 / images_per_change.max(1.0))) as u64;
+            (sealed.image_bytes() as f64 * (1.0 + 1.0 / images_per_change.max(0.5))) as u64;
         segments_for(wanted, sealed.bytes().max(settled))
     }
 }

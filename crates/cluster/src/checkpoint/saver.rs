@@ -33,6 +33,8 @@ const SHARED_BLOB_BYTES: usize = 512 << 10;
 /// In a large cluster they share one until its fragments have this size. A restore costs most disks a read
 /// for each blob.
 const SHARED_FRAGMENT_BYTES: usize = 16 << 10;
+/// The same among hundreds of nodes, where each fragment and its confirmation also cost a relay its packets.
+const RELAYED_FRAGMENT_BYTES: usize = 40 << 10;
 /// Bounds on memory: the full chunks' worth of bytes on their way, and the chunks yet to commit.
 const MAX_SENDING: usize = 4;
 const MAX_STORING: usize = 16;
@@ -261,8 +263,11 @@ impl Saver {
             && self.storing.len() < MAX_STORING
             && cx.ledger.pending_chunk_bytes() < MAX_SENDING * full_bytes
         {
-            let shared =
-                SHARED_BLOB_BYTES.max(SHARED_FRAGMENT_BYTES * cost::fragments_per_chunk(cx));
+            let fragment_bytes = match cx.ledger.grid().is_sparse() {
+                true => RELAYED_FRAGMENT_BYTES,
+                false => SHARED_FRAGMENT_BYTES,
+            };
+            let shared = SHARED_BLOB_BYTES.max(fragment_bytes * cost::fragments_per_chunk(cx));
             (self.is_taking, self.blob_bytes) = (true, max_bytes.min(shared));
             cx.run(Work::Save { handle: handle.clone(), cut, worker, max_bytes });
         }

@@ -204,14 +204,25 @@ impl Scheduler {
         if !holds_back_input && !slack.is_some_and(is_due) {
             return None;
         }
-        match increment.filter(|(owner, _)| tight.is_some() || !is_behind(owner)) {
+        // If saving is what has put it behind, a full save would do far worse to the replica that serves.
+        let is_excused = |owner: &GenerationRecord| {
+            let closed_at = announcer.closed_at(announcer.unfinished_in(owner));
+            state.checkpoint().is_some_and(|it| it.cut().generation == owner.generation)
+                && closed_at.is_some_and(|at| cx.now < at + self.increments.excusable_lag())
+        };
+        match increment.filter(|(it, _)| tight.is_some() || !is_behind(it) || is_excused(it)) {
             Some((owner, segments)) => {
                 Some(Save::Increment { generation: owner.generation, segments })
             }
             None if self.only_increments_fit() => None,
             // The disks have room for two full saves, and a slower replica may be holding one of them.
             None if view.first_untrimmed() < view.first_unsaved() => None,
-            None => choose_saver(cx, announcer, &self.unable_to_read).map(Save::Full),
+            None => {
+                let keeps_up = |it: &GenerationRecord| {
+                    announcer.keeps_up(cx, it) || is_excused(it)
+                };
+                choose_saver(cx, announcer, keeps_up, &self.unable_to_read).map(Save::Full)
+            }
         }
     }
 }
@@ -245,10 +256,11 @@ fn patient_budget(cx: &Context) -> Duration {
 fn choose_saver(
     cx: &Context,
     announcer: &Announcer,
+    keeps_up: impl Fn(&GenerationRecord) -> bool,
     unable_to_read: &[Generation],
 ) -> Option<Generation> {
     let is_readable = cx.state().unreadable_blobs() == 0;
-    let keeping_up = cx.generations().filter(|it| is_readable && announcer.keeps_up(cx, it));
+    let keeping_up = cx.generations().filter(|it| is_readable && keeps_up(it));
     let can_go_on = |generation| is_readable || !unable_to_read.contains(&generation);
     let furthest = || {
         cx.generations().max_by_key(|it| (announcer.unfinished_in(it), can_go_on(it.generation)))

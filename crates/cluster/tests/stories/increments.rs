@@ -170,6 +170,31 @@ fn a_replica_that_lags_neither_holds_up_the_increments_nor_is_overtaken_by_them(
 }
 
 #[test]
+fn a_replica_that_a_slow_save_has_put_behind_keeps_the_chain() {
+    let mut world = with_cargo(6, |config| {
+        with_two_replicas(config);
+        config.checkpoints.every_epochs = 4;
+    });
+    // A new generation would catch up before it saved.
+    world.run_for(seconds(30));
+    steady_epochs(&mut world, 6);
+    let (slow, owner) = (follower(&world, true), sealed(&world).cut().generation);
+    world.slow_saves(slow, seconds(2));
+    steady_epochs(&mut world, 4);
+    let cut = state(&world).checkpoints().closed_cut().unwrap();
+    world.slow_down(slow, u64::MAX, 1);
+    while sealed(&world).cut() != cut {
+        steady_epochs(&mut world, 1);
+    }
+    steady_epochs(&mut world, 2);
+    world.slow_down(slow, 1, 1);
+    while sealed(&world).cut() == cut {
+        steady_epochs(&mut world, 1);
+    }
+    assert_eq!((sealed(&world).cut().generation, sealed(&world).is_increment()), (owner, true));
+}
+
+#[test]
 fn whichever_replica_fails_nothing_is_saved_in_full() {
     for owns in [true, false] {
         let mut world = with_cargo(6, with_two_replicas);
