@@ -3,11 +3,14 @@
 
     scripts/planned-changes.py --scale 0.1
     scripts/planned-changes.py --scale 0.1 --replicas 2 --changes rolling_restart kill_the_leader
+    scripts/planned-changes.py --scale 0.1 --changes kill_in_the_load freeze_three thaw
 
 `bench` feeds the cluster an epoch a second, and checks every answer. TIDEWATER names a built program.
 """
 
 import argparse
+import re
+import signal
 import subprocess
 import sys
 import time
@@ -20,6 +23,7 @@ harness = import_module("harness")
 
 NODES, ADDED = 7, range(7, 10)
 SETTLING_SECONDS = 3
+FROZEN: dict[int, Any] = {}
 
 
 def status(cluster: Any) -> Any:
@@ -46,11 +50,50 @@ def grow(cluster: Any) -> None:
 def shrink(cluster: Any) -> None:
     harness.run(cluster.binary, "remove-node", cluster.folder / "c", *ADDED)
     await_members(cluster, NODES)
+    for node in ADDED:
+        cluster.kill(node)
 
 
 def kill_a_follower(cluster: Any) -> None:
     cluster.kill((status(cluster)["leader"] + 1) % NODES)
     await_members(cluster, NODES - 1)
+
+
+def freeze_three(cluster: Any) -> None:
+    leader = status(cluster)["leader"]
+    for node in ((leader + turn) % NODES for turn in range(3)):
+        FROZEN[node] = cluster.processes.pop(node)
+        FROZEN[node].send_signal(signal.SIGSTOP)
+    await_members(cluster, NODES - 3)
+
+
+def wake(cluster: Any) -> None:
+    while FROZEN:
+        node, cluster.processes[node] = FROZEN.popitem()
+        cluster.processes[node].send_signal(signal.SIGCONT)
+
+
+def thaw(cluster: Any) -> None:
+    wake(cluster)
+    await_members(cluster, NODES)
+
+
+def kill_in_the_load(cluster: Any) -> None:
+    """Restarts a follower once the load has been computed, and is being saved. It must come first."""
+
+    def is_saving() -> bool:
+        metrics = cluster.request(0, "GET", "/metrics")[1]
+        return bool(re.search(r"^tidewater_bulk_sync_seconds_count \d\d", metrics, re.M))
+
+    before = harness.within(600, is_saving)
+    if before is None or status(cluster)["checkpoint"]:
+        harness.cannot_tell("the load's checkpoint was not caught half saved")
+    cluster.kill(node := (status(cluster)["leader"] + 1) % NODES)
+    cluster.start(node)
+    after = harness.within(600, lambda: status(cluster)["checkpoint"])
+    if after is None:
+        harness.verdict(False, "the load was never saved")
+    print(f"kill_in_the_load: {before:.1f} s until the kill, and {after:.1f} s after it")
 
 
 def await_readiness(cluster: Any) -> None:
@@ -85,7 +128,8 @@ def crash_loop(cluster: Any) -> None:
 
 
 USUAL = [grow, shrink, kill_a_follower]
-CHANGES = {it.__name__: it for it in [*USUAL, rolling_restart, kill_the_leader, crash_loop]}
+OTHERS = [freeze_three, thaw, rolling_restart, kill_the_leader, crash_loop, kill_in_the_load]
+CHANGES = {it.__name__: it for it in USUAL + OTHERS}
 
 
 def main() -> None:
@@ -104,21 +148,28 @@ def main() -> None:
             command = [cluster.binary, "bench", "--to", cluster.addresses, "--json", *recipe]
             bench = subprocess.Popen(command, stdout=out)
         try:
+            if flags.changes[0] == kill_in_the_load.__name__:
+                CHANGES[flags.changes.pop(0)](cluster)
+                await_members(cluster, NODES)
             while status(cluster)["open_epoch"] < 6 and bench.poll() is None:
                 time.sleep(0.5)
             for change in (CHANGES[name] for name in flags.changes):
                 first = status(cluster)["open_epoch"]
                 change(cluster)
+                harness.within(120, lambda: (now := status(cluster))["open_epoch"] == now["announced_epoch"] + 1)
                 time.sleep(SETTLING_SECONDS)
                 spans[change.__name__] = (first, status(cluster)["open_epoch"])
             bench.wait()
         finally:
             bench.kill()
+            wake(cluster)
         took = [line["latency_ms"] for line in harness.json_lines(record.read_text()) if "latency_ms" in line]
     for name, (first, end) in spans.items():
         if end >= len(took):
             harness.cannot_tell(f"the input ended before `{name}` did; give more --epochs")
-        print(f"{name}: the slowest of {end - first} epochs took {max(took[first:end]):.0f} ms")
+        span = took[first - 1 : end]
+        late = sum(millis > 500 for millis in span)
+        print(f"{name}: the slowest of {len(span)} epochs took {max(span):.0f} ms, and {late} took over 500")
     harness.verdict(bench.returncode == 0, f"the median epoch took {harness.quantile(took, 0.5):.0f} ms")
 
 
