@@ -84,6 +84,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [rolling-upgrades](rolling-upgrades.md) | Try a new build as a shadow of the old one, and raise one format for disk and wire only when every node has it. |
 | [running-ahead](running-ahead.md) | Beginning an epoch at its first commit gains 10 ms. It is built, and not yet in the product. |
 | [salvage](salvage.md) | When most disks are lost, say so, and make a new cluster offline from what can be decoded. |
+| [saving-on-small-machines](saving-on-small-machines.md) | Keep the chain with a replica that saving has slowed, and give slow increments fewer images and larger blobs. |
 | [shared-relays](shared-relays.md) | Share relays among writers, gather replies by the quorum, and pace entries and probes. |
 | [slow-disks](slow-disks.md) | Give an election no deadline, and back off every other wait for the disks. |
 | [slow-recoveries](slow-recoveries.md) | Seal a checkpoint before announcing a bulk load, keep queues short, and let catching up come first. |

@@ -218,9 +218,7 @@ impl Scheduler {
             // The disks have room for two full saves, and a slower replica may be holding one of them.
             None if view.first_untrimmed() < view.first_unsaved() => None,
             None => {
-                let keeps_up = |it: &GenerationRecord| {
-                    announcer.keeps_up(cx, it) || is_excused(it)
-                };
+                let keeps_up = |it: &GenerationRecord| announcer.keeps_up(cx, it) || is_excused(it);
                 choose_saver(cx, announcer, keeps_up, &self.unable_to_read).map(Save::Full)
             }
         }

@@ -353,6 +353,9 @@ impl FailureDetector {
             cx.state().generation(replica).map_or_else(Running::default, |record| Running {
                 members: record.members.clone(),
                 overtaken: self.find_member(record, |it| it.overtaken).is_some(),
+                has_guessed_wrong: announcer.unfinished_in(record)
+                    >= cx.state().checkpoints().first_untrimmed()
+                    && self.find_member(record, |it| it.overtaken && !it.is_recovering).is_some(),
                 threshold: self.burdens.threshold(cx, announcer, record),
             })
         };

@@ -64,6 +64,7 @@ pub(crate) struct NodeHealth {
 pub(crate) struct Running {
     pub members: Vec<Member>,
     pub overtaken: bool,
+    pub has_guessed_wrong: bool,
     pub threshold: Threshold,
 }
 
@@ -363,6 +364,9 @@ impl Survey {
         let reason = match blamed.as_slice() {
             [] if self.mixed.is_some() && running.members.iter().any(is_of_another_build) => {
                 "the build has changed".to_owned()
+            }
+            [] if running.has_guessed_wrong => {
+                "it started early on a batch or a close that then turned out otherwise".to_owned()
             }
             [] if running.overtaken => "it fell behind another replica's checkpoint".to_owned(),
             [] => format!("node {} was stopped", stopped?),

@@ -75,7 +75,7 @@ pub(crate) struct MemberStatus {
     pub read_to: Place,
     /// It holds many batches, until it hears that the other members have read as far.
     pub holds_much: bool,
-    /// What it still had to read was trimmed, so its generation can never catch up.
+    /// What it still had to read was trimmed, or it has guessed wrongly. Its generation can then never go on.
     pub overtaken: bool,
     /// It has long been waiting for one batch or chunk.
     pub cannot_read: bool,

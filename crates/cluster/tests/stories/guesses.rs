@@ -133,6 +133,11 @@ impl Story {
         others.for_each(|other| self.world.slow_down(other, u64::MAX, 1));
         self.world.close(misled[0], self.open);
         self.world.finish_epochs(misled[0], 2);
+        let generations = self.world.node(misled[0]).generations_after(None);
+        assert!(
+            generations.iter().any(|it| it.reason.contains("started early")),
+            "{generations:?}"
+        );
     }
 }
 
