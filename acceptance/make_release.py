@@ -10,6 +10,8 @@ The archive has a Kafka broker's folder, and one cluster at three moments:
 - `killed`: killed later, with announced epochs after the checkpoint and one that was only closed.
 - `handed-over`: started again, and handed over to the build that its `story.json` names.
 
+From format 16 on, a program cannot pose as another build, so the archive has only `killed`.
+
 Commit cef0337's folders need a migration. Its archive has `killed`, and in `salvaged` what that commit's
 `salvage` makes of it.
 """
@@ -17,6 +19,7 @@ Commit cef0337's folders need a migration. Its archive has `killed`, and in `sal
 import json
 import os
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -124,7 +127,7 @@ def come_and_go(story: Story) -> None:
     shutil.rmtree(cluster.folder / "data-3")
 
 
-def read_from_kafka(story: Story) -> None:
+def read_from_kafka(story: Story, unreadable: bytes = b'"5000","5999","1"') -> None:
     """The last round is written down and never sent. Each has records that the connector sets aside."""
     (story.folder / "kafka").mkdir()
     broker = Broker(story.folder / "kafka")
@@ -136,7 +139,7 @@ def read_from_kafka(story: Story) -> None:
             rows = [(5000, 5001 + 10 * partition + at, 1) for at in range(10)]
             forms = [b"%d,%d,%d", b'{"from": "%d", "to": %d, "delta": %d}']
             values = [forms[at % 2] % row for at, row in enumerate(rows)]
-            topic.write([b'"5000","5999","1"', b"nonsense", *values], partition=partition)
+            topic.write([unreadable, b"nonsense", *values], partition=partition)
             eventually(lambda sent=partition + 1: len(topic.read(".rejected")) >= 2 * sent)
             while True:
                 story.pass_epochs(1)
@@ -146,8 +149,8 @@ def read_from_kafka(story: Story) -> None:
         eventually(lambda: any(it["epoch"] == story.open - 1 for it in topic.read(".announcements")))
         for node in range(3):
             story.cluster.pause(node)
-        topic.write([b'"5000","5999","1"', *(b"%d,%d,%d" % row for row in UNSENT)], partition=0)
-        eventually(lambda: '"end": 15' in json.dumps(topic.read(".progress")[-1]))
+        topic.write([unreadable, *(b"%d,%d,%d" % row for row in UNSENT)], partition=0)
+        eventually(lambda: re.search(r'"end": 15|\[0, 15,', json.dumps(topic.read(".progress")[-1])))
         topic.close()
         story.cluster.stop()
         story.start()
@@ -185,6 +188,38 @@ def tell(story: Story) -> None:
     story.keep("handed-over")
 
 
+def save_increments(story: Story) -> None:
+    """Links from an account to itself change nothing, but make an epoch's input worth an increment."""
+    start = story.open
+    while story.ask("GET", "status")["checkpoint"]["epoch"] < start:
+        story.pass_epochs(1)
+    first, saved = story.open, set()
+    while len(saved) < 6:
+        assert story.open < first + 70, f"too few increments: {story.ask('GET', 'status')}"
+        story.ask("PUT", f"inputs/links/batches/padding/{story.open}", "from,to,delta\n" + "9,9,1\n" * 4000)
+        story.pass_epochs(1)
+        eventually(lambda: story.ask("GET", "status")["checkpointing"] in (None, story.open))
+        saved.add(story.ask("GET", "status")["checkpoint"]["epoch"])
+
+
+def tell_from_format_16(story: Story) -> None:
+    # A smaller state is always saved in full.
+    story.send("first", 3, [(it, it + 1, 1) for it in range(200_000, 280_000, 2)])
+    grow_old(story, epochs=1300)
+    come_and_go(story)
+    story.pass_epochs(30)
+    read_from_kafka(story, unreadable=b"5000,5999,x")
+    story.send("early", 0, story.churn())
+    save_increments(story)
+    story.send(f"session~{story.open}~{story.ask('GET', 'status')['cluster']}~x", 0, story.churn())
+    story.pass_epochs(5)
+    for ahead in range(3):
+        story.send("late", ahead, story.churn(), ahead)
+    story.cluster.pause(2 if story.ask("GET", "status")["leader"] != 2 else 1)
+    story.close()
+    story.keep("killed")
+
+
 def tell_in_format_11(story: Story) -> None:
     grow_old(story, epochs=340)
     story.pass_epochs(30)
@@ -204,8 +239,9 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
         story = Story(Path(folder))
         try:
-            is_11 = (story.cluster.folder / "data-0" / "owner").read_text().startswith("format 11\n")
-            (tell_in_format_11 if is_11 else tell)(story)
+            owner = (story.cluster.folder / "data-0" / "owner").read_text()
+            written = story.ask("GET", "status").get("disk_format", int(owner.split()[1]))
+            {11: tell_in_format_11, 15: tell}.get(written, tell_from_format_16)(story)
         finally:
             story.cluster.stop()
         flags = ["--owner=0", "--group=0", "--sort=name", "--exclude=*ballast", "--use-compress-program=xz -9e"]

@@ -1,4 +1,4 @@
-"""Today's `hops` and `cycles` take over the data folders of the released ones, which had no collections."""
+"""Today's `hops` and `cycles` take over the data folders of the released ones. In edfac79 they had no collections."""
 
 import re
 import subprocess
@@ -47,8 +47,9 @@ def rows(table):
 
 
 @pytest.mark.parametrize("job", ["hops", "cycles"])
-def test_an_example_goes_on_from_the_folder_of_its_release(tmp_path, job):
-    archive = Path(__file__).parent / "releases" / "edfac79-examples.tar.xz"
+@pytest.mark.parametrize("release", ["edfac79", "format-16"])
+def test_an_example_goes_on_from_the_folder_of_its_release(tmp_path, job, release):
+    archive = Path(__file__).parent / "releases" / f"{release}-examples.tar.xz"
     subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)
     folder, port = tmp_path / job, free_ports(2)
     subprocess.run([Path(PROGRAM).parent / "examples" / "pass_off", folder / "data"], check=True)

@@ -1,6 +1,6 @@
 """The data folders and the Kafka progress of released programs open, whole, in today's.
 
-`make_release.py` wrote the archives, and says what is in them.
+`make_release.py` and `make_released_inputs.py` wrote the archives, and say what is in them.
 """
 
 import contextlib
@@ -13,8 +13,10 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
+import tidewater
 from broker import Broker, Topic
 from cluster import PROGRAM, Cluster, eventually, free_ports
+from make_released_inputs import alerts, answers, finish_epoch
 
 RELEASES = Path(__file__).parent / "releases"
 PRODUCERS = [f"--producer=links/{name}" for name in ("first", "steady", "early", "late", "kafka-links")]
@@ -98,6 +100,10 @@ def extract(release, folder):
     subprocess.run(["tar", "-xf", RELEASES / f"{release}.tar.xz", "-C", folder], check=True)
 
 
+def pass_off(folder):
+    subprocess.run([Path(PROGRAM).parent / "examples" / "pass_off", *folder.glob("data-*")], check=True)
+
+
 def migrate(folder, *flags, nodes="node-*"):
     """Returns the error, if there is one."""
     folders = ["--from", folder / "killed" / "data-0", *(folder / "salvaged").glob(nodes)]
@@ -118,9 +124,9 @@ def unpack(tmp_path):
                 for path in [*tmp_path.glob("salvaged/node-*"), tmp_path / "killed" / "story.json"]:
                     path.rename(tmp_path / moment / path.name.replace("node", "data"))
             else:
-                extract("edfac79", tmp_path)
-                pass_off = Path(PROGRAM).parent / "examples" / "pass_off"
-                subprocess.run([pass_off, *tmp_path.glob(f"{moment}/data-*")], check=True)
+                release, _, moment = moment.rpartition("/")
+                extract(release or "edfac79", tmp_path)
+                pass_off(tmp_path / moment)
             cluster = ReleasedCluster(tmp_path / moment)
             stack.callback(cluster.stop)
             return cluster
@@ -163,10 +169,12 @@ def check_sums(cluster):
         cluster.finish_epoch([(*link, gap // abs(gap)) for link, gap in gaps.items() for _ in range(abs(gap))])
 
 
-@pytest.mark.parametrize("moment", ["saved", "killed", "handed-over"])
-def test_a_stopped_cluster_is_upgraded_with_all_that_it_held(unpack, moment):
+@pytest.mark.parametrize(
+    ("moment", "written"), [("saved", 15), ("killed", 15), ("handed-over", 15), ("format-16/killed", 16)]
+)
+def test_a_stopped_cluster_is_upgraded_with_all_that_it_held(unpack, moment, written):
     cluster = unpack(moment)
-    assert cluster.formats() == [15] * 3
+    assert cluster.formats() == [written] * 3
     for node in (0, 1):
         cluster.start(node, "--upgrade")
     last_closed = cluster.story["open_epoch"] - 1
@@ -199,6 +207,27 @@ def test_links_that_a_release_stored_take_unlinks_limits_and_flags(unpack):
     assert max(degrees.values()) > 2 and client.wait_for(epoch).digest == digest(right)
     members = sorted(account for account, ring in right.items() if ring == right[4050])
     assert next(client.alerts(epoch)).rings["joined"].to_pylist() == [members[:1000]]
+
+
+def test_text_ids_every_input_and_named_tokens_survive_an_upgrade(tmp_path, request):
+    extract("format-16-inputs", tmp_path)
+    pass_off(tmp_path)
+    cluster = ReleasedCluster(tmp_path)
+    cluster.secure, story = True, cluster.story
+    request.addfinalizer(cluster.stop)
+    for node in range(3):
+        cluster.start(node, "--upgrade")
+    admin, kept = cluster.client("admin"), cluster.client(token=story["tokens"]["kept"])
+    for epoch, (expected_digest, expected) in enumerate(story["sequel"], story["open_epoch"]):
+        assert all(expected.values())
+        assert (finish_epoch(admin, epoch), answers(kept, epoch)) == (expected_digest, expected)
+    assert [alerts(kept, it) for it in range(0, story["open_epoch"], 5)] == story["alerts"][::5]
+    kept.send([("customer:new", True)], input="flags")
+    with pytest.raises(tidewater.Refused):
+        kept.send([("customer:new", "card:1", 1)], input="links")
+    with pytest.raises(tidewater.Rejected) as refusal:
+        cluster.client(token=story["tokens"]["revoked"]).status()
+    assert refusal.value.status == 401
 
 
 def test_folders_keep_their_format_if_the_new_program_is_started_by_mistake(unpack):
@@ -238,7 +267,7 @@ def test_a_migration_that_is_refused_changes_nothing(tmp_path):
     assert "docs/migration.md" in subprocess.run(node, stderr=subprocess.PIPE, text=True).stderr
 
 
-@pytest.mark.parametrize("moment", ["killed", "salvaged"])
+@pytest.mark.parametrize("moment", ["killed", "salvaged", "format-16/killed"])
 def test_the_kafka_connector_goes_on_from_where_the_released_one_stopped(unpack, tmp_path, moment):
     cluster = unpack(moment)
     suffix, flags = ("2", ["--name", "links2", "--continue-from", "links"]) if moment == "salvaged" else ("", [])

@@ -11,7 +11,7 @@ use crate::state::{Command, apply, fit_for_log};
 use crate::{Config, FORMAT, Message, OLDEST_FORMAT, State};
 
 /// The latest format that users may have on their disks. A release sets this to `FORMAT`.
-const RELEASED: u32 = 15;
+const RELEASED: u32 = 16;
 
 fn released(format: u32, name: &str) -> String {
     std::fs::read_to_string(format!("{}/pins/{format}/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap()
@@ -59,7 +59,8 @@ fn every_command_is_pinned_under_the_format_that_brought_it() {
 #[test]
 fn released_snapshots_can_be_read() {
     for format in OLDEST_FORMAT..=RELEASED {
-        for hex in released(format, "snapshots.txt").lines() {
+        for line in released(format, "snapshots.txt").lines() {
+            let hex = line.split(' ').next().unwrap();
             assert!(
                 borsh::from_slice::<State>(&unhex(hex)).is_ok(),
                 "A snapshot of format {format} can no longer be read. In `State::deserialize_reader`, \
