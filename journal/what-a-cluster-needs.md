@@ -85,9 +85,10 @@ A node of three fails during a load, at each of six successive epochs.
 
 ## What we state
 
-[The manual](../docs/concepts.md#what-a-cluster-needs) asks for syncs of 300 ms, saves of 15 s, a loss of 8%, and links
-of 25 Mbit/s that carry an epoch in 18 s. Each passed every run here. Both of our guesses had asked for far more. We did
-not sweep the processor, for which [the runs on real nodes](bugs/recovery-is-late-on-a-busy-machine.md) stand.
+[The manual](../docs/concepts.md#what-a-cluster-needs) asks for syncs of 1.5 s, or 300 ms on full disks, saves of 15 s,
+a loss of 8%, and links of 25 Mbit/s that carry an epoch in 18 s. Each passed every run here. Both of our guesses had
+asked for far more. We did not sweep the processor, for which
+[the runs on real nodes](bugs/recovery-is-late-on-a-busy-machine.md) stand.
 
 Every test is kept, and whatever passes on worse hardware must go on passing. Three cases stay listed as bugs, because
 the cluster could avoid them: waiting for one thin link beside a sound majority, taking input faster than it is saved,
