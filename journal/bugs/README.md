@@ -160,6 +160,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [new-leader-reads-before-an-entry-is-final](new-leader-reads-before-an-entry-is-final.md) | A new leader answered a read before an acknowledged entry was final there |
 | [new-node-crashes-on-another-nodes-fragments](new-node-crashes-on-another-nodes-fragments.md) | A new node crashed at every start on another node's fragments |
 | [no-election-with-longer-timeout](no-election-with-longer-timeout.md) | With a longer `election_timeout`, a connected majority never elected a leader |
+| [no-forecast-after-a-batch-was-sent-twice](no-forecast-after-a-batch-was-sent-twice.md) | The leader did not forecast the close of an epoch in which a batch had been sent twice |
 | [no-leader-after-death-while-growing](no-leader-after-death-while-growing.md) | No leader was elected after one death while the cluster grew |
 | [no-warning-of-undecodable-messages](no-warning-of-undecodable-messages.md) | The status gave no warning when two builds could not decode each other |
 | [node-aborts-when-refused-a-thread](node-aborts-when-refused-a-thread.md) | A node aborted if the system refused it one more thread |

@@ -112,8 +112,14 @@ impl Story {
     /// Votes to close after `last`, and sends that through a follower. Returns the follower once workers
     /// have ended the epoch, which must be before the batch is stored.
     fn forecast(&mut self, last: NewBatch) -> u32 {
+        self.forecast_after(0, last)
+    }
+
+    /// The same for a producer that has sent the epoch some `earlier` batches.
+    fn forecast_after(&mut self, earlier: u32, last: NewBatch) -> u32 {
         let (world, epoch) = (&mut self.world, self.open);
-        let (leader, vote) = (world.leader(0), After::new(&last.input, &last.producer, 1));
+        let (leader, vote) =
+            (world.leader(0), After::new(&last.input, &last.producer, earlier + 1));
         let (taker, part) =
             ((leader + 1) % NODES, Part { index: 0, of: 1, vote: Vote::After(vote) });
         (0..NODES)
@@ -203,4 +209,16 @@ fn a_batch_that_was_forecast_and_never_stored_is_not_counted() {
     story.world.kill(taker);
     story.world.close(leader, epoch);
     story.world.finish_epochs(leader, 2);
+}
+
+#[test]
+fn a_close_is_forecast_though_an_earlier_batch_was_sent_twice() {
+    let mut story = Story::begin();
+    let (world, first) = (&mut story.world, job::ballast_of(1, 0));
+    let tickets = [0, 1].map(|it| (it, world.act(it, |node, now| node.submit(first.clone(), now))));
+    world.run_for(seconds(1));
+    tickets
+        .into_iter()
+        .for_each(|(node, ticket)| assert!(world.answer(node, ticket).unwrap().is_ok()));
+    story.forecast_after(1, NewBatch { sequence: first.sequence + 1, ..first });
 }

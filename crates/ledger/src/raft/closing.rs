@@ -10,8 +10,8 @@ use tidewater_progress::Epoch;
 
 use crate::{After, Part, Vote};
 
-/// Beyond this many, the counts are forgotten.
-const MAX_COUNTS: usize = 1 << 16;
+/// Beyond this many, the batches are forgotten.
+const MAX_BATCHES: usize = 1 << 16;
 
 /// What a command does towards its epoch's close.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,13 +32,16 @@ pub(super) struct Closing {
     /// How many batches each vote names, by producer, until they are all in.
     awaited: BTreeMap<u128, u32>,
     batches: BTreeMap<(Epoch, u128), u32>,
+    /// Those batches, each with its sequence. A client sends a late one again, and it counts only once.
+    counted: BTreeSet<(Epoch, u128, u64)>,
 }
 
 impl Closing {
     pub fn open(&mut self, epoch: Epoch) {
         if epoch != self.open {
             let batches = self.batches.split_off(&(epoch, 0));
-            *self = Closing { open: epoch, batches, ..Closing::default() };
+            let counted = self.counted.split_off(&(epoch, 0, 0));
+            *self = Closing { open: epoch, batches, counted, ..Closing::default() };
         }
     }
 
@@ -54,11 +57,13 @@ impl Closing {
         self.role()
     }
 
-    pub fn batch(&mut self, epoch: Option<Epoch>, producer: u128) -> Role {
-        if self.batches.len() >= MAX_COUNTS {
-            self.batches.clear();
+    pub fn batch(&mut self, epoch: Option<Epoch>, producer: u128, sequence: u64) -> Role {
+        if self.counted.len() >= MAX_BATCHES {
+            (self.batches, self.counted) = Default::default();
         }
-        *self.batches.entry((epoch.unwrap_or(self.open), producer)).or_default() += 1;
+        let epoch = epoch.unwrap_or(self.open);
+        let is_new = self.counted.insert((epoch, producer, sequence));
+        *self.batches.entry((epoch, producer)).or_default() += u32::from(is_new);
         if self.settle(producer) { self.role() } else { Role::Early }
     }
 
@@ -94,10 +99,10 @@ mod tests {
     #[test]
     fn it_is_the_last_batch_that_closes_an_epoch_if_the_votes_overtake_it() {
         let (mut closing, epoch) = (Closing::default(), Epoch(7));
-        assert_eq!([0, 1].map(|it| closing.batch(Some(epoch), it)), [Early; 2]);
+        assert_eq!([0, 1].map(|it| closing.batch(Some(epoch), it, 0)), [Early; 2]);
         assert_eq!([0, 1].map(|it| closing.vote(epoch, after(it, 2))), [Early, AmongTheLast]);
-        assert_eq!(closing.batch(Some(epoch.next()), 0), Early);
-        assert_eq!([0, 1].map(|it| closing.batch(Some(epoch), it)), [AmongTheLast, Closes]);
+        assert_eq!(closing.batch(Some(epoch.next()), 0, 2), Early);
+        assert_eq!([0, 1].map(|it| closing.batch(Some(epoch), it, 1)), [AmongTheLast, Closes]);
     }
 
     #[test]
@@ -105,7 +110,7 @@ mod tests {
         let mut closing = Closing::default();
         for epoch in (1..3).map(Epoch) {
             closing.open(epoch);
-            assert_eq!([0, 1].map(|it| closing.batch(None, it)), [Early; 2]);
+            assert_eq!([0, 1].map(|it| closing.batch(None, it, epoch.0)), [Early; 2]);
             assert_eq!([0, 1].map(|it| closing.vote(epoch, after(it, 1))), [Early, Closes]);
             assert_eq!(closing.batches.len(), 2);
         }
