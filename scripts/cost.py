@@ -66,8 +66,8 @@ def run(options: argparse.Namespace, folder: Path) -> list[Reading]:
     with contextlib.ExitStack() as running:
         nodes = []
         for index in range(options.nodes):
-            words = [program, "node", "--config", cluster / "cluster.toml", "--id", index, "--memory=16GiB"]
-            words += ["--data", folder / f"data-{index}", "--threads", options.cores]
+            words = [program, "node", "--config", cluster / "cluster.toml", "--id", index]
+            words += ["--data", folder / f"data-{index}", "--threads", options.cores, f"--memory={options.memory}"]
             first_core = options.first_core + index * options.cores
             nodes.append(running.enter_context(pinned(first_core, options.cores, words, log)))
         subprocess.check_output([program, "form", cluster])
@@ -93,6 +93,7 @@ def main() -> None:
     parser.add_argument("--epochs", type=int, default=75)
     parser.add_argument("--nodes", type=int, default=2)
     parser.add_argument("--cores", type=int, default=4, help="of each node")
+    parser.add_argument("--memory", default="16GiB", help="the budget of each node")
     parser.add_argument("--first-core", type=int, default=0, help="so that several runs can share a machine")
     options = parser.parse_args()
     if options.epochs <= SKIPPED_EPOCHS:
