@@ -141,7 +141,8 @@ struct Basis {
     /// As last measured.
     size: u64,
     is_idle: bool,
-    /// As last measured while that epoch was open, with the input that had been computed by then.
+    /// As last measured while that epoch was open or its input was being computed, with the input that had
+    /// been computed by then.
     buffers: u64,
     growth: u64,
     computed: u64,
@@ -155,7 +156,7 @@ impl Basis {
         Basis { settled, unfinished, expansion: MAX_EXPANSION, ..Basis::default() }
     }
 
-    /// Measures the open epoch, of which so many bytes of `input` have been `computed`. The first
+    /// Measures the unfinished epoch, of which so many bytes of `input` have been `computed`. The first
     /// `own_buffers` of a worker's size may be the process's.
     fn learn(&mut self, [input, computed]: [u64; 2], own_buffers: u64, activity: Activity) {
         let grown = self.size - self.settled;
@@ -167,6 +168,12 @@ impl Basis {
             / (computed as f64 + GUESS_WEIGHT_BYTES);
         let at_least = if activity == Activity::Idle { 0.0 } else { KEPT * self.expansion };
         self.expansion = measured.clamp(at_least, MAX_EXPANSION);
+    }
+
+    /// What so many bytes of `input` are likely to add to a worker, once they have all been computed.
+    fn likely_growth(&self, input: u64) -> f64 {
+        let uncomputed = input.saturating_sub(self.computed) as f64;
+        (input as f64 * self.expansion).max(self.growth as f64 + uncomputed * USUAL_EXPANSION)
     }
 }
 
@@ -226,12 +233,21 @@ impl Memory {
             (basis.settled, basis.is_measured) = (basis.settled.min(size), true);
         }
         (basis.size, basis.is_idle) = (size, activity == Activity::Idle);
-        // What grows after the close has been allowed for already, and must not count twice.
-        if activity != Activity::Recovering && unfinished >= state.open_epoch() {
-            let input = state.batch_bytes_from(unfinished) / self.workers;
-            let own_buffers = OWN_BUFFER_BYTES.min(self.budget / OWN_BUFFERS_ONE_IN);
-            let own_buffers = own_buffers / u64::from(holding.workers);
-            basis.learn([input, input.saturating_sub(holding.uncomputed)], own_buffers, activity);
+        let is_open = unfinished >= state.open_epoch();
+        if activity == Activity::Recovering || !is_open && basis.growth == 0 {
+            return;
+        }
+        let later = if is_open { 0 } else { state.batch_bytes_from(unfinished.next()) };
+        let input = (state.batch_bytes_from(unfinished) - later) / self.workers;
+        let own_buffers = OWN_BUFFER_BYTES.min(self.budget / OWN_BUFFERS_ONE_IN);
+        let own_buffers = own_buffers / u64::from(holding.workers);
+        let mut latest = *basis;
+        latest.learn([input, input.saturating_sub(holding.uncomputed)], own_buffers, activity);
+        // What grows after the close has been allowed for already, and must not count twice. But workers that
+        // were behind at the close may yet show that its input costs less than was guessed.
+        let cost = |it: &Basis| it.buffers as f64 + it.likely_growth(input);
+        if is_open || cost(&latest) < cost(basis) {
+            *basis = latest;
         }
     }
 
@@ -294,8 +310,7 @@ impl Forecast {
     pub fn needed(&self, more: u64) -> u64 {
         let Basis { settled, size, buffers, growth, computed, expansion, .. } = self.basis;
         let uncomputed = self.input.saturating_sub(computed) as f64;
-        let so_far =
-            (self.input as f64 * expansion).max(growth as f64 + uncomputed * USUAL_EXPANSION);
+        let so_far = self.basis.likely_growth(self.input);
         // To read a large batch makes the process grow, which is no measure of what its rows cost.
         let more = more.div_ceil(self.workers) as f64;
         let like_the_last = more.min(computed as f64 + GUESS_WEIGHT_BYTES) * expansion;

@@ -337,6 +337,28 @@ fn closing_an_epoch_does_not_make_its_uncomputed_rows_dearer() {
 }
 
 #[test]
+fn input_that_is_computed_after_its_close_is_no_longer_guessed_at() {
+    let mut world = World::running(job::hearing_closes(), 3, budget);
+    world.run_for(seconds(1));
+    (0..3).for_each(|node| world.slow_down(node, u64::MAX, 1));
+    (0..9).for_each(|it| submit(&mut world, it % 3, job::ballast(it.into())).unwrap());
+    world.worker_bytes = 16 * MIB;
+    world.run_for(seconds(1));
+    world.close(0, Epoch(0));
+    let needed = |world: &World| world.node(0).status().memory.needed;
+    let guess = needed(&world);
+
+    // The other two nodes keep the epoch from completing.
+    world.slow_down(0, 1, 1);
+    world.run_for(seconds(1));
+    assert!(needed(&world) < guess / 3 * 2, "{} after {guess}", needed(&world));
+    let measured = needed(&world);
+    world.worker_bytes = 20 * MIB;
+    world.run_for(seconds(1));
+    assert_eq!(needed(&world), measured, "what a close adds has been allowed for");
+}
+
+#[test]
 fn a_node_without_workers_or_with_a_larger_budget_takes_only_what_the_others_can_finish() {
     let mut world = World::new(12, |config| {
         config.memory_budget = if config.ledger.node == NodeId(3) { 100 * MIB } else { 1000 * MIB };
