@@ -87,7 +87,7 @@ impl<K: Record + Hash + Eq, V: Record> State<K, V> {
     }
 
     /// Like [`Self::with_undo`], with the promise that no log gives up, and no value is replaced through a
-    /// reference. A full save then needs no copy of the values that change while it goes on.
+    /// reference. A large save then needs no copy of the values that change while it goes on.
     #[must_use]
     pub fn with_lasting_undo(self, undoing: Operations<V>) -> Self {
         self.map.lock().set_undoing(undoing, true);

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use borsh::BorshDeserialize;
 use fastrand::Rng;
+use tidewater_progress::SegmentSet;
 
 use super::*;
 use crate::{Epoch, Record, Router, SecretHasher, WorkerId};
@@ -216,6 +217,44 @@ fn a_full_save_copies_a_value_with_a_lasting_undo_log_only_when_its_turn_comes()
     assert_eq!(UNDONE.load(Relaxed), 0);
     worker.states.save(Epoch(1), usize::MAX);
     assert_eq!(UNDONE.load(Relaxed), 7);
+}
+
+#[test]
+fn so_does_an_increment_with_many_images() {
+    static UNDONE: AtomicUsize = AtomicUsize::new(0);
+    let redo = |value: &mut Logged, log: &[u8]| {
+        UNDONE.fetch_add(1, Relaxed);
+        (SUBTRACTIONS.redo)(value, log)
+    };
+    for (images, defers) in [(4, false), (16, true), (100, true)] {
+        let (worker, restored) =
+            (Worker::<Logged>::start(0, None), Worker::<Logged>::start(2, None));
+        drop(worker.map.clone().with_lasting_undo(Operations { redo, ..SUBTRACTIONS }));
+        let restore_a_chunk = |epoch| {
+            let Saved::Chunk { bytes, last, segments, .. } = worker.states.save(epoch, 1) else {
+                panic!("the save was abandoned");
+            };
+            restored.states.restore(&bytes, segments).unwrap();
+            last
+        };
+        (0..300).for_each(|key| worker.add(key, key.into()));
+        worker.cut(1);
+        while !restore_a_chunk(Epoch(1)) {}
+        (150..400).for_each(|key| worker.add(key, 7));
+        let expected = worker.contents();
+        let increment = Increment { since: Epoch(1), images: SegmentSet::wrapping(120, images) };
+        worker.cuts.make(Cut { epoch: Epoch(2), increment: Some(increment) });
+        loop {
+            (100..450).for_each(|key| worker.add(key, 1));
+            if restore_a_chunk(Epoch(2)) {
+                break;
+            }
+        }
+        assert_eq!(restored.contents(), expected);
+        assert_eq!(UNDONE.load(Relaxed) > 0, defers, "{images} images");
+        assert_eq!(worker.roll_back(2).unwrap().contents(), expected);
+        UNDONE.store(0, Relaxed);
+    }
 }
 
 #[test]

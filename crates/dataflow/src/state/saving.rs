@@ -3,8 +3,8 @@
 //! An entry that the cut still needs is written aside before its first change, as a pre-image. The
 //! invariant: each entry that the cut needs is written exactly once, as it was at the cut.
 //!
-//! In a full save, pre-images can come to a copy of the whole map. So a value whose undo log leads back to the
-//! cut is *deferred* instead: it changes freely, and when its turn comes a copy of it is undone and written.
+//! In a save with many images, pre-images can come to a copy of the whole map. So a value whose undo log leads
+//! back to the cut is *deferred* instead: it changes freely, and at its turn a copy of it is undone and written.
 //!
 //! Segments take *turns*, in the order in which they will next get images. So the first chunks of a save
 //! are the first that later images make needless.
@@ -20,6 +20,9 @@ use crate::{Packing, Record};
 
 /// About how much is written before the map's lock is let go.
 const SAVE_BYTES: usize = 64 << 10;
+
+/// With fewer images than this, pre-images take little memory, and less CPU than deferring does.
+const FEWEST_IMAGES_TO_DEFER: usize = SegmentSet::COUNT / 8;
 
 pub(super) struct Saving<K, V> {
     cut: Cut,
@@ -97,9 +100,9 @@ impl<K: Record + Eq, V: Clone> Saving<K, V> {
         self.cut.epoch
     }
 
-    /// Lets a full save defer entries, none of which may have changed yet.
+    /// Lets a save with many images defer entries, none of which may have changed yet.
     pub fn defer_with(&mut self, undoing: Logging<V>) {
-        self.undoing = self.cut.increment.is_none().then_some(undoing);
+        self.undoing = (self.cut.images().len() >= FEWEST_IMAGES_TO_DEFER).then_some(undoing);
     }
 
     pub fn is_deferring(&self) -> bool {
@@ -124,9 +127,10 @@ impl<K: Record + Eq, V: Clone> Saving<K, V> {
     #[inline]
     pub fn before_change(&mut self, segment: usize, position: usize, entry: &mut (K, V)) {
         if self.is_unwritten(segment) && self.unsaved[segment].positions.take(position) {
-            match self.undoing {
-                Some(_) => _ = self.unsaved[segment].deferred.insert(position),
-                None => self.keep_pre_image(segment, entry),
+            if self.is_deferring() && self.cut.images().contains(segment) {
+                self.unsaved[segment].deferred.insert(position);
+            } else {
+                self.keep_pre_image(segment, entry);
             }
         }
     }
