@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 use crate::block::{Arena, CHUNK_BYTES, Span, Sum, clamp, is_large};
 use crate::ids::{BlockId, Range, account_with_key};
 
-/// The most accounts in a shard.
-pub const ACCOUNTS: u32 = 1 << 12;
+/// The most accounts in a shard. The allocator rounds their vertices up to a multiple of 64 KiB, with 4 KiB
+/// for itself.
+pub const ACCOUNTS: u32 = (124 << 10) / size_of::<Vertex>() as u32;
 
 const CHUNK: usize = CHUNK_BYTES / size_of::<End>();
 
@@ -122,6 +123,7 @@ impl Vertex {
 impl Shard {
     /// The account's number is how many there were before it.
     pub fn add_account(&mut self, account: u64) {
+        self.vertices.reserve_exact(ACCOUNTS as usize - self.vertices.len());
         self.vertices.push(Vertex::new(account, &[], 0, &mut self.lists));
     }
 
