@@ -436,6 +436,12 @@ fn a_member_that_joins_after_its_bases_digest_has_aged_out_does_not_halt_the_job
     assert_eq!(run(arguments.scenario(920_004, None)).violation, None);
 }
 
+#[test]
+fn a_rollout_back_to_a_build_that_the_format_has_passed_can_be_given_up() {
+    let arguments = Arguments { rollouts: true, edition: Some(12), ..Arguments::default() };
+    assert_eq!(run(arguments.scenario(1_202_668, None)).violation, None);
+}
+
 /// These found links that stayed broken because neither end was the other's neighbour.
 #[test]
 fn seeds_that_once_failed_with_relays_pass() {
