@@ -47,7 +47,9 @@ impl Rollouts {
 
     /// Whether the build on trial refuses to start, because the format has risen past it.
     fn is_outdated(&self) -> bool {
-        self.builds.candidate().is_some_and(|it| self.format > FORMAT && !self.get(it).has_next_format)
+        self.builds
+            .candidate()
+            .is_some_and(|it| self.format > FORMAT && !self.get(it).has_next_format)
     }
 
     /// To start machines with an outdated build is a fault, and so ends when the others do.
@@ -71,8 +73,9 @@ impl Rollouts {
 
     /// Restarts a machine that has the wrong build, and returns the operator's next request, if any.
     pub fn next_request(&mut self, world: &mut World, unannounced: Epoch) -> Option<Request> {
-        let is_left =
-            |&it: &NodeId| world.awake(it).is_some() && self.running[it.index()] != self.wanted(world);
+        let is_left = |&it: &NodeId| {
+            world.awake(it).is_some() && self.running[it.index()] != self.wanted(world)
+        };
         let left = Vec::from_iter(world.scenario.nodes().filter(is_left));
         if !left.is_empty() && (!world.is_in_fault_phase || self.random.one_in(3)) {
             world.crash(self.random.pick(&left), world.now() + self.random.up_to(seconds(1)));
