@@ -42,6 +42,8 @@ pub struct Producers {
     stays: Vec<(Duration, Duration)>,
     /// Whether they wait for a node that does not serve. Otherwise its refusal fails the run.
     pub may_wait: bool,
+    /// Whether all of an epoch's batches leave when it is due.
+    pub burst: bool,
     random: Random,
 }
 
@@ -49,7 +51,7 @@ impl Producers {
     pub fn new(workload: Workload, nodes: Vec<NodeId>, seed: u64) -> Producers {
         let random = Random::new(seed, "producers");
         let stays = vec![(Duration::ZERO, SHORTEST_STAY); nodes.len()];
-        Producers { workload, nodes, stays, may_wait: false, random }
+        Producers { workload, nodes, stays, may_wait: false, burst: false, random }
     }
 
     /// Runs the simulation until all of an epoch that is `due` at that time has reached the nodes.
@@ -139,7 +141,7 @@ impl Producers {
                 payload: encode_batch(rows),
                 room: None,
             };
-            requests.push((departure, Request::Batch(batch)));
+            requests.push((if self.burst { 1000 } else { departure }, Request::Batch(batch)));
         }
         let vote = Vote::After(After::new(LINKS, &name, DEPARTURES.len() as u32));
         requests.push((1000, Request::Vote(Part { index, of, vote })));

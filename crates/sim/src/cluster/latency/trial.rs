@@ -52,6 +52,9 @@ pub struct Trial {
     /// Afterwards freeze the largest minority, with the leader, and time the next epoch
     #[arg(long)]
     pub freeze: bool,
+    /// Hold back all of an epoch's batches until it is due to close
+    #[arg(long)]
+    pub burst: bool,
     /// The kind of graph
     #[arg(long, default_value = "identity")]
     pub shape: Shape,
@@ -99,7 +102,9 @@ impl Trial {
         if let Some(node) = takers.iter().find(|node| node.0 >= self.machines) {
             return Err(format!("--takers names node {node}, and there is no such machine"));
         }
-        let producers = Producers::new(workload.map_err(|it| it.to_string())?, takers, self.seed);
+        let mut producers =
+            Producers::new(workload.map_err(|it| it.to_string())?, takers, self.seed);
+        producers.burst = self.burst;
         self.play(producers).map_err(|violation| violation.to_string())
     }
 
