@@ -42,6 +42,16 @@ Nothing shows why the late epochs of `identity-skewed` bunched at 120 to 128.
 | Take them less often | That makes fewer epochs late, and restarts longer. Not built. |
 | **Take one early, 50 ms after an announcement, once seven eighths of its entries are in** | Chosen. It costs up to a seventh more snapshots. With no announcement, one is taken as before. |
 
+## What the next run showed
+
+In the [seventh run](traced-runs.md), p99 was 247 ms on both graphs. The machines and the solver had changed too, so we
+cannot say what these two changes gained by themselves. The feeders now report on the 28 slowest epochs of each run.
+In those, no turn of a control thread took 50 ms, and no epoch's votes were over 22 ms apart.
+
+The slowest epoch of each graph came while one replica replayed after a swap, and the other ran alone. Eight slow epochs
+of `payments` had [no forecast](bugs/no-forecast-after-a-batch-was-sent-twice.md). Batches that arrive just as a save
+begins take 150 to 250 ms to be acknowledged, which is late enough for clients to send them again.
+
 ## What we left alone
 
 - **The announcement is near its floor.** It is two rounds of four hops and a sync. A round took 10 to 12 ms on quiet
