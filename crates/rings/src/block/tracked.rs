@@ -72,7 +72,12 @@ impl<T: BorshSerialize + BorshDeserialize> Part for Tracked<T> {
     }
 
     fn shrink_to_fit(&mut self) {
-        self.items.shrink_to_fit();
+        // The allocator never moves what still fills half of its place, so a vector cannot shrink itself.
+        if self.items.capacity() > self.items.len() {
+            let mut exact = Vec::with_capacity(self.items.len());
+            exact.append(&mut self.items);
+            self.items = exact;
+        }
     }
 }
 
