@@ -4,6 +4,7 @@
 //! look-up costs what has happened since its epoch, and not the size of the block.
 
 use fixedbitset::FixedBitSet;
+use tidewater::Epoch;
 
 use super::Block;
 use super::fetch::{Fetcher, Want};
@@ -17,9 +18,12 @@ const SLOTS_FOR_AN_END: u32 = 32;
 /// The total of no accounts.
 const NOBODY: Ring = Ring { id: u64::MAX, size: 0 };
 
-/// Give it the journal of every epoch since, oldest first and through the block's own, before asking.
-#[derive(Default)]
+/// Give it the logs of every epoch since, oldest first and through the block's own, before asking.
 pub struct PastMembers {
+    /// The epoch that it is true of.
+    pub epoch: Epoch,
+    /// The latest epoch whose logs it was given, and how many bytes those had.
+    pub undone: (Epoch, usize),
     changed: FixedBitSet,
     /// The changed slots that still hold the account that they did, each with its segment back then.
     relabelled: Map<Slot, Label>,
@@ -28,8 +32,21 @@ pub struct PastMembers {
 }
 
 impl PastMembers {
-    /// Returns how many entries it read.
-    pub fn undo(&mut self, journal: &Journal) -> usize {
+    pub fn new(epoch: Epoch) -> Self {
+        let (changed, relabelled, departed) = Default::default();
+        Self { epoch, undone: (epoch.next(), 0), changed, relabelled, departed }
+    }
+
+    /// An epoch's logs only grow at their end, so the latest may be given again. Returns how many entries
+    /// were new.
+    pub fn undo<'a>(&mut self, epoch: Epoch, logs: impl Iterator<Item = &'a Journal>) -> usize {
+        let known = if self.undone.0 == epoch { self.undone.1 } else { 0 };
+        self.undone = (epoch, 0);
+        let new = logs.flat_map(|Journal { undo, .. }| {
+            let before = self.undone.1;
+            self.undone.1 += undo.byte_len();
+            undo.entries_after(known.saturating_sub(before))
+        });
         let undo = |(slot, before): (usize, Before)| {
             self.changed.grow((slot + 1).next_power_of_two());
             match (before, self.changed.put(slot)) {
@@ -43,7 +60,7 @@ impl PastMembers {
             }
             1
         };
-        journal.undo.entries().map(undo).sum()
+        new.map(undo).sum()
     }
 
     /// Each account, with its segment.

@@ -10,6 +10,7 @@ pub mod census;
 pub mod past;
 pub mod paths;
 pub mod questions;
+mod rewound;
 pub mod whole;
 
 pub use archive::SavedArchive;

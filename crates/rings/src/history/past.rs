@@ -75,17 +75,14 @@ impl Past {
 
     /// The ring of each of these accounts that was in the block.
     pub fn find(&self, id: BlockId, epoch: Epoch, accounts: &[u64]) -> Option<Vec<Option<Found>>> {
-        let find = |past: PastMembers, block: &_, then: &_| past.find(block, then, accounts);
-        let past = (PastMembers::default(), PastMembers::undo);
-        let found = self.rewind(id, (epoch, Reads::LookUps), past, find)?;
+        let find = |past: &PastMembers, block: &_, then: &_| past.find(block, then, accounts);
+        let found = self.rewind(id, (epoch, Reads::LookUps), find)?;
         Some(found.unwrap_or_else(|| vec![None; accounts.len()]))
     }
 
     /// Each account that was in a block, with its segment.
     pub fn members(&self, id: BlockId, epoch: Epoch, reads: Reads) -> Option<Vec<(u64, Label)>> {
-        let past = (PastMembers::default(), PastMembers::undo);
-        let members =
-            self.rewind(id, (epoch, reads), past, |past, block, _| past.members(block))?;
+        let members = self.rewind(id, (epoch, reads), |past, block, _| past.members(block))?;
         Some(members.unwrap_or_default())
     }
 
@@ -133,30 +130,32 @@ impl Past {
         })
     }
 
-    /// Has `past` undo every journal since the epoch, and then shows it to `read`, with the block and
-    /// that epoch's own journal. Returns `Some(None)` if the block came later.
-    fn rewind<P, R>(
+    /// Undoes every journal since the epoch, and shows the result to `read`, with the block and that
+    /// epoch's own journal. Returns `Some(None)` if the block came later.
+    fn rewind<R>(
         &self,
         id: BlockId,
         (epoch, reads): (Epoch, Reads),
-        (past, undo): (P, impl Fn(&mut P, &Journal) -> usize),
-        read: impl Fn(P, &Block, &Journal) -> R,
+        read: impl Fn(&PastMembers, &Block, &Journal) -> R,
     ) -> Option<Option<R>> {
-        let (mut next, mut unfinished) = (epoch.next(), past);
+        let mut unfinished = None;
         loop {
-            let mut past = unfinished;
             let step = self.locked(id, (epoch, reads), |block, archive| {
-                let Some(then) = archive.journal(id, block, epoch) else { return Ok(None) };
-                let undo =
-                    |epoch| archive.logs(id, block, epoch).map(|it| undo(&mut past, it)).sum();
-                match take_step(&mut next, block.journal().epoch, undo) {
-                    true => Ok(Some(read(past, block, then))),
-                    false => Err(past),
+                let Some(then) = archive.journal(id, block, epoch) else { return Some(None) };
+                let rewound = &self.archive.rewound;
+                let mut past = unfinished.take().unwrap_or_else(|| rewound.take(id, epoch));
+                let mut next = past.undone.0;
+                let undo = |epoch| past.undo(epoch, archive.logs(id, block, epoch));
+                if !take_step(&mut next, block.journal().epoch, undo) {
+                    unfinished = Some(past);
+                    return None;
                 }
+                let answer = read(&past, block, then);
+                rewound.put_back(id, past);
+                Some(Some(answer))
             });
-            match step? {
-                Ok(answer) => return Some(answer),
-                Err(past) => unfinished = past,
+            if let Some(answer) = step? {
+                return Some(answer);
             }
             std::thread::yield_now();
         }
