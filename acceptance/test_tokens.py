@@ -249,6 +249,13 @@ def test_an_action_whose_fate_is_unknown_is_logged_with_its_body(cluster):
     assert (action["status"], action["request"]) == (503, 'POST /v1/tokens {"name":"unsure"}')
 
 
+def test_the_python_client_waits_for_a_revocation_and_does_not_repeat_it(cluster):
+    wait_for_all(cluster)
+    admin = cluster.client("admin", quiet=4)
+    admin.tokens.revoke("write")
+    assert 499 not in [it["status"] for it in admin.tokens.audit()["actions"]]
+
+
 def test_neither_a_restore_nor_new_keys_leave_a_named_token_in_force(cluster, tmp_path):
     admin = cluster.client("admin")
     token = admin.tokens.add("checkout", send="links")

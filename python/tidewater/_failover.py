@@ -120,8 +120,12 @@ class Nodes:
         until: float = math.inf,
         json: bytes | None = None,
         accept: str | None = None,
+        delay: float = 0.0,
     ) -> Response:
-        """The first successful response, or an `Error` that knows whether it is in doubt."""
+        """The first successful response, or an `Error` that knows whether it is in doubt.
+
+        `delay` is for how many seconds even a sound node holds the reply back.
+        """
         began, in_doubt, failure, attempts = time.monotonic(), False, "no reply", 0
         # The time that went on attempts that then failed, and so was no progress after all.
         wasted = 0.0
@@ -137,7 +141,7 @@ class Nodes:
                 if upload and not self._window.wait(upload.slot, min(left, self._quiet)):
                     continue
                 # Each time round the nodes allows longer, in case the request is simply slow.
-                timeout = min(left, self._quiet * (1 + attempts // len(self._urls)))
+                timeout = min(left, delay + self._quiet * (1 + attempts // len(self._urls)))
                 node, sent_at, response = self._preferred, time.monotonic(), None
                 is_sent = False
                 try:

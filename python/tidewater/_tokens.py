@@ -8,6 +8,8 @@ from urllib.parse import quote
 
 from ._failover import Nodes
 
+REVOCATION_SECONDS = 5.0
+
 
 class Tokens:
     """A cluster's tokens. Every call needs an administrator's."""
@@ -32,8 +34,8 @@ class Tokens:
         return secret
 
     def revoke(self, name: str) -> None:
-        """Revoke a token. This takes 5 s, after which even a node that is cut off refuses a named one."""
-        self._nodes.request("POST", f"/v1/tokens/{quote(name, safe='')}/revoke")
+        """Revoke a token. This takes 5 s, after which even a node that is cut off refuses it."""
+        self._nodes.request("POST", f"/v1/tokens/{quote(name, safe='')}/revoke", delay=REVOCATION_SECONDS)
 
     def audit(self) -> dict[str, Any]:
         """The administrators' ``actions``, and the ``refusals`` of the node that answers."""

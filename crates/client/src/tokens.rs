@@ -85,7 +85,7 @@ impl Tokens {
         Ok(secret)
     }
 
-    /// Revokes a token. This takes 5 s, after which even a node that is cut off refuses a named token.
+    /// Revokes a token. This takes 5 s, after which even a node that is cut off refuses it.
     pub async fn revoke(&self, name: &str) -> Result<(), Error> {
         const ESCAPED: &percent_encoding::AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
         let path = format!("/v1/tokens/{}/revoke", utf8_percent_encode(name, ESCAPED));
