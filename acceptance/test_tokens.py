@@ -256,6 +256,18 @@ def test_the_python_client_waits_for_a_revocation_and_does_not_repeat_it(cluster
     assert 499 not in [it["status"] for it in admin.tokens.audit()["actions"]]
 
 
+def test_an_action_that_a_lone_node_turns_away_is_logged_once_it_has_a_majority_again(cluster):
+    wait_for_all(cluster)
+    for node in [1, 2]:
+        cluster.pause(node)
+    answer = reply(cluster, cluster.token("admin"), "POST", "/v1/tokens/read/revoke")
+    assert b"cannot check the token" in answer.read()
+    for node in [1, 2]:
+        cluster.processes[node].send_signal(signal.SIGCONT)
+    admin = cluster.client("admin")
+    eventually(lambda: "read/revoke" in str(admin.tokens.audit()["actions"]))
+
+
 def test_neither_a_restore_nor_new_keys_leave_a_named_token_in_force(cluster, tmp_path):
     admin = cluster.client("admin")
     token = admin.tokens.add("checkout", send="links")

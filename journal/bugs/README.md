@@ -181,6 +181,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [python-doubles-batch-after-410](python-doubles-batch-after-410.md) | Python sent a batch again under a new id after a `410`, and doubled it |
 | [python-errors-hang-a-pool-of-processes](python-errors-hang-a-pool-of-processes.md) | An `Unknown` or a `Rejected` hung a Python pool of processes |
 | [python-fails-on-a-large-page](python-fails-on-a-large-page.md) | Python failed on a page of more than a megabyte |
+| [python-repeated-a-revocation](python-repeated-a-revocation.md) | The Python client hung up on a revocation, and repeated it |
 | [python-resend-after-unknown-goes-wrong](python-resend-after-unknown-goes-wrong.md) | Sending a batch again after `Unknown` misreported its fate |
 | [python-send-hangs-on-dead-connection](python-send-hangs-on-dead-connection.md) | `send` waited for hours on a dead connection, while its node was busy for others |
 | [queues-on-the-grid-outgrow-their-bound](queues-on-the-grid-outgrow-their-bound.md) | A machine's queues outgrow their bound |

@@ -13,6 +13,9 @@ reads the metrics, status, announcements, timings and traces there, since operat
 It needs no lease for batches and closes either: such a node refuses them anyway, and renewals would put 43 more reads
 a second on the leader of 128 nodes.
 
+At first an administrator's request that was turned away so was no longer in the audit log. The outside check saw that,
+and now it is.
+
 The price is that a cluster with tokens no longer answers look-ups of announced epochs from a minority.
 
 **Test.** `test_a_node_that_loses_its_majority_confirms_no_unlogged_action_and_shows_accounts_to_no_token`.

@@ -78,7 +78,12 @@ impl Caller {
             identity.waive_lease_if_configured();
         }
         let caller = Caller { visit, keyring: keyring.clone(), identity, refusal: OnceLock::new() };
-        caller.check().await?;
+        caller.check().await.inspect_err(|problem| {
+            if problem.may_pass() && caller.identity.rights.admin && caller.visit.is_action(need) {
+                let status = StatusCode::SERVICE_UNAVAILABLE.as_u16();
+                drop(api.audit.add_action(caller.entry("", status)));
+            }
+        })?;
         let Identity { name, rights, .. } = &caller.identity;
         if !need.is_met_by(rights, &api.job) {
             let why = format!("the token `{name}` does not allow this; use {}", need.advice());
@@ -107,8 +112,7 @@ impl Caller {
         let mut request = request.map(|it| if it.is_end_stream() { it } else { self.checked(it) });
         request.extensions_mut().insert(self.clone());
         let is_read = self.visit.method.is_safe() || *need == Need::Read;
-        let is_action = *need == Need::Admin && !is_read && self.visit.uri.path() != POLLED;
-        let response = match is_action {
+        let response = match self.visit.is_action(need) {
             true => Action { caller: self.clone(), is_logged: false }.run(request, next).await,
             false => next.run(request).await,
         };
@@ -139,6 +143,10 @@ impl Caller {
 }
 
 impl Visit {
+    fn is_action(&self, need: &Need) -> bool {
+        *need == Need::Admin && !self.method.is_safe() && self.uri.path() != POLLED
+    }
+
     /// The query is left out, since that is where other systems' clients put their secrets.
     fn entry(&self, token: Option<&str>, body: &str, status: u16) -> AuditEntry {
         AuditEntry {
