@@ -99,6 +99,8 @@ fn two_segments_whose_samples_find_only_each_other_need_no_search() {
 #[test]
 fn a_light_segment_that_keeps_gaining_links_probes_each_of_them_once() {
     let mut run = paths(2, Limits { ahead: 64, ..Limits::default() }, 0);
+    // After a large epoch, workers would save these changes up and apply them together.
+    messages(&mut run, (5000..5040).map(|it| (it, it + 100)));
     for (from, to) in rungs(0, 24) {
         run.feed(LINKS, &[Change { from, to, delta: 1 }]);
         run.cut_off();
