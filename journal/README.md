@@ -137,6 +137,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [labels](labels.md) | Send one worker six bytes for each probed edge, so that an ordinary epoch is solved in four hops. |
 | [large-pieces](large-pieces.md) | Let the larger piece stay put, drop a remembered branch in one hop, and talk to a solver in lists. |
 | [loading-by-sorting](loading-by-sorting.md) | Collect a load's ends at their owners, cut it into segments by sending addresses, and move each vertex once. |
+| [outliers](outliers.md) | Let labels show which segments would have to search, and have those probe all their links at once. |
 | [probing-ahead](probing-ahead.md) | Send probes while changes are applied, drop the compaction at the cut-off, and keep the coordinator's input small. |
 | [ranks](ranks.md) | Note neighbours' ranks on links, give hubs slack, and lower a rank only for an orphan. |
 | [reads-and-history](reads-and-history.md) | Reads undo only what has changed since their epoch, and each worker keeps the history that fits in its share of the bytes. |
@@ -161,6 +162,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 
 | Entry | In short |
 |---|---|
+| [awkward-shapes-at-size](awkward-shapes-at-size.md) | Estimate `hub-loss`, `twins`, `tree` and bursts on 128 machines, and compare all 35 shapes with the last release. |
 | [awkward-shapes](awkward-shapes.md) | Make 35 hostile graphs from sliding windows, so that they run at any scale, in parts, and are checked. |
 | [black-box-checker](black-box-checker.md) | Check the promises from the documents alone, by recording first and judging later. |
 | [bugs-found-by-review](bugs-found-by-review.md) | Read what the simulator does not run. Two of the bugs found there lost acknowledged data. |
