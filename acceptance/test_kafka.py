@@ -703,12 +703,16 @@ def cut_topics(broker, tmp_path_factory):
 
     The connectors have read two records of each. The first two topics have lost the last of those,
     and taken another in its place.
+
+    A worker that steals tests may come back to this module, and set this up again with the same broker.
+    So each topic takes the numbered name of its folder.
     """
     with contextlib.ExitStack() as stack:
         tallies, on_disk = {}, {}
         for name in ("refilled", "refilled-and-expired", "whole", "expired", "seen"):
-            topic = stack.enter_context(contextlib.closing(Topic(broker, name)))
-            cluster = Cluster(tmp_path_factory.mktemp(name) / "cluster", "manual")
+            folder = tmp_path_factory.mktemp(name)
+            topic = stack.enter_context(contextlib.closing(Topic(broker, folder.name)))
+            cluster = Cluster(folder / "cluster", "manual")
             stack.callback(cluster.stop)
             for node in range(3):
                 cluster.start(node)
@@ -773,7 +777,7 @@ def test_the_connector_knows_its_own_forgotten_batch_after_an_election(cut_topic
     topic, tally = cut_topics["whole"]
     topic.delete(".rejected")
     leave_a_round_unsent(topic, tally.cluster, star(3, 1))
-    assert put(tally.cluster, "kafka-whole", 2, "0,3,1") == 200
+    assert put(tally.cluster, f"kafka-{topic.name}", 2, "0,3,1") == 200
     tally.outlive_ids()
     topic.write(star(4, 1), partition=0)
     assert not stops_before_it_has(4, topic, tally), "the connector's own batch is applied, and it cannot tell"
