@@ -100,7 +100,7 @@ def _installed_program() -> str:
                 return found
     if on_path := shutil.which("tidewater"):
         return on_path
-    raise Error("there is no program `tidewater`; install the wheel tidewater-dataflow, or put it on the PATH")
+    raise Error("there is no program `tidewater`; put it on the PATH, or run `pip install .` in a checkout")
 
 
 def _stop(process: int) -> None:
