@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tidewater::client::rings::Id;
 use tidewater_workload::Change;
 
-use crate::program::Site;
+use crate::program::{Site, wait_until};
 use crate::reads::{Cluster, chain};
 
 /// Loads some CSV, which closes an epoch.
@@ -194,4 +194,40 @@ fn text_ids_move_to_a_new_cluster_only_as_they_are() {
     site.run("grow c data-0 new --nodes 3 --port PORT");
     let _nodes = site.spawn("up new");
     assert!(site.run("ring b:1 --to 127.0.0.1:PORT").contains("is in ring a:2, of 2 accounts"));
+}
+
+#[test]
+fn a_pipe_with_one_column_of_text_is_given_advice_that_works() {
+    let cluster = Cluster::start("--ids text");
+    let load = |csv: &str, flags: &str| {
+        let words = format!("load - --input ignored --to 127.0.0.1:PORT{flags}");
+        let mut running = cluster.site.spawn_with_pipe(csv, &words);
+        (running.wait().success(), running.output())
+    };
+    let (is_loaded, advice) = load("account\nunknown\nend\n", "");
+    assert!(!is_loaded && advice.contains("add `--complete`, and no line `end`"), "{advice}");
+    let (is_loaded, output) = load("account\nunknown\n", " --complete");
+    assert!(is_loaded, "{output}");
+}
+
+#[test]
+fn up_can_be_corrected_after_its_restore_is_refused_and_deletes_no_folder_but_its_own() {
+    let cluster = Cluster::start("--ids text");
+    load(&cluster, "links", "from,to\na,b\n", "");
+    let url = format!("file://{}", cluster.site.path("store").display());
+    cluster.site.run(&format!("backup {url} --to 127.0.0.1:PORT"));
+
+    let site = Site::new();
+    let up = |dir| format!("up {dir} --nodes 1 --workers 5 --port PORT --from {url}");
+    std::fs::create_dir(site.path("existing")).unwrap();
+    for dir in ["existing", "audit"] {
+        site.refuse(&up(dir), "--ids text");
+    }
+    assert!(site.path("existing").exists());
+    let mut corrected = site.spawn(&format!("{} --ids text", up("audit")));
+    wait_until("it has restored the backup", || {
+        assert!(corrected.is_alive(), "{}", corrected.output());
+        corrected.output().contains("ready")
+    });
+    assert!(site.run("ring b --to 127.0.0.1:PORT").contains("of 2 accounts"));
 }

@@ -60,6 +60,13 @@ impl Site {
         self.launch(shell, arguments)
     }
 
+    /// Like [`Site::spawn`], for a process that reads `input` from a pipe.
+    pub fn spawn_with_pipe(&self, input: &str, arguments: &str) -> Running {
+        let (mut shell, script) = (Command::new("sh"), r#"printf %s "$INPUT" | "$0" "$@""#);
+        shell.env("INPUT", input).args(["-c", script, env!("CARGO_BIN_EXE_tidewater")]);
+        self.launch(shell, arguments)
+    }
+
     fn launch(&self, mut command: Command, arguments: &str) -> Running {
         let (file, output): (File, _) =
             tempfile::NamedTempFile::new_in(&self.dir).unwrap().keep().unwrap();

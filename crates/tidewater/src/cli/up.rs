@@ -42,6 +42,7 @@ impl Up {
         if self.supervised && !self.dir.join("cluster.toml").exists() {
             self.layout.port = Some(free_ports(2 * self.layout.addresses()?.len() as u16)?);
         }
+        let is_new = !self.dir.exists() && !self.dir.iter().any(|part| part == "..");
         let config = self.layout.open_or_create(&self.dir)?;
         let (stop, stopped) = mpsc::channel();
         if self.supervised {
@@ -60,7 +61,14 @@ impl Up {
                 eprintln!("{death:#}; the other nodes carry on");
             }
             if let Some(unfinished) = &mut formation {
-                match block_on(unfinished.attempt())? {
+                let attempt = block_on(unfinished.attempt());
+                // No cluster has been formed in this folder, and it would contradict corrected flags.
+                if attempt.is_err() && is_new && self.source.is_given() && !unfinished.has_asked {
+                    cluster.stop();
+                    std::fs::remove_dir_all(&self.dir).ok();
+                    return attempt.map(drop);
+                }
+                match attempt? {
                     Attempt::Waiting(_) | Attempt::Restoring(_) => continue,
                     Attempt::Forbidden(why) => eprintln!("The nodes are waiting: {why}."),
                     Attempt::Formed { cluster, .. } => {

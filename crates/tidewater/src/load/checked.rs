@@ -57,10 +57,14 @@ impl CheckedFile {
         })?;
         let is_doubtful =
             ending == Ending::MarkMissing || (copy.is_some() && ending != Ending::Marked);
+        let of_csv = match header.names.len() {
+            1 => format!("and no line `{END}`, which a single column of text takes for a row"),
+            _ => format!("or end CSV with a line `{END}`"),
+        };
         ensure!(
             is_complete || !is_doubtful,
             "it has no mark at its end, and so may have been cut off; if it is whole, add `--complete`, \
-             or end CSV with a line `{END}`"
+             {of_csv}"
         );
         taken.opening.truncate(taken.rows - u64::from(ending == Ending::InRow));
         let family = Sha256::new_with_prefix(format!("{}\0{tag}\0", columns.input_name))
