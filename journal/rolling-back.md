@@ -68,6 +68,21 @@ change did. Those runs stopped before their verdict on the answers, and the othe
 **So half of the resizes missed the aim of 500 ms.** The copying of a resize also slows the other epochs: their median
 was 78 ms before, and 99 and 102 after.
 
+At 52bf8e3b the same script ran each case once, on a quiet machine of 32 cores. Every answer was right.
+
+| Seven nodes, `payments` at scale 0.1 | The slowest epoch, ms | The aim |
+|---|--:|--:|
+| Three frozen, with the leader | 2,547 | 8,000 |
+| Their return | 229 | 500 |
+| Growing to 10 | 355 | 500 |
+| Shrinking to 7 | **1,457** | 500 |
+| A rolling restart, with two replicas | 155 | 500 |
+| The leader killed, with two replicas | 46 | 1,500 |
+| A node killed and started every 5 s, for two minutes | 1,567 | It keeps up |
+
+A kill while the load was being saved added about 16 s to a load of 20. Three epochs of the shrinking were late. Two of
+those came about 4 s before the workers moved, while data was being copied and workers fetched.
+
 ## What the logs cost
 
 These are from `checkpoint SHAPE 0.005 4 22 50 SEED`, an example of the rings crate, with seeds 7 to 9. Three engines

@@ -29,8 +29,10 @@ by the weight, which the simulator does not do. Seals are counted from epoch 23 
 | Above 128 nodes, chunks share a blob until its fragments have 40 KiB, not 16 | 3.8, 5 | 334 |
 
 The first change did nothing here, since no replica fell so far behind. The second lets a chain approach three times its
-state if increments stay that slow. It was at most 9.0 GB in these runs, against 8.4 before. Real machines are slower
-than the simulated ones, so they may still not keep up.
+state if increments stay that slow. It was at most 9.0 GB in these runs, against 8.4 before.
+
+On 250 real machines at scale 0.25, the serving replica then kept up for 95 epochs. But the saver did not, with 36
+members or with 64, which made [a recovery very long](bugs/recovery-on-250-machines-takes-84-s.md).
 
 ## Not taken
 

@@ -193,6 +193,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [read-forgets-holders-in-an-election](read-forgets-holders-in-an-election.md) | A read forgot live holders during an election |
 | [read-tries-every-dead-node-first](read-tries-every-dead-node-first.md) | After one lost fragment, a read tried every dead node before it asked again |
 | [records-with-a-time-never-end](records-with-a-time-never-end.md) | Each record of a commit had a time, and so needed another record |
+| [recovery-on-250-machines-takes-84-s](recovery-on-250-machines-takes-84-s.md) | Recovery on 250 small machines takes 84 s |
 | [refused-addition-leaves-a-key-that-is-believed](refused-addition-leaves-a-key-that-is-believed.md) | An `add-node` that was refused left a key which the cluster believed |
 | [refused-batches-hold-their-room](refused-batches-hold-their-room.md) | The fragments of refused batches keep a tight disk full for a minute |
 | [refused-restore-leaves-a-folder-that-blocks-up](refused-restore-leaves-a-folder-that-blocks-up.md) | A refused restore leaves a folder that blocks `up` |

@@ -7,7 +7,7 @@ use tidewater_ledger::{GenerationRecord, SegmentSet, Urgency, fragments_needed};
 
 use crate::announce::Announcer;
 use crate::context::Context;
-use crate::timing::{LONG_REPLAY, SAVE_DEADLINE};
+use crate::timing::{LONG_REPLAY, RECOVERY_PROMISE, SAVE_DEADLINE};
 
 /// The state that a byte of input is assumed to make, until a checkpoint has shown better.
 const STATE_PER_INPUT_BYTE: u64 = 2;
@@ -63,6 +63,13 @@ pub(super) fn expansion(cx: &Context) -> f64 {
     let holders = cx.ledger.reachable().len() as u32;
     let needed = fragments_needed(cx.voters(), holders, Urgency::Bulk);
     needed.map_or(1.0, |needed| f64::from(holders) / f64::from(needed))
+}
+
+/// Whether so few of hundreds of nodes are left that no save can end in good time, however it is hurried.
+/// With 126 of 250, each byte is sent 63 times.
+pub(crate) fn is_haste_futile(cx: &Context) -> bool {
+    let share = || 1.0 / cx.ledger.reachable().len().max(1) as f64;
+    cx.ledger.grid().is_sparse() && SavePlan::of(cx, share()).duration() > RECOVERY_PROMISE
 }
 
 /// How many fragments it takes to decode a chunk that is written now.

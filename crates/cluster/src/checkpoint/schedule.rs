@@ -192,8 +192,16 @@ impl Scheduler {
         let is_behind = |owner: &GenerationRecord| {
             !announcer.keeps_up(cx, owner) && announcer.is_covered(cx, owner.generation)
         };
+        // If saving is what has put it behind, a full save would do far worse to the replica that serves.
+        let is_excused = |owner: &GenerationRecord| {
+            let closed_at = announcer.closed_at(announcer.unfinished_in(owner));
+            state.checkpoint().is_some_and(|it| it.cut().generation == owner.generation)
+                && closed_at.is_some_and(|at| cx.now < at + self.increments.excusable_lag())
+        };
+        // Small machines have no time to spare for catching up, so to wait would only lengthen the replay.
+        let may_catch_up = |it| is_behind(it) && !(cx.ledger.grid().is_sparse() && is_excused(it));
         let work_worth_saving = match increment {
-            Some((owner, _)) if is_behind(owner) || demand.needs_unsaved_epochs => {
+            Some((owner, _)) if may_catch_up(owner) || demand.needs_unsaved_epochs => {
                 patient_budget(cx)
             }
             Some(_) => self.increments.work_worth_saving(cx),
@@ -204,12 +212,6 @@ impl Scheduler {
         if !holds_back_input && !slack.is_some_and(is_due) {
             return None;
         }
-        // If saving is what has put it behind, a full save would do far worse to the replica that serves.
-        let is_excused = |owner: &GenerationRecord| {
-            let closed_at = announcer.closed_at(announcer.unfinished_in(owner));
-            state.checkpoint().is_some_and(|it| it.cut().generation == owner.generation)
-                && closed_at.is_some_and(|at| cx.now < at + self.increments.excusable_lag())
-        };
         match increment.filter(|(it, _)| tight.is_some() || !is_behind(it) || is_excused(it)) {
             Some((owner, segments)) => {
                 Some(Save::Increment { generation: owner.generation, segments })

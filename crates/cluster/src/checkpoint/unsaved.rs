@@ -14,6 +14,7 @@ use std::time::Duration;
 use tidewater_ledger::{Availability, Cut};
 use tidewater_progress::{Epoch, Generation};
 
+use super::cost::is_haste_futile;
 use super::speed::Speed;
 use crate::announce::Announcer;
 use crate::context::Context;
@@ -96,11 +97,13 @@ impl UnsavedWork {
             self.busy_at = cx.now;
         }
         if cx.state().checkpoints().closed_cut().is_some() && !self.wait.is_too_much {
-            self.wait.is_too_much = self.work_behind(cx) > LONGEST_UNSAVED;
+            self.wait.is_too_much =
+                self.work_behind(cx).max(work_behind_the_saver(cx, announcer)) > LONGEST_UNSAVED;
             self.wait.is_hurried |=
                 self.slow.values().map(|it| it.time).sum::<Duration>() > LONGEST_UNSAVED;
         }
         self.wait.is_hurried |= self.wait.is_too_much;
+        self.wait.is_in_vain |= self.is_hurried() && is_haste_futile(cx);
     }
 
     fn follow_front(&mut self, cx: &Context, announcer: &Announcer) {
@@ -244,5 +247,19 @@ impl UnsavedWork {
     pub fn most_ahead(&self, cx: &Context) -> u64 {
         let least = cx.config.checkpoints.every_bytes_per_node.saturating_mul(cx.voters().into());
         self.speed.bytes_within(cx, LONGEST_UNSAVED).map_or(u64::MAX, |bytes| bytes.max(least))
+    }
+}
+
+/// How long a replay would take, if the replica that is to save an increment has fallen behind. Among
+/// hundreds of small machines it may never catch up, though another replica serves on time. An epoch
+/// takes about twice as long to replay as it took after its close.
+fn work_behind_the_saver(cx: &Context, announcer: &Announcer) -> Duration {
+    let increment = cx.state().pending_checkpoint().filter(|it| it.is_increment());
+    let saver = increment.and_then(|it| cx.generation(it.cut().generation));
+    let is_behind = saver
+        .is_some_and(|it| !announcer.keeps_up(cx, it) && announcer.is_covered(cx, it.generation));
+    match is_behind && cx.ledger.grid().is_sparse() {
+        true => 2 * announcer.cost_since_checkpoint(),
+        false => Duration::ZERO,
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_cluster::ledger::{Build, Checkpoint, NewBuild, State};
-use tidewater_cluster::{Config, Failure};
+use tidewater_cluster::{Backpressure, Config, Failure};
 use tidewater_progress::{Epoch, SegmentSet, WorkerId};
 
 use crate::world::{Packet, WORKERS, World};
@@ -192,6 +192,31 @@ fn a_replica_that_a_slow_save_has_put_behind_keeps_the_chain() {
         steady_epochs(&mut world, 1);
     }
     assert_eq!((sealed(&world).cut().generation, sealed(&world).is_increment()), (owner, true));
+}
+
+#[test]
+fn on_a_grid_input_does_not_outrun_the_replica_that_saves() {
+    let mut world = with_cargo(6, |config| {
+        with_two_replicas(config);
+        (config.checkpoints.every_epochs, config.ledger.mesh_up_to) = (1, 0);
+    });
+    steady_epochs(&mut world, 6);
+    let (slow, serving) = (follower(&world, true), follower(&world, false));
+    world.slow_down(slow, u64::MAX, 1);
+    for _ in 0..12 {
+        if world.node(0).admission().is_ok() {
+            world.slow_down(serving, u64::MAX, 1);
+            world.send_epoch(0);
+            world.run_for(seconds(1) / 2);
+            world.slow_down(serving, 1, 1);
+            world.run_for(seconds(1) / 2);
+        }
+    }
+    assert_eq!(world.node(0).admission(), Err(Backpressure::Unsaved));
+    world.slow_down(slow, 1, 1);
+    world.run_for(seconds(3));
+    steady_epochs(&mut world, 3);
+    assert!(state(&world).epochs().count() <= 4);
 }
 
 #[test]

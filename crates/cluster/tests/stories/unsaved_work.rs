@@ -248,6 +248,24 @@ fn input_that_goes_on_during_a_slow_save_does_not_wait_over_30_s_for_the_next() 
     }
 }
 
+#[test]
+fn a_bare_majority_on_a_grid_does_not_idle_for_a_save_that_cannot_end_in_time() {
+    let mut world = World::running(job::doing_chores(), 11, |config| {
+        with_slow_saves(config);
+        config.ledger.mesh_up_to = 0;
+    });
+    load_and_wait(&mut world, 12);
+    (6..11).for_each(|node| world.kill_process(node));
+    world.run_for(seconds(15));
+    (0..6).for_each(|node| world.slow_saves(node, seconds(60)));
+    let began = world.now;
+    load(&mut world, 4, 12);
+    world.run_until(|world| world.node(0).status().has_too_much_unsaved);
+    assert!(world.now < began + seconds(15), "that is how long input would wait for the save");
+    world.run_until(|world| world.node(0).admission().is_ok());
+    assert!(backlog(&world) > 0, "input goes on before the workers run out");
+}
+
 /// Five epochs of 4 s each have just closed, and all but the first did so during its checkpoint.
 fn with_an_unsaved_load(nodes: u32, tune: fn(&mut Config)) -> World {
     let mut world = World::running(job::doing_chores(), nodes, tune);
