@@ -179,4 +179,6 @@ one epoch to the next.
 With epochs of 100 ms, three nodes on four busy cores ran `payments` at scale 0.01 with p50 23 ms and p99 45, at 48 µs a
 change.
 
-As a load completes, a node's forecast of memory is several times too high for about 0.3 s. We have not found why.
+Compiling the job and the engine as one unit each gave 10.5, 10.0 and 11.8 µs, against 10.7, 10.2 and 11.9 side by side.
+We did not think that 2% worth a slower build. Copying is 10% of a profile without link-time optimisation, but its
+largest caller, which packs blocks, has under 2%.

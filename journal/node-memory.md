@@ -67,6 +67,35 @@ at any scale, and so weigh 16 times too much here. Real nodes have more peers, a
 for 320 epochs. On 30 machines of 4 cores at scale 1, with all of this but the last rule for giving back, `identity`
 ended at 62.6 GiB, and the nodes' peaks added up to 64.7. The run before, with none of it, had 74.1 and 74.8.
 
+## After loading by sorting
+
+A replica of `payments` peaked at 78 GiB, against an aim of 64. We sampled live allocations with their stacks, and
+walked the allocator's pages, on a node that held scale 0.025. **Just after the load it had 1,100 MiB live, and was
+1,845 large.** About 260 MiB were free places in pages of 32 KiB chunks. Staged ends take twice the room of a block's
+ends, and the blocks' chunks end up scattered over all their pages. Another 200 to 300 MiB were free pages, which
+mimalloc keeps for their own class of sizes. History comes in small pieces, so it can use neither.
+
+| Change | Its own gain on that node, in single runs |
+|---|---|
+| A shard has 3,847 accounts. With 4,096 its vertices took 132 KiB, and so three slices of 64. | 135 MiB while staging, by arithmetic. The peak did not fall, since blocks need that room next. |
+| An arena's first chunk stops doubling at the size of the others. | 75 MiB of pages while staging, and about 60 afterwards |
+| A new block has a 32nd to spare. Nearly all used to grow by a sixth in their first epochs. | About 35 MiB, by arithmetic |
+| An increment with 16 images or more defers them, as a full save does. | Five runs grew by 50 to 270 MiB in their first dozen epochs. With this and the row above, four grew by at most 10. |
+| A filed journal is copied to its exact size. mimalloc shrinks nothing in place that fills half of its block. | 110 MiB after 45 epochs, which is 4 GiB at scale 1 |
+
+The first four together gained little. Side by side on a quiet machine, `scripts/cost.py --epochs 50` gave 70.8, 71.8
+and 72.3 GiB, against 72.0, 73.4 and 74.7. A change took 10.7, 10.2 and 11.9 µs, against 10.1, 10.1 and 11.7. **The aim
+is missed.** We argued through three other ways. Staging in small pieces would leave holes that no block's vertices fit.
+Staging in slabs of its own would hold both copies at once. Vertices in chunks would cost every change one more read.
+
+**A backfill in many epochs** takes 2.4 times the memory of one epoch. Of 737 MiB that were live on one node, 300 were
+the journals and departures of its promised history. Solving's tables took 120 MiB in the first epochs, while the graph
+was in many pieces. We changed neither.
+
+**Small nodes miss the aim of filling 70% of a majority's budgets.** Three nodes of 2 GiB took one open epoch until they
+were at 36%, since its close is allowed to add three quarters. In small epochs they were at 66% after 75 s, and still
+taking a little as history expired.
+
 ## Huge pages
 
 [Segments](segments.md) leave more behind after a load, and miss the cache more, so giving memory back cost them up to

@@ -101,6 +101,7 @@ def main() -> None:
     parser.add_argument("--epochs", type=int, default=40)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--without", choices=["forest", "differential"], help="a program to leave out")
     parser.add_argument("--cores", type=int, default=8)
     parser.add_argument("--first-core", type=int, default=0, help="so that several runs can share a machine")
     options = parser.parse_args()
@@ -116,6 +117,7 @@ def main() -> None:
         name, _, program = build.rpartition("=")
         contenders[name or program] = partial(run_tidewater, program)
     contenders["differential"] = partial(run_peer, ["differential", "--threads", str(options.cores)])
+    contenders.pop(options.without, None)
     with tempfile.TemporaryDirectory(prefix="tidewater-peers-") as folder:
         workload = Path(folder) / "workload.csv"
         with workload.open("w") as file:

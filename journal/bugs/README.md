@@ -92,6 +92,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [field-after-a-fragment-corrupts-it](field-after-a-fragment-corrupts-it.md) | A field after the fragment corrupted every fragment that was sent to a peer |
 | [folder-overwritten-after-a-burst-votes](folder-overwritten-after-a-burst-votes.md) | A folder that was overwritten in place after a burst of writes lost batches |
 | [follower-far-behind-catches-up-slowly](follower-far-behind-catches-up-slowly.md) | A follower that was far behind caught up at two entries a sync |
+| [forecast-stays-high-after-a-close](forecast-stays-high-after-a-close.md) | The forecast of memory stayed several times too high until a load was complete |
 | [form-with-a-stale-file-makes-a-second-cluster](form-with-a-stale-file-makes-a-second-cluster.md) | `form` with a stale file made a second cluster, which acknowledged input |
 | [fragment-of-a-lost-cluster-is-read-as-wrong-bytes](fragment-of-a-lost-cluster-is-read-as-wrong-bytes.md) | After a salvage, a fragment of the lost cluster was read as wrong bytes |
 | [frozen-nodes-seem-to-return](frozen-nodes-seem-to-return.md) | Frozen nodes seem to return when the rest grow busy |
