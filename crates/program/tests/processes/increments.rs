@@ -47,13 +47,36 @@ impl Run {
         block_on(self.client.get_json("/v1/status")).unwrap()
     }
 
+    /// On a busy machine the first save comes early, while the load is still being compacted. The next
+    /// increment is then so large that full saves rightly follow, each of which halves that estimate.
+    fn load(&mut self) {
+        let mut is_saved_early = false;
+        for _ in 0..=EMPTY_EPOCHS {
+            self.send_epoch();
+            let status = self.status();
+            let cut = status["checkpoint"]["epoch"].as_u64().or(status["checkpointing"].as_u64());
+            is_saved_early |= cut.is_some_and(|epoch| epoch + 1 < EMPTY_EPOCHS);
+        }
+        if is_saved_early {
+            self.save_several_within(3 * EMPTY_EPOCHS);
+        }
+    }
+
     /// Runs epochs until several have been saved, and returns the last of those. Full saves alone
     /// would take far more epochs than it allows.
     fn save_increments(&mut self) -> u64 {
+        self.save_several_within(70)
+    }
+
+    fn save_several_within(&mut self, epochs: u64) -> u64 {
         let (first, mut saved) = (self.open, BTreeSet::new());
         let mut announcements = block_on(async { self.client.announcements(Some(first)) });
         while saved.len() < SAVES_BETWEEN_FAULTS {
-            assert!(self.open < first + 70, "by epoch {}, only {saved:?} were saved", self.open);
+            assert!(
+                self.open < first + epochs,
+                "by epoch {}, only {saved:?} were saved",
+                self.open
+            );
             self.send_epoch();
             block_on(announcements.next()).unwrap();
             saved.extend(self.sealed_once_saving_ends().filter(|sealed| *sealed >= first));
@@ -96,7 +119,7 @@ fn survive(shape: Shape) {
     let (mut cluster, client) = cluster::start(3);
     let workload = Workload::new(Recipe::new(shape, 0.0001, 5)).unwrap();
     let mut run = Run { client, workload, open: 0 };
-    (0..=EMPTY_EPOCHS).for_each(|_| run.send_epoch());
+    run.load();
     let sealed = run.save_increments();
 
     cluster.kill(run.status()["leader"].as_u64().unwrap() as u16);
