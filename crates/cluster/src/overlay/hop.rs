@@ -137,7 +137,7 @@ impl Hop {
                 queue.after(BULK_GAP + self.tick)
             }
             Lane::Bulk => queue.after(BULK_GAP),
-            _ if envelope.content.confirms_bulk() => now + self.tick / 2,
+            _ if envelope.content.confirms_bulk() => now + self.tick,
             _ => queue.after(URGENT_GAP),
         };
         queue.due = Some(queue.due.map_or(due, |earlier| earlier.min(due)));
@@ -182,9 +182,10 @@ impl Hop {
 
     /// How much longer than usual the receipt for such a bundle may take.
     fn leisure(&self, lane: Lane, envelopes: &[Envelope]) -> Duration {
-        let only_confirms =
-            !envelopes.is_empty() && envelopes.iter().all(|it| it.content.confirms_bulk());
-        let ticks = if lane == Lane::Bulk || only_confirms { UNHURRIED_RECEIPT_TICKS } else { 0 };
+        let only_accompanies =
+            !envelopes.is_empty() && envelopes.iter().all(|it| it.content.accompanies_bulk());
+        let ticks =
+            if lane == Lane::Bulk || only_accompanies { UNHURRIED_RECEIPT_TICKS } else { 0 };
         ticks * self.tick
     }
 

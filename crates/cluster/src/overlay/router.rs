@@ -206,9 +206,10 @@ impl Router {
         map: &impl Map,
         now: Duration,
     ) -> Option<NodeId> {
-        let (one, other) = if content.confirms_bulk() { (to, self.us) } else { (self.us, to) };
+        let (one, other) =
+            if content.comes_from_a_holder() { (to, self.us) } else { (self.us, to) };
         let is_free = |&it: &NodeId| map.seems_up(it) && map.leader() != Some(it);
-        if (lane == Lane::Bulk || content.confirms_bulk())
+        if (lane == Lane::Bulk || content.accompanies_bulk())
             && let Some(spare) = map.grid().spares_between(one, other).find(is_free)
         {
             if spare == other {

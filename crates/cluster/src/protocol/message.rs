@@ -271,6 +271,16 @@ impl Content {
         matches!(self, Content::Ledger(message) if message.confirms_bulk())
     }
 
+    /// Whether it is a holder's answer, which goes back by the way that the question came.
+    pub(crate) fn comes_from_a_holder(&self) -> bool {
+        matches!(self, Content::Ledger(it) if it.confirms_bulk() || it.answers_a_ping())
+    }
+
+    /// Whether it is one of the small messages that go with bulk, and so should share its relays and receipts.
+    pub(crate) fn accompanies_bulk(&self) -> bool {
+        self.comes_from_a_holder() || matches!(self, Content::Ledger(it) if it.pings_a_holder())
+    }
+
     /// Whether it takes a relay only if its link is broken. A snapshot is copied into each bundle.
     pub(crate) fn is_best_sent_direct(&self) -> bool {
         match self {
