@@ -44,13 +44,13 @@ const ON_128: Bounds = Bounds {
 
 const ON_250_SMALL: Bounds = Bounds {
     machines: 250,
-    in_all: 400,
-    worst: 560,
-    to_close: 95,
-    to_compute: 220,
-    to_announce: 120,
+    in_all: 315,
+    worst: 420,
+    to_close: 82,
+    to_compute: 175,
+    to_announce: 85,
     checkpoint_age: 9,
-    busiest_packets: 1750,
+    busiest_packets: 1550,
 };
 
 const ON_1000: Bounds = Bounds {
