@@ -52,6 +52,16 @@ impl Grid {
         after.iter().chain(before).copied()
     }
 
+    /// Whether `node` has workers, while enough others have none to stand in for its corners.
+    pub fn has_stand_ins(&self, node: NodeId) -> bool {
+        self.spares.get(self.place_of(node).1).is_some_and(|spares| !spares.contains(&node))
+    }
+
+    /// The nodes in the same column as `node`, itself included.
+    pub fn column_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> + Clone {
+        self.nodes.iter().skip(self.place_of(node).1).step_by(self.columns).copied()
+    }
+
     /// Every node, in order.
     pub fn nodes(&self) -> &[NodeId] {
         &self.nodes
@@ -80,8 +90,11 @@ impl Grid {
 
     /// The others in the same row or column as `node`.
     pub fn neighbours_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
-        let column = self.nodes.iter().skip(self.place_of(node).1).step_by(self.columns);
-        self.row_of(node).iter().chain(column).copied().filter(move |&other| other != node)
+        self.row_of(node)
+            .iter()
+            .copied()
+            .chain(self.column_of(node))
+            .filter(move |&other| other != node)
     }
 
     /// The nodes that are neighbours of both `from` and `to`, the one in `from`'s row first. There

@@ -208,14 +208,13 @@ impl Router {
     ) -> Option<NodeId> {
         let (one, other) =
             if content.comes_from_a_holder() { (to, self.us) } else { (self.us, to) };
-        let is_free = |&it: &NodeId| map.seems_up(it) && map.leader() != Some(it);
         if (lane == Lane::Bulk || content.accompanies_bulk())
-            && let Some(spare) = map.grid().spares_between(one, other).find(is_free)
+            && let Some(relay) = stand_in(one, other, map)
         {
-            if spare == other {
+            if [one, other].contains(&relay) {
                 return None;
-            } else if !map.is_poorly_linked(spare) && self.hop(spare).may_take(lane, now) {
-                return Some(spare);
+            } else if !map.is_poorly_linked(relay) && self.hop(relay).may_take(lane, now) {
+                return Some(relay);
             }
         }
         let mut corners = map.grid().corners(one, other).filter(|&it| !map.is_poorly_linked(it));
@@ -319,6 +318,20 @@ impl Router {
             self.give_back(envelope, Lane::Control, now);
         }
     }
+}
+
+/// The node that is to carry a `member`'s bulk to a `holder` in place of their corner, if any is.
+///
+/// Spares do, while they are half of the holder's column. Any fewer, as after a mass failure, would each
+/// carry several times what a member saves, and they are the slowest machines. So then all take their turn.
+fn stand_in(member: NodeId, holder: NodeId, map: &impl Map) -> Option<NodeId> {
+    let grid = Some(map.grid()).filter(|it| it.has_stand_ins(member))?;
+    let is_free = |&it: &NodeId| map.seems_up(it) && map.leader() != Some(it);
+    let spares = || grid.spares_between(member, holder).filter(is_free);
+    if 2 * spares().count() >= grid.column_of(holder).count() {
+        return spares().next();
+    }
+    grid.column_of(holder).filter(is_free).cycle().nth(grid.place_of(member).0)
 }
 
 #[cfg(test)]

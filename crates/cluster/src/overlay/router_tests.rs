@@ -27,6 +27,7 @@ struct Network {
 struct Chart {
     grid: Grid,
     poorly_linked: Vec<u32>,
+    down: Vec<u32>,
 }
 
 impl Map for Chart {
@@ -38,8 +39,8 @@ impl Map for Chart {
         None
     }
 
-    fn seems_up(&self, _: NodeId) -> bool {
-        true
+    fn seems_up(&self, node: NodeId) -> bool {
+        !self.down.contains(&node.0)
     }
 
     fn is_poorly_linked(&self, node: NodeId) -> bool {
@@ -54,7 +55,7 @@ impl Network {
         let overlays = ids().map(|id| Router::new(id, 7)).collect();
         let unsent = ids().map(|_| Vec::new()).collect();
         Network {
-            chart: Chart { grid: Grid::new(ids(), 0), poorly_linked: Vec::new() },
+            chart: Chart { grid: Grid::new(ids(), 0), poorly_linked: Vec::new(), down: Vec::new() },
             overlays,
             now,
             delay,
@@ -290,4 +291,18 @@ fn a_members_bulk_is_relayed_by_nodes_without_workers_for_as_long_as_they_answer
         network.run(1100);
     }
     assert!(network.packets.contains(&(12, 8)));
+}
+
+#[test]
+fn the_few_spares_that_survive_a_mass_failure_do_not_relay_all_of_the_bulk() {
+    let mut network = Network::new(64);
+    network.chart.grid = network.chart.grid.with_members(&(0..24).map(NodeId).collect());
+    network.chart.down.extend(33..64);
+    for member in 0..24 {
+        (0..33).filter(|&to| to != member).for_each(|to| network.send(member, to, Urgency::Bulk));
+    }
+    network.run(100);
+    assert_eq!(network.delivered.len(), 24 * 32);
+    let senders = BTreeSet::from_iter(network.packets.iter().filter(|it| it.1 == 27));
+    assert!(senders.len() <= 24 / 2, "{senders:?}");
 }
