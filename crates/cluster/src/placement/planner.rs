@@ -455,7 +455,10 @@ impl Survey {
             let stays_merged = !is_divided && self.is_merged();
             let most = if is_merged || stays_merged { merged } else { self.most_members };
             let holds_workers = |node| self.health(node).holds_workers;
-            let slowness = |it| if holds_workers(it) { 0 } else { self.health(it).slowness };
+            // The quickest newcomer is taken to be as quick as the nodes that have workers.
+            let of_newcomer = |it| (!holds_workers(it)).then(|| self.health(it).slowness);
+            let least = home.iter().copied().filter_map(of_newcomer).min().unwrap_or(0);
+            let slowness = |it| of_newcomer(it).map_or(0, |it| it - least);
             choose_few(home, most, |it| burden(it) + slowness(it), holds_workers, incumbent)
         } else if is_merged && spares == 0 && self.mixed.is_none() {
             // A starved node would be given too few workers to shorten the restore.

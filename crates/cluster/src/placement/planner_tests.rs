@@ -373,6 +373,11 @@ fn the_quickest_spare_replaces_a_member_but_displaces_none() {
     assert_eq!(settle(&mut survey), []);
     set(&mut survey, &[200], Presence::Gone);
     assert_eq!(settle(&mut survey)[0].1[..2], [30, 178]);
+    survey.nodes[30].burden = 75;
+    assert!(
+        !settle(&mut survey)[0].1.contains(&30),
+        "a slow spare is better than a starved member"
+    );
 }
 
 #[test]
