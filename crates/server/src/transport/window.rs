@@ -29,10 +29,23 @@ const MAX_UNANSWERED: usize = 2;
 const SHORTEST_STRETCH: usize = 4 << 10;
 const FIRST_CEILING: usize = 8 << 10;
 const LONGEST_STRETCH: usize = 4 << 20;
+/// Among hundreds of nodes, bulk has so many shared stretches: about one for each relay. Those machines are
+/// small, so their echoes are late for want of processor time, and shorter stretches would take more of it.
+const MANY_SHARES: usize = 13;
 
 /// Counts the connections that have something to send in one lane. Each holds a clone while it does.
 #[derive(Clone, Default)]
-pub(super) struct Senders(Arc<()>);
+pub(super) struct Senders {
+    count: Arc<()>,
+    has_many_shares: bool,
+}
+
+impl Senders {
+    pub(super) fn of(lane: Lane, nodes: u32) -> Senders {
+        let has_many_shares = lane == Lane::Bulk && nodes > tidewater_ledger::Config::MESH_UP_TO;
+        Senders { count: Arc::default(), has_many_shares }
+    }
+}
 
 /// The quickest recent echo, which is what one takes when nothing is queued.
 struct PathDelay {
@@ -110,11 +123,13 @@ impl Window {
     }
 
     fn senders(&self) -> usize {
-        self.senders.as_ref().map_or(1, |it| Arc::strong_count(&it.0) - 1).max(1)
+        self.senders.as_ref().map_or(1, |it| Arc::strong_count(&it.count) - 1).max(1)
     }
 
     fn stretch(&self) -> usize {
-        self.own_stretch.max(self.ceiling.min(self.shared_stretch / self.senders()))
+        let has_many = self.senders.as_ref().is_some_and(|it| it.has_many_shares);
+        let shared = self.shared_stretch * if has_many { MANY_SHARES } else { 1 };
+        self.own_stretch.max(self.ceiling.min(shared / self.senders()))
     }
 
     pub(super) fn is_open(&self) -> bool {
@@ -182,16 +197,17 @@ mod tests {
         bytes_per_second: f64,
         round_trip: Duration,
     ) -> (f64, Duration) {
-        saturate_with_overhead((lane, connections), (bytes_per_second, 0), round_trip)
+        saturate_with_overhead((lane, connections, 16), (bytes_per_second, 0), round_trip)
     }
 
-    /// The same, where each frame takes as long as so many more bytes would.
+    /// The same among so many nodes, where each frame takes as long as so many more bytes would.
     fn saturate_with_overhead(
-        (lane, connections): (Lane, usize),
+        (lane, connections, nodes): (Lane, usize, u32),
         (bytes_per_second, overhead): (f64, usize),
         round_trip: Duration,
     ) -> (f64, Duration) {
-        let (began, senders, mut echoes) = (Instant::now(), Senders::default(), VecDeque::new());
+        let (began, senders, mut echoes) =
+            (Instant::now(), Senders::of(lane, nodes), VecDeque::new());
         let mut windows: Vec<_> = (0..connections).map(|_| Window::of(lane)).collect();
         windows.iter_mut().for_each(|window| window.join(&senders));
         let (mut now, mut free_at, mut sent, mut longest) = (began, began, 0, Duration::ZERO);
@@ -226,9 +242,22 @@ mod tests {
 
     #[test]
     fn a_checkpoint_to_many_peers_is_not_cut_into_packets_that_cost_more_than_their_bytes() {
-        let (used, longest) =
-            saturate_with_overhead((Lane::Bulk, 127), (200e6, 16_000), Duration::from_millis(2));
+        let (used, longest) = saturate_with_overhead(
+            (Lane::Bulk, 127, 128),
+            (200e6, 16_000),
+            Duration::from_millis(2),
+        );
         assert!(used > 0.5 && longest < Duration::from_millis(100), "{used}, {longest:?}");
+    }
+
+    #[test]
+    fn a_small_machine_among_hundreds_saves_in_large_packets_unless_its_link_is_thin() {
+        let save =
+            |link| saturate_with_overhead((Lane::Bulk, 16, 250), link, Duration::from_millis(3));
+        let (used, longest) = save((45e6, 16_000));
+        assert!(used > 0.6 && longest < Duration::from_millis(50), "{used}, {longest:?}");
+        let (used, longest) = save((3e6, 0));
+        assert!(used > 0.9 && longest < Duration::from_millis(400), "{used}, {longest:?}");
     }
 
     #[test]
