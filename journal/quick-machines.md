@@ -68,3 +68,44 @@ We did not take 25. By the real trace, records alone would take 60% of such a me
 **The guard's `payments` is at the edge.** Members are 80 to 90% busy, and medians are 500 to 800 ms. Two runs that
 differed only in the gap between reports fell 3 s behind. The guard charges `payments` about twice the work of
 `identity-skewed`, where 128 real machines find them alike, so it is too harsh on one or too kind to the other.
+
+## On real machines
+
+Each layout had one run on 250 machines, with `identity-skewed`. **Both miss 300 ms, and neither keeps up for good.**
+
+| Members | Median, ms | The replica that saves | Added by freezing 124 |
+|---|--:|---|--:|
+| 2 × 36 | 498 | 7 to 16 s behind, and the cluster fell behind from epoch 96 | 84 s |
+| 2 × 64 | 523 | As far behind | 49 s |
+
+So the guard is still too hopeful, by nearly half, and it was wrong that the size matters much once the quick machines
+are chosen. It also hardly sees the saver's lag. The runs showed two causes, whose fixes have not run there.
+
+**Congestion windows cut a checkpoint into small packets.** A window shrinks when echoes are 8 ms late, and on a full
+core they always are. A saver's bundles of about 200 KB waited 150 to 190 ms for their sockets. From that we infer 4 to
+8 KB to a stretch, and so about 1,000 packets a second and as many echoes. No counter of messages shows those, and the
+guard prices a message whole. Above 128 nodes, each relay's connection now keeps a stretch of 26 KB unless its echoes
+take 200 ms. In a model of an otherwise idle core, the share that goes on a checkpoint's bytes rises from 45% to over
+60%. With 32 KB it was 67%, but a link of 24 Mbit/s then had a queue of 431 ms.
+
+**The slowest machines relayed every checkpoint after the freeze.** Only 54 spares were left for 72 members. They passed
+on 26 GB in 150 s, and some carried 1.8 GB at 99% busy, while the members were half idle. Where under half of a column
+is live spares, all of its live nodes now take their turn.
+
+A saver's pings of late holders now also share the relays and receipts of its fragments. In the guard that took a
+saver's confirmations, pings and receipts from 192 a second to 161. Two seeds' medians went from 285 and 280 ms to 256
+and 271.
+
+## A thousand machines
+
+These are virtual times at scale 1, on two replicas of 125. Each run takes over ten minutes and 9 GB, so they are short.
+
+| Producers | Graph | Epochs, in seconds | What was full |
+|--:|---|---|---|
+| 8 | `identity-skewed` | 1.1, 1.8, and over 2 when we stopped it | The takers, the member with the hottest worker, and then the savers |
+| 16 | `identity` | 0.9, 1.2, 1.5, 1.5, 1.5, 1.7 | The takers, the savers, and nearly the leader |
+
+A taker sends each batch to 32 relays and hears from each, which is 800 packets a second however little it takes. With
+a checkpoint's fragments too it is full, and a close then takes 650 ms. We did not mend that, or time a recovery.
+Gathering bulk for 400 ms in place of 100 made the load's checkpoint 6 s later, and we stopped that run before its
+epochs.

@@ -89,6 +89,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [fault-makes-a-checkpoint-wait-for-a-close-again](fault-makes-a-checkpoint-wait-for-a-close-again.md) | On full disks, a fault makes the checkpoint wait for a close all over again |
 | [fetched-false-entries-leave-no-leader](fetched-false-entries-leave-no-leader.md) | False entries that were fetched left no leader |
 | [fetched-log-has-no-bound](fetched-log-has-no-bound.md) | A fetched log came in one message of any size |
+| [few-spares-relay-every-checkpoint](few-spares-relay-every-checkpoint.md) | After a mass failure, a few slow spares relay every checkpoint |
 | [field-after-a-fragment-corrupts-it](field-after-a-fragment-corrupts-it.md) | A field after the fragment corrupted every fragment that was sent to a peer |
 | [folder-overwritten-after-a-burst-votes](folder-overwritten-after-a-burst-votes.md) | A folder that was overwritten in place after a burst of writes lost batches |
 | [follower-far-behind-catches-up-slowly](follower-far-behind-catches-up-slowly.md) | A follower that was far behind caught up at two entries a sync |
@@ -156,6 +157,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [many-cores-make-a-small-node-refuse-input](many-cores-make-a-small-node-refuse-input.md) | Many cores make a small node refuse input that fits |
 | [mark-on-a-linked-log-damages-it](mark-on-a-linked-log-damages-it.md) | The mark on a linked log could damage it |
 | [memory-budget-ignores-memory-high](memory-budget-ignores-memory-high.md) | The memory budget ignored `memory.high` |
+| [merged-replica-shrinks-during-its-restore](merged-replica-shrinks-during-its-restore.md) | A merged replica is halved in the middle of its restore |
 | [mislaid-disks-that-are-put-back-count-as-lost](mislaid-disks-that-are-put-back-count-as-lost.md) | A majority's disks that were only mislaid counted as lost once they were put back |
 | [much-lost-input-hides-lost-chunks](much-lost-input-hides-lost-chunks.md) | Much lost input hid the loss of a checkpoint's chunks, and their return |
 | [names-kept-nodes-apart](names-kept-nodes-apart.md) | A silent name server, or names with only IPv6 addresses, kept nodes apart |
@@ -256,6 +258,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [status-is-refused-while-proposals-pile-up](status-is-refused-while-proposals-pile-up.md) | `status` gets `503` while 4,096 requests wait for the log |
 | [stranger-hides-a-resumed-node](stranger-hides-a-resumed-node.md) | A node that is no member could hide that another was resumed |
 | [stuck-saver-blocks-the-last-copy](stuck-saver-blocks-the-last-copy.md) | A saver that cannot replay keeps another replica from saving the last copy |
+| [swap-interrupts-the-quicker-replica](swap-interrupts-the-quicker-replica.md) | A swap of members makes epochs late with no fault |
 | [test-of-a-backlog-fails-on-slow-disks](test-of-a-backlog-fails-on-slow-disks.md) | The test of look-ups in a backlog fails on slow disks |
 | [test-of-a-kill-in-a-loop-is-flaky](test-of-a-kill-in-a-loop-is-flaky.md) | The test of a kill inside a loop could miss its case, or pass without it |
 | [test-of-a-stall-in-bench-is-flaky](test-of-a-stall-in-bench-is-flaky.md) | The test of how `bench` times a stall could stop the node too late |
