@@ -13,7 +13,11 @@ thread_local! {
 }
 
 fn cluster(limits: Limits, seed: u64) -> TestCluster {
-    TestCluster::new(move |scope: &_| dataflow_within(scope, limits), 2, 8, seed).unwrap()
+    cluster_of((2, 8), limits, seed)
+}
+
+fn cluster_of((nodes, workers): (u32, u32), limits: Limits, seed: u64) -> TestCluster {
+    TestCluster::new(move |scope: &_| dataflow_within(scope, limits), nodes, workers, seed).unwrap()
 }
 
 /// Runs an epoch that adds these links.
@@ -31,15 +35,15 @@ fn searched(messages: Vec<Message>) -> bool {
 
 #[test]
 fn pairs_whose_probes_were_sent_ahead_are_solved_with_no_message() {
-    let needed = |limits, seed| {
-        let mut run = cluster(limits, seed);
+    let needed = |size, limits, seed| {
+        let mut run = cluster_of(size, limits, seed);
         run.finish_epoch();
         let is_empty = |it: &_| matches!(it, Message::Edges(_, edges) if edges.sets == 0);
         messages(&mut run, [(1, 2)]).iter().filter(|it| !is_empty(it)).count()
     };
-    for seed in 0..10 {
-        assert_eq!(needed(Limits::default(), seed), 0);
-        assert!(needed(Limits { ahead: 0, ..Limits::default() }, seed) > 0);
+    for (size, seed) in (0..10).flat_map(|seed| [((2, 8), seed), ((4, 16), seed)]) {
+        assert_eq!(needed(size, Limits::default(), seed), 0);
+        assert!(needed(size, Limits { ahead: 0, ..Limits::default() }, seed) > 0);
     }
 }
 
