@@ -44,6 +44,12 @@ the blobs that are already in hand. The last row is from another machine, on whi
 so it does not show how much of the gain is the pacing's. In that run a restore served after 13.5 s, and announced its
 next epoch after 17.8 s.
 
+At scale 0.25, one run of 100 epochs had five nodes on 32 cores, and a folder in memory as the store. A backup of 10.3
+GB took 26 s. The restore served after 44 s, and announced the same digest after 55 s. The 41 epochs without a backup
+took 112 / 217 / 327 ms, and the 48 during one 92 / 207 / 299. The host was busy, and that noise would hide a small
+effect, so the run does not show that the p99 stays within 1.25 times. A second run was given too little time, and
+printed nothing.
+
 ## The archive
 
 At scale 0.02 on the four busy cores, a restore from an archive whose only backup was from before the load served after

@@ -57,10 +57,39 @@ end of the feed, and all feeds were equal. In the skewed graph, one account make
 
 There, an export of 209,000 rows took 45 ms, and a look-up by key 2 to 4 ms.
 
+## A join's pending batches
+
+A profile of the join's load had a quarter of its time in subtracting the other side's pending changes. That searched
+every pending batch for each key. The batches of one time are now merged first. These are three alternate runs each,
+with four threads on a busy machine.
+
+| Change | User CPU, s |
+|---|---|
+| Merge pending batches | 11.1–13.6 to 7.9–9.2 |
+| `sum` sorts rows before it splits them into digits, and a trace changes a count in place | 8.9–9.7 to 7.3–7.9 |
+
+On 8 idle cores, the two together took the load from 1,297, 1,112 and 1,131 ms to 923, 852 and 838. Differential took
+453 to 631 there. Distances did not change: 384 to 449 ms and 485 to 551 MiB, against 238 to 408 ms and 425 MiB.
+
+## On many machines
+
+One machine cannot say whether components and distances on 50M edges are twice as fast as differential at p99, once each
+wait crosses a network. `scripts/collections-bench.py` asks that of 16. Our time includes sending the changes and making
+them durable, and differential has no client or disk.
+
+One rehearsal had all 16 processes of four workers on 32 cores of a busy host, with 50M edges and 16 to 28 epochs of
+10,000 changes. The digests agreed. Cells are ours / theirs, and say little about real machines.
+
+| Job | Load, s | Median epoch, ms | Worst epoch, ms |
+|---|--:|--:|--:|
+| Components | 30.2 / 11.9 | 387 / 293 | 513 / 544 |
+| Distances | 9.4 / 4.6 | 278 / 359 | 441 / 1,269 |
+
 ## Misses
 
-- The aim was at most 1.25 times differential's time and memory. The join's load takes 1.67 times as long, and distances
-  take 1.26 times the memory. The graph functions call `distinct` on their edges, which differential's do not.
+- The aim was at most 1.25 times differential's time and memory. The join's load takes 1.7 to 1.9 times as long.
+  Distances are at the limit: 1.15 to 1.3 times the memory, and 1.0 to 1.65 times as long to load. The graph functions
+  call `distinct` on their edges, which differential's do not.
 - The aim for `cycles` was an epoch in a thirtieth of the load. In one process it is an 86th. On the three nodes above
   it was a 13th. The likely cause is a round trip for each iteration of each inner loop, but we have not traced it.
 - Differential's PageRank was cut off on the idle machine, where the run had too little time left. With 20,000 nodes on

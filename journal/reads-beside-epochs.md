@@ -31,7 +31,7 @@ commit also has other work, which made the main job alone quicker.
 | Bulk, thousands a second | 426, 544, 434 | 478, 450, 574 |
 
 Writing alerts' JSON by hand, asking their workers side by side, and taking rings' sizes from the cache gained nothing
-that this shows. Nor did parsing a bulk look-up's pages on several threads. What limits bulk look-ups is not known.
+that this shows. Nor did parsing a bulk look-up's pages on several threads.
 Alerts cost about 4 ms a megabyte, mostly on one thread. Flags alone add 15 ms to `payments` and 32 ms to `identity`, so
 the watch stage by itself misses the aim of 1.25.
 
@@ -39,9 +39,39 @@ the watch stage by itself misses the aim of 1.25.
 
 We blamed the look-ups' p99 on repacks, but it did not move when they stopped holding locks. In most runs it was about
 the worst time less a hundredth of the run, which is what a single stall gives. On an idle node, the first 3 s at 5,000
-a second had a p99 of 217 ms, and the next had 17. Linux doubles a process's table of descriptors as connections
-arrive, and each doubling stopped every thread that opened one, for up to 34 ms. A node now grows the table before it
-starts its threads. The same trial then gave 11 and 62 ms, on a very busy machine. It has not been timed on 32 cores.
+a second had a p99 of 217 ms, and the next had 17. Linux doubles a process's table of descriptors as connections arrive,
+and each doubling stopped every thread that opened one, for up to 34 ms. A node now grows the table before it starts its
+threads. The same trial then gave 11 and 62 ms, on a very busy machine. On 32 cores the p99 is now 28 to 33 ms, with
+other changes too.
+
+## Undoing each log once
+
+A profile at scale 0.25 showed what limited bulk look-ups. A page of 10,000 accounts has only a few in each block, and
+each question undid the block's logs from their start, into a hash map. A worker now keeps that result for two epochs of
+each block, and the next question undoes only what the logs have gained. It is dropped after an epoch without a read.
+
+These are three alternate runs of 419adbfb without and with that change alone, as above. Times are in ms.
+
+| | Without | With |
+|---|---|---|
+| Main job alone, worst of 12 | 40, 42, 40 | 37, 44, 36 |
+| With the readers | 58, 61, 54 | 56, 58, 53 |
+| Look-ups, p99 | 33, 33, 28 | 31, 31, 32 |
+| Paths, p99 | 132, 92, 103 | 101, 103, 105 |
+| Alerts, median | 19, 15, 18 | 15, 18, 17 |
+| Alerts, worst of 12 | 47, 77, 32 | 23, 30, 24 |
+| Bulk, thousands a second | 662, 651, 739 | 1,304, 1,266, 1,169 |
+
+We expected single look-ups to gain too, and they did not. Their slow ones fall between 25 ms before an announcement and
+100 ms after it, where the p90 is 17 to 39 ms. Elsewhere it is 4 to 15. So they probably wait for the locks of workers
+that are in the watch stage, or compacting. An earlier attempt to time all this was void: the host was so busy that the
+main job alone took up to 169 ms, and the node could not keep up with the look-ups.
+
+## With every input in use
+
+`cargo run --release --example inputs -- 3000000 4` ran three times beside the same with `text sightings limit`. A
+change took 12.4, 15.6 and 15.3 µs of CPU without them, and 21.0, 22.9 and 23.5 with them. The process took 1.9 times
+the memory. Both are within the aim of twice.
 
 ## With no such input in use
 
