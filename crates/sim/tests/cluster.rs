@@ -393,6 +393,15 @@ fn uploads_that_fill_a_slow_link_cause_no_generation() {
     assert!(runs == 0, "shared load caused a generation in {runs} runs");
 }
 
+/// See `journal/bugs/replay-with-a-straggler-is-late.md`.
+#[test]
+#[should_panic(expected = "the recovery is late")]
+fn known_bug_a_majority_that_needs_a_very_slow_node_replays_for_too_long() {
+    let arguments = Arguments { straggler: true, edition: Some(12), ..Arguments::default() };
+    let broken = run(arguments.scenario(1_216_987, None)).violation.map(|it| it.promise);
+    assert!(broken != Some(tidewater_sim::cluster::Promise::Completion), "the recovery is late");
+}
+
 /// See `journal/bugs/links-too-slow-for-heartbeats.md`, for the next test too.
 #[test]
 #[should_panic(expected = "shared load caused an election")]
