@@ -14,6 +14,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
 | [four-of-seven-on-tight-disks-refuse-input](four-of-seven-on-tight-disks-refuse-input.md) | Four nodes of seven on tight disks went on refusing input |
 | [frozen-workers-stall-every-epoch](frozen-workers-stall-every-epoch.md) | Frozen workers, on a node that has under three, stall every epoch |
+| [input-waits-for-a-replay-and-then-a-save](input-waits-for-a-replay-and-then-a-save.md) | Input waits for a replay and then for a save |
 | [links-too-slow-for-heartbeats](links-too-slow-for-heartbeats.md) | Links that are too slow for heartbeats cause elections and generations |
 | [quota-leaves-no-room-for-a-checkpoint](quota-leaves-no-room-for-a-checkpoint.md) | Under a quota, input takes the room for a checkpoint, and is then refused for good |
 | [recovery-is-late-on-a-busy-machine](recovery-is-late-on-a-busy-machine.md) | Recovery from restarts in every checkpoint is late on a busy machine |
@@ -102,7 +103,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [hung-checkpoint-writes-stop-checkpoints-unseen](hung-checkpoint-writes-stop-checkpoints-unseen.md) | Hung checkpoint writes stopped all checkpoints, unseen |
 | [idle-cluster-answers-no-look-up-after-a-job-change](idle-cluster-answers-no-look-up-after-a-job-change.md) | After a job change, an idle cluster answers no look-up of the latest epoch |
 | [idle-cluster-rewrites-its-checkpoint](idle-cluster-rewrites-its-checkpoint.md) | An idle cluster rewrites its checkpoint |
-| [input-waits-for-a-replay-and-then-a-save](input-waits-for-a-replay-and-then-a-save.md) | Input waits for a replay and then for a save |
 | [interrupted-handover-outlasts-resume](interrupted-handover-outlasts-resume.md) | An interrupted handover went on after `resume` |
 | [interrupted-resume-undoes-a-later-handover](interrupted-resume-undoes-a-later-handover.md) | An interrupted `resume` undid a later handover |
 | [job-change-ends-the-last-copy](job-change-ends-the-last-copy.md) | A job change ended the workers that held the last copy |

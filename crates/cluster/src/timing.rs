@@ -129,9 +129,6 @@ pub(crate) const OFFER_LAPSES_AFTER: Duration = seconds(5);
 pub(crate) const STRANDED_AFTER: Duration = seconds(60);
 /// How long input waits for a save. With few nodes left, one can take minutes.
 pub(crate) const WAIT_FOR_SAVE: Duration = seconds(15);
-/// The same from the start of a generation, if input was already waiting. The rest of a recovery's time is for
-/// noticing the failure, and for announcing the first new epoch.
-pub(crate) const WAIT_FOR_REPLAY_AND_SAVE: Duration = seconds(23);
 /// How far input may then run ahead of the workers. The next wait is for that, a few more epochs and a
 /// save, and should end within a recovery's time.
 pub(crate) const LONGEST_BACKLOG: Duration = seconds(5);

@@ -20,8 +20,7 @@ use crate::announce::Announcer;
 use crate::context::Context;
 use crate::placement::{Plan, first_epoch};
 use crate::timing::{
-    LONGEST_BACKLOG, LONGEST_UNSAVED, STRANDED_AFTER, USUAL_PERIOD, WAIT_FOR_REPLAY_AND_SAVE,
-    WAIT_FOR_SAVE,
+    LONGEST_BACKLOG, LONGEST_UNSAVED, STRANDED_AFTER, USUAL_PERIOD, WAIT_FOR_SAVE,
 };
 
 #[derive(Default)]
@@ -79,8 +78,6 @@ struct Wait {
     is_in_vain: bool,
     /// The hurried checkpoint, and since when its epoch has been computed.
     saving: Option<(Cut, Duration)>,
-    /// When input stops waiting for that, if it has waited all through a recovery.
-    input_resumes_at: Option<Duration>,
 }
 
 impl UnsavedWork {
@@ -123,8 +120,6 @@ impl UnsavedWork {
             self.slow.split_off(&heard);
             self.wait.is_too_much |= first_epoch(record) == state.first_epoch()
                 && Plan::of(record).has_too_much_to_replay;
-            self.wait.input_resumes_at =
-                self.wait.is_too_much.then(|| cx.now + WAIT_FOR_REPLAY_AND_SAVE);
             let follows_restore = record.base.is_some() && heard == first_epoch(record);
             let since = (heard < open).then_some(cx.now);
             let arrival = match since {
@@ -239,11 +234,8 @@ impl UnsavedWork {
     /// Whether input waits for the pending checkpoint. Once that wait has been given up, it still may
     /// not outrun the workers, or the next wait would be for all that it had piled up.
     pub fn holds_input(&self, cx: &Context) -> bool {
-        let resumes_at = self.wait.saving.and(self.wait.input_resumes_at);
-        let is_given_up =
-            self.wait.is_in_vain || resumes_at.is_some_and(|at| cx.now > at + cx.ledger.backoff());
         cx.state().checkpoints().closed_cut().is_some()
-            && if is_given_up { self.backlog(cx) > LONGEST_BACKLOG } else { self.wait.is_too_much }
+            && (self.is_too_much() || (self.wait.is_in_vain && self.backlog(cx) > LONGEST_BACKLOG))
     }
 
     /// Whether the work is past its bound, and no checkpoint could be sealed in time to cut it short.
