@@ -85,6 +85,10 @@ One rehearsal had all 16 processes of four workers on 32 cores of a busy host, w
 | Components | 30.2 / 11.9 | 387 / 293 | 513 / 544 |
 | Distances | 9.4 / 4.6 | 278 / 359 | 441 / 1,269 |
 
+We then ran it once on 16 real machines. Ours / theirs at p99 was 420 / 783 ms for components, over 103 and 68 epochs,
+and 702 / 1,424 ms for distances, over 82 and 46. With so few epochs, p99 is the worst or the next. Our loads were
+slower: 13.4 / 11.0 s and 10.7 / 5.8 s, of which the upload was 3.4 and 4.4 s.
+
 ## Misses
 
 - The aim was at most 1.25 times differential's time and memory. The join's load takes 1.7 to 1.9 times as long.
@@ -94,7 +98,7 @@ One rehearsal had all 16 processes of four workers on 32 cores of a busy host, w
   it was a 13th. The likely cause is a round trip for each iteration of each inner loop, but we have not traced it.
 - Differential's PageRank was cut off on the idle machine, where the run had too little time left. With 20,000 nodes on
   the busy one, the digests agreed, and one run gave 1.9 s an epoch for ours and 3.3 s for theirs.
-- Nothing has been measured on more than one machine.
+- On 16 real machines the aim was half of differential's p99. Distances just met it, and components took 0.54 of it.
 
 ## Old data folders
 

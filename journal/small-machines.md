@@ -61,3 +61,10 @@ nodes. They have not run on these machines. Nor have smaller replicas, such as `
 
 The default for 200 machines or more is now two replicas of 36 quick members. The guard, given the spread of speeds
 that the second run showed, foresees 282 ms, and 18 s after a freeze. Do 250 real machines agree?
+
+They did not. [The choice of members](quick-machines.md#on-real-machines) has those two runs.
+
+## The fourth question
+
+Checkpoints now travel in larger packets, input waits for a saver that lags, and a bare majority no longer hurries a
+save. None of that has met real machines. Do 250 now keep up, and get over losing 124 within 30 s?

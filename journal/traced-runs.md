@@ -59,7 +59,7 @@ higher rates give? The target names 128 machines, and their stolen time is in th
 All ran at scale 1 on virtual machines of 4 cores, with TLS, and with seed 8101 for `payments` and 8102 for
 `identity-skewed`. Each question had a fresh set of machines, so rows with different numbers were not timed side by
 side, and runs differ by about a fifth. Latency is as the slowest of eight producers saw it. It leaves out the five
-epochs before a freeze, while traces were being saved. In all they took 716 core-hours, of which about 55 were wasted on
+epochs before a freeze, while traces were being saved. The first six took 716 core-hours, of which about 55 were wasted on
 an idle cluster.
 
 | Question | Code | Graph | Load, s | Epochs | p50 / p90 / worst, ms | Over 300 ms | Close | Solve | 63 frozen, s |
@@ -109,3 +109,41 @@ an idle cluster.
 - **BBR was a wrong guess.** Connections with it and with CUBIC stalled alike.
 - **Recovery is now about 12 s,** with a shorter replay and with the fetching shared. The backlog is the larger part of
   the outage.
+
+## What the seventh says
+
+**The target is met, in two runs of each graph. The aim of 200 ms is missed in all four.** Each commit had its own set
+of machines, and the second set was quicker, so the difference between them is not the code's gain. Every digest was
+right. The runs took 415 core-hours. Here p99 is the third worst of 300 epochs. The first two runs went on past epoch
+300 to collect traces, and `payments` then had one epoch of 359 ms.
+
+| Code | Graph, seed | Epochs | p50 / p99 / worst, ms | Close | Solve | 63 frozen, and then the backlog, s |
+|---|---|--:|--:|--:|--:|--:|
+| 4f151c76 | `payments`, 8301 | 300 | 190 / 247 / 331 | 78 | 51 | |
+| | `identity-skewed`, 8302 | 300 | 198 / 247 / 279 | 67 | 73 | 9.9, 17 |
+| af8bdd3e | `payments`, 8420 | 300 | 153 / 205 / 241 | 63 | 42 to 51 | 9.9, 10 |
+| | `identity-skewed`, 8421 | 300 | 176 / 232 / 236 | 59 | 62 to 68 | |
+| | `hub-loss`, 8422 | 30 | 231 / – / 1,150 | 68 | 99 | |
+| | `twins`, 8423 | 30 | 174 / – / 473 | 60 | 105 | |
+| | `tree`, 8424 | 30 | 190 / – / 555 | 69 | 55 | |
+| | `payments --burst`, 8425 | 30 | 324 / – / 468 | 132 | 42 | |
+| | `payments --rate 2`, 8426 | 30 | 166 / – / 215 | 67 | 49 | |
+| | `--rate 3`, 8428 | 40 | 271 / – / 408 | | | |
+| | `--rate 5`, 8427 | 40 | 2,393 / – / 15,532 | 224 | 110 | |
+
+- **`twins` and `tree` are worst in the first epoch after the load.** After the third, neither passed 302 ms. In
+  `twins`, every second epoch is about 60 ms slower.
+- **The hub's loss took 1.15 s,** against an aim of 1 s, and the next two epochs were late behind it. Its return took
+  535 ms, and a second loss 481.
+- **Twice the rate is the highest that held,** and for only 30 epochs. The runs at higher rates had 16 producers. Five
+  times the rate took 500 to 750 ms for 14 epochs, and then fell behind.
+- **Not run on real machines:** a machine slowed on purpose, 64 machines, one killed of a lone replica, and the worst
+  moment for a freeze.
+
+**Sixteen machines still do not hold scale 1.** At 419adbfb they loaded `payments` in 159 s. The first 42 epochs took
+159 to 657 ms, but the checkpoint stayed at epoch 0, and input was then refused. Six nodes named their network as the
+limit. Freezing seven added 65 s to a delay of 12, and the next epoch took 27 s more.
+
+**Beside edfac79 on a quiet machine,** af8bdd3e took 10.1, 10.3 and 9.6 µs for a change of `payments`, against 14.3,
+11.2 and 11.5. For `identity` it took 8.9, 8.3 and 8.1, against 11.6, 11.1 and 11.1. The two programs ran `identity` in
+turn on the same cores, and `payments` at the same time on different ones.
