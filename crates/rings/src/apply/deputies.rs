@@ -15,8 +15,7 @@ use crate::directory::Directory;
 use crate::ids::Address;
 use crate::phase::Context;
 
-/// An account floods a batch if it is in a quarter of so many of its changes. Those to one link count once,
-/// since nothing can spread them.
+/// An account floods a batch if it is in a quarter of so many of its changes.
 const SAMPLED: usize = 16;
 
 /// One worker as a deputy.
@@ -42,8 +41,7 @@ pub fn dispatch(changes: Vec<Change>, hot: u32) -> Vec<Message> {
     let mut flooding = Vec::new();
     if changes.len() > hot as usize / SAMPLED {
         let sample = (0..SAMPLED).map(|it| changes[it * changes.len() / SAMPLED]);
-        let links = BTreeSet::from_iter(sample.map(|it| [it.from.min(it.to), it.from.max(it.to)]));
-        let mut accounts = Vec::from_iter(links.into_iter().flatten());
+        let mut accounts = Vec::from_iter(sample.flat_map(|it| [it.from, it.to]));
         accounts.sort_unstable();
         flooding.extend(
             accounts.chunk_by(u64::eq).filter(|it| it.len() >= SAMPLED / 4).map(|it| it[0]),
@@ -127,16 +125,5 @@ mod tests {
             counts[message.worker(&router).index()] += 1;
         }
         assert!(counts.iter().all(|&it| it < 400), "{counts:?}");
-    }
-
-    #[test]
-    fn a_flood_of_changes_to_one_link_does_not_wait_for_the_close() {
-        let (most, random) = (Limits::default().hot, &mut fastrand::Rng::with_seed(0));
-        let changes = (0..200_000).map(|it| Change { from: it % 2, to: 1 - it % 2, delta: 1 });
-        let mut hot = crate::apply::HotAccounts::default();
-        for message in dispatch(changes.collect(), most) {
-            let Message::ToOwner(end) = message else { panic!("it went to a deputy") };
-            assert!(!hot.holds_back(end, crate::BlockId(0), most, random));
-        }
     }
 }

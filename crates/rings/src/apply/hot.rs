@@ -7,14 +7,13 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use smallvec::SmallVec;
 
 use super::end::End;
 use crate::compact::Spread;
 use crate::directory::Directory;
 use crate::ids::{Address, BlockId, key};
 
-/// An account is hot once it has had so many of its links sampled. To spread it could not divide one link's changes.
+/// An account is hot once it has been sampled so often.
 const SAMPLES: u32 = 16;
 
 /// The ends that are held back are spread in pieces so many times smaller than makes an account hot.
@@ -22,8 +21,8 @@ pub const PIECES: usize = 8;
 
 #[derive(Default)]
 pub struct HotAccounts {
-    /// By account and block, the far accounts of the ends that went there and were sampled.
-    samples: BTreeMap<(u64, BlockId), SmallVec<[u64; 2]>>,
+    /// By account and block, how many of the ends that went there were sampled.
+    samples: BTreeMap<(u64, BlockId), u32>,
     held_back: BTreeMap<(u64, BlockId), Vec<End>>,
 }
 
@@ -38,10 +37,8 @@ impl HotAccounts {
         }
         if random.u32(..most) < SAMPLES {
             let samples = self.samples.entry(place).or_default();
-            if !samples.contains(&end.far) {
-                samples.push(end.far);
-            }
-            if samples.len() as u32 >= most.min(SAMPLES) {
+            *samples += 1;
+            if *samples >= most.min(SAMPLES) {
                 self.held_back.insert(place, Vec::new());
             }
         }
