@@ -133,9 +133,14 @@ code it ran on, and what it left out.
 | P105 | An archive that cannot keep up warns, has a gap, and begins again. Epochs on both sides can be restored, and a time within it is refused. | Held at cb717658. Three later runs filled their disks, and reached no restore. |
 | P106 | Above 48 nodes, no client sees the result of a wrong guess. | Held. |
 | P107 | Above 128 nodes, where traffic is relayed, P1 to P7 hold. | Answers held. Two recoveries took 46 s, far short of CPU. |
+| P108 | The five promises hold when nodes lose power, all at once too, and when their clocks are wrong. | Promises 1 to 4 held on 16 machines at 419adbfb. **Promise 5 was broken** in two recoveries of nine: 32.7 and 35.4 s. |
+| P109 | Promise 5 holds with syncs of 1.5 s (300 ms on nearly full disks), saves of 15 s, 25 Mbit/s, 8% of packets lost, and shared cores that do not suddenly become much slower. This narrows P7. | Only shared cores were exercised. |
+| P110 | An administrator's action is confirmed only once its entry is saved. Entries are true, and have no query or secret. | Held. |
+| P111 | A node that has heard from no majority for 5 s serves tokens from `init` only its metrics, past announcements and traces. This replaces the exception of P97. | Held, on seven routes. |
+| P112 | A collection's output, its rows for one key and its feed are those of a run from scratch. Every `delta` is 1 or -1. Feeds survive an upgrade. | Held, also through upgrades from edfac79. |
 
 [Another journal entry](outside-check-of-rollbacks-and-alerts.md) has the runs for P71, P74, P75 and P78 to
-P95, and [a third](outside-check-of-upgrades-and-tokens.md) has those from P96 on.
+P95, and [a third](outside-check-of-upgrades-and-tokens.md) has those to P107. [A fourth](outside-check-of-jobs-and-files.md) has the rest.
 
 ## The five promises
 

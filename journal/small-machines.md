@@ -68,3 +68,16 @@ They did not. [The choice of members](quick-machines.md#on-real-machines) has th
 
 Checkpoints now travel in larger packets, input waits for a saver that lags, and a bare majority no longer hurries a
 save. None of that has met real machines. Do 250 now keep up, and get over losing 124 within 30 s?
+
+### The fourth run
+
+It ran af8bdd3e with the default layout, on `identity-skewed` at scale 0.25, and took 46 core-hours. Every digest was
+right.
+
+- **It does not keep up.** The first 18 epochs took 266 to 693 ms. Input was then refused for about 6 s in every 15 to
+  20 epochs, to let the saver catch up, and epoch 100 was 32 s late. That is three quarters of the rate, as we foresaw.
+- **Freezing 124 added 30.3 s,** where the third run's 84 s came mostly from a long replay. The survivors then took
+  3.6 s an epoch.
+- The larger packets did not let the saver keep up. We did not measure what they gain alone.
+
+We did not try 1,000 machines, or `--replicas 1 --workers 1000`, since both would only repeat this miss at greater cost.

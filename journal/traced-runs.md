@@ -114,7 +114,7 @@ an idle cluster.
 
 **The target is met, in two runs of each graph. The aim of 200 ms is missed in all four.** Each commit had its own set
 of machines, and the second set was quicker, so the difference between them is not the code's gain. Every digest was
-right. The runs took 415 core-hours. Here p99 is the third worst of 300 epochs. The first two runs went on past epoch
+right. The runs took 413 core-hours. Here p99 is the third worst of 300 epochs. The first two runs went on past epoch
 300 to collect traces, and `payments` then had one epoch of 359 ms.
 
 | Code | Graph, seed | Epochs | p50 / p99 / worst, ms | Close | Solve | 63 frozen, and then the backlog, s |

@@ -1,6 +1,6 @@
-# A flood of changes to one link waited for the close
+# A flood of changes to one link waits for the close
 
-**Fixed.** Only different links make an account hot.
+**Open.** It only costs time, and our fix caused a stall.
 
 **How it showed.** `one-pair` took 36 ms at the median, where the last release took 12.
 
@@ -8,6 +8,9 @@
 ends went to one deputy, which held all but the first 4,096. But no spreading can divide a link, so one worker then
 applied them all. An owner did the same from 32,768 on.
 
-**Fix.** Both now count each link in their sample once.
-
-**Test.** `a_flood_of_changes_to_one_link_does_not_wait_for_the_close`.
+**Tried, and taken back.** In 137cf633 both counted each link in their sample once, which restored the latency. But
+`many_cores_make_a_small_node_refuse_input.py`, which sends this shape to nodes of 1 GiB, then stalled in 5 runs of 18.
+The forecast of memory stayed over its limit, at about epoch 22. Without that commit, 16 runs of 16 passed on the same
+busy machine. Those nodes come close to their limit before each checkpoint. We suspect that a flood which is applied
+early counts as the open epoch's growth, and is multiplied for a close that then adds nothing. We did not confirm that.
+`experiments/rings/apply-a-flood-at-once.patch` has the code and its test.
