@@ -88,8 +88,9 @@ scripts/shapes.py p=target/release/tidewater --shapes SHAPE --scale 0.01 --epoch
 | `tree` | 29 / 24 | 0.91 / 0.87 | 15.8 / 17.2 |
 | `twins` | 23 / 19 | 0.94 / 0.84 | 13.5 / 12.8 |
 
-- **The latency of `one-pair` is not mended,** nor is that of `grid`. With [a fix](bugs/one-link-waited-for-the-close.md)
-  it took 11, 13 and 13 ms on a busy machine, against 9, 12 and 15, but we took that fix back.
+- **The latency of `one-pair` is not mended,** nor is that of `grid`. With
+  [a fix](bugs/one-link-waited-for-the-close.md) it took 11, 13 and 13 ms on a busy machine, against 9, 12 and 15, but
+  we took that fix back.
 - **Much of the CPU is for increments and undo logs,** by profiles of `grid` and `stairs`. In a run of `stairs` the old
   build saved nothing after the load, and the new one had saved 18 epochs. We left that, since it buys the quick
   recovery.

@@ -139,8 +139,9 @@ code it ran on, and what it left out.
 | P111 | A node that has heard from no majority for 5 s serves tokens from `init` only its metrics, past announcements and traces. This replaces the exception of P97. | Held, on seven routes. |
 | P112 | A collection's output, its rows for one key and its feed are those of a run from scratch. Every `delta` is 1 or -1. Feeds survive an upgrade. | Held, also through upgrades from edfac79. |
 
-[Another journal entry](outside-check-of-rollbacks-and-alerts.md) has the runs for P71, P74, P75 and P78 to
-P95, and [a third](outside-check-of-upgrades-and-tokens.md) has those to P107. [A fourth](outside-check-of-jobs-and-files.md) has the rest.
+[Another journal entry](outside-check-of-rollbacks-and-alerts.md) has the runs for P71, P74, P75 and P78 to P95, and
+[a third](outside-check-of-upgrades-and-tokens.md) has those to P107. [A fourth](outside-check-of-jobs-and-files.md) has
+the rest.
 
 ## The five promises
 

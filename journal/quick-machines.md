@@ -79,7 +79,8 @@ Each layout had one run on 250 machines, with `identity-skewed`. **Both miss 300
 | 2 × 64 | 523 | As far behind | 49 s |
 
 So the guard is still too hopeful, by nearly half, and it was wrong that the size matters much once the quick machines
-are chosen. It also hardly sees the saver's lag. The runs showed two causes, whose fixes were in [the fourth run](small-machines.md#the-fourth-run).
+are chosen. It also hardly sees the saver's lag. The runs showed two causes, whose fixes were in
+[the fourth run](small-machines.md#the-fourth-run).
 
 **Congestion windows cut a checkpoint into small packets.** A window shrinks when echoes are 8 ms late, and on a full
 core they always are. A saver's bundles of about 200 KB waited 150 to 190 ms for their sockets. From that we infer 4 to

@@ -59,8 +59,8 @@ higher rates give? The target names 128 machines, and their stolen time is in th
 All ran at scale 1 on virtual machines of 4 cores, with TLS, and with seed 8101 for `payments` and 8102 for
 `identity-skewed`. Each question had a fresh set of machines, so rows with different numbers were not timed side by
 side, and runs differ by about a fifth. Latency is as the slowest of eight producers saw it. It leaves out the five
-epochs before a freeze, while traces were being saved. The first six took 716 core-hours, of which about 55 were wasted on
-an idle cluster.
+epochs before a freeze, while traces were being saved. The first six took 716 core-hours, of which about 55 were wasted
+on an idle cluster.
 
 | Question | Code | Graph | Load, s | Epochs | p50 / p90 / worst, ms | Over 300 ms | Close | Solve | 63 frozen, s |
 |--:|---|---|--:|--:|--:|--:|--:|--:|--:|
