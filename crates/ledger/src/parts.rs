@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tidewater_progress::Epoch;
 
 use crate::blobs::{self, Blobs, Duties};
 use crate::disk::{LogWriter, encode};
@@ -20,7 +19,7 @@ use crate::opening::{self, Opened};
 use crate::outbox::Outbox;
 use crate::peer_gate::PeerGate;
 use crate::proposals::Proposals;
-use crate::raft::{Consensus, Entry, Final, GONE_BACK, Participation, UNREADABLE};
+use crate::raft::{Consensus, Entry, EpochStart, Final, GONE_BACK, Participation, UNREADABLE};
 use crate::rejoin::{self, Rejoin};
 use crate::state::{self, Action, Changes, Command, Outcome, fit_for_log, resizing};
 use crate::{
@@ -281,7 +280,7 @@ impl Parts {
     fn replicate(&mut self) {
         self.apply_final();
         self.consensus.logs_time = self.state.format() >= 16;
-        self.consensus.is_new = self.state.open_epoch() == Epoch(0);
+        self.consensus.epoch_start = EpochStart::of(&self.state);
         self.consensus.act(self.participation(), &self.writer, self.now, &mut self.out);
         self.apply_final();
         if self.is_outdated {

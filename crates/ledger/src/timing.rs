@@ -213,6 +213,12 @@ pub const SCRUB_ADJUST_EVERY: Duration = Duration::from_secs(1);
 /// heartbeats. A leader whose own timer races can advance the agreed time by twice this, and no more.
 pub(crate) const CLOCK_RUNS_ON_FOR: Duration = Duration::from_millis(500);
 
+/// Readings that differ by less count as the same time. It is more than a reply is usually delayed.
+pub(crate) const CLOCKS_AGREE_WITHIN: Duration = Duration::from_secs(1);
+
+/// Within so many heartbeats every node that is there has been sent one, and has had time to reply.
+pub(crate) const HEARTBEATS_TO_HEAR_ALL_CLOCKS: u32 = HEARTBEATS_TO_THE_GONE as u32 + 2;
+
 /// How far ahead of the nodes' clocks a client may close an epoch, since its own clock may be a little fast.
 pub(crate) const MOST_AHEAD_OF_CLOCKS: Duration = Duration::from_secs(60);
 

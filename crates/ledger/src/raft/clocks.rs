@@ -2,14 +2,18 @@
 //!
 //! Followers give their clocks in their replies to heartbeats, so it costs no message and no round. Any
 //! majority has a node outside a given minority, so no minority can advance it, even with the leader.
+//!
+//! A time can still be too early: the first majority to reply may include a slow clock, and after a pause
+//! all readings are old. So where the readings differ, the leader has no time until the other nodes have had
+//! a chance to reply. If the time falls behind the leader's own clock, it starts again with new readings.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::node_set::NodeSet;
 use crate::time::Timestamp;
-use crate::timing::CLOCK_RUNS_ON_FOR;
-use crate::{Membership, NodeId};
+use crate::timing::{CLOCK_RUNS_ON_FOR, CLOCKS_AGREE_WITHIN, HEARTBEATS_TO_HEAR_ALL_CLOCKS};
+use crate::{Config, Membership, NodeId};
 
 /// What a clock said, and when that was on this node's monotonic clock.
 #[derive(Clone, Copy)]
@@ -21,7 +25,15 @@ pub(crate) struct Reading {
 #[derive(Default)]
 pub(super) struct Clocks {
     readings: BTreeMap<NodeId, Reading>,
-    agreed: Option<Reading>,
+    agreed: Option<Agreement>,
+}
+
+#[derive(Clone, Copy)]
+struct Agreement {
+    reading: Reading,
+    /// The fewest milliseconds by which it has been behind the leader's own clock.
+    least_lag: i64,
+    usable_from: Duration,
 }
 
 impl Reading {
@@ -37,22 +49,45 @@ impl Clocks {
     }
 
     /// Works the time out afresh, if it is due, from the latest readings and the leader's `own`.
-    pub fn agree(&mut self, own: (NodeId, Reading), membership: &Membership, now: Duration) {
-        if self.agreed.is_some_and(|it| now < it.taken + CLOCK_RUNS_ON_FOR / 4) {
+    pub fn agree(&mut self, own: Reading, membership: &Membership, config: &Config, now: Duration) {
+        let lag = |time: Timestamp| own.at(now).0.saturating_sub(time.0);
+        let has_fallen_behind = |it: &Agreement| {
+            lag(it.reading.at(now)).saturating_sub(it.least_lag)
+                > CLOCKS_AGREE_WITHIN.as_millis() as i64
+        };
+        let is_recent = |it: &Agreement| now < it.reading.taken + CLOCK_RUNS_ON_FOR / 4;
+        if self.agreed.is_some_and(|it| is_recent(&it) && !has_fallen_behind(&it)) {
             return;
         }
-        self.readings.extend([own]);
+        self.readings.insert(config.node, own);
+        let (earlier, found) = (self.agreed.take(), self.reached_by_majority(membership, now));
+        let Some(time) = found else { return };
+        let all_heard_at = now + HEARTBEATS_TO_HEAR_ALL_CLOCKS * config.heartbeat;
+        let usable_from = earlier.map_or(all_heard_at, |it| it.usable_from);
+        let is_disputed = self.readings.values().any(|it| it.at(now) > time + CLOCKS_AGREE_WITHIN);
+        let agreement = Agreement {
+            reading: Reading { time, taken: now },
+            least_lag: earlier.map_or(i64::MAX, |it| it.least_lag).min(lag(time)),
+            usable_from: if is_disputed { usable_from } else { now },
+        };
+        match has_fallen_behind(&agreement) {
+            true => self.readings.clear(),
+            false => self.agreed = Some(agreement),
+        }
+    }
+
+    fn reached_by_majority(&self, membership: &Membership, now: Duration) -> Option<Timestamp> {
         let mut times = Vec::from_iter(self.readings.iter().map(|(&node, it)| (it.at(now), node)));
         times.sort_unstable();
         let mut reached = NodeSet::default();
-        self.agreed = times.into_iter().rev().find_map(|(time, node)| {
+        times.into_iter().rev().find_map(|(time, node)| {
             reached.insert(node);
-            membership.is_quorum(&reached).then_some(Reading { time, taken: now })
-        });
+            membership.is_quorum(&reached).then_some(time)
+        })
     }
 
-    /// There is none until a majority has been heard from.
+    /// There is none until a majority has been heard from, or while it may be too early.
     pub fn time(&self, now: Duration) -> Option<Timestamp> {
-        self.agreed.map(|it| it.at(now))
+        self.agreed.filter(|it| it.reading.taken >= it.usable_from).map(|it| it.reading.at(now))
     }
 }

@@ -10,6 +10,7 @@ use super::clocks::Reading;
 use super::compaction::Compaction;
 use super::driver::RaftDriver;
 use super::election_timer::ElectionTimer;
+use super::epoch_timer::EpochStart;
 use super::finality::{Entry, Final, Finality};
 use super::following::Following;
 use super::forks::{Fork, Forks, GONE_BACK};
@@ -56,8 +57,7 @@ pub(crate) struct Consensus {
     pub clock: Option<Reading>,
     /// Whether the log's format lets entries have a time.
     pub logs_time: bool,
-    /// Whether no epoch has closed. Such a cluster is about to log the time, if it does not yet.
-    pub is_new: bool,
+    pub epoch_start: EpochStart,
     /// By this run. After a restart, an entry may have committed with no record of that on the disk.
     last_term_led: Option<u64>,
     following: Following,
@@ -94,7 +94,7 @@ impl Consensus {
             holds_epoch_timer: false,
             clock: None,
             logs_time: false,
-            is_new: false,
+            epoch_start: EpochStart::Unknown,
             last_term_led: None,
             following: Following::default(),
             commits,
@@ -733,11 +733,20 @@ impl Consensus {
             }
         }
         if let Some(leader) = &mut self.leading {
-            let own = self.clock.filter(|_| self.logs_time).map(|it| (self.config.node, it));
-            own.into_iter().for_each(|own| leader.clocks.agree(own, &self.membership, now));
-            let expects_time = self.clock.is_some() && (self.logs_time || self.is_new);
-            let lacks_time = expects_time && leader.clocks.time(now).is_none();
-            leader.run_epoch_timer(self.holds_epoch_timer || lacks_time, &self.config, now);
+            let own = self.clock.filter(|_| self.logs_time);
+            own.into_iter()
+                .for_each(|own| leader.clocks.agree(own, &self.membership, &self.config, now));
+            let time = leader.clocks.time(now);
+            leader.lacks_time = own.is_some() && time.is_none();
+            // A cluster that has closed no epoch is about to log the time, if it does not yet.
+            let is_new = self.clock.is_some()
+                && !self.logs_time
+                && matches!(self.epoch_start, EpochStart::Ago(_));
+            // Until then an earlier leader's close may be yet to apply.
+            let is_up_to_date = self.driver.commit().term == leader.term
+                && self.finality.inherited(leader.term) == 0;
+            let age = self.epoch_start.age(time).filter(|_| is_up_to_date);
+            leader.run_epoch_timer(age, self.holds_epoch_timer || is_new, &self.config, now);
             leader.advance(&mut self.driver, self.finality.awaited(), &self.config, now, out);
         }
     }

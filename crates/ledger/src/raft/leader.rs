@@ -13,6 +13,7 @@ use std::time::Duration;
 use super::clocks::Clocks;
 use super::congestion::Congestion;
 use super::driver::RaftDriver;
+use super::epoch_timer::EpochTimer;
 use super::forecaster::Forecaster;
 use super::group_commit::{GroupCommit, NextEntry, blob_of_batches, entry_gap};
 use super::reads::Prober;
@@ -71,13 +72,16 @@ pub(super) struct Leader {
     recent_ends: [u64; 2],
     commit_at_tick: Position,
     commit_at_entry: Position,
-    next_close: Option<Duration>,
+    epoch_timer: Option<EpochTimer>,
     awaited_snapshots: NodeSet,
     snapshots_resent: Resends<u64>,
     entries_resent: Resends<u64>,
     pub congestion: Congestion,
     pub prober: Prober,
     pub clocks: Clocks,
+    /// Whether it has no time for its entries yet. It then logs no command, since any batch or vote might
+    /// close an epoch, which would get the time of an earlier entry.
+    pub lacks_time: bool,
 }
 
 impl Leader {
@@ -113,13 +117,14 @@ impl Leader {
             recent_ends: [u64::MAX; 2],
             commit_at_tick: Position::default(),
             commit_at_entry: Position::default(),
-            next_close: config.epoch_every.map(|every| now + every),
+            epoch_timer: EpochTimer::new(config, now),
             awaited_snapshots: NodeSet::default(),
             snapshots_resent: Resends::default(),
             entries_resent: Resends::default(),
             congestion: Congestion::new(slack),
             prober: Prober::default(),
             clocks: Clocks::default(),
+            lacks_time: false,
         }
     }
 
@@ -138,6 +143,9 @@ impl Leader {
     /// Tells every node how the open epoch will close, if that is now known. `log` has the state that the
     /// log leads to, and its end.
     pub fn forecast(&mut self, log: (&State, HashedPosition), now: Duration, out: &mut Outbox) {
+        if self.lacks_time {
+            return self.waiting.drop_hold();
+        }
         let time = self.clocks.time(now);
         if let Some(forecast) = self.forecaster.advance(log, time, &mut self.waiting, now) {
             let envelope = Envelope::Forecast(forecast.into());
@@ -177,7 +185,9 @@ impl Leader {
     }
 
     pub fn wake_at(&self, driver: &RaftDriver) -> Duration {
-        let timers = self.waiting.due(driver.in_flight()).into_iter().chain(self.next_close);
+        let next_close = self.epoch_timer.as_ref().map(EpochTimer::due);
+        let timers = self.waiting.due(driver.in_flight()).into_iter().chain(next_close);
+        let timers = timers.filter(|_| !self.lacks_time);
         timers.chain(self.record_due).chain(self.prober.wake_at()).min().unwrap_or(Duration::MAX)
     }
 
@@ -270,16 +280,18 @@ impl Leader {
         self.awaited_snapshots = awaiting;
     }
 
-    /// Closes the open epoch if the timer is due, unless that `is_held`.
-    pub fn run_epoch_timer(&mut self, is_held: bool, config: &Config, now: Duration) {
-        if let (Some(due), Some(every)) = (self.next_close, config.epoch_every)
-            && now >= due
-        {
-            if !is_held {
-                self.waiting.add(Command::CloseOpenEpoch, config, now);
-            }
-            // Keep to the period, but do not make up for a pause with a burst of empty epochs.
-            self.next_close = Some(if now < due + every { due + every } else { now + every });
+    /// Closes the open epoch if the timer is due, unless that `is_held`. The epoch's `age` may be known.
+    pub fn run_epoch_timer(
+        &mut self,
+        age: Option<Duration>,
+        is_held: bool,
+        config: &Config,
+        now: Duration,
+    ) {
+        let Some(timer) = self.epoch_timer.as_mut().filter(|_| !self.lacks_time) else { return };
+        age.into_iter().for_each(|age| timer.count_age(age, now));
+        if timer.fires(is_held, now) {
+            self.waiting.add(Command::CloseOpenEpoch, config, now);
         }
     }
 
@@ -306,10 +318,13 @@ impl Leader {
         let gives_way = config.nodes > config.relay_from && self.hurried > driver.commit().index;
         let owes_record =
             awaited > self.recorded && !gives_way && driver.in_flight() < most_in_flight;
-        let due = self.waiting.take_if_due(driver.in_flight(), self.clocks.time(now), now);
+        let due = match self.lacks_time {
+            true => None,
+            false => self.waiting.take_if_due(driver.in_flight(), self.clocks.time(now), now),
+        };
         let gap = entry_gap(config);
         let is_hurried = gap.is_zero() || self.hurried > self.recorded;
-        let is_gathering = !self.waiting.commands().is_empty();
+        let is_gathering = !self.waiting.commands().is_empty() && !self.lacks_time;
         let record_due = if is_hurried { now } else { self.waiting.gap_ends };
         self.record_due = (owes_record && (is_hurried || !is_gathering)).then_some(record_due);
         let record = self.record_due.filter(|&due| due <= now).map(|_| NextEntry::default());

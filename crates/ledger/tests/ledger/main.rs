@@ -6,6 +6,7 @@ mod catching_up;
 mod chains;
 mod checkpoints;
 mod churn;
+mod closing_times;
 mod compaction;
 mod copies;
 mod disks;

@@ -1,0 +1,84 @@
+//! An epoch closes when it is due, and gets the time at which it closed.
+
+use std::time::Duration;
+
+use tidewater_ledger::*;
+use tidewater_progress::Epoch;
+
+use crate::world::*;
+
+/// What a right clock shows when the world begins.
+const ORIGIN: Duration = Duration::from_secs(100_000);
+
+fn with_clocks(nodes: usize, seed: u64, epoch_every: Option<Duration>) -> World {
+    let mut world = World::with(nodes, seed, |config| config.epoch_every = epoch_every);
+    world.machines.iter_mut().for_each(|machine| machine.clock_ahead = Some(ORIGIN));
+    world.run_for(seconds(2));
+    world
+}
+
+/// Asks `node` to close epoch 0 until it has, and checks that its time is not from before the first request.
+fn insist_on_close(world: &mut World, node: usize, seed: u64) {
+    let (asked_at, deadline) = (Timestamp(0) + (ORIGIN + world.now), world.now + seconds(30));
+    while world.ledger(node).state().open_epoch() == Epoch(0) {
+        world.ask(node, |ledger, now| ledger.close(Epoch(0), None, now));
+        world.run_for(millis(2));
+        assert!(world.now < deadline, "seed {seed}: it did not close");
+    }
+    let closed_at = world.ledger(node).state().closed_at(Epoch(0)).unwrap();
+    assert!(closed_at + seconds(1) >= asked_at, "seed {seed}: {closed_at} is before {asked_at}");
+    assert!(closed_at <= Timestamp(0) + (ORIGIN + world.now));
+}
+
+#[test]
+fn a_close_after_an_outage_has_a_time_from_after_it() {
+    for seed in 0..24 {
+        let mut world = with_clocks(3, seed, None);
+        let nodes = world.leader_first();
+        // All are paused, or all but the leader, or all but a follower.
+        let paused = [&nodes[..], &nodes[1..], &nodes[..2]][seed as usize % 3];
+        paused.iter().for_each(|&it| world.machines[it].paused_until = world.now + seconds(13));
+        world.run_for(seconds(13));
+        insist_on_close(&mut world, nodes[seed as usize % 2], seed);
+    }
+}
+
+#[test]
+fn one_slow_clock_does_not_backdate_a_close_after_an_election() {
+    for seed in 0..24 {
+        let mut world = with_clocks(5, seed, None);
+        let nodes = world.leader_first();
+        world.machines[nodes[1 + seed as usize % 4]].clock_ahead = Some(ORIGIN - seconds(7200));
+        world.kill(nodes[0]);
+        insist_on_close(&mut world, nodes[1], seed);
+    }
+}
+
+#[test]
+fn a_leader_whose_clock_leaps_ahead_goes_on_with_the_majoritys_time() {
+    let mut world = with_clocks(3, 0, None);
+    let leader = world.leader_first()[0];
+    world.machines[leader].clock_ahead = Some(ORIGIN + seconds(7200));
+    let began = world.now;
+    insist_on_close(&mut world, leader, 0);
+    assert!(world.now < began + seconds(2));
+}
+
+#[test]
+fn changes_of_leader_neither_lengthen_nor_shorten_a_timed_epoch() {
+    let mut world = with_clocks(3, 0, Some(seconds(45)));
+    for _ in 0..5 {
+        world.run_for(seconds(38));
+        let leader = world.leader_first()[0];
+        world.start(leader);
+        world.settle();
+    }
+    let state = world.ledger(0).state();
+    assert_eq!(state.open_epoch(), Epoch(4));
+    let closes = (0..4).map(|epoch| state.closed_at(Epoch(epoch)).unwrap());
+    let times = Vec::from_iter([Timestamp(0) + ORIGIN].into_iter().chain(closes));
+    assert!(
+        times.windows(2).all(|it| (44_000..52_000).contains(&(it[1].0 - it[0].0))),
+        "{times:?}"
+    );
+}
