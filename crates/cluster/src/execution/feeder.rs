@@ -109,7 +109,7 @@ impl Feeder {
                 self.queue.push_back(Step::Close(Closed {
                     epoch,
                     batches_hash: record.batches_hash,
-                    at: cx.state().closed_at(epoch),
+                    at: closing_time(cx, epoch)?,
                     is_cut: record.is_bulk_load || record.cut_for == Some(self.generation),
                     increment: increment_at(cx.state(), Cut { generation: self.generation, epoch }),
                     live_at: (epoch >= self.live_from).then_some(cx.now),
@@ -270,4 +270,12 @@ impl Feeder {
 fn increment_at(state: &State, cut: Cut) -> Option<Increment> {
     let pending = state.pending_checkpoint().filter(|it| it.cut() == cut && it.is_increment())?;
     Some(Increment { since: state.checkpoint()?.cut().epoch, images: pending.images() })
+}
+
+/// When `epoch` closed, or nothing if it never had a time. Its time is forgotten with its announcement, though
+/// its batches may be kept for a slow replica. Without the time, that replica would compute another answer.
+fn closing_time(cx: &Context, epoch: Epoch) -> Result<Option<Timestamp>, Overtaken> {
+    let (state, at) = (cx.state(), cx.state().closed_at(epoch));
+    let is_forgotten = state.announcements().oldest().is_some_and(|it| epoch < it.epoch);
+    if at.is_none() && is_forgotten && state.time().is_some() { Err(Overtaken) } else { Ok(at) }
 }

@@ -157,9 +157,11 @@ impl Recorder {
 }
 
 fn difference(epoch: Epoch, recorded: u64, ours: u64) -> Failure {
-    let message = format!(
-        "two runs gave different digests: epoch {epoch} has the digest {recorded:016x}, not {ours:016x}"
-    );
+    let detail = match recorded == ours {
+        true => format!("they agree on epoch {epoch}, but not on all the epochs before it"),
+        false => format!("epoch {epoch} has the digest {recorded:016x}, not {ours:016x}"),
+    };
+    let message = format!("two runs gave different digests: {detail}");
     Failure { operator: None, epoch, message }
 }
 

@@ -3,6 +3,7 @@
 
 mod bulk_load;
 mod busy;
+mod closing_times;
 mod detours;
 mod growth;
 mod guesses;
