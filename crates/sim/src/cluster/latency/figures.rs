@@ -144,6 +144,17 @@ impl fmt::Display for MachineFigures {
     }
 }
 
+/// What the loss of one member cost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LossFigures {
+    /// The longest that any epoch took after it.
+    pub worst: Duration,
+    /// How many generations began.
+    pub generations: u64,
+    /// How many epochs passed before its replica had caught up.
+    pub epochs_away: u64,
+}
+
 /// What a timed run found. Its alternate form, `{:#}`, shows every epoch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Figures {
@@ -154,6 +165,12 @@ pub struct Figures {
     pub(super) leader: Option<NodeId>,
     /// How many terms began after the load.
     pub elections: u64,
+    /// How many generations began after the load, and before any fault.
+    pub generations: u64,
+    /// How many checkpoints were sealed during the timed epochs.
+    pub saves: u64,
+    /// What followed the loss of a member, if the run had one.
+    pub loss: Option<LossFigures>,
     /// From the freezing of the largest minority to the next announcement, if the run had one.
     pub stall: Option<Duration>,
 }
@@ -235,7 +252,18 @@ impl fmt::Display for Figures {
         show("median spare", 50, &|it| it.rank.is_none())?;
         show("median taker", 50, &|it| self.takers.contains(&it.node))?;
         show("leader", 50, &|it| Some(it.node) == self.leader)?;
-        writeln!(f, "There were {} elections.", self.elections)?;
+        let Figures { saves, elections, generations, .. } = self;
+        writeln!(
+            f,
+            "There were {saves} saves, {elections} elections and {generations} new generations."
+        )?;
+        if let Some(LossFigures { worst, generations, epochs_away }) = self.loss {
+            writeln!(
+                f,
+                "Losing a member began {generations} generations. Its replica was away for {epochs_away} \
+                 epochs, and the worst epoch took {worst:.0?}."
+            )?;
+        }
         self.stall
             .iter()
             .try_for_each(|it| writeln!(f, "Freezing the largest minority cost {it:.1?}."))

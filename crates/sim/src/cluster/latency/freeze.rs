@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use tidewater_cluster::NodeId;
 use tidewater_dataflow::Epoch;
-use tidewater_workload::oracle;
 
 use super::figures::MachineFigures;
+use super::findings::check_digests;
 use super::producers::{PERIOD, Producers};
-use crate::cluster::promise::{Promise, Verdict, Violation};
+use crate::cluster::promise::{Verdict, Violation};
 use crate::cluster::random::{Random, seconds};
 use crate::cluster::scenario::Prices;
 use crate::cluster::simulation::Simulation;
@@ -40,9 +40,7 @@ pub fn time_a_recovery(
         tell_of_a_period(sim, survivors[0])?;
     }
     sim.wait_until(began + seconds(120), "the recovery", |sim| announced(sim).is_some())?;
-    let expected = oracle::digests(&producers.workload, epoch.0..epoch.0 + 1);
-    let is_right = announced(sim) == expected.expect("the graph is small").pop();
-    Promise::Correctness.require(is_right, || format!("epoch {epoch} has a wrong digest"))?;
+    check_digests(sim, producers, epoch.0..epoch.0 + 1)?;
     let splits = &sim.stopwatch.as_ref().expect("this run is timed").epochs[&epoch];
     Ok(splits.announced_at[&survivors[0]] - began)
 }

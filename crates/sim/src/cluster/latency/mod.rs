@@ -4,7 +4,9 @@
 //! cost is in [`Prices`](super::scenario::Prices). `README.md` says how far to trust the figures.
 
 mod figures;
+mod findings;
 mod freeze;
+mod lost_member;
 mod producers;
 mod starvation;
 mod trial;

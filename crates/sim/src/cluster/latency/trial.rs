@@ -5,10 +5,12 @@ use std::time::Duration;
 use clap::{Parser, value_parser};
 use tidewater_cluster::{NodeId, usual_workers};
 use tidewater_dataflow::Epoch;
-use tidewater_workload::{Recipe, Shape, Workload, oracle};
+use tidewater_workload::{Recipe, Shape, Workload};
 
 use super::figures::{EpochFigures, Figures, MachineFigures};
+use super::findings::{check_digests, latest_generation};
 use super::freeze::time_a_recovery;
+use super::lost_member::time_the_loss_of_a_member;
 use super::producers::{PERIOD, Producers};
 use super::starvation::{Role, Spell};
 use crate::cluster::bugs::Bug;
@@ -52,6 +54,12 @@ pub struct Trial {
     /// Afterwards freeze the largest minority, with the leader, and time the next epoch
     #[arg(long)]
     pub freeze: bool,
+    /// Afterwards freeze one member of the first replica, and time so many more epochs
+    #[arg(long, value_name = "EPOCHS", conflicts_with = "freeze", value_parser = value_parser!(u64).range(1..=500))]
+    pub lose_member: Option<u64>,
+    /// Have every machine take so many times as long, apart from hops. Real machines are near 2
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=8))]
+    pub slowdown: u32,
     /// Hold back all of an epoch's batches until it is due to close
     #[arg(long)]
     pub burst: bool,
@@ -115,7 +123,8 @@ impl Trial {
     fn play(&self, mut producers: Producers) -> Result<Figures, Violation> {
         let sim = &mut self.load(&mut producers)?;
         let term = |sim: &Simulation| sim.world.node(NodeId(0)).ledger().term();
-        let first_term = term(sim);
+        let (first_term, first_generation) = (term(sim), latest_generation(sim));
+        let mut saves = 0;
         let (start, last, mut timed) = (sim.now(), UNTIMED_EPOCHS + self.epochs, Vec::new());
         let (mut first_unsaved, mut checkpoint_age) = (Epoch(0), 0);
         let (mut unsaved_at_half_time, mut spell) = (Epoch(0), None);
@@ -141,6 +150,7 @@ impl Trial {
             } else if epoch.0 > UNTIMED_EPOCHS {
                 spell.iter_mut().for_each(|it| it.advance(&mut sim.world));
                 timed.push((epoch, due, checkpoint_age));
+                saves += u64::from(is_new);
             }
         }
         let machines = MachineFigures::read(&mut sim.world, self.epochs);
@@ -150,20 +160,18 @@ impl Trial {
                 >= unsaved_at_half_time
         })?;
 
+        check_digests(sim, &producers, 0..last + 1)?;
         let splits = &sim.stopwatch.as_ref().expect("this run is timed").epochs;
-        let expected =
-            oracle::digests(&producers.workload, 0..last + 1).expect("the graph is small");
-        for (epoch, digest) in (0..).map(Epoch).zip(expected) {
-            let is_right = splits[&epoch].digest == Some(digest);
-            Promise::Correctness
-                .require(is_right, || format!("epoch {epoch} has a wrong digest"))?;
-        }
         let of =
             |it: (Epoch, _, _)| EpochFigures::of(it, &splits[&it.0], &sim.world, &producers.nodes);
         let epochs = timed.into_iter().map(of).collect::<Option<_>>();
         let epochs =
             epochs.ok_or_else(|| Promise::Overload.broken("the workers were moved".to_owned()))?;
         let (leader, elections) = (sim.world.leader(), term(sim) - first_term);
+        let generations = latest_generation(sim) - first_generation;
+        let lose =
+            |epochs| time_the_loss_of_a_member(sim, &mut producers, last + 1..last + 1 + epochs);
+        let loss = self.lose_member.map(lose).transpose()?;
         let stall = self.freeze.then(|| time_a_recovery(sim, &mut producers, Epoch(last + 1)));
         Ok(Figures {
             epochs,
@@ -171,6 +179,9 @@ impl Trial {
             takers: producers.nodes,
             leader,
             elections,
+            generations,
+            saves,
+            loss,
             stall: stall.transpose()?,
         })
     }
@@ -210,7 +221,7 @@ impl Trial {
         };
         let slow = self.slow.map(NodeId).or(sim.world.scenario.nodes().find(is_plain));
         for node in sim.world.scenario.nodes() {
-            let slowdown = if Some(node) == slow { 2 } else { 1 };
+            let slowdown = self.slowdown + u32::from(Some(node) == slow);
             sim.world.resources().set_speeds(node, prices.speeds(node, slowdown.into()));
             let sync = Prices::SYNC.0 * slowdown;
             sim.world.machines[node.index()].disk.slow_syncs = Some((Duration::ZERO, sync));
