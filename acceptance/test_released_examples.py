@@ -56,7 +56,7 @@ def test_an_example_goes_on_from_the_folder_of_its_release(tmp_path, job, releas
     settings, ports = folder / "cluster.toml", iter([port, port + 1])
     settings.write_text(re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda _: str(next(ports)), settings.read_text()))
     client, epoch = tidewater.Client([f"127.0.0.1:{port}"]), EPOCHS
-    for flags in (["--upgrade"], []):
+    for flags in (["--upgrade", "--same-logic"], []):
         with start(job, folder, *flags) as node:
             try:
                 # The second start is from a checkpoint that has the new state, and none of the old.

@@ -3,6 +3,7 @@
 use tidewater_dataflow::Stream;
 
 use crate::change::{Data, consolidate, plus};
+use crate::fingerprints::fingerprint_of;
 use crate::registry::Registry;
 use crate::settle::settle;
 use crate::trace::PREFETCHED;
@@ -11,6 +12,9 @@ pub(crate) fn distinct<D: Data>(changes: &Stream<(D, i64)>) -> Stream<(D, i64)> 
     let (scope, router) = (changes.scope(), changes.scope().router());
     let name = Registry::of(scope).name("distinct");
     let counts = scope.keyed::<D, i64>(&name);
+    let shared = counts.clone();
+    let read = move || fingerprint_of(shared.lock().iter().map(|(row, &count)| (row, count)));
+    Registry::of(scope).fingerprints.add(&name, read);
     let together = changes.send_to(move |(row, _)| router.worker_for(row));
     // A row may come and go within an epoch, so these are summed before they go on.
     settle(&together.map_batches(&name, move |mut changes| {

@@ -46,6 +46,7 @@
 mod change;
 mod collection;
 mod distinct;
+mod fingerprints;
 pub mod graph;
 mod index;
 mod join;
@@ -59,6 +60,7 @@ mod trace;
 
 pub use change::Data;
 pub use collection::{Collection, Variable};
+pub use fingerprints::Fingerprints;
 pub use output::{OutputRow, Page, Question, rows_of};
 pub use reduce::Values;
-pub use registry::keeps_derived_state;
+pub use registry::{fingerprints, keeps_derived_state};

@@ -14,6 +14,8 @@ use tidewater_dataflow::{
     BuildError, Dataflow, Reads, Retention, Scope, Stream, TestCluster, Watch,
 };
 
+use crate::fingerprints::Fingerprints;
+
 /// Whether `dataflow` has collections that keep what its functions made of earlier epochs' rows, as
 /// indexes, aggregates and outputs do. It is built once more to find out.
 pub fn keeps_derived_state(dataflow: Dataflow) -> Result<bool, BuildError> {
@@ -29,7 +31,13 @@ pub fn keeps_derived_state(dataflow: Dataflow) -> Result<bool, BuildError> {
     Ok(keeps.load(Ordering::Relaxed))
 }
 
+/// Those of the collections that have been made in `scope`.
+pub fn fingerprints(scope: &Scope) -> Fingerprints {
+    Registry::of(scope).fingerprints.clone()
+}
+
 pub(crate) struct Registry {
+    pub fingerprints: Fingerprints,
     names: Arc<Mutex<Vec<String>>>,
     retention: OnceCell<Retention>,
     inherited: RefCell<Vec<Inherited>>,
@@ -52,7 +60,12 @@ impl Registry {
             scope.run_epochs_singly();
             let names = Arc::default();
             check_saved_names(scope, Arc::clone(&names));
-            Self { names, retention: OnceCell::new(), inherited: RefCell::default() }
+            Self {
+                fingerprints: Fingerprints::default(),
+                names,
+                retention: OnceCell::new(),
+                inherited: RefCell::default(),
+            }
         })
     }
 

@@ -14,6 +14,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_dataflow::{Locked, Packing, Placement, Scope, State, prefetch, varint};
 
 use crate::change::{Data, plus};
+use crate::fingerprints::fingerprint_of;
+use crate::registry::Registry;
 use crate::stamp::Stamp;
 
 /// A page with more entries is split into pages of half as many.
@@ -41,8 +43,19 @@ struct Directory<V> {
     /// The numbers of the pages, in the order of their values.
     pages: Vec<u64>,
     /// The least value that belongs on each page but the first.
+    #[borsh(serialize_with = "write_fences", deserialize_with = "read_fences")]
     fences: Vec<V>,
     next_number: u64,
+}
+
+/// Writes what borsh does for a `Vec`, which it refuses to do for values of no size, such as `()`.
+fn write_fences<V: BorshSerialize>(fences: &[V], to: &mut impl io::Write) -> io::Result<()> {
+    (fences.len() as u32).serialize(to)?;
+    fences.iter().try_for_each(|fence| fence.serialize(to))
+}
+
+fn read_fences<V: BorshDeserialize>(from: &mut impl io::Read) -> io::Result<Vec<V>> {
+    (0..u32::deserialize_reader(from)?).map(|_| V::deserialize_reader(from)).collect()
 }
 
 /// One worker's share of a trace. Clones share it.
@@ -63,7 +76,10 @@ impl<K: Data, V: Data> Trace<K, V> {
     pub fn new(scope: &Scope, name: &str) -> Self {
         let with_key = Placement::By(|router, (key, _): &(K, u64)| router.worker_for(key));
         let pages = scope.keyed_with(&format!("pages of {name}"), with_key, Packing::plain());
-        Self { histories: scope.keyed(name), pages }
+        let trace = Self { histories: scope.keyed(name), pages };
+        let shared = trace.clone();
+        Registry::of(scope).fingerprints.add(name, move || shared.open().fingerprint());
+        trace
     }
 
     pub fn open(&self) -> Open<'_, K, V> {
@@ -105,6 +121,14 @@ impl<K: Data, V: Data> Open<'_, K, V> {
             self.histories.prefetch(&keys);
             prefetch(keys.iter().filter_map(|key| self.histories.get(key)?.inline().first()));
         }
+    }
+
+    /// The same for the same entries, however they are paged.
+    fn fingerprint(&self) -> u64 {
+        let entries = self.histories.iter().flat_map(|(key, _)| {
+            self.entries(key).map(move |it| ((key, &it.value, it.stamp), it.delta))
+        });
+        fingerprint_of(entries)
     }
 
     fn page(&self, key: &K, number: u64) -> &[Entry<V>] {

@@ -1,9 +1,11 @@
 //! Runs a job from scratch on made-up input, so that two builds of it can be compared.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_dataflow::TestCluster;
+use tidewater_dataflow::{Scope, TestCluster};
 
 use crate::job::Job;
 use crate::rows::MadeUp;
@@ -24,14 +26,23 @@ impl BorshSerialize for Encoded {
     }
 }
 
-/// The digests that `job` gives for one numbered sample, which has rows for these of its `inputs`.
+/// The digests that `job` gives for one numbered sample, which has rows for these of its `inputs`. With them
+/// comes a hash of what each state of its collections holds at the end.
 ///
 /// # Panics
 /// If the job does, or an epoch does not end.
-pub fn digests_of_sample(job: &Job, inputs: &[String], sample: u64) -> Vec<u64> {
-    let dataflow = job.dataflow().clone();
-    let mut run =
-        TestCluster::new(move |scope| dataflow(scope), 1, 1, 0).expect("the job can be built");
+pub fn digests_of_sample(
+    job: &Job,
+    inputs: &[String],
+    sample: u64,
+) -> (Vec<u64>, BTreeMap<String, u64>) {
+    let (dataflow, states) = (job.dataflow().clone(), Arc::new(OnceLock::new()));
+    let found = Arc::clone(&states);
+    let build = move |scope: &Scope| {
+        dataflow(scope);
+        found.get_or_init(|| tidewater_incremental::fingerprints(scope));
+    };
+    let mut run = TestCluster::new(build, 1, 1, 0).expect("the job can be built");
     run.give_up_after(MOST_STEPS);
     let inputs = job.inputs.iter().filter(|(name, _)| inputs.contains(name));
     let mut inputs =
@@ -46,5 +57,5 @@ pub fn digests_of_sample(job: &Job, inputs: &[String], sample: u64) -> Vec<u64> 
         run.wait_for(epoch);
         run.digest(epoch)
     };
-    (0..EPOCHS).map(run_epoch).collect()
+    ((0..EPOCHS).map(run_epoch).collect(), states.get().expect("the job was built").read())
 }

@@ -73,6 +73,9 @@ impl Scope {
                 if let Some(limit) = &limit {
                     limit.enforce(capability.time());
                 }
+                if is_feedback {
+                    capability.assert_loop_can_go_on();
+                }
                 if trap.is_some_and(|is_caught| is_caught(capability.time())) {
                     caught.push(capability);
                 } else {

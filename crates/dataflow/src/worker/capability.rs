@@ -70,7 +70,20 @@ impl Capability {
             self.holder.name,
             self.time,
         );
-        Self::new(&self.holder, time)
+        let later = Self::new(&self.holder, time);
+        later.assert_loop_can_go_on();
+        later
+    }
+
+    /// No feedback can advance the last iteration, so an operator there would wait for itself for ever.
+    pub(crate) fn assert_loop_can_go_on(&self) {
+        assert!(
+            !self.time.iterations().contains(&u32::MAX),
+            "operator `{}` has reached {}, and a loop must end before iteration {}",
+            self.holder.name,
+            self.time,
+            u32::MAX,
+        );
     }
 
     /// A capability for the next iteration of the innermost loop.

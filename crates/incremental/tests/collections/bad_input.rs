@@ -79,3 +79,26 @@ fn collections_of_unrelated_loops_are_refused() {
     };
     compute(unlimited, &[]);
 }
+
+fn enter_late(rows: &Collection<Pair>) -> Collection<Pair> {
+    rows.filter(|_| false).iterate("late", Limit::Unlimited, |found| {
+        found.concat(&rows.enter_at(found.scope(), |row| u32::MAX - row.1 as u32)).min()
+    })
+}
+
+#[test]
+#[should_panic(expected = "a loop must end before iteration 4294967295")]
+fn a_row_that_enters_at_the_last_iteration_fails_the_job() {
+    compute(enter_late, &[((1, 0), 1)]);
+}
+
+#[test]
+#[should_panic(expected = "a loop must end before iteration 4294967295")]
+fn so_does_a_row_that_is_fed_back_to_it() {
+    compute(enter_late, &[((1, 1), 1)]);
+}
+
+#[test]
+fn a_loop_may_end_just_before_it() {
+    assert_eq!(compute(enter_late, &[((1, 2), 1)]), [((1, 2), 1)]);
+}

@@ -1,6 +1,6 @@
 //! The graph library against plain algorithms, and keys with many values.
 
-use tidewater_dataflow::{Limit, Scope, ZSet};
+use tidewater_dataflow::{Epoch, Limit, Scope, TestCluster, ZSet};
 use tidewater_incremental::Collection;
 use tidewater_incremental::graph::{self, Payment};
 
@@ -157,4 +157,23 @@ fn keys_with_thousands_of_values_are_joined_reduced_and_restored() {
     };
     let expected = Vec::from_iter(expected);
     assert!((0..2).all(|seed| run(job, &epochs, seed) == expected));
+}
+
+#[test]
+fn a_node_that_is_reached_at_hundreds_of_iterations_is_saved_and_restored() {
+    const SHOP: u8 = 255;
+    let job = |scope: &Scope| {
+        let [edges, roots] = inputs::<Pair>(scope);
+        graph::reachable(&edges, &roots.map(|it| it.0)).changes().output();
+    };
+    let mut run = TestCluster::new(job, 1, 2, 0).unwrap();
+    run.feed(
+        "0",
+        &Vec::from_iter((0..200u8).flat_map(|it| [((it, it + 1), 1i64), ((it, SHOP), 1)])),
+    );
+    run.feed("1", &[((0u8, 0u8), 1i64)]);
+    run.finish_epoch_and_restart();
+    run.feed("0", &Vec::from_iter((0..200u8).map(|it| ((it, SHOP), -1i64))));
+    run.finish_epoch();
+    assert_eq!(run.changes::<u8>(Epoch(1)), [(SHOP, -1)]);
 }

@@ -68,7 +68,7 @@ pub(super) struct Handover {
     /// True for an upgrade, whose digests are compared. False for a job change.
     equal_answers: bool,
     /// A build that has been found to give the new one's results. It must be the cluster's. Without this, a
-    /// job change is refused if the running job's collections keep state.
+    /// handover is refused if the running job's collections keep state.
     same_as: Option<String>,
     /// Makes an upgrade a rolling one, in which the nodes are restarted one at a time.
     #[serde(default)]
@@ -169,11 +169,11 @@ pub(super) async fn change(
             "the program that was compared is build {other}, but this cluster runs build {current}; name that one"
         )));
     }
+    if same_as.is_none() {
+        refuse_stale_collections(&api, build).await?;
+    }
     if rolling {
         return roll_out(api, new, resumes.unwrap_or(status.builds.resumes)).await;
-    }
-    if !equal_answers && same_as.is_none() {
-        refuse_stale_collections(&api, build).await?;
     }
     change_build(api, Some(new), resumes).await
 }
@@ -192,7 +192,7 @@ async fn roll_out(api: Arc<Api>, new: NewBuild, resumes: u64) -> Result<Json<Bui
     }
 }
 
-/// Refuses a job change that would give the `new` build collections that this one's functions made.
+/// Refuses a handover that would give the `new` build collections that this one's functions made.
 /// It would add its own results to those, and get answers that neither build gives from scratch.
 async fn refuse_stale_collections(api: &Api, new: Build) -> Result<(), Problem> {
     if !api.job.keeps_derived_state().await {
@@ -205,7 +205,7 @@ async fn refuse_stale_collections(api: &Api, new: Build) -> Result<(), Problem> 
         return Ok(());
     }
     Err(Problem::conflict(
-        "this job's collections hold what its functions made of earlier rows, and a job change does \
+        "this job's collections hold what its functions made of earlier rows, and a new build does \
          not rebuild them, so nothing was changed. If the logic has changed, load the input into a \
          new cluster. If the new build gives the same results as the old, as one that only \
          mends a failure does, run `upgrade --same-as OLD_PROGRAM`",

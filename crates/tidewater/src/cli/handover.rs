@@ -12,7 +12,7 @@ use serde_json::json;
 use tidewater_server::{BuildObjection, Config, OLDEST_FORMAT, latest_format};
 
 use crate::client::Client;
-use crate::comparison::require_same_results;
+use crate::comparison::SameAs;
 use crate::timing::HANDOVER_POLL;
 use crate::{Job, Target, TestCluster};
 
@@ -44,10 +44,8 @@ pub struct Upgrade {
     /// time, in the order that this prints
     #[arg(long, conflicts_with_all = ["give_up", "close"])]
     rolling: bool,
-    /// The cluster's program, which must first give this one's results on made-up rows. The upgrade then
-    /// goes ahead even if no epoch is left to try it on
-    #[arg(long, value_name = "PROGRAM")]
-    same_as: Option<PathBuf>,
+    #[command(flatten)]
+    same_as: SameAs,
 }
 
 /// Which kind of handover is asked for.
@@ -114,7 +112,7 @@ impl Builds {
 
 impl Upgrade {
     pub(super) async fn run(self, job: &Job) -> Result<()> {
-        let same_as = self.same_as.map(|it| require_same_results(job, &it)).transpose()?;
+        let same_as = self.same_as.check(job)?;
         let kind = if self.rolling { Kind::RollingUpgrade } else { Kind::Upgrade };
         self.handover.run(job, kind, same_as).await
     }
@@ -135,7 +133,16 @@ impl Handover {
         let config = load_config(&self.dir)?;
         let (ours, client) = (job.build()?.to_string(), Target::admin_of_all(&config)?);
         // The cluster hands over only to a build that names its format, so this names the nearest it opens.
-        let theirs = client.get_json::<Builds>("/v1/build").await?.disk_format.unwrap_or(15);
+        let running = client.get_json::<Builds>("/v1/build").await?;
+        let theirs = running.disk_format.unwrap_or(15);
+        // The nodes of the first release of format 16 do not refuse this. Format 15 had no collections.
+        let is_unchecked =
+            equal_answers && same_as.is_none() && theirs > 15 && running.build != ours;
+        ensure!(
+            !(is_unchecked && job.keeps_derived_state().await),
+            "this job has collections, and a trial cannot show that the old build's suit this one; add \
+             --same-as OLD_PROGRAM to have the two compared"
+        );
         let mut request = json!({
             "build": ours,
             "job": job.name(),

@@ -6,8 +6,9 @@ use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::Mutex;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
+use tidewater_incremental::keeps_derived_state;
 use tidewater_server::{Config, Options, Server, allow_many_connections, catch_stack_overflows};
 use tracing_subscriber::EnvFilter;
 
@@ -35,6 +36,9 @@ pub struct Node {
     /// If the cluster was stopped under another build, upgrade it to this one. Give this for one start only
     #[arg(long)]
     upgrade: bool,
+    /// With --upgrade, declare that the job's collections are made as the old build's were, if it had any
+    #[arg(long, requires = "upgrade")]
+    same_logic: bool,
     /// Allow listening beyond loopback when the configuration has no TLS and tokens
     #[arg(long)]
     insecure: bool,
@@ -48,6 +52,12 @@ pub struct Node {
 
 impl Node {
     pub(super) fn run(self, job: &Job) -> Result<()> {
+        ensure!(
+            !self.upgrade || self.same_logic || !keeps_derived_state(job.dataflow().clone())?,
+            "this job has collections, and without the old program nothing can show that the saved ones suit \
+             this build. Start the old program, and run `upgrade --same-as`. Or add --same-logic, if the job \
+             still makes the same collections, in the same order and by the same functions"
+        );
         let mut config = Config::load(&self.config)?;
         config.insecure |= self.insecure;
         let threads = self.threads.map(usize::from);

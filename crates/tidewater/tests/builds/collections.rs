@@ -1,7 +1,7 @@
 //! Handovers of a job whose collections hold what its functions made of earlier rows.
 
-use crate::job::Version::{DoubledTotal, First, MendedTotal, Total};
-use crate::job::{POISON, digests};
+use crate::job::Version::*;
+use crate::job::{LARGE, POISON, digests};
 use crate::restores::{restore, store_of};
 use crate::site::{Site, wait_until};
 
@@ -26,7 +26,7 @@ fn a_job_change_that_would_keep_stale_collections_is_refused_and_an_upgrade_is_n
     site.pay(1, 7);
     expect_totals(&site, &[5, 12]);
 
-    site.run(MendedTotal, "upgrade c --keep-open");
+    site.run(MendedTotal, &format!("upgrade c --same-as {} --keep-open", site.program(Total)));
     drop(nodes);
     let _nodes = site.start(MendedTotal);
     site.pay(2, POISON);
@@ -55,7 +55,7 @@ fn with_no_epoch_to_try_it_on_a_build_that_claims_the_same_results_is_compared_w
     site.pay(1, POISON);
     wait_until("the failure is reported", || site.status()["job_failure"].is_object());
     let same_as = |old| format!("upgrade c --same-as {} --keep-open", site.program(old));
-    site.expect_refusal(MendedTotal, "upgrade c --keep-open", "no digest to match");
+    site.expect_refusal(MendedTotal, "upgrade c --keep-open", "--same-as");
     site.expect_refusal(DoubledTotal, &same_as(Total), "give different results");
     site.expect_refusal(DoubledTotal, &same_as(DoubledTotal), "this cluster runs build");
 
@@ -101,4 +101,47 @@ fn another_build_restores_collections_only_if_it_is_the_same_so_far() {
         site.pay(1, 7);
         expect_totals(&site, &[5, 12]);
     }
+}
+
+#[test]
+fn no_way_of_upgrading_passes_collections_on_without_a_comparison() {
+    let site = Site::new();
+    let _nodes = site.form(Total);
+    site.pay(0, 5);
+    for flags in ["", " --rolling"] {
+        site.expect_refusal(DoubledTotal, &format!("upgrade c --keep-open{flags}"), "--same-as");
+    }
+    let request = r#"{"build":"1","equal_answers":true}"#;
+    assert_eq!(site.send(0, reqwest::Method::POST, "/v1/build", request).unwrap().status(), 409);
+    let start = "node --config c/cluster.toml --id 0 --data d0 --upgrade";
+    site.expect_refusal(DoubledTotal, start, "--same-logic");
+    site.pay(1, 7);
+    expect_totals(&site, &[5, 12]);
+}
+
+#[test]
+fn a_build_with_the_same_results_but_other_states_is_refused_whatever_is_declared() {
+    let site = Site::new();
+    let _nodes = site.form(Sorted);
+    site.pay(0, 5);
+    let upgrade = format!("upgrade c --keep-open --same-logic --same-as {}", site.program(Sorted));
+    for version in [SortedOddFirst, SortedLater, SortedTwice] {
+        site.expect_refusal(version, &upgrade, "keep different collections");
+    }
+    site.pay(1, 6);
+    assert_eq!(site.digests(2), digests(&[5, 6]));
+}
+
+#[test]
+fn a_job_that_no_made_up_row_reaches_is_upgraded_only_on_the_operators_word() {
+    let site = Site::new();
+    let nodes = site.form(Large);
+    site.pay(0, LARGE);
+    let upgrade = format!("upgrade c --keep-open --same-as {}", site.program(Large));
+    site.expect_refusal(LargeAgain, &upgrade, "add --same-logic");
+    site.run(LargeAgain, &format!("{upgrade} --same-logic"));
+    drop(nodes);
+    let _nodes = site.start(LargeAgain);
+    site.pay(1, LARGE + 1);
+    assert_eq!(site.digests(2), digests(&[LARGE, LARGE + 1]));
 }

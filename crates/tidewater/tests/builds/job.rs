@@ -22,6 +22,8 @@ pub const ENOUGH: &str = "enough";
 pub const BOTTOMLESS: u64 = 1 << 40;
 /// And on this one, while it is printing.
 pub const LOUD: u64 = BOTTOMLESS + 1;
+/// No made-up amount is this large.
+pub const LARGE: u64 = 1 << 36;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Version {
@@ -52,6 +54,18 @@ pub enum Version {
     MendedTotal,
     /// The same, but it doubles every amount.
     DoubledTotal,
+    /// Its output is each distinct amount. It keeps the even and the odd ones apart, and has a loop.
+    Sorted,
+    /// The same results, but it makes those two collections in the other order.
+    SortedOddFirst,
+    /// The same results, but the amounts enter the loop at a later iteration.
+    SortedLater,
+    /// The same results, with one more `distinct`.
+    SortedTwice,
+    /// Its output is each distinct amount that is too large to be made up.
+    Large,
+    /// The same in every way.
+    LargeAgain,
     /// It gives the mended one's answers, and has a second input, whose amounts it outputs too.
     Tipped,
 }
@@ -104,9 +118,26 @@ impl Version {
             Total,
             MendedTotal,
             DoubledTotal,
+            Sorted,
+            SortedOddFirst,
+            SortedLater,
+            SortedTwice,
+            Large,
+            LargeAgain,
             Tipped,
         ];
         all.into_iter().find(|version| format!("{version:?}") == name).unwrap()
+    }
+
+    fn sort(self, amounts: &Collection<u64>) -> Collection<u64> {
+        let order = if self == Version::SortedOddFirst { [1, 0] } else { [0, 1] };
+        let [one, other] = order.map(|rest| amounts.filter(move |it| it % 2 == rest).distinct());
+        let both = one.concat(&other);
+        let both = if self == Version::SortedTwice { both.distinct() } else { both };
+        let entry = if self == Version::SortedLater { 10 } else { 0 };
+        both.filter(|_| false).iterate("gather", Limit::Unlimited, |found| {
+            found.concat(&both.enter_at(found.scope(), move |_| entry)).distinct()
+        })
     }
 
     pub fn job(self) -> Job {
@@ -154,6 +185,16 @@ impl Version {
                     let amounts = Collection::new(&amounts.map(|cents| (cents, 1)));
                     let total = amounts.map(move |cents| ((), (factor * cents) as i64)).sum();
                     total.map(|((), cents)| cents as u64).changes().output()
+                }
+                Version::Sorted
+                | Version::SortedOddFirst
+                | Version::SortedLater
+                | Version::SortedTwice => {
+                    self.sort(&Collection::new(&amounts.map(|cents| (cents, 1)))).changes().output()
+                }
+                Version::Large | Version::LargeAgain => {
+                    let large = amounts.filter(|&cents| cents >= LARGE).map(|cents| (cents, 1));
+                    Collection::new(&large).distinct().changes().output()
                 }
                 _ => amounts.map(move |cents| (factor * cents, 1)).output(),
             }
