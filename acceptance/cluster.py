@@ -53,7 +53,8 @@ class Cluster:
         self.addresses = [f"127.0.0.1:{self.port + (2 if secure else 1) * node}" for node in range(nodes)]
         self.processes = {}
         where = ["--hosts", ",".join(["127.0.0.1"] * nodes)] if secure else ["--nodes", str(nodes)]
-        flags = ["--port", str(self.port), "--workers", "6", "--epoch-every", epoch_every]
+        flags = ["--port", str(self.port), "--workers", "6"]
+        flags += ["--epoch-every", epoch_every] if epoch_every else []
         flags += ["--keep", keep] if keep else []
         subprocess.run([PROGRAM, "init", folder, *where, *flags, *more_flags], check=True)
 

@@ -1,7 +1,7 @@
 import pytest
 from cluster import Cluster
 
-pytest_plugins = ["connector"]
+pytest_plugins = ["backup_sites", "connector"]
 
 
 @pytest.fixture

@@ -6,163 +6,24 @@ import random
 import re
 import shutil
 import subprocess
-import urllib.error
-import urllib.request
-from datetime import datetime, timedelta
+from datetime import datetime
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 import tomllib
-from cluster import PROGRAM, Cluster, eventually
-from s3_server import KEY_ID, SECRET_KEY, S3Server
+from backup_sites import PAST_A_CHECKPOINT, digests, refusal_of, result_of, rows_of, time_of
+from cluster import PROGRAM, eventually
+from s3_server import KEY_ID, SECRET_KEY
 
-# A checkpoint is due after 120 epochs, however little they hold.
-PAST_A_CHECKPOINT = 135
 RELEASES = Path(__file__).parent / "releases"
 # The store that `REPIN=1` writes again. Those of released formats are never touched.
 UNRELEASED_STORE = RELEASES / "store-17.tar.xz"
 
 
-def rows_of(epoch, count=40):
-    """Each epoch adds links, and takes away half of those that the one before has added."""
-
-    def links(seed):
-        pick = random.Random(seed).randrange
-        return [(pick(50 * count), pick(50 * count, 100 * count)) for _ in range(count)]
-
-    return [(*link, 1) for link in links(epoch)] + [(*link, -1) for link in links(epoch - 1)[::2]]
-
-
-class Site(Cluster):
-    """A cluster, and the commands that an operator gives it."""
-
-    def start_all(self):
-        for node in set(range(len(self.addresses))) - set(self.processes):
-            self.start(node)
-        return self
-
-    def status(self):
-        return self.client().status()
-
-    def pass_epochs(self, count, rows=40):
-        """Returns their announcements."""
-        client, first = self.client(), self.status()["open_epoch"]
-        announcements = []
-        for epoch in range(first, first + count):
-            assert client.send(rows_of(epoch, rows), batch_id=("steady", epoch)) == epoch
-            client.close(epoch)
-            announcements.append(client.wait_for(epoch))
-        return announcements
-
-    def begin(self, *words):
-        return subprocess.Popen([PROGRAM, *words, "--json"], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
-
-    def begin_backup(self, url, role="admin"):
-        flags = ["--ca", self.folder / "ca.pem", "--token-file", self.folder / f"{role}.token"] if self.secure else []
-        return self.begin("backup", url, "--to", ",".join(self.addresses), *flags)
-
-    def begin_restore(self, url, at=None):
-        return self.begin("form", self.folder, "--from", url, *(["--at", at] if at else []))
-
-    def back_up(self, url):
-        return result_of(self.begin_backup(url))
-
-    def restore(self, url, expected, at=None):
-        """Checks that the new cluster stands by the `expected` announcement, and goes on from there."""
-        restored = result_of(self.begin_restore(url, at))
-        assert (restored["epoch"], restored["digest"]) == (expected.epoch, expected.digest)
-        status, announcement = self.status(), self.client().wait_for(expected.epoch)
-        assert (status["announced_epoch"], status["open_epoch"]) == (expected.epoch, expected.epoch + 1)
-        assert (announcement.digest, announcement.chain) == (expected.digest, expected.chain)
-        assert restored["cluster"] == announcement.cluster != expected.cluster
-        return self
-
-    def ask(self, path, body=None, node=0):
-        data = None if body is None else json.dumps(body).encode()
-        request = urllib.request.Request(f"http://{self.addresses[node]}{path}", data)
-        request.add_header("Content-Type", "application/json")
-
-        def attempt():
-            try:
-                return urllib.request.urlopen(request).read().decode()
-            except urllib.error.URLError as error:
-                assert getattr(error, "code", 503) == 503
-
-        return eventually(attempt)
-
-    def metric(self, name, node=0):
-        return int(re.search(rf"^tidewater_{name} (\d+)", self.ask("/metrics", node=node), re.MULTILINE)[1])
-
-    def set_bookmark(self, name, version, value):
-        self.ask(f"/v1/bookmarks?name={name}&version={version}&value={value}", {})
-
-    def bookmarks(self):
-        return {it["name"]: it["value"] for it in self.client().get("/v1/bookmarks")["bookmarks"]}
-
-    def await_archive(self, announcement):
-        eventually(lambda: self.status()["archive"]["epoch"] == announcement.epoch)
-
-
-def result_of(command):
-    output, errors = command.communicate()
-    assert command.returncode == 0, errors
-    return json.loads(output.splitlines()[-1])
-
-
-def refusal_of(command):
-    output, errors = command.communicate()
-    assert command.returncode == 1, output + errors
-    return errors
-
-
-def digests(announcements):
-    return [(it.epoch, it.digest, it.chain) for it in announcements]
-
-
 def with_four_workers(site):
     settings = site.folder / "cluster.toml"
     settings.write_text(settings.read_text().replace("workers = 6", "workers = 4"))
-
-
-def time_of(announcement, **later):
-    return (datetime.fromisoformat(str(announcement.closed_at)) + timedelta(**later)).isoformat()
-
-
-@pytest.fixture
-def sites(tmp_path, monkeypatch):
-    """Starts the nodes of clusters, and forms them unless they are to stay `empty`."""
-    for name in [name for name in os.environ if name.startswith("AWS_")]:
-        monkeypatch.delenv(name)
-    made = []
-
-    def start(*flags, empty=False, prepare=lambda _: None, **options):
-        made.append(site := Site(tmp_path / f"site-{len(made)}", "manual", more_flags=flags, **options))
-        prepare(site)
-        site.start_all()
-        if not empty:
-            site.form()
-        if not empty and "--archive" in flags:
-            eventually(lambda: site.status()["archive"]["backup_age_seconds"] is not None)
-        return site
-
-    yield start
-    for site in made:
-        site.stop()
-
-
-@pytest.fixture
-def s3(sites, tmp_path, monkeypatch):
-    server = S3Server(tmp_path / "s3")
-    for name, value in server.environment().items():
-        monkeypatch.setenv(name, value)
-    yield server
-    server.kill()
-
-
-@pytest.fixture
-def folder(tmp_path):
-    return tmp_path / "the store"
 
 
 @pytest.mark.parametrize("nodes", [1, 2, 5])
@@ -183,10 +44,8 @@ def test_a_backup_is_restored_on_any_number_of_nodes_and_goes_on_as_the_original
     assert digests(later) == digests(old.pass_epochs(PAST_A_CHECKPOINT))
 
     new.back_up(s3.url)
-    sites(empty=True).restore(s3.url, later[-1])
-    old.back_up(s3.url)
-    third = sites(empty=True)
-    assert f"name {s3.url}/{last.cluster} or" in refusal_of(third.begin_restore(s3.url))
+    refusal = refusal_of((third := sites(empty=True)).begin_restore(s3.url))
+    assert all(f"{s3.url}/{it.cluster} " in refusal for it in (last, later[-1]))
     third.restore(f"{s3.url}/{later[-1].cluster}", later[-1])
 
 
@@ -238,7 +97,8 @@ def test_a_backup_with_any_file_damaged_or_missing_is_refused_by_that_files_name
     old, url = sites(), folder.as_uri()
     last = old.pass_epochs(3)[-1]
     old.back_up(url)
-    new, files = sites(empty=True), [file for file in folder.rglob("*") if file.is_file()]
+    # A cluster that is told its settings needs no record of the old ones.
+    new, files = sites(empty=True), [file for file in folder.rglob("*") if file.is_file() and file.name != "settings"]
     assert len(files) == 5
     for file, other in zip(files, files[1:] + files[:1], strict=True):
         sound = file.read_bytes()

@@ -36,15 +36,22 @@ pub enum ReplayError {
 
 /// A backup's state, and as much of the later log as has been applied to it.
 pub struct Replay {
-    backup: State,
+    /// What a restore goes back to, unless the replay [only checks](Replay::only_check).
+    origin: Option<Origin>,
+    /// Where the builds stood at the backup.
+    builds: Builds,
     state: State,
-    /// The epochs that have closed since the backup's checkpoint. The state trims them as it goes.
-    closed: BTreeMap<Epoch, EpochRecord>,
     /// The time that is wanted. Without one, it is the end of the log.
     at: Option<Timestamp>,
     /// The first epoch that is not known to have closed by then.
     beyond: Epoch,
     job_changed_at: Option<Epoch>,
+}
+
+struct Origin {
+    backup: State,
+    /// The epochs that have closed since the backup's checkpoint. The state trims them as it goes.
+    closed: BTreeMap<Epoch, EpochRecord>,
 }
 
 impl Replay {
@@ -54,9 +61,18 @@ impl Replay {
         let closed = backup.epochs().filter(|&(epoch, _)| epoch < backup.open_epoch());
         let closed = closed.map(|(epoch, record)| (epoch, record.clone())).collect();
         let (state, beyond) = (backup.clone().keeping_announcements(), backup.unannounced());
-        let mut replay = Replay { backup, state, closed, at, beyond, job_changed_at: None };
+        let (builds, origin) = (backup.builds().clone(), Some(Origin { backup, closed }));
+        let mut replay = Replay { origin, builds, state, at, beyond, job_changed_at: None };
         replay.pass_closed_epochs();
         Ok(replay)
+    }
+
+    /// The same for the latest epoch, but only to learn which that is. It keeps nothing that the log trims,
+    /// and so cannot be restored.
+    pub fn only_check(snapshot: &[u8]) -> Result<Replay, ReplayError> {
+        let state: State = borsh::from_slice(snapshot).map_err(unreadable)?;
+        let (builds, beyond) = (state.builds().clone(), state.open_epoch());
+        Ok(Replay { origin: None, builds, state, at: None, beyond, job_changed_at: None })
     }
 
     /// The state as of the last entry applied.
@@ -81,11 +97,11 @@ impl Replay {
         }
         let commands = Command::all_in(data).map_err(unreadable)?;
         for event in apply(&mut self.state, *at, data, commands).events {
-            if let StateEvent::Closed(epoch) = event {
-                self.closed.extend(self.state.epoch(epoch).map(|it| (epoch, it.clone())));
+            if let (StateEvent::Closed(epoch), Some(origin)) = (event, &mut self.origin) {
+                origin.closed.extend(self.state.epoch(epoch).map(|it| (epoch, it.clone())));
             }
         }
-        let (then, now) = (self.backup.builds(), self.state.builds());
+        let (then, now) = (&self.builds, self.state.builds());
         if now.current != then.current && !now.is_on_trial() {
             self.job_changed_at.get_or_insert(now.job_since);
         }
@@ -123,18 +139,19 @@ impl Replay {
     /// The state as it was when the epoch to restore closed, with the backup's checkpoint.
     pub(crate) fn rewind(self, cluster: ClusterId) -> Result<SalvagedState, ReplayError> {
         let (epoch, mut state) = (self.epoch()?, SalvagedState::new(self.state));
-        state.rewind_to(epoch, cluster, (SalvagedState::new(self.backup), self.closed));
+        let Origin { backup, closed } = self.origin.expect("it was not begun only to check");
+        state.rewind_to(epoch, cluster, (SalvagedState::new(backup), closed));
         Ok(state)
     }
 
     /// Where the builds stood when the backup was made.
     pub fn builds(&self) -> &Builds {
-        self.backup.builds()
+        &self.builds
     }
 
     /// How many workers saved the backup's checkpoint, if it has one.
     pub fn workers(&self) -> Option<u32> {
-        self.backup.checkpoint()?.workers()
+        self.origin.as_ref()?.backup.checkpoint()?.workers()
     }
 }
 

@@ -48,6 +48,12 @@ impl Restore {
         Ok(Restore { node, successor, formation, state, end })
     }
 
+    /// For a build that may find its state in the checkpoint only as it computes an epoch: it then gives no
+    /// answer about the epochs that the checkpoint covers.
+    pub fn answer_only_after_checkpoint(&mut self) {
+        self.state.answer_only_from(self.state.first_epoch());
+    }
+
     /// The new cluster's id.
     pub fn cluster(&self) -> ClusterId {
         self.formation.cluster

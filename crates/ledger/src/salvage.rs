@@ -22,7 +22,7 @@ use crate::state::MissingBatch;
 use crate::state::salvaged::SalvagedState;
 use crate::successor::Successor;
 use crate::survivors::{StoredLog, Survivor};
-use crate::{Batch, BlobId, ClusterId, Config, NodeId, StateEvent};
+use crate::{Batch, BlobId, ClusterId, Config, NodeId, State, StateEvent};
 
 /// Why nothing was salvaged.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -105,13 +105,18 @@ pub struct SalvageReport {
     pub lost_checkpoint: Option<LostCheckpoint>,
     /// How many batches after the checkpoint were kept.
     pub kept_batches: usize,
-    /// Those that the log names, and that cannot be decoded or are unconfirmed.
+    /// Those that the log names, and that cannot be decoded, are unconfirmed, or would lose their order.
     pub missing_batches: Vec<MissingBatch>,
     /// How many of those can be decoded, and were left out as [unconfirmed](Salvage::keep_unconfirmed).
     pub unconfirmed_batches: usize,
-    /// The epoch that is open again, because a missing batch was pinned to it. Later ones keep their
+    /// The epoch that is open again, because a missing batch belongs in it. Later ones keep their
     /// batches, and must be closed again too.
     pub reopened: Option<Epoch>,
+    /// Whether the results would be wrong for good if that epoch closed before its batches are back.
+    pub must_stay_open: bool,
+    /// If a later log was [passed over](Salvage::falls_back_from), the epoch that was open at its end.
+    /// All that it had beyond this one is missing, and is not listed.
+    pub missing_through: Option<Epoch>,
 }
 
 /// A salvage under way: [`begin`](Salvage::begin), [`recode`](Salvage::recode) each of the
@@ -128,6 +133,11 @@ pub struct Salvage {
     unconfirmed: BTreeSet<(Epoch, u32)>,
     /// By folder, the node whose fragments it seems to hold.
     owners: BTreeMap<usize, NodeId>,
+    /// The place of the best log among those given, and its node.
+    best: (usize, NodeId),
+    ordered_inputs: BTreeSet<String>,
+    keeps_votes: bool,
+    missing_through: Option<Epoch>,
 }
 
 impl Salvage {
@@ -182,7 +192,44 @@ impl Salvage {
         }
         let (successor, owners) = (Successor::new(config), BTreeMap::new());
         let (old_cluster, state, end) = (best.cluster, SalvagedState::new(state), best.end());
-        Ok(Self { successor, old_cluster, state, end, committed_open, unconfirmed, owners })
+        Ok(Self {
+            successor,
+            old_cluster,
+            state,
+            end,
+            committed_open,
+            unconfirmed,
+            owners,
+            best: (best.number, best.node),
+            ordered_inputs: BTreeSet::new(),
+            keeps_votes: false,
+            missing_through: None,
+        })
+    }
+
+    /// The old cluster's state, where the best log ends.
+    pub fn old_state(&self) -> &State {
+        &self.state
+    }
+
+    /// The place of that log among those that were given, and the node that wrote it.
+    pub fn best_log(&self) -> (usize, NodeId) {
+        self.best
+    }
+
+    /// Names the inputs whose rows mean something else if they move to another epoch than their neighbours.
+    pub fn keep_order_of(&mut self, inputs: BTreeSet<String>) {
+        self.ordered_inputs = inputs;
+    }
+
+    /// Keeps the votes to close the open epoch. That is right only if no batch can be missing.
+    pub fn keep_votes(&mut self) {
+        self.keeps_votes = true;
+    }
+
+    /// Notes that a log which reached the `open` epoch was left out, since its checkpoint is unreadable.
+    pub fn falls_back_from(&mut self, open: Epoch) {
+        self.missing_through = Some(open);
     }
 
     /// How many nodes the old cluster relied on in the end.
@@ -252,28 +299,39 @@ impl Salvage {
         let (last_seen_open, lost_checkpoint) = (self.committed_open, self.lost_checkpoint());
         let is_decoded = |batch: &Batch| self.successor.has(batch.blob);
         let is_unconfirmed = |batch: &Batch| self.unconfirmed.contains(&(batch.epoch, batch.index));
-        let batches = self.state.epochs().flat_map(|(_, record)| &record.batches);
-        let is_missing = |batch: &Batch| !is_decoded(batch) || is_unconfirmed(batch);
-        let missing = Vec::from_iter(batches.filter(|it| is_missing(it)));
-        let unconfirmed_batches = missing.iter().filter(|it| is_decoded(it)).count();
-        // A producer that pinned a batch can send it again only if that epoch is open.
-        let first_pinned = missing.iter().find(|it| it.is_pinned).map(|it| it.epoch);
-        let reopened = first_pinned.filter(|&epoch| epoch < self.state.open_epoch());
+        let is_lost = |batch: &Batch| !is_decoded(batch) || is_unconfirmed(batch);
+        let batches = || self.state.epochs().flat_map(|(_, record)| &record.batches);
+        let readable_batches = batches().filter(|it| !is_lost(it)).count();
+        let unconfirmed_batches = batches().filter(|it| is_lost(it) && is_decoded(it)).count();
+        let ordered = batches().filter(|it| self.ordered_inputs.contains(&it.input));
+        let ordered = BTreeSet::from_iter(ordered.map(|it| it.epoch));
+        // Without the checkpoint, what is kept shares one epoch, and comes before all earlier input.
+        let disordered_from = lost_checkpoint.and(ordered.first());
+        let is_missing =
+            |it: &Batch| is_lost(it) || disordered_from.is_some_and(|&first| it.epoch >= first);
+        // A batch can go back to the epoch to which it was pinned, or in which it has its place among
+        // ordered rows, only if that epoch is open.
+        let has_a_place = |it: &Batch| ordered.last().is_some_and(|&last| it.epoch <= last);
+        let holes = || batches().filter(|it| is_missing(it) && it.epoch < self.state.open_epoch());
+        let reopened = holes().find(|it| it.is_pinned || has_a_place(it)).map(|it| it.epoch);
+        let must_stay_open = lost_checkpoint.is_none() && holes().any(has_a_place);
         let missing_batches = self.state.drop_batches(formation.cluster, is_missing);
+        if !self.keeps_votes {
+            self.state.forget_votes();
+        }
         if let Some(epoch) = reopened {
             self.state.reopen(epoch);
         }
         let kept_batches = self.state.epochs().map(|(_, record)| record.batches.len()).sum();
         let has_checkpoint = self.state.checkpoint().is_some() && lost_checkpoint.is_none();
         let has_lost_any = lost_checkpoint.is_some() || !missing_batches.is_empty();
-        if has_lost_any && !has_checkpoint && kept_batches + unconfirmed_batches == 0 {
+        if has_lost_any && !has_checkpoint && readable_batches + unconfirmed_batches == 0 {
             return Err(SalvageError::NothingReadable);
         }
         let mut unchanged_before =
             missing_batches.iter().map(|it| it.epoch).fold(self.committed_open, Epoch::min);
         if let Some(checkpoint) = lost_checkpoint {
             if !may_lose_checkpoint {
-                let readable_batches = kept_batches;
                 return Err(SalvageError::CheckpointUnreadable { checkpoint, readable_batches });
             }
             (self.state, unchanged_before) = (self.state.into_one_epoch(), Epoch(0));
@@ -291,6 +349,8 @@ impl Salvage {
             missing_batches,
             unconfirmed_batches,
             reopened: reopened.filter(|_| lost_checkpoint.is_none()),
+            must_stay_open,
+            missing_through: self.missing_through,
         };
         Ok((logs, report))
     }

@@ -23,7 +23,7 @@ pub(crate) struct Survivor {
     /// Its place among the logs that were given.
     pub number: usize,
     pub cluster: ClusterId,
-    node: NodeId,
+    pub node: NodeId,
     log: Log,
     /// The state that its entries follow.
     snapshot: State,

@@ -10,12 +10,16 @@
 //! | `backup` | Begins a backup, copies this node's shares of any, and writes the manifest. |
 //! | `segments` | Copies this node's part of the archive's log and input. |
 //! | `keeper`, `expiry` | One node's duties: periodic backups, room on the disks, deleting old files. |
+//! | `audit` | The keeper's check that a restore would find what the ledger counts as archived. |
+//! | `fork` | Keeps a cluster whose disks were put back in time from writing over its later history. |
 //! | `search`, `restore` | Finds an epoch in a store, and makes this node's folder from it. |
 //! | `sharing` | Divides a restore's reading between the nodes. |
 
+mod audit;
 mod backup;
 mod copier;
 mod expiry;
+mod fork;
 mod keeper;
 mod layout;
 mod report;

@@ -4,6 +4,7 @@ mod address;
 mod archive;
 mod committed;
 mod epoch_every;
+mod inherited;
 mod keep;
 mod store_url;
 mod timing;
@@ -21,6 +22,7 @@ pub use self::address::Address;
 pub use self::archive::ArchiveSettings;
 pub use self::committed::Committed;
 pub use self::epoch_every::EpochEvery;
+pub use self::inherited::Inherited;
 pub use self::keep::Keep;
 pub use self::store_url::StoreUrl;
 pub use self::timing::{Time, Timing};
@@ -33,6 +35,8 @@ use crate::rows::Ids;
 pub const CONFIG_FORMAT: u32 = 2;
 pub(crate) const MAX_NODES: usize = tidewater_ledger::MAX_NODES as usize;
 const MAX_WORKERS: u32 = 16_384;
+/// An empty file beside `cluster.toml`, which says that nobody has chosen its `epoch_every`.
+pub const DEFAULT_TIMER_NOTE: &str = "form.default-timer";
 
 /// The contents of `cluster.toml`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -166,6 +170,24 @@ impl Config {
     pub fn save(&self) -> Result<()> {
         let head = "# Give every node this same file. Edit only addresses, tokens, timings and the archive.\n";
         durable::write(&self.path(), &format!("{head}{}", toml::to_string(self)?))
+    }
+
+    /// What a cluster that is made from this one inherits.
+    pub fn inherited(&self) -> Inherited {
+        let Config { epoch_every, keep, keep_bytes, .. } = *self;
+        Inherited { epoch_every: Some(epoch_every), keep, keep_bytes }
+    }
+
+    /// This configuration, with the `old` cluster's settings in place of those that nobody has chosen.
+    pub fn inheriting(&self, old: Inherited) -> Result<Config> {
+        let is_chosen =
+            self.epoch_every != EpochEvery::SECOND || !self.dir.join(DEFAULT_TIMER_NOTE).exists();
+        let epoch_every = is_chosen.then_some(self.epoch_every).or(old.epoch_every).context(
+            "the old cluster has left no record of when its epochs closed; make the new one again in a \
+             new folder, with the old `--epoch-every` and any `--keep` and `--keep-bytes`",
+        )?;
+        let (keep, keep_bytes) = (self.keep.or(old.keep), self.keep_bytes.or(old.keep_bytes));
+        Ok(Config { epoch_every, keep, keep_bytes, ..self.clone() })
     }
 
     /// Whether no node can be reached from another machine.

@@ -12,6 +12,7 @@ mod log;
 mod log_file;
 mod log_scrub;
 mod migration;
+mod notes;
 mod offline;
 mod quarantine;
 mod release;
@@ -43,6 +44,7 @@ use self::fragments::{Fragments, Tail};
 use self::log::Log;
 use self::log_scrub::{ScrubRequest, ScrubbedLog};
 pub use self::migration::{read_log, replace_log};
+pub(crate) use self::notes::{is_unused_folder_of, note_run, settings_of};
 pub(crate) use self::offline::{NewFolder, OldFolder};
 pub(crate) use self::release::released_at;
 pub use self::release::{

@@ -4,14 +4,17 @@
 //! salvage that fails or is killed leaves nothing that looks like a cluster, and can be run again.
 
 use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tidewater_ledger::{NodeId, Salvage, SalvageError, SalvageReport};
+use tidewater_progress::Epoch;
 
-use crate::disk::{NewFolder, OldFolder, Owner, check_ids_of, released_at};
+use crate::disk::{
+    NewFolder, OldFolder, Owner, check_ids_of, is_unused_folder_of, released_at, settings_of,
+};
 use crate::security::random_bytes;
-use crate::{Config, Job, durable};
+use crate::{Config, Inherited, Job, durable};
 
 /// The working folder, beside `cluster.toml`. It is left behind only by a salvage that was killed.
 pub const UNFINISHED_SALVAGE: &str = "salvage.partial";
@@ -31,7 +34,7 @@ pub struct SalvageOptions {
 }
 
 /// Writes a data folder for every node of `config`, at `node-I` beside it, from the `survivors` of a
-/// lost cluster. Those are only read.
+/// lost cluster. Those are only read. It also saves the settings that `config` inherits.
 /// No folder gets its name until `record` has kept the report, which alone says what is missing.
 pub fn salvage(
     job: &Job,
@@ -40,7 +43,7 @@ pub fn salvage(
     options: SalvageOptions,
     record: impl FnOnce(&SalvageReport) -> Result<()>,
 ) -> Result<SalvageReport> {
-    let names = Vec::from_iter((0..config.nodes.len()).map(|id| format!("node-{id}")));
+    let names = folder_names(config);
     for path in names.iter().map(|name| config.dir.join(name)) {
         ensure!(!path.exists(), "{} exists; run `init` in a new folder", path.display());
     }
@@ -52,7 +55,7 @@ pub fn salvage(
     durable::private::create_dir(&working)?;
     File::open(&config.dir)?.sync_all()?;
     let drafts = Vec::from_iter(names.iter().map(|name| working.join(name)));
-    let outcome = write(job, config, survivors, &working, &drafts, options)
+    let outcome = write_latest(job, config, survivors, &drafts, options)
         .and_then(|report| record(&report).map(|()| report));
     if outcome.is_ok() {
         for (draft, name) in drafts.iter().zip(&names) {
@@ -64,29 +67,100 @@ pub fn salvage(
     outcome
 }
 
-fn write(
+/// Takes back the folders that a salvage had given their names when it was killed, so that it can be run
+/// again. One on which a node has run stays.
+pub fn take_back_unused_folders(config: &Config) -> Result<()> {
+    let working = config.dir.join(UNFINISHED_SALVAGE);
+    let mut names = folder_names(config);
+    names.retain(|name| config.dir.join(name).exists());
+    if names.iter().all(|name| is_unused_folder_of(&config.dir.join(name), &config.name)) {
+        for name in names {
+            durable::create_dir_all(&working)?;
+            fs::rename(config.dir.join(&name), working.join(name))?;
+        }
+    }
+    Ok(())
+}
+
+fn folder_names(config: &Config) -> Vec<String> {
+    (0..config.nodes.len()).map(|id| format!("node-{id}")).collect()
+}
+
+/// The logs whose checkpoints cannot be decoded, best first: the place of each, and its open epoch.
+type PassedOver = Vec<(usize, Epoch)>;
+
+/// Goes by the best log whose checkpoint can be decoded. A node that stopped before the others has no
+/// fragments of their last checkpoint, but they may still have those of its own.
+fn write_latest(
     job: &Job,
     config: &Config,
     survivors: &[PathBuf],
-    working: &Path,
     drafts: &[PathBuf],
     options: SalvageOptions,
 ) -> Result<SalvageReport> {
+    let (mut passed_over, mut first_error) = (PassedOver::new(), None);
+    loop {
+        let error = match write(job, config, (survivors, &mut passed_over), drafts, options) {
+            Ok(report) => return Ok(report),
+            Err(error) => error,
+        };
+        match error.downcast_ref() {
+            Some(SalvageError::CheckpointUnreadable { .. } | SalvageError::NothingReadable) => {}
+            Some(SalvageError::NoLog) => return Err(first_error.unwrap_or(error)),
+            _ => return Err(error),
+        }
+        first_error.get_or_insert(error);
+        drafts.iter().try_for_each(fs::remove_dir_all)?;
+    }
+}
+
+/// Leaves out the logs that are `passed_over`, and adds the one that it goes by.
+fn write(
+    job: &Job,
+    config: &Config,
+    (survivors, passed_over): (&[PathBuf], &mut PassedOver),
+    drafts: &[PathBuf],
+    options: SalvageOptions,
+) -> Result<SalvageReport> {
+    let working = &config.dir.join(UNFINISHED_SALVAGE);
     let open = |path: &PathBuf| {
         check_ids_of(path, &config.ids)
             .and_then(|()| OldFolder::open(path))
             .with_context(|| format!("cannot salvage {}", path.display()))
     };
-    let (old, logs): (Vec<_>, Vec<_>) = survivors.iter().map(open).collect::<Result<_>>()?;
+    let (old, mut logs): (Vec<_>, Vec<_>) = survivors.iter().map(open).collect::<Result<_>>()?;
+    passed_over.iter().for_each(|&(place, _)| logs[place].clear());
     let fingerprint = config.fingerprint(&job.name);
     let mut settings = tidewater_ledger::Config::new(NodeId(0), drafts.len() as u32);
     settings.fingerprint = fingerprint;
     let mut salvage = Salvage::begin(&logs, settings, config.workers)
         .map_err(|error| with_folders(error, survivors))?;
-    ensure!(
-        !options.is_growth || salvage.old_voter_count() == 1,
-        "this folder is one of a cluster of several nodes; start its node again, and use `add-node`"
-    );
+    let ((place, node), state) = (salvage.best_log(), salvage.old_state());
+    // A log from before the first checkpoint has too little to be chosen unasked.
+    ensure!(passed_over.is_empty() || state.checkpoint().is_some(), SalvageError::NoLog);
+    passed_over.push((place, state.open_epoch()));
+    let recorded = settings_of(&survivors[place]);
+    let mut inherited = Inherited::of_old_cluster(recorded.as_deref(), state);
+    if options.is_growth {
+        ensure!(
+            salvage.old_voter_count() == 1,
+            "this folder is one of a cluster of several nodes; start its node again, and use `add-node`"
+        );
+        ensure!(
+            state.membership().is_voter(node),
+            "this is the folder of node {node}, which has been removed; name that of the node that is left"
+        );
+        // It has the old `cluster.toml`, which may have been edited since the node ran.
+        inherited = config.inherited();
+        salvage.keep_votes();
+    }
+    let heir = config.inheriting(inherited)?;
+    if let [(_, open), _, ..] = passed_over[..] {
+        salvage.falls_back_from(open);
+    }
+    // Rows with a `delta` are summed, in whichever epochs they come.
+    let ordered = job.inputs.iter().filter(|(_, input)| !input.columns.contains(&"delta"));
+    salvage.keep_order_of(ordered.map(|(name, _)| name.clone()).collect());
     if options.keeps_unconfirmed {
         salvage.keep_unconfirmed();
     }
@@ -124,6 +198,17 @@ fn write(
         "{} batches in this folder are damaged; `salvage` can make a new cluster without them",
         report.missing_batches.len()
     );
+    if let Some(epoch) = report.reopened.filter(|_| report.must_stay_open) {
+        ensure!(
+            heir.epoch_every.0.is_none(),
+            "epoch {epoch} lacks a batch that must come before later ones, and a timer would close it \
+             too soon; run `init` in a new folder with `--epoch-every manual`, and see docs/runbook.md \
+             for when to put the timer back"
+        );
+    }
+    if heir.inherited() != config.inherited() {
+        heir.save()?;
+    }
     new.iter_mut().try_for_each(NewFolder::flush).with_context(cannot_write)?;
     for ((folder, mut log), draft) in new.into_iter().zip(logs).zip(drafts) {
         // One that is to be copied to its host stays behind, and could not tell that it had grown old.

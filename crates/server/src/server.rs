@@ -202,6 +202,7 @@ impl Parts {
             Staged::open(&options.data, &owner).context("cannot move to the restored folder")?;
         let staged = Arc::new(staged);
         let (disk, stored) = Disk::open(&options.data, &owner, &metrics.syncs, report)?;
+        crate::disk::note_run(&options.data, &config.inherited().to_text());
         let (for_clients, for_peers) = (os::bind(&addresses.http)?, os::bind(&addresses.peer)?);
         socket2::SockRef::from(&for_clients).set_recv_buffer_size(UPLOAD_WINDOW_BYTES)?;
 
@@ -281,7 +282,7 @@ impl Parts {
         let to_node = (events.clone(), view.subscribe());
         let archive = ArchiveTasks::start(
             (id, &config.ids.describe(&job.name)),
-            config.archive.clone(),
+            &config,
             restorer.clone(),
             to_node,
         )?;

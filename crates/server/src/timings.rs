@@ -169,8 +169,10 @@ pub(crate) const RETRY_STORE_FOR: Duration = Duration::from_secs(5);
 pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The archive's pause after a failure, so that an outage does not fill the log with reports.
 pub(crate) const RETRY_ARCHIVE_AFTER: Duration = Duration::from_secs(3);
-/// A segment's work passes to other nodes this often, since only one node may be cut off from the store.
-pub(crate) const PASS_ON_SEGMENT_EVERY: Duration = Duration::from_secs(10);
+/// How often the keeper reads back what the archive has gained. Segments are cut no more often.
+pub(crate) const AUDIT_ARCHIVE_EVERY: Duration = Duration::from_secs(1);
+/// A share of copying passes to another node this often, since only one node may be cut off from the store.
+pub(crate) const PASS_ON_COPYING_EVERY: Duration = Duration::from_secs(10);
 /// An archive that is this far behind is reported as failing, and is ended if the disks run short.
 pub(crate) const LATE_ARCHIVE: Duration = Duration::from_secs(10);
 

@@ -238,7 +238,7 @@ impl FormedNote<'_> {
     }
 
     pub(crate) fn leave(&self) -> Result<()> {
-        Permit::use_up(self.0)?;
-        durable::write(&self.path(), "")
+        durable::write(&self.path(), "")?;
+        Permit::use_up(self.0)
     }
 }

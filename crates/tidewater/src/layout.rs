@@ -1,11 +1,12 @@
 //! From a few flags to a whole configuration, for `init`, `up`, `grow`, `add-node` and local clusters.
 
+use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tidewater_server::{
-    Address, ArchiveSettings, CONFIG_FORMAT, Config, EpochEvery, Ids, Keep, NodeAddresses, Timing,
-    durable, random_bytes,
+    Address, ArchiveSettings, CONFIG_FORMAT, Config, DEFAULT_TIMER_NOTE, EpochEvery, Ids, Keep,
+    NodeAddresses, Timing, durable, random_bytes,
 };
 
 use crate::permit::Permit;
@@ -121,10 +122,18 @@ impl Layout {
         let path = config.path();
         ensure!(!path.exists(), "{} already exists; choose another folder", path.display());
         durable::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
-        if !self.hosts.is_empty() && !self.insecure {
-            tidewater_server::secure(&mut config)?;
+        let is_secure = !self.hosts.is_empty() && !self.insecure;
+        if is_secure {
+            clear_unused_secrets(&config)?;
         }
         Permit::issue(&config)?;
+        if is_secure {
+            tidewater_server::secure(&mut config)?;
+        }
+        match self.epoch_every {
+            None => durable::write(&dir.join(DEFAULT_TIMER_NOTE), "")?,
+            Some(_) => _ = fs::remove_file(dir.join(DEFAULT_TIMER_NOTE)),
+        }
         config.save()?;
         Ok(config)
     }
@@ -196,4 +205,16 @@ impl Layout {
         ];
         flags.into_iter().find_map(|(flag, differs)| differs.then_some(flag))
     }
+}
+
+/// Deletes the secrets of a command that was killed before it wrote `cluster.toml`. Its permit, which is
+/// written first, shows that they are its own. Any others are refused.
+fn clear_unused_secrets(config: &Config) -> Result<()> {
+    let secrets = ["ca.key", "read.token", "write.token", "admin.token"];
+    for path in secrets.map(|name| config.dir.join(name)).iter().filter(|it| it.exists()) {
+        let shown = path.display();
+        ensure!(Permit::read(config).is_unspent(), "{shown} already exists; choose another folder");
+        fs::remove_file(path).with_context(|| format!("cannot delete {shown}"))?;
+    }
+    Ok(())
 }

@@ -46,6 +46,11 @@ impl Permit {
         self.uses.is_some()
     }
 
+    /// Whether it is the original, and has been spent on nothing.
+    pub(crate) fn is_unspent(&self) -> bool {
+        self.uses.as_ref().is_some_and(Vec::is_empty)
+    }
+
     /// Fails unless it is unspent, or was spent on this `purpose` by a command that did not finish.
     pub(crate) fn check(&self, purpose: &str) -> Result<()> {
         let dir = self.dir.display();
@@ -66,7 +71,7 @@ impl Permit {
     /// Must come before the cluster is made, so that a command which is killed has spent it too.
     pub(crate) fn spend_on(&mut self, purpose: &str) -> Result<()> {
         self.check(purpose)?;
-        if self.uses.as_ref().is_some_and(Vec::is_empty) {
+        if self.is_unspent() {
             note_use(&self.dir, purpose)?;
             // Another command may have appended first.
             self.uses = read_uses(&self.dir).map(|uses| uses.into_iter().take(1).collect());

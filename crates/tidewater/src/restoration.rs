@@ -3,13 +3,15 @@
 //! Node 0 chooses the epoch, and the others are told exactly what it has read, since an archive may
 //! still be growing. No cluster is formed until all have a whole folder, under one id.
 
-use std::fs;
 use std::path::PathBuf;
+use std::{fmt, fs};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidewater_server::{Config, RestorePoint, RestoreProgress, RestoreRequest, StoreUrl, durable};
+use tidewater_server::{
+    Config, Inherited, Keep, RestorePoint, RestoreProgress, RestoreRequest, StoreUrl, durable,
+};
 
 use crate::client::{Client, Error};
 
@@ -48,7 +50,23 @@ pub(crate) enum Stage {
     Ready(String),
 }
 
+/// The nodes run with defaults where the old cluster had settings of its own. This is what they need.
+#[derive(Debug)]
+pub(crate) struct NeedsSettings(pub(crate) Config);
+
+impl fmt::Display for NeedsSettings {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "the old cluster had settings that `init` was not given; run it again in a new folder with \
+             `{}`, or with the values that you want instead",
+            self.0.inherited().flags()
+        )
+    }
+}
+
 pub(crate) struct Restoration {
+    config: Config,
     from: StoreUrl,
     at: Option<String>,
     same_as: Option<String>,
@@ -74,7 +92,15 @@ impl Source {
         let same_as =
             self.same_as.as_ref().map(|it| crate::comparison::require_same_results(job, it));
         let (same_as, attempt) = (same_as.transpose()?, fastrand::u32(..));
-        Ok(Some(Restoration { from, at, same_as, attempt, record, restored }))
+        Ok(Some(Restoration {
+            config: config.clone(),
+            from,
+            at,
+            same_as,
+            attempt,
+            record,
+            restored,
+        }))
     }
 }
 
@@ -90,6 +116,7 @@ impl Restoration {
             Err(silence) => return Ok(Stage::Waiting(silence)),
         };
         let Some(point) = first.point.clone() else { return Ok(Stage::Reading(0)) };
+        self.check_settings(first.settings)?;
         let request =
             RestoreRequest { from: point.backup.clone(), through: Some(point.through), ..request };
         let others = nodes.iter().enumerate().skip(1).map(|(id, it)| self.ask(id, it, &request));
@@ -130,6 +157,14 @@ impl Restoration {
                  in a new folder, and start its nodes on empty data folders"
             )
         })
+    }
+
+    /// A longer `keep` than the `old` one loses nothing, and so is no reason to start again.
+    fn check_settings(&self, old: Inherited) -> Result<()> {
+        let keep = old.keep.filter(|it| it.0 > Keep::default().0);
+        let heir = self.config.inheriting(Inherited { keep, ..old })?;
+        ensure!(heir.inherited() == self.config.inherited(), NeedsSettings(heir));
+        Ok(())
     }
 
     /// The inner error is for a node that may answer later.

@@ -498,6 +498,15 @@ impl Builds {
         }
     }
 
+    /// For a restore: takes any history that the current build went on to begin, as `later` has it.
+    pub(super) fn take_history_from(&mut self, later: &Builds) {
+        let is_own = |it: &&History| (it.since, it.build) == (self.job_since, self.current);
+        if let Some(&history) = later.histories.get(self.histories.len()).filter(is_own) {
+            self.histories.push(history);
+            self.feed_since = history.since;
+        }
+    }
+
     /// For a salvage, which has taken back the announcements from some epoch on.
     pub(super) fn forget_retracted(&mut self, context: &mut Context) {
         let unannounced = context.announcements.unannounced();

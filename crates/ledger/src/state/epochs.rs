@@ -295,15 +295,19 @@ impl Epochs {
         self.bytes = self.records.values().map(|record| record.bytes).sum();
     }
 
+    /// For a salvage or a restore, which may lack batches that a vote was cast after.
+    pub fn forget_votes(&mut self) {
+        self.votes = None;
+    }
+
     /// For a salvage: takes out the batches that are lost, and frees their ids to be sent again.
-    /// The old nodes' votes and cuts go too.
+    /// The old nodes' cuts go too.
     pub fn salvage(
         &mut self,
         cluster: ClusterId,
         is_lost: impl Fn(&Batch) -> bool,
     ) -> Vec<MissingBatch> {
         let mut missing = Vec::new();
-        self.votes = None;
         self.ids.inherit(cluster);
         for (&epoch, record) in &mut self.records {
             record.ids.iter().for_each(|&(id, contents)| self.ids.recall(id, epoch, contents));

@@ -270,6 +270,11 @@ impl State {
         self.times.kept_from()
     }
 
+    /// The [`Config::keep`](crate::Config::keep) of the latest leader. Logs of format 15 have none.
+    pub fn keep(&self) -> Option<std::time::Duration> {
+        self.times.keep()
+    }
+
     /// The first epoch that has not been announced.
     pub fn unannounced(&self) -> Epoch {
         self.announcements.unannounced()
@@ -447,7 +452,8 @@ impl State {
         Draft::of(&self.epochs, &self.times)
     }
 
-    pub(crate) fn clock(&self) -> u64 {
+    /// The ledger's own clock. It ticks once a second while there is a leader, whatever the time of day.
+    pub fn clock(&self) -> u64 {
         self.clock
     }
 

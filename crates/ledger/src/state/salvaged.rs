@@ -9,6 +9,7 @@ use std::ops::Deref;
 use tidewater_progress::Epoch;
 
 use super::State;
+use super::bookmarks::{Bookmark, Bookmarks};
 use super::catalog::Catalog;
 use super::changes::{Batch, Changes};
 use super::checkpoints::Checkpoints;
@@ -19,6 +20,9 @@ use super::runs::Runs;
 use super::transition::announce;
 use crate::code::Coding;
 use crate::{BlobId, Build, ClusterId};
+
+/// The bookmark that marks epochs as partial, until the input of a lost checkpoint has been loaded again.
+pub const SALVAGE_BOOKMARK: &str = "loading-salvage";
 
 /// A state to which no more of its log will be applied.
 pub(crate) struct SalvagedState(State);
@@ -42,6 +46,12 @@ impl SalvagedState {
         self.0.change_checkpoints(changes, Checkpoints::seal);
         announce(&mut self.0, changes);
         self.follow_builds();
+    }
+
+    /// Drops the votes to close the open epoch.
+    pub fn forget_votes(&mut self) {
+        self.0.epochs.forget_votes();
+        self.0.times.forget_votes();
     }
 
     /// Takes out the batches that the new `cluster` will lack, and frees their ids to be sent again.
@@ -82,12 +92,13 @@ impl SalvagedState {
         (mut backup, mut closed): (SalvagedState, BTreeMap<Epoch, EpochRecord>),
     ) {
         self.stop_work();
+        self.forget_votes();
         backup.stop_work();
+        backup.0.builds.take_history_from(&self.0.builds);
         let state = &mut self.0;
         (state.checkpoints, state.builds) = (backup.0.checkpoints, backup.0.builds);
         state.earlier_bookmarks.undo_from(epoch.next(), &mut state.bookmarks);
         state.announcements.retract_from(epoch.next());
-        state.times.forget_votes();
         state.epochs.put_back(closed.split_off(&epoch.next()));
         state.epochs.age_ids(Epoch(0), epoch.next());
         let earlier = state.earlier_bookmarks.clone();
@@ -104,8 +115,13 @@ impl SalvagedState {
         let builds = &mut self.0.builds;
         (builds.fence, builds.failure) = (None, None);
         if std::mem::replace(&mut builds.current, build) != build {
-            builds.job_since = builds.job_since.max(latest);
+            self.answer_only_from(latest);
         }
+    }
+
+    /// Has the build work out no answer about the epochs before this one.
+    pub fn answer_only_from(&mut self, epoch: Epoch) {
+        self.0.builds.job_since = self.0.builds.job_since.max(epoch);
     }
 
     /// A state with nothing but this one's batches, all in the open epoch 0. Without the checkpoint
@@ -114,7 +130,14 @@ impl SalvagedState {
         let State { applied, clock, settings, epochs, access, .. } = self.0;
         let settings = ClusterSettings { secret: settings.secret, ..Default::default() };
         let epochs = epochs.into_one_epoch();
-        Self(State { applied, clock, settings, epochs, access, ..State::new(1) })
+        let mut bookmarks = Bookmarks::default();
+        let mark = Bookmark {
+            name: SALVAGE_BOOKMARK.into(),
+            version: 1,
+            value: "the input from before the salvage".into(),
+        };
+        bookmarks.set(mark, Epoch(0), Epoch(0)).expect("it is the first bookmark");
+        Self(State { applied, clock, settings, epochs, access, bookmarks, ..State::new(1) })
     }
 
     /// Forgets the old nodes and all that they were in the middle of. Every blob that is still

@@ -86,6 +86,11 @@ impl Times {
         self.closed.extend(at.map(|at| (epoch, at)));
     }
 
+    /// For how long the last leader to log a time was set to keep epochs.
+    pub fn keep(&self) -> Option<Duration> {
+        self.clock.map(|_| Duration::from_secs(self.keep_seconds.into()))
+    }
+
     pub fn clock(&self) -> Option<Timestamp> {
         self.clock
     }
@@ -95,7 +100,7 @@ impl Times {
         self.clock.filter(|_| !self.is_replaying)
     }
 
-    /// For a restore: forgets the time that was asked for an epoch which it drops.
+    /// For a salvage or a restore: forgets the time that the votes which it drops have asked for.
     pub fn forget_votes(&mut self) {
         self.asked = None;
     }

@@ -1,6 +1,7 @@
 //! Making a backup. One node begins it and writes its manifest, and every node copies some of its blobs.
 //!
 //! The invariant is that a manifest is written only after all its blobs have been seen in the store.
+//! Shares pass from node to node, so only the one that is to write the manifest must reach the store.
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -17,8 +18,11 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::copier::{Copier, node_in_turn};
-use super::layout::{self, BLOBS, BackupName, LATEST, Manifest, blob_name};
-use crate::timings::{LOOK_FOR_COPIES_EVERY, RENEW_BACKUP_EVERY};
+use super::fork::ensure_one_history;
+use super::layout::{self, BLOBS, BackupName, LATEST, Manifest, SETTINGS, blob_name};
+use crate::timings::{
+    LOOK_FOR_COPIES_EVERY, PASS_ON_COPYING_EVERY, RENEW_BACKUP_EVERY, RETRY_ARCHIVE_AFTER,
+};
 
 /// One blob is fetched while another is being written. This bounds a copier's memory.
 const BLOBS_AT_ONCE: usize = 2;
@@ -70,12 +74,21 @@ impl OwnBackup {
 
     async fn finish(&self) {
         let (id, url) = (self.name.index, &self.url);
-        until_no_share_is_left(&self.copier, id).await;
-        if uncopied_shares(&self.copier, id).await.is_none() {
-            return;
-        }
-        let step = match self.write_manifest().await {
-            Ok(()) => {
+        let copied = async {
+            // Of many nodes, this one may not get a share for minutes, and so not learn of a wrong URL.
+            let reach = async { self.copier.store(url).await?.len_of(LATEST).await };
+            tokio::select! {
+                Err(error) = reach => return Err(error),
+                () = until_no_share_is_left(&self.copier, id) => {}
+            }
+            if uncopied_shares(&self.copier, id).await.is_none() {
+                return Ok(false);
+            }
+            self.write_manifest().await.map(|()| true)
+        };
+        let step = match copied.await {
+            Ok(false) => return,
+            Ok(true) => {
                 info!(id, url, "made a backup");
                 BackupStep::Finish(Transfer::Backup(id))
             }
@@ -88,6 +101,7 @@ impl OwnBackup {
 
     async fn write_manifest(&self) -> Result<()> {
         let store = self.copier.store(&self.url).await?;
+        ensure_one_history(&self.copier, &store).await?;
         let mut unseen = BTreeSet::from_iter(self.blobs.iter().copied().map(blob_name));
         let mut files = store.list(BLOBS, "");
         while let Some(file) = files.try_next().await? {
@@ -96,9 +110,12 @@ impl OwnBackup {
         if let Some(file) = unseen.first() {
             return Err(store.vanished(file));
         }
+        layout::write(&store, SETTINGS, &self.copier.settings.to_text()).await?;
         let manifest = Manifest { job: self.copier.job.clone(), state: self.snapshot.clone() };
         layout::write(&store, &self.name.to_string(), &manifest).await?;
-        layout::write(&store, LATEST, &self.name.to_string()).await
+        // One that began later may have finished first.
+        let latest = BackupName::all_in(&store).await?.into_iter().fold(self.name, Ord::max);
+        layout::write(&store, LATEST, &latest.to_string()).await
     }
 }
 
@@ -119,6 +136,8 @@ struct Share {
     backup: u64,
     url: String,
     number: u32,
+    /// Whether this node began the backup.
+    is_of_own_backup: bool,
     /// With their lengths.
     blobs: Vec<(BlobId, u64)>,
 }
@@ -139,7 +158,12 @@ pub(super) async fn copy_shares(copier: Arc<Copier>) {
                 share: share.number,
                 new_bytes,
             },
-            Err(error) => failure(&copier, share.backup, &error),
+            Err(error) if share.is_of_own_backup => failure(&copier, share.backup, &error),
+            Err(error) => {
+                warn!(why = copier.describe(&error), "leaving a share of a backup to other nodes");
+                sleep(RETRY_ARCHIVE_AFTER).await;
+                continue;
+            }
         };
         copier.report(step).await;
     }
@@ -148,10 +172,12 @@ pub(super) async fn copy_shares(copier: Arc<Copier>) {
 fn own_share(ledger: &Ledger, node: NodeId) -> Option<Share> {
     let (state, reachable) = (ledger.state(), ledger.reachable());
     state.backups().running().iter().find_map(|(&id, backup)| {
-        let is_own = |number| node_in_turn(&reachable, id + u64::from(number)) == Some(node);
+        let turn = id + (state.clock() - backup.began_at) / PASS_ON_COPYING_EVERY.as_secs();
+        let is_own = |number| node_in_turn(&reachable, turn + u64::from(number)) == Some(node);
         let (number, blobs) = backup.shares.uncopied().find(|&(number, _)| is_own(number))?;
         let blobs = blobs.iter().map(|&it| (it, state.blob_bytes(it).expect("it is pinned")));
-        Some(Share { backup: id, url: backup.url.clone(), number, blobs: blobs.collect() })
+        let (url, is_of_own_backup) = (backup.url.clone(), backup.by.node == node);
+        Some(Share { backup: id, url, number, is_of_own_backup, blobs: blobs.collect() })
     })
 }
 

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::store::Store;
+use crate::config::Inherited;
 use crate::events::Events;
 use crate::gateway::{View, give_way};
 use crate::timings::LOOK_FOR_COPIES_EVERY;
@@ -24,6 +25,7 @@ const MOST_OPEN_STORES: usize = 8;
 pub(crate) struct Copier {
     pub(super) node: NodeId,
     pub(super) job: String,
+    pub(super) settings: Inherited,
     pub(super) events: Events,
     pub(super) view: watch::Receiver<View>,
     pub(super) runtime: Handle,

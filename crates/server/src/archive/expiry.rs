@@ -12,7 +12,7 @@ use tidewater_ledger::State;
 
 use super::copier::Copier;
 use super::layout::{self, BLOBS, BackupName, HISTORY, Manifest, SegmentName};
-use super::store::Store;
+use super::store::{Store, Unsound};
 
 /// As many as S3 deletes in one request.
 const DELETED_AT_ONCE: usize = 1000;
@@ -24,16 +24,26 @@ pub(super) async fn delete_expired(copier: &Copier, url: &str, keep: Duration) {
     }
 }
 
-/// Age is counted from the latest backup, so no one node's clock can make everything old.
+/// Age is counted from the latest backup. A backup is old only if the ledger's ticks and the time of day
+/// both say so, and so no clock that jumps can make it old.
 async fn expire(store: &Store, keep: Duration) -> Result<()> {
     let backups = BackupName::all_in(store).await?;
-    let is_old =
-        |it: &&BackupName| backups.last().is_some_and(|last| it.taken + keep <= last.taken);
-    let mut old = Vec::from_iter(backups.iter().take_while(is_old).map(BackupName::to_string));
-    let Some(oldest_kept) = old.pop() else { return Ok(()) };
-    let manifest: Manifest = layout::read(store, &oldest_kept).await?;
-    let state: State = borsh::from_slice(&manifest.state)?;
-    store.delete(old).await?;
+    let Some((&last, earlier)) = backups.split_last() else { return Ok(()) };
+    let (now, mut oldest_kept) = (state_of(store, last).await?.clock(), None);
+    for (place, &backup) in earlier.iter().enumerate() {
+        if backup.taken + keep > last.taken {
+            continue;
+        }
+        match state_of(store, backup).await {
+            Ok(state) if now.saturating_sub(state.clock()) < keep.as_secs() => break,
+            Ok(state) => oldest_kept = Some((place, state)),
+            // Nothing can start from it, so the one before it is still needed.
+            Err(error) if error.is::<Unsound>() => {}
+            Err(error) => return Err(error),
+        }
+    }
+    let Some((place, state)) = oldest_kept else { return Ok(()) };
+    store.delete(earlier[..place].iter().map(BackupName::to_string).collect()).await?;
 
     let without_archive = SegmentName { since: state.applied(), first: 0 };
     let first_needed = SegmentName::next_of(&state).unwrap_or(without_archive).stem();
@@ -41,6 +51,11 @@ async fn expire(store: &Store, keep: Duration) -> Result<()> {
     let is_gone =
         |name: &str| name[BLOBS.len() + 1..].parse().is_ok_and(|it| state.is_gone_for_good(it));
     delete_where(store, BLOBS, is_gone).await
+}
+
+async fn state_of(store: &Store, backup: BackupName) -> Result<State> {
+    let manifest: Manifest = layout::read(store, &backup.to_string()).await?;
+    Ok(borsh::from_slice(&manifest.state)?)
 }
 
 async fn delete_where(store: &Store, folder: &str, is_old: impl Fn(&str) -> bool) -> Result<()> {

@@ -1,5 +1,5 @@
 //! The duties of the *keeper*, which is one reachable node: it begins the archive and its periodic
-//! backups, and gives up any copying that would fill the disks.
+//! backups. Any node gives up copying that would fill its own disk.
 
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use super::copier::Copier;
+use super::fork::ensure_one_history;
 use super::layout::LATEST;
 use super::segments::report_trouble;
 use super::{backup, expiry};
@@ -22,7 +23,7 @@ use crate::timings::{
 const NO_ROOM: &str = "the disks have too little room to keep what the store has yet to take";
 
 /// It is not the leader if there is another, since to begin a backup it must encode the whole state.
-fn is_keeper(ledger: &Ledger, node: NodeId) -> bool {
+pub(super) fn is_keeper(ledger: &Ledger, node: NodeId) -> bool {
     let keeper = ledger.reachable().into_iter().min_by_key(|&it| Some(it) == ledger.leader());
     ledger.availability() == Availability::Ready && keeper == Some(node)
 }
@@ -80,6 +81,7 @@ async fn back_up(copier: &Arc<Copier>, url: &str) -> Result<bool> {
     let answer =
         timeout(LATE_ARCHIVE, async { copier.store(url).await?.len_of(LATEST).await }).await;
     answer.ok().with_context(|| format!("{url} does not answer"))??;
+    ensure_one_history(copier, &copier.store(url).await?).await?;
     let Ok((id, task)) = backup::begin(copier.clone(), url.to_owned(), true).await else {
         return Ok(false);
     };
@@ -92,15 +94,19 @@ async fn back_up(copier: &Arc<Copier>, url: &str) -> Result<bool> {
 pub(super) async fn guard_disks(copier: Arc<Copier>) {
     loop {
         sleep(MEASURE_MACHINE_EVERY).await;
-        let steps = copier.next_work(steps_that_make_room).await;
+        let (steps, is_keeper) = copier.next_work(steps_that_make_room).await;
         let Some(readings) = copier.events.readings().await else { return };
         let Readings { status, room_bytes, fragment_bytes, .. } = readings;
+        // Its node counts as failed already, and must not end every backup until that is mended.
+        if room_bytes == 0 && !is_keeper {
+            continue;
+        }
         let is_full = status.cannot_checkpoint
             || matches!(
                 status.backpressure,
                 Some(Backpressure::Disk | Backpressure::Outgrown { .. })
             );
-        let allowed = if is_full { 0 } else { room_bytes };
+        let allowed = if is_full && is_keeper { 0 } else { room_bytes };
         // The first test spares the control thread a pass over every pinned blob.
         if fragment_bytes > allowed
             && copier.read(|it| it.state().bytes_kept_for_backups()).await > allowed
@@ -113,10 +119,12 @@ pub(super) async fn guard_disks(copier: Arc<Copier>) {
     }
 }
 
-fn steps_that_make_room(ledger: &Ledger, node: NodeId) -> Option<Vec<BackupStep>> {
+/// Also says whether this node is the keeper.
+fn steps_that_make_room(ledger: &Ledger, node: NodeId) -> Option<(Vec<BackupStep>, bool)> {
     let (state, backups) = (ledger.state(), ledger.state().backups());
     let late = backups.archive().filter(|_| state.archive_lag() >= LATE_ARCHIVE.as_secs());
     let end = late.map(|it| BackupStep::EndArchive(it.since, Some(NO_ROOM.into())));
     let failures = backups.running().keys().map(|&id| BackupStep::Fail(id, NO_ROOM.into()));
-    Some(Vec::from_iter(failures.chain(end))).filter(|it| !it.is_empty() && is_keeper(ledger, node))
+    let steps = Vec::from_iter(failures.chain(end));
+    (!steps.is_empty()).then(|| (steps, is_keeper(ledger, node)))
 }

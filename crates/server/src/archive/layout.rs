@@ -6,9 +6,11 @@
 //! CLUSTER/blobs/BLOB                    chunks of a checkpoint, or batches; backups share these
 //! CLUSTER/history/SINCE/FIRST.log       a segment's entries, written after all its input
 //! CLUSTER/history/SINCE/FIRST.N.input   the blobs of one share of that segment
+//! CLUSTER/settings                      what a restored cluster inherits; it may be absent
+//! CLUSTER/forked                        empty, and there once the cluster has been put back in time
 //! ```
 //!
-//! Within one history of a cluster, only `latest` is ever written again with other contents.
+//! Only `latest` and `settings` are ever written again with other contents.
 
 use std::fmt;
 
@@ -22,16 +24,19 @@ use super::store::Store;
 
 pub(super) const BACKUPS: &str = "backups";
 pub(super) const LATEST: &str = "latest";
+pub(super) const SETTINGS: &str = "settings";
+pub(super) const FORKED: &str = "forked";
 pub(super) const BLOBS: &str = "blobs";
 pub(super) const HISTORY: &str = "history";
 
-/// The name of a manifest, which says enough to choose one without reading any.
+/// The name of a manifest, which says enough to choose one without reading any. Names sort by the log,
+/// since clocks may be wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct BackupName {
-    /// When it began, by the cluster's clocks.
-    pub(super) taken: Timestamp,
     /// The last entry of the log that it has.
     pub(super) index: u64,
+    /// When it began, by the cluster's clocks.
+    pub(super) taken: Timestamp,
     /// When its latest announced epoch closed, if it has one with a time.
     pub(super) closed: Option<Timestamp>,
 }
@@ -42,15 +47,18 @@ impl BackupName {
         BackupName { index: state.applied(), taken: state.time().unwrap_or(Timestamp(0)), closed }
     }
 
-    pub(super) fn parse(name: &str) -> Option<BackupName> {
-        let name = name.strip_prefix(BACKUPS)?.strip_prefix('/')?;
+    /// Takes only what [`fmt::Display`] writes, and so no operator's folder such as `backups/2027_01_08`.
+    pub(super) fn parse(text: &str) -> Option<BackupName> {
+        let name = text.strip_prefix(BACKUPS)?.strip_prefix('/')?;
         let [index, taken, closed] = Vec::from_iter(name.split('_'))[..] else { return None };
         let closed = if closed == "none" { None } else { Some(Timestamp(closed.parse().ok()?)) };
-        Some(BackupName {
-            index: index.parse().ok()?,
-            taken: Timestamp(taken.parse().ok()?),
-            closed,
-        })
+        let (index, taken) = (index.parse().ok()?, Timestamp(taken.parse().ok()?));
+        Some(BackupName { index, taken, closed }).filter(|it| it.to_string() == text)
+    }
+
+    /// The one that the file `latest` names, unless that is missing.
+    pub(super) async fn latest_in(store: &Store) -> Result<Option<BackupName>> {
+        Ok(read_if_present::<String>(store, LATEST).await?.as_deref().and_then(BackupName::parse))
     }
 
     /// Those of one cluster, oldest first.

@@ -11,7 +11,8 @@ use crate::timings::LATE_ARCHIVE;
 #[derive(Default, Serialize, ToSchema)]
 pub(crate) struct ArchiveReport {
     url: String,
-    /// The latest epoch that can be restored. It is null at first, and after a gap until the next backup.
+    /// The latest epoch that can be restored. It is null at first, and after a gap or a change of build
+    /// until the next backup.
     epoch: Option<u64>,
     /// For how long the oldest part that is not in the store has been waiting.
     lag_seconds: u64,
@@ -28,11 +29,13 @@ impl ArchiveReport {
         let (backups, lag_seconds) = (state.backups(), state.archive_lag());
         let is_late = lag_seconds >= LATE_ARCHIVE.as_secs();
         let lateness = is_late.then(|| format!("the store is {lag_seconds} s behind"));
+        let backup_age_seconds = state.periodic_backup_age();
+        let restorable = backup_age_seconds.and(backups.archive()).and_then(|it| it.restorable());
         ArchiveReport {
             url: settings.url.to_string(),
-            epoch: backups.archive().and_then(|it| it.restorable()).map(|epoch| epoch.0),
+            epoch: restorable.map(|epoch| epoch.0),
             lag_seconds,
-            backup_age_seconds: state.periodic_backup_age(),
+            backup_age_seconds,
             gaps: backups.gaps(),
             trouble: backups.trouble().map(str::to_owned).or(lateness),
         }

@@ -16,11 +16,11 @@ use tidewater_ledger::{self as ledger, BlobId, CloseAt, Restore, Timestamp};
 use tokio::sync::watch;
 use utoipa::ToSchema;
 
-use super::layout::{self, SegmentInput, blob_name};
+use super::layout::{self, SETTINGS, SegmentInput, blob_name};
 use super::search::{Found, find};
 use super::sharing::Sharing;
 use super::store::Store;
-use crate::config::StoreUrl;
+use crate::config::{Inherited, StoreUrl};
 use crate::disk::Staged;
 use crate::gateway::View;
 use crate::job::Job;
@@ -55,6 +55,9 @@ pub struct RestoreRequest {
 pub struct RestoreProgress {
     /// Null until the node has found the epoch.
     pub point: Option<RestorePoint>,
+    /// The old cluster's settings, once the node has found the epoch.
+    #[serde(default)]
+    pub settings: Inherited,
     /// Of how many files it has its fragments.
     pub files_read: usize,
     /// How many there are.
@@ -166,15 +169,13 @@ impl Restorer {
 
     async fn restore(&self, Attempt { request, outcome }: &Attempt) -> Result<()> {
         let at = request.at.as_deref().map(parse_time).transpose()?;
-        let Found { store, backup, job, replay, blobs, inputs } =
-            find(&request.from, at, request.through.unwrap_or(u64::MAX), self.settings.build)
-                .await?;
+        let Found { store, backup, job, replay, blobs, inputs, .. } =
+            find(&request.from, at, request.through, self.settings.build).await?;
         ensure!(job == self.name, "it is a backup of the job `{job}`, and this is `{}`", self.name);
         let build = replay.builds().current;
+        let has_others_state = build != self.settings.build && self.job.keeps_derived_state().await;
         ensure!(
-            build == self.settings.build
-                || request.same_as == Some(build.to_string())
-                || !self.job.keeps_derived_state().await,
+            !has_others_state || request.same_as == Some(build.to_string()),
             "it is a backup of build {build}, and its collections hold what that build's functions made; \
              restore with that build, or add `--same-as` and its program to have the two compared"
         );
@@ -185,8 +186,13 @@ impl Restorer {
                 self.workers
             );
         }
-        let restore =
+        let recorded: Option<String> = layout::read_if_present(&store, SETTINGS).await?;
+        let settings = Inherited::of_old_cluster(recorded.as_deref(), replay.state());
+        let mut restore =
             Restore::begin(replay, self.settings.clone(), request.folders.concat().as_bytes())?;
+        if has_others_state {
+            restore.answer_only_after_checkpoint();
+        }
         let latest = restore.state().announcements().latest().expect("a restore has an epoch");
         let point = RestorePoint {
             epoch: latest.epoch.0,
@@ -197,8 +203,12 @@ impl Restorer {
         };
         let files = blobs.into_iter().map(File::Blob).chain(inputs.into_iter().map(File::Input));
         let (files, cluster) = (Vec::from_iter(files), restore.cluster());
-        let progress =
-            RestoreProgress { point: Some(point), files: files.len(), ..Default::default() };
+        let progress = RestoreProgress {
+            point: Some(point),
+            settings,
+            files: files.len(),
+            ..Default::default()
+        };
         let show = |files_read, cluster| {
             outcome.lock().progress =
                 Ok(RestoreProgress { files_read, cluster, ..progress.clone() });

@@ -1,12 +1,15 @@
 //! Finds the backup to restore, and replays the archive from it up to the epoch that is wanted.
 //!
 //! A file that should be there and is not is an error, and never a reason to settle for an older epoch.
+//! Where a store holds two histories, the operator must name one.
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::TryStreamExt;
-use tidewater_ledger::{BlobId, Build, Replay, Timestamp};
+use tidewater_ledger::{BlobId, Build, Replay, ReplayError, Timestamp};
 
-use super::layout::{self, BACKUPS, BackupName, LATEST, Manifest, SegmentLog, SegmentName};
+use super::layout::{
+    self, BACKUPS, BackupName, LATEST, Manifest, SegmentLog, SegmentName, blob_name,
+};
 use super::store::Store;
 use crate::config::StoreUrl;
 
@@ -20,16 +23,28 @@ pub(super) struct Found {
     /// The backup's blobs, and the archive's files of input.
     pub(super) blobs: Vec<BlobId>,
     pub(super) inputs: Vec<String>,
+    /// Every file that a restore needs, in the order in which they were written.
+    pub(super) files: Vec<String>,
+    /// The segment to read next, if an archive follows on from the backup.
+    segment: Option<SegmentName>,
 }
 
 /// `url` is a store, one cluster's folder in it, or one manifest. No entry after `through` is read.
+/// A manifest with no `at` and no `through` stands for that backup alone.
 pub(super) async fn find(
     url: &StoreUrl,
     at: Option<Timestamp>,
-    through: u64,
+    through: Option<u64>,
     build: Build,
 ) -> Result<Found> {
-    let (store, mut backups) = usable_backups(&url.to_string(), at).await?;
+    let url = url.to_string();
+    let (store, mut backups, end) = match named_manifest(&url) {
+        Some((cluster, name)) => {
+            (Store::open(cluster)?, vec![name], at.is_none().then_some(name.index))
+        }
+        None => usable_backups(&url, at).await.map(|(store, backups)| (store, backups, None))?,
+    };
+    let through = through.or(end).unwrap_or(u64::MAX);
     let latest = Found::from(&store, backups.pop().expect("there is one"), at, through).await?;
     // A backup that was made just after a handover has the old build's last epoch, but no answers about it.
     let lacks_answers = |Found { replay, .. }: &Found| {
@@ -55,23 +70,42 @@ impl Found {
         at: Option<Timestamp>,
         through: u64,
     ) -> Result<Found> {
-        let Manifest { job, state } = layout::read(store, &backup.to_string()).await?;
-        let replay = Replay::of(&state, at).with_context(|| store.url_of(&backup.to_string()))?;
-        let (store, blobs) =
-            (store.clone(), replay.state().blobs_to_recover().into_iter().collect());
-        let mut found = Found { store, backup, job, replay, blobs, inputs: Vec::new() };
+        let mut found = Found::begin(store, backup, |state| Replay::of(state, at)).await?;
         found.replay_history(through).await?;
         Ok(found)
     }
 
+    /// Reads the manifest, and has `replay` begin with the state in it.
+    pub(super) async fn begin(
+        store: &Store,
+        backup: BackupName,
+        replay: impl FnOnce(&[u8]) -> Result<Replay, ReplayError>,
+    ) -> Result<Found> {
+        let name = backup.to_string();
+        let Manifest { job, state } = layout::read(store, &name).await?;
+        let replay = replay(&state).with_context(|| store.url_of(&name))?;
+        let blobs = Vec::from_iter(replay.state().blobs_to_recover());
+        let files = blobs.iter().copied().map(blob_name).chain([name]).collect();
+        let (store, segment) = (store.clone(), SegmentName::next_of(replay.state()));
+        Ok(Found { store, backup, job, replay, blobs, inputs: Vec::new(), files, segment })
+    }
+
+    /// Goes on with the replay, and fails if the history ends before the entry `through`.
+    pub(super) async fn replay_all_through(&mut self, through: u64) -> Result<()> {
+        self.replay_history(through).await?;
+        let absent = self.segment.filter(|_| self.replay.state().applied() < through);
+        absent.map_or(Ok(()), |it| Err(self.store.missing(&it.log())))
+    }
+
     async fn replay_history(&mut self, through: u64) -> Result<()> {
-        let Found { store, replay, inputs, .. } = self;
-        let Some(mut segment) = SegmentName::next_of(replay.state()) else { return Ok(()) };
+        let Found { store, replay, inputs, files, segment: Some(segment), .. } = self else {
+            return Ok(());
+        };
         let is_done = |it: &Replay| it.has_arrived() || it.state().applied() >= through;
         while !is_done(replay) {
             let name = segment.log();
             let Some(log) = layout::read_if_present::<SegmentLog>(store, &name).await? else {
-                match is_end_of_history(store, segment).await? {
+                match is_end_of_history(store, *segment).await? {
                     true => break,
                     // It may have been written only just now.
                     false if store.len_of(&name).await?.is_some() => continue,
@@ -83,7 +117,9 @@ impl Found {
                     replay.apply(entry).with_context(|| store.url_of(&name))?;
                 }
             }
-            inputs.extend((0..log.shares.len() as u32).map(|share| segment.input(share)));
+            let its_inputs = (0..log.shares.len() as u32).map(|share| segment.input(share));
+            inputs.extend(its_inputs.clone());
+            files.extend(its_inputs.chain([name]));
             segment.first = 1 + log.entries.last().context("a segment has no entries")?.index();
         }
         Ok(())
@@ -94,14 +130,14 @@ async fn is_end_of_history(store: &Store, absent: SegmentName) -> Result<bool> {
     Ok(store.list(&absent.folder(), &absent.log()).try_next().await?.is_none())
 }
 
+/// The cluster's folder and the manifest, if that is what `url` names.
+fn named_manifest(url: &str) -> Option<(&str, BackupName)> {
+    let (cluster, name) = url.split_at(url.rfind(&format!("/{BACKUPS}/"))?);
+    Some((cluster, BackupName::parse(&name[1..])?))
+}
+
 /// One cluster's folder, and its backups whose epochs had closed by `at`, oldest first.
 async fn usable_backups(url: &str, at: Option<Timestamp>) -> Result<(Store, Vec<BackupName>)> {
-    let manifest = url.rfind(&format!("/{BACKUPS}/")).map(|place| url.split_at(place));
-    if let Some((cluster, Some(name))) =
-        manifest.map(|(it, name)| (it, BackupName::parse(&name[1..])))
-    {
-        return Ok((Store::open(cluster)?, vec![name]));
-    }
     let folders = Store::open(url)?.folders().await?;
     let is_id = |name: &&String| name.len() == 32 && name.bytes().all(|it| it.is_ascii_hexdigit());
     let mut urls = Vec::from_iter(folders.iter().filter(is_id).map(|id| format!("{url}/{id}")));
@@ -110,11 +146,24 @@ async fn usable_backups(url: &str, at: Option<Timestamp>) -> Result<(Store, Vec<
     }
     let mut clusters = Vec::new();
     for url in urls {
-        clusters.extend(OldCluster::at(url).await?);
+        clusters.extend(OldCluster::at(Store::open(&url)?).await?);
     }
-    let OldCluster { store, mut backups, has_latest, .. } = choose_cluster(clusters, at)?
+    if clusters.len() > 1 {
+        let all = Vec::from_iter(clusters.iter().map(OldCluster::describe)).join(" or ");
+        bail!("{} clusters have written there; name {all}", clusters.len());
+    }
+    let cluster = clusters
+        .pop()
         .with_context(|| format!("{url} has no finished backup: no manifest is in {BACKUPS}/"))?;
-    ensure!(has_latest, store.missing(LATEST));
+    let (last, OldCluster { store, mut backups, latest }) = (cluster.last_backup(), cluster);
+    let latest = latest.ok_or_else(|| store.missing(LATEST))?;
+    ensure!(
+        latest.taken <= last.taken,
+        "the latest backup is not the furthest in the log, as if the cluster's disks had been put back \
+         in time; name {} or {}",
+        store.url_of(&latest.to_string()),
+        store.url_of(&last.to_string())
+    );
     if let Some((oldest, _)) = backups[0].closed.zip(at).filter(|(oldest, at)| oldest > at) {
         bail!("the oldest epoch in {url} closed at {oldest}, after the time that was asked for");
     }
@@ -123,41 +172,29 @@ async fn usable_backups(url: &str, at: Option<Timestamp>) -> Result<(Store, Vec<
 }
 
 /// A cluster that has finished a backup.
-struct OldCluster {
-    url: String,
+pub(super) struct OldCluster {
     store: Store,
     /// Oldest first. They include the one that `latest` names, even if it is missing.
     backups: Vec<BackupName>,
-    has_latest: bool,
+    latest: Option<BackupName>,
 }
 
 impl OldCluster {
-    async fn at(url: String) -> Result<Option<OldCluster>> {
-        let store = Store::open(&url)?;
-        let latest: Option<String> = layout::read_if_present(&store, LATEST).await?;
+    pub(super) async fn at(store: Store) -> Result<Option<OldCluster>> {
+        let latest = BackupName::latest_in(&store).await?;
         let mut backups = BackupName::all_in(&store).await?;
-        backups.extend(latest.as_deref().and_then(BackupName::parse));
+        backups.extend(latest);
         backups.sort();
         backups.dedup();
-        let has_latest = latest.is_some();
-        Ok((!backups.is_empty()).then_some(OldCluster { url, store, backups, has_latest }))
+        Ok((!backups.is_empty()).then_some(OldCluster { store, backups, latest }))
     }
-}
 
-/// A cluster that was restored may go on writing to the same store. The one that speaks for a time is
-/// the last to have begun by then, unless an earlier one has made a backup since.
-fn choose_cluster(
-    mut clusters: Vec<OldCluster>,
-    at: Option<Timestamp>,
-) -> Result<Option<OldCluster>> {
-    clusters.sort_by_key(|it| it.backups[0].taken);
-    let begun = clusters.partition_point(|it| at.is_none_or(|at| it.backups[0].taken <= at));
-    clusters.truncate(begun.max(1));
-    let Some(chosen) = clusters.pop() else { return Ok(None) };
-    let overlaps =
-        |it: &&OldCluster| it.backups.iter().any(|it| it.taken > chosen.backups[0].taken);
-    if let Some(other) = clusters.iter().find(overlaps) {
-        bail!("two clusters have written there side by side; name {} or {}", other.url, chosen.url);
+    pub(super) fn last_backup(&self) -> BackupName {
+        *self.backups.last().expect("it has finished one")
     }
-    Ok(Some(chosen))
+
+    fn describe(&self) -> String {
+        let (url, first, last) = (self.store.url(), self.backups[0], self.last_backup());
+        format!("{url} (backups from {} to {})", first.taken, last.taken)
+    }
 }

@@ -5,16 +5,15 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use tidewater_ledger::{BackupStep, BlobId, Ledger, NodeId, Transfer};
+use tidewater_ledger::{BackupStep, BlobId, Ledger, NodeId, ReplayError, Transfer};
 use tokio::time::sleep;
 use tracing::warn;
 
 use super::copier::{Copier, node_in_turn};
-use super::layout::{self, LATEST, SegmentInput, SegmentLog, SegmentName};
-use crate::timings::{PASS_ON_SEGMENT_EVERY, RETRY_ARCHIVE_AFTER};
-
-const LOOKS_AT_ONCE: usize = 16;
+use super::fork::write_once;
+use super::layout::{BackupName, LATEST, SegmentInput, SegmentLog, SegmentName};
+use super::store::Unsound;
+use crate::timings::{PASS_ON_COPYING_EVERY, RETRY_ARCHIVE_AFTER};
 
 struct Work {
     url: String,
@@ -24,19 +23,31 @@ struct Work {
 
 enum File {
     Input(u32, Vec<BlobId>),
-    /// With the files that must be in the store already.
-    Log(SegmentLog, Vec<String>),
+    Log { log: SegmentLog, has_backup: bool },
 }
 
 /// Does this node's part, for as long as the node runs.
 pub(super) async fn copy_segments(copier: Arc<Copier>) {
     loop {
-        match write(&copier, copier.next_work(own_work).await).await {
+        let work = copier.next_work(own_work).await;
+        let since = work.segment.since;
+        match write(&copier, work).await {
             Ok(Some(step)) => copier.report(step).await,
             Ok(None) => {}
-            Err(error) => report_trouble(&copier, &error).await,
+            Err(error) => report_failure(&copier, since, &error).await,
         }
     }
+}
+
+/// Ends the archive that began at `since`, if to go on would build history that nothing can be restored
+/// from. After any other failure, it is only held up.
+pub(super) async fn report_failure(copier: &Copier, since: u64, error: &anyhow::Error) {
+    if !error.is::<Unsound>() && !error.is::<ReplayError>() {
+        return report_trouble(copier, error).await;
+    }
+    let why = copier.describe(error);
+    warn!(why, "the archive has a gap");
+    copier.report(BackupStep::EndArchive(since, Some(why))).await;
 }
 
 /// Has every node say why the archive is held up, and pauses.
@@ -52,7 +63,7 @@ fn own_work(ledger: &Ledger, node: NodeId) -> Option<Work> {
     let (state, reachable) = (ledger.state(), ledger.reachable());
     let (archive, segment) = (state.backups().archive()?, SegmentName::next_of(state)?);
     let (shares, round) =
-        (&archive.segment()?.shares, state.archive_lag() / PASS_ON_SEGMENT_EVERY.as_secs());
+        (&archive.segment()?.shares, state.archive_lag() / PASS_ON_COPYING_EVERY.as_secs());
     let has_turn = |turn| node_in_turn(&reachable, turn + round) == Some(node);
     let is_own = |&(number, blobs): &(u32, &[BlobId])| {
         let taker = reachable.iter().position(|&it| it == blobs[0].node);
@@ -61,10 +72,9 @@ fn own_work(ledger: &Ledger, node: NodeId) -> Option<Work> {
     let file = if shares.uncopied().len() > 0 {
         shares.uncopied().find(is_own).map(|(number, blobs)| File::Input(number, blobs.to_vec()))?
     } else if has_turn(segment.first) {
-        let inputs = (0..shares.all().len() as u32).map(|share| segment.input(share));
-        let needed = inputs.chain(archive.has_backup().then(|| LATEST.to_owned())).collect();
         let entries = archive.entries().cloned().collect();
-        File::Log(SegmentLog { entries, shares: shares.all().to_vec() }, needed)
+        let log = SegmentLog { entries, shares: shares.all().to_vec() };
+        File::Log { log, has_backup: archive.has_backup() }
     } else {
         return None;
     };
@@ -80,21 +90,20 @@ async fn write(copier: &Copier, Work { url, segment, file }: Work) -> Result<Opt
                 let Some(payload) = copier.read_blob(blob).await else { return Ok(None) };
                 input.push((blob, payload));
             }
-            layout::write(store, &segment.input(share), &input).await?;
+            write_once(store, &segment.input(share), &input).await?;
             let new_bytes = input.iter().map(|(_, payload)| payload.len() as u64).sum();
             Ok(Some(BackupStep::Copied { of, share, new_bytes }))
         }
-        File::Log(log, needed) => {
-            let look = |name: String| async move { store.len_of(&name).await.map(|it| (name, it)) };
-            let looks = stream::iter(needed).map(look).buffer_unordered(LOOKS_AT_ONCE);
-            let found: Vec<_> = looks.try_collect().await?;
-            // To go on would build history that nothing can be restored from.
-            if let Some((name, _)) = found.iter().find(|(_, len)| len.is_none()) {
-                let why = copier.describe(&store.vanished(name));
-                warn!(why, "the archive has a gap");
-                return Ok(Some(BackupStep::EndArchive(segment.since, Some(why))));
+        File::Log { log, has_backup } => {
+            let inputs = (0..log.shares.len() as u32).map(|share| segment.input(share));
+            if let Some(name) = store.any_absent(inputs.collect()).await? {
+                return Err(store.vanished(&name));
             }
-            layout::write(store, &segment.log(), &log).await?;
+            let is_earlier = |it: BackupName| it.index < segment.since;
+            if has_backup && BackupName::latest_in(store).await?.is_none_or(is_earlier) {
+                return Err(store.vanished(LATEST));
+            }
+            write_once(store, &segment.log(), &log).await?;
             Ok(Some(BackupStep::Finish(of)))
         }
     }

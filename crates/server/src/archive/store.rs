@@ -10,7 +10,7 @@ use std::{env, io};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use futures_util::stream::BoxStream;
+use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
@@ -30,6 +30,7 @@ const MAGIC: &[u8; 8] = b"TWBACKUP";
 const BACKUP_FORMAT: u32 = 1;
 const HEADER_BYTES: usize = MAGIC.len() + size_of::<u32>();
 const CHECKSUM_BYTES: usize = 16;
+const LOOKS_AT_ONCE: usize = 16;
 
 /// Without one of these, the library would ask a cloud's metadata address that nobody has named.
 const SOURCES_OF_CREDENTIALS: [&str; 5] = [
@@ -39,6 +40,11 @@ const SOURCES_OF_CREDENTIALS: [&str; 5] = [
     "AWS_CONTAINER_CREDENTIALS_FULL_URI AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE",
     "AWS_METADATA_ENDPOINT",
 ];
+
+/// The store has answered, and does not hold what it should. To ask again would not help.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(super) struct Unsound(pub(super) String);
 
 #[derive(Clone)]
 pub(super) struct Store {
@@ -65,6 +71,10 @@ impl Store {
         created.flatten().with_context(|| format!("cannot create {}", self.url))
     }
 
+    pub(super) fn url(&self) -> &StoreUrl {
+        &self.url
+    }
+
     pub(super) fn url_of(&self, name: &str) -> String {
         format!("{}/{name}", self.url)
     }
@@ -89,13 +99,11 @@ impl Store {
             read => read.map_err(|error| self.failure("read", name, error))?,
         };
         let url = self.url_of(name);
-        ensure!(file.len() >= HEADER_BYTES + CHECKSUM_BYTES, "{url} is damaged: it is cut short");
+        let damaged = |how| Unsound(format!("{url} is damaged: {how}"));
+        ensure!(file.len() >= HEADER_BYTES + CHECKSUM_BYTES, damaged("it is cut short"));
         let header = file.split_to(HEADER_BYTES);
         let stored = file.split_off(file.len() - CHECKSUM_BYTES);
-        ensure!(
-            *stored == checksum(name, &header, &file),
-            "{url} is damaged: its checksum is wrong"
-        );
+        ensure!(*stored == checksum(name, &header, &file), damaged("its checksum is wrong"));
         let format = u32::from_le_bytes(*header.last_chunk().expect("it ends with the format"));
         ensure!(format == BACKUP_FORMAT, "{url} has format {format}; run the build that wrote it");
         Ok(Some(file))
@@ -110,6 +118,14 @@ impl Store {
         }
     }
 
+    /// One of these files that does not exist, unless all do.
+    pub(super) async fn any_absent(&self, names: Vec<String>) -> Result<Option<String>> {
+        let look = |name: String| async move { self.len_of(&name).await.map(|it| (name, it)) };
+        let looks = stream::iter(names).map(look).buffer_unordered(LOOKS_AT_ONCE);
+        let found: Vec<_> = looks.try_collect().await?;
+        Ok(found.into_iter().find(|(_, len)| len.is_none()).map(|(name, _)| name))
+    }
+
     /// The names of the files below `folder` that come `after` that name, in no order.
     pub(super) fn list(&self, folder: &str, after: &str) -> BoxStream<'_, Result<String>> {
         let files = match after {
@@ -117,20 +133,24 @@ impl Store {
             after => self.files.list_with_offset(Some(&folder.into()), &after.into()),
         };
         let (names, folder) = (files.map_ok(|file| file.location.into()), folder.to_owned());
-        names.map_err(move |error| self.failure("list", &folder, error)).boxed()
+        let names = names.map_err(move |error| self.failure("list", &folder, error)).boxed();
+        stream::try_unfold(names, move |mut names| async move {
+            Ok(self.in_time(names.try_next()).await??.map(|name| (name, names)))
+        })
+        .boxed()
     }
 
     /// The names of the folders at the top.
     pub(super) async fn folders(&self) -> Result<Vec<String>> {
-        let found = self.files.list_with_delimiter(None).await;
+        let found = self.in_time(self.files.list_with_delimiter(None)).await?;
         let found = found.map_err(|error| self.failure("list", "", error))?;
         Ok(found.common_prefixes.into_iter().map(String::from).collect())
     }
 
     pub(super) async fn delete(&self, names: Vec<String>) -> Result<()> {
-        let paths = futures_util::stream::iter(names).map(|name| Ok(name.into())).boxed();
+        let paths = stream::iter(names).map(|name| Ok(name.into())).boxed();
         let mut outcomes = self.files.delete_stream(paths);
-        while let Some(outcome) = outcomes.next().await {
+        while let Some(outcome) = self.in_time(outcomes.next()).await? {
             match outcome {
                 Ok(_) | Err(Error::NotFound { .. }) => {}
                 Err(error) => return Err(self.failure("delete from", "", error)),
@@ -140,14 +160,14 @@ impl Store {
     }
 
     pub(super) fn missing(&self, name: &str) -> anyhow::Error {
-        anyhow!("{} is missing", self.url_of(name))
+        Unsound(format!("{} is missing", self.url_of(name))).into()
     }
 
-    /// The same, for a file that a node has just reported as written.
+    /// The same, for a file that a node has reported as written.
     pub(super) fn vanished(&self, name: &str) -> anyhow::Error {
         let advice =
             self.url.folder().map_or("", |_| "; every node must see the same folder there");
-        anyhow!("{} was written, and is not there{advice}", self.url_of(name))
+        Unsound(format!("{} was written, and is not there{advice}", self.url_of(name))).into()
     }
 
     /// The library has no timeout for a folder, and a mount can hang.

@@ -10,8 +10,8 @@ use tokio::sync::watch;
 
 use super::copier::Copier;
 use super::restore::Restorer;
-use super::{backup, keeper, segments};
-use crate::config::ArchiveSettings;
+use super::{audit, backup, keeper, segments};
+use crate::config::Config;
 use crate::events::Events;
 use crate::gateway::View;
 use crate::os::Priority;
@@ -25,7 +25,7 @@ pub(crate) struct ArchiveTasks {
 impl ArchiveTasks {
     pub(crate) fn start(
         (node, job): (NodeId, &str),
-        settings: Option<ArchiveSettings>,
+        config: &Config,
         restorer: Arc<Restorer>,
         (events, view): (Events, watch::Receiver<View>),
     ) -> Result<ArchiveTasks> {
@@ -35,10 +35,13 @@ impl ArchiveTasks {
         let runtime = builder.build().context("cannot start the thread for backups")?;
         runtime.spawn(restorer.serve(view.clone()));
         let (job, handle, stores) = (job.to_owned(), runtime.handle().clone(), Default::default());
-        let copier = Arc::new(Copier { node, job, events, view, runtime: handle, stores });
+        let settings = config.inherited();
+        let copier =
+            Arc::new(Copier { node, job, settings, events, view, runtime: handle, stores });
         runtime.spawn(backup::copy_shares(copier.clone()));
         runtime.spawn(segments::copy_segments(copier.clone()));
-        runtime.spawn(keeper::keep_archive(copier.clone(), settings));
+        runtime.spawn(keeper::keep_archive(copier.clone(), config.archive.clone()));
+        runtime.spawn(audit::audit_archive(copier.clone()));
         runtime.spawn(keeper::guard_disks(copier.clone()));
         Ok(ArchiveTasks { copier, runtime: Some(runtime) })
     }

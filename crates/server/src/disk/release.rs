@@ -28,6 +28,7 @@ use tidewater_ledger::LogKey;
 use super::files::{FRAGMENTS, LOG, LOG_FILE, names_in, sync_dir};
 use super::folder::{Lock, check_format_of, owner_of};
 use super::log_file::{Contents, LogFile, apply};
+use super::notes::{note_vouching, vouching_of};
 use super::offline::lock;
 use crate::security::random_bytes;
 
@@ -41,6 +42,9 @@ const NOT_WHOLE: &str = "it differs from its original, as it would if the copyin
 const VOTE_HAS_GONE: &str = "its vote has gone to another folder; start the node on that one; if that \
     is lost, start the node on an empty folder while a majority of others is up, or else make a new \
     cluster with `salvage`";
+
+const NO_COPY: &str = "it is a data folder of its own, and no copy of a released one; keep the original; \
+    if this folder was there before the copying, `cp` has put the copy inside it";
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Release {
@@ -215,9 +219,13 @@ pub fn grant_vote(path: &Path, request: &str) -> Result<String> {
 pub fn accept_vote(path: &Path, ticket: &str) -> Result<()> {
     let mut folder = Stopped::open(path)?;
     match &folder.release {
-        None if folder.has_vote() => Ok(()),
+        None if folder.has_vote() => {
+            ensure!(vouching_of(path).as_deref() == Some(ticket), NO_COPY);
+            Ok(())
+        }
         None => bail!(MAY_BE_OLD),
         Some(it @ Release { role: Role::Requested(copy), .. }) if it.ticket(*copy) == ticket => {
+            note_vouching(path, ticket)?;
             folder.record(None)
         }
         Some(_) => bail!("the ticket is mistyped, or is for another copy"),
@@ -229,8 +237,23 @@ pub fn accept_vote(path: &Path, ticket: &str) -> Result<()> {
 pub fn vouch(path: &Path, original: Option<&Path>) -> Result<()> {
     let mut folder = Stopped::open(path)?;
     let release = match folder.release.clone() {
-        None if folder.has_vote() => return Ok(()),
-        Some(Release { role: Role::Original, .. }) => return folder.record(None),
+        None if folder.has_vote() => {
+            drop(folder);
+            return check_is_vouched(path, original);
+        }
+        Some(Release { role: Role::Original, .. }) => {
+            let (here, link) = (path.canonicalize()?, path.components().as_path());
+            ensure!(
+                !link.is_symlink(),
+                "it is a link to the original, and no copy; to call the move off, name {}",
+                here.display()
+            );
+            let is_another = |it: &Path| it.canonicalize().is_ok_and(|it| it != here);
+            ensure!(!original.is_some_and(is_another), NO_COPY);
+            // A move must be called off even on a full disk. Only a repeat needs the note.
+            note_vouching(path, "").ok();
+            return folder.record(None);
+        }
         other => other.context(MAY_BE_OLD)?,
     };
     drop(folder);
@@ -245,6 +268,16 @@ pub fn vouch(path: &Path, original: Option<&Path>) -> Result<()> {
     let ticket = grant_vote(original, &request)
         .with_context(|| format!("cannot take the vote from {shown}"))?;
     accept_vote(path, &ticket)
+}
+
+/// A folder that has its vote passes only if `vouch` is being repeated, before any node has run there.
+fn check_is_vouched(path: &Path, original: Option<&Path>) -> Result<()> {
+    let ticket = vouching_of(path).context(NO_COPY)?;
+    let Some(original) = original.filter(|it| it.exists()) else { return Ok(()) };
+    match Stopped::open(original)?.release {
+        Some(it @ Release { role: Role::Granted(copy), .. }) if it.ticket(copy) == ticket => Ok(()),
+        _ => bail!(NO_COPY),
+    }
 }
 
 /// For tests: makes any copy pass for the folder that its node left, as if a whole disk had been put

@@ -40,14 +40,36 @@ impl Grow {
             old.workers
         );
         ensure!(layout.name.as_ref() != Some(&old.name), "the new cluster needs another --name");
-        layout.epoch_every.get_or_insert(old.epoch_every);
-        layout.timing = old.timing;
-        if let Some(archive) = old.archive.as_ref().filter(|_| layout.archive.is_none()) {
-            layout.archive = Some(archive.url.to_string());
-            (layout.archive_keep, layout.backup_every) =
-                (Some(archive.keep), Some(archive.backup_every));
+        // Every setting is named, so that a new one cannot be forgotten here.
+        let Config {
+            epoch_every,
+            keep,
+            keep_bytes,
+            timing,
+            ref archive,
+            ref ids,
+            workers: _,
+            // These belong to the old machine.
+            format: _,
+            name: _,
+            replicas: _,
+            insecure: _,
+            tokens: _,
+            initial_nodes: _,
+            committed: _,
+            nodes: _,
+            dir: _,
+        } = old;
+        layout.epoch_every.get_or_insert(epoch_every);
+        layout.keep = layout.keep.or(keep);
+        layout.keep_bytes = layout.keep_bytes.or(keep_bytes.map(bytesize::ByteSize));
+        layout.timing = timing;
+        if let Some(archive) = archive {
+            layout.archive.get_or_insert(archive.url.to_string());
+            layout.archive_keep.get_or_insert(archive.keep);
+            layout.backup_every.get_or_insert(archive.backup_every);
         }
-        layout.keep_ids(&old.ids)?;
+        layout.keep_ids(ids)?;
         let new = layout.open_or_create(&self.new_dir)?;
         ensure!(
             new.name != old.name,

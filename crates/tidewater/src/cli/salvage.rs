@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use tidewater_server::{
-    Config, LostCheckpoint, MissingBatch, SalvageOptions, SalvageReport, durable,
+    Config, LostCheckpoint, MissingBatch, SALVAGE_BOOKMARK, SalvageOptions, SalvageReport, durable,
 };
 
 use super::program::program;
@@ -53,6 +53,7 @@ impl Salvage {
         match self.json {
             true => println!("{}", as_json(&report)),
             false => {
+                let config = Config::load(&config.path())?;
                 let explained = self.explain(&report, &config, &mut io::stdout().lock());
                 crate::output::unless_reader_left(explained.map_err(Into::into))?
             }
@@ -69,6 +70,7 @@ impl Salvage {
         let SalvageReport { old_cluster, cluster, last_seen_open, kept_batches, .. } = report;
         let (dir, missing) = (self.dir.display(), &report.missing_batches);
         writeln!(out, "Made cluster {cluster} from what is left of {old_cluster}.")?;
+        writeln!(out, "It runs with {}.", config.inherited().flags())?;
         match (report.checkpoint, report.lost_checkpoint) {
             (Some(epoch), _) => writeln!(
                 out,
@@ -80,13 +82,21 @@ impl Salvage {
                 "MISSING: everything up to and including epoch {epoch}, since {unreadable_chunks} of \
                  the {chunks} chunks of its checkpoint cannot be decoded.\n\
                  Kept: {kept_batches} later batches, now all in the open epoch 0. Their ids are kept, \
-                 and all others are free."
+                 and all others are free. Epochs are announced as `loading` until you delete the bookmark \
+                 `{SALVAGE_BOOKMARK}`, as docs/runbook.md says."
             )?,
+        }
+        if let Some(epoch) = report.missing_through {
+            writeln!(
+                out,
+                "MISSING: all that followed, up to epoch {epoch}. A later checkpoint cannot be decoded, so \
+                 this is the state of a node that stopped earlier."
+            )?;
         }
         if !missing.is_empty() {
             writeln!(
                 out,
-                "MISSING: {} batches that cannot be decoded, or are unconfirmed:",
+                "MISSING: {} batches that cannot be decoded, are unconfirmed, or would lose their order:",
                 missing.len()
             )?;
         }
@@ -111,13 +121,13 @@ impl Salvage {
         }
         writeln!(
             out,
-            "Have producers send every batch of epoch {} or later again, under the same ids.",
+            "Have producers send every batch of epoch {} or later again, under the same ids, epoch by epoch.",
             report.unchanged_before
         )?;
         if let Some(epoch) = report.reopened {
             writeln!(
                 out,
-                "Epoch {epoch} is open again, since a missing batch was pinned to it. Later epochs keep \
+                "Epoch {epoch} is open again, since a missing batch belongs in it. Later epochs keep \
                  their batches, and must be closed again too, as the same `replay` will do."
             )?;
         }
@@ -144,6 +154,9 @@ pub(super) fn salvage_into(
         config.dir.display()
     );
     permit.check(PURPOSE)?;
+    if !permit.is_unspent() {
+        tidewater_server::take_back_unused_folders(config)?;
+    }
     tidewater_server::allow_many_connections();
     let report = tidewater_server::salvage(job, config, survivors, options, |report| {
         permit.spend_on(PURPOSE)?;
@@ -178,6 +191,7 @@ fn as_json(report: &SalvageReport) -> Value {
         "kept_batches": report.kept_batches,
         "missing_batches": Vec::from_iter(report.missing_batches.iter().map(batch)),
         "unconfirmed_batches": report.unconfirmed_batches,
+        "missing_through_epoch": report.missing_through.map(|epoch| epoch.0),
         "reopened_epoch": report.reopened.map(|epoch| epoch.0),
     })
 }

@@ -14,7 +14,7 @@ use crate::blocking::block_on;
 use crate::formation::{Attempt, Formation, FormedNote};
 use crate::layout::Layout;
 use crate::local::{LocalCluster, free_ports};
-use crate::restoration::Source;
+use crate::restoration::{NeedsSettings, Source};
 use crate::timing::{FORMING_POLL, USUAL_START};
 
 #[derive(clap::Args)]
@@ -51,8 +51,9 @@ impl Up {
         }
         super::signals::on_stop_signal(move || _ = stop.send(()))?;
         let (note, mut greeted) = (FormedNote::of(&config), false);
-        let form = || Formation::new(&config, None)?.from(&self.source, job);
-        let mut formation = (!note.exists() || self.source.is_given()).then(form).transpose()?;
+        let form = |config: &Config| Formation::new(config, None)?.from(&self.source, job);
+        let mut formation =
+            (!note.exists() || self.source.is_given()).then(|| form(&config)).transpose()?;
         let mut cluster = LocalCluster::supervise(&std::env::current_exe()?, config.clone())?;
         let mut explain_at = note.exists().then(|| Instant::now() + USUAL_START);
         while stopped.recv_timeout(FORMING_POLL) == Err(RecvTimeoutError::Timeout) {
@@ -62,6 +63,19 @@ impl Up {
             }
             if let Some(unfinished) = &mut formation {
                 let attempt = block_on(unfinished.attempt());
+                if let Some(NeedsSettings(heir)) =
+                    attempt.as_ref().err().and_then(|it| it.downcast_ref())
+                {
+                    cluster.stop();
+                    heir.save()?;
+                    eprintln!(
+                        "As the old cluster did, this one runs with {}.",
+                        heir.inherited().flags()
+                    );
+                    *unfinished = form(heir)?;
+                    cluster = LocalCluster::supervise(&std::env::current_exe()?, heir.clone())?;
+                    continue;
+                }
                 // No cluster has been formed in this folder, and it would contradict corrected flags.
                 if attempt.is_err() && is_new && self.source.is_given() && !unfinished.has_asked {
                     cluster.stop();

@@ -35,7 +35,8 @@ pub struct Backup {
     /// Its blobs.
     pub shares: Shares,
     build: Build,
-    began_at: u64,
+    /// The tick at which it began.
+    pub began_at: u64,
     renewed_at: u64,
 }
 

@@ -1,0 +1,165 @@
+"""A restore gives what was asked for, and `status` tells the truth, whatever clocks, disks and stores do."""
+
+import subprocess
+
+import pytest
+import tidewater
+from backup_sites import refusal_of, time_of
+from cluster import eventually
+
+CLOCK = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t which, struct timespec *out) {
+    long failed = syscall(SYS_clock_gettime, which, out);
+    if (!failed && which == CLOCK_REALTIME && !access(SWITCH, F_OK)) out->tv_sec += 365 * 86400;
+    return failed;
+}"""
+
+
+@pytest.fixture
+def a_year_ahead(tmp_path, monkeypatch):
+    """The nodes' clocks are a year ahead while this file exists."""
+    switch, library = tmp_path / "ahead", tmp_path / "clock.so"
+    command = ["cc", "-shared", "-fPIC", f'-DSWITCH="{switch}"', "-o", library, "-x", "c", "-"]
+    subprocess.run(command, input=CLOCK, text=True, check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    return switch
+
+
+def days_of_backups(folder):
+    """How many days after the first each backup began, in the order of the log."""
+    taken = [int(file.name.split("_")[1]) for file in sorted(folder.glob("*/backups/*"))]
+    return [round((it - taken[0]) / 86_400_000) for it in taken]
+
+
+def contents(folder):
+    return {file: file.read_bytes() for file in folder.rglob("*") if file.is_file()}
+
+
+def test_the_latest_backup_is_the_last_in_the_log_though_the_clocks_were_set_back(a_year_ahead, sites, folder):
+    old, url = sites(nodes=1), folder.as_uri()
+    old.pass_epochs(1)
+    old.back_up(url)
+    a_year_ahead.touch()
+    eventually(lambda: old.back_up(url) and days_of_backups(folder)[-1] == 365)
+    a_year_ahead.unlink()
+    eventually(lambda: old.back_up(url) and days_of_backups(folder)[-1] == 0)
+    [last] = old.pass_epochs(1)
+    old.back_up(url)
+    sites(nodes=1, empty=True).restore(url, last)
+
+
+def test_a_clock_that_jumps_expires_nothing(a_year_ahead, sites, folder):
+    old = sites("--archive", folder.as_uri(), "--backup-every", "1s", nodes=1)
+    first, _ = old.pass_epochs(2)
+    before = set(folder.glob("*/backups/*"))
+    a_year_ahead.touch()
+    eventually(lambda: days_of_backups(folder).count(365) >= 3, 30)
+    a_year_ahead.unlink()
+    eventually(lambda: days_of_backups(folder)[-2:] == [0, 0])
+    old.await_archive(last := old.pass_epochs(1)[0])
+    assert min(before).exists()
+    sites(nodes=1, empty=True).restore(folder.as_uri(), last)
+    sites(nodes=1, empty=True).restore(folder.as_uri(), first, time_of(first))
+
+
+def test_a_backup_that_is_named_is_restored_without_the_archive_that_follows_it(sites, folder):
+    old = sites("--archive", folder.as_uri(), nodes=1)
+    [named] = old.pass_epochs(1)
+    old.back_up(folder.as_uri())
+    old.await_archive(later := old.pass_epochs(2)[-1])
+    manifest = max(folder.glob("*/backups/*")).as_uri()
+    sites(nodes=2, empty=True).restore(manifest, named)
+    sites(nodes=2, empty=True).restore(manifest, later, time_of(later))
+
+
+def test_a_folder_that_is_named_for_a_date_is_not_taken_for_a_manifest(sites, folder):
+    old, url = sites(nodes=1), (folder / "backups" / "2027_01_08").as_uri()
+    [last] = old.pass_epochs(1)
+    old.back_up(url)
+    sites(nodes=1, empty=True).restore(url, last)
+
+
+def test_a_store_that_a_drill_has_written_to_is_refused_until_a_cluster_is_named(sites, folder):
+    live, url = sites("--archive", folder.as_uri(), nodes=1), folder.as_uri()
+    live.await_archive(first := live.pass_epochs(1)[0])
+    drill = sites("--archive", url, nodes=1, empty=True).restore(url, first)
+    drill.await_archive(first)
+    live.await_archive(last := live.pass_epochs(1)[0])
+    new = sites(nodes=1, empty=True)
+    for at in [None, time_of(first), time_of(last)]:
+        refusal = refusal_of(new.begin_restore(url, at))
+        assert all(f"{url}/{site.status()['cluster']} " in refusal for site in (live, drill))
+    new.restore(f"{url}/{last.cluster}", last)
+
+
+def test_a_cluster_that_is_put_back_in_time_leaves_its_later_history_in_the_store(sites, folder):
+    old, url = sites("--archive", folder.as_uri()), folder.as_uri()
+    old.await_archive(old.pass_epochs(1)[0])
+    old.copy_disks()
+    for _ in range(3):
+        old.await_archive(last := old.pass_epochs(1)[0])
+    old.stop()
+    before = contents(folder)
+    old.restore_disks()
+    eventually(lambda: "put back in time" in (old.status()["warning"] or ""), 30)
+    # Its new history is now the longer.
+    old.pass_epochs(60, rows=3)
+    assert "put back in time" in refusal_of(old.begin_backup(url))
+    assert old.status()["archive"]["epoch"] is None
+    old.stop()
+    assert before.items() <= contents(folder).items()
+    sites(nodes=1, empty=True).restore(url, last)
+
+
+@pytest.mark.parametrize("loss", ["its last files", "an early log", "an input", "the manifest"])
+def test_a_store_that_loses_something_counts_a_gap_and_gets_a_new_backup(sites, folder, loss):
+    old = sites("--archive", folder.as_uri(), nodes=1)
+    for _ in range(3):
+        old.await_archive(old.pass_epochs(1)[0])
+    logs = sorted(folder.rglob("*.log"))
+    lost = {
+        "its last files": logs[1:],
+        "an early log": logs[:1],
+        "an input": [min(folder.rglob("*.input"))],
+        "the manifest": list(folder.glob("*/backups/*")),
+    }
+    for file in lost[loss]:
+        file.unlink()
+    eventually(lambda: old.status()["archive"]["gaps"], 30)
+    old.await_archive(last := old.pass_epochs(1)[0])
+    assert old.status()["archive"]["gaps"] == 1
+    sites(nodes=1, empty=True).restore(folder.as_uri(), last)
+
+
+def test_a_store_that_is_mounted_again_gets_a_backup_of_the_archive_that_began_without_it(sites, tmp_path):
+    def mount(name):
+        (tmp_path / name).mkdir(exist_ok=True)
+        (tmp_path / "link").symlink_to(name)
+        (tmp_path / "link").replace(tmp_path / "mount")
+
+    mount("volume")
+    old = sites("--archive", url := (tmp_path / "mount" / "rings").as_uri(), nodes=1)
+    old.await_archive(first := old.pass_epochs(1)[0])
+    mount("bare")
+    eventually(lambda: old.status()["archive"]["gaps"])
+    old.await_archive(first)
+    mount("volume")
+    old.await_archive(last := old.pass_epochs(1)[0])
+    sites(nodes=1, empty=True).restore(url, last)
+
+
+def test_a_node_that_cannot_use_the_store_leaves_its_share_of_a_backup_to_the_others(sites, s3, monkeypatch):
+    old = sites()
+    for node, address in enumerate(old.addresses):
+        tidewater.Client([address]).send([(node, 9, 1)])
+    [last] = old.pass_epochs(1)
+    old.kill(2)
+    with monkeypatch.context() as patch:
+        patch.setenv("AWS_SECRET_ACCESS_KEY", "mistyped")
+        old.start(2)
+    old.ask("/readyz", node=2)
+    old.back_up(s3.url)
+    sites(nodes=1, empty=True).restore(s3.url, last)

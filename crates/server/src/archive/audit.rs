@@ -1,0 +1,100 @@
+//! The keeper's check that a restore would find all that the ledger counts as archived.
+//!
+//! It runs the restore's own search, and then keeps that going as segments are added. If the store has lost
+//! something, or the history leads to no epoch, it ends the archive. That counts a gap, and brings a backup.
+//! A store that does not answer proves nothing.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use tidewater_ledger::{Ledger, NodeId, Replay, ReplayError};
+use tokio::time::sleep;
+
+use super::copier::Copier;
+use super::fork::ensure_one_history;
+use super::keeper::is_keeper;
+use super::layout::{BackupName, LATEST, SegmentName};
+use super::search::{Found, OldCluster};
+use super::segments::report_failure;
+use super::store::Store;
+use crate::timings::AUDIT_ARCHIVE_EVERY;
+
+/// How many of the files that a restore needs are looked for again in one round, besides the newest.
+const LOOKS_A_ROUND: usize = 8;
+
+/// What the ledger says is in the store.
+struct Claim {
+    url: String,
+    /// The first segment that it does not say so of.
+    next: SegmentName,
+    /// Whether a backup is due or under way, which will bridge any change of build.
+    awaits_backup: bool,
+}
+
+impl Claim {
+    fn of(ledger: &Ledger, node: NodeId) -> Option<Claim> {
+        let (state, backups) = (ledger.state(), ledger.state().backups());
+        let archive = backups.archive().filter(|it| it.has_backup() && is_keeper(ledger, node))?;
+        let awaits_backup = state.periodic_backup_age().is_none()
+            || backups.running().values().any(|it| it.is_periodic);
+        Some(Claim { url: archive.url.clone(), next: SegmentName::next_of(state)?, awaits_backup })
+    }
+}
+
+/// A search that has borne out every claim so far.
+struct Audit {
+    /// What the file `latest` named when it began.
+    latest: BackupName,
+    found: Found,
+    /// The place, among the files that a restore needs, of the next to be looked for again.
+    turn: usize,
+}
+
+/// Checks the archive while this node is the keeper, for as long as it runs.
+pub(super) async fn audit_archive(copier: Arc<Copier>) {
+    let (node, mut audit) = (copier.node, None);
+    loop {
+        sleep(AUDIT_ARCHIVE_EVERY).await;
+        let Some(claim) = copier.read(move |it| Claim::of(it, node)).await else {
+            audit = None;
+            copier.until_copying().await;
+            continue;
+        };
+        let mut outcome = check(&copier, &claim, audit.take()).await;
+        // A newer backup may have let the files expire that it was going by.
+        if outcome.is_err() {
+            outcome = check(&copier, &claim, None).await;
+        }
+        match outcome {
+            Ok(passed) => audit = Some(passed),
+            Err(error) => report_failure(&copier, claim.next.since, &error).await,
+        }
+    }
+}
+
+async fn check(copier: &Copier, claim: &Claim, earlier: Option<Audit>) -> Result<Audit> {
+    let store = copier.store(&claim.url).await?;
+    let latest = BackupName::latest_in(&store).await?.filter(|it| it.index >= claim.next.since);
+    let latest = latest.ok_or_else(|| store.vanished(LATEST))?;
+    let mut audit = match earlier.filter(|it| it.latest == latest) {
+        Some(audit) => audit,
+        None => Audit { latest, found: search(copier, &store).await?, turn: 0 },
+    };
+    let found = &mut audit.found;
+    copier.give_way().await;
+    found.replay_all_through(claim.next.first - 1).await?;
+    if let Err(changed @ ReplayError::JobChanged(_)) = found.replay.epoch() {
+        ensure!(claim.awaits_backup, changed);
+    }
+    let mut names =
+        Vec::from_iter(found.files.iter().skip(audit.turn).take(LOOKS_A_ROUND).cloned());
+    audit.turn = if names.len() < LOOKS_A_ROUND { 0 } else { audit.turn + LOOKS_A_ROUND };
+    names.extend(found.files.last().cloned());
+    store.any_absent(names).await?.map_or(Ok(audit), |name| Err(store.vanished(&name)))
+}
+
+async fn search(copier: &Copier, store: &Store) -> Result<Found> {
+    ensure_one_history(copier, store).await?;
+    let cluster = OldCluster::at(store.clone()).await?.ok_or_else(|| store.vanished(LATEST))?;
+    Found::begin(store, cluster.last_backup(), Replay::only_check).await
+}
