@@ -39,6 +39,7 @@ pub(crate) enum Format {
 }
 
 type Parse = fn(Format, &[u8], Reading) -> Result<Records, Malformed>;
+type Encode = fn(&[String], &[Value], &mut Vec<u8>) -> Result<(), Malformed>;
 
 /// One of a job's inputs, whatever the type of its rows.
 #[derive(Clone)]
@@ -47,21 +48,21 @@ pub struct Input {
     pub(crate) kinds: Arc<[String]>,
     pub(crate) make_up: fn(&mut MadeUp) -> Option<Vec<u8>>,
     parse: Parse,
-    check: fn(&[String], &[Value]) -> Result<(), Malformed>,
+    encode: Encode,
 }
 
 impl Input {
     pub(crate) fn of<T: Row>() -> Self {
-        let check = |kinds: &[String], row: &[Value]| {
+        let encode = |kinds: &[String], row: &[Value], record: &mut Vec<u8>| {
             records::read_row::<T>(kinds, |column| row[column])
-                .and_then(|it| records::encode(&it, &mut std::io::sink()))
+                .and_then(|it| records::encode(&it, record))
         };
         Self {
             columns: T::COLUMNS,
             kinds: Arc::default(),
             make_up: MadeUp::row::<T>,
             parse: parse::<T>,
-            check,
+            encode,
         }
     }
 
@@ -72,7 +73,12 @@ impl Input {
 
     /// Whether a node would take this `row`, which has a value for each column.
     pub fn check(&self, row: &[Value]) -> Result<(), Malformed> {
-        (self.check)(&self.kinds, row)
+        self.encode(row, &mut Vec::new())
+    }
+
+    /// Checks the `row`, and adds it to `record` as the job gets it, however its values were written.
+    pub fn encode(&self, row: &[Value], record: &mut Vec<u8>) -> Result<(), Malformed> {
+        (self.encode)(&self.kinds, row, record)
     }
 
     /// Checks and encodes every row of `body`. It gives up at the next row once `cancelled` is set.

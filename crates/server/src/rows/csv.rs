@@ -7,7 +7,7 @@ use std::io::{self, BufRead, BufReader, Cursor, Read};
 
 use flate2::bufread::MultiGzDecoder;
 
-use super::csv_record::{MAX_ROW_BYTES, Record, too_long};
+use super::csv_record::{MAX_ROW_BYTES, Record, open_quote, too_long};
 use super::header::{Header, Wanted};
 use super::records::{Malformed, Reading, Records, Value, read_row};
 use super::row::Row;
@@ -24,8 +24,15 @@ const FILE_BUFFER_BYTES: usize = 1 << 18;
 pub(super) fn parse<T: Row>(body: &[u8], reading: Reading) -> Result<Records, Malformed> {
     let mut reader = CsvReader::new(body, &Wanted::named(T::COLUMNS), None)?;
     let mut records = Records { rows: 0, bytes: Vec::with_capacity(body.len() / 2) };
+    // Programs send just the wanted columns, and their rows may hold any text.
+    let may_be_joined = reader.row.header.ignored().next().is_some();
     while reader.advance()? {
-        reader.take(|row| records.push::<T>(reading, |column| row.value(column)))?;
+        reader.take(|row| {
+            if may_be_joined {
+                row.refuse_second_header()?;
+            }
+            records.push::<T>(reading, |column| row.value(column))
+        })?;
     }
     Ok(records)
 }
@@ -147,20 +154,54 @@ impl<R: BufRead> CsvReader<R> {
 
 impl CsvRow {
     fn of_header(text: &[u8], wanted: &Wanted) -> Result<Self, Malformed> {
+        // Quotes that are sound under the file's own separator are broken under the others.
+        let (mut broken, mut is_split) = (None, false);
         for &separator in SEPARATORS {
-            let mut record = Record::new(separator);
-            record.read(&mut &text[..])?;
+            let (mut record, mut rest) = (Record::new(separator), text);
+            let read = record.read(&mut rest).err();
+            if let Some(fault) = read.or_else(|| (!rest.is_empty()).then(open_quote)) {
+                broken.get_or_insert(fault);
+                continue;
+            }
             if record.len() > MAX_COLUMNS {
                 return Err(Malformed::new(format!("the header has over {MAX_COLUMNS} columns")));
             }
+            is_split |= record.len() > 1;
             let names = Vec::from_iter((0..record.len()).map(|at| record.field(at)));
-            if let Some(header) = wanted.find_if_all(&names)? {
-                let mut later = names.iter().skip(1).filter(|name| !name.is_empty()).peekable();
-                record.is_spaced = later.peek().is_some() && later.all(|name| name[0] == b' ');
-                return Ok(Self { record, header });
+            let Some(header) = wanted.find_if_all(&names)? else { continue };
+            if record.is_unended && header.ignored().next().is_some() {
+                return Err(Malformed::new(
+                    "no line break follows the header, so its extra columns may be rows that have \
+                     lost theirs; with curl, use `--data-binary` and not `-d`",
+                ));
             }
+            let mut later = names.iter().skip(1).filter(|name| !name.is_empty()).peekable();
+            record.is_spaced = later.peek().is_some() && later.all(|name| name[0] == b' ');
+            return Ok(Self { record, header });
         }
-        Err(wanted.are_not_in(text.trim_ascii()))
+        Err(match broken {
+            _ if text.starts_with(b"{\"") || text.starts_with(b"[{") => {
+                Malformed::new("this is JSON, not CSV")
+            }
+            Some(fault) if !is_split => fault,
+            _ => wanted.are_not_in(text.trim_ascii()),
+        })
+    }
+
+    /// Fails if another file seems to begin here. Its header could pass for a row of text, and its
+    /// columns may be in another order.
+    pub fn refuse_second_header(&self) -> Result<(), Malformed> {
+        let has_field = |name: &str| {
+            (0..self.record.len())
+                .any(|at| self.record.field(at).trim_ascii().eq_ignore_ascii_case(name.as_bytes()))
+        };
+        let mut wanted = self.header.positions.iter().flatten();
+        let sign = match self.record.field(0).starts_with(BYTE_ORDER_MARK) {
+            true => "begins with a byte order mark",
+            false if wanted.all(|&at| has_field(&self.header.names[at])) => "is a second header",
+            false => return Ok(()),
+        };
+        Err(Malformed::new(format!("{sign}, as if files were joined; give each by itself")))
     }
 
     /// What the header says.
@@ -172,6 +213,18 @@ impl CsvRow {
     #[inline]
     pub fn value(&self, column: usize) -> Value<'_> {
         self.header.positions[column].map_or(Value::Null, |at| Value::Text(self.record.field(at)))
+    }
+
+    /// How many fields it has.
+    #[inline]
+    pub fn fields(&self) -> usize {
+        self.record.len()
+    }
+
+    /// The field in this place, be its column wanted or not.
+    #[inline]
+    pub fn field(&self, at: usize) -> &[u8] {
+        self.record.field(at)
     }
 
     /// The row as a record, whose columns must be the wanted ones.
@@ -200,7 +253,7 @@ impl CsvRow {
 
 /// The next line that is not blank, with any later ones that a quoted field runs on into.
 fn next_line(input: &mut impl BufRead, line_feeds: &mut u64) -> Result<Vec<u8>, Malformed> {
-    let (mut text, mut is_quoted) = (Vec::new(), false);
+    let (mut text, mut is_quoted, mut may_open) = (Vec::new(), false, true);
     let (mut bytes, mut taken) = (input.bytes(), 0);
     loop {
         let byte = bytes.next().transpose()?;
@@ -211,7 +264,11 @@ fn next_line(input: &mut impl BufRead, line_feeds: &mut u64) -> Result<Vec<u8>, 
         } else if taken > MAX_ROW_BYTES {
             return Err(too_long());
         }
-        is_quoted ^= byte == Some(b'"');
+        // As for the splitter, a quote that does not begin its field is just a character.
+        let toggles = byte == Some(b'"') && (is_quoted || may_open);
+        is_quoted ^= toggles;
+        may_open =
+            toggles || text == BYTE_ORDER_MARK || byte.is_some_and(|it| SEPARATORS.contains(&it));
         *line_feeds += u64::from(byte == Some(b'\n'));
         if byte.is_none_or(|it| b"\r\n".contains(&it) && !is_quoted) {
             let line = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&text);
@@ -219,6 +276,7 @@ fn next_line(input: &mut impl BufRead, line_feeds: &mut u64) -> Result<Vec<u8>, 
                 return Ok(line.to_vec());
             }
             text.clear();
+            may_open = true;
         }
     }
 }

@@ -139,6 +139,6 @@ impl Record {
 }
 
 #[cold]
-fn open_quote() -> Malformed {
+pub(super) fn open_quote() -> Malformed {
     Malformed::new("a quoted field must end with a quote, and any quote inside it be doubled")
 }
