@@ -101,7 +101,11 @@ fn read_pieces(file: impl Read, end: EndFlags, give: Yield) -> Result<u64> {
     let mut pieces = Pieces { give, epoch: 0, batches: Vec::new(), changes: Vec::new(), size: 1 };
     let mut is_at_end_row = false;
     while reader.advance()? {
+        // In an ignored column, the word may be all that is left of a longer one.
+        let row = reader.row();
+        let may_be_cut = row.is_unended() && !row.header().positions.contains(&Some(0));
         if reader.take_end()? {
+            ensure!(!may_be_cut || end.complete, Unfinished::Plain(pieces.epoch));
             return pieces.end_epoch();
         }
         let Some(WorkloadRow(epoch, link)) = reader.take(CsvRow::read)? else { continue };

@@ -129,6 +129,8 @@ impl Progress {
     /// That of every part which has begun.
     pub async fn of_all_parts(client: &Client) -> Result<Vec<Self>> {
         let bookmarks = client.bookmarks(PART).await.context("cannot follow the other parts")?;
-        bookmarks.iter().map(|it| Ok(it.json()?.unwrap_or_default())).collect()
+        // A token for any other input may set a name that only begins like theirs.
+        let parts = bookmarks.iter().filter(|it| it.name.ends_with("@links"));
+        parts.map(|it| Ok(it.json()?.unwrap_or_default())).collect()
     }
 }
