@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! file ─▶ table ─▶ batches ─┬─ first pass ──▶ checked: every row is good, and the file has an id
+//!                           │                  └─▶ start: it is no other version of a loaded file
 //!                           └─ second pass ─▶ sender ─▶ cluster
 //!                                               └─▶ record: bookmarks in the ledger
 //! ```
@@ -9,16 +10,24 @@
 //! A file's id is a hash of its rows, and a batch's id is made from that and its number. So any run
 //! gives the same rows the same ids, whatever the file is called and however it is saved.
 
+mod arrow;
 mod batches;
 mod checked;
 mod columnar;
 mod columns;
+mod defaults;
+mod lane;
 mod opening;
+mod parquet;
 mod record;
+mod seam;
 mod sender;
+mod sketch;
+mod start;
 mod table;
 
 pub(crate) use checked::CheckedFile;
 pub(crate) use columns::Columns;
 pub(crate) use record::{Mark, Record};
 pub(crate) use sender::Sender;
+pub(crate) use start::Start;

@@ -55,6 +55,13 @@ pub(crate) const MEMORY_POLL: Duration = Duration::from_millis(250);
 /// workers.
 pub(crate) const LASTING_SHORTAGE: Duration = Duration::from_secs(1);
 
+/// How long `load` is refused before it closes the open epoch early. A job that is only behind makes
+/// room sooner, and each further epoch costs it memory.
+pub(crate) const REFUSED_BEFORE_CLOSE: Duration = Duration::from_secs(10);
+
+/// How often it asks whether input is being refused, while a batch is overdue.
+pub(crate) const REFUSAL_POLL: Duration = Duration::from_secs(1);
+
 /// How often `backup` asks whether the nodes have finished.
 pub(crate) const BACKUP_POLL: Duration = Duration::from_millis(200);
 

@@ -151,7 +151,7 @@ fn a_longer_or_shorter_version_of_a_loaded_file_is_refused() {
     for (tag, bytes) in [14, 17, 26, 300, 302].into_iter().enumerate() {
         desk.write("cut.csv", &whole[..bytes]);
         for [first, second] in [["cut", "whole"], ["whole", "cut"]] {
-            let flags = format!("--tag {first}{tag} --to NODES --json");
+            let flags = format!("--tag {first}{tag} --complete --to NODES --json");
             assert_fails(&desk.run(&format!("load cut.csv whole.csv {flags}")), "the same rows");
             succeeded(&desk.run(&format!("load {first}.csv {flags}")));
             assert_fails(&desk.run(&format!("load {second}.csv {flags}")), "the same rows");

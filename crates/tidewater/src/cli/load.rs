@@ -5,14 +5,14 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use indicatif::HumanCount;
 use rayon::prelude::*;
 use serde_json::json;
 
 use crate::blocking::block_on;
 use crate::client::{Announcement, Client};
-use crate::load::{CheckedFile, Columns, Mark, Record, Sender};
+use crate::load::{CheckedFile, Columns, Mark, Record, Sender, Start};
 use crate::output::unless_reader_left;
 use crate::progress_bar::progress_bar;
 use crate::target::ids_of;
@@ -37,20 +37,26 @@ pub struct Load {
     /// What the files call the input's columns, such as from=src,to=dst
     #[arg(long, value_name = "COLUMN=NAME,…", value_delimiter = ',')]
     columns: Vec<String>,
+    /// Columns of the files that mean nothing for this input, though they look as if they did
+    #[arg(long, value_name = "NAME,…", value_delimiter = ',')]
+    ignore: Vec<String>,
     /// A file's rows are loaded once under each tag. Give a new one to load the same rows again
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     tag: String,
-    /// The input is whole, though it is CSV from a pipe with no last line `end`
+    /// All the rows are new, though many equal those of another file
+    #[arg(long)]
+    allow_overlap: bool,
+    /// The input is whole, though it is CSV with no last line break, or from a pipe with no last line `end`
     #[arg(long)]
     complete: bool,
-    /// With manual epochs, close one after each so many rows [default: 500,000 for each worker, but at
-    /// first 4,000,000 if the output is empty]
+    /// With manual epochs, close one after each so many rows, in whole batches of up to 64,000 [default:
+    /// 500,000 for each worker, but at first 4,000,000 if the output is empty]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     epoch_rows: Option<u64>,
     /// With manual epochs, close them at this time, in RFC 3339, to replay history. `now` ends the replay
     #[arg(long, value_name = "TIME")]
     at: Option<String>,
-    /// End the unfinished loads of these files, or of all. The rows that were sent stay applied
+    /// End the unfinished loads of these files, or of `--input`, or else all. The rows that were sent stay applied
     #[arg(long)]
     abandon: bool,
     /// Print JSON lines: one for each file, and then the announcement
@@ -65,10 +71,12 @@ impl Load {
             // Checking can take minutes, which a mistyped address should not cost.
             client.clone().with_stall_timeout(FIRST_CONTACT_TIMEOUT).get("/healthz").await?;
             if self.files.is_empty() {
-                return self.abandon(&client, |_| true).await;
+                let input = self.input.as_deref();
+                return self.abandon(&client, |mark| input.is_none_or(|it| mark.is_of(it))).await;
             }
             let job = job.for_ids(&ids_of(&client).await?)?;
-            let columns = Arc::new(Columns::new(&job, self.input.as_deref(), &self.columns)?);
+            let columns =
+                Arc::new(Columns::new(&job, self.input.as_deref(), &self.columns, &self.ignore)?);
             let files = self.check(&columns)?;
             match self.abandon {
                 true => {
@@ -115,7 +123,14 @@ impl Load {
     ) -> Result<()> {
         let status = client.status().await?;
         let is_manual = status.epoch_every_ms.is_none();
-        let marks = begin(&client, files, self.at.as_deref()).await?;
+        let start = Start {
+            client: &client,
+            input: &columns.input_name,
+            files,
+            at: self.at.as_deref(),
+            allows_overlap: self.allow_overlap,
+        };
+        let marks = start.mark().await?;
 
         let rows = files.iter().map(|it| it.rows).sum();
         let slice_rows = self.epoch_rows.unwrap_or(SLICE_ROWS_PER_WORKER * status.workers.max(1));
@@ -165,12 +180,16 @@ impl Load {
         let announcement = announcement_from(&client, epoch).await?;
         sender.progress.finish_and_clear();
         let rows: u64 = distinct.iter().map(|(_, rows)| rows).sum();
-        let Announcement { epoch, digest, .. } = &announcement;
+        let Announcement { epoch, digest, loading, .. } = &announcement;
+        let but = if *loading { ", but another load was unfinished" } else { "" };
         let mut line = json!(announcement);
         line["rows"] = rows.into();
         self.print(
             line,
-            format!("epoch {epoch} is final, with all {} rows: digest {digest}", HumanCount(rows)),
+            format!(
+                "epoch {epoch} is final, with all {} rows{but}: digest {digest}",
+                HumanCount(rows)
+            ),
         )
     }
 
@@ -207,62 +226,6 @@ impl Load {
         let line = if self.json { json.to_string() } else { words };
         unless_reader_left(writeln!(io::stdout(), "{line}").map_err(Into::into))
     }
-}
-
-/// Marks every file that has rows to send, before any is sent. Returns all the marks of these files.
-async fn begin(client: &Client, files: &[Arc<CheckedFile>], at: Option<&str>) -> Result<Vec<Mark>> {
-    let is_ours = |mark: &Mark| files.iter().any(|file| file.key == mark.key);
-    let (mut ours, others): (Vec<_>, Vec<_>) =
-        Mark::all(client).await?.into_iter().partition(is_ours);
-    let mut unfinished = Vec::new();
-    for file in files {
-        let mark = Mark::new(&file.key, &file.path)?;
-        if others.iter().any(|other| other.path == mark.path) {
-            bail!(
-                "a load of {} is unfinished, and had other rows or flags, so this one could apply rows \
-                 twice; finish it with the file as it was, or end it with `load --abandon`",
-                file.path.display()
-            );
-        }
-        let is_version = |other: &&Arc<CheckedFile>| {
-            other.family == file.family
-                && other.id != file.id
-                && other.opening.is_like(&file.opening)
-        };
-        let version = match files.iter().find(is_version) {
-            Some(other) => Some(other.path.display().to_string()),
-            None => Record::of_other_version(client, file)
-                .await?
-                .map(|it| format!("an earlier load of {} rows", it.rows)),
-        };
-        if let Some(version) = version {
-            bail!(
-                "nothing was sent, because {} begins with the same rows as {version}, and would apply \
-                 them twice; load only the rows that are new, or give a new `--tag` to apply them all",
-                file.path.display()
-            );
-        }
-        let record = Record::read(client, file).await?;
-        if record.batches < file.batches() {
-            unfinished.push((mark, record));
-        }
-    }
-    // A load that has finished may be run again with a time that has long passed.
-    if !unfinished.is_empty() {
-        client.check_close_at(at).await.context("nothing was sent, because of `--at`")?;
-    }
-    for other in others {
-        eprintln!(
-            "note: announcements will say `loading` until the load of {} ends too",
-            other.path.escape_debug()
-        );
-    }
-    for (mark, record) in unfinished {
-        mark.set(client).await?;
-        record.write(client, &mark.key).await?;
-        ours.push(mark);
-    }
-    Ok(ours)
 }
 
 /// That of `epoch`, or the latest if that is no longer kept.

@@ -6,10 +6,12 @@
 use std::io::Write;
 
 use anyhow::Result;
+use smallvec::SmallVec;
 
 use super::columnar::EachRow;
-use super::columns::{DELTA, default_of};
+use super::defaults::{DELTA, Defaults, StandIns};
 use super::opening::Opening;
+use super::sketch::Sketch;
 use crate::rows::{Header, Input, MAX_ROW_BYTES, Malformed, Value};
 
 /// A batch ends at this many rows or bytes. A node with the smallest budget can take it.
@@ -23,43 +25,46 @@ pub struct Taken {
     pub rows: u64,
     pub first_row: Vec<u8>,
     pub opening: Opening,
+    pub sketch: Sketch,
 }
 
 /// Gives each batch to `give`, with its number of rows.
 pub struct Batcher<'a, F> {
     input: &'a Input,
     give: F,
-    defaults: Vec<Value<'static>>,
+    defaults: &'a Defaults,
+    stand_ins: StandIns,
     /// The place of the column `delta`.
     delta: Option<usize>,
     taken: Taken,
     /// The row that was taken last, and how many times it has yet to be written.
     row: Vec<u8>,
     repeats: u64,
+    /// That row as the job gets it.
+    record: Vec<u8>,
     batch: Vec<u8>,
     rows: u64,
 }
 
 impl<'a, F: FnMut(Vec<u8>, u64) -> Result<()>> Batcher<'a, F> {
-    pub fn new(input: &'a Input, give: F) -> Self {
+    pub fn new(input: &'a Input, defaults: &'a Defaults, sketch: Sketch, give: F) -> Self {
         Self {
             input,
             give,
-            defaults: input
-                .columns()
-                .iter()
-                .map(|it| default_of(it).map_or(Value::Null, |it| Value::Text(it.as_bytes())))
-                .collect(),
+            defaults,
+            stand_ins: StandIns::default(),
             delta: input.columns().iter().position(|it| *it == DELTA),
-            taken: Taken::default(),
+            taken: Taken { sketch, ..Taken::default() },
             row: Vec::new(),
             repeats: 0,
+            record: Vec::new(),
             batch: Vec::new(),
             rows: 0,
         }
     }
 
     pub fn finish(mut self) -> Result<Taken> {
+        self.stand_ins.refuse_any()?;
         self.end_batch().map(|()| self.taken)
     }
 
@@ -73,7 +78,7 @@ impl<'a, F: FnMut(Vec<u8>, u64) -> Result<()>> Batcher<'a, F> {
 
     /// A column of text would take its default for a word.
     fn check_defaults(&self, header: &Header, values: &[Value]) -> Result<(), Malformed> {
-        for missing in (0..self.defaults.len()).filter(|&it| header.positions[it].is_none()) {
+        for missing in (0..values.len()).filter(|&it| header.positions[it].is_none()) {
             let mut with_text = values.to_vec();
             with_text[missing] = Value::Text(b"text");
             if self.input.check(&with_text).is_ok() {
@@ -98,6 +103,24 @@ impl<'a, F: FnMut(Vec<u8>, u64) -> Result<()>> Batcher<'a, F> {
             .then_some((place, sum))
     }
 
+    /// Puts the job's form of the row in `record`, and returns how many times it counts.
+    fn encode(
+        &self,
+        header: &Header,
+        values: &mut [Value],
+        record: &mut Vec<u8>,
+    ) -> Result<u64, Malformed> {
+        record.clear();
+        let Err(refusal) = self.input.encode(values, record) else { return Ok(1) };
+        // A job may take only deltas of 1 and -1. A sum then stands for so many of those.
+        let Some((place, sum)) = self.sum(header, values) else { return Err(refusal) };
+        values[place] = Value::Integer(if sum < 0 { -1 } else { 1 });
+        self.input.encode(values, record)?;
+        (u64::try_from(sum.unsigned_abs()).ok().filter(|&it| it <= MAX_REPEATS)).ok_or_else(|| {
+            Malformed::new(format!("a sum must be within {MAX_REPEATS} of zero, not {sum}"))
+        })
+    }
+
     fn write(&mut self, values: &[Value], repeats: u64) -> Result<(), Malformed> {
         self.row.clear();
         for (column, &value) in values.iter().enumerate() {
@@ -117,25 +140,39 @@ impl<'a, F: FnMut(Vec<u8>, u64) -> Result<()>> Batcher<'a, F> {
 }
 
 impl<F: FnMut(Vec<u8>, u64) -> Result<()>> EachRow for Batcher<'_, F> {
+    fn begin(&mut self, header: &Header) -> Result<()> {
+        self.stand_ins = self.defaults.stand_ins(header)?;
+        Ok(())
+    }
+
+    fn stand_ins(&mut self) -> &mut StandIns {
+        &mut self.stand_ins
+    }
+
+    fn takes_longer<'v>(
+        &self,
+        header: &Header,
+        value: &impl Fn(usize) -> Value<'v>,
+        column: usize,
+        more: &str,
+    ) -> bool {
+        let Value::Text(text) = value(column) else { return false };
+        let longer = [text, more.as_bytes()].concat();
+        let mut values = with_defaults(self.defaults, header, value);
+        values[column] = Value::Text(&longer);
+        self.encode(header, &mut values, &mut Vec::new()).is_ok()
+    }
+
     fn take<'v>(
         &mut self,
         header: &Header,
         value: &impl Fn(usize) -> Value<'v>,
     ) -> Result<(), Malformed> {
-        let values = header.positions.iter().zip(&self.defaults).enumerate();
-        let values = values.map(|(column, (at, &default))| at.map_or(default, |_| value(column)));
-        let mut values = smallvec::SmallVec::<[Value; 8]>::from_iter(values);
-        let mut repeats = 1;
-        if let Err(refusal) = self.input.check(&values) {
-            // A job may take only deltas of 1 and -1. A sum then stands for so many of those.
-            let Some((place, sum)) = self.sum(header, &values) else { return Err(refusal) };
-            values[place] = Value::Integer(if sum < 0 { -1 } else { 1 });
-            self.input.check(&values)?;
-            repeats = (u64::try_from(sum.unsigned_abs()).ok().filter(|&it| it <= MAX_REPEATS))
-                .ok_or_else(|| {
-                    Malformed::new(format!("a sum must be within {MAX_REPEATS} of zero, not {sum}"))
-                })?;
-        }
+        let mut values = with_defaults(self.defaults, header, value);
+        let mut record = std::mem::take(&mut self.record);
+        let repeats = self.encode(header, &mut values, &mut record)?;
+        self.taken.sketch.push(&record, repeats);
+        self.record = record;
         if self.taken.rows == 0 {
             self.check_defaults(header, &values)?;
         }
@@ -156,6 +193,19 @@ impl<F: FnMut(Vec<u8>, u64) -> Result<()>> EachRow for Batcher<'_, F> {
         }
         Ok(())
     }
+}
+
+#[inline]
+fn with_defaults<'a, 'v: 'a>(
+    defaults: &'a Defaults,
+    header: &Header,
+    value: &impl Fn(usize) -> Value<'v>,
+) -> SmallVec<[Value<'a>; 8]> {
+    let of_column = |(column, at): (usize, &Option<usize>)| match at {
+        Some(_) => value(column),
+        None => Value::Text(defaults.of(column).as_bytes()),
+    };
+    header.positions.iter().enumerate().map(of_column).collect()
 }
 
 /// Written here, and not by a library, whose choice of what to quote might change.

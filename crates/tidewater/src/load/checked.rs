@@ -1,18 +1,21 @@
 //! A file whose every row the job would take.
 
 use std::fs::File;
+use std::io::{BufRead, Seek};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
 use sha2::{Digest, Sha256};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::batches::{Batcher, Taken};
-use super::columns::{Columns, default_of};
+use super::columns::Columns;
+use super::defaults::Defaults;
 use super::opening::Opening;
+use super::sketch::Sketch;
 use super::table::{self, Ending};
-use crate::rows::{END, Header};
+use crate::rows::{END, Header, text_of};
 
 pub struct CheckedFile {
     pub path: PathBuf,
@@ -23,11 +26,15 @@ pub struct CheckedFile {
     /// What its bookmarks' names end with: that, and `@INPUT`, so that a token for that input may set them.
     pub key: String,
     pub opening: Opening,
+    pub sketch: Sketch,
+    /// A hash of all that it holds, if it has ignored columns, which its id says nothing of.
+    pub contents: Option<u32>,
     pub rows: u64,
     /// The file's columns that are not read.
     pub ignored: Vec<String>,
     /// The input's columns that the file lacks, each with its default.
-    pub defaulted: Vec<(&'static str, &'static str)>,
+    pub defaulted: Vec<(&'static str, String)>,
+    defaults: Defaults,
     /// The hash of each batch.
     batches: Vec<u128>,
     /// A copy, if it is a pipe, which can be read only once.
@@ -50,11 +57,22 @@ impl CheckedFile {
             file = copy.try_clone()?;
         }
         let (mut batches, mut rows) = (Vec::new(), 0);
-        let (header, ending, mut taken) = read(file, columns, progress, |batch, its_rows| {
-            batches.push(xxh3_128(&batch));
-            rows += its_rows;
-            Ok(())
-        })?;
+        let (scope, defaults) = (
+            format!("{}\0{tag}\0", columns.input_name),
+            Defaults::new(columns.input.columns(), &columns.wanted, &columns.dismissed, path),
+        );
+        let batcher =
+            Batcher::new(&columns.input, &defaults, Sketch::new(&scope), |batch, its_rows| {
+                batches.push(xxh3_128(&batch));
+                rows += its_rows;
+                Ok(())
+            });
+        let (header, ending, mut taken) = read(file.try_clone()?, columns, progress, batcher)?;
+        ensure!(
+            is_complete || ending != Ending::InRow,
+            "its last line has no line break, and so may have been cut off; if it is whole, add \
+             `--complete`"
+        );
         let is_doubtful =
             ending == Ending::MarkMissing || (copy.is_some() && ending != Ending::Marked);
         let of_csv = match header.names.len() {
@@ -67,25 +85,26 @@ impl CheckedFile {
              {of_csv}"
         );
         taken.opening.truncate(taken.rows - u64::from(ending == Ending::InRow));
-        let family = Sha256::new_with_prefix(format!("{}\0{tag}\0", columns.input_name))
-            .chain_update(taken.first_row);
+        let family = Sha256::new_with_prefix(scope).chain_update(taken.first_row);
         let id =
             batches.iter().map(|it| it.to_le_bytes()).fold(family.clone(), Digest::chain_update);
         let family = hex::encode(&family.finalize()[..8]);
         let id = family.clone() + &hex::encode(&id.finalize()[..16]);
-        let places = columns.input.columns().iter().zip(&header.positions);
+        let missing = (0..header.positions.len()).filter(|&it| header.positions[it].is_none());
         Ok(Self {
             path: path.into(),
             key: format!("{id}@{}", columns.input_name),
             id,
             family,
             opening: taken.opening,
+            sketch: taken.sketch,
+            contents: header.ignored().next().map(|_| hash_of_contents(file)).transpose()?,
             rows,
             ignored: header.ignored().map(str::to_owned).collect(),
-            defaulted: places
-                .filter(|(_, at)| at.is_none())
-                .filter_map(|(&name, _)| Some((name, default_of(name)?)))
+            defaulted: missing
+                .map(|column| (columns.input.columns()[column], defaults.of(column).into()))
                 .collect(),
+            defaults,
             batches,
             copy,
         })
@@ -105,10 +124,12 @@ impl CheckedFile {
             "the file has changed since it was checked; put it back as it was, and run this again";
         let file = self.copy.as_ref().map_or_else(|| File::open(&self.path), File::try_clone)?;
         let mut checked = self.batches.iter();
-        read(file, columns, &ProgressBar::hidden(), |batch, rows| {
-            ensure!(checked.next() == Some(&xxh3_128(&batch)), CHANGED);
-            give(batch, rows)
-        })?;
+        let batcher =
+            Batcher::new(&columns.input, &self.defaults, Sketch::default(), |batch, rows| {
+                ensure!(checked.next() == Some(&xxh3_128(&batch)), CHANGED);
+                give(batch, rows)
+            });
+        read(file, columns, &ProgressBar::hidden(), batcher)?;
         ensure!(checked.next().is_none(), CHANGED);
         Ok(())
     }
@@ -118,11 +139,22 @@ fn read(
     file: File,
     columns: &Columns,
     progress: &ProgressBar,
-    give: impl FnMut(Vec<u8>, u64) -> Result<()>,
+    mut batcher: Batcher<impl FnMut(Vec<u8>, u64) -> Result<()>>,
 ) -> Result<(Header, Ending, Taken)> {
-    let mut batcher = Batcher::new(&columns.input, give);
     let (header, ending) = table::read(file, &columns.wanted, progress, &mut batcher)?;
     Ok((header, ending, batcher.finish()?))
+}
+
+/// It is the same whether or not the file is gzipped.
+fn hash_of_contents(mut file: File) -> Result<u32> {
+    file.rewind()?;
+    let (mut contents, mut hash) = (text_of(file)?, Xxh3::new());
+    while let bytes @ [_, ..] = contents.fill_buf()? {
+        let len = bytes.len();
+        hash.update(bytes);
+        contents.consume(len);
+    }
+    Ok(hash.digest() as u32)
 }
 
 #[cfg(test)]
@@ -134,7 +166,7 @@ mod tests {
     crate::row! { struct Note { value: String, score: f64, delta: i64 } }
 
     fn columns() -> Columns {
-        Columns::new(&Job::new("notes", |_| {}).input::<Note>("notes"), None, &[]).unwrap()
+        Columns::new(&Job::new("notes", |_| {}).input::<Note>("notes"), None, &[], &[]).unwrap()
     }
 
     fn check(file: &Path, text: &str) -> Result<CheckedFile> {

@@ -5,16 +5,32 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Float64Type, Int64Type, UInt64Type};
-use arrow_array::{Array, ArrayRef, RecordBatchReader, StringViewArray};
+use arrow_array::{Array, ArrayRef, RecordBatch, StringViewArray};
 use arrow_cast::{CastOptions, cast_with_options};
 use arrow_schema::{DataType, Schema};
 
+use super::defaults::StandIns;
 use crate::rows::{Header, Malformed, Value, Wanted};
 
 pub const ROWS_AT_ONCE: usize = 4096;
 
 /// What is done with the rows of a file.
 pub trait EachRow {
+    /// Takes the file's header, before any row.
+    fn begin(&mut self, header: &Header) -> Result<()>;
+
+    /// The ignored columns whose values it must be shown.
+    fn stand_ins(&mut self) -> &mut StandIns;
+
+    /// Whether it would take this row with `more` at the end of that wanted column's text.
+    fn takes_longer<'a>(
+        &self,
+        header: &Header,
+        value: &impl Fn(usize) -> Value<'a>,
+        column: usize,
+        more: &str,
+    ) -> bool;
+
     /// Takes a row, given as a function from a wanted column to its value.
     fn take<'a>(
         &mut self,
@@ -30,32 +46,37 @@ pub fn header(schema: &Schema, wanted: &Wanted) -> Result<Header, Malformed> {
     wanted.find(schema.fields().iter().map(|field| field.name().as_bytes()))
 }
 
+/// Gives `each` the rows of a batch of any size, and counts them in `rows`.
 pub fn read(
-    reader: impl RecordBatchReader,
-    wanted: &Wanted,
+    batch: &RecordBatch,
+    header: &Header,
+    rows: &mut u64,
     each: &mut impl EachRow,
-) -> Result<Header> {
-    let (header, mut rows) = (header(&reader.schema(), wanted)?, 0);
-    for batch in reader {
-        let batch = batch?;
-        for start in (0..batch.num_rows()).step_by(ROWS_AT_ONCE) {
-            let batch = batch.slice(start, ROWS_AT_ONCE.min(batch.num_rows() - start));
-            let column = |at: usize| {
-                plain(batch.column(at)).with_context(|| format!("column `{}`", header.names[at]))
-            };
-            let columns = header.positions.iter().map(|at| at.map(column).transpose());
-            let columns = columns.collect::<Result<Vec<_>>>()?;
-            let values = Vec::from_iter(columns.iter().map(|column| column.as_deref().map(values)));
-            for row in 0..batch.num_rows() {
-                rows += 1;
-                let value =
-                    |column: usize| values[column].as_ref().map_or(Value::Null, |it| it[row]);
-                each.take(&header, &value).map_err(|it| it.in_row(rows))?;
-                each.flush()?;
-            }
+) -> Result<()> {
+    for start in (0..batch.num_rows()).step_by(ROWS_AT_ONCE) {
+        let batch = batch.slice(start, ROWS_AT_ONCE.min(batch.num_rows() - start));
+        let column = |at: usize| {
+            plain(batch.column(at)).with_context(|| format!("column `{}`", header.names[at]))
+        };
+        let columns = header.positions.iter().map(|at| at.map(column).transpose());
+        let columns = columns.collect::<Result<Vec<_>>>()?;
+        let values = Vec::from_iter(columns.iter().map(|column| column.as_deref().map(values)));
+        for row in 0..batch.num_rows() {
+            *rows += 1;
+            let value = |column: usize| values[column].as_ref().map_or(Value::Null, |it| it[row]);
+            each.take(header, &value).map_err(|it| it.in_row(*rows))?;
+            each.flush()?;
         }
     }
-    Ok(header)
+    Ok(())
+}
+
+/// Whether the column holds plain values, of which all pass the `test`.
+pub fn all_values(column: &ArrayRef, mut test: impl FnMut(Value) -> bool) -> bool {
+    (0..column.len()).step_by(ROWS_AT_ONCE).all(|start| {
+        let some = column.slice(start, ROWS_AT_ONCE.min(column.len() - start));
+        plain(&some).is_ok_and(|it| values(&it).into_iter().all(&mut test))
+    })
 }
 
 /// The column in one of the types that [`values`] reads. Times become text in RFC 3339, in UTC.
@@ -76,10 +97,11 @@ fn plain(column: &ArrayRef) -> Result<ArrayRef> {
             let in_utc = DataType::Timestamp(unit, Some(Arc::from("+00:00")));
             cast(&cast(&cast(column, &DataType::Int64)?, &in_utc)?, &DataType::Utf8View)?
         }
+        // As text it would have a time of day, which it does not mean.
+        DataType::Date64 => plain(&cast(column, &DataType::Date32)?)?,
         DataType::Null
         | DataType::Boolean
         | DataType::Date32
-        | DataType::Date64
         | DataType::Utf8
         | DataType::LargeUtf8
         | DataType::Utf8View

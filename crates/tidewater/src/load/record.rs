@@ -1,15 +1,19 @@
 //! What the ledger's bookmarks say of a load.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use super::checked::CheckedFile;
 use super::opening::Opening;
+use super::sketch::Sketch;
 use crate::client::{Bookmark, Client};
 
 /// While any bookmark's name begins with this, announcements say `loading`.
 const MARK: &str = "loading-";
 const RECORD: &str = "load-";
+const SKETCH: &str = "load-rows-";
 /// How much of a path's end a mark keeps.
 const PATH_BYTES: usize = 200;
 
@@ -24,7 +28,10 @@ pub struct Mark {
 /// How a file begins, and how far it has come. The second only saves work: the batches' ids alone keep a row from being applied twice.
 #[derive(Serialize, Deserialize)]
 pub struct Record {
-    opening: Opening,
+    pub opening: Opening,
+    /// Those of the [file](CheckedFile::contents) that the rows came from.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub contents: Option<u32>,
     pub rows: u64,
     /// The cluster that gave the acknowledgements.
     cluster: String,
@@ -32,6 +39,16 @@ pub struct Record {
     pub batches: u64,
     /// None of those is in a later epoch than this.
     pub epoch: u64,
+}
+
+/// What the cluster keeps of the files whose loads into one input have begun, by their keys.
+#[derive(Default)]
+pub struct Earlier {
+    pub records: BTreeMap<String, Record>,
+    /// A file that an earlier release loaded has none.
+    pub sketches: BTreeMap<String, Sketch>,
+    /// How many bookmarks those of all inputs take.
+    pub bookmarks: usize,
 }
 
 impl Mark {
@@ -44,6 +61,10 @@ impl Mark {
     pub async fn all(client: &Client) -> Result<Vec<Self>> {
         let mark = |it: Bookmark| Self { key: it.name[MARK.len()..].into(), path: it.value };
         Ok(client.bookmarks(MARK).await?.into_iter().map(mark).collect())
+    }
+
+    pub fn is_of(&self, input: &str) -> bool {
+        self.key.rsplit_once('@').is_some_and(|it| it.1 == input)
     }
 
     pub async fn set(&self, client: &Client) -> Result<()> {
@@ -63,6 +84,7 @@ impl Record {
             (file.opening.clone(), client.cluster().unwrap_or_default().to_owned());
         Ok(record.filter(|it| it.cluster == cluster).unwrap_or(Self {
             opening,
+            contents: file.contents,
             rows: file.rows,
             cluster,
             batches: 0,
@@ -70,20 +92,43 @@ impl Record {
         }))
     }
 
-    /// That of a file which begins as this one does, but is not the same.
-    pub async fn of_other_version(client: &Client, file: &CheckedFile) -> Result<Option<Self>> {
-        for bookmark in client.bookmarks(&format!("{RECORD}{}", file.family)).await? {
-            let record = bookmark.json::<Self>()?.filter(|it| it.opening.is_like(&file.opening));
-            if record.is_some() && !bookmark.name.ends_with(&file.key) {
-                return Ok(record);
-            }
-        }
-        Ok(None)
-    }
-
     pub async fn write(&self, client: &Client, key: &str) -> Result<()> {
         overwrite(client, &format!("{RECORD}{key}"), &serde_json::to_string(self)?).await
     }
+}
+
+impl Earlier {
+    pub const BOOKMARKS_PER_FILE: usize = 2;
+
+    pub async fn read(client: &Client, input: &str) -> Result<Self> {
+        let bookmarks = client.bookmarks(RECORD).await?;
+        let mut earlier = Self { bookmarks: bookmarks.len(), ..Self::default() };
+        for bookmark in bookmarks.iter().filter(|it| is_of_input(&it.name, input)) {
+            if let Some(key) = bookmark.name.strip_prefix(SKETCH) {
+                earlier.sketches.extend(Sketch::parse(&bookmark.value).map(|it| (key.into(), it)));
+            } else if let Ok(Some(record)) = bookmark.json() {
+                earlier.records.insert(bookmark.name[RECORD.len()..].into(), record);
+            }
+        }
+        Ok(earlier)
+    }
+
+    /// Adds a file, before any of its rows is sent.
+    pub async fn remember(client: &Client, file: &CheckedFile, record: &Record) -> Result<()> {
+        record.write(client, &file.key).await?;
+        overwrite(client, &format!("{SKETCH}{}", file.key), &file.sketch.to_text()).await
+    }
+
+    /// The file's rows still cannot be applied twice, but those of an edited copy now can.
+    pub async fn forget(client: &Client, key: &str) -> Result<()> {
+        overwrite(client, &format!("{SKETCH}{key}"), "").await?;
+        overwrite(client, &format!("{RECORD}{key}"), "").await
+    }
+}
+
+/// A name's end decides which tokens may set it, so a load heeds none of another input.
+fn is_of_input(name: &str, input: &str) -> bool {
+    name.rsplit_once('@').is_none_or(|it| it.1 == input)
 }
 
 /// Another run of the same load may write too, and what either writes is true.

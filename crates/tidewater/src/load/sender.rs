@@ -1,9 +1,4 @@
 //! Sending a file's batches, each applied once however often and however late this is repeated.
-//!
-//! The cluster forgets old ids, and keeps only each producer's highest forgotten sequence. That says
-//! nothing of a lower one, unless the producer sends in order. So batch `n` belongs to the producer
-//! `n % LANES`, which sends it only when its last has been acknowledged. A batch that is too old to be
-//! remembered has then been applied.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,14 +7,15 @@ use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{Instant, timeout};
 
 use super::checked::CheckedFile;
 use super::columns::Columns;
+use super::lane::{Fate, LANES, Lane};
 use super::record::Record;
-use crate::client::{Batch, Client, Producer, SendError};
+use crate::client::{Batch, Client};
+use crate::timing::{REFUSAL_POLL, REFUSED_BEFORE_CLOSE};
 
-/// Part of every batch's id, so it must never change.
-const LANES: usize = 8;
 /// A file's record is written after so many batches. A run that follows a crash sends up to that many again.
 const RECORD_EVERY: u64 = 16;
 
@@ -37,8 +33,19 @@ pub struct Sender {
     pub progress: ProgressBar,
 }
 
-/// A batch on its way. It yields the epoch that holds it, unless that is forgotten.
-type InFlight = JoinHandle<Result<Option<u64>, SendError>>;
+/// The batches of one file that its record does not yet vouch for.
+struct Flight {
+    lanes: Vec<Lane>,
+    /// Those on their way, oldest first, each with its number.
+    batches: VecDeque<(u64, JoinHandle<Result<Fate>>)>,
+}
+
+/// Part of the cluster's status.
+#[derive(serde::Deserialize)]
+struct Admission {
+    open_epoch: u64,
+    refusing_input: Option<String>,
+}
 
 impl Sender {
     /// Sends the batches that `record` does not vouch for, and brings it up to date.
@@ -48,31 +55,29 @@ impl Sender {
         let reading = spawn_blocking(move || {
             source.read(&columns, |batch, rows| Ok(give.blocking_send((batch, rows))?))
         });
-        let lanes = Vec::from_iter((0..LANES).map(|lane| {
-            self.client
-                .producer(&self.columns.input_name, &format!("load-{}-{lane}", file.id))
-                .shifted(lane)
-        }));
-        let mut in_flight = VecDeque::new();
+        let lane = |lane| Lane::new(&self.client, &self.columns.input_name, &file.id, lane);
+        let mut flight = Flight { lanes: (0..LANES).map(lane).collect(), batches: VecDeque::new() };
         for number in 0.. {
             let Some((batch, rows)) = batches.recv().await else { break };
             if number >= record.batches {
                 let begins_slice = self.begins_slice(rows);
-                while in_flight.len() >= if begins_slice { 1 } else { LANES } {
-                    self.settle_oldest(&mut in_flight, file, record).await?;
+                while flight.batches.len() >= if begins_slice { 1 } else { LANES } {
+                    self.settle_oldest(&mut flight, file, record).await?;
                 }
                 if begins_slice {
                     self.close(self.client.status().await?.open_epoch).await?;
                 }
-                let producer = lanes[number as usize % LANES].clone();
-                in_flight.push_back(tokio::spawn(send(producer, number, Batch::csv(batch))));
+                let sending =
+                    flight.lanes[number as usize % LANES].clone().send(number, Batch::csv(batch));
+                flight.batches.push_back((number, tokio::spawn(sending)));
             }
             self.progress.inc(rows);
         }
-        while !in_flight.is_empty() {
-            self.settle_oldest(&mut in_flight, file, record).await?;
+        while !flight.batches.is_empty() {
+            self.settle_oldest(&mut flight, file, record).await?;
         }
-        reading.await?
+        reading.await??;
+        flight.lanes.iter().try_for_each(Lane::finish)
     }
 
     pub async fn close(&self, epoch: u64) -> Result<()> {
@@ -85,17 +90,45 @@ impl Sender {
 
     async fn settle_oldest(
         &self,
-        in_flight: &mut VecDeque<InFlight>,
+        flight: &mut Flight,
         file: &CheckedFile,
         record: &mut Record,
     ) -> Result<()> {
-        let epoch = in_flight.pop_front().expect("a batch is on its way").await?;
-        let epoch = epoch.context("the load is unfinished; run this again to go on with it")?;
-        (record.batches, record.epoch) = (record.batches + 1, record.epoch.max(epoch.unwrap_or(0)));
-        if record.batches.is_multiple_of(RECORD_EVERY) || record.batches == file.batches() {
+        let (number, sending) = flight.batches.pop_front().expect("a batch is on its way");
+        let fate = self.wait_for(sending).await?;
+        flight.lanes[number as usize % LANES].settle(number, fate);
+        let epoch = match fate {
+            Fate::In(epoch) => epoch,
+            // Only the ids of announced epochs are forgotten.
+            _ => self.client.status().await?.announced_epoch.unwrap_or(0),
+        };
+        let before = record.batches;
+        record.epoch = record.epoch.max(epoch);
+        record.batches = flight.lanes.iter().filter_map(Lane::doubt).min().unwrap_or(number + 1);
+        if record.batches / RECORD_EVERY > before / RECORD_EVERY || record.batches == file.batches()
+        {
             record.write(&self.client, &file.key).await?;
         }
         Ok(())
+    }
+
+    /// An open epoch takes more room than a closed one. So a cluster may refuse a batch until its
+    /// epoch closes, which with manual epochs is up to this load.
+    async fn wait_for(&self, mut sending: JoinHandle<Result<Fate>>) -> Result<Fate> {
+        let since = Instant::now();
+        while self.slice_rows.is_some() {
+            if let Ok(fate) = timeout(REFUSAL_POLL, &mut sending).await {
+                return fate?;
+            }
+            if since.elapsed() >= REFUSED_BEFORE_CLOSE
+                && let Ok(Admission { open_epoch, refusing_input: Some(_) }) =
+                    self.client.get_json("/v1/status").await
+            {
+                self.close(open_epoch).await?;
+                break;
+            }
+        }
+        sending.await?
     }
 
     /// Whether the next batch, of so many `rows`, reaches beyond the slice that the last ended in.
@@ -104,12 +137,5 @@ impl Sender {
         self.slice_rows.zip(last_row).is_some_and(|(slice, last)| {
             (last / slice).max(self.first_slices - 1) < (last + rows) / slice
         })
-    }
-}
-
-async fn send(producer: Producer, number: u64, batch: Batch) -> Result<Option<u64>, SendError> {
-    match producer.send(number, None, &batch).await {
-        Err(SendError::Unknown(error)) if error.code() == Some("gone") => Ok(None),
-        outcome => outcome.map(Some),
     }
 }

@@ -1,26 +1,24 @@
 //! The rows of a file, whichever kind it is. Its first bytes decide that, and its name does not.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read, Seek};
+use std::io::{Read, Seek};
 
-use anyhow::{Result, anyhow};
-use arrow_ipc::reader::{FileReader, StreamReader};
+use anyhow::{Result, anyhow, ensure};
 use indicatif::ProgressBar;
-use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
-use super::columnar::{self, EachRow, ROWS_AT_ONCE};
+use super::columnar::EachRow;
+use super::{arrow, parquet};
 use crate::catch_job_panic;
-use crate::rows::{CsvReader, Header, Signature, Wanted, text_of};
+use crate::rows::{CsvReader, CsvRow, Header, Signature, Value, Wanted, text_of};
 
 /// What a file's end says about whether it has been cut off.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Ending {
     /// It has not: it ends with its format's own mark, or with the line `end`.
     Marked,
-    /// CSV that ends after a line break.
+    /// CSV that ends after a whole row.
     AfterRow,
-    /// CSV whose last row has no line break.
+    /// CSV whose last row has no line break, and may have been longer.
     InRow,
     /// An Arrow stream without the mark that its writer puts last.
     MarkMissing,
@@ -38,65 +36,74 @@ pub fn read(
     (&file).take(8).read_to_end(&mut start)?;
     file.rewind()?;
     let read = || {
-        let mut ending = Ending::Marked;
-        let header = match Signature::of(&start) {
-            Some(Signature::Parquet) => read_parquet(file, wanted, each)?,
-            Some(Signature::ArrowFile) => {
-                columnar::read(FileReader::try_new_buffered(file, None)?, wanted, each)?
-            }
-            Some(Signature::ArrowStream) => {
-                let stream = BufReader::new(file).chain(PastTheEnd(&mut ending));
-                columnar::read(StreamReader::try_new(stream, None)?, wanted, each)?
-            }
-            kind => {
-                let (header, ending) = read_csv(progress.wrap_read(file), wanted, each)?;
-                let is_marked = kind == Some(Signature::Gzip) && ending == Ending::AfterRow;
-                return Ok((header, if is_marked { Ending::Marked } else { ending }));
-            }
+        let (header, is_marked) = match Signature::of(&start) {
+            Some(Signature::Parquet) => (parquet::read(&file, wanted, each)?, true),
+            Some(Signature::ArrowFile) => (arrow::read_file(&file, wanted, each)?, true),
+            Some(Signature::ArrowStream) => arrow::read_stream(&file, wanted, each)?,
+            // The end of a gzip stream is no mark: gzip writes it even if its input broke off.
+            _ => return read_csv(progress.wrap_read(file), wanted, each),
         };
         progress.inc(len);
-        Ok((header, ending))
+        Ok((header, if is_marked { Ending::Marked } else { Ending::MarkMissing }))
     };
     // Both the job's check of a row and Arrow's readers may panic at bad input.
     catch_job_panic(read).unwrap_or_else(|why| Err(anyhow!("it cannot be read: {why}")))
 }
 
-/// Notes that Arrow's reader, which stops at a stream's last mark, has found none.
-struct PastTheEnd<'a>(&'a mut Ending);
-
-impl Read for PastTheEnd<'_> {
-    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
-        *self.0 = Ending::MarkMissing;
-        Ok(0)
-    }
-}
-
 fn read_csv(file: impl Read, wanted: &Wanted, each: &mut impl EachRow) -> Result<(Header, Ending)> {
-    let (mut reader, mut ending) =
-        (CsvReader::new(text_of(file)?, wanted, None)?, Ending::AfterRow);
+    let mut reader = CsvReader::new(text_of(file)?, wanted, None)?;
+    each.begin(reader.row().header())?;
+    let (mut ending, mut begins_with_text) = (Ending::AfterRow, None);
     while reader.advance()? {
-        match reader.take(|row| each.take(row.header(), &|column| row.value(column))) {
+        let is_unended = reader.row().is_unended();
+        let taken = reader.take(|row| {
+            row.refuse_second_header()?;
+            each.take(row.header(), &|column| row.value(column))
+        });
+        match taken {
             // To an input with one column of text, that line is a row.
-            Err(_) if reader.take_end()? => ending = Ending::Marked,
+            Err(_) if reader.take_end()? => {
+                let may_be_cut = is_unended && begins_with_text != Some(false);
+                ending = if may_be_cut { Ending::InRow } else { Ending::Marked };
+            }
             Err(refusal) => return Err(refusal.into()),
-            Ok(Some(())) if reader.row().is_unended() => ending = Ending::InRow,
-            Ok(_) => {}
+            Ok(None) => {}
+            Ok(Some(())) => {
+                let row = reader.row();
+                refuse_stray_line(row)?;
+                each.stand_ins().retain(|it| it.fits(Value::Text(row.field(it.at))));
+                begins_with_text.get_or_insert_with(|| may_go_on(row, 0, "x", each));
+                // A number or a text may have lost a digit, and a time its zone.
+                if is_unended
+                    && ["0", "Z"].iter().any(|it| may_go_on(row, row.fields() - 1, it, each))
+                {
+                    ending = Ending::InRow;
+                }
+            }
         }
         each.flush()?;
     }
     Ok((reader.row().header().clone(), ending))
 }
 
-/// Decodes only the columns that are wanted.
-fn read_parquet(file: File, wanted: &Wanted, each: &mut impl EachRow) -> Result<Header> {
-    let builder = ParquetRecordBatchReaderBuilder::try_new(file)?;
-    let header = columnar::header(builder.schema(), wanted)?;
-    let mask =
-        ProjectionMask::roots(builder.parquet_schema(), header.positions.iter().flatten().copied());
-    columnar::read(
-        builder.with_projection(mask).with_batch_size(ROWS_AT_ONCE).build()?,
-        wanted,
-        each,
-    )?;
-    Ok(header)
+/// Whether the row would be as good with `more` after its field `at`.
+fn may_go_on(row: &CsvRow, at: usize, more: &str, each: &impl EachRow) -> bool {
+    let column = row.header().positions.iter().position(|&it| it == Some(at));
+    column.is_none_or(|it| each.takes_longer(row.header(), &|it| row.value(it), it, more))
+}
+
+/// Under a single column of text, any line would pass for a row.
+fn refuse_stray_line(row: &CsvRow) -> Result<()> {
+    if row.fields() == 1 {
+        let text = str::from_utf8(row.field(0))?.trim_ascii();
+        let count = text.strip_suffix(" rows)").or(text.strip_suffix(" row)"));
+        let count = count.and_then(|it| it.strip_prefix('(')?.parse::<u64>().ok());
+        ensure!(
+            count.is_none() && (!text.is_empty() || row.field(0).is_empty()),
+            "line {}: `{}` may be no row; delete the line, or if it is one, use Parquet or Arrow",
+            row.line(),
+            row.field(0).escape_ascii()
+        );
+    }
+    Ok(())
 }

@@ -1,0 +1,189 @@
+//! What a row holds in a column that its file lacks.
+//!
+//! A default says that every row adds, or marks. That is wrong if the file says otherwise in another
+//! place. So the value is taken from a folder such as `delta=-1`, where a partitioned table keeps it,
+//! and a file is refused if an ignored column seems to *stand in* for the missing one.
+
+use std::path::{Component, Path};
+
+use anyhow::{Error, Result, anyhow, ensure};
+
+use crate::rows::{Header, Value, Wanted, WantedColumn};
+
+pub const DELTA: &str = "delta";
+/// What an export has in its place.
+pub const SUM: &str = "sum";
+
+/// A column that a file may lack. The lists are words with spaces between them.
+struct Optional {
+    column: &'static str,
+    default: &'static str,
+    /// What else it may be called, in letters alone and without a leading `is`.
+    names: &'static str,
+    /// What such a column may hold for the default, and for its opposite.
+    same: &'static str,
+    opposite: &'static str,
+}
+
+static OPTIONAL: [Optional; 2] = [
+    Optional {
+        column: DELTA,
+        default: "1",
+        names: "delta deltas sum diff sign op operation change changetype deleted deletedat removed \
+                removedat",
+        same: "1 +1 + i c r u add added insert inserted create created update updated link linked",
+        opposite: "-1 d del delete deleted remove removed unlink unlinked",
+    },
+    Optional {
+        column: "value",
+        default: "true",
+        names: "value values flag flagged ignored cleared clearedat label verdict deleted deletedat",
+        same: "1 true t yes y fraud flagged confirmed",
+        opposite: "0 -1 false no n f legit legitimate cleared",
+    },
+];
+
+pub fn has_default(column: &str) -> bool {
+    OPTIONAL.iter().any(|it| it.column == column)
+}
+
+/// The defaults of one file.
+pub struct Defaults {
+    /// For each of the input's columns that it may lack: its rules, and the values that folders give it.
+    columns: Vec<Option<(&'static Optional, Vec<String>)>>,
+    /// The names and values of its other folders.
+    folders: Vec<(String, String)>,
+    dismissed: Vec<String>,
+}
+
+/// The ignored columns that, by their values so far, may stand in for a missing one.
+#[derive(Default)]
+pub struct StandIns(Vec<StandIn>);
+
+pub struct StandIn {
+    /// Its place in the header.
+    pub at: usize,
+    name: String,
+    missing: &'static Optional,
+    has_opposite: bool,
+}
+
+impl Defaults {
+    /// `dismissed` names the columns and folders that mean nothing, by the user's word.
+    pub fn new(columns: &[&str], wanted: &Wanted, dismissed: &[String], path: &Path) -> Self {
+        let mut folders = partitions(path);
+        let of_column = |(column, wanted): (&&str, &WantedColumn)| {
+            let optional = OPTIONAL.iter().find(|it| it.column == *column)?;
+            let own = folders.extract_if(.., |(name, _)| is_among(&wanted.names, name));
+            Some((optional, own.map(|it| it.1).collect()))
+        };
+        let columns = columns.iter().zip(&wanted.columns).map(of_column).collect();
+        Self { columns, folders, dismissed: dismissed.into() }
+    }
+
+    /// What every row holds in this column, which the file lacks.
+    #[inline]
+    pub fn of(&self, column: usize) -> &str {
+        let (optional, given) = self.columns[column].as_ref().expect("it has a default");
+        given.first().map_or(optional.default, String::as_str)
+    }
+
+    /// Fails if a name alone puts a default in doubt.
+    pub fn stand_ins(&self, header: &Header) -> Result<StandIns> {
+        let mut stand_ins = Vec::new();
+        let lacking = self.columns.iter().zip(&header.positions).filter(|it| it.1.is_none());
+        for &(missing, ref given) in lacking.filter_map(|it| it.0.as_ref()) {
+            ensure!(
+                given.iter().all(|it| *it == given[0]),
+                "its folders give `{}` more than one value",
+                missing.column
+            );
+            if !given.is_empty() {
+                continue;
+            }
+            let stand_in =
+                |at, name: &str| StandIn { at, name: name.into(), missing, has_opposite: false };
+            for (name, value) in self.folders.iter().filter(|it| !is_among(&self.dismissed, &it.0))
+            {
+                // One short value says little: `hour=0` is no verdict.
+                let is_opposite = value.len() > 1 && has_word(missing.opposite, value.as_bytes());
+                ensure!(!is_opposite && !missing.may_be_called(name), stand_in(0, name).refusal());
+            }
+            for (at, name) in header.names.iter().enumerate() {
+                let is_ignored = !name.is_empty() && !header.positions.contains(&Some(at));
+                if is_ignored && !is_among(&self.dismissed, name) {
+                    ensure!(!missing.may_be_called(name), stand_in(at, name).refusal());
+                    stand_ins.push(stand_in(at, name));
+                }
+            }
+        }
+        Ok(StandIns(stand_ins))
+    }
+}
+
+impl Optional {
+    fn may_be_called(&self, name: &str) -> bool {
+        let letters = name.to_ascii_lowercase().replace(|it: char| !it.is_ascii_alphabetic(), "");
+        has_word(self.names, letters.strip_prefix("is").unwrap_or(&letters).as_bytes())
+    }
+}
+
+impl StandIns {
+    /// Keeps those whose next values [fit](StandIn::fits).
+    #[inline]
+    pub fn retain(&mut self, fits: impl FnMut(&mut StandIn) -> bool) {
+        self.0.retain_mut(fits);
+    }
+
+    /// Once all rows have been seen, fails if one is left that contradicts the default.
+    pub fn refuse_any(&self) -> Result<()> {
+        self.0.iter().find(|it| it.has_opposite).map_or(Ok(()), |it| Err(it.refusal()))
+    }
+}
+
+impl StandIn {
+    /// Takes note of a value, and says whether the missing column could have held it.
+    pub fn fits(&mut self, value: Value) -> bool {
+        let mut digits = itoa::Buffer::new();
+        let word = match value {
+            Value::Text(text) => text.trim_ascii(),
+            Value::Integer(number) => digits.format(number).as_bytes(),
+            Value::Float(number) if number.fract() == 0.0 => {
+                digits.format(number as i64).as_bytes()
+            }
+            Value::Float(_) | Value::Time(_) => return false,
+            Value::Null => b"",
+        };
+        let word = word.strip_suffix(b".0").unwrap_or(word);
+        if word.is_empty() || has_word(self.missing.same, word) {
+            return true;
+        }
+        self.has_opposite = has_word(self.missing.opposite, word);
+        self.has_opposite
+    }
+
+    fn refusal(&self) -> Error {
+        let (Optional { column, default, .. }, name) = (self.missing, self.name.escape_debug());
+        anyhow!(
+            "it has no column `{column}`, so every row would get {default}, but its `{name}` may say \
+             otherwise; read that with `--columns {column}={name}`, or give `--ignore {name}`"
+        )
+    }
+}
+
+fn has_word(words: &str, word: &[u8]) -> bool {
+    words.split(' ').any(|it| it.as_bytes().eq_ignore_ascii_case(word))
+}
+
+fn is_among(names: &[String], name: &str) -> bool {
+    names.iter().any(|it| it.eq_ignore_ascii_case(name))
+}
+
+/// The folders `NAME=VALUE` that the file lies in, both as it was named and behind any links.
+fn partitions(path: &Path) -> Vec<(String, String)> {
+    let is_direct = !path.components().any(|it| it == Component::ParentDir);
+    let paths = [std::path::absolute(path).ok().filter(|_| is_direct), path.canonicalize().ok()];
+    let folders = paths.iter().flatten().filter_map(|it| it.parent()).flatten();
+    let pairs = folders.filter_map(|it| it.to_str()?.split_once('='));
+    pairs.map(|(name, value)| (name.into(), value.into())).collect()
+}

@@ -1,0 +1,81 @@
+//! The producers that a file's batches are sent as, and the proof that an old batch was applied.
+//!
+//! The cluster forgets old ids, and keeps only each producer's highest forgotten sequence, with a hash
+//! of that batch. That says nothing of a lower one, unless the producer sends in order. So batch `n`
+//! belongs to the producer `n % LANES`. The invariant is that a lane's batch is applied only once all
+//! its earlier ones are known to be. So one that was applied with the file's own rows vouches for them.
+//!
+//! Nothing less does. Any sender may use the producer's name, and have its ids forgotten unapplied.
+
+use anyhow::{Context, Error, Result, anyhow};
+
+use crate::client::{self, Batch, Client, Producer, SendError};
+
+/// Part of every batch's id, so it must never change.
+pub const LANES: usize = 8;
+/// It closed before any id was forgotten. A batch that names it learns its fate, and is never applied.
+const CLOSED_EPOCH: u64 = 0;
+
+/// What the cluster knows of a batch.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fate {
+    /// It is in this epoch.
+    In(u64),
+    /// It is in some epoch that was announced long ago.
+    Applied,
+    /// Its id is forgotten, and only a later batch can vouch for it.
+    Unknown,
+}
+
+#[derive(Clone)]
+pub struct Lane {
+    producer: Producer,
+    /// The first batch whose fate is unknown.
+    doubt: Option<u64>,
+}
+
+impl Lane {
+    pub fn new(client: &Client, input: &str, file_id: &str, lane: usize) -> Self {
+        let producer = client.producer(input, &format!("load-{file_id}-{lane}")).shifted(lane);
+        Self { producer, doubt: None }
+    }
+
+    /// The lane's previous batch must have been settled.
+    pub async fn send(self, number: u64, batch: Batch) -> Result<Fate> {
+        let sent = self.producer.send(number, self.doubt.map(|_| CLOSED_EPOCH), &batch).await;
+        if let Err(SendError::Unknown(error) | SendError::Refused(error)) = &sent
+            && let client::Error::Rejected(problem) = error
+        {
+            match (problem.code.as_str(), problem.same_rows) {
+                ("gone", Some(true)) => return Ok(Fate::Applied),
+                ("gone", None) => return Ok(Fate::Unknown),
+                ("gone" | "epoch-closed" | "batch-conflict", _) => {
+                    return Err(ids_are_taken(self.doubt.unwrap_or(number)));
+                }
+                _ => {}
+            }
+        }
+        sent.map(Fate::In).context("the load is unfinished; run this again to go on with it")
+    }
+
+    pub fn settle(&mut self, number: u64, fate: Fate) {
+        self.doubt = (fate == Fate::Unknown).then(|| self.doubt.unwrap_or(number));
+    }
+
+    pub fn doubt(&self) -> Option<u64> {
+        self.doubt
+    }
+
+    /// Fails unless every batch is known to be applied.
+    pub fn finish(&self) -> Result<()> {
+        self.doubt.map_or(Ok(()), |first| Err(ids_are_taken(first)))
+    }
+}
+
+fn ids_are_taken(first: u64) -> Error {
+    anyhow!(
+        "another sender has used this file's batch ids, so the cluster cannot show that it has \
+         batch {first} and later ones; find the missing rows with `export`, load those with a new \
+         `--tag`, and end this load with `--abandon`"
+    )
+}

@@ -1,0 +1,117 @@
+//! Parquet files, with the checks that the library leaves out.
+
+use std::fs::File;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use arrow_array::cast::AsArray;
+use arrow_array::types::TimestampSecondType;
+use arrow_schema::{DataType, Schema, TimeUnit};
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader,
+    ParquetRecordBatchReaderBuilder,
+};
+use parquet::basic::{Compression, Type};
+use parquet::file::metadata::ColumnChunkMetaData;
+
+use super::columnar::{self, EachRow, ROWS_AT_ONCE};
+use super::seam;
+use crate::rows::{Header, Wanted};
+
+const MAGIC: &str = "PAR1";
+
+/// Decodes the columns that are wanted, and the others only for as long as they may stand in for one.
+pub fn read(file: &File, wanted: &Wanted, each: &mut impl EachRow) -> Result<Header> {
+    let mut footer = ArrowReaderMetadata::load(file, ArrowReaderOptions::new())?;
+    let (stated, header) = (check(file, &footer)?, columnar::header(footer.schema(), wanted)?);
+    each.begin(&header)?;
+    for at in 0..header.names.len() {
+        let column = &footer.parquet_schema().root_schema().get_fields()[at];
+        if column.is_primitive() && column.get_physical_type() == Type::INT96 {
+            footer = with_unit(&footer, at, TimeUnit::Second)?;
+            if header.positions.contains(&Some(at)) {
+                footer = with_unit(&footer, at, finest_unit(columns(file, &footer, [at])?)?)?;
+            }
+        }
+    }
+    each.stand_ins().retain(|it| {
+        columns(file, &footer, [it.at]).is_ok_and(|mut batches| {
+            batches.all(|batch| {
+                batch.is_ok_and(|batch| {
+                    columnar::all_values(batch.column(0), |value| it.fits(value))
+                })
+            })
+        })
+    });
+    let mut rows = 0;
+    for batch in columns(file, &footer, header.positions.iter().flatten().copied())? {
+        let batch = batch?;
+        columnar::read(&batch, &columnar::header(&batch.schema(), wanted)?, &mut rows, each)?;
+    }
+    ensure!(rows == stated, "its footer counts {stated} rows, but it holds {rows}; write it again");
+    Ok(header)
+}
+
+/// Checks that the footer describes all of this file, and no other. Returns the rows that it counts.
+fn check(file: &File, footer: &ArrowReaderMetadata) -> Result<u64> {
+    let groups = footer.metadata().row_groups();
+    let total = footer.metadata().file_metadata().num_rows();
+    let in_groups: i64 = groups.iter().map(|it| it.num_rows()).sum();
+    ensure!(
+        total == in_groups,
+        "its footer counts {total} rows, but its row groups {in_groups}; write it again"
+    );
+    let chunks = || groups.iter().flat_map(|it| it.columns());
+    ensure!(
+        chunks().all(|it| it.file_path().is_none_or(str::is_empty)),
+        "it only describes rows that are in other files; give those"
+    );
+    ensure!(
+        !chunks().any(|it| matches!(it.compression(), Compression::BROTLI(_))),
+        "it is compressed with Brotli; use Snappy, gzip, LZ4 or zstd"
+    );
+    let end = chunks().map(ColumnChunkMetaData::byte_range).map(|(start, len)| start + len).max();
+    let spare = seam::footer(file, MAGIC)?.start.saturating_sub(end.unwrap_or(0));
+    seam::refuse_joined(file, MAGIC, spare)?;
+    Ok(total.try_into()?)
+}
+
+fn columns(
+    file: &File,
+    footer: &ArrowReaderMetadata,
+    places: impl IntoIterator<Item = usize>,
+) -> Result<ParquetRecordBatchReader> {
+    let builder =
+        ParquetRecordBatchReaderBuilder::new_with_metadata(file.try_clone()?, footer.clone());
+    let mask = ProjectionMask::roots(footer.parquet_schema(), places);
+    Ok(builder.with_projection(mask).with_batch_size(ROWS_AT_ONCE).build()?)
+}
+
+/// Has a column of INT96, in which Spark, Hive and Impala write times, read in this unit.
+fn with_unit(
+    footer: &ArrowReaderMetadata,
+    at: usize,
+    unit: TimeUnit,
+) -> Result<ArrowReaderMetadata> {
+    let mut fields = footer.schema().fields().to_vec();
+    fields[at] = Arc::new((*fields[at]).clone().with_data_type(DataType::Timestamp(unit, None)));
+    let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
+    Ok(ArrowReaderMetadata::try_new(footer.metadata().clone(), options)?)
+}
+
+/// Nanoseconds wrap round outside the years 1677 to 2262. They are kept where they fit, since every
+/// digit is part of the file's id.
+fn finest_unit(seconds: ParquetRecordBatchReader) -> Result<TimeUnit> {
+    let mut farthest = 0;
+    for batch in seconds {
+        let batch = batch?;
+        let times = batch.column(0).as_primitive::<TimestampSecondType>().iter().flatten();
+        farthest = times.map(i64::saturating_abs).fold(farthest, i64::max);
+    }
+    Ok(match i64::MAX / (farthest + 1) {
+        1_000_000_000.. => TimeUnit::Nanosecond,
+        1_000_000.. => TimeUnit::Microsecond,
+        _ => TimeUnit::Millisecond,
+    })
+}

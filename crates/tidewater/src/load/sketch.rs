@@ -1,0 +1,125 @@
+//! Telling that two files share most of their rows, in whatever order and spelling.
+//!
+//! A sketch is the rows with the smallest hashes, which are a random sample that any two files draw
+//! alike. Each has its count, so two days' payments between the same busy pairs need not be alike.
+
+use std::collections::BTreeMap;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// How many rows a bookmark has room for.
+const STORED: usize = 24;
+/// How many are held in memory, so that a file is found within one that is a hundred times as long.
+const HELD: usize = 1024;
+/// A stored row is one word: its hash, and then its count in so many bits.
+const COUNT_BITS: u32 = u16::BITS;
+/// Fewer shared rows than this may be chance, unless they are half of both files.
+const TELLING: usize = 4;
+
+#[derive(Clone, Default)]
+pub struct Sketch {
+    seed: u64,
+    /// By the row's hash.
+    counts: BTreeMap<u64, u16>,
+    /// The hash above which rows have been left out, if any may have been.
+    bound: Option<u64>,
+}
+
+impl Sketch {
+    /// Sketches of different scopes share no row.
+    pub fn new(scope: &str) -> Self {
+        Self { seed: xxh3_64(scope.as_bytes()), ..Self::default() }
+    }
+
+    #[inline]
+    pub fn push(&mut self, record: &[u8], times: u64) {
+        let hash = xxh3_64_with_seed(record, self.seed) >> COUNT_BITS;
+        if times == 0 || self.bound.is_some_and(|bound| hash > bound) {
+            return;
+        }
+        let count = self.counts.entry(hash).or_default();
+        *count = count.saturating_add(times.try_into().unwrap_or(u16::MAX));
+        if self.counts.len() > HELD {
+            self.bound = self.counts.pop_last().map(|(hash, _)| hash - 1);
+        }
+    }
+
+    /// As much of it as is stored.
+    pub fn shortened(&self) -> Self {
+        Self::stored(self.counts.iter().map(|(&hash, &count)| (hash, count)))
+    }
+
+    fn stored(rows: impl Iterator<Item = (u64, u16)>) -> Self {
+        let counts = BTreeMap::from_iter(rows.take(STORED));
+        Self { seed: 0, bound: counts.keys().nth(STORED - 1).copied(), counts }
+    }
+
+    pub fn hashes(&self) -> impl Iterator<Item = u64> {
+        self.counts.keys().copied()
+    }
+
+    /// Whether over half of the rows of one are in the other, about as often.
+    pub fn is_like(&self, other: &Self) -> bool {
+        let known = ..=self.bound.unwrap_or(u64::MAX).min(other.bound.unwrap_or(u64::MAX));
+        let is_shared = |&(hash, &count): &(&u64, &u16)| {
+            other.counts.get(hash).is_some_and(|&its| its.abs_diff(count) <= its.max(count) / 10)
+        };
+        let shared = self.counts.range(known).filter(is_shared).count();
+        let [ours, theirs] = [self, other].map(|it| it.counts.range(known).count());
+        2 * shared > ours.min(theirs) && (shared >= TELLING || 2 * shared >= ours.max(theirs))
+    }
+
+    pub fn to_text(&self) -> String {
+        let words = self.counts.iter().map(|(hash, &count)| hash << COUNT_BITS | u64::from(count));
+        URL_SAFE_NO_PAD.encode(Vec::from_iter(words.take(STORED).flat_map(u64::to_be_bytes)))
+    }
+
+    pub fn parse(text: &str) -> Option<Self> {
+        let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
+        let words = bytes.as_chunks().0.iter().map(|&it| u64::from_be_bytes(it));
+        Some(Self::stored(words.map(|it| (it >> COUNT_BITS, it as u16))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sketch(scope: &str, rows: impl IntoIterator<Item = u64>) -> Sketch {
+        let mut sketch = Sketch::new(scope);
+        rows.into_iter().for_each(|row| sketch.push(&row.to_le_bytes(), 1));
+        sketch
+    }
+
+    #[test]
+    fn versions_of_a_file_are_alike_and_files_that_share_a_few_rows_are_not() {
+        for scope in (0..20).map(|it| it.to_string()) {
+            for (loaded, new, are_alike) in [
+                (0..1, 0..1, true),
+                (0..3, 0..4, true),
+                (0..5000, 500..5500, true),
+                (0..5000, 0..3000, true),
+                (0..1000, 0..50_000, true),
+                (0..0, 0..0, false),
+                (0..2, 1..3, false),
+                (0..1, 0..500, false),
+                (0..5000, 4500..9500, false),
+                (0..5000, 5000..5010, false),
+            ] {
+                let stored = Sketch::parse(&sketch(&scope, loaded.clone()).to_text()).unwrap();
+                let found = sketch(&scope, new.clone().rev()).is_like(&stored);
+                assert_eq!(found, are_alike, "{loaded:?} and {new:?} in {scope}");
+                assert!(!sketch("another", new).is_like(&stored));
+            }
+        }
+    }
+
+    /// If this fails, copies of the files that earlier releases loaded would be applied again.
+    #[test]
+    fn a_stored_sketch_never_changes_and_fits_a_bookmark() {
+        assert_eq!(sketch("links", [7, 9, 7]).to_text(), "PIN");
+        assert_eq!(sketch("links", 0..5000).to_text().len(), 256);
+    }
+}

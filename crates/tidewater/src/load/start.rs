@@ -1,0 +1,228 @@
+//! What a load does before its first row: it refuses files whose identity is in doubt, and marks the rest.
+//!
+//! A file that the cluster knows by its id is never in doubt, so a load that has begun can go on.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::try_join_all;
+
+use super::checked::CheckedFile;
+use super::opening::Opening;
+use super::record::{Earlier, Mark, Record};
+use super::sketch::Sketch;
+use crate::client::{self, Client};
+
+/// Loads leave a tenth of the cluster's bookmarks to other producers.
+const MOST_BOOKMARKS: usize = 90_000;
+/// How many files are forgotten at a time, to make room.
+const FORGOTTEN_AT_ONCE: usize = 16;
+/// So many of the largest files are forgotten last, since a copy of one would do the most harm.
+const LARGEST_KEPT: usize = 1000;
+
+pub struct Start<'a> {
+    pub client: &'a Client,
+    pub input: &'a str,
+    pub files: &'a [Arc<CheckedFile>],
+    /// The time at which its epochs are to close.
+    pub at: Option<&'a str>,
+    /// The user's word that the files' rows are new, whatever other files have.
+    pub allows_overlap: bool,
+}
+
+/// A file that a new one may be a version of.
+struct Other<'a> {
+    name: String,
+    key: &'a str,
+    opening: &'a Opening,
+    sketch: Sketch,
+}
+
+impl Start<'_> {
+    /// Marks every file that has rows to send. Returns all the marks of these files.
+    pub async fn mark(&self) -> Result<Vec<Mark>> {
+        let keys = BTreeSet::from_iter(self.files.iter().map(|it| &it.key));
+        let earlier = Earlier::read(self.client, self.input).await?;
+        let (mut ours, others): (Vec<_>, Vec<_>) =
+            Mark::all(self.client).await?.into_iter().partition(|it| keys.contains(&it.key));
+        let mut unfinished = Vec::new();
+        for file in self.files {
+            let mark = Mark::new(&file.key, &file.path)?;
+            ensure!(
+                !others.iter().any(|other| other.is_of(self.input) && other.path == mark.path),
+                "a load of {} is unfinished, and had other rows or flags, so this one could apply rows \
+                 twice; finish it with the file as it was, or end it with `load --abandon` and \
+                 `--input {}`",
+                file.path.display(),
+                self.input
+            );
+            if let Some(loaded) = earlier.records.get(&file.key)
+                && loaded.batches == file.batches()
+                && !ours.iter().any(|it| it.key == file.key)
+            {
+                refuse_other_contents(file, loaded)?;
+            }
+            let record = Record::read(self.client, file).await?;
+            if record.batches < file.batches() {
+                unfinished.push((&**file, mark, record));
+            }
+        }
+        self.refuse_twins()?;
+        if !self.allows_overlap {
+            self.refuse_versions(&earlier)?;
+        }
+        // A load that has finished may be run again with a time that has long passed.
+        if !unfinished.is_empty() {
+            let checked = self.client.check_close_at(self.at).await;
+            checked.context("nothing was sent, because of `--at`")?;
+        }
+        for other in &others {
+            eprintln!(
+                "note: announcements will say `loading` until the load of {} ends too",
+                other.path.escape_debug()
+            );
+        }
+
+        let is_in_use = |key: &String| keys.contains(key) || others.iter().any(|it| it.key == *key);
+        let (mut room, resumed) = (Room::new(&earlier, is_in_use), ours.len());
+        for (file, mark, record) in unfinished {
+            let remembered = room.remember(self.client, file, &mark, &record).await;
+            if !ours[..resumed].iter().any(|it| it.key == mark.key) {
+                ours.push(mark);
+            }
+            // Running this again would not help, so no epoch is to wait for that.
+            if remembered.as_ref().is_err_and(is_full) {
+                for mark in &ours[resumed..] {
+                    mark.clear(self.client).await?;
+                }
+            }
+            remembered?;
+        }
+        Ok(ours)
+    }
+
+    /// Only one of two files with the same id would be applied.
+    fn refuse_twins(&self) -> Result<()> {
+        let mut by_id = BTreeMap::new();
+        for file in self.files.iter().filter(|it| it.rows > 0) {
+            let first: &CheckedFile = by_id.entry(&file.id).or_insert(file);
+            ensure!(
+                first.path == file.path
+                    || first
+                        .path
+                        .canonicalize()
+                        .is_ok_and(|it| file.path.canonicalize().ok() == Some(it)),
+                "nothing was sent, because {} has the same rows as {}; if it is a copy, leave it \
+                 out, and if its rows count again, load it by itself with a new `--tag`",
+                file.path.display(),
+                first.path.display()
+            );
+        }
+        Ok(())
+    }
+
+    /// Two versions of a file have different ids, so the rows that they share would be applied twice.
+    fn refuse_versions(&self, earlier: &Earlier) -> Result<()> {
+        let new = || self.files.iter().filter(|it| !earlier.records.contains_key(&it.key));
+        let loaded = earlier.records.iter().map(|(key, record)| Other {
+            name: format!("an earlier load of {} rows", record.rows),
+            key,
+            opening: &record.opening,
+            sketch: earlier.sketches.get(key).cloned().unwrap_or_default(),
+        });
+        let mut others = Vec::from_iter(loaded.chain(new().map(|file| Other {
+            name: file.path.display().to_string(),
+            key: &file.key,
+            opening: &file.opening,
+            sketch: file.sketch.shortened(),
+        })));
+        others.sort_by_key(|it| it.key);
+        let mut by_hash = HashMap::<u64, Vec<usize>>::new();
+        for (place, other) in others.iter().enumerate() {
+            other.sketch.hashes().for_each(|hash| by_hash.entry(hash).or_default().push(place));
+        }
+        for file in new() {
+            let family = others[others.partition_point(|it| *it.key < *file.family)..].iter();
+            let family = family.take_while(|it| it.key.starts_with(&file.family));
+            let begin_alike = family.filter(|it| it.opening.is_like(&file.opening));
+            let sharing = file.sketch.hashes().filter_map(|hash| by_hash.get(&hash)).flatten();
+            let sharing = BTreeSet::from_iter(sharing).into_iter().map(|&place| &others[place]);
+            let alike = sharing.filter(|it| it.sketch.is_like(&file.sketch));
+            if let Some(version) = begin_alike.chain(alike).find(|it| it.key != file.key) {
+                bail!(
+                    "nothing was sent, because {} has many of the same rows as {}, and would apply \
+                     them twice; load only the rows that are new, or give `--allow-overlap` if all are",
+                    file.path.display(),
+                    version.name
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A file would be skipped for its id, though its other columns may show it to be about other events.
+fn refuse_other_contents(file: &CheckedFile, record: &Record) -> Result<()> {
+    ensure!(
+        file.contents.zip(record.contents).is_none_or(|(ours, loaded)| ours == loaded),
+        "nothing was sent, because {} has the same rows as a loaded file, but may differ from it in \
+         `{}`; if it is a copy, leave it out, and if its rows count again, load it with a new `--tag`",
+        file.path.display(),
+        file.ignored.join(",").escape_debug()
+    );
+    Ok(())
+}
+
+/// The bookmarks that loads take, and the finished files that can give theirs up.
+struct Room<'a> {
+    taken: usize,
+    /// Their keys. The last is the first to go.
+    spare: Vec<&'a str>,
+}
+
+impl<'a> Room<'a> {
+    fn new(earlier: &'a Earlier, is_in_use: impl Fn(&String) -> bool) -> Self {
+        let mut spare = Vec::from_iter(earlier.records.iter().filter(|it| !is_in_use(it.0)));
+        spare.sort_by_key(|(_, record)| std::cmp::Reverse((record.rows, record.epoch)));
+        let largest = LARGEST_KEPT.min(spare.len());
+        spare[largest..].sort_by_key(|(_, record)| std::cmp::Reverse(record.epoch));
+        Self { taken: earlier.bookmarks, spare: spare.into_iter().map(|it| &**it.0).collect() }
+    }
+
+    async fn remember(
+        &mut self,
+        client: &Client,
+        file: &CheckedFile,
+        mark: &Mark,
+        record: &Record,
+    ) -> Result<()> {
+        self.taken += Earlier::BOOKMARKS_PER_FILE;
+        if self.taken > MOST_BOOKMARKS {
+            self.forget_some(client).await?;
+        }
+        loop {
+            let written = async {
+                mark.set(client).await?;
+                Earlier::remember(client, file, record).await
+            };
+            match written.await {
+                Err(error) if is_full(&error) && !self.spare.is_empty() => {
+                    self.forget_some(client).await?
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn forget_some(&mut self, client: &Client) -> Result<()> {
+        let keys = self.spare.split_off(self.spare.len().saturating_sub(FORGOTTEN_AT_ONCE));
+        self.taken = self.taken.saturating_sub(Earlier::BOOKMARKS_PER_FILE * keys.len());
+        try_join_all(keys.into_iter().map(|key| Earlier::forget(client, key))).await.map(drop)
+    }
+}
+
+/// Whether the cluster has no room for another bookmark.
+fn is_full(error: &anyhow::Error) -> bool {
+    error.downcast_ref().and_then(client::Error::code) == Some("too-large")
+}
