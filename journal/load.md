@@ -15,8 +15,9 @@ The first two were given up on paper.
 - **A set of applied batches for each load, in the ledger,** changed in the same commit as the batch. It would work, but
   it is a second way of refusing repeats, which salvage would have to repair as it does the first.
 - **Eight producers that each send in order.** Chosen. The ledger already keeps a producer's highest forgotten sequence
-  for good. If the producer never sends a batch before its last was acknowledged, `410` means "applied". Each producer
-  has only one batch in flight, hence eight. A [bookmark](bookmarks.md) only spares the upload.
+  for good. If the producer never sends a batch before its last was acknowledged, a forgotten batch with the file's own
+  rows [vouches for the earlier ones](bugs/load-takes-a-forgotten-id-for-applied.md). Each producer has only one batch
+  in flight, hence eight. A [bookmark](bookmarks.md) only spares the upload.
 
 A file is known by a hash of the plain CSV that is sent for it. Its bytes would make a file new when it is gzipped or
 saved again. The job's own records would make it new after an upgrade that encodes them differently. The price is that

@@ -225,6 +225,9 @@ impl Printer {
             left = left.saturating_sub(page.found.len());
             self.page(page)?;
         }
+        if pages.next(1).await?.is_some_and(|page| !page.found.is_empty()) {
+            eprintln!("note: there are more; raise --limit to list them");
+        }
         Ok(())
     }
 

@@ -162,6 +162,19 @@ fn a_longer_or_shorter_version_of_a_loaded_file_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "the extract was applied again")]
+fn known_bug_a_small_extract_of_a_loaded_file_is_applied_again() {
+    let desk = Desk::new();
+    for (name, accounts) in [("whole.csv", 0..5000), ("extract.csv", 2000..2010)] {
+        let rows = String::from_iter(accounts.map(|it| format!("9999,{it}\n")));
+        desk.write(name, format!("from,to\n{rows}"));
+    }
+    load(&desk, "whole.csv");
+    let again = desk.run("load extract.csv --to NODES");
+    assert!(!again.status.success(), "the extract was applied again");
+}
+
+#[test]
 fn history_is_loaded_at_its_own_times_and_a_bad_time_sends_nothing() {
     let desk = Desk::new();
     for (name, link) in [("a.csv", "1,2"), ("b.csv", "2,3"), ("c.csv", "7,9")] {

@@ -158,8 +158,7 @@ impl CsvRow {
         let (mut broken, mut is_split) = (None, false);
         for &separator in SEPARATORS {
             let (mut record, mut rest) = (Record::new(separator), text);
-            let read = record.read(&mut rest).err();
-            if let Some(fault) = read.or_else(|| (!rest.is_empty()).then(open_quote)) {
+            if let Err(fault) = record.read(&mut rest) {
                 broken.get_or_insert(fault);
                 continue;
             }
@@ -169,7 +168,9 @@ impl CsvRow {
             is_split |= record.len() > 1;
             let names = Vec::from_iter((0..record.len()).map(|at| record.field(at)));
             let Some(header) = wanted.find_if_all(&names)? else { continue };
-            if record.is_unended && header.ignored().next().is_some() {
+            if !rest.is_empty() {
+                return Err(open_quote());
+            } else if record.is_unended && header.ignored().next().is_some() {
                 return Err(Malformed::new(
                     "no line break follows the header, so its extra columns may be rows that have \
                      lost theirs; with curl, use `--data-binary` and not `-d`",

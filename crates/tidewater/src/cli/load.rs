@@ -136,7 +136,7 @@ impl Load {
         let slice_rows = self.epoch_rows.unwrap_or(SLICE_ROWS_PER_WORKER * status.workers.max(1));
         let (slice_rows, progress) =
             (is_manual.then_some(slice_rows), progress_bar("loading", Some(rows)));
-        let has_no_rows = |it: Announcement| it.digest.bytes().all(|digit| digit == b'0');
+        let has_no_rows = |it: Announcement| u64::from_str_radix(&it.digest, 16) == Ok(0);
         let is_empty = match status.announced_epoch {
             Some(epoch) => announcement_from(&client, epoch).await.is_ok_and(has_no_rows),
             None => true,
@@ -182,14 +182,13 @@ impl Load {
         let rows: u64 = distinct.iter().map(|(_, rows)| rows).sum();
         let Announcement { epoch, digest, loading, .. } = &announcement;
         let but = if *loading { ", but another load was unfinished" } else { "" };
+        // A token that may not read is shown no digest.
+        let digest = if digest.is_empty() { String::new() } else { format!(": digest {digest}") };
         let mut line = json!(announcement);
         line["rows"] = rows.into();
         self.print(
             line,
-            format!(
-                "epoch {epoch} is final, with all {} rows{but}: digest {digest}",
-                HumanCount(rows)
-            ),
+            format!("epoch {epoch} is final, with all {} rows{but}{digest}", HumanCount(rows)),
         )
     }
 

@@ -166,7 +166,8 @@ impl StandIn {
         let (Optional { column, default, .. }, name) = (self.missing, self.name.escape_debug());
         anyhow!(
             "it has no column `{column}`, so every row would get {default}, but its `{name}` may say \
-             otherwise; read that with `--columns {column}={name}`, or give `--ignore {name}`"
+             otherwise; if that is the column, give `--columns {column}={name}`, and if the default is \
+             right, give `--ignore {name}`"
         )
     }
 }

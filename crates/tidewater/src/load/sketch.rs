@@ -119,7 +119,7 @@ mod tests {
     /// If this fails, copies of the files that earlier releases loaded would be applied again.
     #[test]
     fn a_stored_sketch_never_changes_and_fits_a_bookmark() {
-        assert_eq!(sketch("links", [7, 9, 7]).to_text(), "PIN");
+        assert_eq!(sketch("links", [7, 9, 7]).to_text(), "W6b8RhCdAAGc4xI5SaoAAg");
         assert_eq!(sketch("links", 0..5000).to_text().len(), 256);
     }
 }

@@ -1,0 +1,117 @@
+"""The same random rows give one digest by every way in, and damaged ones give that or a refusal."""
+
+import csv
+import gzip
+import io
+import itertools
+import random
+
+import pandas
+import polars
+import pyarrow as pa
+import pytest
+from loader import Loader, as_feather, as_parquet, as_stream
+
+ARROW = "application/vnd.apache.arrow.stream"
+AWKWARD = [
+    "end",
+    "from",
+    "nan",
+    "None",
+    "007",
+    "7",
+    "1e3",
+    " a",
+    "a ",
+    'a"b',
+    '"',
+    "a,b",
+    "a;b",
+    "a|b",
+    "a\tb",
+    "a\nb",
+    "a\r",
+    "é",
+    "\\N",
+]
+
+
+def random_table(chance, ids):
+    accounts = (
+        AWKWARD if ids == "text" else [0, 2**53 + 1, 2**63, 2**64 - 1, *(chance.getrandbits(64) for _ in range(15))]
+    )
+    pairs = [chance.sample(accounts, 2) for _ in range(40)]
+    kind = pa.string() if ids == "text" else pa.uint64()
+    columns = {
+        "from": pa.array([it[0] for it in pairs], kind),
+        "to": pa.array([it[1] for it in pairs], kind),
+        "delta": pa.array([chance.choice([1, -1]) for _ in pairs], pa.int8()),
+        'screen (")': pa.array([chance.choice(AWKWARD) for _ in pairs]),
+    }
+    return pa.table(dict(chance.sample(list(columns.items()), len(columns))))
+
+
+def as_csv(table, chance):
+    text, quoting = io.StringIO(), chance.choice([csv.QUOTE_ALL, csv.QUOTE_MINIMAL, csv.QUOTE_NONNUMERIC])
+    writer = csv.writer(text, delimiter=chance.choice(",;\t|"), quoting=quoting)
+    writer.writerows([table.column_names, *(row.values() for row in table.to_pylist())])
+    return text.getvalue().encode(chance.choice(["utf-8", "utf-8-sig"]))
+
+
+def files_of(table, chance):
+    return {
+        "CSV": as_csv(table, chance) + b"end\n",
+        "gzip": gzip.compress(as_csv(table, chance) + b"end\n", mtime=0),
+        "Parquet": as_parquet(
+            table, compression=chance.choice(["none", "snappy", "gzip", "lz4", "zstd"]), row_group_size=16
+        ),
+        "Feather": as_feather(table, chance.choice(["uncompressed", "lz4", "zstd"])),
+        "Arrow stream": as_stream(table),
+    }
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("ids", ["numbers", "text"])
+def test_every_way_in_gives_one_digest_or_a_refusal(tmp_path, ids, seed):
+    chance, numbers = random.Random(f"{ids} {seed}"), map(str, itertools.count())
+    table = random_table(chance, ids)
+    rows = [(it["from"], it["to"], it["delta"]) for it in table.to_pylist()]
+    sums = {}
+    for *pair, delta in rows:
+        sums[frozenset(pair)] = sums.get(frozenset(pair), 0) + delta
+    digests = set()
+
+    def check_and_undo(way):
+        found = {frozenset(pair): total for *pair, total in node.rows()}
+        assert found == {pair: it for pair, it in sums.items() if it}, way
+        digests.add(node.finish().digest)
+        node.client.send([(a, b, -delta) for a, b, delta in rows])
+        node.finish()
+
+    with (node := Loader(tmp_path, ids)).client:
+        for kind, body in [*(("text/csv", as_csv(table, chance)) for _ in range(6)), (ARROW, as_stream(table))]:
+            reply = node.request("PUT", f"/v1/inputs/links/batches/shell/{next(numbers)}", body, kind)
+            assert reply.status == 200, reply.data
+            check_and_undo(body)
+
+        wanted = table.select(["from", "to", "delta"])
+        for sent in (
+            rows,
+            iter(rows),
+            wanted.to_pylist(),
+            wanted,
+            wanted.to_pandas(types_mapper=pandas.ArrowDtype),
+            polars.from_arrow(wanted),
+        ):
+            node.client.send(sent)
+            check_and_undo(type(sent))
+
+        for kind, saved in files_of(table, chance).items():
+            for path in node.write("links", saved), "-":
+                node.load(path, "--tag", next(numbers), pipe=saved)
+                check_and_undo(f"{kind} from {path}")
+            # A line `end` is whole without its line break, unless text could have followed.
+            cuts = [saved[: chance.randrange(len(saved) - 1)] for _ in range(8)]
+            for damaged in saved + saved, *cuts, *map(gzip.compress, cuts[:2]):
+                node.refuse("nothing was sent, because of", "-", "--tag", next(numbers), pipe=damaged)
+        assert (node.rows(), len(digests)) == ([], 1)

@@ -1,0 +1,189 @@
+"""`load` succeeds only if these very rows are saved, once."""
+
+import gzip
+import json
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import chain
+from urllib.parse import parse_qs, urlencode, urlsplit
+
+import pytest
+import urllib3
+from loader import Loader
+
+EPOCHS_THAT_FORGET = 305
+
+
+@pytest.fixture
+def node(tmp_path):
+    with (loader := Loader(tmp_path)).client:
+        yield loader
+
+
+def links(accounts, delta="1"):
+    return "from,to,delta\n" + "".join(f"{it},{it + 1},{delta}\n" for it in accounts)
+
+
+def bookmarks(node, prefix=""):
+    return node.request("GET", f"/v1/bookmarks?prefix={prefix}").json()["bookmarks"]
+
+
+def set_bookmark(node, name, version, value):
+    assert (
+        node.request("POST", "/v1/bookmarks?" + urlencode({"name": name, "version": version, "value": value})).status
+        == 200
+    )
+
+
+def delete_bookmarks(node, prefix):
+    for it in bookmarks(node, prefix):
+        set_bookmark(node, it["name"], it["version"] + 1, "")
+
+
+@contextmanager
+def refusing(node, status, code, refuses):
+    """Has commands reach the node through a proxy, which gives this problem to each request that it `refuses`."""
+
+    class Proxy(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_any(self):
+            body = self.rfile.read(int(self.headers.get("content-length", 0)))
+            if refuses(self.command, self.path):
+                return self.reply(status, [json.dumps({"status": status, "code": code, "outcome": "refused"}).encode()])
+            url = f"http://{node.client.addresses[0]}{self.path}"
+            real = node.pool.request(self.command, url, body=body, headers=dict(self.headers), preload_content=False)
+            if self.path == "/v1/status" and refuses("PUT", ""):
+                return self.reply(200, [json.dumps(real.json() | {"refusing_input": "memory is short"}).encode()])
+            self.reply(real.status, real.stream())
+
+        def reply(self, status, pieces):
+            self.send_response(status)
+            self.send_header("tidewater-cluster", cluster)
+            self.send_header("transfer-encoding", "chunked")
+            self.send_header("connection", "close")
+            self.end_headers()
+            with suppress(OSError, urllib3.exceptions.HTTPError):
+                for piece in chain(pieces, [b""]):
+                    self.wfile.write(b"%x\r\n%s\r\n" % (len(piece), piece))
+
+        do_GET = do_PUT = do_POST = do_any
+
+    cluster = node.client.status()["cluster"]
+    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        node.address = f"127.0.0.1:{proxy.server_port}"
+        try:
+            yield
+        finally:
+            proxy.shutdown()
+
+
+def test_a_copy_that_is_sorted_edited_or_respelled_is_refused(node):
+    accounts = list(range(0, 2000, 2))
+    node.load(node.write("a.csv", links(accounts)))
+    for copy in links(accounts[::-1]), links([9000, *accounts]), links(accounts[300:]), links(accounts, "+1"):
+        node.refuse("the same rows as an earlier load of 1000 rows", node.write("a.csv", copy))
+    node.refuse(
+        "the same rows as c.csv", node.write("b.csv", links([5000, 5002])), node.write("c.csv", links([5002, 5000]))
+    )
+    assert node.rows() == [(it, it + 1, 1) for it in accounts]
+
+    node.load(node.write("few.csv", links([*range(3000, 5000, 2), *random.Random(1).sample(accounts, 50)])))
+    node.load("a.csv", "--allow-overlap")
+    assert "loaded already" in node.load("a.csv")
+    assert sum(row[2] for row in node.rows()) == 3050
+
+
+def test_another_file_with_the_same_pairs_is_not_skipped(node):
+    texts = [f"hour,from,to,delta\n{hour},7,9,{delta}\n" for hour, delta in enumerate([1, -1, 1])]
+    hours = [node.write(f"{hour}.csv", text) for hour, text in enumerate(texts)]
+    node.refuse("2.csv has the same rows as 0.csv", *hours)
+    node.load(*hours[:2], "./0.csv")
+    node.refuse("may differ from it in `hour`", hours[2])
+    assert "loaded already" in node.load(node.write("0.gz", gzip.compress(texts[0].encode())))
+    node.load(hours[2], "--tag", "2")
+    assert node.rows() == [(7, 9, 1)]
+
+
+def test_a_file_that_an_earlier_release_recorded_is_still_known(node):
+    record = {
+        "opening": "22b96af7",
+        "rows": 2,
+        "cluster": node.client.status()["cluster"],
+        "batches": 1,
+        "epoch": node.finish().epoch,
+    }
+    set_bookmark(node, "load-fa36b1960b34f3ccfdce01372f477b5c25145f79180641d2@links", 1, json.dumps(record))
+    assert "loaded already" in node.load(node.write("a.csv", "from,to,note\n1,2,a\n3,4,b\n"))
+    node.refuse("the same rows", node.write("a.csv", links([1, 3, 5])))
+
+
+@pytest.mark.parametrize("taken", [0, 3, 2**64 - 1])
+def test_batch_ids_that_another_sender_used_up_are_not_taken_for_applied(node, tmp_path_factory, taken):
+    # Nine batches, so that the first lane has two.
+    text = "from,to,sum\n1,2,550000\n"
+    with (other := Loader(tmp_path_factory.mktemp("other"))).client:
+        other.load(other.write("a.csv", text))
+        producer = bookmarks(other)[0]["name"].replace("@links", "-0")
+    assert node.request("PUT", f"/v1/inputs/links/batches/{producer}/{taken}", b"from,to,delta\n").status == 200
+    for _ in range(2):
+        for _ in range(EPOCHS_THAT_FORGET):
+            node.finish()
+        node.refuse("another sender has used this file's batch ids", node.write("a.csv", text))
+    assert node.finish().loading
+
+
+def test_forgotten_batches_are_proved_by_later_ones_and_the_named_epoch_has_them(node):
+    node.finish()
+    node.load(node.write("a.csv", "from,to,sum\n1,2,550000\n"))
+    for _ in range(EPOCHS_THAT_FORGET):
+        node.finish()
+    delete_bookmarks(node, "load-")
+    for _ in range(2):
+        named = json.loads(node.load("a.csv", "--json").splitlines()[-1])["epoch"]
+        assert node.client.export("links", named)["sum"].to_pylist() == [550_000]
+
+
+def test_the_bookmarks_of_another_input_hold_up_no_load(node):
+    set_bookmark(node, "loading-0@flags", 1, "/dev/stdin")
+    assert "another load was unfinished" in node.load("-", pipe=b"from,to\n1,2\nend\n")
+    set_bookmark(node, bookmarks(node, "load-")[0]["name"].replace("@links", "@flags"), 1, "x")
+    assert "loaded already" in node.load("-", pipe=b"from,to\n1,2\nend\n")
+    assert node.load("--abandon", "--input", "links") == ""
+    assert "abandoned" in node.load("--abandon", "--input", "flags")
+
+
+def test_the_bookmarks_of_another_input_make_replay_close_no_epoch(node):
+    progress = {"read": {"pieces": 0, "epochs": 50, "fingerprint": 0}, "acknowledged": 50, "has_ended": True}
+    set_bookmark(node, "workload-part-9@flags", 1, json.dumps(progress))
+    node.write("a.csv", "epoch,from,to,delta\n0,1,2,1\n2,2,3,1\nend\n")
+    with ThreadPoolExecutor() as pool:
+        runs = list(pool.map(lambda part: node.run("replay", "a.csv", "--part", f"{part}/2"), range(2)))
+    assert ([it.returncode for it in runs], node.client.status()["open_epoch"]) == ([0, 0], 3)
+
+
+def test_a_cluster_that_is_full_of_bookmarks_forgets_old_files_or_is_left_unmarked(node):
+    def is_full(method, path):
+        names = {it["name"] for it in bookmarks(node)}
+        return method == "POST" and len(names.union(parse_qs(urlsplit(path).query).get("name", []))) > most
+
+    with refusing(node, 413, "too-large", is_full):
+        most = 1
+        node.refuse("cannot record", node.write("a.csv", links([0])))
+        assert not node.finish().loading
+        most = 5
+        for account in *range(0, 12, 2), 0:
+            node.load(node.write("a.csv", links([account])))
+    assert (node.rows(), node.finish().loading) == ([(it, it + 1, 1) for it in range(0, 12, 2)], False)
+
+
+def test_a_load_that_is_refused_until_its_epoch_closes_closes_it(node):
+    with refusing(
+        node, 429, "overloaded", lambda method, _: method == "PUT" and node.client.status()["open_epoch"] == 0
+    ):
+        assert "epoch 1 is final, with all 1 rows" in node.load(node.write("a.csv", links([0])))
+    assert node.client.wait_for(0).loading
