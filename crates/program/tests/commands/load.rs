@@ -151,7 +151,7 @@ fn a_longer_or_shorter_version_of_a_loaded_file_is_refused() {
     for (tag, bytes) in [14, 17, 26, 300, 302].into_iter().enumerate() {
         desk.write("cut.csv", &whole[..bytes]);
         for [first, second] in [["cut", "whole"], ["whole", "cut"]] {
-            let flags = format!("--tag {first}{tag} --to NODES --json");
+            let flags = format!("--tag {first}{tag} --complete --to NODES --json");
             assert_fails(&desk.run(&format!("load cut.csv whole.csv {flags}")), "the same rows");
             succeeded(&desk.run(&format!("load {first}.csv {flags}")));
             assert_fails(&desk.run(&format!("load {second}.csv {flags}")), "the same rows");
@@ -159,6 +159,19 @@ fn a_longer_or_shorter_version_of_a_loaded_file_is_refused() {
     }
     desk.write("other.csv", "from,to\n1,100\n1,7\n");
     assert_eq!(load(&desk, "whole.csv other.csv")[2]["changes"], 102);
+}
+
+#[test]
+#[should_panic(expected = "the extract was applied again")]
+fn known_bug_a_small_extract_of_a_loaded_file_is_applied_again() {
+    let desk = Desk::new();
+    for (name, accounts) in [("whole.csv", 0..5000), ("extract.csv", 2000..2010)] {
+        let rows = String::from_iter(accounts.map(|it| format!("9999,{it}\n")));
+        desk.write(name, format!("from,to\n{rows}"));
+    }
+    load(&desk, "whole.csv");
+    let again = desk.run("load extract.csv --to NODES");
+    assert!(!again.status.success(), "the extract was applied again");
 }
 
 #[test]
