@@ -18,8 +18,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use self::admission::Admission;
 pub(crate) use self::admission::Turn;
-use self::limits::Limits;
-pub(crate) use self::limits::{MAX_BODY_BYTES, overloaded};
+pub(crate) use self::limits::{Limits, MAX_BODY_BYTES, overloaded};
 pub(crate) use self::view::{Health, View};
 use crate::events::Events;
 use crate::problem::Problem;
@@ -39,11 +38,16 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    pub(crate) fn new(events: Events, view: watch::Receiver<View>, workers: u32) -> Gateway {
+    pub(crate) fn new(
+        events: Events,
+        view: watch::Receiver<View>,
+        workers: u32,
+        memory_budget: u64,
+    ) -> Gateway {
         Gateway {
             events,
             view,
-            limits: Limits::new(),
+            limits: Limits::within(memory_budget),
             admission: Admission::new(),
             workers,
             longer_history: Vec::new(),
@@ -155,7 +159,7 @@ mod tests {
     fn a_node_whose_doubt_has_just_cleared_names_no_latest_epoch_without_asking_a_majority() {
         let (control, view) = watch::channel(View::default());
         let doubt = view.borrow().health.doubt;
-        let gateway = Gateway::new(Events(mpsc::channel().0), view, 1);
+        let gateway = Gateway::new(Events(mpsc::channel().0), view, 1, u64::MAX);
         thread::spawn(move || {
             for doubt in [None, doubt].into_iter().cycle().take_while(|_| !control.is_closed()) {
                 control.send_modify(|view| view.health.doubt = doubt);

@@ -10,6 +10,7 @@ mod builds;
 mod caller;
 mod connections;
 mod console;
+mod downloads;
 mod epochs;
 mod extract;
 mod formation;
@@ -89,6 +90,7 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(status::healthz))
         .routes(routes!(status::servingz))
         .routes(routes!(status::readyz))
+        .layer(middleware::from_fn_with_state(api.clone(), questions::read_posted_body))
         .merge(job_routes.with_state(Workers(api.gateway.clone())))
         .split_for_parts();
     let parameters = Arc::new(Parameters::described_in(&description));
@@ -104,6 +106,7 @@ fn router(api: &Arc<Api>) -> Router {
             Problem::new(Code::WrongMethod, "this path takes another method; see /openapi.json")
         })
         .layer(middleware::from_fn(framing::refuse_unframed))
+        .layer(middleware::from_fn_with_state(api.clone(), downloads::count))
         .layer(middleware::from_fn_with_state(api.clone(), guard::guard))
         .with_state(api.clone())
 }

@@ -40,6 +40,9 @@ pub struct Problem {
     /// Whether the batch only waits for its epoch, so that its producer should not give up.
     #[serde(skip)]
     pub(crate) is_early: bool,
+    /// Whether only another node can answer, however long this one tries.
+    #[serde(skip)]
+    pub(crate) is_misdirected: bool,
 }
 
 /// The kind of problem, for a program.
@@ -108,8 +111,20 @@ impl Problem {
     pub(crate) fn new(code: Code, detail: impl Into<String>) -> Problem {
         let (status, detail) = (code.status(), detail.into());
         let (status, title) = (status.as_u16(), status.canonical_reason().unwrap_or(""));
-        let (outcome, same_rows, row, line, column, is_early) = Default::default();
-        Problem { status, title, code, detail, outcome, same_rows, row, line, column, is_early }
+        let (outcome, same_rows, row, line, column, is_early, is_misdirected) = Default::default();
+        Problem {
+            status,
+            title,
+            code,
+            detail,
+            outcome,
+            same_rows,
+            row,
+            line,
+            column,
+            is_early,
+            is_misdirected,
+        }
     }
 
     /// `400`: the request is wrong.
@@ -244,7 +259,8 @@ impl From<Failure> for Problem {
             | Failure::WrongBuild(_) => Code::Unavailable,
         };
         let is_early = matches!(failure, Failure::Ledger(Ledger::NoRoomAhead { .. }));
-        Problem { is_early, ..Problem::new(code, failure.to_string()) }
+        let is_misdirected = matches!(failure, Failure::OtherBuild | Failure::WrongBuild(_));
+        Problem { is_early, is_misdirected, ..Problem::new(code, failure.to_string()) }
     }
 }
 

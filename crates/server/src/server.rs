@@ -273,7 +273,7 @@ impl Parts {
             strangers_room,
         ));
         let clients = runtime("clients", threads.div_ceil(4).clamp(2, 8), &recorder)?;
-        let mut gateway = Gateway::new(events.clone(), view.subscribe(), config.workers);
+        let mut gateway = Gateway::new(events.clone(), view.subscribe(), config.workers, memory);
         gateway.longer_history.clone_from(&job.longer_history);
         let gateway = Arc::new(gateway);
         let stopping = stopping.subscribe();

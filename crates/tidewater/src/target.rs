@@ -40,10 +40,11 @@ impl Target {
         Ok(Client::with_options(to, Options { ca, token, name, ..options() })?)
     }
 
-    /// A client for a node's probes, which need no token.
+    /// A client for a node's probes, which need no token. Another cluster's node refuses them.
     pub(crate) fn prober_of(config: &Config, address: String) -> Result<Client> {
         let ca = config.tokens.as_ref().map(|_| read(&config.dir.join("ca.pem"))).transpose()?;
-        let options = Options { ca: ca.map(String::into_bytes), ..Options::default() };
+        let name = Some(config.name.clone());
+        let options = Options { ca: ca.map(String::into_bytes), name, ..Options::default() };
         Ok(Client::with_options([address], options)?)
     }
 

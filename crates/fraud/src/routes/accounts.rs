@@ -15,10 +15,12 @@ use utoipa::ToSchema;
 use super::ids::{Asked, Id, Naming, Number};
 use super::latest::{Latest, Shared};
 use super::replies::{Described, Heading, Link, Ring};
-use super::requests::{LARGEST_PAGE, Page, Paging, When, reply};
+use super::requests::{LARGEST_PAGE, Page, Paging, ROW_BYTES, When, reply};
 use crate::reads;
 
 const HUBS: usize = 100;
+/// Our clients halve a list of long ids until it fits in a body of 1 MiB.
+const FULL_BODY_BYTES: usize = 256 << 10;
 
 /// An account's ring.
 #[derive(Serialize, ToSchema)]
@@ -122,6 +124,8 @@ pub async fn lookup(
     Query(when): Query<When>,
     body: Bytes,
 ) -> Result<Response, Problem> {
+    let rows = body.split(|&it| it == b',').take(LARGEST_PAGE).count();
+    let _room = workers.room(rows * ROW_BYTES + 2 * body.len()).await?;
     let of_number = |Number(number)| (number, String::new());
     let of_text = |(place, id): (usize, String)| {
         Ok((naming.check(format_args!("accounts[{place}]"), &id)?, id))
@@ -135,7 +139,12 @@ pub async fn lookup(
             .collect::<Result<_, Problem>>()?,
     };
     let job = when.snapshot(&workers).await?;
-    reply(asked.len(), look_up((&job, &job), &naming, &asked).await?).await
+    let accounts = look_up((&job, &job), &naming, &asked).await?;
+    // A client that fills a request, in ids or in bytes, has more to ask of the same epoch.
+    if asked.len() == LARGEST_PAGE || body.len() >= FULL_BODY_BYTES {
+        job.hold();
+    }
+    reply(asked.len(), accounts).await
 }
 
 async fn look_up(

@@ -8,6 +8,8 @@ use utoipa::IntoParams;
 
 const DEFAULT_PAGE: usize = 1000;
 pub const LARGEST_PAGE: usize = 10_000;
+/// About what a row takes while its page is gathered and written.
+pub const ROW_BYTES: usize = 384;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -30,6 +32,7 @@ pub struct Page<const N: usize> {
     pub snapshot: Snapshot,
     pub after: Option<[u64; N]>,
     pub limit: usize,
+    _room: Box<dyn Send + Sync>,
 }
 
 impl When {
@@ -66,7 +69,8 @@ impl<const N: usize> Page<N> {
                 "`after` needs `epoch`: give the `epoch` of the first page with every later page",
             ));
         }
-        Ok(Self { snapshot: when.snapshot(workers).await?, after, limit })
+        let room = Box::new(workers.room(limit * ROW_BYTES).await?);
+        Ok(Self { snapshot: when.snapshot(workers).await?, after, limit, _room: room })
     }
 
     /// Cuts `items`, which has one more than a page if there is another, and returns `next`.

@@ -50,14 +50,30 @@ pub struct Bookmarks {
 impl Bookmarks {
     /// Those whose names begin with `prefix` and come after `after`, in order.
     pub fn list(&self, prefix: &str, after: &str) -> impl Iterator<Item = Bookmark> {
+        self.list_where(prefix, after, |_| true)
+    }
+
+    /// The same, but only those whose names are `wanted`.
+    pub fn list_where(
+        &self,
+        prefix: &str,
+        after: &str,
+        wanted: impl Fn(&str) -> bool,
+    ) -> impl Iterator<Item = Bookmark> {
         let first = if after < prefix { Bound::Included(prefix) } else { Bound::Excluded(after) };
         (self.by_name.range::<str, _>((first, Bound::Unbounded)))
             .take_while(move |(name, _)| name.starts_with(prefix))
+            .filter(move |(name, _)| wanted(name))
             .map(|(name, (version, value))| Bookmark {
                 name: name.clone(),
                 version: *version,
                 value: value.clone(),
             })
+    }
+
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        self.by_name.len()
     }
 
     /// Whether `epoch`, whose announcement is retained, closed while a load was unfinished.

@@ -2,8 +2,14 @@
 //!
 //! What is held while the node works is taken in turns. What is held while the node waits for a
 //! client is a [`Capacity`], from which slow clients are evicted.
+//!
+//! Each bound on memory is a share of the node's budget. Senders and readers have separate shares, so
+//! that no reader can get a batch refused.
 
+use std::net::Ipv4Addr;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
@@ -15,18 +21,45 @@ use crate::timings::{EVICTION_GRACE, QUEUE_TIMEOUT};
 /// The largest body of a batch.
 pub(crate) const MAX_BODY_BYTES: usize = 32 << 20;
 
-const UPLOAD_BYTES: usize = 256 << 20;
-const DOWNLOAD_BYTES: usize = 512 << 20;
+const UPLOAD_BYTES: Share = Share { one_in: 8, within: 2 * MAX_BODY_BYTES..=256 << 20 };
+const QUESTION_BYTES: Share = Share { one_in: 64, within: 8 << 20..=128 << 20 };
+const REPLY_BYTES: Share = Share { one_in: 16, within: 32 << 20..=512 << 20 };
+const BUFFER_BYTES: Share = Share { one_in: 32, within: 32 << 20..=1 << 30 };
+/// Gathering a feed, or reading the largest body's rows, can take a few hundred MiB.
+const FEEDS: Share = Share { one_in: 1 << 30, within: 2..=8 };
+const CHECKS: Share = Share { one_in: 1 << 30, within: 1..=PARSERS };
+/// A smaller body is checked without a turn.
+const SMALL_BODY_BYTES: usize = 1 << 20;
+/// How many finished replies may wait for room.
+const UNPLACED_REPLIES: usize = 8;
 const STREAMS: usize = 8;
 const PARSERS: usize = 8;
-const FEEDS: usize = 8;
 const EVENTS: usize = 8;
 const LONG_READS: usize = 4;
 const ASKS: usize = 1024;
 
+/// One for each so many bytes of a node's budget, but no fewer or more than a range allows.
+struct Share {
+    one_in: u64,
+    within: RangeInclusive<usize>,
+}
+
+impl Share {
+    fn of(&self, budget: u64) -> usize {
+        (budget / self.one_in).clamp(*self.within.start() as u64, *self.within.end() as u64)
+            as usize
+    }
+}
+
 pub(crate) struct Limits {
     upload_bytes: Capacity,
-    download_bytes: Capacity,
+    question_bytes: Capacity,
+    reply_bytes: Capacity,
+    /// A larger reply counts as this, so that it too can be sent.
+    largest_reply: usize,
+    buffer_bytes: Capacity,
+    unplaced_replies: Semaphore,
+    checks: Arc<Semaphore>,
     streams: Capacity,
     parsers: Arc<Semaphore>,
     feeds: Arc<Semaphore>,
@@ -36,13 +69,18 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
-    pub(crate) fn new() -> Limits {
+    pub(crate) fn within(budget: u64) -> Limits {
         Limits {
-            upload_bytes: Capacity::new(UPLOAD_BYTES, EVICTION_GRACE),
-            download_bytes: Capacity::new(DOWNLOAD_BYTES, EVICTION_GRACE),
+            upload_bytes: Capacity::new(UPLOAD_BYTES.of(budget), EVICTION_GRACE),
+            question_bytes: Capacity::new(QUESTION_BYTES.of(budget), EVICTION_GRACE),
+            reply_bytes: Capacity::new(REPLY_BYTES.of(budget), EVICTION_GRACE),
+            largest_reply: REPLY_BYTES.of(budget) / 2,
+            buffer_bytes: Capacity::new(BUFFER_BYTES.of(budget), Duration::MAX),
+            unplaced_replies: Semaphore::new(UNPLACED_REPLIES),
+            checks: Arc::new(Semaphore::new(CHECKS.of(budget))),
             streams: Capacity::new(STREAMS, EVICTION_GRACE),
             parsers: Arc::new(Semaphore::new(PARSERS)),
-            feeds: Arc::new(Semaphore::new(FEEDS)),
+            feeds: Arc::new(Semaphore::new(FEEDS.of(budget))),
             events: Arc::new(Semaphore::new(EVENTS)),
             long_reads: Arc::new(Semaphore::new(LONG_READS)),
             asks: Arc::new(Semaphore::new(ASKS)),
@@ -54,9 +92,44 @@ impl Limits {
         self.upload_bytes.lease(holder)
     }
 
-    /// Room for a whole reply, until its client has read it.
+    /// The same for the body of a read.
+    pub(crate) fn question(&self, holder: &Holder) -> Lease {
+        self.question_bytes.lease(holder)
+    }
+
+    /// Room for a connection's buffers to have grown. Nobody is evicted from it.
+    pub(crate) fn buffers(&self, holder: &Holder) -> Lease {
+        self.buffer_bytes.lease(holder)
+    }
+
+    /// Room for gathering a reply. It is taken from the room in which that reply will wait to be read.
+    pub(crate) async fn work(&self, bytes: usize) -> Result<Lease, Problem> {
+        let lease = self.download(&Holder::at(Ipv4Addr::UNSPECIFIED.into()), bytes).await?;
+        lease.set_waiting(false);
+        Ok(lease)
+    }
+
+    /// Room for a whole reply, until its client has read it. The caller holds a turn while it waits.
     pub(crate) async fn download(&self, holder: &Holder, bytes: usize) -> Result<Lease, Problem> {
-        queue_for(&self.download_bytes, holder, bytes, "replies").await
+        queue_for(&self.reply_bytes, holder, bytes.min(self.largest_reply), "replies").await
+    }
+
+    /// The same for a caller that holds no turn.
+    pub(crate) async fn finished(&self, holder: &Holder, bytes: usize) -> Result<Lease, Problem> {
+        if let Some(lease) = self.reply_bytes.take(holder, bytes.min(self.largest_reply)) {
+            return Ok(lease);
+        }
+        let _turn = self.unplaced_replies.try_acquire().map_err(|_| overloaded("replies"))?;
+        self.download(holder, bytes).await
+    }
+
+    /// A turn at reading the rows of a body that admission control has not seen, if it needs one.
+    pub(crate) async fn check(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        if bytes <= SMALL_BODY_BYTES {
+            None
+        } else {
+            self.checks.clone().acquire_owned().await.ok()
+        }
     }
 
     /// The right to send a reply that is too long to hold whole.

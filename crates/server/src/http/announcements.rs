@@ -4,17 +4,22 @@
 //! this node has announced that epoch too, and gets events only if the two chains are equal.
 //!
 //! No stream and no chain leads across the start of a new history.
+//!
+//! A digest tells whoever knows an epoch's input which rings that touched, and a chain gives its digest
+//! away. So a token that may not read gets no digest, and a [keyed](keyed_chain) chain.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Instant;
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, Sse};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use tidewater_cluster::Chain;
 use tidewater_dataflow::Reads;
 use tidewater_progress::Epoch;
@@ -22,6 +27,7 @@ use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
 use super::api::Api;
+use super::caller::{Caller, may_read};
 use super::extract::Query;
 use crate::gateway::View;
 use crate::problem::{Code, Problem};
@@ -50,9 +56,10 @@ pub(super) struct Announcement {
     pub(super) epoch: u64,
     /// When it closed, in RFC 3339. It is null if an earlier release closed it.
     closed_at: Option<String>,
-    /// A hash of the whole output, in 16 hex digits.
+    /// A hash of the whole output, in 16 hex digits. It is empty for a token that may not read.
     digest: String,
-    /// A hash of the chain before it and of this epoch's batches and digest, in 16 hex digits.
+    /// A hash of the chain before it and of this epoch's batches and digest, in 16 hex digits. A token
+    /// that may not read gets another hash of that.
     chain: String,
     /// How many batches the epoch holds.
     batches: u64,
@@ -77,10 +84,12 @@ pub(super) struct Announcement {
 )]
 pub(super) async fn subscribe(
     State(api): State<Arc<Api>>,
+    caller: Option<Extension<Arc<Caller>>>,
     Query(start): Query<Start>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
-    let subscriber = Subscriber::open(api, &start, &headers).await?;
+    let mut subscriber = Subscriber::open(api, &start, &headers).await?;
+    subscriber.may_read = may_read(caller.as_deref());
     let events = stream::unfold(subscriber, async |mut subscriber| {
         let event = match subscriber.next().await? {
             Some(announcement) => {
@@ -141,7 +150,7 @@ async fn compare(api: &Api, epoch: Epoch, theirs: Chain) -> Result<(), Problem> 
     };
     match retained.map(|announcement| announcement.chain) {
         _ if epoch < history_since => Err(Problem::new_history(history_since)),
-        Some(ours) if ours == theirs => Ok(()),
+        Some(ours) if ours == theirs || keyed_chain(api, ours) == Some(theirs) => Ok(()),
         Some(ours) => Err(Problem::new(
             Code::HistoryChanged,
             format!(
@@ -154,6 +163,12 @@ async fn compare(api: &Api, epoch: Epoch, theirs: Chain) -> Result<(), Problem> 
             "epoch {epoch} is no longer retained, so its chain cannot be compared"
         ))),
     }
+}
+
+/// Stands for `chain` without revealing it. Every node, and every successor of the cluster, has the same key.
+pub(super) fn keyed_chain(api: &Api, chain: Chain) -> Option<Chain> {
+    let secret = api.gateway.view.borrow().health.secret?;
+    hex::encode(&Sha256::digest(format!("chain {secret} {chain}"))[..8]).parse().ok()
 }
 
 impl Announcement {
@@ -170,6 +185,7 @@ pub(super) struct Subscriber {
     next: Epoch,
     /// When the node last had an announcement for us, or vouched that there was none.
     content_at: Instant,
+    may_read: bool,
 }
 
 impl Subscriber {
@@ -191,7 +207,7 @@ impl Subscriber {
         let next = from.unwrap_or(latest);
         Problem::check_retained(next, oldest)?;
         let first_heard = Epoch(next.0 - u64::from(after.is_some()));
-        Ok(Self { api, first_heard, next, content_at: Instant::now() })
+        Ok(Self { api, first_heard, next, content_at: Instant::now(), may_read: true })
     }
 
     /// Whether its next epoch has been announced.
@@ -239,8 +255,11 @@ impl Subscriber {
             ..
         } = announcement?;
         self.next = Epoch(epoch.0 + 1);
-        let (cluster, digest) = (self.api.cluster(), format!("{digest:016x}"));
-        let (epoch, chain) = (epoch.0, chain.to_string());
+        let (digest, chain) = match self.may_read {
+            true => (format!("{digest:016x}"), chain),
+            false => (String::new(), keyed_chain(&self.api, chain)?),
+        };
+        let (cluster, epoch, chain) = (self.api.cluster(), epoch.0, chain.to_string());
         Some(Some(Announcement {
             cluster,
             epoch,

@@ -1,18 +1,29 @@
 //! Bookmarks, in which producers keep their progress for longer than batch ids are remembered.
+//!
+//! A bookmark can hold a hash of rows, so a token that may not read sees only those that it may set.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
 use tidewater_cluster::ledger;
 use utoipa::{IntoParams, ToSchema};
 
 use super::api::Api;
+use super::caller::{Caller, may_read};
 use super::extract::Query;
-use crate::problem::Problem;
+use super::needs::Need;
+use crate::problem::{Code, Problem};
 
 const PAGE: usize = 4096;
+/// About what a bookmark takes while a page is gathered and written.
+const LISTED_BYTES: usize = 1 << 10;
+/// A list this short needs no room, so no flood of readers keeps a producer from its own bookmark.
+const FEW: usize = 32;
+/// The last so many places are divided among the inputs, so that one's senders cannot take them all.
+const RESERVED: usize = ledger::Bookmark::MAX_COUNT / 10;
 
 /// A short text that the cluster keeps under a name, until it is replaced.
 #[derive(Clone, Serialize, Deserialize, IntoParams, ToSchema)]
@@ -57,16 +68,30 @@ pub(super) struct Bookmarks {
 )]
 pub(super) async fn list(
     State(api): State<Arc<Api>>,
+    caller: Option<Extension<Arc<Caller>>>,
     Query(Selection { prefix, after }): Query<Selection>,
 ) -> Result<Json<Bookmarks>, Problem> {
     api.gateway.refresh().await?;
-    let page = api.gateway.events.read(move |node| {
-        let found = node.ledger().state().bookmarks().list(&prefix, &after).take(PAGE + 1);
-        let describe =
-            |ledger::Bookmark { name, version, value }| Bookmark { name, version, value };
-        Vec::from_iter(found.map(describe))
-    });
-    let mut bookmarks = page.await.ok_or_else(Problem::stopping)?;
+    let inputs = only_inputs(&api, caller.as_deref()).filter(|_| !may_read(caller.as_deref()));
+    if inputs.as_ref().is_some_and(BTreeSet::is_empty) {
+        return Ok(Json(Bookmarks { bookmarks: Vec::new(), next: None }));
+    }
+    let first = |count| {
+        let (prefix, after, inputs) = (prefix.clone(), after.clone(), inputs.clone());
+        api.gateway.events.read(move |node| {
+            let is_shown =
+                |name: &str| inputs.as_ref().is_none_or(|it| it.contains(input_of(name)));
+            let found = node.ledger().state().bookmarks().list_where(&prefix, &after, is_shown);
+            let describe =
+                |ledger::Bookmark { name, version, value }| Bookmark { name, version, value };
+            Vec::from_iter(found.take(count).map(describe))
+        })
+    };
+    let mut bookmarks = first(FEW + 1).await.ok_or_else(Problem::stopping)?;
+    if bookmarks.len() > FEW {
+        let _room = api.gateway.limits.work(PAGE * LISTED_BYTES).await?;
+        bookmarks = first(PAGE + 1).await.ok_or_else(Problem::stopping)?;
+    }
     let next = (bookmarks.len() > PAGE).then(|| bookmarks[PAGE - 1].name.clone());
     bookmarks.truncate(PAGE);
     Ok(Json(Bookmarks { bookmarks, next }))
@@ -84,6 +109,7 @@ pub(super) async fn list(
 )]
 pub(super) async fn set(
     State(api): State<Arc<Api>>,
+    caller: Option<Extension<Arc<Caller>>>,
     Query(bookmark): Query<Bookmark>,
 ) -> Result<Json<Bookmark>, Problem> {
     let Bookmark { name, version, value } = bookmark.clone();
@@ -96,7 +122,36 @@ pub(super) async fn set(
             "a bookmark's name has 1 to {longest_name} bytes, and its value up to {longest_value}"
         )));
     }
+    if let Some((_, input)) = of_input.filter(|_| version == 1 && !value.is_empty())
+        && only_inputs(&api, caller.as_deref()).is_some()
+    {
+        check_share(&api, name.clone(), input.to_owned()).await?;
+    }
     let next = ledger::Bookmark { name, version, value };
     api.gateway.request(move |node, now| node.set_bookmark(next, now)).await?;
     Ok(Json(bookmark))
+}
+
+/// The inputs to which a caller may send, unless it may send to all.
+fn only_inputs(api: &Api, caller: Option<&Arc<Caller>>) -> Option<BTreeSet<String>> {
+    let rights = &caller?.identity.rights;
+    (!Need::SendToAll.is_met_by(rights, &api.job)).then(|| rights.send.clone())
+}
+
+fn input_of(name: &str) -> &str {
+    name.rsplit_once('@').map_or("", |it| it.1)
+}
+
+/// Refuses a new `name` if only the reserved places are left, and its `input` has had its share.
+async fn check_share(api: &Api, name: String, input: String) -> Result<(), Problem> {
+    let why = format!("the input `{input}` has as many bookmarks as it may; delete some");
+    let share = RESERVED / (api.job.inputs.len() + 1);
+    let fits = api.gateway.events.read(move |node| {
+        let all = node.ledger().state().bookmarks();
+        all.count() < ledger::Bookmark::MAX_COUNT - RESERVED
+            || all.list(&name, "").next().is_some_and(|it| it.name == name)
+            || all.list_where("", "", |it| input_of(it) == input).take(share).count() < share
+    });
+    let fits = fits.await.ok_or_else(Problem::stopping)?;
+    fits.then_some(()).ok_or_else(|| Problem::new(Code::TooLarge, why))
 }

@@ -3,6 +3,7 @@
 //! A request can last for days, so its token is checked not only when it arrives, but at each piece of its
 //! body, before its batch goes to the ledger, and at each piece of a read's reply.
 
+use std::collections::HashSet;
 use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
@@ -13,8 +14,10 @@ use axum::http::request::Parts;
 use axum::http::{Method, StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use futures_util::{TryStreamExt, stream};
 use parking_lot::Mutex;
+use serde_json::Value;
 use tidewater_ledger::AuditEntry;
 
 use super::api::Api;
@@ -24,7 +27,8 @@ use crate::security::{Identity, Keyring, fit_for_log};
 
 /// The routes whose bodies the audit log shows, once their handlers have found them well formed.
 const AUDITED_BODIES: [&str; 4] = ["/v1/backups", "/v1/build", "/v1/nodes", "/v1/tokens"];
-const AUDITED_BODY_BYTES: usize = 4096;
+/// A revocation stops a reply within so many bytes.
+const CHECKED_BYTES: usize = 256 << 10;
 /// `form` repeats this many times a second. It changes no cluster until `/v1/formation` is posted.
 const POLLED: &str = "/v1/formation/restore";
 /// In the audit log, for a caller that hung up before the reply. It is nginx's number.
@@ -74,7 +78,7 @@ impl Caller {
             api.audit.add_refusal(visit.entry(None, "", StatusCode::UNAUTHORIZED.as_u16()));
             return Err(Problem::new(Code::Unauthorized, why));
         };
-        if !need.is_sensitive(head.extensions.get().map_or("", MatchedPath::as_str)) {
+        if !need.is_sensitive(&head.method, head.extensions.get().map_or("", MatchedPath::as_str)) {
             identity.waive_lease_if_configured();
         }
         let caller = Caller { visit, keyring: keyring.clone(), identity, refusal: OnceLock::new() };
@@ -112,7 +116,7 @@ impl Caller {
         let mut request = request.map(|it| if it.is_end_stream() { it } else { self.checked(it) });
         request.extensions_mut().insert(self.clone());
         let is_read = self.visit.method.is_safe() || *need == Need::Read;
-        let response = match self.visit.is_action(need) {
+        let mut response = match self.visit.is_action(need) {
             true => Action { caller: self.clone(), is_logged: false }.run(request, next).await,
             false => next.run(request).await,
         };
@@ -120,26 +124,53 @@ impl Caller {
         if is_read {
             self.check().await.ok();
         }
-        match self.refusal.get() {
-            Some(problem) => problem.clone().into_response(),
-            None if response.size_hint().exact().is_some() => response,
-            None => response.map(|body| self.checked(body)),
+        if let Some(problem) = self.refusal.get() {
+            return problem.clone().into_response();
         }
+        match response.size_hint().exact() {
+            Some(bytes) if !is_read || bytes <= CHECKED_BYTES as u64 => return response,
+            Some(bytes) => _ = response.headers_mut().insert(header::CONTENT_LENGTH, bytes.into()),
+            None => {}
+        }
+        response.map(|body| self.checked(body))
     }
 
     /// The end is checked too, since a client can hold that back after its last piece.
     fn checked(self: &Arc<Self>, body: Body) -> Body {
-        let start = (self.clone(), body.into_data_stream());
-        Body::from_stream(stream::try_unfold(start, async |(caller, mut rest)| {
-            let piece = rest.try_next().await?;
+        let start = (self.clone(), Bytes::new(), body.into_data_stream());
+        Body::from_stream(stream::try_unfold(start, async |(caller, left, mut rest)| {
+            let piece = if left.is_empty() { rest.try_next().await? } else { Some(left) };
             caller.check().await.map_err(axum::Error::new)?;
-            Ok::<_, axum::Error>(piece.map(|piece| (piece, (caller, rest))))
+            Ok::<_, axum::Error>(piece.map(|mut left| {
+                (left.split_to(left.len().min(CHECKED_BYTES)), (caller, left, rest))
+            }))
         }))
     }
 
     fn entry(&self, body: &str, status: u16) -> AuditEntry {
         self.visit.entry(Some(&self.identity.name), body, status)
     }
+}
+
+/// Whether a request may be told of accounts. It has no caller on a cluster that has no tokens.
+pub(super) fn may_read(caller: Option<&Arc<Caller>>) -> bool {
+    caller.is_none_or(|it| Need::Read.is_met_by(&it.identity.rights, &it.visit.api.job))
+}
+
+/// JSON without the spaces and repeated items that could push the rest out of an audit entry.
+fn in_brief(json: &[u8]) -> String {
+    let Ok(mut value) = serde_json::from_slice::<Value>(json) else { return String::new() };
+    value.sort_all_objects();
+    let fields: Vec<&mut Value> = match &mut value {
+        Value::Object(fields) => fields.values_mut().collect(),
+        Value::Array(fields) => fields.iter_mut().collect(),
+        _ => Vec::new(),
+    };
+    for list in fields.into_iter().filter_map(Value::as_array_mut) {
+        let mut seen = HashSet::new();
+        list.retain(|item| seen.insert(item.to_string()));
+    }
+    value.to_string()
 }
 
 impl Visit {
@@ -168,14 +199,10 @@ impl Action {
                 return body;
             }
             let copy = copy.clone();
-            Body::from_stream(body.into_data_stream().inspect_ok(move |piece| {
-                let mut copy = copy.lock();
-                let room = AUDITED_BODY_BYTES - copy.len();
-                copy.extend(piece.iter().filter(|it| !it.is_ascii_whitespace()).take(room));
-            }))
+            Body::from_stream(body.into_data_stream().inspect_ok(move |it| copy.lock().extend(it)))
         });
         let response = next.run(request).await;
-        let body = String::from_utf8_lossy(&copy.lock()).into_owned();
+        let body = in_brief(&copy.lock());
         // A handler gives `503` only for a body that is well formed, and the action may yet take effect.
         let is_unsure = response.status() == StatusCode::SERVICE_UNAVAILABLE
             && self.caller.refusal.get().is_none();

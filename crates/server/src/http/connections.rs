@@ -5,6 +5,9 @@
 //! Each kind evicts only its own, so no number of callers without a token can close a connection
 //! that has shown one. The anonymous also share a small [room](StrangersRoom), in which each counts
 //! for more as it carries more.
+//!
+//! A connection's buffers grow with its longest request, and never shrink. The authorized share a room
+//! for that growth. One that does not fit is closed as soon as no request of its is being handled.
 
 use std::io;
 use std::net::IpAddr;
@@ -12,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::StatusCode;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -22,8 +26,9 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::api::Api;
-use super::metered::Metered;
+use super::metered::{Metered, Traffic};
 use crate::capacity::{Capacity, Holder, Lease};
+use crate::gateway::Limits;
 use crate::os::{self, ConnectionLimits};
 use crate::security::{Stream, Tls};
 use crate::strangers::StrangersRoom;
@@ -31,12 +36,35 @@ use crate::timings::{CLIENT_IDLE, DRAIN};
 
 /// Bounds a request's head, and what is buffered for each connection.
 const BUFFER_BYTES: usize = 128 << 10;
+/// A request of this size, or one record of TLS, fits in the buffers that any connection may have.
+const USUAL_REQUEST_BYTES: usize = 20 << 10;
 
 /// The connection that a request came by. Every request has it among its extensions.
 pub(super) struct Connection {
     /// Evicting any lease that is taken for this holder closes the connection.
     pub(super) holder: Holder,
     place: Mutex<Place>,
+    buffers: Mutex<Buffers>,
+}
+
+struct Buffers {
+    lease: Lease,
+    /// The longest request for which they have room.
+    covered: usize,
+    /// What has been read since the last reply was made.
+    read: usize,
+    /// A handler counts what it reads against a room of its own.
+    is_handling: bool,
+}
+
+impl Buffers {
+    /// Takes room for what has been read, and says whether there was any. Buffers grow by doubling.
+    fn cover(&mut self) -> bool {
+        let more = self.read.min(BUFFER_BYTES).saturating_sub(self.covered);
+        let fits = more == 0 || self.lease.grow(2 * more);
+        self.covered += if fits { more } else { 0 };
+        fits
+    }
 }
 
 enum Place {
@@ -60,29 +88,56 @@ impl Places {
 }
 
 impl Connection {
-    fn admit(from: IpAddr, places: Arc<Places>) -> Option<Connection> {
+    fn admit(from: IpAddr, places: Arc<Places>, limits: &Limits) -> Option<Connection> {
         let holder = Holder::at(from);
         let lease = places.anonymous.take(&holder, places.charge(0))?;
+        let buffers = Buffers {
+            lease: limits.buffers(&holder),
+            covered: USUAL_REQUEST_BYTES,
+            read: 0,
+            is_handling: false,
+        };
         Some(Connection {
             holder,
+            buffers: Mutex::new(buffers),
             place: Mutex::new(Place::Anonymous { lease, carried: 0, places }),
         })
     }
 
-    /// Notes so many bytes, in either direction. Fails if there is no room for them.
-    fn note_traffic(&self, bytes: usize) -> io::Result<()> {
-        if let Place::Anonymous { lease, carried, places } = &mut *self.place.lock() {
-            let before = places.charge(*carried);
-            *carried = carried.saturating_add(bytes);
-            if !lease.grow(places.charge(*carried) - before) {
-                return Err(io::Error::other("callers without a token have no more room"));
-            }
+    /// Fails if there is no room for this traffic.
+    fn note_traffic(&self, traffic: Traffic) -> io::Result<()> {
+        let (mut place, mut buffers) = (self.place.lock(), self.buffers.lock());
+        if let Traffic::Read(bytes) = traffic {
+            buffers.read = buffers.read.saturating_add(bytes);
         }
-        Ok(())
+        let fits = match (&mut *place, traffic) {
+            (
+                Place::Anonymous { lease, carried, places },
+                Traffic::Read(bytes) | Traffic::Written(bytes),
+            ) => {
+                let before = places.charge(*carried);
+                *carried = carried.saturating_add(bytes);
+                lease.grow(places.charge(*carried) - before)
+            }
+            (Place::Authorized(_), Traffic::Read(_)) => buffers.is_handling || buffers.cover(),
+            (Place::Authorized(_), Traffic::Written(_)) => true,
+        };
+        fits.then_some(()).ok_or_else(|| io::Error::other("connections have no more room"))
+    }
+
+    /// Notes that a reply has been made, and says whether the connection may stay open after it. One whose
+    /// token is no longer valid gives up its place among the authorized.
+    pub(super) fn note_reply(&self, status: StatusCode) -> bool {
+        let (place, mut buffers) = (self.place.lock(), self.buffers.lock());
+        let may_stay = matches!(*place, Place::Anonymous { .. })
+            || (status != StatusCode::UNAUTHORIZED && buffers.cover());
+        (buffers.read, buffers.is_handling) = (0, false);
+        may_stay
     }
 
     /// Notes a request that needed a role, and had it.
     pub(super) fn note_authorized_request(&self) {
+        self.buffers.lock().is_handling = true;
         let mut place = self.place.lock();
         match &*place {
             Place::Authorized(lease) => lease.renew(),
@@ -109,7 +164,9 @@ pub(super) async fn serve(listener: TcpListener, tls: Option<Tls>, router: Route
     let accept = async {
         while let Ok(permit) = sockets.clone().acquire_owned().await {
             let (socket, from) = os::accept(&listener).await;
-            let Some(connection) = Connection::admit(from.ip(), places.clone()) else {
+            let Some(connection) =
+                Connection::admit(from.ip(), places.clone(), &api.gateway.limits)
+            else {
                 continue;
             };
             let (tls, router, api) = (tls.clone(), router.clone(), api.clone());
@@ -145,7 +202,7 @@ async fn serve_socket(
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(CLIENT_IDLE))?;
     let metered = connection.clone();
-    let socket = Metered { socket, meter: move |bytes| metered.note_traffic(bytes) };
+    let socket = Metered { socket, meter: move |traffic| metered.note_traffic(traffic) };
     match tls {
         Some(tls) => {
             let stream = timeout(CLIENT_IDLE, tls.accept_client(socket)).await??;

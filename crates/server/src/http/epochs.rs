@@ -18,10 +18,10 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::api::Api;
 use super::connections::Connection;
+use super::downloads::{download, held};
 use super::extract::{Path, Query};
 use super::framing::{self, has_chunks};
 use super::panics::catch_in_feed;
-use crate::capacity::Lease;
 use crate::job::{Feed, Snapshot};
 use crate::problem::Problem;
 
@@ -193,34 +193,15 @@ pub(super) async fn send_feed(
         csv.extend_from_slice(&piece);
     }
     let lease = limits.stream(reader).await?;
-    drop(turn);
-    let (mut pieces, mut length) = (stream::iter([Ok(csv)]).chain(pieces).boxed(), None);
+    lease.set_waiting(false);
     if !has_chunks(version) {
-        let bytes = framing::measure(pieces).await?;
-        pieces = framing::exactly(bytes, begin()?).boxed();
-        length = Some([(header::CONTENT_LENGTH, bytes)]);
+        let gathered = std::mem::take(&mut csv).len() as u64;
+        drop(turn);
+        let bytes = gathered + framing::measure(pieces).await?;
+        let body = framing::streamed(framing::exactly(bytes, begin()?).boxed(), lease);
+        return Ok((content_type, [(header::CONTENT_LENGTH, bytes)], body).into_response());
     }
-    Ok((content_type, length, framing::streamed(pieces, lease)).into_response())
-}
-
-/// A whole reply, once the node has room to hold it while it is sent.
-pub(super) async fn download(
-    api: &Api,
-    connection: &Connection,
-    body: Vec<u8>,
-) -> Result<Bytes, Problem> {
-    let room = api.gateway.limits.download(&connection.holder, body.len()).await?;
-    Ok(Bytes::from_owner(Download { body, _room: room }))
-}
-
-/// A reply, and its share of the node's room for them.
-struct Download {
-    body: Vec<u8>,
-    _room: Lease,
-}
-
-impl AsRef<[u8]> for Download {
-    fn as_ref(&self) -> &[u8] {
-        &self.body
-    }
+    let start = stream::iter([Ok(held(api, connection, csv).await?)]);
+    let pieces = start.chain(pieces.map_ok(Bytes::from)).boxed();
+    Ok((content_type, framing::streamed(pieces, lease)).into_response())
 }

@@ -4,7 +4,7 @@
 //! by default, has no chunks: a reply with no length just ends with its connection, as it also does
 //! when the node dies. So over HTTP/1.0 a reply states its length, or is not sent.
 
-use axum::body::{Body, HttpBody};
+use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::Request;
 use axum::http::{Version, header};
 use axum::middleware::Next;
@@ -40,7 +40,10 @@ pub(super) async fn refuse_unframed(request: Request, next: Next) -> Response {
 }
 
 /// A body of any length. It is too late for a status, so a failure breaks the reply off.
-pub(super) fn streamed(mut pieces: Pieces, lease: Lease) -> Body {
+pub(super) fn streamed<P: Into<Bytes> + 'static>(
+    mut pieces: BoxStream<'static, Result<P, Problem>>,
+    lease: Lease,
+) -> Body {
     Body::from_stream(stream::poll_fn(move |context| {
         let piece = pieces.poll_next_unpin(context);
         // The next piece is asked for once the client has taken this one.

@@ -66,6 +66,9 @@ pub(super) async fn guard(
     if api.gateway.view.borrow().is_slow {
         response.headers_mut().insert(SLOW_HEADER, HeaderValue::from_static("true"));
     }
+    if !connection.note_reply(response.status()) {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
     if need == Need::Read && response.status().is_success() {
         api.metrics.answered_read(route, arrived_at.elapsed());
     }

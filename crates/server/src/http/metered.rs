@@ -7,13 +7,20 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+/// So many bytes, in one direction.
+#[derive(Clone, Copy)]
+pub(super) enum Traffic {
+    Read(usize),
+    Written(usize),
+}
+
 pub(super) struct Metered<F> {
     pub(super) socket: TcpStream,
     /// Is told the size of each read and each write.
     pub(super) meter: F,
 }
 
-impl<F: Fn(usize) -> io::Result<()> + Unpin> AsyncRead for Metered<F> {
+impl<F: Fn(Traffic) -> io::Result<()> + Unpin> AsyncRead for Metered<F> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -21,11 +28,11 @@ impl<F: Fn(usize) -> io::Result<()> + Unpin> AsyncRead for Metered<F> {
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
-        Poll::Ready((self.meter)(buffer.filled().len() - before))
+        Poll::Ready((self.meter)(Traffic::Read(buffer.filled().len() - before)))
     }
 }
 
-impl<F: Fn(usize) -> io::Result<()> + Unpin> AsyncWrite for Metered<F> {
+impl<F: Fn(Traffic) -> io::Result<()> + Unpin> AsyncWrite for Metered<F> {
     fn poll_write(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -40,7 +47,7 @@ impl<F: Fn(usize) -> io::Result<()> + Unpin> AsyncWrite for Metered<F> {
         pieces: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let written = ready!(Pin::new(&mut self.socket).poll_write_vectored(context, pieces))?;
-        Poll::Ready((self.meter)(written).map(|()| written))
+        Poll::Ready((self.meter)(Traffic::Written(written)).map(|()| written))
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -10,7 +10,8 @@ use crate::job::Job;
 
 /// Routes that reveal nothing of the data, and that probes and browsers reach with no token.
 const PUBLIC: [&str; 5] = ["/", "/healthz", "/servingz", "/readyz", "/openapi.json"];
-/// Routes that say how far the cluster has come, and name no account. Senders and monitors need them.
+/// Routes that say how far the cluster has come. Senders and monitors need them. Their handlers withhold
+/// whatever tells of an account from a token that may not read.
 const PROGRESS: [&str; 6] = [
     "/metrics",
     "/v1/admission",
@@ -68,11 +69,11 @@ impl Need {
         }
     }
 
-    /// Whether a node that is cut off could give data away through `route`, or could hold an
-    /// administrator's request until it is back. Batches and closes it refuses by itself.
-    pub(super) fn is_sensitive(&self, route: &str) -> bool {
+    /// Whether a node that has missed a revocation could give data away, or change anything. Even one
+    /// that has no majority can hold a write until it is back, or pass it on to a new leader.
+    pub(super) fn is_sensitive(&self, method: &Method, route: &str) -> bool {
         let is_private = *self == Need::Read && !OPERATING.contains(&route);
-        (is_private || *self == Need::Admin) && !route.starts_with(FORMING)
+        (is_private || *self == Need::Admin || !method.is_safe()) && !route.starts_with(FORMING)
     }
 
     pub(super) fn is_met_by(&self, rights: &Rights, job: &Job) -> bool {

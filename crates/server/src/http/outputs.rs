@@ -14,7 +14,8 @@ use utoipa::IntoParams;
 
 use super::api::Api;
 use super::connections::Connection;
-use super::epochs::{download, send_feed};
+use super::downloads::download;
+use super::epochs::send_feed;
 use super::extract::{Path, Query};
 use super::framing::streamed;
 use super::panics::catch_in_feed;

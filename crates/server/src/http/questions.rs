@@ -1,10 +1,13 @@
-//! The body of a request to one of a job's read routes, such as a list of keys to look up.
+//! The bodies that are no batches: a list of keys to look up, or an administrator's request.
+//!
+//! Each is read as a batch's is, so that it counts against the node's room, and cannot pause for ever.
 
 use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::HttpBody;
 use axum::extract::{MatchedPath, Request, State};
+use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
@@ -13,12 +16,12 @@ use super::api::Api;
 use super::connections::Connection;
 use super::replier::Replier;
 use super::upload::Upload;
+use crate::gateway::Limits;
 use crate::problem::{Code, Problem};
 
 const MAX_QUESTION_BYTES: usize = 1 << 20;
 
-/// Middleware that reads the body as a batch's is read, so that it counts against the node's room.
-/// It also gives the route its [`Replier`].
+/// Middleware for a job's routes. It also gives the route its [`Replier`].
 pub(super) async fn read_body(
     State(api): State<Arc<Api>>,
     Extension(connection): Extension<Arc<Connection>>,
@@ -29,7 +32,24 @@ pub(super) async fn read_body(
     let (mut head, mut body) = request.into_parts();
     head.extensions.insert(Replier::new(api.clone(), connection.holder.clone()));
     if api.job.read_paths.contains(path.as_str()) && !body.is_end_stream() {
-        let upload = Upload::read_within(&api, &connection, body, check_size).await?;
+        let upload =
+            Upload::read_within(&api, &connection, body, check_size, Limits::question).await?;
+        body = Bytes::from_owner(upload).into();
+    }
+    Ok(next.run(Request::from_parts(head, body)).await)
+}
+
+/// Middleware for the server's own routes.
+pub(super) async fn read_posted_body(
+    State(api): State<Arc<Api>>,
+    Extension(connection): Extension<Arc<Connection>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let (head, mut body) = request.into_parts();
+    if head.method == Method::POST && !body.is_end_stream() {
+        let upload =
+            Upload::read_within(&api, &connection, body, check_size, Limits::upload).await?;
         body = Bytes::from_owner(upload).into();
     }
     Ok(next.run(Request::from_parts(head, body)).await)

@@ -11,14 +11,14 @@ use axum::response::{IntoResponse, Response};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use tidewater_progress::Epoch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::announcements::{Announcement, Start, Subscriber, UNBUFFERED};
 use super::api::Api;
 use super::framing::streamed;
 use crate::capacity::Holder;
 use crate::problem::Problem;
-use crate::timings::KEEP_ALIVE;
+use crate::timings::{CLIENT_IDLE, KEEP_ALIVE};
 
 const JSON: [(header::HeaderName, &str); 1] = [(header::CONTENT_TYPE, "application/json")];
 /// A shorter reply is sent whole, with its length.
@@ -121,9 +121,12 @@ impl Replier {
         let start = format!("id: {}\ndata: ", announcement.id());
         let Api { gateway, stopping, .. } = &*self.api;
         let is_sound = || gateway.view.borrow().health.doubt.is_none() && !*stopping.borrow();
+        let deadline = Instant::now() + CLIENT_IDLE;
+        let may_pass =
+            |it: &Problem| it.may_pass() && !it.is_misdirected && Instant::now() < deadline;
         loop {
             match self.pieces(gather(Epoch(announcement.epoch)), [&start, "\n\n"]).await {
-                Err(problem) if problem.may_pass() && is_sound() => sleep(KEEP_ALIVE / 20).await,
+                Err(problem) if may_pass(&problem) && is_sound() => sleep(KEEP_ALIVE / 20).await,
                 outcome => return outcome,
             }
         }

@@ -2,18 +2,20 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use axum::{Extension, Json};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 use tidewater_cluster::ledger::Role;
 use tidewater_cluster::{self as cluster, NodeId, Unready};
 use utoipa::ToSchema;
 
+use super::announcements::keyed_chain;
 use super::api::Api;
 use super::builds::Builds;
+use super::caller::{Caller, may_read};
 use super::oldest_epoch::oldest_epoch;
 use crate::archive::ArchiveReport;
 use crate::metrics::Readings;
@@ -25,6 +27,7 @@ const CANNOT_CHECKPOINT: &str = "no checkpoint fits on the disks, so they are fi
                                  takes ever longer; bring back or remove any dead nodes, or free some space";
 const TOO_MUCH_UNSAVED: &str = "checkpoints are failing or are too slow for the input, so a recovery \
                                 could take over 30 s; send less, or bring back any dead nodes";
+const WITHHELD: &str = "only a token that may read is told why";
 
 /// The cluster, as one node sees it.
 #[derive(Serialize, ToSchema)]
@@ -164,10 +167,14 @@ struct Checkpoint {
          body = Problem, content_type = "application/problem+json"),
     ),
 )]
-pub(super) async fn status(State(api): State<Arc<Api>>) -> Result<Json<Status>, Problem> {
-    let Some(warning) = undecodable(&api) else { return read_status(&api).await.map(Json) };
+pub(super) async fn status(
+    State(api): State<Arc<Api>>,
+    caller: Option<Extension<Arc<Caller>>>,
+) -> Result<Json<Status>, Problem> {
+    let status = read_status(&api, may_read(caller.as_deref()));
+    let Some(warning) = undecodable(&api) else { return status.await.map(Json) };
     let also = |other| format!("{warning}. Also, {other}");
-    match read_status(&api).await {
+    match status.await {
         Ok(mut status) => {
             status.warning = Some(status.warning.take().map_or(warning.clone(), also));
             Ok(Json(status))
@@ -187,10 +194,13 @@ fn undecodable(api: &Api) -> Option<String> {
     })
 }
 
-async fn read_status(api: &Api) -> Result<Status, Problem> {
+async fn read_status(api: &Api, may_read: bool) -> Result<Status, Problem> {
     let refreshed = api.gateway.refresh().await;
-    let Readings { status, next_node_id, ledger, .. } =
+    let Readings { mut status, next_node_id, ledger, .. } =
         api.gateway.events.readings().await.ok_or_else(Problem::stopping)?;
+    if !may_read {
+        withhold_data(api, &mut status);
+    }
     let Some(doubt) = status.not_serving else {
         refreshed?;
         let mut status = describe(api, status, next_node_id, ledger.producer_names);
@@ -212,6 +222,19 @@ async fn read_status(api: &Api) -> Result<Status, Problem> {
     }
     let blocker = status.holding_back.map(|it| format!(" (epoch {}: {})", it.epoch.0, it.reason));
     Err(Problem::unavailable(format!("{doubt}{}", blocker.unwrap_or_default())))
+}
+
+/// Takes out what could tell of an account. A job's panic may quote its rows.
+fn withhold_data(api: &Api, status: &mut cluster::Status) {
+    status.announced_chain = status.announced_chain.and_then(|it| keyed_chain(api, it));
+    status.builds.rejection.iter_mut().for_each(|why| *why = WITHHELD.to_owned());
+    let Some(failure) = &mut status.builds.failure else { return };
+    let in_full = failure.to_string();
+    failure.message = WITHHELD.to_owned();
+    let blocker = status.holding_back.as_mut().map(|it| &mut it.reason);
+    for text in status.builds.waiting_for.iter_mut().chain(blocker) {
+        *text = text.replace(&in_full, &failure.to_string());
+    }
 }
 
 /// A successor inherits the secret by which keys are placed, and that must not be revealed.

@@ -13,7 +13,7 @@ use super::api::Api;
 use super::connections::Connection;
 use crate::capacity::{Holder, Lease};
 use crate::events::{Event, Events};
-use crate::gateway::{MAX_BODY_BYTES, overloaded};
+use crate::gateway::{Limits, MAX_BODY_BYTES, overloaded};
 use crate::job::compute_in_turn;
 use crate::problem::{Code, Problem};
 use crate::rows::{Format, Input, Records};
@@ -57,22 +57,23 @@ impl Upload {
         connection: &Connection,
         body: Body,
     ) -> Result<Upload, Problem> {
-        Upload::read_within(api, connection, body, check_size).await
+        Upload::read_within(api, connection, body, check_size, Limits::upload).await
     }
 
-    /// Reads a body for as long as its size passes `check`.
+    /// Reads a body for as long as its size passes `check`, and it fits in its `room`.
     pub(super) async fn read_within(
         api: &Api,
         connection: &Connection,
         body: Body,
         check: Check,
+        room: fn(&Limits, &Holder) -> Lease,
     ) -> Result<Upload, Problem> {
         // A holder of its own, so that an eviction gets a reply and does not close the connection.
         let sender = Holder::at(connection.holder.address);
         let mut upload =
-            Upload { bytes: Vec::new(), room: api.gateway.limits.upload(&sender), rows_before: 0 };
+            Upload { bytes: Vec::new(), room: room(&api.gateway.limits, &sender), rows_before: 0 };
         let read = sender.unless_evicted(upload.fill(body, check, &api.gateway.events)).await;
-        read.ok_or_else(|| overloaded("batches"))??;
+        read.ok_or_else(|| overloaded("uploads"))??;
         upload.room.set_waiting(false);
         Ok(upload)
     }
@@ -93,7 +94,7 @@ impl Upload {
                 chunk.map_err(|it| Problem::bad_request(format!("the body broke off: {it}")))?;
             check(self.bytes.len() + chunk.len())?;
             if !self.room.grow(chunk.len()) {
-                return Err(overloaded("batches"));
+                return Err(overloaded("uploads"));
             }
             self.bytes.extend_from_slice(&chunk);
             late_bytes += if began.elapsed() > LATE_UPLOAD { chunk.len() } else { 0 };

@@ -59,6 +59,11 @@ impl Workers {
         self.0.limits.long_read().await
     }
 
+    /// Waits until the node has room for a read that holds so many `bytes`. Keep it until the reply is written.
+    pub async fn room(&self, bytes: usize) -> Result<impl Send + Sync + use<>, Problem> {
+        self.0.limits.work(bytes).await
+    }
+
     /// The cluster's id. It is known once any epoch can be read.
     pub fn cluster(&self) -> String {
         self.0.view.borrow().health.cluster.map(|id| id.to_string()).unwrap_or_default()

@@ -108,6 +108,34 @@ impl Keyring {
         Ok(())
     }
 
+    /// A producer that has the name of a token for its `input` is that token's own, since any other
+    /// sender could use up its ids. Operators may use it too, and so may `NAME-2`, which replaces `NAME`.
+    pub(crate) fn check_producer(
+        &self,
+        sender: &Identity,
+        input: &str,
+        producer: &str,
+    ) -> Result<(), Problem> {
+        let is_namesake = |token: &str| {
+            token.strip_prefix(producer).is_some_and(|it| it.is_empty() || it.starts_with('-'))
+        };
+        if !sender.is_named || sender.rights.admin || is_namesake(&sender.name) {
+            return Ok(());
+        }
+        let tokens = &self.gateway.view.borrow().tokens;
+        let owner = self.named(tokens).find(|(hash, it)| {
+            is_namesake(&it.name)
+                && it.rights.send.contains(input)
+                && tokens.revocation(hash).is_none()
+        });
+        let Some((_, Token { name, .. })) = owner else { return Ok(()) };
+        let why = format!(
+            "the producer `{producer}` belongs to the token `{name}`; use another producer's name, or a \
+             token whose name begins with `{producer}-`"
+        );
+        Err(Problem::new(Code::Forbidden, why))
+    }
+
     /// Returns once no node can act on an older list of tokens than this one has now.
     pub(crate) async fn outwait_leases(&self) {
         let heard_at = self.gateway.view.borrow().tokens_heard_at;

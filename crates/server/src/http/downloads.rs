@@ -1,0 +1,77 @@
+//! A whole reply counts against the node's room for replies, until its client has read it.
+
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::body::{HttpBody, to_bytes};
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+
+use super::api::Api;
+use super::connections::Connection;
+use crate::capacity::Lease;
+use crate::problem::Problem;
+
+/// A socket takes a reply of this size at once.
+const SMALL_REPLY_BYTES: usize = 32 << 10;
+
+/// A reply, and its share of the room.
+struct Download {
+    body: Bytes,
+    _room: Lease,
+}
+
+impl AsRef<[u8]> for Download {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
+}
+
+/// Marks a response that has its room already.
+#[derive(Clone)]
+struct Counted;
+
+/// `body`, once the node has room to hold it. The caller's turn bounds how many wait here.
+pub(super) async fn held(
+    api: &Api,
+    connection: &Connection,
+    mut body: Vec<u8>,
+) -> Result<Bytes, Problem> {
+    body.shrink_to_fit();
+    let room = api.gateway.limits.download(&connection.holder, body.len()).await?;
+    Ok(Bytes::from_owner(Download { body: body.into(), _room: room }))
+}
+
+/// The same, as a response.
+pub(super) async fn download(
+    api: &Api,
+    connection: &Connection,
+    body: Vec<u8>,
+) -> Result<Response, Problem> {
+    Ok((Extension(Counted), held(api, connection, body).await?).into_response())
+}
+
+/// Middleware that counts every other long reply, of our routes or of a job's. The metrics and the status
+/// are left out, since they are needed most when the room is full.
+pub(super) async fn count(
+    State(api): State<Arc<Api>>,
+    Extension(connection): Extension<Arc<Connection>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let is_diagnostic = matches!(request.uri().path(), "/metrics" | "/v1/status");
+    let response = next.run(request).await;
+    let bytes = response.body().size_hint().exact().unwrap_or(0) as usize;
+    if is_diagnostic
+        || bytes <= SMALL_REPLY_BYTES
+        || response.extensions().get::<Counted>().is_some()
+    {
+        return Ok(response);
+    }
+    let room = api.gateway.limits.finished(&connection.holder, bytes).await?;
+    let (head, body) = response.into_parts();
+    let body = to_bytes(body, usize::MAX).await.map_err(|it| Problem::internal(it.to_string()))?;
+    Ok(Response::from_parts(head, Bytes::from_owner(Download { body, _room: room }).into()))
+}
