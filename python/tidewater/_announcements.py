@@ -16,6 +16,7 @@ import urllib3
 from ._errors import ClusterChanged, Error, HistoryChanged, Rejected, Unavailable
 from ._failover import Nodes
 from ._process import PerProcess, new_lock, this_process
+from ._signals import raise_interruption_in
 
 #: A node that announces nothing for this many seconds may be cut off from the rest.
 LONGEST_SILENCE = 3.0
@@ -30,7 +31,7 @@ class Announcement:
 
     cluster: str
     epoch: int
-    #: A hash of the epoch's whole output, as 16 hex digits.
+    #: A hash of the epoch's whole output, as 16 hex digits. It is empty for a token that may not read.
     digest: str
     batches: int
     changes: int
@@ -71,8 +72,9 @@ class History:
                     yield announcement
                     if this_process() != opened_by:
                         break  # Closing a child's copy of the socket leaves its parent's open.
-            except urllib3.exceptions.HTTPError:
-                pass  # The next node takes up where this one broke off.
+            except urllib3.exceptions.HTTPError as error:
+                # Otherwise the next node takes up where this one broke off.
+                raise_interruption_in(error)
             finally:
                 response.close()
             self._nodes.move_on()

@@ -2,8 +2,8 @@
 
 import csv
 import io
-import json
 import os
+import sys
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing, suppress
@@ -12,8 +12,9 @@ from datetime import datetime
 from typing import TYPE_CHECKING, Any
 from urllib.parse import quote
 
-from . import _alerts, _lists, _outputs, _pieces
+from . import _alerts, _lists, _outputs, _pieces, _sources
 from ._announcements import Announcement, History, parse_time
+from ._batches import put
 from ._doubts import BatchId, Doubt, Doubts, SentId, sent_id
 from ._errors import Error, Refused, Rejected, Unavailable, Unknown
 from ._failover import Nodes
@@ -21,7 +22,9 @@ from ._lists import LARGEST_PAGE, escaped, with_query
 from ._process import PerProcess
 from ._rows import Content, Rows, encode
 from ._session import Session
+from ._signals import is_interruption
 from ._tokens import Tokens
+from ._values import as_id
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -38,6 +41,8 @@ INPUTS = {
     "ignored": ("account", "value"),
     "hub_limits": ("kind", "max_degree"),
 }
+#: Those that hold accounts.
+ID_COLUMNS = ("from", "to", "account")
 
 #: An account: a number, or a string in a cluster with text ids.
 Id = int | str
@@ -116,16 +121,19 @@ class Client:
         `columns` is needed only for an input of your own job.
 
         A table of over 32 MiB is checked whole, and then sent as several batches, which may join
-        several epochs. The last of those is returned.
+        several epochs. The last of those is returned. Only if `epoch` closes between two of them
+        is that a later one, and `epoch` then says `loading`.
 
         Whatever interrupts the call, such as a `KeyboardInterrupt`, is given a `batch_id` as
         `Unknown` is. That is `None` if the batch had no id yet, and so was not sent.
         """
+        handled, session = sys.exc_info()[1], None
         try:
-            content, session = encode(rows, columns or INPUTS.get(input, INPUTS["links"])), None
+            names, ids = columns or INPUTS.get(input, INPUTS["links"]), ID_COLUMNS if input in INPUTS else ()
+            is_carried = isinstance(batch_id, SentId) and batch_id.content is not None
+            content = _sources.begin(rows, input, is_carried).finish(encode(rows, names, ids))
             if batch_id:
                 content = self._doubts.recall(input, batch_id, content)
-            is_same = isinstance(batch_id, SentId) and batch_id.content is not None
             if not (batch_id and self._doubts.has(input, batch_id)):
                 _pieces.check(self._nodes, input, content.pieces)
             if not batch_id:
@@ -133,15 +141,23 @@ class Client:
                 batch_id = session.next_batch_id()
             doubt, sent_at = self._doubts.begin(input, batch_id, epoch, content), time.monotonic()
             batch_id = sent_id(input, batch_id, doubt, content)
-            receipt = self._put(batch_id, epoch, content, is_same)
+            _sources.let_rows_go(rows)
+            receipt = self._put(batch_id, epoch, content)
+            _sources.forget(rows)
             if session:
                 session.note_acknowledgement(sent_at, receipt)
             return receipt
         except Refused:
+            _sources.let_rows_go(rows)
             raise
         except BaseException as error:
             # This makes no call, at which a second signal could be handled.
             error.__dict__["batch_id"] = batch_id
+            # `threading` fails in its turn if it is interrupted while it takes a lock.
+            first = error.__context__
+            if isinstance(error, RuntimeError) and first and first is not handled and is_interruption(first):
+                first.__dict__["batch_id"] = batch_id
+                raise first from None
             raise
 
     def _session(self, input: str) -> Session:
@@ -166,18 +182,25 @@ class Client:
             if session.is_old_in(epoch):
                 self._sessions.pop(input, None)
 
-    def _put(self, batch_id: SentId, epoch: int | None, content: Content, is_same: bool) -> Receipt:
-        input, (producer, sequence) = batch_id.input, batch_id
-        path = f"/v1/inputs/{quote(input, safe='')}/batches/{quote(producer, safe='')}/{sequence}"
+    def _put(self, batch_id: SentId, epoch: int | None, content: Content) -> Receipt:
+        input = batch_id.input
+        table = _pieces.LargeTable(self._nodes, batch_id, content) if content.pieces else None
         try:
-            receipt = _receipt(self._nodes.put(path + _at(epoch), producer, epoch, content).data)
+            if table:
+                table.take_id(epoch)
+            else:
+                receipt = Receipt(put(self._nodes, input, batch_id, epoch, content))
         except Error as error:
-            # A table's pieces outlast the id of the empty batch that goes before them.
-            is_gone = isinstance(error, Rejected) and error.code == "gone"
-            if not (is_gone and is_same and content.pieces):
-                raise self._failure(error, batch_id, epoch) from error
-        if content.pieces:
-            receipt = Receipt(_pieces.send(self._nodes, batch_id, epoch, is_same))
+            raise self._failure(error, batch_id, epoch) from error
+        if table:
+            try:
+                joined = table.send(epoch)
+            except Error as error:
+                raise Unknown(Error(f"only part of the table may be applied: {error}"), batch_id) from error
+            if joined is None:
+                closed = Rejected(409, "epoch-closed", f"epoch {epoch} closed without any of this table")
+                raise self._failure(closed, batch_id, epoch) from closed
+            receipt = Receipt(joined)
         self._doubts.settle(input, batch_id)
         receipt.batch_id = sent_id(input, batch_id, Doubt(content.has_rows), None)
         return receipt
@@ -221,6 +244,10 @@ class Client:
         """
         if after is not None and not start:
             raise ValueError("`after` is the chain of the epoch before `start`, so give a `start`")
+        if start is None:
+            # The stream opens only at the first `next`, and must not miss what the caller does before that.
+            status = self.status()
+            start = max(status["announced_epoch"] or 0, status["job_since"])
         return self._history.follow(start, after, FOREVER)
 
     def wait_for(self, epoch: int, *, timeout: float = FOREVER) -> Announcement:
@@ -290,11 +317,11 @@ class Client:
 
     def path(self, start: Id, end: Id, epoch: int | None = None) -> list[Id] | None:
         """A shortest path, with both its ends, or None if they are in different rings."""
-        return self._path({"from": start, "to": end, "epoch": epoch})
+        return self._path({"from": as_id(start), "to": as_id(end), "epoch": epoch})
 
     def path_to_flagged(self, start: Id, epoch: int | None = None) -> list[Id] | None:
         """A shortest path to any flagged account, or None if the ring has none."""
-        return self._path({"from": start, "to_flagged": "true", "epoch": epoch})
+        return self._path({"from": as_id(start), "to_flagged": "true", "epoch": epoch})
 
     def _path(self, query: dict[str, object]) -> list[Id] | None:
         found = self.get(with_query("/v1/paths", **query))
@@ -336,13 +363,6 @@ class Client:
     def get(self, path: str) -> Any:
         """The JSON at any path, such as a look-up of another job's."""
         return self._nodes.request("GET", path).json()
-
-
-def _receipt(acknowledgement: bytes) -> Receipt:
-    try:
-        return Receipt(json.loads(acknowledgement)["epoch"])
-    except (KeyError, TypeError, ValueError) as error:
-        raise Error("cannot read the reply; is this a Tidewater node?") from error
 
 
 def _ids(reply: dict[str, Any], ids: list[str]) -> list[Id]:

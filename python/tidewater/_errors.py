@@ -17,6 +17,9 @@ class Error(Exception):
 class Rejected(Error):
     """A node said no, and asking again would not help."""
 
+    #: For a producer's highest forgotten id: whether it was applied with the rows that were sent.
+    same_rows: bool | None = None
+
     def __init__(self, status: int, code: str, detail: str) -> None:
         super().__init__(f"{detail} (HTTP {status})")
         self.status = status

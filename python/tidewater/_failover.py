@@ -26,6 +26,7 @@ from ._connections import new_pool
 from ._errors import ClusterChanged, Error, Rejected, Unavailable
 from ._process import PerProcess, new_lock
 from ._rows import Content
+from ._signals import raise_interruption_in
 from ._window import Slot, Window
 
 CLUSTER_HEADER = "tidewater-cluster"
@@ -160,6 +161,7 @@ class Nodes:
                         return response
                     problem = _json_object(response)
                 except HTTPError as error:
+                    raise_interruption_in(error)
                     # Without a connection, nothing was sent.
                     in_doubt |= is_sent and not isinstance(error, ConnectTimeoutError)
                     failure = str(error)
@@ -167,7 +169,9 @@ class Nodes:
                     in_doubt |= is_sent and problem.get("outcome") != "refused"
                     failure = str(problem.get("detail", response.reason))
                     if not _is_worth_retrying(response):
-                        raise Rejected(response.status, problem.get("code", ""), failure)
+                        rejection = Rejected(response.status, problem.get("code", ""), failure)
+                        rejection.same_rows = problem.get("same_rows")
+                        raise rejection
                 # If another thread has already moved on, its choice stands.
                 if self._preferred == node:
                     self.move_on()
@@ -235,6 +239,7 @@ class Nodes:
                 if probe.status != 200:
                     raise HTTPError("the node is no longer serving")
             except HTTPError as error:
+                raise_interruption_in(error)
                 if not reply.done():
                     raise HTTPError(f"{self._urls[node]} fell silent: {error}") from error
                 break

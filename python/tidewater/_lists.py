@@ -10,6 +10,7 @@ from urllib.parse import quote, urlencode
 
 from ._errors import Rejected
 from ._failover import Nodes
+from ._values import as_id
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -34,7 +35,7 @@ ALERT = RING | dict.fromkeys(("flagged_members", "was", "joined", "left"), "ids"
 
 def escaped(account: object) -> str:
     """An id as a part of a path."""
-    return quote(str(account), safe="").replace(".", "%2E")
+    return quote(str(as_id(account)), safe="").replace(".", "%2E")
 
 
 def with_query(path: str, **parameters: object) -> str:
@@ -48,7 +49,7 @@ def lookup(nodes: Nodes, accounts: Iterable[int | str], epoch: int | None) -> pa
 
     def page(start: int, count: int = LARGEST_PAGE) -> pa.Table:
         nonlocal epoch
-        body = json.dumps({"accounts": list(map(str, ids[start : start + count]))})
+        body = json.dumps({"accounts": ids[start : start + count]})
         if len(body) > LARGEST_BODY and (half := count // 2):
             return pa.concat_tables([page(start, half), page(start + half, count - half)])
         try:
@@ -65,7 +66,7 @@ def lookup(nodes: Nodes, accounts: Iterable[int | str], epoch: int | None) -> pa
         raise TypeError("give `lookup` a list of accounts, or one column of a table")
     # A column's own conversion is far quicker than iterating over it.
     ways = (getattr(accounts, name, None) for name in ("to_pylist", "to_list", "tolist"))
-    ids = next(filter(None, ways), lambda: list(accounts))()
+    ids = [str(as_id(it)) for it in next(filter(None, ways), lambda: list(accounts))()]
     first = page(0)
     with ThreadPoolExecutor(LOOKUPS_AT_A_TIME) as pool:
         return pa.concat_tables([first, *pool.map(page, range(LARGEST_PAGE, len(ids), LARGEST_PAGE))])

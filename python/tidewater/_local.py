@@ -11,6 +11,7 @@ import shutil
 import subprocess
 import tempfile
 import weakref
+from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -20,6 +21,8 @@ from ._errors import Error
 
 #: The clusters that this process has started and not stopped, by the process id of `up`.
 _running: dict[int, tuple[subprocess.Popen[bytes], Path | None]] = {}
+#: How many clients each folder has. They outlast a restart of its cluster.
+_clients: Counter[Path] = Counter()
 
 
 class LocalCluster(Client):
@@ -33,7 +36,8 @@ class LocalCluster(Client):
         self.folder = folder
         self._process = process
         # An iterator can outlive its client, but not these.
-        weakref.finalize(self._nodes, _stop, process)
+        _clients[folder] += 1
+        weakref.finalize(self._nodes, _stop_unless_used, process, folder)
 
     def stop(self) -> None:
         """Stop every node. In any process but the one that started them, this does nothing."""
@@ -67,9 +71,8 @@ def local(
     """
     place = None if folder is None else Path(folder).expanduser().resolve()
     # A notebook's cell may be run again while its last result is still referred to.
-    for process, (_, its_place) in _running.copy().items():
-        if place and place == its_place:
-            _stop(process)
+    if place:
+        _stop_in(place)
     kinds = kinds if isinstance(kinds, str) else ",".join(kinds)
     flags = {"nodes": nodes, "workers": workers, "epoch-every": epoch_every, "ids": ids, "kinds": kinds or None}
     command = [os.fspath(program or _installed_program()), "up", "--json", "--supervised"]
@@ -79,14 +82,17 @@ def local(
         # In a session of its own, it does not get the Ctrl-C that interrupts a cell.
         pipe = subprocess.PIPE
         up = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=errors, start_new_session=True)
-        _running[up.pid] = up, place
+        _running[up.pid] = up, None
         try:
             if not (up.stdout and (line := up.stdout.readline())):
                 up.wait()
                 errors.seek(0)
                 raise Error(f"the cluster did not start: {errors.read().strip().removeprefix('error: ')}")
             ready = json.loads(line)
-            return LocalCluster(up.pid, ready["http"], Path(ready["dir"]))
+            client = LocalCluster(up.pid, ready["http"], Path(ready["dir"]))
+            # Only now, or an earlier client that went meanwhile would have stopped it.
+            _running[up.pid] = up, place
+            return client
         except BaseException:
             _stop(up.pid)
             raise
@@ -108,12 +114,27 @@ def _stop(process: int) -> None:
         cluster[0].communicate()
 
 
+def _stop_in(folder: Path) -> None:
+    for process, (_, place) in _running.copy().items():
+        if place == folder:
+            _stop(process)
+
+
+def _stop_unless_used(process: int, folder: Path) -> None:
+    _clients[folder] -= 1
+    if _clients[folder] <= 0:
+        del _clients[folder]
+        _stop(process)
+        _stop_in(folder)
+
+
 def _let_go() -> None:
     """A child of `fork` must neither stop its parent's clusters, nor keep them running."""
     for up, _ in _running.values():
         if up.stdin:
             up.stdin.close()
     _running.clear()
+    _clients.clear()
 
 
 if hasattr(os, "register_at_fork"):

@@ -18,6 +18,7 @@ from ._announcements import History, Position, parse_time
 from ._errors import Error, Rejected, Unavailable
 from ._failover import Nodes
 from ._lists import dated, with_query
+from ._signals import raise_interruption_in
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -53,7 +54,8 @@ def snapshot(nodes: Nodes, name: str, epoch: int | None, key: int | str | None =
                 socket.settimeout(LONGEST_SILENCE)
             try:
                 shutil.copyfileobj(reply, file, 1 << 20)
-            except HTTPError:
+            except HTTPError as error:
+                raise_interruption_in(error)
                 # The rows come in no order, so there is nowhere to go on from.
                 nodes.move_on()
                 continue

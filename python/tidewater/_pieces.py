@@ -2,15 +2,21 @@
 
 An empty batch takes the table's id first. The pieces then go in order, from a producer that is
 named for that id. So a second call with the id applies only the pieces that are missing.
+
+The cluster soon forgets what a piece held, and the second call may have other rows. So each batch that
+is acknowledged is followed by an empty *witness*, whose producer is named for the whole table's bytes.
+A forgotten batch counts as applied only if it has its witness, or the cluster says that its rows are the same.
 """
 
 import hashlib
 import json
 from collections.abc import Sequence
-from urllib.parse import quote
+from dataclasses import replace
+from urllib.parse import quote, urlencode
 
+from ._batches import put
 from ._doubts import SentId
-from ._errors import Error, Refused, Rejected, Unknown
+from ._errors import Error, Refused, Rejected
 from ._failover import Nodes
 from ._rows import Content
 
@@ -26,25 +32,67 @@ def check(nodes: Nodes, input: str, pieces: Sequence[Content]) -> None:
             raise Refused(str(error)) from error
 
 
-def send(nodes: Nodes, table: SentId, epoch: int | None, is_same_table: bool) -> int:
-    """Send every piece, and return an epoch that is no earlier than any of theirs.
+class LargeTable:
+    """One call's work on a table in pieces."""
 
-    A piece whose id is forgotten was applied, since a later one was sent only after that. It counts
-    only if this `is_same_table` as the one that was first sent under the id.
-    """
-    producer = "table-" + hashlib.sha256(f"{table[0]}/{table[1]}".encode()).hexdigest()[:32]
-    path = f"/v1/inputs/{quote(table.input, safe='')}/batches/{producer}"
-    query, joined = "" if epoch is None else f"?epoch={epoch}", None
-    try:
-        for number, piece in enumerate(table.content.pieces if table.content else ()):
+    def __init__(self, nodes: Nodes, batch_id: SentId, content: Content) -> None:
+        self._nodes, self._id, self._pieces = nodes, batch_id, content.pieces
+        self._empty = replace(content, pieces=())
+        name = hashlib.sha256(f"{batch_id[0]}/{batch_id[1]}".encode())
+        self._producer = f"table-{name.hexdigest()[:32]}"
+        for piece in self._pieces:
+            name.update(hashlib.sha256(piece.body).digest())
+        self._witness = f"table-{name.hexdigest()[:32]}"
+
+    def take_id(self, epoch: int | None) -> None:
+        """Send the empty batch that has the table's own id."""
+        self._step(0, self._id, epoch, self._empty)
+
+    def send(self, epoch: int | None) -> int | None:
+        """Send every piece, and return an epoch that is no earlier than any of theirs.
+
+        If `epoch` closes without the first piece, none is sent, and this returns None. If it closes later,
+        it says `loading`, and the rest join later epochs, since the first cannot be taken back.
+        """
+        joined = None
+        if epoch is not None:
+            self._mark(1, f"a table from Python, with the id {self._id[0]}/{self._id[1]}")
+        for number, piece in enumerate(self._pieces):
             try:
-                reply = nodes.put(f"{path}/{number}{query}", producer, epoch, piece)
-                joined = json.loads(reply.data)["epoch"]
+                joined = self._step(number + 1, (self._producer, number), epoch, piece)
             except Rejected as error:
-                if not (is_same_table and error.code == "gone"):
+                if error.code != "epoch-closed":
                     raise
-        if joined is None:
-            joined = nodes.request("GET", "/v1/status").json()["announced_epoch"]
-    except Error as error:
-        raise Unknown(Error(f"only part of the table may be applied: {error}"), table) from error
-    return int(joined)
+                if number == 0:
+                    self._mark(2, "")
+                    return None
+                epoch = None
+                joined = self._step(number + 1, (self._producer, number), epoch, piece)
+        # An earlier call with this id may have set it.
+        self._mark(2, "")
+        return int(self._nodes.request("GET", "/v1/status").json()["announced_epoch"]) if joined is None else joined
+
+    def _step(self, step: int, batch_id: tuple[str, int], epoch: int | None, content: Content) -> int | None:
+        """Have these very rows applied under this id. Returns their epoch, unless that is forgotten."""
+        joined, follows = None, None
+        try:
+            joined = put(self._nodes, self._id.input, batch_id, epoch, content)
+        except Rejected as error:
+            if error.code != "gone":
+                raise
+            # A batch that follows itself is taken only if it has been before.
+            forgotten, follows = error, None if error.same_rows else f"{self._witness}/{step}"
+        try:
+            put(self._nodes, self._id.input, (self._witness, step), None, self._empty, follows)
+        except Error as error:
+            code = error.code if isinstance(error, Rejected) else None
+            if code == "batch-ahead":
+                raise forgotten from None
+            if code != "gone":
+                raise
+        return joined
+
+    def _mark(self, version: int, value: str) -> None:
+        """While this bookmark has a value, the epochs that close say `loading`."""
+        name = f"loading-{self._producer}@{self._id.input}"
+        self._nodes.request("POST", "/v1/bookmarks?" + urlencode({"name": name, "version": version, "value": value}))

@@ -2,11 +2,17 @@
 
 import csv
 import io
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, Protocol
 
+from ._columns import places
+from ._errors import Refused
+from ._values import as_field, as_id
+
 ARROW = "application/vnd.apache.arrow.stream"
+#: Any column takes these types as they are.
+PLAIN = frozenset({int, str})
 
 
 class Table(Protocol):
@@ -29,8 +35,8 @@ class Content:
     pieces: tuple["Content", ...] = ()
 
 
-def encode(rows: Rows, columns: Sequence[str]) -> Content:
-    """A batch that holds the named columns."""
+def encode(rows: Rows, columns: Sequence[str], ids: Collection[str] = ()) -> Content:
+    """A batch that holds the named columns. Those among `ids` hold accounts."""
     if hasattr(rows, "__arrow_c_stream__"):
         # Only tables need pyarrow.
         from ._tables import streams
@@ -44,6 +50,41 @@ def encode(rows: Rows, columns: Sequence[str]) -> Content:
     writer = csv.writer(text, lineterminator="\r\n")
     writer.writerow(columns)
     header_ends = text.tell()
-    for row in rows:
-        writer.writerow([row[name] for name in columns] if isinstance(row, Mapping) else row)
+    writer.writerows(_checked(rows, columns, ids))
     return Content("text/csv", text.getvalue().encode(), text.tell() > header_ends)
+
+
+def _checked(rows: Iterable[Any], columns: Sequence[str], ids: Collection[str]) -> Iterator[Sequence[object]]:
+    """Each row's fields, in the order of the `columns`."""
+    readers = [as_id if name in ids else as_field for name in columns]
+    keys_by_names: dict[tuple[type, tuple[Any, ...]], Sequence[Any]] = {}
+    for number, row in enumerate(rows, 1):
+        if type(row) not in (tuple, list):
+            if names := tuple(getattr(row, "_fields", None) or getattr(row, "keys", tuple)()):
+                if (shape := (type(row), names)) not in keys_by_names:
+                    keys_by_names[shape] = _keys(names, columns, isinstance(row, Mapping))
+                values = row if isinstance(row, Mapping) else list(row)
+                row = [values[key] for key in keys_by_names[shape]]
+            elif isinstance(row, (str, bytes, set, frozenset)) or not isinstance(row, Iterable):
+                raise Refused(f"row {number} must be a tuple or a dict, not the {type(row).__name__} {row!r}")
+            else:
+                row = list(row)
+        if len(row) != len(columns):
+            raise Refused(f"row {number} has {len(row)} fields, but the columns are {list(columns)}")
+        if not PLAIN.issuperset(map(type, row)):
+            try:
+                row = [read(value) for read, value in zip(readers, row, strict=True)]
+            except TypeError as error:
+                raise Refused(f"row {number}: {error}") from None
+        yield row
+
+
+def _keys(names: Sequence[Any], columns: Sequence[str], is_mapping: bool) -> Sequence[Any]:
+    """Where a row with those `names` has each column: under which keys, or else at which places."""
+    if is_mapping:
+        return [names[place] for place in places(names, columns)]
+    wanted, found = [name.lower() for name in columns], [str(name).strip().lower() for name in names]
+    # A named tuple can have no field `from`. So its order counts, unless its names contradict that.
+    if len(found) == len(wanted) and all(it == own or it not in wanted for it, own in zip(found, wanted, strict=True)):
+        return range(len(names))
+    return places(names, columns)

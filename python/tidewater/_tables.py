@@ -2,11 +2,10 @@
 
 import io
 import sys
-import warnings
 from collections.abc import Iterator, Sequence
 from typing import Any
 
-from ._errors import Refused
+from ._columns import places
 
 try:
     import pyarrow
@@ -36,30 +35,12 @@ def _select(rows: Any, columns: Sequence[str]) -> Any:
     # A frame's other columns may hold objects that Arrow cannot convert, so they go first.
     pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")
     if pandas is not None and isinstance(rows, pandas.DataFrame):
-        frame = rows.iloc[:, _places(list(rows.columns), columns)]
+        frame = rows.iloc[:, places(list(rows.columns), columns)]
         return pyarrow.Table.from_pandas(frame, preserve_index=False)
     if polars is not None and isinstance(rows, polars.DataFrame):
-        return pyarrow.table(rows[:, _places(rows.columns, columns)])
+        return pyarrow.table(rows[:, places(rows.columns, columns)])
     table = pyarrow.table(rows)
-    return table.select(_places(table.column_names, columns))
-
-
-def _places(names: Sequence[object], columns: Sequence[str]) -> list[int]:
-    """Where each of the `columns` is among the `names`. Case and spaces matter only in a tie."""
-    places, lacking = [], []
-    for column in columns:
-        alike = [at for at, name in enumerate(names) if str(name).strip().lower() == column.lower()]
-        found = [at for at in alike if names[at] == column] or alike
-        if len(found) > 1:
-            raise Refused(f"the table has more than one column {column!r}")
-        places += found
-        lacking += [] if found else [column]
-    if lacking:
-        raise Refused(f"the table lacks the columns {lacking}; it has {list(names)}")
-    if ignored := [name for at, name in enumerate(names) if at not in places]:
-        # The level is that of whoever called `Client.send`.
-        warnings.warn(f"the table's columns {ignored} are ignored", stacklevel=6)
-    return places
+    return table.select(places(table.column_names, columns))
 
 
 def _plain(column: Any) -> Any:

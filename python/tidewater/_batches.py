@@ -1,0 +1,23 @@
+"""Sending one batch under one id."""
+
+import json
+from urllib.parse import quote
+
+from ._doubts import BatchId
+from ._errors import Error
+from ._failover import Nodes
+from ._lists import with_query
+from ._rows import Content
+
+
+def put(
+    nodes: Nodes, input: str, batch_id: BatchId, epoch: int | None, content: Content, follows: str | None = None
+) -> int:
+    """Send a batch until it is acknowledged, and return its epoch."""
+    producer, sequence = batch_id
+    path = f"/v1/inputs/{quote(input, safe='')}/batches/{quote(producer, safe='')}/{sequence}"
+    reply = nodes.put(with_query(path, epoch=epoch, follows=follows), producer, epoch, content)
+    try:
+        return int(json.loads(reply.data)["epoch"])
+    except (KeyError, TypeError, ValueError) as error:
+        raise Error("cannot read the reply; is this a Tidewater node?") from error

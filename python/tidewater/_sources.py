@@ -1,0 +1,81 @@
+"""Iterators that a failed call has read. They will not give those rows again.
+
+Sent once more, such an iterator would pass for an empty batch, or for a whole one that lacks its start.
+So it is remembered from before its first row is read, until a call succeeds.
+"""
+
+import weakref
+from collections.abc import Sized
+from dataclasses import dataclass
+
+from ._rows import Content
+
+#: An iterator that takes no weak reference is kept alive here, so only the latest are remembered.
+MOST_REMEMBERED = 4096
+
+
+@dataclass
+class Reading:
+    """What one call took from a source of rows."""
+
+    #: Either keeps the source alive, or forgets this when it goes, so that its address means no other.
+    source: object
+    input: str
+    is_finished: bool = False
+    had_rows: bool = False
+    #: Its rows, until they are refused or a batch's id carries them.
+    unsent: Content | None = None
+    #: Whether this call's id carries an earlier call's rows, so that the source may be used up.
+    is_carried: bool = False
+
+    def finish(self, content: Content) -> Content:
+        """The source has now given this `content`. Returns what to send."""
+        if content.has_rows:
+            self.had_rows, self.unsent = True, content
+        self.is_finished = True
+        if content.has_rows or self.is_carried or not self.had_rows:
+            return content
+        if self.unsent:
+            return self.unsent
+        raise ValueError("an earlier call, which failed, has used up this iterator; give a new one")
+
+
+#: By the source's address. Any client may be given the resend.
+_readings: dict[int, Reading] = {}
+
+
+def begin(rows: object, input: str, is_carried: bool) -> Reading:
+    """A call is about to read `rows`."""
+    is_iterator = hasattr(rows, "__next__")
+    if isinstance(rows, Sized) and not is_iterator:
+        return Reading(rows, input)
+    earlier = _readings.get(id(rows))
+    if earlier and is_iterator and not earlier.is_finished:
+        raise ValueError("an earlier call broke off while it read this iterator, and sent nothing; give a new one")
+    reading = earlier or _remember(rows, input)
+    if reading.input != input:
+        reading.input, reading.unsent = input, None
+    reading.is_finished, reading.is_carried = False, is_carried
+    return reading
+
+
+def let_rows_go(rows: object) -> None:
+    """The rows are refused, or an id carries them. Their source stays known as used."""
+    if reading := _readings.get(id(rows)):
+        reading.unsent = None
+
+
+def forget(rows: object) -> None:
+    """The rows are saved."""
+    _readings.pop(id(rows), None)
+
+
+def _remember(rows: object, input: str) -> Reading:
+    address = id(rows)
+    try:
+        source: object = weakref.ref(rows, lambda _: _readings.pop(address, None))
+    except TypeError:
+        source = rows
+    for oldest in list(_readings)[:-MOST_REMEMBERED]:
+        _readings.pop(oldest, None)
+    return _readings.setdefault(address, Reading(source, input))

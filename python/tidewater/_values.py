@@ -1,0 +1,50 @@
+"""Which of Python's values may be sent, and as what.
+
+Anything can be turned into text, and a cluster with text ids takes any text for an account. So `nan`,
+`None` or a rounded float would each become an id that strangers share.
+"""
+
+import operator
+from collections.abc import Collection
+from decimal import Decimal
+from typing import Any
+from uuid import UUID
+
+
+def as_id(value: Any) -> int | str:
+    """An account's id. Raises `TypeError` for a value that does not spell one exactly."""
+    if isinstance(value, str):
+        # Even the member of an enumeration stands for its text, and not for its name.
+        return str.__str__(value)
+    if hasattr(value, "__index__") and not isinstance(value, bool):
+        return operator.index(value)
+    if isinstance(value, UUID):
+        return str(value)
+    if isinstance(value, Decimal) and value.is_finite() and value == int(value):
+        return int(value)
+    if hasattr(value, "as_py"):
+        return as_id(value.as_py())
+    if value is None or _is_missing(value):
+        raise TypeError(f"an id is missing: it is {value!r}")
+    raise TypeError(f"an id must be a string or a whole number, not the {type(value).__name__} {value!r}")
+
+
+def as_field(value: Any) -> object:
+    """Any other field of a row. Raises `TypeError` for a value whose text would only describe it."""
+    if value is None or isinstance(value, (str, int)):
+        return value
+    if hasattr(value, "as_py"):
+        return as_field(value.as_py())
+    if isinstance(value, Collection):
+        raise TypeError(f"a {type(value).__name__} cannot be sent; give text instead")
+    if _is_missing(value):
+        raise TypeError(f"a value is missing: it is {value!r}")
+    return value
+
+
+def _is_missing(value: Any) -> bool:
+    """NaN and NaT differ from themselves, and pandas' NA will not say."""
+    try:
+        return bool(value != value)
+    except TypeError:
+        return True
