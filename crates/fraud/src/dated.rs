@@ -210,10 +210,7 @@ impl<K: Key, V: Record + PartialEq> Writer<'_, K, V> {
         if self.present.get(&key) == value.as_ref() {
             return false;
         }
-        let old = match value {
-            Some(value) => self.present.insert(key.clone(), value),
-            None => self.present.remove(&key),
-        };
+        let old = self.set_again(key.clone(), value);
         // Nobody can ask how things were before the first epoch.
         if self.epoch > Epoch(0) {
             let end = self.first_page + self.log.len() as u64;
@@ -225,6 +222,15 @@ impl<K: Key, V: Record + PartialEq> Writer<'_, K, V> {
             page.1.push((key, old));
         }
         true
+    }
+
+    /// The same, for a key that this epoch has changed already, and so needs no more logging. Returns
+    /// the value that it replaces.
+    pub fn set_again(&mut self, key: K, value: Option<V>) -> Option<V> {
+        match value {
+            Some(value) => self.present.insert(key, value),
+            None => self.present.remove(&key),
+        }
     }
 }
 

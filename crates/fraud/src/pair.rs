@@ -43,6 +43,11 @@ impl Record {
         self.packed & 1 == 1
     }
 
+    /// Whether it has a sighting that does not last beyond `now`.
+    pub fn is_lapsed(self, now: Timestamp) -> bool {
+        self.until().is_some_and(|until| until <= now)
+    }
+
     pub fn exists(self) -> bool {
         self.sum > 0 || self.until().is_some()
     }

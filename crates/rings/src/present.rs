@@ -5,9 +5,9 @@
 
 use tidewater::{Epoch, WorkerId};
 
+use crate::apply::Correction;
 use crate::block::{Reader, SmallestMembers, logged_changes, members_of, new_ends};
 use crate::blocks::Settled;
-use crate::change::Change;
 use crate::history::SavedArchive;
 use crate::ids::{Address, BlockId, SegmentId};
 use crate::map::Map;
@@ -23,7 +23,7 @@ pub struct Present<'a, 'c> {
 /// What lasts from one step of a stage to the next.
 #[derive(Default)]
 pub struct Memory {
-    pub changes: Vec<Change>,
+    pub corrections: Vec<Correction>,
     smallest: Map<BlockId, SmallestMembers>,
 }
 
@@ -105,9 +105,12 @@ impl<'a, 'c> Present<'a, 'c> {
         accounts
     }
 
-    /// Has a change applied once this stage has ended. Only the stage before solving may do that.
-    pub fn change(&mut self, change: Change) {
-        self.memory.changes.push(change);
+    /// Has a pair's sum, which is `old`, become `new` once this stage has ended. Only the stage before
+    /// solving may do that, and only once for each pair.
+    pub fn correct(&mut self, pair: (u64, u64), old: i64, new: i64) {
+        if new != old {
+            self.memory.corrections.push(Correction { pair, delta: new - old, is_new: old == 0 });
+        }
     }
 
     /// After solving, once: this worker's segments, except those that are a whole ring and were so before.

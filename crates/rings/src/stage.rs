@@ -37,6 +37,16 @@ pub trait Stage: Send + 'static {
     /// was. Once there is none it returns `None`, and only then are messages handled.
     fn work(&mut self, graph: &mut Present, out: &mut Vec<Self::Message>) -> Option<usize>;
 
+    /// The same, for work that messages need not wait for, and may add to. Whatever can send a message
+    /// for every link belongs here, so that those are handled as fast as they are sent.
+    fn work_between_messages(
+        &mut self,
+        _: &mut Present,
+        _: &mut Vec<Self::Message>,
+    ) -> Option<usize> {
+        None
+    }
+
     /// What handling a message will read from the graph, so that it can be fetched ahead.
     fn reads(message: &Self::Message) -> Option<Reading>;
 
@@ -102,6 +112,16 @@ impl<S: Stage> Phase for AsPhase<S> {
         handle_by_block(messages, cx, needs, |message, cx| {
             self.stage.handle(message, &mut Present::new(cx, &self.archive, &mut self.memory), out);
         });
+    }
+
+    fn work_between_messages(&mut self, cx: &mut Context, out: &mut Vec<S::Message>) -> bool {
+        let (step, mut done) = (cx.limits.step, 0);
+        let graph = &mut Present::new(cx, &self.archive, &mut self.memory);
+        while done < step {
+            let Some(more) = self.stage.work_between_messages(graph, out) else { return false };
+            done += more;
+        }
+        true
     }
 
     fn needs_next_round(&self) -> bool {

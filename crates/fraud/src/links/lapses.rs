@@ -29,11 +29,11 @@ impl Lapses {
         }
     }
 
-    /// The pairs whose sightings have lapsed by `now`, some of them more than once.
-    pub fn due(&mut self, now: Timestamp, records: &Keyed<Pair, Record>) -> Vec<Pair> {
+    /// The pairs whose sightings have lapsed by `now`, unless they are too many to list.
+    pub fn due(&mut self, now: Timestamp, records: &Keyed<Pair, Record>) -> Option<Vec<Pair>> {
         let kept = FEWEST_KEPT.max(records.len() / KEPT_ONE_IN);
         if Some(now) >= self.horizon || self.soonest.len() > 2 * kept {
-            self.refill(now, kept, records);
+            self.refill(now, kept, records)?;
         }
         let mut due = Vec::new();
         while let Some(&Reverse((_, pair))) = self.soonest.peek().filter(|it| it.0.0 <= now) {
@@ -43,18 +43,25 @@ impl Lapses {
                 until => due.extend(until.map(|_| pair)),
             }
         }
-        due
+        due.sort_unstable();
+        due.dedup();
+        Some(due)
     }
 
-    fn refill(&mut self, now: Timestamp, kept: usize, records: &Keyed<Pair, Record>) {
+    /// Returns `None` if over `kept` have lapsed, and leaves those out.
+    fn refill(&mut self, now: Timestamp, kept: usize, records: &Keyed<Pair, Record>) -> Option<()> {
         let sightings = || records.iter().filter_map(|(&pair, it)| Some((it.until()?, pair)));
-        let mut later = Vec::from_iter(sightings().map(|it| it.0).filter(|&until| until > now));
+        let (mut later, mut lapsed) = (Vec::new(), 0);
+        sightings()
+            .for_each(|(until, _)| if until > now { later.push(until) } else { lapsed += 1 });
         let horizon = if later.len() > kept {
             *later.select_nth_unstable(kept).1
         } else {
             Timestamp(i64::MAX)
         };
-        self.soonest = sightings().filter(|it| it.0 < horizon).map(Reverse).collect();
+        let is_kept = |until| until < horizon && (until > now || lapsed <= kept);
+        self.soonest = sightings().filter(|it| is_kept(it.0)).map(Reverse).collect();
         self.horizon = Some(horizon);
+        (lapsed <= kept).then_some(())
     }
 }

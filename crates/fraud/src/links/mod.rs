@@ -9,8 +9,8 @@
 //! |---|---|
 //! | Gather | Each pair that the epoch has touched is looked up in the rings, and reaches its keeper. |
 //! | Count | Keepers tell owners of the links that came and went. Without a limit this is skipped. |
-//! | Mute | Owners decide who is muted. Each link of an account for which that changes reaches its keeper. |
-//! | Correct | Keepers write the pairs' records, and send the rings the differences. |
+//! | Mute | Owners decide who is muted. Each link of an account for which that changes reaches its keeper, which corrects it at once unless it is touched. |
+//! | Correct | Keepers write the records of the touched and the lapsed pairs. Then they send the rings all the differences. |
 
 mod lapses;
 mod message;

@@ -4,7 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use tidewater::{Epoch, Retention, Scope, State};
+use hashbrown::HashSet;
+use tidewater::{Epoch, Retention, Scope, SecretHasher, State};
 
 use crate::code::kind_of;
 use crate::dated::Dated;
@@ -29,6 +30,8 @@ pub struct Muting {
     muted: Dated<u64, ()>,
     limits: Dated<String, u64>,
     cut_links: Dated<u64, u64>,
+    /// The accounts whose counts of those this epoch has changed.
+    recounted: HashSet<u64, SecretHasher>,
     degrees: State<u64, u64>,
     /// What has yet to be added to those.
     uncounted: Vec<(u64, i64)>,
@@ -47,6 +50,7 @@ impl Muting {
             muted: MUTED.open(scope, retention),
             limits: LIMITS.open(scope, retention),
             cut_links: CUT_LINKS.open(scope, retention),
+            recounted: HashSet::with_hasher(scope.hasher()),
             degrees: scope.keyed("counts of links"),
             uncounted: Vec::new(),
             limit_of_kind: [u64::MAX; 16],
@@ -56,7 +60,8 @@ impl Muting {
     }
 
     /// Forgets old epochs, and returns whether anybody is or may become muted.
-    pub fn begin_epoch(&self) -> bool {
+    pub fn begin_epoch(&mut self) -> bool {
+        self.recounted = HashSet::with_hasher(*self.recounted.hasher());
         [&self.ignored, &self.muted].into_iter().for_each(Dated::expire);
         self.limits.expire();
         self.cut_links.expire();
@@ -119,11 +124,14 @@ impl Muting {
         }
     }
 
-    pub fn count_cut(&self, epoch: Epoch, account: u64, is_cut: bool) {
+    pub fn count_cut(&mut self, epoch: Epoch, account: u64, is_cut: bool) {
         let mut counts = self.cut_links.write(epoch);
         let before = counts.present.get(&account).copied().unwrap_or(0);
         let count = if is_cut { before + 1 } else { before - 1 };
-        counts.set(account, (count > 0).then_some(count));
+        match self.recounted.insert(account) {
+            true => _ = counts.set(account, (count > 0).then_some(count)),
+            false => _ = counts.set_again(account, (count > 0).then_some(count)),
+        }
     }
 
     /// Whether [`Self::decide`] has anything to do.

@@ -1,9 +1,15 @@
 //! The pairs that one worker keeps: their records, and what this epoch has learned about some of them.
+//!
+//! Only the pairs that the epoch's own rows name are *touched*, and remembered from step to step. Those
+//! that lapse, or whose account is muted or released, can be all that there are. So each of them is
+//! corrected as soon as it is met.
+
+use std::ops::Range;
 
 use hashbrown::HashMap;
-use hashbrown::hash_map::Entry;
-use tidewater::{Epoch, Retention, Scope, SecretHasher, Timestamp};
-use tidewater_rings::{Change, Present};
+use hashbrown::hash_map::{Entry, IntoIter};
+use tidewater::{Epoch, Retention, Scope, SecretHasher, SegmentSet, Timestamp};
+use tidewater_rings::Present;
 
 use super::lapses::Lapses;
 use super::message::{Finding, Message};
@@ -17,8 +23,27 @@ use crate::tables::PAIRS;
 pub enum Cause {
     Unlinked,
     Sighted(Timestamp),
-    /// Its sighting has lapsed, or its link is to be counted.
-    Other,
+}
+
+/// Why a pair may have to be corrected.
+#[derive(Clone, Copy)]
+pub enum Reason {
+    Touched(Touched),
+    /// It is not touched, and an account has been muted or released. It comes twice if both have.
+    Rechecked {
+        held: i64,
+        is_smaller_muted: bool,
+    },
+    /// Its sighting had lapsed when the epoch closed. This comes last.
+    Lapsed,
+}
+
+/// The records that an epoch must visit whatever its rows are.
+#[derive(Clone, Default)]
+pub struct Sweep {
+    listed: Vec<Pair>,
+    /// The parts of the table that have yet to be searched for more.
+    parts: Range<usize>,
 }
 
 /// A pair that this epoch may have to correct.
@@ -36,6 +61,7 @@ pub struct Pairs {
     records: Dated<Pair, Record>,
     lapses: Lapses,
     touched: HashMap<Pair, Touched, SecretHasher>,
+    sweep: Sweep,
     /// When the epoch closed.
     now: Timestamp,
 }
@@ -46,6 +72,7 @@ impl Pairs {
             records: PAIRS.open(scope, retention),
             lapses: Lapses::default(),
             touched: HashMap::with_hasher(scope.hasher()),
+            sweep: Sweep::default(),
             now: Timestamp(i64::MIN),
         }
     }
@@ -56,15 +83,24 @@ impl Pairs {
         !self.records.now().is_empty()
     }
 
-    /// Returns the pairs that must be looked up, whatever the epoch's rows are.
-    pub fn start(&mut self, now: Timestamp, counting: Counting) -> Vec<Pair> {
-        let records = self.records.now();
-        let mut pairs = self.lapses.due(now, &records);
-        if counting == Counting::Afresh {
-            pairs.extend(records.iter().filter(|it| it.1.is_cut()).map(|it| it.0));
-        }
+    pub fn start(&mut self, now: Timestamp, counting: Counting) {
+        let due = self.lapses.due(now, &self.records.now());
+        self.sweep = match due.filter(|_| counting != Counting::Afresh) {
+            Some(listed) => Sweep { listed, parts: 0..0 },
+            None => Sweep { listed: Vec::new(), parts: 0..SegmentSet::COUNT },
+        };
         self.now = now;
-        pairs
+    }
+
+    /// Up to `count` more of a sweep's pairs, until it is over. It has all that are lapsed, and if links
+    /// are counted afresh, all that are cut.
+    pub fn next_of(&self, sweep: &mut Sweep, count: usize) -> Option<Vec<Pair>> {
+        if sweep.listed.is_empty() {
+            let (part, records) = (sweep.parts.next()?, self.records.now());
+            let wanted = records.part(part).filter(|it| it.1.is_cut() || it.1.is_lapsed(self.now));
+            sweep.listed.extend(wanted.map(|it| it.0));
+        }
+        Some(sweep.listed.split_off(sweep.listed.len().saturating_sub(count)))
     }
 
     /// Every unlink must come before any sighting.
@@ -91,7 +127,6 @@ impl Pairs {
             match cause {
                 Cause::Unlinked => touched.is_unlinked = true,
                 Cause::Sighted(until) => touched.until = touched.until.max(Some(until)),
-                Cause::Other => {}
             }
         }
     }
@@ -108,21 +143,31 @@ impl Pairs {
         }
     }
 
-    pub fn has_touched(&self) -> bool {
-        !self.touched.is_empty()
+    pub fn is_touched(&self, pair: Pair) -> bool {
+        self.touched.contains_key(&pair)
     }
 
-    /// Tells both owners of each link that has come or gone.
-    pub fn count(&self, counting: Counting, out: &mut Vec<Message>) {
+    pub fn has_work(&self) -> bool {
+        !self.touched.is_empty() || !self.sweep.listed.is_empty() || !self.sweep.parts.is_empty()
+    }
+
+    /// Tells both owners of each touched link that has come or gone. Returns the others to count.
+    pub fn count_touched(&self, counting: Counting, out: &mut Vec<Message>) -> Sweep {
         let records = self.records.now();
-        for (pair, touched) in &self.touched {
-            let old = touched.before(records.get(pair));
-            let is_counted =
-                if counting == Counting::Afresh { touched.held > 0 } else { old.exists() };
-            let more = i64::from(touched.after(old, self.now).exists()) - i64::from(is_counted);
-            if more != 0 {
-                out.extend([pair.0, pair.1].map(|account| Message::Degree(account, more)));
-            }
+        for (&pair, touched) in &self.touched {
+            touched.count((pair, records.get(&pair)), counting, self.now, out);
+        }
+        self.sweep.clone()
+    }
+
+    /// The same, for some of those.
+    pub fn count_swept(&self, pairs: &[Pair], counting: Counting, out: &mut Vec<Message>) {
+        let records = self.records.now();
+        records.prefetch(pairs);
+        for &pair in pairs.iter().filter(|&&pair| !self.is_touched(pair)) {
+            let record = records.get(&pair).expect("no record goes before the links are counted");
+            let untouched = Touched { held: record.held(), ..Touched::default() };
+            untouched.count((pair, Some(record)), counting, self.now, out);
         }
     }
 
@@ -136,23 +181,26 @@ impl Pairs {
         }
     }
 
-    pub fn take_touched(&mut self) -> Vec<(Pair, Touched)> {
+    /// All that is left to correct.
+    pub fn take_work(&mut self) -> (IntoIter<Pair, Touched>, Sweep) {
         let empty = HashMap::with_hasher(*self.touched.hasher());
-        std::mem::replace(&mut self.touched, empty).into_iter().collect()
+        (std::mem::replace(&mut self.touched, empty).into_iter(), std::mem::take(&mut self.sweep))
     }
 
     /// Writes some pairs' records, and has the rings hold what those say.
     pub fn correct(
         &mut self,
-        some: &[(Pair, Touched)],
+        some: &[(Pair, Reason)],
         is_muted: impl Fn(u64) -> bool,
         graph: &mut Present,
         out: &mut Vec<Message>,
     ) {
         let mut records = self.records.write(graph.epoch());
         records.present.prefetch(&Vec::from_iter(some.iter().map(|it| it.0)));
-        for &(pair @ (from, to), touched) in some {
-            let old = touched.before(records.present.get(&pair));
+        for &(pair @ (from, to), reason) in some {
+            let record = records.present.get(&pair);
+            let Some(touched) = reason.as_touched(record, self.now) else { continue };
+            let old = touched.before(record);
             let new = touched.after(old, self.now);
             let is_cut = new.exists() && (touched.is_smaller_muted || is_muted(to));
             let new = Record::new(new.sum, new.until(), is_cut);
@@ -163,14 +211,45 @@ impl Pairs {
             if is_cut != old.is_cut() {
                 out.extend([from, to].map(|account| Message::Cut(account, is_cut)));
             }
-            let difference = new.held() - touched.held;
-            let change = Change { from, to, delta: difference.signum() as i8 };
-            (0..difference.abs()).for_each(|_| graph.change(change));
+            graph.correct(pair, touched.held, new.held());
         }
     }
 }
 
+impl Reason {
+    /// What there is to know of a pair that now has this `record`, unless it is to be left alone.
+    fn as_touched(self, record: Option<&Record>, now: Timestamp) -> Option<Touched> {
+        let lapsed = record.filter(|it| it.is_lapsed(now));
+        let (held, is_smaller_muted) = match self {
+            Self::Touched(touched) => return Some(touched),
+            // Without its record, a second recheck would take what the rings still hold for its sum.
+            Self::Rechecked { .. } if lapsed.is_some_and(|it| it.sum <= 0) => return None,
+            Self::Rechecked { held, is_smaller_muted } => {
+                (record.map_or(held, |it| it.held()), is_smaller_muted)
+            }
+            // If its link lasts and was not rechecked, it is as cut as it was.
+            Self::Lapsed => (lapsed?.held(), lapsed?.is_cut()),
+        };
+        Some(Touched { held, is_smaller_muted, ..Touched::default() })
+    }
+}
+
 impl Touched {
+    fn count(
+        &self,
+        (pair, record): (Pair, Option<&Record>),
+        counting: Counting,
+        now: Timestamp,
+        out: &mut Vec<Message>,
+    ) {
+        let old = self.before(record);
+        let is_counted = if counting == Counting::Afresh { self.held > 0 } else { old.exists() };
+        let more = i64::from(self.after(old, now).exists()) - i64::from(is_counted);
+        if more != 0 {
+            out.extend([pair.0, pair.1].map(|account| Message::Degree(account, more)));
+        }
+    }
+
     /// The pair when the last epoch ended.
     fn before(&self, record: Option<&Record>) -> Record {
         record.copied().unwrap_or(Record::new(self.held - self.delta, None, false))

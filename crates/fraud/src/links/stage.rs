@@ -2,12 +2,13 @@
 
 use std::collections::VecDeque;
 
+use hashbrown::hash_map::IntoIter;
 use tidewater::{Epoch, Retention, Scope, Stream, Timestamp};
 use tidewater_rings::{BlockId, Present, Reading, Stage};
 
 use super::message::{Finding, Message};
 use super::muting::{Counting, Muting};
-use super::pairs::{Cause, Pairs, Touched};
+use super::pairs::{Cause, Pairs, Reason, Sweep, Touched};
 use crate::dated::Dated;
 use crate::inputs::{Fact, HUB_LIMITS, HubLimit, Says};
 use crate::pair::{HELD_WHILE_CUT, Pair};
@@ -38,7 +39,10 @@ pub struct Links {
     /// What the present step has yet to get through.
     causes: VecDeque<(Pair, Cause)>,
     blocks: Vec<BlockId>,
-    corrections: Vec<(Pair, Touched)>,
+    rechecks: Vec<(BlockId, u64)>,
+    touched: IntoIter<Pair, Touched>,
+    sweep: Sweep,
+    corrections: Vec<(Pair, Reason)>,
 }
 
 impl Links {
@@ -51,6 +55,9 @@ impl Links {
             counting: Counting::Off,
             causes: VecDeque::new(),
             blocks: Vec::new(),
+            rechecks: Vec::new(),
+            touched: IntoIter::default(),
+            sweep: Sweep::default(),
             corrections: Vec::new(),
         }
     }
@@ -82,6 +89,11 @@ impl Links {
         }
     }
 
+    fn correct(&mut self, graph: &mut Present, out: &mut Vec<Message>) {
+        self.pairs.correct(&self.corrections, |account| self.muting.is_muted(account), graph, out);
+        self.corrections.clear();
+    }
+
     fn finding(&self, pair: Pair, delta: i64, held: i64) -> Finding {
         Finding { pair, delta, held, is_smaller_muted: self.muting.is_muted(pair.0) }
     }
@@ -92,7 +104,7 @@ impl Stage for Links {
     type Message = Message;
 
     fn begin_epoch(&mut self, _: Epoch) -> bool {
-        (self.causes, self.corrections) = Default::default();
+        (self.causes, self.rechecks, self.sweep) = Default::default();
         self.muting.begin_epoch() | self.pairs.begin_epoch()
     }
 
@@ -117,16 +129,16 @@ impl Stage for Links {
         self.counting = self.muting.apply(graph.epoch(), marks, limits);
         // Nothing lapses in an epoch that an earlier release closed, which has no time.
         let now = Timestamp((self.closed_at)(graph.epoch()).unwrap_or(i64::MIN));
-        let others = self.pairs.start(now, self.counting);
-        self.causes.extend(others.into_iter().map(|pair| (pair, Cause::Other)));
+        self.pairs.start(now, self.counting);
         (self.step, self.blocks) = (Step::Gather, graph.blocks());
     }
 
     fn begin(&mut self, round: u32, graph: &mut Present, out: &mut Vec<Message>) {
+        self.causes = VecDeque::new();
         match round + u32::from(self.counting == Counting::Off) {
             1 => {
                 self.step = Step::Count;
-                self.pairs.count(self.counting, out);
+                self.sweep = self.pairs.count_touched(self.counting, out);
             }
             2 => {
                 self.step = Step::Mute;
@@ -136,23 +148,45 @@ impl Stage for Links {
                 }
                 self.pairs.recheck(out);
             }
-            _ => (self.step, self.corrections) = (Step::Correct, self.pairs.take_touched()),
+            _ => (self.step, (self.touched, self.sweep)) = (Step::Correct, self.pairs.take_work()),
         }
     }
 
     fn work(&mut self, graph: &mut Present, out: &mut Vec<Message>) -> Option<usize> {
+        let some = Vec::from_iter(self.causes.drain(..AT_A_TIME.min(self.causes.len())));
+        (!some.is_empty()).then(|| self.pairs.touch(graph.epoch(), &some, out))?;
+        Some(AT_A_TIME)
+    }
+
+    fn work_between_messages(
+        &mut self,
+        graph: &mut Present,
+        out: &mut Vec<Message>,
+    ) -> Option<usize> {
         let sent = out.len();
-        if !self.causes.is_empty() {
-            let some = Vec::from_iter(self.causes.drain(..AT_A_TIME.min(self.causes.len())));
-            self.pairs.touch(graph.epoch(), &some, out);
-        } else if !self.corrections.is_empty() {
-            let rest = self.corrections.len().saturating_sub(AT_A_TIME);
-            let is_muted = |account| self.muting.is_muted(account);
-            self.pairs.correct(&self.corrections[rest..], is_muted, graph, out);
-            self.corrections.truncate(rest);
-        } else {
-            let block = self.blocks.pop()?;
+        if !self.corrections.is_empty() {
+            self.correct(graph, out);
+        } else if let Some(block) = self.blocks.pop() {
             self.gather_from(block, graph, out);
+        } else if let Some((block, account)) = self.rechecks.pop() {
+            let ends = graph.ends(block, Some(account));
+            let links = ends.filter(|end| end.2 > 0 || end.2 == HELD_WHILE_CUT);
+            out.extend(links.map(|(a, b, held)| Message::Recheck((a.min(b), a.max(b)), held)));
+        } else if self.touched.len() > 0 {
+            let some = self.touched.by_ref().take(AT_A_TIME);
+            self.corrections.extend(some.map(|(pair, it)| (pair, Reason::Touched(it))));
+            if self.touched.len() == 0 {
+                self.touched = IntoIter::default();
+            }
+            self.correct(graph, out);
+        } else {
+            let pairs = self.pairs.next_of(&mut self.sweep, AT_A_TIME)?;
+            if self.step == Step::Count {
+                self.pairs.count_swept(&pairs, self.counting, out);
+            } else {
+                self.corrections.extend(pairs.into_iter().map(|pair| (pair, Reason::Lapsed)));
+                self.correct(graph, out);
+            }
         }
         Some(AT_A_TIME.max(out.len() - sent))
     }
@@ -177,24 +211,27 @@ impl Stage for Links {
                 out.push(Message::Found(Finding { held, ..it }));
             }
             Message::Recheck(pair, held) => out.push(Message::Found(self.finding(pair, 0, held))),
+            Message::Found(Finding { pair, held, is_smaller_muted, .. })
+                if self.step == Step::Mute && !self.pairs.is_touched(pair) =>
+            {
+                self.corrections.push((pair, Reason::Rechecked { held, is_smaller_muted }));
+                if self.corrections.len() == AT_A_TIME {
+                    self.correct(graph, out);
+                }
+            }
             Message::Found(finding) => {
                 let matters = self.counting != Counting::Off
-                    || self.step == Step::Mute
                     || finding.is_smaller_muted
                     || self.muting.is_muted(finding.pair.1);
                 self.pairs.note(finding, matters);
             }
             Message::Degree(account, more) => self.muting.add_links(account, more),
-            Message::RecheckAll(block, account) => {
-                let ends = graph.ends(block, Some(account));
-                let links = ends.filter(|end| end.2 > 0 || end.2 == HELD_WHILE_CUT);
-                out.extend(links.map(|(a, b, held)| Message::Recheck((a.min(b), a.max(b)), held)));
-            }
+            Message::RecheckAll(block, account) => self.rechecks.push((block, account)),
             Message::Cut(account, is_cut) => self.muting.count_cut(graph.epoch(), account, is_cut),
         }
     }
 
     fn needs_next_round(&self) -> bool {
-        self.pairs.has_touched() || self.muting.is_undecided()
+        self.pairs.has_work() || self.muting.is_undecided()
     }
 }

@@ -72,6 +72,33 @@ fn they_match_with_text_ids_and_kinds_too() {
     }
 }
 
+/// A correction takes such a sum across zero in one message, and the log then has the end's old sum.
+#[test]
+fn pairs_with_large_sums_are_unlinked_sighted_cut_and_released() {
+    for seed in seeds(4) {
+        let ids = if seed % 2 == 0 { Ids::Numbers } else { Ids::Text { kinds: Vec::new() } };
+        let mut trial = Trial::new(seed, ids, |it| Limits { step: 1000, ..Limits::tiny(it) });
+        let mut random = trial.random.fork();
+        let ids = Vec::from_iter((0..6).map(|_| trial.new_account()));
+        for _ in 0..16 {
+            let mut rows = Vec::new();
+            for _ in 0..6 {
+                let [a, b] = [(); 2].map(|()| ids[random.usize(..ids.len())]);
+                let times = random.choice([1, 2, 126, 127, 128, 129, 300]).unwrap();
+                match random.u8(..6) {
+                    0 | 1 => rows.extend(vec![Row::Change(a, b, 1); times]),
+                    2 => rows.extend(vec![Row::Change(a, b, -1); times]),
+                    3 => rows.push(Row::Unlink(a, b)),
+                    4 => rows.push(Row::Sighting(a, b, trial.time() + random.i64(0..3) * TICK)),
+                    _ => rows.push(Row::Ignore(a, random.bool())),
+                }
+            }
+            trial.epoch(rows);
+        }
+        trial.finish();
+    }
+}
+
 /// Its lists are cut short, and the smallest of its members keep leaving and coming back.
 #[test]
 fn alerts_are_right_as_a_giant_ring_sheds_splits_and_mends() {

@@ -1,5 +1,7 @@
 //! The messages that carry a change to the vertices at its two ends.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Router, WorkerId};
 
@@ -14,12 +16,15 @@ use crate::phase::{Needs, Routed};
 pub struct End {
     pub account: u64,
     pub far: u64,
-    pub delta: i8,
+    #[borsh(serialize_with = "write_delta", deserialize_with = "read_delta")]
+    pub delta: i64,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     ToOwner(End),
+    /// The same, for an end that its vertex has already. No number of those makes an account hot.
+    ToOwnerOfOld(End),
     ToHome(BlockId, End),
     ToDeputy(End),
     /// From a deputy to the owner: it has held back an end for this vertex, and many like it.
@@ -28,13 +33,37 @@ pub enum Message {
     Homes(Box<(Slice, Homes)>),
 }
 
+/// A delta takes one byte, unless that is this one, which all eight then follow.
+const LARGE: i8 = i8::MIN;
+
+#[inline]
+fn write_delta<W: io::Write>(delta: &i64, writer: &mut W) -> io::Result<()> {
+    match i8::try_from(*delta) {
+        Ok(LARGE) | Err(_) => (LARGE, delta).serialize(writer),
+        Ok(small) => small.serialize(writer),
+    }
+}
+
+#[inline]
+fn read_delta<R: io::Read>(reader: &mut R) -> io::Result<i64> {
+    match i8::deserialize_reader(reader)? {
+        LARGE => i64::deserialize_reader(reader),
+        small => Ok(small.into()),
+    }
+}
+
 /// The messages that start a change on its way.
 pub fn ends(Change { from, to, delta }: Change) -> impl Iterator<Item = Message> {
-    let end = move |(account, far)| Message::ToOwner(End { account, far, delta });
-    [(from, to), (to, from)].into_iter().filter(move |_| from != to).map(end)
+    End::both((from, to), delta.into()).map(Message::ToOwner)
 }
 
 impl End {
+    #[inline]
+    pub fn both((from, to): (u64, u64), delta: i64) -> impl Iterator<Item = Self> {
+        let end = move |(account, far)| Self { account, far, delta };
+        [(from, to), (to, from)].into_iter().filter(move |_| from != to).map(end)
+    }
+
     #[inline]
     pub fn address(self) -> Address {
         Address::of_end(self.account, self.far)
@@ -45,7 +74,7 @@ impl Message {
     #[inline]
     pub fn needs(&self) -> Needs {
         match *self {
-            Self::ToOwner(end) => Needs::Place(end.address()),
+            Self::ToOwner(end) | Self::ToOwnerOfOld(end) => Needs::Place(end.address()),
             Self::ToHome(block, end @ End { delta: ..0, .. }) => {
                 Needs::Block(block, Want::Removal(end.account, end.far))
             }
@@ -59,7 +88,7 @@ impl Routed for Message {
     #[inline]
     fn worker(&self, router: &Router) -> WorkerId {
         match self {
-            Self::ToOwner(end) => router.worker_for(&end.account),
+            Self::ToOwner(end) | Self::ToOwnerOfOld(end) => router.worker_for(&end.account),
             Self::ToHome(block, _) => block.home(router.workers()),
             Self::ToDeputy(end) => Slice::of(end.address()).deputy(router),
             Self::Sample(address) => router.worker_for(&address.account),

@@ -8,15 +8,18 @@
 //!
 //! An owner that meets very many new accounts only stages their ends, for a [load](crate::load).
 
+mod corrections;
 mod deputies;
 mod end;
 mod hot;
 mod slice;
 
+pub use self::corrections::Correction;
+use self::corrections::Corrections;
 pub use self::deputies::dispatch;
 use self::deputies::{Deputy, Samples};
 use self::end::End;
-pub use self::end::{Message, ends};
+pub use self::end::Message;
 use self::hot::HotAccounts;
 use crate::block::{Block, Touch};
 use crate::compact::Spread;
@@ -31,6 +34,7 @@ pub const SPREADING: u32 = 1;
 
 #[derive(Default)]
 pub struct Apply {
+    pub corrections: Corrections,
     round: u32,
     /// The block that new accounts are being put in.
     filling: Option<BlockId>,
@@ -86,7 +90,7 @@ impl Apply {
                 (!self.hot.holds_back(end, block, cx.limits.hot, cx.random)).then_some(block)
             }
             Place::Staged(number) => {
-                self.staging.add_end(number, end.far, end.delta.into());
+                self.staging.add_end(number, end.far, end.delta);
                 None
             }
         }
@@ -158,6 +162,16 @@ impl Phase for Apply {
                             next.push(Message::ToHome(block, end));
                         }
                     }
+                    Message::ToOwnerOfOld(end) => {
+                        let place = places.next().flatten();
+                        let Some(Place::Block(block)) =
+                            place.or_else(|| cx.directory.place_of(end.address()))
+                        else {
+                            unreachable!("an end that a stage has read is in a block")
+                        };
+                        let next = if cx.blocks.is_local(block) { &mut at_home } else { &mut *out };
+                        next.push(Message::ToHome(block, end));
+                    }
                     Message::ToHome(..) => {}
                     Message::ToDeputy(end) => self.deputy.take(end, cx, out),
                     Message::Sample(address) => {
@@ -195,7 +209,7 @@ impl Phase for Apply {
     }
 
     fn work_between_messages(&mut self, cx: &mut Context, out: &mut Vec<Message>) -> bool {
-        self.deputy.release(cx.limits.step, out)
+        self.deputy.release(cx.limits.step, out) | self.corrections.release(cx.limits.step, out)
     }
 
     fn needs_next_round(&self) -> bool {

@@ -20,9 +20,10 @@ pub enum Effect {
     Severed(Slot),
 }
 
-/// Adds `delta`, which is 1 or -1, to the sum at a vertex's end of its link to `far`.
+/// Adds `delta` to the sum at a vertex's end of its link to `far`. That may take the sum to zero or from
+/// it, but not across.
 #[inline]
-pub fn change(graph: &mut Graph, slot: Slot, (far, twin): (u64, Guess), delta: i8) -> Effect {
+pub fn change(graph: &mut Graph, slot: Slot, (far, twin): (u64, Guess), delta: i64) -> Effect {
     if let Some(position) = graph.outer_position(slot, far) {
         let old = graph.outer(slot)[position].sum;
         let sum = graph.add_to_sum((slot, far), old, delta);
@@ -38,7 +39,7 @@ pub fn change(graph: &mut Graph, slot: Slot, (far, twin): (u64, Guess), delta: i
     let twin = twin.filter(|&twin| graph.label(twin) == graph.label(slot));
     let position = twin.and_then(|twin| graph.inner_position(slot, twin));
     let Some((twin, position)) = twin.zip(position) else {
-        let end = OuterEnd { far, sum: delta };
+        let end = OuterEnd { far, sum: graph.add_to_sum((slot, far), 0, delta) };
         if twin.is_some_and(|twin| delta > 0 && pair(graph, (slot, end), twin)) {
             return Effect::Closed;
         }
