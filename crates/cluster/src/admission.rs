@@ -125,6 +125,16 @@ pub(crate) fn may_lack_memory(
         || cx.forecast().needed_already() > limit - limit / NEAR_THE_LIMIT_ONE_IN
 }
 
+/// Whether history that is not promised should give way. It is dropped only as an epoch begins, so that
+/// must start before input is refused.
+pub(crate) fn is_nearly_full(
+    cx: &Context,
+    refusal: Option<Backpressure>,
+    news: &HeartbeatReply,
+) -> bool {
+    cx.memory.knows() && may_lack_memory(cx, refusal, 0, news)
+}
+
 /// Whether this node takes input now.
 pub(crate) fn check(
     cx: &Context,

@@ -9,6 +9,7 @@ use tidewater_progress::{Epoch, Generation};
 
 use crate::config::Config;
 use crate::driver::{Effect, Task, Work};
+use crate::history_share::HistoryShare;
 use crate::holds::Holds;
 use crate::memory::{Forecast, Memory};
 use crate::placement::fewest_members;
@@ -55,6 +56,7 @@ pub(crate) struct Context {
     pub timings: Timings,
     pub ledger: Ledger,
     pub memory: Memory,
+    pub history: HistoryShare,
     pub holds: Holds,
     pub now: Duration,
     pub effects: Vec<Effect>,
@@ -77,6 +79,7 @@ impl Context {
             config,
             ledger,
             now,
+            history: HistoryShare::default(),
             holds: Holds::default(),
             effects: Vec::new(),
             waiters: BTreeMap::new(),
@@ -96,7 +99,8 @@ impl Context {
         let tenth = (self.config.memory_budget / 10).saturating_mul(nodes.into());
         let bytes = self.config.keep_bytes.unwrap_or(USUAL_KEEP_BYTES.min(tenth));
         let mut horizons = Horizons::new(|it| state.announcements().horizon(it.promised_epochs()));
-        horizons.wanted = state.kept_from().map(|oldest| (oldest, bytes / workers));
+        horizons.wanted =
+            state.kept_from().map(|oldest| (oldest, self.history.of(bytes) / workers));
         horizons.held =
             self.holds.span(self.now).map(|it| (it, bytes.saturating_add(tenth) / workers));
         horizons

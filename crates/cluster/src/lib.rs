@@ -40,6 +40,7 @@
 
 mod admission;
 mod announce;
+mod awaited;
 mod builds;
 mod checkpoint;
 mod config;
@@ -48,6 +49,7 @@ mod driver;
 mod execution;
 mod full_epoch;
 mod health;
+mod history_share;
 mod holds;
 mod leader;
 mod memory;

@@ -7,7 +7,7 @@
 //! it had as many workers as failures can leave it with:
 //!
 //! ```text
-//!   needed = empty + ledger + peak(most_workers × (settled + buffers), most_workers × growth)
+//!   needed = empty + ledger + peak(most_workers × (settled + buffers), most_workers × growth) + reserved
 //! ```
 //!
 //! - `empty` is what the process takes with no workers.
@@ -18,6 +18,8 @@
 //!   measured. The rest is taken to cost as much for each byte as that did, and no less than the
 //!   usual, or than rows that each rework what earlier epochs made. Later epochs are left out, and
 //!   [admission](crate::admission) keeps them small instead.
+//! - `reserved` is what the job [says](tidewater_dataflow::Scope::reserve_memory) that work which it has
+//!   not begun will take, less the part of the margin that such work may use.
 //!
 //! There is one exception. Rows are reserved for at their dearest, and a node that is idle has no
 //! measurement to wait for that could make room. So while it is within the limit, the reservation for
@@ -29,8 +31,9 @@
 //! A node that has only the checkpoint and the input to go by must assume the worst. So it keeps that guess
 //! to itself, and drops it as soon as it hears from nodes that have measured their workers.
 //!
-//! It is a forecast and not a bound: a job can make any amount of state out of one row.
+//! It is a forecast and not a bound: a job that reserves nothing can make any amount of state out of one row.
 
+use tidewater_dataflow::Reserve;
 use tidewater_ledger::{self as ledger, State};
 use tidewater_progress::Epoch;
 
@@ -71,6 +74,9 @@ const LOW_EXPANSION: u64 = 8;
 /// An idle node may borrow this part of its budget, but little where that is large, and so has less need.
 const BORROWED_ONE_IN: u64 = 6;
 const MOST_BORROWED_BYTES: u64 = 64 << 20;
+/// What a job reserves is its peak, with a checkpoint being saved. So it may use this part of the budget
+/// beyond the limit, and a cluster that is nearly full still takes the rows that mend its state.
+const RESERVE_MARGIN_PERCENT: u64 = 15;
 /// About what the ledger takes for a batch: until a checkpoint covers it, and while its id is remembered.
 const UNSAVED_BATCH_BYTES: u64 = 500;
 const BATCH_ID_BYTES: u64 = 200;
@@ -114,6 +120,10 @@ pub(crate) struct Memory {
     basis: Option<Basis>,
     /// Whether other nodes hold the workers, and so know better.
     defers: bool,
+    /// What the job has reserved.
+    pub reserve: Reserve,
+    /// That of any node, as far as this one has heard.
+    pub smallest_budget: u64,
 }
 
 /// What a node would need, as a function of the input that it takes from now on.
@@ -129,6 +139,9 @@ pub(crate) struct Forecast {
     closed: u64,
     /// The part that is not in the first of its epochs.
     later: u64,
+    /// What the job has reserved for `most_workers`, and how much of that may lie beyond the limit.
+    reserved: u64,
+    reserve_margin: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -188,6 +201,8 @@ impl Memory {
             workers: workers.into(),
             basis: None,
             defers: false,
+            reserve: Reserve::default(),
+            smallest_budget: budget,
         }
     }
 
@@ -282,11 +297,14 @@ impl Memory {
         let basis = self.basis.unwrap_or_else(|| Basis::of_checkpoint(state, state.first_epoch()));
         let input = state.computable_bytes_from(basis.unfinished);
         let closed = input.saturating_sub(state.computable_bytes_from(state.open_epoch()));
+        let most_workers = self.workers.div_ceil(fewest_nodes.into());
         Forecast {
+            reserved: most_workers * self.reserve.own + self.reserve.on_one_worker,
+            reserve_margin: self.smallest_budget / 100 * RESERVE_MARGIN_PERCENT,
             empty: self.empty(),
             ledger: self.ledger,
             workers: self.workers,
-            most_workers: self.workers.div_ceil(fewest_nodes.into()),
+            most_workers,
             input: input / self.workers,
             closed: closed / self.workers,
             later: state.computable_bytes_from(basis.unfinished.next()) / self.workers,
@@ -303,7 +321,15 @@ impl Memory {
 impl Forecast {
     /// The same for a job that has no state and no input.
     pub fn at_best(&self) -> Forecast {
-        Forecast { basis: Basis::default(), ledger: 0, input: 0, closed: 0, later: 0, ..*self }
+        Forecast {
+            basis: Basis::default(),
+            ledger: 0,
+            input: 0,
+            closed: 0,
+            later: 0,
+            reserved: 0,
+            ..*self
+        }
     }
 
     /// What the node would need with so many `more` bytes of input.
@@ -323,7 +349,9 @@ impl Forecast {
         let dearest = (unseen * MAX_EXPANSION).min(unseen * USUAL_EXPANSION + rework);
         let growth = likely.max(growth as f64 + dearest) as u64;
         let most = self.most_workers;
-        self.empty + self.ledger + peak(most * (settled + buffers), most * growth).max(most * size)
+        let reserved = self.reserved.saturating_sub(self.reserve_margin);
+        let at_peak = peak(most * (settled + buffers), most * growth) + reserved;
+        self.empty + self.ledger + at_peak.max(most * size)
     }
 
     /// What the node would need for its workers as they were last measured, with no guess in it.
@@ -350,6 +378,7 @@ impl Forecast {
         let may_borrow = self.basis.is_idle && self.has_computed_all() && self.needed(0) <= limit;
         let borrowed =
             if may_borrow { MOST_BORROWED_BYTES.min(budget / BORROWED_ONE_IN) } else { 0 };
+        let borrowed = borrowed.saturating_sub(self.reserved);
         self.room_within(limit.saturating_add(borrowed).min(budget.saturating_sub(own_peak)))
             .min(largest)
     }

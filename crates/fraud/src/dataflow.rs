@@ -15,6 +15,7 @@ use crate::alerts::Store;
 use crate::inputs::{Fact, Says, TextChange, facts};
 use crate::links::Links;
 use crate::names::{self, Registrar};
+use crate::reserve::SharedExposure;
 use crate::watch::Watch;
 
 /// Builds one worker's copy of the job.
@@ -35,9 +36,10 @@ pub fn dataflow(scope: &Scope, ids: &Ids, limits: Limits) {
         }
     };
     dataflow_with_stages(scope, limits, changes, |retention| {
-        let links = Links::new(scope, retention, ids.kinds());
+        let exposure = SharedExposure::new(scope, ids);
+        let links = Links::new(scope, retention, ids.kinds(), exposure.clone());
         let names = registrar.map(|it| (it, links.ignored()));
-        let watch = Watch::new(scope, retention, store, ids.kinds().len(), names);
+        let watch = Watch::new(scope, retention, store, exposure, ids.kinds().len(), names);
         ((links, Some(Links::rows(scope, &facts))), (watch, Some(Watch::rows(&facts))))
     });
 }

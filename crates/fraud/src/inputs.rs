@@ -98,6 +98,12 @@ impl<A> Fact<A> {
     }
 }
 
+/// By the place of a kind, the limit that holds for it. `set_for` gives those that have been set.
+pub fn limits_by_kind(kinds: &[String], set_for: impl Fn(&String) -> Option<u64>) -> [u64; 16] {
+    let of_any = set_for(&ANY_KIND.to_owned());
+    std::array::from_fn(|place| kinds.get(place).and_then(&set_for).or(of_any).unwrap_or(u64::MAX))
+}
+
 /// The rows of every input that names accounts, except `links`.
 pub fn facts<A: AccountId>(scope: &Scope) -> Stream<Fact<A>> {
     let marks = |input, says: fn(bool) -> Says| {

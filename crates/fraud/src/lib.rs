@@ -23,6 +23,7 @@ mod names;
 mod pair;
 pub mod reads;
 mod register;
+mod reserve;
 mod routes;
 mod tables;
 mod watch;

@@ -41,6 +41,7 @@ mod sketch;
 mod solve;
 mod stage;
 
+pub use block::Degree;
 pub use blocks::Settled;
 pub use change::{Change, LINKS, mix};
 pub use dataflow::{dataflow, dataflow_with_stages, dataflow_within};

@@ -6,7 +6,7 @@
 use tidewater::{Epoch, WorkerId};
 
 use crate::apply::Correction;
-use crate::block::{Reader, SmallestMembers, logged_changes, members_of, new_ends};
+use crate::block::{Degree, Reader, SmallestMembers, logged_changes, members_of, new_ends};
 use crate::blocks::Settled;
 use crate::history::SavedArchive;
 use crate::ids::{Address, BlockId, SegmentId};
@@ -54,6 +54,21 @@ impl<'a, 'c> Present<'a, 'c> {
     /// The blocks that this worker is home to.
     pub fn blocks(&self) -> Vec<BlockId> {
         self.cx.blocks.ids().collect()
+    }
+
+    /// How many vertices and link ends a block has.
+    pub fn weight(&self, block: BlockId) -> u64 {
+        self.cx.blocks[block].weight()
+    }
+
+    /// The most accounts that a segment of its weight can have.
+    pub fn most_accounts(&self, id: SegmentId) -> u64 {
+        self.cx.blocks[id.block].segment(id.label).weight.div_ceil(3).into()
+    }
+
+    /// Tells of each account in a block.
+    pub fn degrees(&self, block: BlockId, each: impl FnMut(Degree)) {
+        Reader(&self.cx.blocks[block]).degrees(each);
     }
 
     /// On their owner: makes it quicker to ask about up to 32 accounts next.

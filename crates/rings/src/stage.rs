@@ -27,6 +27,12 @@ pub trait Stage: Send + 'static {
     /// this one, even without rows.
     fn begin_epoch(&mut self, epoch: Epoch) -> bool;
 
+    /// Called just after that, while nobody is waiting. It may only read the graph.
+    fn survey(&mut self, _: &Present) {}
+
+    /// Shows it some of an epoch's rows as they arrive.
+    fn hear(&mut self, _: Epoch, _: &[Self::Row]) {}
+
     /// Begins round 0, on every worker, with all of that worker's rows for the epoch, which has closed.
     fn start(&mut self, rows: Vec<Self::Row>, graph: &mut Present, out: &mut Vec<Self::Message>);
 

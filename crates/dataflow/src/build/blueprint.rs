@@ -41,6 +41,9 @@ pub enum BuildError {
 /// Answers an encoded question, as of an epoch.
 pub(crate) type Answerer = Box<dyn Fn(Epoch, &[u8]) -> io::Result<Vec<u8>> + Send + Sync>;
 
+/// See [`Scope::reserve_memory`](crate::Scope::reserve_memory).
+pub(crate) type Reserver = Box<dyn Fn(&crate::Awaited) -> crate::Reserve + Send + Sync>;
+
 /// A way into the dataflow from outside: where its capabilities are held, and the channel it feeds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct InputPort {
@@ -76,6 +79,7 @@ impl Shape {
 pub(crate) struct Exports {
     pub states: States,
     pub answers: BTreeMap<String, Answerer>,
+    pub reservers: Vec<Reserver>,
 }
 
 /// What a worker is told about where it runs.

@@ -14,7 +14,8 @@ use super::{Blueprint, Environment, LoopLimit};
 use crate::state::Ownership;
 use crate::worker::{Channel, Consumers};
 use crate::{
-    BuildError, Limit, Packing, Placement, Reads, Record, Retention, Router, SecretHasher, State,
+    Awaited, BuildError, Limit, Packing, Placement, Reads, Record, Reserve, Retention, Router,
+    SecretHasher, State,
 };
 
 /// A description of a dataflow. It is called once for each worker, and must build the same graph.
@@ -174,7 +175,7 @@ impl Scope {
     /// those that reads hold. The job must then [count](Retention::count) its bytes. `name` is that of a
     /// new keyed state.
     pub fn with_longer_history(&self, mut retention: Retention, name: &str) -> Retention {
-        if let Some(oldest) = retention.count_in(self.local(name)) {
+        if let Some(oldest) = retention.count_in(self.local(name), &self.shared(Default::default)) {
             self.answer(Retention::OLDEST, move |_, (): ()| {
                 oldest.lock().get(&()).copied().unwrap_or_default()
             });
@@ -187,6 +188,13 @@ impl Scope {
     pub fn is_short_of_memory(&self) -> impl Fn() -> bool + Send + Sync + use<> {
         let is_short = self.blueprint().environment.is_short_of_memory.clone();
         move || is_short.load(Ordering::Relaxed)
+    }
+
+    /// Has the node keep memory for work that this worker has yet to begin, and refuse a batch that would
+    /// leave too little. `reserve` is called for each batch, on the node's own thread, so it must be quick
+    /// and must not lock keyed state. No output may depend on it.
+    pub fn reserve_memory(&self, reserve: impl Fn(&Awaited) -> Reserve + Send + Sync + 'static) {
+        self.blueprint().exports.reservers.push(Box::new(reserve));
     }
 
     /// Returns a way to ask when an unfinished epoch closed, in milliseconds since 1970 began. Every run of

@@ -20,8 +20,8 @@ use crate::build::{Environment, InputPort, Shape};
 use crate::exchange::{Delivered, Exchange, Header};
 use crate::state::{Cut, Cuts, States};
 use crate::{
-    BuildError, Completion, Dataflow, Failure, Horizons, Increment, RestoreError, Retired, Router,
-    Saved, Scratch, SegmentSet, Setup, Wire, catch_generation_panic, encode,
+    Awaited, BuildError, Completion, Dataflow, Failure, Horizons, Increment, Reserve, RestoreError,
+    Retired, Router, Saved, Scratch, SegmentSet, Setup, Wire, catch_generation_panic, encode,
 };
 
 /// One node's share of one generation of a dataflow. It has no threads, sockets or clock, and any
@@ -428,6 +428,17 @@ impl Engine {
     /// Says whether the job should [put off](crate::Scope::is_short_of_memory) what makes it grow.
     pub fn set_short_of_memory(&self, is_short: bool) {
         self.environment.is_short_of_memory.store(is_short, Ordering::Relaxed);
+    }
+
+    /// What the job [reserves](crate::Scope::reserve_memory), for the average of this rank's workers.
+    pub fn reserve(&self, awaited: &Awaited) -> Reserve {
+        let mut all = Reserve::default();
+        for reserver in self.slots.iter().flat_map(|slot| &slot.exports.reservers) {
+            let Reserve { own, on_one_worker } = reserver(awaited);
+            all.own += own / self.slots.len() as u64;
+            all.on_one_worker = all.on_one_worker.max(on_one_worker);
+        }
+        all
     }
 
     /// Puts an encoded question to the answer called `name` on a local worker, as of a complete

@@ -98,6 +98,22 @@ pub struct Retention {
     oldest: State<(), Epoch>,
     /// By epoch, the bytes that have been counted, until it expires. Under `None` is their sum.
     sizes: Option<State<Option<Epoch>, u64>>,
+    /// Its place among the worker's histories.
+    place: (Histories, usize),
+}
+
+/// The bytes in each of one worker's histories, which have one allowance between them.
+#[derive(Clone, Default)]
+pub(crate) struct Histories(Arc<Mutex<Vec<u64>>>);
+
+impl Histories {
+    /// Notes that one has so many `bytes`, and returns what all would have if none had more. So the
+    /// largest give way first, and a quiet one leaves its share to the others.
+    fn weigh(&self, place: usize, bytes: u64) -> u64 {
+        let mut all = self.0.lock();
+        all[place] = bytes;
+        all.iter().map(|&other| other.min(bytes)).sum()
+    }
 }
 
 impl Retention {
@@ -109,14 +125,18 @@ impl Retention {
         horizons: Arc<Mutex<Horizons>>,
         oldest: State<(), Epoch>,
     ) -> Self {
-        Self { reads, horizons, oldest, sizes: None }
+        Self { reads, horizons, oldest, sizes: None, place: Default::default() }
     }
 
     /// Has it count its bytes in `sizes`. If it is of look-ups, this also returns their oldest epoch.
     pub(crate) fn count_in(
         &mut self,
         sizes: State<Option<Epoch>, u64>,
+        histories: &Histories,
     ) -> Option<State<(), Epoch>> {
+        let mut all = histories.0.lock();
+        self.place = (histories.clone(), all.len());
+        all.push(0);
         self.sizes = Some(sizes);
         (self.reads == Reads::LookUps).then(|| self.oldest.clone())
     }
@@ -152,10 +172,11 @@ impl Retention {
         let mut horizon = horizons.of(self.reads).min(end);
         if let Some(sizes) = &self.sizes {
             let mut sizes = sizes.lock();
+            let weigh = |total| self.place.0.weigh(self.place.1, total);
             let unpromised = (first.0..horizon.0).map(Epoch);
             for epoch in unpromised {
                 let total = sizes.get(&None).copied().unwrap_or(0);
-                if horizons.allow(epoch, total) {
+                if horizons.allow(epoch, weigh(total)) {
                     horizon = epoch;
                     break;
                 }

@@ -9,7 +9,7 @@ use tidewater::{Epoch, Retention, Scope, SecretHasher, State};
 
 use crate::code::kind_of;
 use crate::dated::Dated;
-use crate::inputs::{ANY_KIND, HubLimit};
+use crate::inputs::{HubLimit, limits_by_kind};
 use crate::tables::{CUT_LINKS, IGNORED_ACCOUNTS, LIMITS, MUTED};
 
 /// What an epoch does about the counts of links. It is the same on every worker.
@@ -85,16 +85,16 @@ impl Muting {
         let had_none = limits.present.is_empty();
         greatest.retain(|kind, &mut limit| limits.set(kind.clone(), (limit > 0).then_some(limit)));
         self.limits_changed = !greatest.is_empty();
-        let of_any = limits.present.get(&ANY_KIND.to_owned());
-        self.limit_of_kind = std::array::from_fn(|place| {
-            let own = self.kinds.get(place).and_then(|kind| limits.present.get(kind));
-            own.or(of_any).copied().unwrap_or(u64::MAX)
-        });
+        self.limit_of_kind = limits_by_kind(&self.kinds, |kind| limits.present.get(kind).copied());
         match (had_none, limits.present.is_empty()) {
             (_, true) => Counting::Off,
             (true, false) => Counting::Afresh,
             (false, false) => Counting::Changes,
         }
+    }
+
+    pub fn limits(&self) -> BTreeMap<String, u64> {
+        self.limits.now().iter().map(|(kind, &limit)| (kind.clone(), limit)).collect()
     }
 
     pub fn is_muted(&self, account: u64) -> bool {

@@ -11,7 +11,7 @@ use hashbrown::hash_map::{Entry, IntoIter};
 use tidewater::{Epoch, Retention, Scope, SecretHasher, SegmentSet, Timestamp};
 use tidewater_rings::Present;
 
-use super::lapses::Lapses;
+use super::lapses::{self, Lapses};
 use super::message::{Finding, Message};
 use super::muting::Counting;
 use crate::dated::Dated;
@@ -81,6 +81,10 @@ impl Pairs {
     pub fn begin_epoch(&self) -> bool {
         self.records.expire();
         !self.records.now().is_empty()
+    }
+
+    pub fn most_lapsing(&self) -> u64 {
+        lapses::most_at_once(&self.records.now())
     }
 
     pub fn start(&mut self, now: Timestamp, counting: Counting) {

@@ -12,6 +12,7 @@ use super::pairs::{Cause, Pairs, Reason, Sweep, Touched};
 use crate::dated::Dated;
 use crate::inputs::{Fact, HUB_LIMITS, HubLimit, Says};
 use crate::pair::{HELD_WHILE_CUT, Pair};
+use crate::reserve::{SharedExposure, Survey};
 
 /// How many pairs are handled with the locks taken once, and their records fetched together.
 const AT_A_TIME: usize = 64;
@@ -34,6 +35,10 @@ pub struct Links {
     closed_at: Box<dyn Fn(Epoch) -> Option<i64> + Send>,
     muting: Muting,
     pairs: Pairs,
+    survey: Survey,
+    exposure: SharedExposure,
+    /// Whether the stage has run since the last survey.
+    has_run: bool,
     step: Step,
     counting: Counting,
     /// What the present step has yet to get through.
@@ -46,11 +51,19 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(scope: &Scope, retention: &Retention, kinds: &[String]) -> Self {
+    pub fn new(
+        scope: &Scope,
+        retention: &Retention,
+        kinds: &[String],
+        exposure: SharedExposure,
+    ) -> Self {
         Self {
             closed_at: Box::new(scope.closed_at()),
             muting: Muting::new(scope, retention, kinds),
             pairs: Pairs::new(scope, retention),
+            survey: Survey::default(),
+            exposure,
+            has_run: false,
             step: Step::Gather,
             counting: Counting::Off,
             causes: VecDeque::new(),
@@ -108,6 +121,24 @@ impl Stage for Links {
         self.muting.begin_epoch() | self.pairs.begin_epoch()
     }
 
+    fn survey(&mut self, graph: &Present) {
+        let (groups, lapsing) = (self.survey.revise(graph), self.pairs.most_lapsing());
+        let (limits, ignores) = (self.muting.limits(), !self.muting.ignored.now().is_empty());
+        let mut exposure = self.exposure.lock();
+        exposure.checks_links = std::mem::take(&mut self.has_run) || ignores || !limits.is_empty();
+        (exposure.epoch, exposure.limits, exposure.lapsing) = (graph.epoch(), limits, lapsing);
+        exposure.new_limits.retain(|it| it.0 >= graph.epoch());
+        groups.into_iter().for_each(|groups| exposure.groups = groups);
+    }
+
+    fn hear(&mut self, epoch: Epoch, rows: &[Row]) {
+        for row in rows {
+            if let Row::Limit(limit) = row {
+                self.exposure.lock().new_limits.push((epoch, HubLimit::clone(limit)));
+            }
+        }
+    }
+
     fn start(&mut self, rows: Vec<Row>, graph: &mut Present, _: &mut Vec<Message>) {
         let (mut marks, mut limits) = (Vec::new(), Vec::new());
         for row in rows {
@@ -129,6 +160,7 @@ impl Stage for Links {
         self.counting = self.muting.apply(graph.epoch(), marks, limits);
         // Nothing lapses in an epoch that an earlier release closed, which has no time.
         let now = Timestamp((self.closed_at)(graph.epoch()).unwrap_or(i64::MIN));
+        self.has_run = true;
         self.pairs.start(now, self.counting);
         (self.step, self.blocks) = (Step::Gather, graph.blocks());
     }

@@ -26,6 +26,8 @@ pub struct Holder {
     flagged_old_rings: BTreeSet<u64>,
     /// The flags in segments that were not solved, being the very rings that they were.
     quiet: Vec<(SegmentId, Flag)>,
+    /// At most so many of this worker's accounts are in flagged rings.
+    pub watched_accounts: u64,
 }
 
 #[derive(Default)]
@@ -42,7 +44,15 @@ impl Holder {
     pub fn new(hasher: SecretHasher) -> Self {
         let (segments, by_old_ring, watched, flagged_old_rings, quiet) = Default::default();
         let places = HashMap::with_hasher(hasher);
-        Self { segments, places, by_old_ring, watched, flagged_old_rings, quiet }
+        Self {
+            segments,
+            places,
+            by_old_ring,
+            watched,
+            flagged_old_rings,
+            quiet,
+            watched_accounts: 0,
+        }
     }
 
     /// Tells the keepers of the old rings and the new what this worker has of them.
@@ -91,6 +101,7 @@ impl Holder {
     pub fn flag(&mut self, block: BlockId, flag: Flag, graph: &Present, out: &mut Vec<Message>) {
         let segment = graph.segment_of(block, flag.account);
         let Some(&place) = self.places.get(&segment) else {
+            self.watched_accounts += graph.most_accounts(segment);
             return self.quiet.push((segment, flag));
         };
         let Settled { old, ring, .. } = self.segments[place as usize];
@@ -161,7 +172,9 @@ impl Holder {
 
     fn watch(&mut self, id: u64, has_changed_flag: bool, out: &mut Vec<Message>) -> &mut Watched {
         let is_new = !self.watched.contains_key(&id);
-        let is_shared = is_new && is_shared(&self.segments[self.places_of(id)]);
+        let parts = if is_new { &self.segments[self.places_of(id)] } else { &[] };
+        let is_shared = is_new && is_shared(parts);
+        self.watched_accounts += parts.iter().map(|part| part.accounts).sum::<u64>();
         let watched = self.watched.entry(id).or_insert(Watched { is_shared, ..Watched::default() });
         if watched.is_shared && (is_new || has_changed_flag && !watched.has_changed_flag) {
             out.push(Message::ToKeeper(id, ToKeeper::IsWatched(has_changed_flag)));

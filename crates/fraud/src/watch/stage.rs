@@ -13,6 +13,7 @@ use crate::dated::Dated;
 use crate::flagged_rings;
 use crate::inputs::{Fact, Says};
 use crate::names::Registrar;
+use crate::reserve::SharedExposure;
 use crate::tables::{FLAGGED, FLAGGED_RINGS};
 
 pub struct Watch {
@@ -20,6 +21,7 @@ pub struct Watch {
     flagged: Dated<u64, ()>,
     flagged_rings: Dated<u64, (u64, u64)>,
     store: Store,
+    exposure: SharedExposure,
     kinds: Option<Kinds>,
     unused: Option<Unused>,
     holder: Holder,
@@ -37,6 +39,7 @@ impl Watch {
         scope: &Scope,
         retention: &Retention,
         store: Store,
+        exposure: SharedExposure,
         kinds: usize,
         names: Option<(Registrar, Dated<u64, ()>)>,
     ) -> Self {
@@ -49,6 +52,7 @@ impl Watch {
             flagged,
             flagged_rings,
             store,
+            exposure,
             kinds: (kinds > 0).then(|| Kinds::new(scope, retention, kinds)),
             holder: Holder::new(scope.hasher()),
             keeper: Keeper::default(),
@@ -81,6 +85,7 @@ impl Stage for Watch {
     type Message = Message;
 
     fn begin_epoch(&mut self, epoch: Epoch) -> bool {
+        self.exposure.lock().watched = self.holder.watched_accounts;
         (self.holder, self.keeper) = (Holder::new(self.hasher), Keeper::default());
         self.flagged.expire();
         self.flagged_rings.expire();

@@ -1,0 +1,34 @@
+//! How much of `keep_bytes` a node's workers may spend, so that history gives way before input is refused.
+//!
+//! The share halves after each epoch in which memory was nearly full, and doubles after each other one. So a
+//! passing shortage costs only some of the history. The promised epochs are kept whatever the share is.
+
+use tidewater_progress::Epoch;
+
+/// After so many, what is left is too little to matter.
+const MOST_HALVINGS: u32 = 16;
+
+#[derive(Default)]
+pub(crate) struct HistoryShare {
+    halvings: u32,
+    unannounced: Epoch,
+    /// Whether it has been halved since that became the first unannounced epoch.
+    is_halved: bool,
+}
+
+impl HistoryShare {
+    pub fn follow(&mut self, unannounced: Epoch, is_nearly_full: bool) {
+        if std::mem::replace(&mut self.unannounced, unannounced) != unannounced
+            && !std::mem::take(&mut self.is_halved)
+        {
+            self.halvings = self.halvings.saturating_sub(1);
+        }
+        if is_nearly_full && !std::mem::replace(&mut self.is_halved, true) {
+            self.halvings = MOST_HALVINGS.min(self.halvings + 1);
+        }
+    }
+
+    pub fn of(&self, bytes: u64) -> u64 {
+        bytes >> self.halvings
+    }
+}

@@ -1,0 +1,60 @@
+//! How a job says what memory it will need for work that it has not begun.
+//!
+//! A node measures what rows cost as they are computed. That misses the rows that an operator only lists
+//! until the close, and the work that follows the size of the state and not that of the input. A job
+//! [reserves](crate::Scope::reserve_memory) for those, and the node takes no batch that leaves no room for it.
+
+use std::collections::BTreeMap;
+
+use crate::{Epoch, Record};
+
+/// By epoch and then by input, a number of rows.
+pub type RowCounts = BTreeMap<Epoch, BTreeMap<String, u64>>;
+
+/// The input that a job is asked to reserve for.
+#[derive(Clone, Copy)]
+pub struct Awaited<'a> {
+    /// The whole cluster's acknowledged rows, from the last complete epoch through the open one.
+    pub acknowledged: &'a RowCounts,
+    /// A batch that will be acknowledged too, if there is room.
+    pub offer: Option<Offer<'a>>,
+}
+
+/// A batch that has yet to be taken.
+#[derive(Clone, Copy)]
+pub struct Offer<'a> {
+    /// The input that it feeds.
+    pub input: &'a str,
+    /// How many records it holds.
+    pub rows: u64,
+    /// Those records, encoded end to end.
+    pub payload: &'a [u8],
+}
+
+/// Bytes of memory, beyond what the workers hold now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reserve {
+    /// What this worker will need. It stands as a sample of all workers.
+    pub own: u64,
+    /// What some one worker will need besides.
+    pub on_one_worker: u64,
+}
+
+impl<'a> Awaited<'a> {
+    /// How many rows an input has in the epochs from `first` on, with those on offer.
+    pub fn rows(&self, input: &str, first: Epoch) -> u64 {
+        let acknowledged = self.acknowledged.range(first..).filter_map(|it| it.1.get(input));
+        acknowledged.sum::<u64>() + self.offer_to(input).map_or(0, |it| it.rows)
+    }
+
+    /// The records that are on offer to an input, which must be of its type.
+    pub fn offered<T: Record>(&self, input: &str) -> impl Iterator<Item = T> + use<'a, T> {
+        let mut rest = self.offer_to(input).map_or(&[][..], |it| it.payload);
+        std::iter::from_fn(move || (!rest.is_empty()).then(|| T::deserialize(&mut rest).ok())?)
+    }
+
+    /// The offer, if it is to that input.
+    pub fn offer_to(&self, input: &str) -> Option<Offer<'a>> {
+        self.offer.filter(|it| it.input == input)
+    }
+}

@@ -1,0 +1,210 @@
+//! What the awaited rows, and the passing of time, can make one worker's stages do, and what that takes.
+//!
+//! The prices are peaks of the whole process. `journal/reserving-for-the-stages.md` has the measurements.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tidewater::{Awaited, Epoch, Ids, Reserve, Scope};
+use tidewater_rings::LINKS;
+
+use super::survey::{Class, Groups, HUB};
+use crate::code::first_choice;
+use crate::inputs::{
+    FLAGS, HUB_LIMITS, HubLimit, IGNORED, Mark, SIGHTINGS, UNLINKS, limits_by_kind,
+};
+
+/// Bytes for a link that is cut or released. Its keeper has [`KEPT_LINK`] of them.
+const CUT_LINK: u64 = 170;
+const KEPT_LINK: u64 = 100;
+const LAPSED_LINK: u64 = 80;
+/// For an account that is parted from its ring, or joined to one, and on top if that ring is flagged.
+const PARTED_ACCOUNT: u64 = 340;
+const JOINED_ACCOUNT: u64 = 800;
+const WATCHED_ACCOUNT: u64 = 400;
+/// For each account, when the first limit is set.
+const COUNTED_ACCOUNT: u64 = 40;
+/// For a row that a stage handles, beyond what it takes before the close.
+const ROW: u64 = 300;
+/// A longer batch of `ignored` is priced without reading it, as if it named the busiest accounts.
+const MOST_MARKS_READ: u64 = 256;
+
+/// What one worker knew when an epoch began.
+#[derive(Default)]
+pub struct Exposure {
+    pub epoch: Epoch,
+    pub groups: Groups,
+    pub limits: BTreeMap<String, u64>,
+    /// The rows of `hub_limits` that have come for this epoch and later ones.
+    pub new_limits: Vec<(Epoch, HubLimit)>,
+    /// Whether rows of `links` pass through the stage before solving.
+    pub checks_links: bool,
+    /// The most of its sightings that are expected to lapse in one epoch.
+    pub lapsing: u64,
+    /// About how many of its accounts are in flagged rings.
+    pub watched: u64,
+}
+
+#[derive(Clone, Default)]
+pub struct SharedExposure(Arc<Mutex<Exposure>>);
+
+/// Links on this worker.
+#[derive(Default)]
+struct Rework {
+    cut: u64,
+    released: u64,
+    /// The busiest account concerned. If it has the larger id, one worker keeps all its pairs.
+    busiest: Option<Class>,
+}
+
+impl SharedExposure {
+    pub fn new(scope: &Scope, ids: &Ids) -> Self {
+        let (exposure, ids, workers) = (Self::default(), ids.clone(), scope.workers().into());
+        let own = exposure.clone();
+        scope.reserve_memory(move |awaited| own.lock().reserve(awaited, &ids, workers));
+        exposure
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Exposure> {
+        self.0.lock().expect("nothing panics there")
+    }
+}
+
+impl Rework {
+    fn add(&mut self, class: Class, ends: u64, is_release: bool) {
+        *if is_release { &mut self.released } else { &mut self.cut } += ends;
+        self.busiest = self.busiest.into_iter().chain((ends > 0).then_some(class)).min();
+    }
+}
+
+impl Exposure {
+    fn reserve(&self, awaited: &Awaited, ids: &Ids, workers: u64) -> Reserve {
+        let [links, sightings, unlinks, flags, marks, limits] =
+            [LINKS, SIGHTINGS, UNLINKS, FLAGS, IGNORED, HUB_LIMITS]
+                .map(|input| awaited.rows(input, self.epoch));
+        let mut rework = Rework::default();
+        if limits > 0 {
+            self.change_limits(awaited, ids, &mut rework);
+        }
+        if marks > 0 {
+            self.mark(marks, awaited, ids, &mut rework);
+        }
+        if !self.limits.is_empty() {
+            let fewer = links + unlinks + self.lapsing * workers;
+            self.cross_limits([links + sightings, fewer], ids, &mut rework);
+        }
+
+        let Rework { cut, released, busiest } = rework;
+        let links = if self.checks_links || marks + limits > 0 { links } else { 0 };
+        let [parted, joined] =
+            [cut + 2 * (self.lapsing + unlinks / workers), released + 2 * sightings / workers];
+        let joined = joined.min(self.groups.accounts);
+        let parted = parted.min(self.groups.accounts - joined);
+        let counted = if limits > 0 && self.limits.is_empty() { self.groups.accounts } else { 0 };
+        let hub = busiest.filter(|it| it.hub.is_some());
+        let of_hub = hub.map_or(0, |hub| self.ends_of(hub.hub).map(|it| it.1).sum());
+        let own = (links + sightings + unlinks + flags + marks) * ROW / workers
+            + (cut + released) * CUT_LINK
+            + self.lapsing * LAPSED_LINK
+            + parted * PARTED_ACCOUNT
+            + joined * JOINED_ACCOUNT
+            + (parted + joined).min(self.watched) * WATCHED_ACCOUNT
+            + counted * COUNTED_ACCOUNT;
+        Reserve {
+            own: own - of_hub.min(cut + released) * KEPT_LINK,
+            on_one_worker: hub.map_or(0, |hub| hub.degree().min(u32::MAX.into()) * KEPT_LINK),
+        }
+    }
+
+    fn ends_of(&self, hub: Option<u64>) -> impl Iterator<Item = (Class, u64)> {
+        self.classes().take_while(|it| it.0.hub.is_some()).filter(move |it| it.0.hub == hub)
+    }
+
+    fn classes(&self) -> impl Iterator<Item = (Class, u64)> {
+        self.groups.ends.iter().map(|(&class, &ends)| (class, ends))
+    }
+
+    /// A new limit reaches the accounts that lie between it and the old one.
+    fn change_limits(&self, awaited: &Awaited, ids: &Ids, rework: &mut Rework) {
+        let mut limits = self.limits.clone();
+        let old = limits_by_kind(ids.kinds(), |kind| limits.get(kind).copied());
+        let (mut lowest, mut highest) = (old, old);
+        let heard = self.new_limits.iter().map(|it| it.1.clone());
+        for HubLimit { kind, max_degree } in heard.chain(awaited.offered(HUB_LIMITS)) {
+            limits.insert(kind, max_degree);
+            let get = |kind: &String| limits.get(kind).copied().filter(|&limit| limit > 0);
+            for (kind, limit) in limits_by_kind(ids.kinds(), get).into_iter().enumerate() {
+                (lowest[kind], highest[kind]) = (limit.min(lowest[kind]), limit.max(highest[kind]));
+            }
+        }
+        for (class @ Class { kind, .. }, ends) in self.classes() {
+            let is_release = class.may_lie_in(old[kind], highest[kind]);
+            if is_release || class.may_lie_in(lowest[kind], old[kind]) {
+                rework.add(class, ends, is_release);
+            }
+        }
+    }
+
+    /// Of so many rows of `ignored`, those that cannot be read are taken to name the busiest accounts.
+    fn mark(&self, mut rows: u64, awaited: &Awaited, ids: &Ids, rework: &mut Rework) {
+        if let Some(offer) = awaited.offer_to(IGNORED).filter(|it| it.rows <= MOST_MARKS_READ) {
+            rows -= offer.rows;
+            let code = |it: Mark<String>| {
+                Some(Mark {
+                    account: first_choice(&it.account, ids.kinds()).ok()?,
+                    value: it.value,
+                })
+            };
+            let marks: Vec<Mark<u64>> = match ids.are_numbers() {
+                true => awaited.offered(IGNORED).collect(),
+                false => awaited.offered(IGNORED).filter_map(code).collect(),
+            };
+            let marks = BTreeMap::from_iter(marks.iter().map(|it| (it.account, it.value)));
+            for (class, ends) in self.classes() {
+                let value = class.hub.and_then(|hub| marks.get(&hub));
+                value.into_iter().for_each(|value| rework.add(class, ends, !value));
+            }
+            self.busiest(offer.rows, rework, |it| (it.degree() < HUB).then_some(it.is_cut));
+        }
+        self.busiest(rows, rework, |it| Some(it.is_cut));
+    }
+
+    /// Each link that comes or goes may take two accounts across their limit. One that is far from it needs
+    /// about as many rows as it has links, and those are priced as rows.
+    fn cross_limits(&self, [more, fewer]: [u64; 2], ids: &Ids, rework: &mut Rework) {
+        let limits = limits_by_kind(ids.kinds(), |kind| self.limits.get(kind).copied());
+        let limit = |class: Class| Some(limits[class.kind]).filter(|&it| it < u64::MAX / 2);
+        self.busiest(2 * more, rework, |it| {
+            limit(it)
+                .filter(|&limit| it.may_lie_in(limit - limit.div_ceil(4), limit))
+                .map(|_| false)
+        });
+        self.busiest(2 * fewer, rework, |it| {
+            limit(it).filter(|&limit| it.may_lie_in(limit, limit + limit.div_ceil(4))).map(|_| true)
+        });
+    }
+
+    /// Adds the busiest `accounts` among those for which `is_release` has an answer.
+    fn busiest(
+        &self,
+        accounts: u64,
+        rework: &mut Rework,
+        is_release: impl Fn(Class) -> Option<bool>,
+    ) {
+        // A hub counts once, in however many classes its parts are.
+        let (mut left, mut hubs) = (accounts, std::collections::BTreeSet::new());
+        for (class, ends) in self.classes().filter(|_| accounts > 0) {
+            let Some(is_release) = is_release(class) else { continue };
+            let is_counted = class.hub.is_some_and(|hub| hubs.contains(&hub));
+            if left > 0 && !is_counted {
+                let each = if class.hub.is_some() { ends } else { class.degree() }.max(1);
+                let taken = left.min(ends.div_ceil(each));
+                left -= taken;
+                hubs.extend(class.hub);
+                rework.add(class, ends.min(taken * each), is_release);
+            } else if is_counted {
+                rework.add(class, ends, is_release);
+            }
+        }
+    }
+}
