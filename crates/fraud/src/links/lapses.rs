@@ -5,13 +5,32 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use tidewater::{Keyed, Timestamp};
+use tidewater::{Keyed, SegmentSet, Timestamp};
 
 use crate::pair::{Pair, Record};
 
 /// A pass keeps about one sighting in this many, and in tests fewer than otherwise.
 const KEPT_ONE_IN: usize = 8;
 const FEWEST_KEPT: usize = if cfg!(debug_assertions) { 2 } else { 4096 };
+
+/// Memory is reserved for the sightings that lapse in an epoch of so many milliseconds: a week's outage.
+const LONGEST_EPOCH: i64 = 7 * 24 * 3_600_000;
+/// About how many records are sampled for that.
+const SAMPLED: usize = 256;
+
+/// About how many sightings lapse in the busiest [`LONGEST_EPOCH`].
+pub fn most_at_once(records: &Keyed<Pair, Record>) -> u64 {
+    let stride = 1 + records.len() / SegmentSet::COUNT / SAMPLED;
+    let (mut parts, mut sample) = (0..SegmentSet::COUNT, Vec::new());
+    while let Some(part) = parts.next().filter(|_| sample.len() < records.len().min(SAMPLED / 2)) {
+        sample.extend(records.part(part).step_by(stride).map(|it| it.1.until()));
+    }
+    let mut times = Vec::from_iter(sample.iter().flatten().map(|it| it.0));
+    times.sort_unstable();
+    let within =
+        |first: usize| times[first..].partition_point(|it| it - times[first] < LONGEST_EPOCH);
+    (0..times.len()).map(within).max().map_or(0, |most| most * records.len() / sample.len()) as u64
+}
 
 #[derive(Default)]
 pub struct Lapses {
@@ -29,11 +48,11 @@ impl Lapses {
         }
     }
 
-    /// The pairs whose sightings have lapsed by `now`, some of them more than once.
-    pub fn due(&mut self, now: Timestamp, records: &Keyed<Pair, Record>) -> Vec<Pair> {
+    /// The pairs whose sightings have lapsed by `now`, unless they are too many to list.
+    pub fn due(&mut self, now: Timestamp, records: &Keyed<Pair, Record>) -> Option<Vec<Pair>> {
         let kept = FEWEST_KEPT.max(records.len() / KEPT_ONE_IN);
         if Some(now) >= self.horizon || self.soonest.len() > 2 * kept {
-            self.refill(now, kept, records);
+            self.refill(now, kept, records)?;
         }
         let mut due = Vec::new();
         while let Some(&Reverse((_, pair))) = self.soonest.peek().filter(|it| it.0.0 <= now) {
@@ -43,18 +62,25 @@ impl Lapses {
                 until => due.extend(until.map(|_| pair)),
             }
         }
-        due
+        due.sort_unstable();
+        due.dedup();
+        Some(due)
     }
 
-    fn refill(&mut self, now: Timestamp, kept: usize, records: &Keyed<Pair, Record>) {
+    /// Returns `None` if over `kept` have lapsed, and leaves those out.
+    fn refill(&mut self, now: Timestamp, kept: usize, records: &Keyed<Pair, Record>) -> Option<()> {
         let sightings = || records.iter().filter_map(|(&pair, it)| Some((it.until()?, pair)));
-        let mut later = Vec::from_iter(sightings().map(|it| it.0).filter(|&until| until > now));
+        let (mut later, mut lapsed) = (Vec::new(), 0);
+        sightings()
+            .for_each(|(until, _)| if until > now { later.push(until) } else { lapsed += 1 });
         let horizon = if later.len() > kept {
             *later.select_nth_unstable(kept).1
         } else {
             Timestamp(i64::MAX)
         };
-        self.soonest = sightings().filter(|it| it.0 < horizon).map(Reverse).collect();
+        let is_kept = |until| until < horizon && (until > now || lapsed <= kept);
+        self.soonest = sightings().filter(|it| is_kept(it.0)).map(Reverse).collect();
         self.horizon = Some(horizon);
+        (lapsed <= kept).then_some(())
     }
 }

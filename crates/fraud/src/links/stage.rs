@@ -2,15 +2,17 @@
 
 use std::collections::VecDeque;
 
+use hashbrown::hash_map::IntoIter;
 use tidewater::{Epoch, Retention, Scope, Stream, Timestamp};
 use tidewater_rings::{BlockId, Present, Reading, Stage};
 
 use super::message::{Finding, Message};
 use super::muting::{Counting, Muting};
-use super::pairs::{Cause, Pairs, Touched};
+use super::pairs::{Cause, Pairs, Reason, Sweep, Touched};
 use crate::dated::Dated;
 use crate::inputs::{Fact, HUB_LIMITS, HubLimit, Says};
 use crate::pair::{HELD_WHILE_CUT, Pair};
+use crate::reserve::{SharedExposure, Survey};
 
 /// How many pairs are handled with the locks taken once, and their records fetched together.
 const AT_A_TIME: usize = 64;
@@ -33,24 +35,42 @@ pub struct Links {
     closed_at: Box<dyn Fn(Epoch) -> Option<i64> + Send>,
     muting: Muting,
     pairs: Pairs,
+    survey: Survey,
+    exposure: SharedExposure,
+    /// Whether the stage has run since the last survey.
+    has_run: bool,
     step: Step,
     counting: Counting,
     /// What the present step has yet to get through.
     causes: VecDeque<(Pair, Cause)>,
     blocks: Vec<BlockId>,
-    corrections: Vec<(Pair, Touched)>,
+    rechecks: Vec<(BlockId, u64)>,
+    touched: IntoIter<Pair, Touched>,
+    sweep: Sweep,
+    corrections: Vec<(Pair, Reason)>,
 }
 
 impl Links {
-    pub fn new(scope: &Scope, retention: &Retention, kinds: &[String]) -> Self {
+    pub fn new(
+        scope: &Scope,
+        retention: &Retention,
+        kinds: &[String],
+        exposure: SharedExposure,
+    ) -> Self {
         Self {
             closed_at: Box::new(scope.closed_at()),
             muting: Muting::new(scope, retention, kinds),
             pairs: Pairs::new(scope, retention),
+            survey: Survey::default(),
+            exposure,
+            has_run: false,
             step: Step::Gather,
             counting: Counting::Off,
             causes: VecDeque::new(),
             blocks: Vec::new(),
+            rechecks: Vec::new(),
+            touched: IntoIter::default(),
+            sweep: Sweep::default(),
             corrections: Vec::new(),
         }
     }
@@ -82,6 +102,11 @@ impl Links {
         }
     }
 
+    fn correct(&mut self, graph: &mut Present, out: &mut Vec<Message>) {
+        self.pairs.correct(&self.corrections, |account| self.muting.is_muted(account), graph, out);
+        self.corrections.clear();
+    }
+
     fn finding(&self, pair: Pair, delta: i64, held: i64) -> Finding {
         Finding { pair, delta, held, is_smaller_muted: self.muting.is_muted(pair.0) }
     }
@@ -92,8 +117,26 @@ impl Stage for Links {
     type Message = Message;
 
     fn begin_epoch(&mut self, _: Epoch) -> bool {
-        (self.causes, self.corrections) = Default::default();
+        (self.causes, self.rechecks, self.sweep) = Default::default();
         self.muting.begin_epoch() | self.pairs.begin_epoch()
+    }
+
+    fn survey(&mut self, graph: &Present) {
+        let (groups, lapsing) = (self.survey.revise(graph), self.pairs.most_lapsing());
+        let (limits, ignores) = (self.muting.limits(), !self.muting.ignored.now().is_empty());
+        let mut exposure = self.exposure.lock();
+        exposure.checks_links = std::mem::take(&mut self.has_run) || ignores || !limits.is_empty();
+        (exposure.epoch, exposure.limits, exposure.lapsing) = (graph.epoch(), limits, lapsing);
+        exposure.new_limits.retain(|it| it.0 >= graph.epoch());
+        groups.into_iter().for_each(|groups| exposure.groups = groups);
+    }
+
+    fn hear(&mut self, epoch: Epoch, rows: &[Row]) {
+        for row in rows {
+            if let Row::Limit(limit) = row {
+                self.exposure.lock().new_limits.push((epoch, HubLimit::clone(limit)));
+            }
+        }
     }
 
     fn start(&mut self, rows: Vec<Row>, graph: &mut Present, _: &mut Vec<Message>) {
@@ -117,16 +160,17 @@ impl Stage for Links {
         self.counting = self.muting.apply(graph.epoch(), marks, limits);
         // Nothing lapses in an epoch that an earlier release closed, which has no time.
         let now = Timestamp((self.closed_at)(graph.epoch()).unwrap_or(i64::MIN));
-        let others = self.pairs.start(now, self.counting);
-        self.causes.extend(others.into_iter().map(|pair| (pair, Cause::Other)));
+        self.has_run = true;
+        self.pairs.start(now, self.counting);
         (self.step, self.blocks) = (Step::Gather, graph.blocks());
     }
 
     fn begin(&mut self, round: u32, graph: &mut Present, out: &mut Vec<Message>) {
+        self.causes = VecDeque::new();
         match round + u32::from(self.counting == Counting::Off) {
             1 => {
                 self.step = Step::Count;
-                self.pairs.count(self.counting, out);
+                self.sweep = self.pairs.count_touched(self.counting, out);
             }
             2 => {
                 self.step = Step::Mute;
@@ -136,23 +180,45 @@ impl Stage for Links {
                 }
                 self.pairs.recheck(out);
             }
-            _ => (self.step, self.corrections) = (Step::Correct, self.pairs.take_touched()),
+            _ => (self.step, (self.touched, self.sweep)) = (Step::Correct, self.pairs.take_work()),
         }
     }
 
     fn work(&mut self, graph: &mut Present, out: &mut Vec<Message>) -> Option<usize> {
+        let some = Vec::from_iter(self.causes.drain(..AT_A_TIME.min(self.causes.len())));
+        (!some.is_empty()).then(|| self.pairs.touch(graph.epoch(), &some, out))?;
+        Some(AT_A_TIME)
+    }
+
+    fn work_between_messages(
+        &mut self,
+        graph: &mut Present,
+        out: &mut Vec<Message>,
+    ) -> Option<usize> {
         let sent = out.len();
-        if !self.causes.is_empty() {
-            let some = Vec::from_iter(self.causes.drain(..AT_A_TIME.min(self.causes.len())));
-            self.pairs.touch(graph.epoch(), &some, out);
-        } else if !self.corrections.is_empty() {
-            let rest = self.corrections.len().saturating_sub(AT_A_TIME);
-            let is_muted = |account| self.muting.is_muted(account);
-            self.pairs.correct(&self.corrections[rest..], is_muted, graph, out);
-            self.corrections.truncate(rest);
-        } else {
-            let block = self.blocks.pop()?;
+        if !self.corrections.is_empty() {
+            self.correct(graph, out);
+        } else if let Some(block) = self.blocks.pop() {
             self.gather_from(block, graph, out);
+        } else if let Some((block, account)) = self.rechecks.pop() {
+            let ends = graph.ends(block, Some(account));
+            let links = ends.filter(|end| end.2 > 0 || end.2 == HELD_WHILE_CUT);
+            out.extend(links.map(|(a, b, held)| Message::Recheck((a.min(b), a.max(b)), held)));
+        } else if self.touched.len() > 0 {
+            let some = self.touched.by_ref().take(AT_A_TIME);
+            self.corrections.extend(some.map(|(pair, it)| (pair, Reason::Touched(it))));
+            if self.touched.len() == 0 {
+                self.touched = IntoIter::default();
+            }
+            self.correct(graph, out);
+        } else {
+            let pairs = self.pairs.next_of(&mut self.sweep, AT_A_TIME)?;
+            if self.step == Step::Count {
+                self.pairs.count_swept(&pairs, self.counting, out);
+            } else {
+                self.corrections.extend(pairs.into_iter().map(|pair| (pair, Reason::Lapsed)));
+                self.correct(graph, out);
+            }
         }
         Some(AT_A_TIME.max(out.len() - sent))
     }
@@ -177,24 +243,27 @@ impl Stage for Links {
                 out.push(Message::Found(Finding { held, ..it }));
             }
             Message::Recheck(pair, held) => out.push(Message::Found(self.finding(pair, 0, held))),
+            Message::Found(Finding { pair, held, is_smaller_muted, .. })
+                if self.step == Step::Mute && !self.pairs.is_touched(pair) =>
+            {
+                self.corrections.push((pair, Reason::Rechecked { held, is_smaller_muted }));
+                if self.corrections.len() == AT_A_TIME {
+                    self.correct(graph, out);
+                }
+            }
             Message::Found(finding) => {
                 let matters = self.counting != Counting::Off
-                    || self.step == Step::Mute
                     || finding.is_smaller_muted
                     || self.muting.is_muted(finding.pair.1);
                 self.pairs.note(finding, matters);
             }
             Message::Degree(account, more) => self.muting.add_links(account, more),
-            Message::RecheckAll(block, account) => {
-                let ends = graph.ends(block, Some(account));
-                let links = ends.filter(|end| end.2 > 0 || end.2 == HELD_WHILE_CUT);
-                out.extend(links.map(|(a, b, held)| Message::Recheck((a.min(b), a.max(b)), held)));
-            }
+            Message::RecheckAll(block, account) => self.rechecks.push((block, account)),
             Message::Cut(account, is_cut) => self.muting.count_cut(graph.epoch(), account, is_cut),
         }
     }
 
     fn needs_next_round(&self) -> bool {
-        self.pairs.has_touched() || self.muting.is_undecided()
+        self.pairs.has_work() || self.muting.is_undecided()
     }
 }
