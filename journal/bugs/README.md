@@ -11,6 +11,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 
 | Entry | In short |
 |---|---|
+| [a-move-changes-the-digest-of-colliding-ids](a-move-changes-the-digest-of-colliding-ids.md) | `export` and `load` change the digest if two text ids collide |
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
 | [four-of-seven-on-tight-disks-refuse-input](four-of-seven-on-tight-disks-refuse-input.md) | Four nodes of seven on tight disks went on refusing input |
 | [frozen-workers-stall-every-epoch](frozen-workers-stall-every-epoch.md) | Frozen workers, on a node that has under three, stall every epoch |
@@ -51,11 +52,14 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 
 | Entry | In short |
 |---|---|
+| [a-batch-without-line-breaks-is-empty](a-batch-without-line-breaks-is-empty.md) | A batch that had lost its line breaks was acknowledged with no rows |
 | [a-confirmed-action-was-not-in-the-audit-log](a-confirmed-action-was-not-in-the-audit-log.md) | An administrator's action was confirmed, and was not in the audit log |
 | [a-job-change-kept-stale-collections](a-job-change-kept-stale-collections.md) | A job change kept collections that the old functions had made |
 | [a-probe-was-left-behind](a-probe-was-left-behind.md) | A probe was withdrawn twice, and another never |
+| [a-quote-in-a-header-drops-the-rows](a-quote-in-a-header-drops-the-rows.md) | A quote inside a name of a CSV header dropped the rows of an acknowledged batch |
 | [a-revoked-token-read-from-a-cut-off-node](a-revoked-token-read-from-a-cut-off-node.md) | A revoked token from `init` could read from a node that was cut off |
 | [a-search-never-ended](a-search-never-ended.md) | The rings solver could search for ever |
+| [a-second-header-is-a-link](a-second-header-is-a-link.md) | With text ids, a second CSV header was loaded as a link |
 | [a-trimmed-log-passed-for-damaged](a-trimmed-log-passed-for-damaged.md) | A log that had just been trimmed passed for damaged |
 | [abandoned-reads-exhaust-memory](abandoned-reads-exhaust-memory.md) | Readers who hang up take a node past its memory budget |
 | [acknowledged-chain-kills-nodes-for-memory-at-every-replay](acknowledged-chain-kills-nodes-for-memory-at-every-replay.md) | A graph that is loaded until refused, in an epoch after 0, kills the nodes for memory at every replay |
@@ -70,8 +74,10 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [checkpoint-is-given-up-before-its-input-is-read](checkpoint-is-given-up-before-its-input-is-read.md) | A job change gave up a checkpoint before it knew that its input could be read |
 | [checkpoint-that-input-waits-for-is-late](checkpoint-that-input-waits-for-is-late.md) | On full disks, the checkpoint that input waits for is itself kept waiting |
 | [client-sends-token-in-the-clear](client-sends-token-in-the-clear.md) | A token without `--ca` was sent in the clear |
+| [close-after-an-outage-had-an-old-time](close-after-an-outage-had-an-old-time.md) | A close after an outage got the time from before it |
 | [closing-a-load-refuses-input](closing-a-load-refuses-input.md) | Input was refused for memory from the close of a load until it had been computed |
 | [cluster-of-one-keeps-a-lost-checkpoint](cluster-of-one-keeps-a-lost-checkpoint.md) | A cluster of one never read the input of the checkpoint that it kept |
+| [commands-obey-another-inputs-bookmarks](commands-obey-another-inputs-bookmarks.md) | `load` and `replay` obeyed the bookmarks of another input |
 | [configuration-is-never-synced](configuration-is-never-synced.md) | The configuration, keys and `salvage.json` are never synced |
 | [copies-for-a-resize-are-counted-twice](copies-for-a-resize-are-counted-twice.md) | A resize on tight disks never ends, though all its copies would fit |
 | [copies-for-a-resize-fill-the-disks](copies-for-a-resize-fill-the-disks.md) | The copies for a change of nodes fill the disks, and then nothing can free them |
@@ -82,6 +88,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [data-folders-are-readable-by-all-users](data-folders-are-readable-by-all-users.md) | Every user of a machine can read a node's data folder |
 | [device-that-drops-out-at-a-start-costs-its-log](device-that-drops-out-at-a-start-costs-its-log.md) | A device that dropped out for a moment at a start cost its node the log |
 | [differing-digests-contradict-an-announcement](differing-digests-contradict-an-announcement.md) | After two digests differ, the cluster contradicts itself |
+| [each-leader-restarted-the-epoch-timer](each-leader-restarted-the-epoch-timer.md) | Each new leader started the epoch timer again |
 | [each-leader-waits-for-a-checkpoint-that-cannot-fit](each-leader-waits-for-a-checkpoint-that-cannot-fit.md) | Each leader in turn waits for a checkpoint that cannot fit |
 | [each-recovery-is-longer-than-the-last](each-recovery-is-longer-than-the-last.md) | Faults that land in checkpoints make each recovery longer than the last |
 | [each-replica-lacks-a-lost-batch](each-replica-lacks-a-lost-batch.md) | Each replica lacked a lost batch, and the later was not saved |
@@ -100,6 +107,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [form-with-a-stale-file-makes-a-second-cluster](form-with-a-stale-file-makes-a-second-cluster.md) | `form` with a stale file made a second cluster, which acknowledged input |
 | [fragment-of-a-lost-cluster-is-read-as-wrong-bytes](fragment-of-a-lost-cluster-is-read-as-wrong-bytes.md) | After a salvage, a fragment of the lost cluster was read as wrong bytes |
 | [frozen-nodes-seem-to-return](frozen-nodes-seem-to-return.md) | Frozen nodes seem to return when the rest grow busy |
+| [halted-job-with-a-text-filter-could-not-be-mended](halted-job-with-a-text-filter-could-not-be-mended.md) | No command could mend a halted job that filters on a word |
 | [honest-force-contradicts-an-announcement](honest-force-contradicts-an-announcement.md) | `--force` contradicts an announcement, even when the operator's word is true |
 | [hung-checkpoint-writes-stop-checkpoints-unseen](hung-checkpoint-writes-stop-checkpoints-unseen.md) | Hung checkpoint writes stopped all checkpoints, unseen |
 | [idle-cluster-answers-no-look-up-after-a-job-change](idle-cluster-answers-no-look-up-after-a-job-change.md) | After a job change, an idle cluster answers no look-up of the latest epoch |
@@ -140,6 +148,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kill-during-the-first-start-raises-an-alarm](kill-during-the-first-start-raises-an-alarm.md) | A kill during a node's very first start raised an alarm about a quarantined copy |
 | [large-batches-kill-the-nodes-at-every-replay](large-batches-kill-the-nodes-at-every-replay.md) | Three large batches, sent at once, kill the nodes for memory at every replay |
 | [large-feed-cannot-be-read](large-feed-cannot-be-read.md) | The feed of a large epoch could not be read on another node |
+| [last-iteration-stalled-without-a-failure](last-iteration-stalled-without-a-failure.md) | A row at a loop's last iteration stalled the job without a failure |
 | [late-give-up-loses-every-feed](late-give-up-loses-every-feed.md) | Giving up an epoch a moment too late loses every earlier feed |
 | [late-heartbeats-depose-a-sound-leader](late-heartbeats-depose-a-sound-leader.md) | Late heartbeats from two lossy nodes deposed a sound leader |
 | [late-member-starts-from-no-digest](late-member-starts-from-no-digest.md) | A member that joins late halts the job with a digest of zero |
@@ -148,8 +157,21 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [leaked-key-cannot-be-replaced-after-resize](leaked-key-cannot-be-replaced-after-resize.md) | A leaked key cannot be replaced once a node has been added |
 | [leftover-fragment-makes-a-ready-node-unready](leftover-fragment-makes-a-ready-node-unready.md) | A fragment from before a restart made a ready node unready for a moment |
 | [load-advises-an-end-line-that-is-a-row](load-advises-an-end-line-that-is-a-row.md) | `load` advises a line `end` where that is a row |
+| [load-applies-a-sorted-copy-again](load-applies-a-sorted-copy-again.md) | `load` applied a re-sorted, edited or respelled copy of a file again |
+| [load-defaults-a-column-that-the-table-has](load-defaults-a-column-that-the-table-has.md) | `load` added the removals of a partitioned table, and flagged its cleared accounts |
 | [load-doubles-the-rows-of-a-cut-off-file](load-doubles-the-rows-of-a-cut-off-file.md) | `load` took cut-off input for the whole, and then applied its rows twice |
+| [load-ignores-page-checksums](load-ignores-page-checksums.md) | `load` ignored Parquet's page checksums |
+| [load-names-an-epoch-without-its-rows](load-names-an-epoch-without-its-rows.md) | A repeated `load` named an epoch that had none of its rows |
+| [load-never-closes-a-refused-epoch](load-never-closes-a-refused-epoch.md) | `load` waited for ever for a close that only it would make |
 | [load-on-many-machines-is-not-saved](load-on-many-machines-is-not-saved.md) | A load on many machines is too small to be saved |
+| [load-reads-one-of-joined-tables](load-reads-one-of-joined-tables.md) | `load` read only the first of several joined Arrow or Parquet files |
+| [load-skips-another-file-with-the-same-pairs](load-skips-another-file-with-the-same-pairs.md) | `load` skipped a file whose wanted columns equalled another's |
+| [load-stops-at-its-100000th-file](load-stops-at-its-100000th-file.md) | `load` stopped for good at its 100,000th file, and left every epoch marked `loading` |
+| [load-swaps-big-endian-bytes](load-swaps-big-endian-bytes.md) | `load` linked other accounts if an Arrow stream was big-endian |
+| [load-takes-a-cut-file-for-whole](load-takes-a-cut-file-for-whole.md) | `load` took a gzipped pipe, or a file that was cut inside a row, for whole |
+| [load-takes-a-forgotten-id-for-applied](load-takes-a-forgotten-id-for-applied.md) | `load` confirmed rows that it had dropped, after another sender had used its ids |
+| [load-trusts-a-total-of-no-rows](load-trusts-a-total-of-no-rows.md) | `load` read no rows from a Parquet file whose footer had a total of 0 |
+| [load-wraps-sparks-far-times](load-wraps-sparks-far-times.md) | `load` read Spark's times after 2262 as times in the past |
 | [long-checkpoint-holds-each-epoch](long-checkpoint-holds-each-epoch.md) | Late in a long checkpoint, each epoch was held back until its close |
 | [look-up-of-latest-epoch-is-gone](look-up-of-latest-epoch-is-gone.md) | A look-up that names no epoch gets a final `410` |
 | [look-ups-that-timed-out-keep-input-stalled](look-ups-that-timed-out-keep-input-stalled.md) | A burst of look-ups stops all input, long after the last has timed out |
@@ -176,6 +198,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [one-large-journal-stops-checkpoints-and-expels-a-node](one-large-journal-stops-checkpoints-and-expels-a-node.md) | One large journal stopped checkpoints, and a sound node was expelled |
 | [one-look-up-of-a-hub-stalls-every-epoch](one-look-up-of-a-hub-stalls-every-epoch.md) | One look-up of an account's links stops every announcement, if the ids of its far ends were chosen |
 | [one-node-on-a-timer-closes-manual-epochs](one-node-on-a-timer-closes-manual-epochs.md) | One node on a timer closes a manual cluster's epochs |
+| [one-slow-clock-backdated-a-close](one-slow-clock-backdated-a-close.md) | One slow clock backdated a close after an election |
 | [paging-without-an-epoch-gives-a-partial-ring](paging-without-an-epoch-gives-a-partial-ring.md) | Paging without an epoch gives part of a ring as the whole |
 | [paused-leader-vouches-for-stale-status](paused-leader-vouches-for-stale-status.md) | A paused and replaced leader vouches for a stale status |
 | [planned-restart-costs-as-much-as-a-failure](planned-restart-costs-as-much-as-a-failure.md) | A planned restart costs as much as a failure, and can stop both replicas |
@@ -194,6 +217,8 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [queues-on-the-grid-outgrow-their-bound](queues-on-the-grid-outgrow-their-bound.md) | A machine's queues outgrow their bound |
 | [quota-defeats-the-ballast](quota-defeats-the-ballast.md) | A quota, or a lack of inodes, defeated the log's ballast |
 | [quota-stops-a-large-log](quota-stops-a-large-log.md) | At a quota, a large log could not take its next snapshot |
+| [quoted-names-need-commas](quoted-names-need-commas.md) | CSV with quoted names was refused unless its separator was a comma |
+| [reachable-halted-at-its-first-checkpoint](reachable-halted-at-its-first-checkpoint.md) | `reachable` halted the job at its first checkpoint |
 | [read-ahead-keeps-whole-blobs](read-ahead-keeps-whole-blobs.md) | Small batches that were read ahead kept large blobs in memory |
 | [read-forgets-holders-in-an-election](read-forgets-holders-in-an-election.md) | A read forgot live holders during an election |
 | [read-tries-every-dead-node-first](read-tries-every-dead-node-first.md) | After one lost fragment, a read tried every dead node before it asked again |
@@ -228,6 +253,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [resumed-node-takes-an-old-answer-from-a-relay](resumed-node-takes-an-old-answer-from-a-relay.md) | A resumed node took an old answer that had waited at a relay |
 | [returning-node-destroys-the-rescue-of-unreadable-data](returning-node-destroys-the-rescue-of-unreadable-data.md) | A returning node destroyed the last copy of unreadable data |
 | [returning-nodes-exhaust-the-leaders-memory](returning-nodes-exhaust-the-leaders-memory.md) | A returning minority exhausted the leader's memory |
+| [rings-stops-at-its-limit-in-silence](rings-stops-at-its-limit-in-silence.md) | `rings` stopped at its limit with no word that there were more |
 | [rival-entries-that-were-both-fetched-leave-no-leader](rival-entries-that-were-both-fetched-leave-no-leader.md) | A true and a false entry that were both fetched left no leader |
 | [room-that-swings-restarts-the-workers](room-that-swings-restarts-the-workers.md) | Room that swings restarts the workers without end |
 | [rot-in-a-log-is-found-late](rot-in-a-log-is-found-late.md) | Rot in a log could go unseen for over 10 s |
@@ -253,6 +279,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [slow-counters-leave-no-majority](slow-counters-leave-no-majority.md) | A cluster had no majority while the kernel's counters were slow to read |
 | [slow-disks-stop-input-with-a-long-election-timeout](slow-disks-stop-input-with-a-long-election-timeout.md) | With a long `election_timeout`, slow disks stop all input |
 | [slow-increment-brings-a-full-save](slow-increment-brings-a-full-save.md) | A slow increment is followed by a full save in the other replica |
+| [slow-replica-lost-its-closing-times](slow-replica-lost-its-closing-times.md) | A restarted replica lost its closing times, and halted the job |
 | [small-batches-are-refused-for-memory](small-batches-are-refused-for-memory.md) | Small batches got all input refused for memory |
 | [small-node-refuses-input-that-fits](small-node-refuses-input-that-fits.md) | A small node refuses input that would fit, with `429` for ever |
 | [snapshot-defences-were-off](snapshot-defences-were-off.md) | Two defences against a resumed machine were off |
@@ -283,6 +310,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [unreadable-checkpoint-is-sealed](unreadable-checkpoint-is-sealed.md) | A checkpoint was sealed though its own chunks were unreadable |
 | [up-forms-an-empty-cluster-after-a-killed-salvage](up-forms-an-empty-cluster-after-a-killed-salvage.md) | `up` forms an empty cluster after a salvage that was killed |
 | [upgrade-changes-a-look-up](upgrade-changes-a-look-up.md) | A false upgrade that gives the same digests changes the answer to a look-up |
+| [upgrade-kept-collections-that-meant-something-else](upgrade-kept-collections-that-meant-something-else.md) | An upgrade kept collections that meant something else to the new build |
 | [vouch-changes-a-folder-of-another-format](vouch-changes-a-folder-of-another-format.md) | `vouch` changed a data folder of another format |
 | [vouched-backups-announce-an-epoch-twice](vouched-backups-announce-an-epoch-twice.md) | Folders that are restored from a backup and vouched for announce an epoch twice |
 | [web-page-can-remove-nodes](web-page-can-remove-nodes.md) | A web page could read rings, close epochs and remove nodes |

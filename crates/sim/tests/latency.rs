@@ -78,6 +78,7 @@ impl Bounds {
             ("checkpoint_age", figures.checkpoint_age(), self.checkpoint_age),
             ("busiest_packets", figures.busiest_packets(), self.busiest_packets),
             ("elections", figures.elections, 0),
+            ("generations", figures.generations, 0),
         ];
         println!("{figures:#}{checks:?}");
         checks.into_iter().filter(|(_, found, bound)| found > bound).map(|it| it.0).collect()
@@ -104,6 +105,32 @@ fn announcements_are_as_quick_as_they_were_on_250_machines_of_one_core() {
     let flags = "latency --machines 250 --cores 1 --epochs 8 --weight 96 --shape identity-skewed";
     let figures = Trial::parse_from(flags.split(' ')).run().unwrap();
     assert_eq!(ON_250_SMALL.exceeded_by(&figures), [""; 0]);
+}
+
+/// A long run, in which any refusal, election or new generation before a fault is a failure.
+fn run_long(flags: &str, median_millis: u64, worst_millis: u64) -> Figures {
+    let figures = Trial::parse_from(format!("latency {flags}").split(' ')).run().unwrap();
+    assert!(figures.median(&Step::ALL) <= Duration::from_millis(median_millis), "{figures:#}");
+    assert!(figures.worst(&Step::ALL) <= Duration::from_millis(worst_millis), "{figures:#}");
+    assert_eq!((figures.elections, figures.generations), (0, 0));
+    figures
+}
+
+#[test]
+fn machines_as_slow_as_128_real_ones_are_on_time_through_several_saves_and_recover_a_replica() {
+    let flags = "--machines 128 --epochs 48 --slowdown 2 --weight 1024 --lose-member 24";
+    let figures = run_long(flags, 220, 300);
+    assert!(figures.saves >= 4 && figures.checkpoint_age() <= 15, "{figures:#}");
+    let loss = figures.loss.unwrap();
+    assert!(loss.generations == 1 && loss.worst <= Duration::from_millis(520), "{figures:#}");
+}
+
+/// Some rules begin to act only once the unsaved epochs have taken 10 s in all.
+#[test]
+fn no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute() {
+    let figures = run_long("--machines 16 --epochs 120 --slowdown 5 --full-saves", 355, 470);
+    assert!(figures.saves >= 1 && (60..=85).contains(&figures.checkpoint_age()), "{figures:#}");
+    assert!(figures.worst(&[Step::Apply]) <= Duration::from_millis(100), "{figures:#}");
 }
 
 /// A checkpoint of this size takes minutes to simulate for each epoch, so none is taken.

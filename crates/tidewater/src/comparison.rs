@@ -174,9 +174,3 @@ fn samples_of(program: &Path, job: &Job) -> Result<Vec<Sample>> {
     }
     Ok(samples)
 }
-
-pub(crate) fn require_same_results(job: &Job, program: &Path) -> Result<String> {
-    SameAs { same_as: Some(program.into()), same_logic: false }
-        .check(job)
-        .map(Option::unwrap_or_default)
-}

@@ -14,9 +14,11 @@ use tidewater_server::{
 };
 
 use crate::client::{Client, Error};
+use crate::comparison::SameAs;
 
 /// The flags that name a backup.
 #[derive(clap::Args)]
+#[command(mut_arg("same_as", |flag| flag.requires("from")))]
 pub(crate) struct Source {
     /// Restore from the backup or archive at file:///FOLDER or s3://BUCKET/PREFIX, as the nodes see it
     #[arg(long, value_name = "URL")]
@@ -24,10 +26,8 @@ pub(crate) struct Source {
     /// Restore the last epoch that closed by this time, such as 2026-03-01T12:00:00Z [default: the latest]
     #[arg(long, value_name = "TIME", requires = "from")]
     at: Option<String>,
-    /// The program that made the backup, which must give this one's results on made-up rows. A job with
-    /// collections needs this to restore another build's backup
-    #[arg(long, value_name = "PROGRAM", requires = "from")]
-    same_as: Option<PathBuf>,
+    #[command(flatten)]
+    same_as: SameAs,
 }
 
 /// What `restore.json`, beside `cluster.toml`, says. By it, a command that is run again knows its cluster.
@@ -89,9 +89,7 @@ impl Source {
         let (from, at) = (from.parse().map_err(|why: String| anyhow!(why))?, self.at.clone());
         let record = config.dir.join("restore.json");
         let restored = fs::read(&record).ok().and_then(|it| serde_json::from_slice(&it).ok());
-        let same_as =
-            self.same_as.as_ref().map(|it| crate::comparison::require_same_results(job, it));
-        let (same_as, attempt) = (same_as.transpose()?, fastrand::u32(..));
+        let (same_as, attempt) = (self.same_as.check(job)?, fastrand::u32(..));
         Ok(Some(Restoration {
             config: config.clone(),
             from,
