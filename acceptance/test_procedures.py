@@ -7,7 +7,6 @@ import json
 import shutil
 import subprocess
 
-import pytest
 import tidewater
 import tomllib
 from backup_sites import PAST_A_CHECKPOINT, refusal_of, result_of

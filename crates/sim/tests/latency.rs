@@ -117,7 +117,7 @@ fn run_long(flags: &str, median_millis: u64, worst_millis: u64) -> Figures {
 }
 
 #[test]
-fn machines_as_slow_as_128_real_ones_are_on_time_through_several_saves_and_recover_a_replica() {
+fn machines_as_slow_as_128_real_ones_are_on_time_through_several_saves_and_the_loss_of_a_member() {
     let flags = "--machines 128 --epochs 48 --slowdown 2 --weight 1024 --lose-member 24";
     let figures = run_long(flags, 220, 300);
     assert!(figures.saves >= 4 && figures.checkpoint_age() <= 15, "{figures:#}");

@@ -164,7 +164,7 @@ fn samples_of(program: &Path, job: &Job) -> Result<Vec<Sample>> {
         // The job may print lines of its own.
         let mut parsed =
             lines.map_while(Result::ok).filter_map(|it| serde_json::from_str(&it).ok());
-        std::thread::spawn(move || parsed.try_for_each(|sample| send.send(sample)));
+        std::thread::spawn(move || parsed.try_for_each(|sample| send.send(sample).ok()));
         while let Ok(sample) = printed.recv_timeout(SAMPLE_TIMEOUT) {
             next = sample.number + 1;
             samples.push(sample);

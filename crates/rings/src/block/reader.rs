@@ -3,9 +3,8 @@
 use super::journal::Journal;
 use super::link_log::Event;
 use super::past_ends::End;
-use super::sums::is_large;
 use super::{Block, search};
-use crate::ids::{Address, Label, Range, Slot};
+use crate::ids::{Label, Range, Slot};
 
 /// What one block has of an account.
 #[derive(Clone, Copy)]
@@ -30,19 +29,7 @@ impl<'a> Reader<'a> {
     }
 
     pub fn sum(self, account: u64, far: u64) -> i64 {
-        let graph = &self.0.graph;
-        let slot = graph.find(Address::of_end(account, far)).expect("the directory is right");
-        let inner = || {
-            let twin = graph.find(Address::of_end(far, account))?;
-            Some(graph.inner(slot)[graph.inner_position(slot, twin)?].sum())
-        };
-        let outer = graph.outer_position(slot, far).map(|position| graph.outer(slot)[position].sum);
-        match outer.or_else(inner).unwrap_or(0) {
-            sum if is_large(sum) => {
-                graph.sums(slot).find(|it| it.0 == far).expect("it was found").1
-            }
-            sum => sum.into(),
-        }
+        self.0.graph.sum_of(account, far)
     }
 
     pub fn ends(self, only: Option<u64>) -> impl Iterator<Item = End> + 'a {
