@@ -58,7 +58,9 @@ def status(cluster):
 def random_pairs(seed, rows, accounts, **constants):
     """Links between `accounts` users and as many devices."""
     random = numpy.random.default_rng(seed)
-    table = polars.DataFrame({"from": random.integers(0, accounts, rows), "to": random.integers(accounts, 2 * accounts, rows)})
+    table = polars.DataFrame(
+        {"from": random.integers(0, accounts, rows), "to": random.integers(accounts, 2 * accounts, rows)}
+    )
     return table.with_columns(**{name: polars.lit(value) for name, value in constants.items()})
 
 
@@ -73,13 +75,15 @@ def offer(cluster, to, body, seconds=5):
 
 
 def limit_network(megabits):
-    """Runs the script again in a network of its own, in which all nodes share one link. Needs root, unshare, ip and tc."""
+    """Runs the script again in a network of its own, in which all nodes share one link. Needs root, unshare, ip and tc."""  # noqa: E501
     if "HAS_OWN_NETWORK" not in os.environ:
         run("unshare", "--net", "true")
         os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], os.environ | {"HAS_OWN_NETWORK": "1"})
     run("ip", "link", "set", "lo", "up", "mtu", 9000)
     if megabits:
-        run("tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate", f"{megabits}mbit", "burst", "128k", "limit", "16m")
+        run(
+            "tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate", f"{megabits}mbit", "burst", "128k", "limit", "16m"
+        )
 
 
 def worker_node(cluster):

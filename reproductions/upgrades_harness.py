@@ -154,7 +154,9 @@ class Site:
         return self.get("/v1/status")
 
     def put(self, rows, to="links", query=""):
-        status, text = self.ask("PUT", f"/v1/inputs/{to}/batches/put/{next(self.sequence)}{query}", csv(rows, HEADERS[to]))
+        status, text = self.ask(
+            "PUT", f"/v1/inputs/{to}/batches/put/{next(self.sequence)}{query}", csv(rows, HEADERS[to])
+        )
         return json.loads(text)["epoch"] if status == 200 else cannot_tell(f"PUT: {status} {text[:300]}")
 
     def close(self, epoch, query=""):

@@ -32,5 +32,5 @@ with cluster:
     alerts = len(cluster.insist("GET", f"/v1/alerts/{epoch}")["rings"])
     verdict(
         found["size"] == 2 or warning,
-        f"with right clocks, epoch {epoch} closed at {found['closed_at']}: ring of {found['size']}, {alerts} alerts, warning {warning}",
+        f"with right clocks, epoch {epoch} closed at {found['closed_at']}: ring of {found['size']}, {alerts} alerts, warning {warning}",  # noqa: E501
     )

@@ -25,4 +25,7 @@ with Aged(1, "--workers", 2) as cluster:
             cannot_tell(f"epoch {epoch} failed")
     flag, text = send("flags", "steady", 320, csv([(1, "true")], "account,value"))
     link = send("links", "steady", 321, csv([(1, 2, 1)]))[0]
-    verdict(flag == 200, f"the session's new flag got {flag} ({json.loads(text).get('outcome', 'saved')}), and its next link {link}")
+    verdict(
+        flag == 200,
+        f"the session's new flag got {flag} ({json.loads(text).get('outcome', 'saved')}), and its next link {link}",
+    )

@@ -38,4 +38,7 @@ with Faulty(3, "--workers", 3) as cluster:
     for node in NODES:
         cluster.disk(node, "sync", delay_ms=1000)
     announced, took = cluster.finish(1, seconds=60)[0], time.time() - began
-verdict(announced and took < 30, f"with {files} files, listened after {syncs} slow syncs and {listened:.0f} s; announced after {took:.0f} s")
+verdict(
+    announced and took < 30,
+    f"with {files} files, listened after {syncs} slow syncs and {listened:.0f} s; announced after {took:.0f} s",
+)

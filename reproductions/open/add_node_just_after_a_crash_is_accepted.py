@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 # Runs only when named.
-"""K27. One node of three is killed, and `add-node` is run at once. It must refuse, since the nodes that are down, plus one,
-are a majority. It accepts, and the cluster grows to five. The script then shows what that refusal is for: one machine is put
-back to a snapshot, and with the crashed node makes a rival cluster, which announces an epoch that the other three
-announced with another digest. Only two machines of five have failed.
+"""K27. One node of three is killed, and `add-node` is run at once. It must refuse, since the nodes that are down, plus
+one, are a majority. It accepts, and the cluster grows to five. The script then shows what that refusal is for: one
+machine is put back to a snapshot, and with the crashed node makes a rival cluster, which announces an epoch that the
+other three announced with another digest. Only two machines of five have failed.
 
 With --control, `add-node` is run ten seconds after the crash.
 """
@@ -51,4 +51,7 @@ with Site(3, "--workers", 3, "--epoch-every", "manual") as site:
     for node in 0, crashed:
         site.start(node, config=before)
     rival = announce(0, "from,to,delta\n3,4,1\n")
-    verdict(False, f"`add-node` was accepted with a node of three down; epoch 0 then had the digest {true}, and in the rival {rival}")
+    verdict(
+        False,
+        f"`add-node` was accepted with a node of three down; epoch 0 then had the digest {true}, and in the rival {rival}",  # noqa: E501
+    )

@@ -51,4 +51,7 @@ with running_broker() as broker, Cluster() as cluster:
     said = topic.log.read_text().splitlines()[-1]
 
 outcome = f"not committed in {PATIENCE} s" if took is None else f"committed in {took:.0f} s"
-verdict(took is not None, f"{FLAGGED} alerts were {outcome}; {written} records were written; the connector last said: {said}")
+verdict(
+    took is not None,
+    f"{FLAGGED} alerts were {outcome}; {written} records were written; the connector last said: {said}",
+)

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 # Runs only when named.
-"""A token that may only report sightings silences other producers for good, and `load` then confirms rows that it has dropped.
+"""A token that may only report sightings silences other producers for good, and `load` then confirms rows that it has
+dropped.
 
-The administrator's `load` of 1,280,000 sightings is interrupted. The token `checkout` (`--send sightings`) reads the load's
-id from the bookmarks, and sends an empty batch with the highest sequence under each of its producers' names, and under that
-of the live producer `feed`. `checkout` is revoked. 300 epochs later, the administrator runs the same `load` again, as the
-manual says, and `feed` sends its next batch.
+The administrator's `load` of 1,280,000 sightings is interrupted. The token `checkout` (`--send sightings`) reads the
+load's id from the bookmarks, and sends an empty batch with the highest sequence under each of its producers' names, and
+under that of the live producer `feed`. `checkout` is revoked. 300 epochs later, the administrator runs the same `load`
+again, as the manual says, and `feed` sends its next batch.
 
 `--control` leaves out the empty batches.
 """

@@ -17,7 +17,11 @@ from harness import verdict
 from kafka_harness import CONTROL, Cluster, Registry, Topic, avro, record, running_broker
 
 DECIMAL = record("VariableScaleDecimal", scale="int", value="bytes")
-DECIMAL |= {"namespace": "io.debezium.data", "connect.version": 1, "connect.name": "io.debezium.data.VariableScaleDecimal"}
+DECIMAL |= {
+    "namespace": "io.debezium.data",
+    "connect.version": 1,
+    "connect.name": "io.debezium.data.VariableScaleDecimal",
+}
 ROW = record("Value", customer="string", card="string" if CONTROL else DECIMAL)
 EVENT = record("Envelope", before=["null", ROW], after=["null", "Value"], op="string")
 

@@ -15,7 +15,9 @@ from harness import csv, verdict
 from kafka_harness import CONTROL, Cluster, Registry, Topic, avro, record, running_broker
 
 DEVICE = "0F3A9C7E-52B1-4D8A-9E6C-AB12CD34EF56"
-LINK = record("Link", customer="string", device={"type": "string"} | ({} if CONTROL else {"logicalType": "uuid"}), delta="int")
+LINK = record(
+    "Link", customer="string", device={"type": "string"} | ({} if CONTROL else {"logicalType": "uuid"}), delta="int"
+)
 
 with running_broker() as broker, Cluster("--ids", "text") as cluster:
     registry, topic = Registry({"/schemas/ids/1": {"schema": json.dumps(LINK)}}), Topic(broker, cluster, "logins")
@@ -26,4 +28,7 @@ with running_broker() as broker, Cluster("--ids", "text") as cluster:
     cluster.settle()
     [alert] = cluster.insist("GET", f"/v1/alerts/{epoch}")["rings"]
 
-verdict(alert["size"] == 3 or bool(stop) and not CONTROL, f"the flagged device's ring has {alert['size']} of 3 accounts; stop: {stop}")
+verdict(
+    alert["size"] == 3 or bool(stop) and not CONTROL,
+    f"the flagged device's ring has {alert['size']} of 3 accounts; stop: {stop}",
+)

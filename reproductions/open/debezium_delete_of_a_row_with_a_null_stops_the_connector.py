@@ -28,4 +28,7 @@ with running_broker() as broker, Cluster() as cluster:
         stop = topic.drain()
     links = cluster.export("links")
 
-verdict(links == [("1", "2", "1"), ("5", "6", "1")], f"the input has {len(links)} of the table's 2 links; after a restart: {stop}")
+verdict(
+    links == [("1", "2", "1"), ("5", "6", "1")],
+    f"the input has {len(links)} of the table's 2 links; after a restart: {stop}",
+)

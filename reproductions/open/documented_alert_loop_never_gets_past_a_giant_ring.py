@@ -46,4 +46,7 @@ with small_cluster() as client:
             print(error)
         except NameError as error:
             cannot_tell(error)
-verdict(saved[-1][0] == 2, f"the loop failed {len(failures)} times, got to epoch {saved[-1][0]} of 2, and filed {len(filed)} of 2 cases")
+verdict(
+    saved[-1][0] == 2,
+    f"the loop failed {len(failures)} times, got to epoch {saved[-1][0]} of 2, and filed {len(filed)} of 2 cases",
+)

@@ -24,4 +24,7 @@ with running_broker() as broker, Cluster() as cluster:
     topic.connect("--columns", "from=payer,to=payee")
     stop, links = topic.drain(), cluster.export("links")
 
-verdict(links == [("1", "3", "1")] or bool(stop) and not CONTROL, f"the table has only 1-3, and the input has {links}; stop: {stop}")
+verdict(
+    links == [("1", "3", "1")] or bool(stop) and not CONTROL,
+    f"the table has only 1-3, and the input has {links}; stop: {stop}",
+)

@@ -4,8 +4,8 @@
 
 The 25 that remain are a majority, so the epoch should close and be announced within 30 s. But the node that took the
 batches replays them through the code that guesses, in a time that grows as the cube of their number, and meanwhile it
-answers nobody. With --control the cluster has 48 nodes and loses 23, so that nothing guesses. It needs about 7 GB of memory.
-"""
+answers nobody. With --control the cluster has 48 nodes and loses 23, so that nothing guesses. It needs about 7 GB of
+memory. """
 
 import resource
 import selectors
@@ -24,7 +24,10 @@ def flood(port):
     selector, sequences = selectors.DefaultSelector(), iter(range(BATCHES))
 
     def send(sequence, connection=None):
-        connection, body = connection or socket.create_connection(("127.0.0.1", port)), csv([(2 * sequence, 2 * sequence + 1, 1)])
+        connection, body = (
+            connection or socket.create_connection(("127.0.0.1", port)),
+            csv([(2 * sequence, 2 * sequence + 1, 1)]),
+        )
         head = f"PUT /v1/inputs/links/batches/p/{sequence} HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: text/csv\r\n"
         connection.sendall(f"{head}Content-Length: {len(body)}\r\n\r\n{body}".encode())
         selector.register(connection, selectors.EVENT_READ, (sequence, bytearray()))
@@ -66,4 +69,7 @@ with Faulty(NODES, "--workers", NODES, "--replicas", 1, node_flags=["--threads",
     time.sleep(6)
     took = cluster.finish(epoch, seconds=45)[1]
     serving = sum(cluster.request(node, "GET", "/v1/status")[0] == 200 for node in cluster.processes)
-verdict(took and took < 30, f"announced after {took:.1f} s" if took else f"not announced in 45 s, and {serving} of 25 nodes serve")
+verdict(
+    took and took < 30,
+    f"announced after {took:.1f} s" if took else f"not announced in 45 s, and {serving} of 25 nodes serve",
+)

@@ -2,11 +2,12 @@
 # Runs only when named.
 """`hubs` gets `422` for good on a small graph, once one link is cut and 13,000 pairs have a sum of -1.
 
-P94: `hubs` gives the 100 accounts with most links. P59: a sum may go below zero. The manual gives `422 search-limit` only
-for a path.
+P94: `hubs` gives the 100 accounts with most links. P59: a sum may go below zero. The manual gives `422 search-limit`
+only for a path.
 
-A stream of changes is joined in the middle, so it removes 13,000 pairs that it never added. One placeholder with ten links
-is ignored. A cut link is also held as -1, so `hubs` ranks by an upper bound, and gives up after 25,600 candidates.
+A stream of changes is joined in the middle, so it removes 13,000 pairs that it never added. One placeholder with ten
+links is ignored. A cut link is also held as -1, so `hubs` ranks by an upper bound, and gives up after 25,600
+candidates.
 
 With --control nobody is ignored.
 """
@@ -27,4 +28,7 @@ with Cluster(1, "--workers", 4) as cluster:
 
 reply = json.loads(text or "{}")
 hubs = [(int(it["account"]), it["degree"]) for it in reply.get("hubs", [])]
-verdict(hubs == [(1, 10), *((it, 1) for it in range(2, 12))], f"hubs got {status}: {reply.get('detail') or f'{len(hubs)} accounts'}")
+verdict(
+    hubs == [(1, 10), *((it, 1) for it in range(2, 12))],
+    f"hubs got {status}: {reply.get('detail') or f'{len(hubs)} accounts'}",
+)

@@ -38,4 +38,7 @@ with running_broker() as broker, cluster:
     small = cluster.request(0, "PUT", "/v1/inputs/links/batches/small/0", csv(ROWS[:10_000]), timeout=20)[0]
 
 print(*dict.fromkeys(said), sep="\n")
-verdict(count == len(ROWS), f"nodes of {MEMORY} were given {count} of {len(ROWS)} records; a batch of 10,000 rows gets {small}")
+verdict(
+    count == len(ROWS),
+    f"nodes of {MEMORY} were given {count} of {len(ROWS)} records; a batch of 10,000 rows gets {small}",
+)

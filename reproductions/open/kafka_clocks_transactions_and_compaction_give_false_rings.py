@@ -46,7 +46,9 @@ def clocks(broker, cluster):
 def transaction(broker, cluster):
     topic = Topic(broker, cluster, "transaction")
     topic.write([b"3,200,1"])
-    with contextlib.closing(kafka.KafkaProducer(bootstrap_servers=broker.address, transactional_id="mover")) as producer:
+    with contextlib.closing(
+        kafka.KafkaProducer(bootstrap_servers=broker.address, transactional_id="mover")
+    ) as producer:
         producer.init_transactions()
         producer.begin_transaction()
         for value in [b"4,200,1", *[FILLER] * 300_000, b"3,200,-1"][:: -1 if CONTROL else 1]:

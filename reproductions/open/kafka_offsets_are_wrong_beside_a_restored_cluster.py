@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 # Runs only when named.
-"""A connector feeds a live cluster. A backup of that is restored, as in a drill or a move, and a second connector is pointed
-at the restored cluster with the same `--name`, as docs/kafka.md says. Neither stops. Each reads the other's rounds as if
-their epochs were its own, so the live cluster's announcements get `offsets` that its epochs do not reflect.
+"""A connector feeds a live cluster. A backup of that is restored, as in a drill or a move, and a second connector is
+pointed at the restored cluster with the same `--name`, as docs/kafka.md says. Neither stops. Each reads the other's
+rounds as if their epochs were its own, so the live cluster's announcements get `offsets` that its epochs do not
+reflect.
 
 Each record is one row, so an epoch's offset must be the sum of `changes` so far.
 With --control, the second connector feeds the live cluster too.
@@ -47,4 +48,7 @@ with running_broker() as broker, Cluster() as live:
     wrong = [(it["epoch"], it["offsets"], truth(it)) for it in published if it["offsets"] not in (None, truth(it))]
     print("(epoch, published, true):", wrong[:6])
     nulls = sum(it["offsets"] is None for it in published)
-    verdict(not wrong, f"{len(wrong)} of the live cluster's {len(published)} announcements have wrong offsets, and {nulls} have none")
+    verdict(
+        not wrong,
+        f"{len(wrong)} of the live cluster's {len(published)} announcements have wrong offsets, and {nulls} have none",
+    )

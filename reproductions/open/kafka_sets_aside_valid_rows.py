@@ -26,7 +26,11 @@ with running_broker() as broker, Cluster("--ids", "text") as cluster:
         if cluster.request(0, "PUT", "/v1/inputs/links/check", f"{header}\n{row}\n", timeout=20)[0] != 200:
             cannot_tell(f"a node refuses {row!r}")
         values.append(row.encode())
-    values += [avro(1, 1, "a,ann,1"), avro(2, 3, "from", "b", "to", "ann", "delta", "1", 0), avro(3, 1, "c", "ann", 1, 0)]
+    values += [
+        avro(1, 1, "a,ann,1"),
+        avro(2, 3, "from", "b", "to", "ann", "delta", "1", 0),
+        avro(3, 1, "c", "ann", 1, 0),
+    ]
 
     topic = Topic(broker, cluster, "links")
     topic.write([{"from": it, "to": "ann", "delta": 1} for it in [*ROWS, *"abc"]] if CONTROL else values)

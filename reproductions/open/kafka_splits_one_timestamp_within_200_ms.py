@@ -34,4 +34,7 @@ with running_broker() as broker, Cluster(every="100ms") as cluster:
 
 if len(quick) < 10:
     cannot_tell(f"only {len(quick)} pairs were written in time")
-verdict(not joined, f"{len(quick)} pairs were written within 180 ms, and {len(joined)} epochs hold half of one and join the customers")
+verdict(
+    not joined,
+    f"{len(quick)} pairs were written within 180 ms, and {len(joined)} epochs hold half of one and join the customers",
+)

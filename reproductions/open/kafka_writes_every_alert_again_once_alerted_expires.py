@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 # Runs only when named.
-"""A connector with `--alerts` writes five alerts, on a cluster with `--keep 30d`. It then runs without `--alerts`, for longer
-than Kafka keeps `NAME.alerted` (seven days by default; the script deletes its records). With `--alerts` again, it takes the empty topic
-for a new one, and writes every alert that the cluster keeps a second time, with no `gap` and no warning.
+"""A connector with `--alerts` writes five alerts, on a cluster with `--keep 30d`. It then runs without `--alerts`, for
+longer than Kafka keeps `NAME.alerted` (seven days by default; the script deletes its records). With `--alerts` again,
+it takes the empty topic for a new one, and writes every alert that the cluster keeps a second time, with no `gap` and
+no warning.
 
 With --control, the topic does not expire.
 """
@@ -27,7 +28,10 @@ with running_broker() as broker, Cluster("--keep", "30d") as cluster:
     if not CONTROL:
         # This moves the topic's start to its end, as its retention would.
         alerted = kafka.TopicPartition("links.alerted", 0)
-        with contextlib.closing(kafka.KafkaConsumer(bootstrap_servers=broker.address)) as consumer, broker.admin() as admin:
+        with (
+            contextlib.closing(kafka.KafkaConsumer(bootstrap_servers=broker.address)) as consumer,
+            broker.admin() as admin,
+        ):
             admin.delete_records(consumer.end_offsets([alerted]))
     topic.disconnect()
 

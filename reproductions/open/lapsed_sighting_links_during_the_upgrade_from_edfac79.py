@@ -4,7 +4,8 @@
 
 A cluster of edfac79 with 800,000 links is upgraded as the changelog says. As soon as every new node answers `/readyz`
 with 200, a producer flags account 1, reports a sighting of 1 and 2 that ended in 2020, and closes the epoch. Account 2
-must stay out of the flagged ring. It needs the program of edfac79, in TIDEWATER_RELEASED or in `edfac79/` beside today's.
+must stay out of the flagged ring. It needs the program of edfac79, in TIDEWATER_RELEASED or in `edfac79/` beside
+today's.
 
 `--control` first waits until `status` no longer speaks of a trial.
 """
@@ -38,4 +39,6 @@ with Site(3, "--epoch-every", "manual", "--workers", 4, program=released()) as s
     site.events(epoch, epoch, seconds=60)
     alerts = site.get(f"/v1/alerts/{epoch}")
     joined = alerts["rings"][0]["joined"]
-    verdict(joined == ["1"], f"epoch {epoch} has closed_at {alerts['closed_at']}, and its alert names the accounts {joined}")
+    verdict(
+        joined == ["1"], f"epoch {epoch} has closed_at {alerts['closed_at']}, and its alert names the accounts {joined}"
+    )

@@ -3,10 +3,9 @@
 """A thousand producers send one-row batches into one manual epoch, fewer than the million that it may have.
 
 Each of three nodes has a tmpfs of 200 MiB: the 136 that are set aside, and more than the six times its peak of
-fragments that the manual asks for. The ledger's snapshot of the batches' records then takes the room that a checkpoint needs,
-or does not fit at all. Closing the epoch does not help, and every batch is refused from then on, with a graph of 1,000
-links. No fault is injected. `--control` sends 500,000 such rows, 100 to a batch.
-"""
+fragments that the manual asks for. The ledger's snapshot of the batches' records then takes the room that a checkpoint
+needs, or does not fit at all. Closing the epoch does not help, and every batch is refused from then on, with a graph of
+1,000 links. No fault is injected. `--control` sends 500,000 such rows, 100 to a batch. """
 
 import os
 import re

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 # Runs only when named.
-"""A cluster of edfac79's `hops` is handed by `change-job` to a build of today's that cannot load its checkpoint. The job
-halts, and docs/upgrades.md says that "the old program's `change-job` takes you back". But the folders have already moved
-to format 16, so that is refused, and the old program no longer starts. Neither program can announce an epoch.
+"""A cluster of edfac79's `hops` is handed by `change-job` to a build of today's that cannot load its checkpoint. The
+job halts, and docs/upgrades.md says that "the old program's `change-job` takes you back". But the folders have already
+moved to format 16, so that is refused, and the old program no longer starts. Neither program can announce an epoch.
 
 With --control, the new build is edfac79's `hops` under another hash, and the way back is taken from that.
 """
@@ -37,4 +37,9 @@ with Site(3, "--workers", 3, "--epoch-every", "manual", program=old) as site:
         site.restart(node, how=signal.SIGKILL)
     site.ask("POST", "/v1/epochs/1/close", seconds=15)
     is_back = site.events(1, 1, seconds=15)
-    verdict(is_back, "the old build announces again" if is_back else f"there is no way back: {site.log(0).splitlines()[-1].replace(str(site.folder), '')}")
+    verdict(
+        is_back,
+        "the old build announces again"
+        if is_back
+        else f"there is no way back: {site.log(0).splitlines()[-1].replace(str(site.folder), '')}",
+    )

@@ -41,4 +41,7 @@ with Cluster(3, "--workers", 3, environment={"TIDEWATER_MEMORY": "128GiB"}) as c
     announcement, stall = cluster.finish(EPOCHS, 70)
 
 outcome = f"announced after {stall:.1f} s" if announcement else "not announced in 70 s"
-verdict(announcement and stall <= 30, f"the load took {load:.0f} s; {saved} of {EPOCHS} epochs were saved at the kill; the next was {outcome}")
+verdict(
+    announcement and stall <= 30,
+    f"the load took {load:.0f} s; {saved} of {EPOCHS} epochs were saved at the kill; the next was {outcome}",
+)

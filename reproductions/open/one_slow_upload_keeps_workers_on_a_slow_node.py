@@ -2,9 +2,10 @@
 # Runs only when named.
 """While any client sends a body slowly, its node reports no round trips, so the cluster never leaves that node behind.
 
-One client with `read.token` sends bulk look-ups of 36 KB to a follower, each over one second. The follower's links to the
-other two nodes then gain 200 ms each way. A producer sends small batches to the leader. Without that client, the follower
-loses its workers within seconds, and no batch is refused. The figure is of the 15 s that begin 30 s after the fault.
+One client with `read.token` sends bulk look-ups of 36 KB to a follower, each over one second. The follower's links to
+the other two nodes then gain 200 ms each way. A producer sends small batches to the leader. Without that client, the
+follower loses its workers within seconds, and no batch is refused. The figure is of the 15 s that begin 30 s after the
+fault.
 
 `--producer` has the slow client send batches instead, and counts from 10 s after the fault. `--control` leaves it out.
 """
@@ -48,7 +49,9 @@ with Cuttable(3, "--workers", "3") as cluster:
     counted_from, refused, behind = time.time() + (10 if is_producer else 30), 0, 0
     while time.time() < counted_from + 15:
         rows = csv((random.randrange(10**5), random.randrange(10**5), 1) for _ in range(50))
-        code, _ = cluster.request(leader, "PUT", f"/v1/inputs/links/batches/live/{next(cluster.sequence)}", rows, "write")
+        code, _ = cluster.request(
+            leader, "PUT", f"/v1/inputs/links/batches/live/{next(cluster.sequence)}", rows, "write"
+        )
         status = cluster.status(leader)
         if time.time() > counted_from:
             refused += code != 200
@@ -58,5 +61,5 @@ with Cuttable(3, "--workers", "3") as cluster:
 
 verdict(
     not refused and behind <= 1,
-    f"up to {behind} closed epochs were waiting, {refused} batches were refused, and the slow node has {workers} workers",
+    f"up to {behind} closed epochs were waiting, {refused} batches were refused, and the slow node has {workers} workers",  # noqa: E501
 )

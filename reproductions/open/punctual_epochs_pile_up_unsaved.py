@@ -4,9 +4,9 @@
 
 Promise 5: when faults stop and a majority is reachable, stalled epochs complete within 30 s.
 
-Three nodes share 100 Mbit/s. There is one worker, so only input and checkpoints use that link. A producer waits for each
-announcement before it sends more, so the cluster is never behind. Each save is longer than the last. Once 45 s of work
-is unsaved, or after 120 s, the worker's node is killed and an empty epoch is closed.
+Three nodes share 100 Mbit/s. There is one worker, so only input and checkpoints use that link. A producer waits for
+each announcement before it sends more, so the cluster is never behind. Each save is longer than the last. Once 45 s of
+work is unsaved, or after 120 s, the worker's node is killed and an empty epoch is closed.
 
 With --control the link has no limit. Needs root, unshare, ip and tc, and 6 GiB of memory.
 """

@@ -2,9 +2,9 @@
 # Runs only when named.
 """A cluster with a small graph and an archive takes 80 s of steady changes. It is restored, and `form` reports success
 within seconds. But the new cluster has yet to compute all the input since the last backup, which by default is up to an
-hour's, and it saves nothing on the way. It is ready by `/readyz`, but answers no look-up and announces nothing.
-Its node is restarted after 20 s, which begins the replay again. An epoch that closed at once is then still not announced
-30 s after the node is back.
+hour's, and it saves nothing on the way. It is ready by `/readyz`, but answers no look-up and announces nothing. Its
+node is restarted after 20 s, which begins the replay again. An epoch that closed at once is then still not announced 30
+s after the node is back.
 
 With --control, the archive has a backup every 5 s.
 """
@@ -24,7 +24,10 @@ random = numpy.random.default_rng(1)
 
 
 def send(site, ends, delta):
-    table, body = pyarrow.table({"from": ends[0], "to": ends[1], "delta": numpy.full(len(ends[0]), delta)}), io.BytesIO()
+    table, body = (
+        pyarrow.table({"from": ends[0], "to": ends[1], "delta": numpy.full(len(ends[0]), delta)}),
+        io.BytesIO(),
+    )
     with pyarrow.ipc.new_stream(body, table.schema) as stream:
         stream.write_table(table)
     path = f"/v1/inputs/links/batches/steady/{next(site.sequence)}"
@@ -60,7 +63,12 @@ with tempfile.TemporaryDirectory() as folder:
         epoch = new.status()["open_epoch"]
         new.insist("POST", f"/v1/epochs/{epoch}/close")
         time.sleep(20)
-        print("after 20 s, /readyz says", new.request(0, "GET", "/readyz")[0], "and the checkpoint is", new.status()["checkpoint"])
+        print(
+            "after 20 s, /readyz says",
+            new.request(0, "GET", "/readyz")[0],
+            "and the checkpoint is",
+            new.status()["checkpoint"],
+        )
         new.kill(0)
         new.start(0)
         announcement, seconds = new.finish(epoch, 45)

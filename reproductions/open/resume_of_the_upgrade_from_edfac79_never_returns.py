@@ -2,9 +2,9 @@
 # Runs only when named.
 """With tokens, `resume` during the trial after edfac79 calls the upgrade off, but hangs and never says so.
 
-A cluster of edfac79 with credentials and 800,000 links is handed over to today's program, and `resume` is run as the new
-nodes start. It must succeed, or leave the upgrade alone. It needs the program of edfac79, in TIDEWATER_RELEASED or in
-`edfac79/` beside today's.
+A cluster of edfac79 with credentials and 800,000 links is handed over to today's program, and `resume` is run as the
+new nodes start. It must succeed, or leave the upgrade alone. It needs the program of edfac79, in TIDEWATER_RELEASED or
+in `edfac79/` beside today's.
 
 `--control` uses a cluster without credentials.
 """
@@ -31,4 +31,7 @@ with Site(3, "--epoch-every", "manual", "--workers", 4, program=released(), secu
     code, said = site.command("resume", site.dir, program=product(), timeout=45)
     if within(15, lambda: all(it.poll() for it in site.processes.values())) is None:
         cannot_tell("the trial had passed before `resume` came")
-    verdict(code == 0, f"the upgrade was called off, and `resume` {'had not ended after 45 s' if code is None else f'said: {said}'}")
+    verdict(
+        code == 0,
+        f"the upgrade was called off, and `resume` {'had not ended after 45 s' if code is None else f'said: {said}'}",
+    )

@@ -3,14 +3,13 @@
 """A rolling upgrade, done as docs/upgrades.md says and with no fault, stops all announcements for good.
 
 Three nodes with one replica hold a state that fits on a bare majority, but not on one node, as the sizing rules allow.
-A producer sends 20,000 changes a second. The nodes are restarted in the printed order with a build of the same code.
-At the second restart the old build has too few nodes to compute. If the checkpoint then covers every announced epoch,
-as it does for much of each second under this load, the new build has no epoch to match, and neither build ever announces.
+A producer sends 20,000 changes a second. The nodes are restarted in the printed order with a build of the same code. At
+the second restart the old build has too few nodes to compute. If the checkpoint then covers every announced epoch, as
+it does for much of each second under this load, the new build has no epoch to match, and neither build ever announces.
 
-The second restart is timed for such a moment. `--untimed` leaves that to chance. `--crash` gives the nodes ample memory,
-and kills the last old node at that restart instead, which leaves a majority that all runs the new build.
-`--control` gives the nodes ample memory and kills none.
-"""
+The second restart is timed for such a moment. `--untimed` leaves that to chance. `--crash` gives the nodes ample
+memory, and kills the last old node at that restart instead, which leaves a majority that all runs the new build.
+`--control` gives the nodes ample memory and kills none. """
 
 import json
 import os
@@ -57,7 +56,9 @@ with Site(3, "--workers", 6, "--keep", "0s") as site:
     new, producer = site.other_build(), threading.Thread(target=produce, args=[site], daemon=True)
     producer.start()
     try:
-        within(60, lambda: time.sleep(0.5) or is_full.is_set() or (fullness(site) > 0.8 if TIGHT else len(links) > 400_000))
+        within(
+            60, lambda: time.sleep(0.5) or is_full.is_set() or (fullness(site) > 0.8 if TIGHT else len(links) > 400_000)
+        )
         is_full.set()
         share = sum(time.sleep(0.07) or is_all_saved(site) for _ in range(100))
         reply = json.loads(site.must("upgrade", "--rolling", "--json", site.dir, program=new))

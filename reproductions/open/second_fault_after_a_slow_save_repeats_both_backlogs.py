@@ -5,9 +5,9 @@
 Promise 5: when faults stop and a majority is reachable, stalled epochs complete within 30 s.
 
 Three nodes share 75 Mbit/s. There is one worker, so only input and checkpoints use that link. Once 15 s of work is
-unsaved, the worker's node is killed and started again. The first figure is the time until a batch is taken and its epoch
-announced: the replay, and any wait for the save. The producer goes on for up to 90 s, and the worker's node is killed again.
-The second figure is the time until an empty epoch is announced.
+unsaved, the worker's node is killed and started again. The first figure is the time until a batch is taken and its
+epoch announced: the replay, and any wait for the save. The producer goes on for up to 90 s, and the worker's node is
+killed again. The second figure is the time until an empty epoch is announced.
 
 With --control the link has no limit. Needs root, unshare, ip and tc, and 6 GiB of memory.
 """
@@ -48,4 +48,7 @@ with Cluster(3, "--workers", 1, "--ids", "text", environment={"TIDEWATER_MEMORY"
     produce(90, most_unsaved=48)
     second = crash(then_sends=False)
 
-verdict(max(first, second) <= 30, f"new input was announced {first:.1f} s after the first fault, and an empty epoch {second:.1f} s after the second")
+verdict(
+    max(first, second) <= 30,
+    f"new input was announced {first:.1f} s after the first fault, and an empty epoch {second:.1f} s after the second",
+)

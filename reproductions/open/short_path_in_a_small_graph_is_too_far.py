@@ -4,9 +4,9 @@
 
 P96 and P97: a search gets `422` only once it has read a million links or gone about 4,000 deep.
 
-Two merchants have 270,000 customers each, and one customer in common. The path from a customer of one to a customer of the
-other has four links. The search reads each merchant's first links again and again, with a growing allowance, and is charged
-for every repeat, so it uses up its million before it has seen 600,000 different links.
+Two merchants have 270,000 customers each, and one customer in common. The path from a customer of one to a customer of
+the other has four links. The search reads each merchant's first links again and again, with a growing allowance, and is
+charged for every repeat, so it uses up its million before it has seen 600,000 different links.
 
 With --control each merchant has 60,000 customers.
 """

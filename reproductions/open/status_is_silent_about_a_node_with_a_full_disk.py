@@ -50,4 +50,7 @@ with SmallVolume(3, "--workers", 3) as cluster:
     said = run(cluster.binary, "status", "--to", cluster.addresses)
     print(said)
     is_sound, warns = is_ready(), bool(re.search(r"(?i)warning|full|not ready|unready|failed|rebuild|2 of 3", said))
-verdict(is_sound != warns, f"node 1 is {'ready' if is_sound else 'full and unready'}, and status {'warns' if warns else 'has no warning'}")
+verdict(
+    is_sound != warns,
+    f"node 1 is {'ready' if is_sound else 'full and unready'}, and status {'warns' if warns else 'has no warning'}",
+)

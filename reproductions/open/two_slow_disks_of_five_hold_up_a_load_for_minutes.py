@@ -2,8 +2,8 @@
 # Runs only when named.
 """Sends 4M links to five nodes, makes every sync of two followers take 1.4 s, and closes the epoch.
 
-The other three are a sound majority, and the epoch is computed within seconds. But it is a bulk load, so it is announced
-only once it is saved, and each chunk waits for four disks. With --control the two nodes are killed instead.
+The other three are a sound majority, and the epoch is computed within seconds. But it is a bulk load, so it is
+announced only once it is saved, and each chunk waits for four disks. With --control the two nodes are killed instead.
 """
 
 import random

@@ -43,7 +43,8 @@ impl Target {
     /// A client for a node's probes, which need no token. Another cluster's node refuses them.
     pub(crate) fn prober_of(config: &Config, address: String) -> Result<Client> {
         let ca = config.tokens.as_ref().map(|_| read(&config.dir.join("ca.pem"))).transpose()?;
-        let name = Some(config.name.clone());
+        // Nodes read the file as they start, and a salvage may have replaced it since.
+        let name = Some(Config::load(&config.path())?.name);
         let options = Options { ca: ca.map(String::into_bytes), name, ..Options::default() };
         Ok(Client::with_options([address], options)?)
     }
