@@ -35,7 +35,8 @@ with running_broker() as broker, Cluster() as live:
         topic.connectors.append(subprocess.Popen([live.binary, "kafka", *flags], stderr=subprocess.DEVNULL))
         time.sleep(12)
         live.put("account,value\n1,true\n", "flags")
-        has_ended = lambda: time.sleep(0.5) or first.poll() or topic.read(".alerts")
+        def has_ended():
+            return time.sleep(0.5) or first.poll() or topic.read(".alerts")
         seconds = within(35, has_ended)
         print("the live connector last said:", topic.log.read_text().splitlines()[-1])
         verdict(

@@ -44,7 +44,8 @@ with running_broker() as broker, Cluster() as live:
     changes = {it["epoch"]: it["changes"] for it in published}
     if sorted(changes) != list(range(len(changes))):
         cannot_tell("an epoch was not published")
-    truth = lambda it: [sum(changes[epoch] for epoch in range(it["epoch"] + 1))]
+    def truth(it):
+        return [sum(changes[epoch] for epoch in range(it["epoch"] + 1))]
     wrong = [(it["epoch"], it["offsets"], truth(it)) for it in published if it["offsets"] not in (None, truth(it))]
     print("(epoch, published, true):", wrong[:6])
     nulls = sum(it["offsets"] is None for it in published)
