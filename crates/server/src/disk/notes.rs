@@ -18,9 +18,8 @@ pub(crate) fn note_run(folder: &Path, settings: &str) {
     fs::remove_file(folder.join(VOUCHED)).ok();
     if settings_of(folder).as_deref() != Some(settings) {
         fs::remove_file(folder.join(SETTINGS)).ok();
+        durable::replace_private(&folder.join(SETTINGS), settings).ok();
     }
-    // Writing it afresh also gives it the folder's present permissions.
-    durable::replace_private(&folder.join(SETTINGS), settings).ok();
 }
 
 pub(crate) fn settings_of(folder: &Path) -> Option<String> {
