@@ -2,8 +2,10 @@
 
 import random
 import signal
+import socket
 from concurrent.futures import ThreadPoolExecutor
 
+import tidewater
 from test_python_processes import in_children
 
 BATCHES = 1500
@@ -41,3 +43,20 @@ def test_an_interrupted_batch_gives_its_id_and_counts_once_when_sent_again(start
     # The test runner has its own use for this process's alarm.
     assert in_children(1, send_all) == [{0}]
     assert client.wait_for(0).changes == BATCHES + 1
+
+
+def test_a_handlers_timeout_is_not_taken_for_the_networks():
+    def time_out(*_):
+        raise TimeoutError("my own")
+
+    def wait_for_silent_node(_):
+        signal.signal(signal.SIGALRM, time_out)
+        with socket.create_server(("127.0.0.1", 0)) as silent:
+            client = tidewater.Client(f"127.0.0.1:{silent.getsockname()[1]}", stall_timeout=10)
+            try:
+                signal.setitimer(signal.ITIMER_REAL, 0.5)
+                client.send([(1, 2, 1)])
+            except (TimeoutError, tidewater.Error) as error:
+                return str(error)
+
+    assert in_children(1, wait_for_silent_node) == ["my own"]

@@ -75,3 +75,16 @@ def test_a_cell_that_is_run_again_finds_the_data_in_its_folder(tmp_path):
     assert not processes_using(tmp_path)
     with pytest.raises(tidewater.Error, match="did not start: --nodes differs"):
         cell(nodes=2)
+
+
+def test_a_folders_first_client_keeps_its_cluster_when_a_second_has_come_and_gone(tmp_path):
+    def start():
+        return tidewater.local(tmp_path / "rings", program=PROGRAM, nodes=1, workers=2, epoch_every="manual")
+
+    first = start()
+    start().close(0)
+    gc.collect()
+    assert processes_using(tmp_path) and first.status()["open_epoch"] == 1
+    del first
+    gc.collect()
+    assert not processes_using(tmp_path)

@@ -29,8 +29,10 @@ epoch = client.send(logins, input="sightings")
 # A service would go on for ever, and store each epoch and chain so that it can resume.
 alerts = next(client.alerts(epoch))
 for alert in alerts.rings.to_pylist():
+    # A ring that has lost its last flag has an alert too. A partial one is left to an analyst.
+    is_sure = alert["flagged"] and not (alert["truncated"] or alerts.loading)
     for account in sorted(alert["joined"]):
-        if account.startswith("customer:"):
+        if is_sure and account.startswith("customer:"):
             print(f"freezing {account}: {client.path_to_flagged(account, alerts.epoch)}")
     evidence = client.evidence(alert["ring"], alerts.epoch)
     Path("evidence.json").write_text(json.dumps(evidence, indent=1))

@@ -18,13 +18,12 @@ from ._batches import put
 from ._doubts import BatchId, Doubt, Doubts, SentId, sent_id
 from ._errors import Error, Refused, Rejected, Unavailable, Unknown
 from ._failover import Nodes
-from ._lists import LARGEST_PAGE, escaped, with_query
+from ._lists import LARGEST_PAGE, escaped, spelled, with_query
 from ._process import PerProcess
 from ._rows import Content, Rows, encode
 from ._session import Session
 from ._signals import is_interruption
 from ._tokens import Tokens
-from ._values import as_id
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -317,11 +316,11 @@ class Client:
 
     def path(self, start: Id, end: Id, epoch: int | None = None) -> list[Id] | None:
         """A shortest path, with both its ends, or None if they are in different rings."""
-        return self._path({"from": as_id(start), "to": as_id(end), "epoch": epoch})
+        return self._path({"from": spelled(start), "to": spelled(end), "epoch": epoch})
 
     def path_to_flagged(self, start: Id, epoch: int | None = None) -> list[Id] | None:
         """A shortest path to any flagged account, or None if the ring has none."""
-        return self._path({"from": as_id(start), "to_flagged": "true", "epoch": epoch})
+        return self._path({"from": spelled(start), "to_flagged": "true", "epoch": epoch})
 
     def _path(self, query: dict[str, object]) -> list[Id] | None:
         found = self.get(with_query("/v1/paths", **query))

@@ -33,9 +33,17 @@ COLUMNS = {
 ALERT = RING | dict.fromkeys(("flagged_members", "was", "joined", "left"), "ids") | {"truncated": "bool"}
 
 
+def spelled(account: object, name: str = "id") -> str:
+    """The text of an id that is asked about. Any other value gets the error that a node gives for a bad id."""
+    try:
+        return str(as_id(account))
+    except TypeError as error:
+        raise Rejected(400, "bad-request", f"{name}: {error}") from None
+
+
 def escaped(account: object) -> str:
     """An id as a part of a path."""
-    return quote(str(as_id(account)), safe="").replace(".", "%2E")
+    return quote(spelled(account), safe="").replace(".", "%2E")
 
 
 def with_query(path: str, **parameters: object) -> str:
@@ -66,7 +74,8 @@ def lookup(nodes: Nodes, accounts: Iterable[int | str], epoch: int | None) -> pa
         raise TypeError("give `lookup` a list of accounts, or one column of a table")
     # A column's own conversion is far quicker than iterating over it.
     ways = (getattr(accounts, name, None) for name in ("to_pylist", "to_list", "tolist"))
-    ids = [str(as_id(it)) for it in next(filter(None, ways), lambda: list(accounts))()]
+    values = next(filter(None, ways), lambda: list(accounts))()
+    ids = [spelled(value, f"accounts[{place}]") for place, value in enumerate(values)]
     first = page(0)
     with ThreadPoolExecutor(LOOKUPS_AT_A_TIME) as pool:
         return pa.concat_tables([first, *pool.map(page, range(LARGEST_PAGE, len(ids), LARGEST_PAGE))])

@@ -11,7 +11,6 @@ import shutil
 import subprocess
 import tempfile
 import weakref
-from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -21,8 +20,8 @@ from ._errors import Error
 
 #: The clusters that this process has started and not stopped, by the process id of `up`.
 _running: dict[int, tuple[subprocess.Popen[bytes], Path | None]] = {}
-#: How many clients each folder has. They outlast a restart of its cluster.
-_clients: Counter[Path] = Counter()
+#: For each client that something refers to, by the process that it began with, the one that now serves it.
+_served_by: dict[int, int] = {}
 
 
 class LocalCluster(Client):
@@ -36,8 +35,8 @@ class LocalCluster(Client):
         self.folder = folder
         self._process = process
         # An iterator can outlive its client, but not these.
-        _clients[folder] += 1
-        weakref.finalize(self._nodes, _stop_unless_used, process, folder)
+        weakref.finalize(self._nodes, _stop_unless_used, process)
+        _served_by[process] = process
 
     def stop(self) -> None:
         """Stop every node. In any process but the one that started them, this does nothing."""
@@ -71,8 +70,9 @@ def local(
     """
     place = None if folder is None else Path(folder).expanduser().resolve()
     # A notebook's cell may be run again while its last result is still referred to.
-    if place:
-        _stop_in(place)
+    earlier = [process for process, (_, its_place) in _running.copy().items() if place and place == its_place]
+    for process in earlier:
+        _stop(process)
     kinds = kinds if isinstance(kinds, str) else ",".join(kinds)
     flags = {"nodes": nodes, "workers": workers, "epoch-every": epoch_every, "ids": ids, "kinds": kinds or None}
     command = [os.fspath(program or _installed_program()), "up", "--json", "--supervised"]
@@ -82,7 +82,7 @@ def local(
         # In a session of its own, it does not get the Ctrl-C that interrupts a cell.
         pipe = subprocess.PIPE
         up = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=errors, start_new_session=True)
-        _running[up.pid] = up, None
+        _running[up.pid] = up, place
         try:
             if not (up.stdout and (line := up.stdout.readline())):
                 up.wait()
@@ -90,8 +90,7 @@ def local(
                 raise Error(f"the cluster did not start: {errors.read().strip().removeprefix('error: ')}")
             ready = json.loads(line)
             client = LocalCluster(up.pid, ready["http"], Path(ready["dir"]))
-            # Only now, or an earlier client that went meanwhile would have stopped it.
-            _running[up.pid] = up, place
+            _served_by.update({it: up.pid for it, process in _served_by.copy().items() if process in earlier})
             return client
         except BaseException:
             _stop(up.pid)
@@ -114,18 +113,9 @@ def _stop(process: int) -> None:
         cluster[0].communicate()
 
 
-def _stop_in(folder: Path) -> None:
-    for process, (_, place) in _running.copy().items():
-        if place == folder:
-            _stop(process)
-
-
-def _stop_unless_used(process: int, folder: Path) -> None:
-    _clients[folder] -= 1
-    if _clients[folder] <= 0:
-        del _clients[folder]
+def _stop_unless_used(client: int) -> None:
+    if (process := _served_by.pop(client, client)) not in _served_by.values():
         _stop(process)
-        _stop_in(folder)
 
 
 def _let_go() -> None:
@@ -134,7 +124,6 @@ def _let_go() -> None:
         if up.stdin:
             up.stdin.close()
     _running.clear()
-    _clients.clear()
 
 
 if hasattr(os, "register_at_fork"):
