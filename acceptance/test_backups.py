@@ -238,8 +238,8 @@ def small_disks():
     """Gives each node of a site about 40 MB for fragments."""
     mounted = []
 
-    def mount(site):
-        for node in range(3):
+    def mount(site, nodes=(0, 1, 2)):
+        for node in nodes:
             (data := site.folder / f"data-{node}").mkdir()
             if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=180m", "tmpfs", data], check=False).returncode:
                 pytest.skip("only root can mount a small disk")
@@ -271,6 +271,19 @@ def test_a_long_outage_leaves_a_gap_rather_than_fill_the_disks_and_the_gap_is_re
     assert "has a gap after epoch 1" in refusal_of(new.begin_restore(s3.url, time_of(during[-1])))
     new.restore(s3.url, before[0], time_of(before[0]))
     sites(empty=True).restore(s3.url, after[0], time_of(after[0]))
+
+
+def test_an_outage_leaves_a_gap_before_it_fills_the_smallest_disk(sites, s3, small_disks):
+    # The keeper is the first node that does not lead, and so is never this one.
+    old = sites("--archive", s3.url, prepare=lambda site: small_disks(site, [2]))
+    s3.kill()
+    eventually(lambda: old.metric("archive_lag_seconds") >= 10)
+    client, room = old.client(), old.metric("disk_room_bytes", 2)
+    noise = [(random.getrandbits(63), random.getrandbits(63)) for _ in range(10)] * 2000
+    while old.metric("archive_gaps") == 0 and old.metric("disk_room_bytes", 2) > room / 4:
+        client.close(client.send([(*link, delta) for link in noise for delta in (1, -1)]))
+    old.pass_epochs(PAST_A_CHECKPOINT)
+    eventually(lambda: old.metric("archive_gaps"), 30)
 
 
 def test_an_archive_that_lacks_a_file_is_refused_and_not_restored_to_an_earlier_epoch(sites, folder):

@@ -195,6 +195,39 @@ def test_without_the_checkpoint_epochs_say_loading_and_no_clearing_comes_before_
     assert not client.wait_for(epoch).loading
 
 
+def test_a_salvage_falls_back_on_the_checkpoint_of_nodes_that_stopped_earlier(sites, tmp_path):
+    def pass_a_checkpoint():
+        eventually(lambda: all(node["state"] == "up" for node in old.status()["nodes"]))
+        history = old.pass_epochs(PAST_A_CHECKPOINT)
+        eventually(lambda: (old.status()["checkpoint"] or {"epoch": -1})["epoch"] >= history[0].epoch)
+        old.stop()
+        return history
+
+    old = sites(nodes=5)
+    history = pass_a_checkpoint()
+    earlier = [shutil.copytree(old.folder / f"data-{node}", tmp_path / f"earlier-{node}") for node in range(4)]
+    old.start_all()
+    history += pass_a_checkpoint()
+    new, report = salvaged(sites, [*earlier, old.folder / "data-4"], epoch_every="manual")
+    assert report["checkpoint_epoch"] < PAST_A_CHECKPOINT < report["missing_through_epoch"]
+    [resent] = new.pass_epochs(1)
+    assert resent.digest == history[resent.epoch].digest
+
+
+def test_add_node_is_refused_just_after_a_member_has_crashed(sites):
+    site = sites()
+    eventually(lambda: all(node["state"] == "up" for node in site.status()["nodes"]))
+    site.kill(crashed := 1 if site.status()["leader"] == 2 else 2)
+    assert f"node {crashed}" in run("add-node", site.folder, f"127.0.0.1:{site.port + 8}", "--no-wait").stderr
+
+
+def test_grow_drops_tokens_only_if_it_is_told_to(sites, tmp_path):
+    (old := sites(nodes=1, secure=True)).stop()
+    grow = ["grow", old.folder, old.folder / "data-0", tmp_path / "new", "--nodes", "3"]
+    assert "has tokens" in run(*grow).stderr
+    must(*grow, "--insecure")
+
+
 def test_grow_keeps_the_settings_and_the_votes(sites, tmp_path):
     last = send(old := sites(*FLAGS, nodes=1), [0, 1, 2])
     old.ask("/v1/epochs/3/close?part=0/2", {})

@@ -153,6 +153,8 @@ pub(crate) const SHORTEST_TRACED_WAIT: Duration = Duration::from_micros(300);
 /// A week of history answers "last Tuesday", and an hour of input is replayed in minutes.
 pub(crate) const USUAL_ARCHIVE_KEEP: Duration = Duration::from_secs(8 * 24 * 3600);
 pub(crate) const USUAL_BACKUP_EVERY: Duration = Duration::from_secs(3600);
+/// How often a request to add nodes looks whether the members have shown that they are there.
+pub(crate) const LOOK_FOR_MEMBERS_EVERY: Duration = Duration::from_millis(100);
 /// How often a node looks for something to copy, while anything is being copied.
 pub(crate) const LOOK_FOR_COPIES_EVERY: Duration = Duration::from_millis(100);
 /// A backup begins no blob this shortly before a close is expected, so that those in hand are done by then.

@@ -461,6 +461,11 @@ impl State {
         self.runs.start_of(node)
     }
 
+    /// Whether the log records that `node` has the entry `index` on its disk. A slow node may go unrecorded.
+    pub fn is_known_to_have(&self, node: NodeId, index: u64) -> bool {
+        self.synced_by(node).index >= index
+    }
+
     pub(crate) fn synced_by(&self, node: NodeId) -> Position {
         self.runs.synced_by(node)
     }

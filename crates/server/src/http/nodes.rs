@@ -6,12 +6,14 @@ use axum::Json;
 use axum::extract::State;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_cluster::ledger::{MAX_NODES, Resize};
+use tidewater_cluster::ledger::{Ledger, MAX_NODES, Resize};
 use tidewater_cluster::{NodeId, Reply};
+use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
 use super::api::Api;
 use crate::problem::Problem;
+use crate::timings::LOOK_FOR_MEMBERS_EVERY;
 use crate::{Address, Committed};
 
 /// Nodes to add and to remove.
@@ -69,8 +71,36 @@ pub(super) async fn change(
         add: add.iter().map(|node| (NodeId(node.id), node.address.to_string())).collect(),
         remove: remove.into_iter().map(NodeId).collect(),
     };
+    if !resize.add.is_empty() {
+        call_roll(&api, &resize.remove).await?;
+    }
     match api.gateway.request(move |node, now| node.resize(resize, now)).await? {
         Reply::Resizing(known) => Ok(Json(Begun { begun: true, committed: Committed(known) })),
         other => unreachable!("a change of nodes was answered with {other:?}"),
+    }
+}
+
+/// A growth is judged by which members are reachable, and one that has just crashed still counts as that. So
+/// this waits until enough of them have stored a new entry, or until any that is dead must have been missed.
+async fn call_roll(api: &Api, leaving: &[NodeId]) -> Result<(), Problem> {
+    let mut settings = tidewater_cluster::Config::new(NodeId(0), 1, 1);
+    api.config.timing.apply_to(&mut settings);
+    let mut began = None;
+    loop {
+        api.gateway.request(|node, now| node.ask_ledger(Ledger::catch_up, now)).await?;
+        let (leaving, since) = (leaving.to_vec(), began.map(|(index, _)| index));
+        let look = api.gateway.events.read(move |node| {
+            let (ledger, state) = (node.ledger(), node.ledger().state());
+            let since = since.unwrap_or(state.applied());
+            let is_silent = |it| !state.is_known_to_have(it, since) && !leaving.contains(&it);
+            let silent = state.membership().unsafe_to_grow_without(is_silent).unwrap_or_default();
+            (since, silent.into_iter().any(|it| ledger.reaches(it)))
+        });
+        let (index, is_in_doubt) = look.await.ok_or_else(Problem::stopping)?;
+        let (_, time) = began.get_or_insert((index, Instant::now()));
+        if !is_in_doubt || time.elapsed() > 2 * settings.failure_timeout {
+            return Ok(());
+        }
+        sleep(LOOK_FOR_MEMBERS_EVERY).await;
     }
 }

@@ -48,18 +48,22 @@ impl Grow {
             timing,
             ref archive,
             ref ids,
+            ref tokens,
             workers: _,
             // These belong to the old machine.
             format: _,
             name: _,
             replicas: _,
             insecure: _,
-            tokens: _,
             initial_nodes: _,
             committed: _,
             nodes: _,
             dir: _,
         } = old;
+        ensure!(
+            tokens.is_none() || !layout.hosts.is_empty() || layout.insecure,
+            "the cluster has tokens, and one of --nodes has none; use --hosts, or add --insecure"
+        );
         layout.epoch_every.get_or_insert(epoch_every);
         layout.keep = layout.keep.or(keep);
         layout.keep_bytes = layout.keep_bytes.or(keep_bytes.map(bytesize::ByteSize));

@@ -1,6 +1,6 @@
 //! A backup of a job of one's own, restored by the same build and by others.
 
-use crate::job::Version::{self, Doubled, First, Mended};
+use crate::job::Version::{self, Clocked, Doubled, First, Mended};
 use crate::job::{POISON, digests};
 use crate::site::{Running, Site, wait_until};
 
@@ -13,6 +13,19 @@ pub fn restore(version: Version, flags: &str) -> (Site, Vec<Running>) {
     let nodes = site.start(version);
     site.run(version, &format!("form c --from {flags}"));
     (site, nodes)
+}
+
+fn site_with_an_archive() -> Site {
+    let site = Site::new();
+    let settings = site.dir().join("c/cluster.toml");
+    let archive = format!("[archive]\nurl = '{}'\n", store_of(&site));
+    std::fs::write(&settings, std::fs::read_to_string(&settings).unwrap() + &archive).unwrap();
+    site
+}
+
+fn pay_and_archive(site: &Site, epoch: u64, cents: u64) {
+    site.pay(epoch, cents);
+    wait_until("it is archived", || site.status()["archive"]["epoch"] == epoch);
 }
 
 #[test]
@@ -38,10 +51,7 @@ fn another_build_restores_a_backup_but_halts_if_it_gives_other_digests() {
 
 #[test]
 fn an_archive_goes_on_through_a_job_change_and_gives_each_build_its_own_epochs() {
-    let old = Site::new();
-    let settings = old.dir().join("c/cluster.toml");
-    let archive = format!("[archive]\nurl = '{}'\n", store_of(&old));
-    std::fs::write(&settings, std::fs::read_to_string(&settings).unwrap() + &archive).unwrap();
+    let old = site_with_an_archive();
     let nodes = old.form(First);
     let has_backup = || old.status()["archive"]["backup_age_seconds"].is_u64();
     old.send_payment(0, 5);
@@ -59,4 +69,50 @@ fn an_archive_goes_on_through_a_job_change_and_gives_each_build_its_own_epochs()
     let (after, _nodes) = restore(Doubled, &store_of(&old));
     after.pay(2, 1);
     assert_eq!(after.digests(3), digests(&[5, 14, 2]));
+}
+
+#[test]
+fn a_restore_knows_of_a_history_that_began_after_its_backup() {
+    let old = site_with_an_archive();
+    let mut nodes = old.form(Clocked);
+    pay_and_archive(&old, 0, 5);
+    nodes.pop();
+    wait_until("the job has halted", || old.status()["job_failure"].is_object());
+    old.run(Mended, "change-job c --keep-open");
+    drop(nodes);
+    let _nodes = old.start(Mended);
+    pay_and_archive(&old, 1, 7);
+
+    let (new, _nodes) = restore(Mended, &store_of(&old));
+    new.pay(2, 1);
+    assert_eq!(new.digests_from(2, 1), digests(&[5, 7, 1])[2..]);
+}
+
+#[test]
+fn a_change_of_build_that_is_undone_before_its_backup_counts_a_gap_and_brings_a_backup() {
+    let old = site_with_an_archive();
+    let mut nodes = old.form(First);
+    pay_and_archive(&old, 0, 5);
+    let [store, away] = ["store", "away"].map(|name| old.dir().join(name));
+    nodes.clear();
+    std::fs::rename(&store, &away).unwrap();
+    std::fs::write(&store, "").unwrap();
+    nodes = old.start(First);
+    for (epoch, version) in [(1, Mended), (2, First)] {
+        old.wait_until_ready();
+        old.run(version, "change-job c --keep-open");
+        nodes.clear();
+        nodes = old.start(version);
+        old.pay(epoch, 7);
+        old.digests_from(epoch, 1);
+    }
+    nodes.clear();
+    std::fs::remove_file(&store).unwrap();
+    std::fs::rename(&away, &store).unwrap();
+    let _nodes = old.start(First);
+    wait_until("a gap is counted", || old.status()["archive"]["gaps"] == 1);
+    pay_and_archive(&old, 3, 1);
+
+    let (new, _nodes) = restore(First, &store_of(&old));
+    assert_eq!(new.digests_from(3, 1), digests(&[5, 7, 7, 1])[3..]);
 }
