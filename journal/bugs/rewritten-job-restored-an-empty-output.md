@@ -1,0 +1,15 @@
+# A backup that a job's rewrite restored had an empty output
+
+**Fixed,** by reading only.
+
+An independent test of jobs backed up a job of streams just after a checkpoint, and restored it with a rewrite that has
+collections. The restored epoch had no rows, with `200`.
+
+**Cause.** Another build answered from the restored epoch on, even if the checkpoint covered that. A `predecessor` fills
+the collections only at the first close.
+
+**Fix.** Another build of a job with collections answers only for the epochs after the checkpoint.
+
+**Cost.** If the checkpoint is of the restored epoch, such a build answers from the next one on.
+
+**Tests.** None yet, and the finder's script has not been run again.
