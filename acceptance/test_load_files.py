@@ -160,3 +160,11 @@ def test_a_file_of_a_kind_that_is_not_read_is_called_by_its_name(node):
 def test_a_list_of_loaded_rings_says_when_it_is_cut_short(node):
     node.load(node.write("a.csv", "from,to\n1,2\n3,4\n"))
     assert [b"there are more" in node.run("rings", "--limit", limit).stderr for limit in "12"] == [True, False]
+
+
+def test_tabs_and_padding_do_not_become_part_of_text_ids(text_node):
+    for text in "\taccount\n0\tann\n", "account\t\nbob\t\n", "account, value \ncy, true \n":
+        text_node.load(text_node.write("a.csv", text), "--input", "flags")
+    for text in " account, value\n dan, true\n", "account | value\ndan | true\n":
+        text_node.refuse("may be padding", text_node.write("a.csv", text), "--input", "flags")
+    assert text_node.rows("flags") == [("ann", True), ("bob", True), ("cy", True)]

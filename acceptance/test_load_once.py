@@ -3,6 +3,7 @@
 import gzip
 import json
 import random
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -12,7 +13,7 @@ from urllib.parse import parse_qs, urlencode, urlsplit
 
 import pytest
 import urllib3
-from loader import Loader
+from loader import PROGRAM, Loader
 
 EPOCHS_THAT_FORGET = 305
 
@@ -187,3 +188,25 @@ def test_a_load_that_is_refused_until_its_epoch_closes_closes_it(node):
     ):
         assert "epoch 1 is final, with all 1 rows" in node.load(node.write("a.csv", links([0])))
     assert node.client.wait_for(0).loading
+
+
+@pytest.mark.parametrize("other", ["voter", "replay", "abandoned replay"])
+def test_a_load_closes_no_epoch_that_another_producer_is_filling(node, other):
+    workload = b"epoch,from,to,delta\n0,1,2,1\n1,2,3,1\n1,3,4,1\nend\n"
+    if other == "voter":
+        node.finish()
+        node.request("POST", "/v1/epochs/1/close?part=0/2")
+    else:
+        assert b"epoch 1 stays open" in node.run("replay", "-", pipe=workload[:-12]).stderr
+    words = [PROGRAM, "load", node.write("a.csv", "account\n1\n"), "--input", "flags", "--to", node.address]
+    with subprocess.Popen(words, cwd=node.folder, stderr=subprocess.PIPE) as load:
+        assert any(b"waiting for epoch 1 to close" in line for line in load.stderr)
+        assert node.client.status()["open_epoch"] == 1
+        if other == "voter":
+            node.request("POST", "/v1/epochs/1/close?part=1/2")
+        elif other == "replay":
+            assert node.run("replay", "-", pipe=workload).returncode == 0 and node.client.ring(1, 1).size == 4
+        else:
+            node.load("--abandon")
+        assert load.wait() == 0
+    assert "epoch 2 is final" in node.load(node.write("b.csv", links([7])))

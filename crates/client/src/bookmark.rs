@@ -23,6 +23,10 @@ pub(crate) struct Page {
 }
 
 impl Bookmark {
+    /// While a name begins with this and ends with `@links`, a `replay` is unfinished, and `load` leaves
+    /// the closing of epochs to it.
+    pub const REPLAYING: &str = "workload-unfinished-";
+
     /// What replaces this version with `value`.
     #[must_use]
     pub fn next(&self, value: String) -> Self {

@@ -13,6 +13,7 @@
 mod arrow;
 mod batches;
 mod checked;
+mod closer;
 mod columnar;
 mod columns;
 mod defaults;
@@ -27,6 +28,7 @@ mod start;
 mod table;
 
 pub(crate) use checked::CheckedFile;
+pub(crate) use closer::Closer;
 pub(crate) use columns::Columns;
 pub(crate) use record::{Mark, Record};
 pub(crate) use sender::Sender;

@@ -59,8 +59,11 @@ pub(crate) const LASTING_SHORTAGE: Duration = Duration::from_secs(1);
 /// room sooner, and each further epoch costs it memory.
 pub(crate) const REFUSED_BEFORE_CLOSE: Duration = Duration::from_secs(10);
 
-/// How often it asks whether input is being refused, while a batch is overdue.
-pub(crate) const REFUSAL_POLL: Duration = Duration::from_secs(1);
+/// How long it waits for an epoch that other producers are filling. They may have stopped for good.
+pub(crate) const WAIT_FOR_OTHERS_CLOSE: Duration = Duration::from_secs(120);
+
+/// How often it looks at the cluster during either wait.
+pub(crate) const LOAD_POLL: Duration = Duration::from_secs(1);
 
 /// How often `backup` asks whether the nodes have finished.
 pub(crate) const BACKUP_POLL: Duration = Duration::from_millis(200);

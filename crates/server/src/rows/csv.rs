@@ -18,7 +18,8 @@ pub const END: &str = "end";
 /// As many as a spreadsheet has.
 const MAX_COLUMNS: usize = 1 << 14;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
-const SEPARATORS: &[u8] = b",;\t|";
+/// The tab is tried first, since under another it would pass for a space around a name.
+const SEPARATORS: &[u8] = b"\t,;|";
 const FILE_BUFFER_BYTES: usize = 1 << 18;
 
 pub(super) fn parse<T: Row>(body: &[u8], reading: Reading) -> Result<Records, Malformed> {
@@ -66,6 +67,8 @@ pub struct CsvReader<R> {
 pub struct CsvRow {
     record: Record,
     header: Header,
+    /// The places of the wanted names that have spaces around them, which their fields would keep.
+    padded: Vec<usize>,
 }
 
 impl<R: BufRead> CsvReader<R> {
@@ -178,7 +181,9 @@ impl CsvRow {
             }
             let mut later = names.iter().skip(1).filter(|name| !name.is_empty()).peekable();
             record.is_spaced = later.peek().is_some() && later.all(|name| name[0] == b' ');
-            return Ok(Self { record, header });
+            let places = header.positions.iter().flatten().copied();
+            let padded = places.filter(|&at| is_padded(record.field(at))).collect();
+            return Ok(Self { record, header, padded });
         }
         Err(match broken {
             _ if text.starts_with(b"{\"") || text.starts_with(b"[{") => {
@@ -216,6 +221,11 @@ impl CsvRow {
         self.header.positions[column].map_or(Value::Null, |at| Value::Text(self.record.field(at)))
     }
 
+    /// The places of the wanted fields whose spaces may only be padding, since their names have some.
+    pub fn padded_fields(&self) -> impl Iterator<Item = usize> {
+        self.padded.iter().copied().filter(|&at| is_padded(self.record.field(at)))
+    }
+
     /// How many fields it has.
     #[inline]
     pub fn fields(&self) -> usize {
@@ -250,6 +260,10 @@ impl CsvRow {
     pub fn line(&self) -> u64 {
         self.record.line()
     }
+}
+
+fn is_padded(field: &[u8]) -> bool {
+    field.trim_ascii().len() < field.len()
 }
 
 /// The next line that is not blank, with any later ones that a quoted field runs on into.

@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::blocking::block_on;
 use crate::client::{Announcement, Client};
-use crate::load::{CheckedFile, Columns, Mark, Record, Sender, Start};
+use crate::load::{CheckedFile, Closer, Columns, Mark, Record, Sender, Start};
 use crate::output::unless_reader_left;
 use crate::progress_bar::progress_bar;
 use crate::target::ids_of;
@@ -56,7 +56,7 @@ pub struct Load {
     /// With manual epochs, close them at this time, in RFC 3339, to replay history. `now` ends the replay
     #[arg(long, value_name = "TIME")]
     at: Option<String>,
-    /// End the unfinished loads of these files, or of `--input`, or else all. The rows that were sent stay applied
+    /// End the unfinished loads of these files, or of `--input`, or else all loads and replays. The rows that were sent stay applied
     #[arg(long)]
     abandon: bool,
     /// Print JSON lines: one for each file, and then the announcement
@@ -72,6 +72,9 @@ impl Load {
             client.clone().with_stall_timeout(FIRST_CONTACT_TIMEOUT).get("/healthz").await?;
             if self.files.is_empty() {
                 let input = self.input.as_deref();
+                if input.is_none() {
+                    self.abandon_replays(&client).await?;
+                }
                 return self.abandon(&client, |mark| input.is_none_or(|it| mark.is_of(it))).await;
             }
             let job = job.for_ids(&ids_of(&client).await?)?;
@@ -148,7 +151,7 @@ impl Load {
             columns,
             slice_rows,
             first_slices,
-            at: self.at.clone(),
+            closer: Closer { client: client.clone(), at: self.at.clone() },
             progress,
         };
         let (mut last_epoch, mut distinct) = (0, BTreeSet::new());
@@ -174,7 +177,7 @@ impl Load {
         // The first epoch that holds all of the load, and does not say `loading` for it.
         let epoch = if marks.is_empty() { last_epoch } else { open };
         if is_manual && epoch == open {
-            sender.close(open).await?;
+            sender.closer.see_closed(open).await?;
         }
         sender.progress.set_message("(waiting for the announcement)");
         let announcement = announcement_from(&client, epoch).await?;
@@ -202,6 +205,16 @@ impl Load {
                 );
                 self.print(json!({"abandoned": mark.path}), words)?;
             }
+        }
+        Ok(())
+    }
+
+    async fn abandon_replays(&self, client: &Client) -> Result<()> {
+        for mark in Closer::replays(client).await? {
+            client.set_bookmark(&mark.next(String::new())).await?;
+            let words =
+                format!("{}: abandoned; loads will close its epochs", mark.value.escape_debug());
+            self.print(json!({"abandoned": mark.value}), words)?;
         }
         Ok(())
     }

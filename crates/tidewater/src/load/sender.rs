@@ -3,18 +3,19 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use indicatif::ProgressBar;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, timeout};
 
 use super::checked::CheckedFile;
+use super::closer::Closer;
 use super::columns::Columns;
 use super::lane::{Fate, LANES, Lane};
 use super::record::Record;
 use crate::client::{Batch, Client};
-use crate::timing::{REFUSAL_POLL, REFUSED_BEFORE_CLOSE};
+use crate::timing::{LOAD_POLL, REFUSED_BEFORE_CLOSE};
 
 /// A file's record is written after so many batches. A run that follows a crash sends up to that many again.
 const RECORD_EVERY: u64 = 16;
@@ -27,8 +28,7 @@ pub struct Sender {
     pub slice_rows: Option<u64>,
     /// How many slices the first epoch holds.
     pub first_slices: u64,
-    /// The time at which they close.
-    pub at: Option<String>,
+    pub closer: Closer,
     /// Counts rows.
     pub progress: ProgressBar,
 }
@@ -65,7 +65,7 @@ impl Sender {
                     self.settle_oldest(&mut flight, file, record).await?;
                 }
                 if begins_slice {
-                    self.close(self.client.status().await?.open_epoch).await?;
+                    self.closer.try_close(self.client.status().await?.open_epoch).await?;
                 }
                 let sending =
                     flight.lanes[number as usize % LANES].clone().send(number, Batch::csv(batch));
@@ -78,14 +78,6 @@ impl Sender {
         }
         reading.await??;
         flight.lanes.iter().try_for_each(Lane::finish)
-    }
-
-    pub async fn close(&self, epoch: u64) -> Result<()> {
-        let closed = match &self.at {
-            Some(at) => self.client.close_at(epoch, None, at).await,
-            None => self.client.close(epoch).await,
-        };
-        closed.with_context(|| format!("cannot close epoch {epoch}"))
     }
 
     async fn settle_oldest(
@@ -117,14 +109,14 @@ impl Sender {
     async fn wait_for(&self, mut sending: JoinHandle<Result<Fate>>) -> Result<Fate> {
         let since = Instant::now();
         while self.slice_rows.is_some() {
-            if let Ok(fate) = timeout(REFUSAL_POLL, &mut sending).await {
+            if let Ok(fate) = timeout(LOAD_POLL, &mut sending).await {
                 return fate?;
             }
             if since.elapsed() >= REFUSED_BEFORE_CLOSE
                 && let Ok(Admission { open_epoch, refusing_input: Some(_) }) =
                     self.client.get_json("/v1/status").await
+                && self.closer.try_close(open_epoch).await?.is_none()
             {
-                self.close(open_epoch).await?;
                 break;
             }
         }

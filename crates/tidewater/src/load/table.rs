@@ -71,6 +71,7 @@ fn read_csv(file: impl Read, wanted: &Wanted, each: &mut impl EachRow) -> Result
             Ok(Some(())) => {
                 let row = reader.row();
                 refuse_stray_line(row)?;
+                refuse_padded_text(row, each)?;
                 each.stand_ins().retain(|it| it.fits(Value::Text(row.field(it.at))));
                 begins_with_text.get_or_insert_with(|| may_go_on(row, 0, "x", each));
                 // A number or a text may have lost a digit, and a time its zone.
@@ -90,6 +91,20 @@ fn read_csv(file: impl Read, wanted: &Wanted, each: &mut impl EachRow) -> Result
 fn may_go_on(row: &CsvRow, at: usize, more: &str, each: &impl EachRow) -> bool {
     let column = row.header().positions.iter().position(|&it| it == Some(at));
     column.is_none_or(|it| each.takes_longer(row.header(), &|it| row.value(it), it, more))
+}
+
+/// Spaces mean nothing around a number, but make a text another id.
+fn refuse_padded_text(row: &CsvRow, each: &impl EachRow) -> Result<()> {
+    for at in row.padded_fields() {
+        ensure!(
+            !may_go_on(row, at, "x", each),
+            "line {}: the spaces around `{}` may be padding, like those around its column's name; \
+             save the file without padding, or if they are part of the text, take them from the name",
+            row.line(),
+            row.field(at).escape_ascii()
+        );
+    }
+    Ok(())
 }
 
 /// Under a single column of text, any line would pass for a row.

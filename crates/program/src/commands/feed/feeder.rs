@@ -115,7 +115,7 @@ impl Feeder {
                 .await?;
         let run = Run { feeder: self, acknowledged: source.acknowledged() };
         run.feed(&mut source, lanes, Arrivals::listen(client), report).await?;
-        source.save().await
+        source.finish().await
     }
 }
 

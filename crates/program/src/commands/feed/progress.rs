@@ -51,6 +51,7 @@ pub(super) struct PartRecord {
     client: Client,
     bookmark: Bookmark,
     progress: Progress,
+    part: Part,
 }
 
 /// Whether the cluster has batches from named producers, and no record of a workload. They may be
@@ -103,11 +104,24 @@ impl Position {
 impl PartRecord {
     pub async fn read(client: Client, part: Part) -> Result<Self> {
         let bookmark = client.bookmark(&format!("{PART}{}@links", part.index())).await?;
-        Ok(Self { client, progress: bookmark.json()?.unwrap_or_default(), bookmark })
+        Ok(Self { client, progress: bookmark.json()?.unwrap_or_default(), bookmark, part })
     }
 
     pub fn progress(&self) -> Progress {
         self.progress
+    }
+
+    /// Says whether the part has more epochs to fill. It could never finish if `load` closed one.
+    pub async fn set_unfinished(&self, is_unfinished: bool) -> Result<()> {
+        let (index, count) = (self.part.index(), self.part.count());
+        let mark = self.client.bookmark(&format!("{}{index}@links", Bookmark::REPLAYING)).await?;
+        let value =
+            if is_unfinished { format!("replay --part {index}/{count}") } else { String::new() };
+        if mark.value != value {
+            let written = self.client.set_bookmark(&mark.next(value)).await;
+            written.context("cannot record whether the workload is finished")?;
+        }
+        Ok(())
     }
 
     pub async fn write(&mut self, progress: Progress) -> Result<()> {

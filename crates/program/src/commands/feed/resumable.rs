@@ -29,6 +29,8 @@ pub(super) struct Resumable {
     record: PartRecord,
     read: Position,
     has_ended: bool,
+    /// Whether this run has marked its part as unfinished.
+    is_marked: bool,
     /// How many epochs some part is known to have.
     longest: u64,
     /// Epochs that have closed with all their rows. They are yielded without any.
@@ -78,6 +80,7 @@ impl Resumable {
             record,
             read,
             has_ended,
+            is_marked: false,
             longest: 0,
             finished,
             unsettled,
@@ -109,12 +112,21 @@ impl Resumable {
         if self.read.pieces == 0 {
             self.layout.claim(&self.client).await?;
         }
+        if !std::mem::replace(&mut self.is_marked, true) {
+            self.record.set_unfinished(true).await?;
+        }
         self.read.advance(&piece);
         self.save().await.map(|()| Some(piece))
     }
 
+    /// Records that every epoch has closed.
+    pub async fn finish(&mut self) -> Result<()> {
+        self.save().await?;
+        self.record.set_unfinished(false).await
+    }
+
     /// Brings this part's record up to date.
-    pub async fn save(&mut self) -> Result<()> {
+    async fn save(&mut self) -> Result<()> {
         let Self { read, has_ended, .. } = *self;
         let acknowledged = self.acknowledged.load(Relaxed);
         self.record.write(Progress { read, acknowledged, has_ended }).await
