@@ -11,6 +11,7 @@ use tidewater_ledger::{NodeId, OLDEST_FORMAT, latest_format};
 
 use super::ballast::{BALLAST, Ballast};
 use super::files::{FRAGMENTS, LOG, LOG_FILE, is_bad_block, names_in, read_patiently, sync_dir};
+use super::notes::{SETTINGS, VOUCHED};
 use super::quarantine::{self, QUARANTINE};
 use crate::durable;
 use crate::durable::private::{self, GROUP, OTHERS};
@@ -97,7 +98,7 @@ impl Folder {
     fn shut_out(&self, users: u32) -> Result<()> {
         let is_closed = private::restrict(users, &self.path).is_ok();
         let outsiders = private::outsiders_of(&self.lock.0.metadata()?);
-        for name in ["owner", DISOWNED, BALLAST, LOG, FRAGMENTS, QUARANTINE] {
+        for name in ["owner", DISOWNED, BALLAST, LOG, FRAGMENTS, QUARANTINE, SETTINGS, VOUCHED] {
             let path = self.path.join(name);
             if let (Err(error), false) = (private::shut_out(outsiders, &path), is_closed) {
                 bail!(

@@ -9,9 +9,9 @@ use super::folder::owner_of;
 use crate::durable;
 
 /// The settings with which a node last ran there, for a salvage to inherit.
-const SETTINGS: &str = "tidewater-settings";
+pub(super) const SETTINGS: &str = "tidewater-settings";
 /// The ticket by which the folder got its vote, until a node runs there.
-const VOUCHED: &str = "tidewater-vouched";
+pub(super) const VOUCHED: &str = "tidewater-vouched";
 
 /// Notes that a node runs on the folder. It must start even on a full disk, so a failure leaves no record.
 pub(crate) fn note_run(folder: &Path, settings: &str) {
