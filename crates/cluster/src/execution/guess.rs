@@ -9,11 +9,13 @@
 //! forecast. Its replica must then start again. So there
 //! is none before the first checkpoint, nor while the workers may hold the last copy of anything.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_dataflow::Engine;
-use tidewater_ledger::{Batch, Timestamp};
+use tidewater_ledger::{Batch, BlobId, Timestamp};
 
 use crate::context::Context;
 use crate::protocol::Place;
@@ -22,7 +24,7 @@ use crate::protocol::Place;
 #[derive(Default)]
 pub(super) struct Guess {
     /// Each batch that has been fed, and has yet to be found among the final ones, with its rows.
-    batches: Vec<(Batch, Bytes)>,
+    batches: BTreeMap<Key, Bytes>,
     /// When the input was ended, if it has been, and the time of the close that the job was given.
     end: Option<(Duration, Option<Timestamp>)>,
 }
@@ -30,8 +32,11 @@ pub(super) struct Guess {
 /// The final epoch is not the one that the engine has been given.
 pub(super) struct Wrong;
 
-fn is_same(one: &Batch, other: &Batch) -> bool {
-    (one.blob, one.offset, &one.input) == (other.blob, other.offset, &other.input)
+/// A batch's blob, its offset there, and its input.
+type Key = (BlobId, u64, String);
+
+fn key_of(batch: &Batch) -> Key {
+    (batch.blob, batch.offset, batch.input.clone())
 }
 
 impl Guess {
@@ -46,7 +51,8 @@ impl Guess {
     }
 
     /// Feeds what has been logged of this member's share from `next` on, as far as that is in memory. Ends
-    /// the input once that is all of it, and the close has been logged too.
+    /// the input once that is all of it, and the close has been logged too. Nothing is guessed while final
+    /// batches remain to be fed, as in a replay.
     pub fn extend(
         &mut self,
         cx: &Context,
@@ -54,13 +60,18 @@ impl Guess {
         next: Place,
         is_ours: impl Fn(&Batch) -> bool,
     ) {
-        let foreseen = cx.ledger.foreseen_epoch(next.epoch);
-        let Some(foreseen) = foreseen.filter(|_| self.end.is_none()) else { return };
+        let Some(foreseen) = cx.ledger.foreseen_epoch(next.epoch) else { return };
+        let is_behind =
+            cx.state().epoch(next.epoch).is_some_and(|it| next.index < it.batches.len());
+        // A leader foresees epochs for its forecasts, even when it may not guess.
+        if self.end.is_some() || is_behind || !Self::is_allowed(cx) {
+            return;
+        }
         for batch in foreseen.batches().skip(next.index).filter(|it| is_ours(it) && it.len > 0) {
-            if !self.batches.iter().any(|(fed, _)| is_same(fed, batch)) {
+            if let Entry::Vacant(unfed) = self.batches.entry(key_of(batch)) {
                 let Some(rows) = cx.ledger.foreseen_payload(batch) else { return };
                 engine.feed(&batch.input, next.epoch, rows.clone());
-                self.batches.push((batch.clone(), rows));
+                unfed.insert(rows);
             }
         }
         if foreseen.is_closed {
@@ -73,11 +84,11 @@ impl Guess {
 
     /// Feeds a final batch of this member's share, unless it has been fed already.
     pub fn feed(&mut self, engine: &Engine, batch: &Batch, rows: &Bytes) -> Result<(), Wrong> {
-        match self.batches.iter().position(|fed| is_same(&fed.0, batch) && fed.1 == rows) {
-            Some(place) => drop(self.batches.swap_remove(place)),
-            None if self.end.is_none() => engine.feed(&batch.input, batch.epoch, rows.clone()),
-            None if rows.is_empty() => {}
-            None => return Err(Wrong),
+        match self.batches.entry(key_of(batch)) {
+            Entry::Occupied(fed) if fed.get() == rows => drop(fed.remove()),
+            _ if self.end.is_none() => engine.feed(&batch.input, batch.epoch, rows.clone()),
+            _ if rows.is_empty() => {}
+            _ => return Err(Wrong),
         }
         Ok(())
     }

@@ -1,6 +1,8 @@
 //! A replica starts on an epoch's last batches before they are final.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -221,4 +223,21 @@ fn a_close_is_forecast_though_an_earlier_batch_was_sent_twice() {
         .into_iter()
         .for_each(|(node, ticket)| assert!(world.answer(node, ticket).unwrap().is_ok()));
     story.forecast_after(1, NewBatch { sequence: first.sequence + 1, ..first });
+}
+
+/// Nothing could restore its workers if it guessed wrongly.
+#[test]
+fn not_even_the_leader_guesses_before_the_first_checkpoint() {
+    let arrived = Arc::new(AtomicUsize::new(0));
+    let job = job::doing_chores_and_counting(arrived.clone());
+    let mut world = World::running(job, 3, |config| config.ledger.relay_from = 2);
+    world.run_for(seconds(5));
+    world.slow_syncs(Duration::from_millis(100));
+    let leader = world.leader(0);
+    let batches =
+        |world: &World| world.node(leader).ledger().state().epoch(Epoch(0)).unwrap().batches.len();
+    let batch = NewBatch { input: "counted".into(), ..job::ballast_of(1, 0) };
+    world.act(leader, |node, now| node.submit(batch, now));
+    world.run_until(|_| arrived.load(Relaxed) > 0);
+    assert_eq!((world.node(leader).status().checkpoint.is_some(), batches(&world)), (false, 1));
 }

@@ -3,7 +3,9 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use crate::timings::RETRY_READS_EVERY;
@@ -87,6 +89,25 @@ pub(super) use self::read as read_past_cache;
 /// Makes the names in a folder durable.
 pub(super) fn sync_dir(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
+}
+
+/// Does `work` on many of `items` at once, so that their syncs take about as long as one.
+pub(super) fn side_by_side<T: Sync, R: Send>(
+    items: &[T],
+    work: impl Fn(&T) -> io::Result<R> + Sync,
+) -> io::Result<Vec<R>> {
+    const AT_ONCE: usize = 128;
+    let (work, mut results) = (&work, Vec::new());
+    for group in items.chunks(AT_ONCE) {
+        thread::scope(|scope| {
+            let start = |item| thread::Builder::new().spawn_scoped(scope, move || work(item));
+            for thread in group.iter().map(start).collect::<io::Result<Vec<_>>>()? {
+                results.push(thread.join().unwrap_or_else(|panic| resume_unwind(panic))?);
+            }
+            io::Result::Ok(())
+        })?;
+    }
+    Ok(results)
 }
 
 /// A folder that does not exist is an empty one.

@@ -10,7 +10,9 @@ use anyhow::{Context, Result, bail, ensure};
 use tidewater_ledger::{NodeId, OLDEST_FORMAT, latest_format};
 
 use super::ballast::{BALLAST, Ballast};
-use super::files::{FRAGMENTS, LOG, LOG_FILE, is_bad_block, names_in, read_patiently, sync_dir};
+use super::files::{
+    FRAGMENTS, LOG, LOG_FILE, is_bad_block, names_in, read_patiently, side_by_side, sync_dir,
+};
 use super::notes::{SETTINGS, VOUCHED};
 use super::quarantine::{self, QUARANTINE};
 use crate::durable;
@@ -140,17 +142,19 @@ impl Folder {
     /// Whatever copied the folder here may have synced nothing, and the node is about to count on all
     /// of it. The log sees to itself.
     fn sync_as_found(&self) -> io::Result<()> {
-        let sync = |path: &Path| File::open(path)?.sync_all();
-        // One that cannot be synced is damaged, which reading it back will show.
-        for name in names_in(&self.fragments()).unwrap_or_default() {
-            sync(&self.fragments().join(name)).ok();
-        }
-        sync(&self.fragments()).ok();
-        sync(&self.path.join("owner"))?;
-        sync_dir(&self.path)?;
+        let needed = [self.path.join("owner"), self.path.clone()];
+        // A segment that cannot be synced is damaged, which reading it back will show.
+        let names = names_in(&self.fragments()).unwrap_or_default();
+        let mut paths = Vec::from_iter(names.iter().map(|name| self.fragments().join(name)));
+        paths.push(self.fragments());
         // The folders above may be new too, or closed to this user.
-        self.path.canonicalize()?.ancestors().skip(1).for_each(|folder| _ = sync_dir(folder));
-        Ok(())
+        paths.extend(self.path.canonicalize()?.ancestors().skip(1).map(Path::to_owned));
+        paths.extend(needed.clone());
+        let sync = |path: &PathBuf| match File::open(path).and_then(|it| it.sync_all()) {
+            Err(error) if needed.contains(path) => Err(error),
+            _ => Ok(()),
+        };
+        side_by_side(&paths, sync).map(drop)
     }
 
     /// Without its own log, the node will sweep any fragments that the cluster's does not refer to.

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ledger::BlobId;
 
-use super::files::{read_past_cache, sync_dir};
+use super::files::{read_past_cache, side_by_side, sync_dir};
 use super::fingerprint::backdate;
 use super::segment::{HEADER_BYTES, Header, Segment};
 use crate::durable::private;
@@ -89,19 +89,24 @@ impl Fragments {
         create_dir(&dir)?;
         let (index, counter, stored_bytes, segments, is_suspect) = Default::default();
         let fragments = Fragments { dir, index, counter, stored_bytes, segments, is_suspect };
+        let mut found = Vec::new();
         for entry in fs::read_dir(&fragments.dir)? {
             let path = entry?.path();
             if let Some(number) = path.file_stem().and_then(|it| it.to_str()?.parse::<u64>().ok()) {
                 fragments.counter.fetch_max(number + 1, Relaxed);
-                fragments.scan(number, fragments.watch(path))?;
+                found.push((number, fragments.watch(path)));
             }
+        }
+        let headers = side_by_side(&found, |(_, segment)| segment.headers())?;
+        for ((number, segment), headers) in found.into_iter().zip(headers) {
+            fragments.enter(number, segment, headers);
         }
         sync_dir(&fragments.dir)?;
         Ok(fragments)
     }
 
-    fn scan(&self, number: u64, segment: Arc<Segment>) -> io::Result<()> {
-        for (at, Header { blob, version, len }) in segment.headers()? {
+    fn enter(&self, number: u64, segment: Arc<Segment>, headers: Vec<(u64, Header)>) {
+        for (at, Header { blob, version, len }) in headers {
             let Some(blob) = BlobId::from_bytes(&blob) else { continue };
             self.counter.fetch_max(version + 1, Relaxed);
             self.insert(blob, Place { segment: segment.clone(), at, len, version });
@@ -111,7 +116,6 @@ impl Fragments {
             self.counter.fetch_max(number + VERSION_SPAN, Relaxed);
         }
         Segment::release(segment);
-        Ok(())
     }
 
     fn watch(&self, path: PathBuf) -> Arc<Segment> {

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Runs only when named.
 """Kills three nodes that each hold a dozen files of fragments, and starts them again on disks whose syncs take 1 s.
 
 That is within "What a cluster needs". A start syncs each file of fragments twice, and a dozen other files and folders,
-one after another, before the node listens. With --control the syncs become slow only once the node listens.
+before the node listens. With --control the syncs become slow only once the node listens.
 """
 
 import sys
