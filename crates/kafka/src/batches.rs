@@ -12,9 +12,11 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use siphasher::sip::SipHasher13;
 use tidewater::rows::Input;
 use tidewater_client::{Batch, Client, Error, Producer, SendError};
+use tokio::time::{Instant, sleep};
 
 use crate::input;
 use crate::round::Round;
+use crate::timings::{COMPLAIN_EVERY, POLL_EVERY};
 
 const QUESTIONS_AT_ONCE: usize = 32;
 /// The longest name that fits in a producer's 128 bytes, after `kafka-`.
@@ -87,6 +89,20 @@ impl Batches<'_> {
                 status => return Ok(status?.open_epoch),
             }
         }
+    }
+
+    pub async fn wait_for_close(&self, epoch: u64) -> Result<()> {
+        let mut complained = Instant::now();
+        while self.open_epoch().await? <= epoch {
+            if complained.elapsed() >= COMPLAIN_EVERY {
+                eprintln!(
+                    "waiting for epoch {epoch} to close, since the next rows must follow those in it"
+                );
+                complained = Instant::now();
+            }
+            sleep(POLL_EVERY).await;
+        }
+        Ok(())
     }
 
     fn producer(&self, round: &Round, sequence: u64) -> Producer {

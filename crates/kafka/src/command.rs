@@ -1,5 +1,6 @@
 //! The command `kafka`: its flags, and how the connector's parts are put together.
 
+use std::cell::RefCell;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -47,6 +48,9 @@ pub struct Kafka {
     /// What the records call the input's columns, such as from=payer,to=payee
     #[arg(long, value_name = "COLUMN=FIELD,…", value_delimiter = ',')]
     columns: Vec<String>,
+    /// Your word that the database logs whole old rows for Debezium, and always has
+    #[arg(long)]
+    whole_old_rows: bool,
     /// Where Avro's schemas are [default: `schema.registry.url` in --properties]
     #[arg(long, value_name = "URL")]
     schema_registry: Option<String>,
@@ -93,6 +97,7 @@ impl Kafka {
         let status = client.status().await.context("cannot reach the Tidewater cluster")?;
         let job = job.for_ids(&tidewater::ids_of(client).await?)?;
         let mapping = Mapping::new(&job, self.input.as_deref(), &self.columns, registry.is_some())?;
+        let mapping = Mapping { whole_old_rows: self.whole_old_rows, ..mapping };
         let input = &job.inputs()[&mapping.input];
 
         let brokers = &Brokers::connect(properties, topic).await?;
@@ -107,6 +112,7 @@ impl Kafka {
             rejected: own("rejected").await?,
             settled: watch::Sender::new(None),
             group: Group::join(&brokers.properties(), group, topic.clone())?,
+            last_epoch: RefCell::default(),
         };
         let sieve = Sieve { input, topic, registry, set_aside_before: &overrides.set_aside_before };
         let supply = Supply::new(source, sieve, mapping.clone());

@@ -1,11 +1,14 @@
 //! Sends the batch of a round that counts, and proves that the cluster then has everything up to it.
 
+use std::cell::RefCell;
+
 use anyhow::{Result, bail, ensure};
 use tokio::sync::watch;
 
 use crate::advice::START_AFRESH;
 use crate::batches::{Batches, Verdict};
 use crate::broker::{Group, Partition};
+use crate::keys::LastEpoch;
 use crate::offsets::Settled;
 use crate::round::{Applied, Entry, Round};
 use crate::sieve::Sifted;
@@ -18,6 +21,7 @@ pub struct Delivery<'a> {
     /// These two are told of each round that is applied.
     pub settled: watch::Sender<Option<Settled>>,
     pub group: Group,
+    pub last_epoch: RefCell<LastEpoch>,
 }
 
 impl Delivery<'_> {
@@ -57,11 +61,29 @@ impl Delivery<'_> {
         Ok(())
     }
 
-    pub async fn send(&self, round: &Round, sifted: Sifted) -> Result<Verdict> {
+    /// A batch that may set a key again is held until the epoch of the batch before it has closed.
+    pub async fn send(&self, round: &Round, mut sifted: Sifted) -> Result<Verdict> {
         if !round.has_batch() {
             return Ok(Verdict::Applied(None));
         }
-        self.batches.send(round, &sifted.report(&round.topic, &self.rejected).await?).await
+        let keys = std::mem::take(&mut sifted.keys);
+        let batch = sifted.report(&round.topic, &self.rejected).await?;
+        let mut before =
+            if round.cluster == self.cluster { round.applied } else { Applied::Unknown };
+        let is_admitted = self.last_epoch.borrow().admits(round.sequence, &keys);
+        if !is_admitted && !self.batches.is_used(round, round.sequence).await? {
+            let epoch = match before {
+                Applied::In(epoch) | Applied::By(epoch) => epoch,
+                Applied::Unknown => self.batches.open_epoch().await?,
+            };
+            self.batches.wait_for_close(epoch).await?;
+            before = Applied::By(epoch);
+        }
+        let verdict = self.batches.send(round, &batch).await?;
+        if let Verdict::Applied(Some(epoch)) = verdict {
+            self.last_epoch.borrow_mut().note(round.sequence, before, epoch, keys);
+        }
+        Ok(verdict)
     }
 }
 

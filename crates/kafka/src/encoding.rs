@@ -9,12 +9,17 @@ mod connect;
 mod csv;
 mod debezium;
 mod decoder;
+mod event;
 pub mod first_format;
 mod object;
+mod old_row;
+mod row;
 #[cfg(test)]
 mod tests;
 mod unreadable;
 
 pub use self::avro::Avro;
 pub use self::decoder::{Decoder, Schema, Schemas, schema_id};
+pub use self::event::{Event, Kind, Reach};
+pub use self::row::Dialect;
 pub use self::unreadable::Unreadable;

@@ -13,6 +13,8 @@ use tidewater::Job;
 use tidewater::rows::{Input, Value};
 use tidewater_client::Batch;
 
+use crate::keys::KeyColumn;
+
 /// The input that is fed if none is named, in a job that has several.
 const USUAL_INPUT: &str = "links";
 /// A record gives at most two rows, which must fit in a batch even if every byte is a quote.
@@ -29,6 +31,9 @@ pub struct Mapping {
     pub fields: Vec<String>,
     /// Whether a schema registry is asked.
     pub registry: bool,
+    /// Whether an operator has said that the database logs whole old rows.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub whole_old_rows: bool,
 }
 
 /// Rows that the job has checked.
@@ -38,13 +43,16 @@ pub struct Rows<'a> {
     pub lines: Vec<u8>,
     /// The same fields, for as long as the job takes them all as whole numbers.
     numbers: Option<Vec<i128>>,
+    key_column: Option<KeyColumn>,
+    /// The key of the last row, if the input has keys.
+    pub key: Option<String>,
 }
 
 /// That of the formats whose rounds name none.
 impl Default for Mapping {
     fn default() -> Self {
         let fields = ["from", "to", "delta"].map(String::from).into();
-        Self { input: USUAL_INPUT.into(), fields, registry: false }
+        Self { input: USUAL_INPUT.into(), fields, registry: false, whole_old_rows: false }
     }
 }
 
@@ -71,13 +79,30 @@ impl Mapping {
         for (place, field) in fields.iter().enumerate() {
             ensure!(!fields[..place].contains(field), "`--columns` would read `{field}` twice");
         }
-        Ok(Self { input: input.into(), fields, registry })
+        Ok(Self { input: input.into(), fields, registry, whole_old_rows: false })
     }
 }
 
 impl<'a> Rows<'a> {
     pub fn new(input: &'a Input) -> Self {
-        Self { input, lines: Vec::new(), numbers: Some(Vec::new()) }
+        Self { input, lines: Vec::new(), numbers: Some(Vec::new()), key_column: None, key: None }
+    }
+
+    pub fn with_keys(self, key_column: Option<KeyColumn>) -> Self {
+        Self { key_column, ..self }
+    }
+
+    pub fn has_keys(&self) -> bool {
+        self.key_column.is_some()
+    }
+
+    /// Whether these `fields` are a valid row in which the job reads the one at `place` as text.
+    pub fn takes_as_text(&self, fields: &[Cow<str>], place: usize) -> bool {
+        let mut values = Vec::from_iter(fields.iter().map(|it| Value::Text(it.as_bytes())));
+        let is_valid = self.input.check(&values).is_ok();
+        let truth = Value::Integer((fields[place] == "true").into());
+        values[place] = fields[place].parse().map_or(truth, Value::Float);
+        is_valid && self.input.check(&values).is_err()
     }
 
     /// The place of the column `delta`, if rows of this input can be taken back.
@@ -98,6 +123,7 @@ impl<'a> Rows<'a> {
         let mut values =
             SmallVec::<[_; 4]>::from_iter(fields.iter().map(|it| Value::Text(it.as_bytes())));
         self.input.check(&values)?;
+        self.key = self.key_column.map(|it| it.key(fields));
 
         self.numbers = self.numbers.take().and_then(|mut numbers| {
             for (field, value) in fields.iter().zip(&mut values) {

@@ -133,14 +133,14 @@ impl<'a> Intake<'a> {
             self.supply.source.refresh().await?;
             (self.refreshed, self.ahead) = (Instant::now(), None);
         }
-        let Contents { spans, sifted } = match self.ahead.take() {
+        let Contents { spans, events, repeats, sifted } = match self.ahead.take() {
             Some((before, contents)) if before == head.round => contents,
             _ => self.supply.after(&head.round).await?,
         };
         let Self { supply, progress, delivery, .. } = self;
         let round =
             head.successor(self.cluster, self.client.membership(), applied, &supply.mapping, spans);
-        let round = Round { lineage: delivery.lineage.clone(), ..round };
+        let round = Round { lineage: delivery.lineage.clone(), events, repeats, ..round };
         // An empty round records that the batch before it is applied, so a restart need not ask.
         if !is_due && !head.round.has_batch() && round == head.repeat() {
             return Ok(());

@@ -36,6 +36,7 @@
 //! | `broker`, `record` | Ask Kafka, through librdkafka, which no other module knows. |
 //! | `source`, `reader`, `merge` | Read the partitions in step, and notice records that Kafka has lost. |
 //! | `encoding`, `registry`, `input`, `sieve`, `supply` | Turn records into a batch, and set aside the malformed. |
+//! | `keys`, `repeats`, `recall` | Keep the order of rows with one key, and leave out what Debezium repeats. |
 //! | `round`, `progress`, `batches`, `delivery`, `intake` | Apply each batch exactly once. |
 //! | `epochs`, `publisher`, `offsets`, `alerts` | Publish announcements, how far each has read, and alerts. |
 
@@ -49,6 +50,7 @@ mod encoding;
 mod epochs;
 mod input;
 mod intake;
+mod keys;
 mod merge;
 mod offsets;
 mod offsets_only;
@@ -56,8 +58,10 @@ mod overrides;
 mod progress;
 mod publisher;
 mod reader;
+mod recall;
 mod record;
 mod registry;
+mod repeats;
 mod round;
 mod sieve;
 mod source;

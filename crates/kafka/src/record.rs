@@ -10,6 +10,9 @@ use siphasher::sip::SipHasher13;
 /// The fingerprint of a record with the broker's time is below this. See [`may_match`].
 const SHORT_FINGERPRINTS: u64 = 1 << 40;
 
+/// A key serves only to tell which columns of a table are its primary key.
+pub const LONGEST_KEY: usize = 2 << 10;
+
 /// A round's records, by partition.
 pub type Records = Vec<Vec<Record>>;
 
@@ -25,7 +28,18 @@ pub struct Record {
     pub is_gap: bool,
     /// Its size with its key.
     pub bytes: usize,
+    /// Empty if it has none, and one zero byte if it is longer than [`LONGEST_KEY`].
+    pub key: Bytes,
     pub value: Bytes,
+}
+
+/// Where a record is among those of its round.
+#[derive(Clone, Copy)]
+pub struct Found {
+    pub partition: usize,
+    pub offset: i64,
+    /// The latest timestamp in its partition's part of the round, up to its own.
+    pub time: i64,
 }
 
 impl Record {

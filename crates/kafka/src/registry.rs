@@ -1,5 +1,6 @@
 //! A schema registry with Confluent's API. An id never changes its schema, so each is fetched once.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -17,7 +18,8 @@ pub struct Registry {
     /// Of its replicas, without any password.
     urls: Vec<Url>,
     login: Option<(String, String)>,
-    known: Schemas,
+    /// By id, and by whether the reading is strict.
+    known: BTreeMap<(u32, bool), Arc<Schema>>,
 }
 
 #[derive(Deserialize)]
@@ -58,22 +60,22 @@ impl Registry {
         let trusted = trusted(properties.of_registry("ssl.truststore.location"))?;
         let http =
             trusted.into_iter().fold(http, |http, it| http.add_root_certificate(it)).build()?;
-        Ok(Some(Self { http, urls, login: login.transpose()?, known: Schemas::new() }))
+        Ok(Some(Self { http, urls, login: login.transpose()?, known: BTreeMap::new() }))
     }
 
     /// Every schema that these `records` name.
-    pub async fn schemas_of(&mut self, records: &Records) -> Result<Schemas> {
+    pub async fn schemas_of(&mut self, records: &Records, is_strict: bool) -> Result<Schemas> {
         let mut schemas = Schemas::new();
         for id in records.iter().flatten().filter_map(|it| schema_id(&it.value)) {
             if let std::collections::btree_map::Entry::Vacant(entry) = schemas.entry(id) {
-                entry.insert(self.schema(id).await?);
+                entry.insert(self.schema(id, is_strict).await?);
             }
         }
         Ok(schemas)
     }
 
-    async fn schema(&mut self, id: u32) -> Result<Arc<Schema>> {
-        if let Some(known) = self.known.get(&id) {
+    async fn schema(&mut self, id: u32, is_strict: bool) -> Result<Arc<Schema>> {
+        if let Some(known) = self.known.get(&(id, is_strict)) {
             return Ok(known.clone());
         }
         let Some(found) = self.get(&["schemas", "ids", &id.to_string()]).await? else {
@@ -83,7 +85,7 @@ impl Registry {
             None | Some("AVRO") => {
                 let mut references = Vec::new();
                 self.add_references(&found, &mut Vec::new(), &mut references).await?;
-                Avro::new(&found.schema, &references)
+                Avro::new(&found.schema, &references, is_strict)
                     .map(|it| Schema::Avro(it.into()))
                     .unwrap_or_else(|why| {
                         eprintln!("cannot use schema {id}: {why:#}");
@@ -93,7 +95,7 @@ impl Registry {
             Some("JSON") => Schema::Json,
             Some(_) => Schema::Unreadable("Protobuf"),
         };
-        Ok(self.known.entry(id).or_insert(Arc::new(schema)).clone())
+        Ok(self.known.entry((id, is_strict)).or_insert(Arc::new(schema)).clone())
     }
 
     /// Adds the text of each schema that `user` needs, after those which that one needs.
@@ -118,9 +120,10 @@ impl Registry {
         Ok(())
     }
 
-    /// Waits out a registry that is down.
+    /// Waits out a registry that is down. A replica may lag, so a schema is missing only if all say so.
     async fn get(&self, path: &[&str]) -> Result<Option<Registered>> {
         loop {
+            let mut lacking = 0;
             for mut url in self.urls.iter().cloned() {
                 url.path_segments_mut()
                     .ok()
@@ -140,7 +143,10 @@ impl Registry {
                         return serde_json::from_slice(&body)
                             .with_context(|| format!("{url} is not a schema"));
                     }
-                    Ok((StatusCode::NOT_FOUND, _)) => return Ok(None),
+                    Ok((StatusCode::NOT_FOUND, _)) => {
+                        lacking += 1;
+                        continue;
+                    }
                     Ok((status, _)) if matches!(status.as_u16(), 408 | 429 | 500..) => {
                         status.to_string()
                     }
@@ -148,6 +154,9 @@ impl Registry {
                     Err(why) => format!("{why:#}"),
                 };
                 eprintln!("still trying the schema registry: {why}");
+            }
+            if lacking == self.urls.len() {
+                return Ok(None);
             }
             sleep(LONGEST_BACKOFF).await;
         }

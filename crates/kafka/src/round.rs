@@ -6,9 +6,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::input::Mapping;
 use crate::record::{self, Record};
+use crate::repeats::{Events, Latest, Repeats};
 
 /// Covers what a round holds, and how its records are read.
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;
+/// The first format whose reading refuses whatever may be misread.
+pub const STRICT_FORMAT: u32 = 4;
 /// The format of a round that names none.
 pub const FIRST_FORMAT: u32 = 1;
 /// A round is written whole if that repeats no more spans than this.
@@ -41,6 +44,12 @@ pub struct Round {
     pub applied: Applied,
     /// By partition.
     pub spans: Vec<Span>,
+    /// Absent until the topic has had a Debezium event.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub events: Option<Events>,
+    /// The events that the batch leaves out.
+    #[serde(default, skip_serializing_if = "Repeats::is_empty")]
+    pub repeats: Repeats,
 }
 
 /// Which epoch took a batch.
@@ -88,6 +97,7 @@ pub struct Entry {
 /// A round as the log holds it.
 #[derive(Serialize, Deserialize)]
 #[serde(untagged)]
+#[expect(clippy::large_enum_variant, reason = "few are held at once")]
 pub enum Written {
     Difference(Difference),
     Whole(Round),
@@ -100,6 +110,8 @@ pub struct Difference {
     sequence: u64,
     applied: Applied,
     changed: Vec<ChangedSpan>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    latest: Option<Latest>,
 }
 
 /// A partition, and its span's end, `last`, `seen_in`, `expired_in` and `gap`.
@@ -207,6 +219,7 @@ impl Entry {
             applied,
             mapping: mapping.clone(),
             spans,
+            repeats: Repeats::default(),
             ..round.clone()
         }
     }
@@ -223,7 +236,8 @@ impl Written {
         ));
         let is_shorter = round.spans.len() - changed.len() > FEW_SPANS;
         let Round { sequence, applied, .. } = *round;
-        let difference = Difference { after: before.link, sequence, applied, changed };
+        let latest = round.events.as_ref().map(|it| it.latest.clone());
+        let difference = Difference { after: before.link, sequence, applied, changed, latest };
         (is_shorter && difference.apply(&before.round)? == *round)
             .then_some(Self::Difference(difference))
     }
@@ -253,6 +267,10 @@ impl Difference {
             *span = Span { offsets: span.offsets.start..end, last, gap, seen_in, expired_in };
         }
         let Self { after, sequence, applied, .. } = *self;
-        Some(Round { after: Some(after), sequence, applied, spans, ..before.clone() })
+        let mut round = Round { after: Some(after), sequence, applied, spans, ..before.clone() };
+        if let Some((events, latest)) = round.events.as_mut().zip(self.latest.clone()) {
+            events.latest = latest;
+        }
+        Some(round)
     }
 }

@@ -1,20 +1,24 @@
 //! Sorts a round's records into its batch, and those that are set aside.
 
+use std::collections::HashSet;
 use std::fmt::Write;
+use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use serde_json::json;
 use tidewater::rows::Input;
 use tidewater_client::Batch;
 
 use crate::broker::Partition;
-use crate::encoding::{Decoder, Schemas, Unreadable, first_format};
+use crate::encoding::{Decoder, Dialect, Event, Schemas, Unreadable, first_format};
 use crate::input::{self, Mapping, Rows};
+use crate::keys::{self, KeyColumn, Keys};
 use crate::overrides::Place;
-use crate::record::{Record, Records};
+use crate::record::{Found, Record, Records};
 use crate::registry::Registry;
-use crate::round::FIRST_FORMAT;
+use crate::repeats::Repeats;
+use crate::round::{FIRST_FORMAT, FORMAT, STRICT_FORMAT};
 
 /// How much of a malformed record is copied. The rest is still at its offset.
 const REJECTED_BYTES: usize = 16 << 10;
@@ -29,10 +33,30 @@ pub struct Sieve<'a> {
     pub set_aside_before: &'a [Place],
 }
 
+/// All that a round says of how its records are read.
+#[derive(Clone)]
+pub struct Rules {
+    pub format: u32,
+    pub mapping: Mapping,
+    pub repeats: Repeats,
+}
+
 pub struct Sifted {
     batch: Batch,
     /// The size of the batch's rows.
     pub bytes: usize,
+    /// Those that its rows set, if the input has keys.
+    pub keys: Keys,
+    /// By partition and offset, also those that are left out.
+    pub events: Vec<(Found, Event)>,
+    rejects: Vec<Reject>,
+}
+
+/// What some records of one partition hold, besides their rows.
+#[derive(Default)]
+struct Notes {
+    keys: Vec<(Found, String)>,
+    events: Vec<(Found, Event)>,
     rejects: Vec<Reject>,
 }
 
@@ -42,63 +66,117 @@ struct Reject {
     why: anyhow::Error,
 }
 
+impl Rules {
+    /// Those of a new round, until repeats are found in it.
+    pub fn new(mapping: &Mapping) -> Self {
+        Self { format: FORMAT, mapping: mapping.clone(), repeats: Repeats::default() }
+    }
+
+    fn is_strict(&self) -> bool {
+        self.format >= STRICT_FORMAT
+    }
+
+    fn sift(&self, input: &Input, schemas: &Schemas, records: &Records) -> Sifted {
+        let (mut parts, notes) = self.read(input, schemas, records, &HashSet::new());
+        let overruled = keys::overruled(&notes.keys);
+        if self.is_strict() && !overruled.is_empty() {
+            (parts, _) = self.read(input, schemas, records, &overruled);
+        }
+        let (batch, bytes) = input::batch(input, &parts);
+        let Notes { keys, events, rejects } = notes;
+        Sifted { batch, bytes, keys: keys.into_iter().map(|it| it.1).collect(), events, rejects }
+    }
+
+    fn read<'a>(
+        &'a self,
+        input: &'a Input,
+        schemas: &'a Schemas,
+        records: &Records,
+        skipped: &HashSet<(usize, i64)>,
+    ) -> (Vec<Rows<'a>>, Notes) {
+        let Mapping { fields, whole_old_rows, .. } = &self.mapping;
+        let dialect = Dialect { is_strict: self.is_strict(), whole_old_rows: *whole_old_rows };
+        let key_column = KeyColumn::of(&self.mapping.input, input);
+        let read = |(partition, mut time, records): (usize, i64, &[Record])| {
+            let rows = Rows::new(input).with_keys(key_column);
+            let (mut decoder, mut notes) =
+                (Decoder::new(rows, fields, schemas, dialect), Notes::default());
+            for record @ &Record { offset, ref key, ref value, .. } in records {
+                time = time.max(record.time);
+                if skipped.contains(&(partition, offset)) {
+                    continue;
+                }
+                let read = match self.format {
+                    FIRST_FORMAT => first_format::read(value, &mut decoder.rows),
+                    _ => decoder.read(key, value, self.repeats.contains(partition, offset)),
+                };
+                let found = Found { partition, offset, time };
+                notes.keys.extend(decoder.rows.key.take().map(|it| (found, it)));
+                notes.events.extend(decoder.event.take().map(|it| (found, it)));
+                notes.rejects.extend(read.err().map(|why| Reject {
+                    partition,
+                    record: record.clone(),
+                    why,
+                }));
+            }
+            (decoder.rows, notes)
+        };
+        let mut chunks = Vec::new();
+        for (partition, records) in records.iter().enumerate() {
+            let mut time = i64::MIN;
+            for chunk in records.chunks(CHUNK_RECORDS) {
+                chunks.push((partition, time, chunk));
+                time = chunk.iter().fold(time, |time, it| time.max(it.time));
+            }
+        }
+        let (parts, notes): (Vec<_>, Vec<_>) = chunks.into_par_iter().map(read).unzip();
+        let mut all = Notes::default();
+        for Notes { keys, events, rejects } in notes {
+            all.keys.extend(keys);
+            all.events.extend(events);
+            all.rejects.extend(rejects);
+        }
+        (parts, all)
+    }
+}
+
 impl Sieve<'_> {
     /// The batch depends on the round alone, so that every copy of the connector makes the same one.
-    pub async fn sift(
-        &mut self,
-        format: u32,
-        mapping: &Mapping,
-        records: Records,
-    ) -> Result<Sifted> {
+    pub async fn sift(&mut self, rules: Rules, records: Arc<Records>) -> Result<Sifted> {
         let mut schemas = Schemas::new();
-        if mapping.registry && records.iter().any(|it| !it.is_empty()) {
+        if rules.mapping.registry && records.iter().any(|it| !it.is_empty()) {
             let registry = self.registry.as_mut();
             let registry = registry.context(
                 "the last records were read with a --schema-registry, so give that again",
             )?;
-            schemas = registry.schemas_of(&records).await?;
+            schemas = registry.schemas_of(&records, rules.is_strict()).await?;
         }
-        let (input, names) = (self.input.clone(), mapping.fields.clone());
-        let sift = move || {
-            let read = |(partition, records): (usize, &[Record])| {
-                let (mut decoder, mut rejects) =
-                    (Decoder::new(Rows::new(&input), &names, &schemas), Vec::new());
-                for record in records {
-                    let read = match format {
-                        FIRST_FORMAT => first_format::read(&record.value, &mut decoder.rows),
-                        _ => decoder.read(&record.value),
-                    };
-                    rejects.extend(read.err().map(|why| Reject {
-                        partition,
-                        record: record.clone(),
-                        why,
-                    }));
-                }
-                (decoder.rows, rejects)
-            };
-            let chunks = records.par_iter().enumerate().flat_map(|(partition, records)| {
-                records.par_chunks(CHUNK_RECORDS).map(move |it| (partition, it))
-            });
-            let (parts, rejects): (Vec<_>, Vec<_>) = chunks.map(read).unzip();
-            rayon::spawn(|| drop(records));
-            let (batch, bytes) = input::batch(&input, &parts);
-            Sifted { batch, bytes, rejects: rejects.into_iter().flatten().collect() }
-        };
-        Ok(tokio::task::spawn_blocking(sift).await?)
+        let input = self.input.clone();
+        Ok(tokio::task::spawn_blocking(move || rules.sift(&input, &schemas, &records)).await?)
     }
 
-    /// Fails if a record that probably holds a change would be set aside.
-    pub fn refuse_unreadable(&self, sifted: &Sifted) -> Result<()> {
-        for Reject { partition, record: Record { offset, .. }, why } in &sifted.rejects {
-            let excuses = |it: &Place| it.partition == *partition && it.offset > *offset;
-            if why.is::<Unreadable>() && !self.set_aside_before.iter().any(excuses) {
-                bail!(
-                    "stopped at offset {offset} of `{}` partition {partition}: {why}; docs/kafka.md lists what it reads, and to go on without this record, give --set-aside-before {partition}:{}",
-                    self.topic,
-                    offset + 1
-                );
+    /// Fails if a record that probably holds a change would be set aside, for a cause that `matters`.
+    pub fn refuse_unreadable(
+        &self,
+        sifted: &Sifted,
+        matters: impl Fn(&Unreadable) -> bool,
+    ) -> Result<()> {
+        for Reject { partition, record, why } in &sifted.rejects {
+            if let Some(why) = why.downcast_ref().filter(|it| matters(it)) {
+                self.refuse(*partition, record.offset, why)?;
             }
         }
+        Ok(())
+    }
+
+    /// Fails unless an operator lets this record be set aside.
+    pub fn refuse(&self, partition: usize, offset: i64, why: &Unreadable) -> Result<()> {
+        ensure!(
+            self.set_aside_before.iter().any(|it| it.partition == partition && it.offset > offset),
+            "stopped at offset {offset} of `{}` partition {partition}: {why}; docs/kafka.md lists what it reads, and to go on without this record, give --set-aside-before {partition}:{}",
+            self.topic,
+            offset + 1
+        );
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! The topic of changes: all its partitions, read in step.
 
 use std::cell::Cell;
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -13,6 +14,7 @@ use crate::merge;
 use crate::overrides::Election;
 use crate::reader::Reader;
 use crate::record::Records;
+use crate::repeats::Repeats;
 use crate::round::{Applied, FORMAT, Round, Span};
 use crate::timings::POLL_EVERY;
 
@@ -98,6 +100,8 @@ impl<'a> Source<'a> {
             sequence: 0,
             applied: Applied::In(0),
             spans,
+            events: None,
+            repeats: Repeats::default(),
         })
     }
 
@@ -122,6 +126,28 @@ impl<'a> Source<'a> {
         let reads = self.readers.iter().zip(&round.spans).map(|(reader, span)| reader.reread(span));
         let records = stream::iter(reads).buffered(FETCHES_AT_ONCE).try_collect().await?;
         self.explain_gaps(&round.spans, &records).await.map(|()| records)
+    }
+
+    /// The first records that Kafka still holds of these `offsets`, and the offsets that they cover.
+    pub async fn some_of(
+        &self,
+        index: usize,
+        offsets: Range<i64>,
+    ) -> Result<(Range<i64>, Records)> {
+        let partition = Partition::new(self.brokers, self.topic, index);
+        let Some(mut found) = partition.fetch(offsets.clone()).await? else {
+            let earliest = partition.offsets().await?.start;
+            ensure!(
+                earliest > offsets.start,
+                "{partition} has lost records that were read from it; {START_AFRESH}"
+            );
+            return Ok((earliest..earliest, Records::new()));
+        };
+        let end = found.last().map_or(offsets.start, |it| it.offset + 1);
+        found.retain(|it| !it.is_gap && it.offset < offsets.end);
+        let mut records = vec![Vec::new(); index];
+        records.push(found);
+        Ok((offsets.start..end, records))
     }
 
     /// Fails unless offsets without a record are due to transactions. Compaction drops changes, and makes

@@ -1,10 +1,16 @@
 //! The contents of rounds: records from the source, sifted into a batch that any node can take.
 
+use std::sync::Arc;
+
 use anyhow::{Result, ensure};
 
+use crate::encoding::Unreadable;
 use crate::input::Mapping;
-use crate::round::{FORMAT, Round, Span};
-use crate::sieve::{Sieve, Sifted};
+use crate::recall::Recall;
+use crate::record::Records;
+use crate::repeats::{Events, Findings, Repeats};
+use crate::round::{Round, Span};
+use crate::sieve::{Rules, Sieve, Sifted};
 use crate::source::Source;
 
 /// A node with the smallest budget takes a batch of this size. A round that was too large for one
@@ -18,17 +24,20 @@ pub struct Supply<'a> {
     pub mapping: Mapping,
     /// How many records are likely to fit in a batch, going by the last.
     room: usize,
+    recall: Recall,
 }
 
 /// What a round is made of.
 pub struct Contents {
     pub spans: Vec<Span>,
+    pub events: Option<Events>,
+    pub repeats: Repeats,
     pub sifted: Sifted,
 }
 
 impl<'a> Supply<'a> {
     pub fn new(source: Source<'a>, sieve: Sieve<'a>, mapping: Mapping) -> Self {
-        Self { source, sieve, mapping, room: BATCH_RECORDS }
+        Self { source, sieve, mapping, room: BATCH_RECORDS, recall: Recall::default() }
     }
 
     /// Fails unless `round` was read from this very topic, into the same input.
@@ -44,27 +53,61 @@ impl<'a> Supply<'a> {
     /// Polls the topic for what may follow `round`.
     pub async fn after(&mut self, round: &Round) -> Result<Contents> {
         self.recognize(round)?;
+        self.recall.confirm(round);
         loop {
             let (spans, records) = self.source.read_after(round, self.room).await?;
             let count: usize = records.iter().map(Vec::len).sum();
-            let sift = self.sieve.sift(FORMAT, &self.mapping, records);
+            let records = Arc::new(records);
+            let sift = self.sieve.sift(Rules::new(&self.mapping), records.clone());
             let sifted = tokio::join!(sift, self.source.fetch_ahead(self.room)).0?;
             if let Some(fitting) = (count * BATCH_BYTES).checked_div(sifted.bytes) {
                 self.room = (fitting * 15 / 16).clamp(1, BATCH_RECORDS);
             }
             if sifted.bytes <= BATCH_BYTES {
-                return self.sieve.refuse_unreadable(&sifted).map(|()| Contents { spans, sifted });
+                let (events, repeats) = (round.events.clone(), Repeats::default());
+                let mut contents = Contents { spans, events, repeats, sifted };
+                self.leave_out_repeats(round, &mut contents, &records).await?;
+                rayon::spawn(|| drop(records));
+                return self.sieve.refuse_unreadable(&contents.sifted, |_| true).map(|()| contents);
             }
         }
+    }
+
+    async fn leave_out_repeats(
+        &mut self,
+        before: &Round,
+        contents: &mut Contents,
+        records: &Arc<Records>,
+    ) -> Result<()> {
+        if contents.sifted.events.is_empty() {
+            return Ok(());
+        }
+        let Self { source, sieve, mapping, recall, .. } = self;
+        let (mut events, seen) = recall.up_to(before, source, sieve, mapping).await?;
+        let ends = Vec::from_iter(contents.spans.iter().map(|it| it.offsets.end));
+        let sums = sieve.input.columns().contains(&"delta");
+        let Findings { new, repeats, doubts } =
+            events.follow(seen, &contents.sifted.events, ends.clone(), sums);
+        for (found, why) in &doubts {
+            sieve.refuse(found.partition, found.offset, why)?;
+        }
+        if !repeats.is_empty() {
+            let rules = Rules { repeats: repeats.clone(), ..Rules::new(mapping) };
+            contents.sifted = sieve.sift(rules, records.clone()).await?;
+        }
+        recall.propose(ends, events.clone(), new);
+        (contents.events, contents.repeats) = (Some(events), repeats);
+        Ok(())
     }
 
     /// The batch that `round` was written for.
     pub async fn again(&mut self, round: &Round) -> Result<Sifted> {
         let records = self.source.reread(round).await?;
-        let sifted = self.sieve.sift(round.format, &round.mapping, records).await?;
+        let Round { format, mapping, repeats, .. } = round.clone();
+        let sifted = self.sieve.sift(Rules { format, mapping, repeats }, records.into()).await?;
         if round.mapping.registry {
             // This may be another registry, which lacks a schema that the round was read with.
-            self.sieve.refuse_unreadable(&sifted)?;
+            self.sieve.refuse_unreadable(&sifted, Unreadable::is_due_to_registry)?;
         }
         Ok(sifted)
     }

@@ -41,3 +41,7 @@ pub const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(15);
 pub const ALERTED_EVERY: Duration = Duration::from_secs(2);
 /// A copy whose alerts another has taken over takes them back once that one has noted nothing for this long.
 pub const TAKE_OVER_AFTER: Duration = Duration::from_secs(6);
+/// Debezium saves its position every minute by default, and after a crash repeats what it wrote since.
+pub const EVENTS_REMEMBERED_FOR: Duration = Duration::from_secs(600);
+/// Equal events without a key that Debezium read closer together than this are different rows.
+pub const QUICKEST_DEBEZIUM_RESTART: Duration = Duration::from_secs(1);

@@ -16,7 +16,7 @@ use rdkafka::error::RDKafkaErrorCode as Code;
 use rdkafka::{Offset, TopicPartitionList};
 use uuid::Uuid;
 
-use crate::record::Record;
+use crate::record::{LONGEST_KEY, Record};
 
 /// Values are copied into blocks of this size, so that a record costs no allocation of its own.
 const BLOCK_BYTES: usize = 64 << 10;
@@ -69,7 +69,11 @@ pub fn marks(
     list.set_all_offsets(which).map_err(|_| Code::InvalidArgument)?;
     // SAFETY: the client and the list outlive the call, and the list has `cnt` elements.
     unsafe {
-        check(rd_kafka_offsets_for_times(client.native_ptr(), list.ptr(), millis(patience)))?;
+        match check(rd_kafka_offsets_for_times(client.native_ptr(), list.ptr(), millis(patience))) {
+            // librdkafka says this too if none of the partitions has a leader. A survey finds a missing topic.
+            Err(Code::UnknownPartition) => Err(Code::LeaderNotAvailable),
+            asked => asked,
+        }?;
         let mark = |it: &rd_kafka_topic_partition_t| {
             check(it.err)?;
             let leader_epoch = rd_kafka_topic_partition_get_leader_epoch(it);
@@ -198,9 +202,15 @@ impl Harvest {
                     self.outcome = Some(Ok(()));
                     return;
                 }
-                if self.block.capacity() < message.len {
-                    self.block = BytesMut::with_capacity(message.len.max(BLOCK_BYTES));
+                let key: &[u8] = unsafe { items(message.key.cast(), message.key_len) };
+                let key = if key.len() > LONGEST_KEY { &[0] } else { key };
+                if self.block.capacity() < key.len() + message.len {
+                    self.block = BytesMut::with_capacity(BLOCK_BYTES.max(key.len() + message.len));
                 }
+                let key = (!key.is_empty()).then(|| {
+                    self.block.extend_from_slice(key);
+                    self.block.split().freeze()
+                });
                 self.block.extend_from_slice(unsafe { items(message.payload.cast(), message.len) });
                 let mut clock = RD_KAFKA_TIMESTAMP_NOT_AVAILABLE;
                 let record = Record {
@@ -210,6 +220,7 @@ impl Harvest {
                     has_brokers_time: clock == RD_KAFKA_TIMESTAMP_LOG_APPEND_TIME,
                     is_gap: false,
                     bytes: 1 + message.key_len + message.len,
+                    key: key.unwrap_or_default(),
                     value: self.block.split().freeze(),
                 };
                 (self.next, self.bytes) = (record.offset + 1, self.bytes + record.bytes);

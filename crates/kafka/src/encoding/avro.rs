@@ -1,5 +1,6 @@
 //! Avro. A record is turned into JSON, and then means just what that JSON would.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 
 use anyhow::{Context, Result};
@@ -9,7 +10,7 @@ use apache_avro::types::Value;
 use apache_avro::{BigDecimal, Schema};
 use serde_json::to_writer;
 
-use super::connect::{DAYS, MICROSECONDS, MILLISECONDS, NANOSECONDS, TIMES};
+use super::connect::{DAYS, MICROSECONDS, MILLISECONDS, NANOSECONDS, TIMES, Types};
 use super::unreadable::Unreadable;
 
 /// A few bytes can claim to begin a huge string or list.
@@ -20,26 +21,42 @@ pub struct Avro {
     schema: &'static Schema,
     named: ResolvedSchema<'static>,
     reader: GenericDatumReader<'static>,
+    is_strict: bool,
+    pub(super) types: Types,
 }
 
 impl Avro {
     /// Each of the `references` comes after those that it uses. The schemas are never freed.
-    pub fn new(schema: &str, references: &[String]) -> Result<Self> {
+    pub fn new(schema: &str, references: &[String], is_strict: bool) -> Result<Self> {
         apache_avro::util::max_allocation_bytes(LARGEST_VALUE);
-        let references = references.iter().map(|it| with_times(it)).collect::<Result<Vec<_>>>()?;
-        let (schema, references) =
-            &*Box::leak(Box::new(Schema::parse_str_with_list(&with_times(schema)?, references)?));
+        let types = Types::in_schema(&serde_json::from_str(schema)?);
+        let references =
+            references.iter().map(|it| adapted(it, is_strict)).collect::<Result<Vec<_>>>()?;
+        let (schema, references) = &*Box::leak(Box::new(Schema::parse_str_with_list(
+            &adapted(schema, is_strict)?,
+            references,
+        )?));
         let all = Vec::from_iter(references.iter().chain([schema]));
         let reader = GenericDatumReader::builder(schema).writer_schemata(all.clone())?.build()?;
-        Ok(Self { schema, named: ResolvedSchema::new_with_schemata(all)?, reader })
+        Ok(Self {
+            schema,
+            named: ResolvedSchema::new_with_schemata(all)?,
+            reader,
+            is_strict,
+            types,
+        })
     }
 
     /// JSON, or the string that is the whole record.
     pub fn to_text(&self, mut bytes: &[u8]) -> Result<String> {
         let value = (self.reader.read_value(&mut bytes).ok().filter(|_| bytes.is_empty()))
             .ok_or(Unreadable("Avro that does not fit the registry's schema"))?;
-        if let Value::String(text) = value {
-            return Ok(text);
+        let only = match &value {
+            Value::Union(_, inner) if self.is_strict => inner,
+            other => other,
+        };
+        if let Value::String(text) = only {
+            return Ok(text.clone());
         }
         let mut json = Vec::with_capacity(256);
         self.write(&mut json, &value, self.schema)?;
@@ -72,6 +89,16 @@ impl Avro {
                 }
                 json.push(b'}');
             }
+            (Value::Map(values), Schema::Map(map)) if self.is_strict => {
+                json.push(b'{');
+                for (place, (name, value)) in BTreeMap::from_iter(values).into_iter().enumerate() {
+                    json.extend((place > 0).then_some(b','));
+                    to_writer(&mut *json, name)?;
+                    json.push(b':');
+                    self.write(json, value, &map.types)?;
+                }
+                json.push(b'}');
+            }
             (Value::Decimal(digits), Schema::Decimal(decimal)) => {
                 write!(json, "{}", BigDecimal::new(digits.clone().into(), decimal.scale as i64))?;
             }
@@ -93,26 +120,36 @@ impl Avro {
             (&(Value::TimestampNanos(it) | Value::LocalTimestampNanos(it)), _) => {
                 to_writer(json, &NANOSECONDS.time(it))?;
             }
-            // No column can hold bytes, a list, a map or a length of time.
+            // No column can hold bytes, a list or a length of time, and none can hold this.
+            (other, _) if self.is_strict && *other != Value::Null => {
+                json.extend_from_slice(b"[{}]")
+            }
             _ => json.extend_from_slice(b"null"),
         }
         Ok(())
     }
 }
 
-/// Gives Debezium's times the logical types that Avro has for them.
-fn with_times(schema: &str) -> Result<String> {
-    fn mark(schema: &mut serde_json::Value) {
+/// Gives Debezium's times the logical types that Avro has for them. A strict reading also keeps the
+/// spelling of a UUID, and drops the defaults, which a reader never needs and writers do not check.
+fn adapted(schema: &str, is_strict: bool) -> Result<String> {
+    fn mark(schema: &mut serde_json::Value, is_strict: bool) {
+        let is_uuid = schema["type"] == "string" && schema["logicalType"] == "uuid";
+        if let Some(parts) = schema.as_object_mut().filter(|_| is_strict) {
+            parts.retain(|name, _| name != "default" && !(is_uuid && name == "logicalType"));
+        }
         if let Some(time) = TIMES.iter().find(|it| schema["connect.name"] == it.0) {
             schema["logicalType"] = time.1.into();
         }
         match schema {
-            serde_json::Value::Array(parts) => parts.iter_mut().for_each(mark),
-            serde_json::Value::Object(parts) => parts.values_mut().for_each(mark),
+            serde_json::Value::Array(parts) => parts.iter_mut().for_each(|it| mark(it, is_strict)),
+            serde_json::Value::Object(parts) => {
+                parts.values_mut().for_each(|it| mark(it, is_strict))
+            }
             _ => {}
         }
     }
     let mut schema = serde_json::from_str(schema)?;
-    mark(&mut schema);
+    mark(&mut schema, is_strict);
     Ok(schema.to_string())
 }

@@ -22,6 +22,10 @@ pub fn unwrap(value: &[u8]) -> Result<&[u8], Unreadable> {
         | [0, b' '..=b'~', 0, b'\n'..=b'~', ..] => "UTF-16 text",
         [0x1f, 0x8b, 8, ..] => "a value that its producer compressed with gzip",
         [0x28, 0xb5, 0x2f, 0xfd, ..] => "a value that its producer compressed with zstd",
+        [0x78, 0x01 | 0x5e | 0x9c | 0xda, ..] if str::from_utf8(value).is_err() => {
+            "a value that its producer compressed with zlib"
+        }
+        [0x04, 0x22, 0x4d, 0x18, ..] => "a value that its producer compressed with LZ4",
         // A small map, and then a short key.
         [0x81..=0x8f, 0xa1..=0xbf, b'A'..=b'z', ..] => "MessagePack",
         [0xa1..=0xb7 | 0xbf, 0x61..=0x77, b'A'..=b'z', ..] => "CBOR",

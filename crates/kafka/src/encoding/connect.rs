@@ -26,9 +26,18 @@ pub const TIMES: [(&str, &str, Unit); 6] = [
     ("io.debezium.time.NanoTimestamp", "timestamp-nanos", NANOSECONDS),
 ];
 
-/// The unit of each of a row's fields that is a time.
+/// What a schema says of a row.
 #[derive(Default)]
-pub struct Types(Vec<Option<Unit>>);
+pub struct Types {
+    /// The unit of each field that is a time.
+    units: Vec<Option<Unit>>,
+    /// The name and the default of each field that has one.
+    defaults: Vec<(String, String)>,
+    /// The names of the fields whose bytes are written in Base64.
+    binary: Vec<String>,
+    /// Whether it is the row of a Debezium event, without the event.
+    pub is_flattened: bool,
+}
 
 impl Unit {
     /// The time so many of these after 1970, in RFC 3339.
@@ -56,12 +65,51 @@ impl Types {
             );
             Ok(TIMES.iter().find(|it| it.0 == kind).map(|it| it.2))
         };
-        names.iter().map(unit).collect::<Result<_>>().map(Self)
+        Ok(Self {
+            units: names.iter().map(unit).collect::<Result<_>>()?,
+            ..Self::in_schema(&schema)
+        })
+    }
+
+    /// What an envelope's schema and an Avro schema both say, each in its own words.
+    pub fn in_schema(schema: &Value) -> Self {
+        let name = schema["connect.name"].as_str().or(schema["name"].as_str());
+        let is_flattened = name.is_some_and(|it| it.ends_with(".Value"));
+        let mut types = Self { is_flattened, ..Self::default() };
+        types.note_fields(schema);
+        types
+    }
+
+    fn note_fields(&mut self, schema: &Value) {
+        for field in schema["fields"].as_array().into_iter().flatten() {
+            let name = field["field"].as_str().or(field["name"].as_str()).unwrap_or_default();
+            match &field["default"] {
+                Value::Null => {}
+                Value::String(text) => self.defaults.push((name.into(), text.clone())),
+                other => self.defaults.push((name.into(), other.to_string())),
+            }
+            if field["type"] == "bytes" && field["field"].is_string() {
+                self.binary.push(name.into());
+            }
+        }
+        match schema {
+            Value::Array(parts) => parts.iter().for_each(|it| self.note_fields(it)),
+            Value::Object(parts) => parts.values().for_each(|it| self.note_fields(it)),
+            _ => {}
+        }
+    }
+
+    pub fn is_default(&self, name: &str, value: &str) -> bool {
+        self.defaults.iter().any(|it| it.0.eq_ignore_ascii_case(name) && it.1 == value)
+    }
+
+    pub fn is_binary(&self, name: &str) -> bool {
+        self.binary.iter().any(|it| it.eq_ignore_ascii_case(name))
     }
 
     /// Writes the times among these `fields` in RFC 3339.
     pub fn convert(&self, fields: &mut Fields) {
-        for (field, unit) in fields.iter_mut().zip(&self.0) {
+        for (field, unit) in fields.iter_mut().zip(&self.units) {
             if let Some(time) = unit.and_then(|it| it.time(field.parse().ok()?)) {
                 *field = time.into();
             }

@@ -6,55 +6,69 @@
 use anyhow::{Context, Result, bail, ensure};
 
 use super::object::Object;
+use super::old_row::Columns;
+use super::row::{Dialect, RowReader};
 use super::unreadable::Unreadable;
 use crate::input::Fields;
 
 const NO_OLD_ROW: Unreadable =
     Unreadable("a Debezium update or delete without the old row (set REPLICA IDENTITY FULL)");
+const DOUBTFUL_OLD_ROW: Unreadable = Unreadable(
+    "a Debezium update or delete whose old row may have only its key (set REPLICA IDENTITY FULL, or give --whole-old-rows if that was set before this event)",
+);
+pub const FLATTENED: Unreadable =
+    Unreadable("a flattened Debezium event (remove ExtractNewRecordState)");
 
 pub fn is_event(object: &Object) -> bool {
     object.has("op") && ["before", "after", "source"].into_iter().any(|it| object.has(it))
 }
 
-/// `delta` is the place of that column among the `names`.
-pub fn read(
-    event: &Object,
-    names: &[String],
-    delta: Option<usize>,
-    mut push: impl FnMut(Fields) -> Result<()>,
-) -> Result<()> {
+/// Adds the rows of an `event` that Debezium's `connector` wrote.
+pub fn read(event: &Object, connector: Option<&str>, reader: &mut RowReader) -> Result<()> {
+    let Columns { names, delta, .. } = reader.columns;
+    let Dialect { is_strict, whole_old_rows } = reader.dialect;
     let (before, after) = (event.text("before")?, event.text("after")?);
     let [before, after] =
         [&before, &after].map(|it| it.as_deref().map(serde_json::from_str::<Object>));
-    let (before, after) = (before.transpose()?, after.transpose()?.context("it has no `after`"));
-    let new = after.and_then(|it| fields(&it, names, delta));
+    let (before, after) = (before.transpose()?, after.transpose()?);
+    let new = after.as_ref().context("it has no `after`").and_then(|it| reader.fields(it, true));
     match (&*event.field("op")?, delta) {
-        ("c" | "r", _) | ("u", None) => push(new?),
-        ("d", Some(place)) => {
-            // A database that logs only the key leaves the other columns null.
-            let old = before.and_then(|it| fields(&it, names, delta).ok()).ok_or(NO_OLD_ROW)?;
-            push(negated(old, place)?)
+        ("c" | "r", _) => reader.rows.push(&new?),
+        ("u", None) => {
+            let (new, before) =
+                (new?, before.filter(|it| whole_old_rows || !reader.columns.is_filler_in(it, 0)));
+            let old = before.and_then(|it| it.field(&names[0]).ok());
+            ensure!(
+                !(is_strict && reader.rows.has_keys() && old.is_some_and(|it| it != new[0])),
+                Unreadable(
+                    "a Debezium update that moves a value to another key, for an input that has no `delta`"
+                )
+            );
+            reader.rows.push(&new)
         }
-        ("u", Some(place)) => {
-            let is_whole = |row: &Object| names.iter().all(|it| *it == names[place] || row.has(it));
-            let old = fields(&before.filter(is_whole).ok_or(NO_OLD_ROW)?, names, delta);
+        (op @ ("u" | "d"), Some(place)) => {
+            let may_lack_delta =
+                !is_strict || after.as_ref().is_none_or(|it| !it.has(&names[place]));
+            let has_all = |row: &Object| {
+                names.iter().all(|it| row.has(it) || *it == names[place] && may_lack_delta)
+            };
+            let before = before.filter(has_all).ok_or(NO_OLD_ROW)?;
+            ensure!(
+                !is_strict
+                    || whole_old_rows
+                    || !reader.columns.may_be_filled_in(&before, connector),
+                DOUBTFUL_OLD_ROW
+            );
             // Each half stands alone, since an old row that is malformed was never added.
-            let old = old.and_then(|it| push(negated(it, place)?));
-            let new = new.and_then(push);
+            let old =
+                reader.fields(&before, true).and_then(|it| reader.rows.push(&negated(it, place)?));
+            let new = if op == "u" { new.and_then(|it| reader.rows.push(&it)) } else { Ok(()) };
             new.context("its new row is left out").and(old.context("its old row is left out"))
         }
         ("d", None) => bail!(Unreadable("a Debezium delete for an input that has no `delta`")),
         ("t", _) => bail!(Unreadable("a Debezium truncation")),
         (other, _) => bail!("it is a Debezium event whose `op`, {other:?}, changes no row"),
     }
-}
-
-fn fields<'a>(row: &Object<'a>, names: &[String], delta: Option<usize>) -> Result<Fields<'a>> {
-    let field = |(place, name): (usize, &String)| match Some(place) == delta && !row.has(name) {
-        true => Ok("1".into()),
-        false => row.field(name),
-    };
-    names.iter().enumerate().map(field).collect()
 }
 
 fn negated(mut fields: Fields, delta: usize) -> Result<Fields> {
@@ -70,9 +84,6 @@ pub fn refuse_flattened(object: &Object, delta: Option<&str>) -> Result<()> {
         Some(delta) => matches!(mark, "c" | "r" | "false") && object.has(delta),
         None => matches!(mark, "c" | "r" | "u" | "false"),
     };
-    ensure!(
-        marks.iter().flatten().all(|it| is_insert(it)),
-        Unreadable("a flattened Debezium event (remove ExtractNewRecordState)")
-    );
+    ensure!(marks.iter().flatten().all(|it| is_insert(it)), FLATTENED);
     Ok(())
 }

@@ -7,10 +7,13 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::avro::Avro;
 use super::connect::Types;
+use super::event::Event;
 use super::object::Object;
+use super::old_row::Columns;
+use super::row::{Dialect, RowReader};
 use super::unreadable::Unreadable;
 use super::{binary, csv, debezium};
-use crate::input::{Fields, Rows};
+use crate::input::Rows;
 
 const SEVERAL_ROWS: Unreadable = Unreadable("a list of rows in one record");
 
@@ -30,7 +33,19 @@ pub struct Decoder<'a> {
     names: &'a [String],
     schemas: &'a Schemas,
     /// The schema in the last envelope, which the next is likely to repeat.
-    envelope: (String, Types),
+    envelope: (String, Arc<Types>),
+    dialect: Dialect,
+    /// The last record, if it was a Debezium event that has a place in a log.
+    pub event: Option<Event>,
+}
+
+/// What the outer layers of a record say about the inner ones.
+#[derive(Clone, Copy)]
+struct Outer<'a> {
+    key: &'a [u8],
+    is_repeat: bool,
+    types: &'a Types,
+    is_payload: bool,
 }
 
 /// The id of the registered schema that `value` begins with, if it seems to.
@@ -40,15 +55,24 @@ pub fn schema_id(value: &[u8]) -> Option<u32> {
 }
 
 impl<'a> Decoder<'a> {
-    pub fn new(rows: Rows<'a>, names: &'a [String], schemas: &'a Schemas) -> Self {
-        Self { rows, names, schemas, envelope: Default::default() }
+    pub fn new(
+        rows: Rows<'a>,
+        names: &'a [String],
+        schemas: &'a Schemas,
+        dialect: Dialect,
+    ) -> Self {
+        Self { rows, names, schemas, envelope: Default::default(), dialect, event: None }
     }
 
-    /// Adds the rows of one record.
-    pub fn read(&mut self, value: &[u8]) -> Result<()> {
+    /// Adds the rows of one record, unless it is an event that `is_repeat`.
+    pub fn read(&mut self, key: &[u8], value: &[u8], is_repeat: bool) -> Result<()> {
+        let outer = Outer { key, is_repeat, types: &Types::default(), is_payload: false };
         let schemas = self.schemas;
         let text = match schema_id(value).and_then(|id| schemas.get(&id)).map(|it| &**it) {
-            Some(Schema::Avro(avro)) => return self.read_text(&avro.to_text(&value[5..])?, false),
+            Some(Schema::Avro(avro)) => {
+                return self
+                    .read_text(&avro.to_text(&value[5..])?, Outer { types: &avro.types, ..outer });
+            }
             Some(&Schema::Unreadable(what)) => bail!(Unreadable(what)),
             Some(Schema::Json) => &value[5..],
             Some(Schema::Unknown) => binary::unwrap(value)
@@ -56,16 +80,19 @@ impl<'a> Decoder<'a> {
             None => binary::unwrap(value)?,
         };
         let text = str::from_utf8(text).context("it is not UTF-8 text")?;
-        self.read_text(text.trim_start_matches('\u{feff}'), false)
+        self.read_text(text.trim_start_matches('\u{feff}'), outer)
     }
 
-    fn read_text(&mut self, text: &str, is_payload: bool) -> Result<()> {
+    fn read_text(&mut self, text: &str, outer: Outer) -> Result<()> {
         let (line, text) = (text.trim_matches(['\r', '\n']), text.trim());
+        if self.dialect.is_strict && csv::begins_with_bracketed_id(text) {
+            return self.read_csv(line);
+        }
         if text.starts_with('{') {
             let mut objects = serde_json::Deserializer::from_str(text).into_iter::<Object>();
             let mut next = || objects.next().transpose().context("it is not valid JSON");
             let (Some(object), None) = (next()?, next()?) else { bail!(SEVERAL_ROWS) };
-            return self.read_object(&object, is_payload);
+            return self.read_object(&object, outer);
         }
         ensure!(!text.is_empty(), "it is empty, or a tombstone");
         ensure!(
@@ -75,41 +102,68 @@ impl<'a> Decoder<'a> {
         if text.starts_with("\"{")
             && let Ok(inner) = serde_json::from_str::<String>(text)
         {
-            return self.read_text(&inner, is_payload);
+            return self.read_text(&inner, outer);
         }
         if text.starts_with('[') {
-            ensure!(!text.contains('{'), SEVERAL_ROWS);
+            ensure!(!text[1..].contains(['{', '[']), SEVERAL_ROWS);
             bail!("it is a JSON array, and a record holds one object");
         }
+        self.read_csv(line)
+    }
+
+    fn read_csv(&mut self, line: &str) -> Result<()> {
+        let text = line.trim();
         let is_row = |line: &&str| csv::fields(line).is_ok_and(|it| it.len() == self.names.len());
         ensure!(!text.contains('\n') || text.lines().filter(is_row).count() < 2, SEVERAL_ROWS);
         // Spaces are part of a column of text.
-        self.rows.push(&csv::fields(line)?)
+        let mut push = |separator| self.rows.push(&csv::split(line, separator)?);
+        let mut separators = csv::separators(line);
+        match push(separators.next()) {
+            Err(_) if self.dialect.is_strict && separators.any(|it| push(Some(it)).is_ok()) => {
+                Ok(())
+            }
+            pushed => pushed,
+        }
     }
 
-    fn read_object(&mut self, object: &Object, is_payload: bool) -> Result<()> {
+    fn read_object(&mut self, object: &Object, outer: Outer) -> Result<()> {
         let (names, delta) = (self.names, self.rows.delta());
         let is_row =
             names.iter().enumerate().all(|(place, it)| Some(place) == delta || object.has(it));
         debezium::refuse_flattened(object, delta.map(|it| &*names[it]))?;
         let is_event = !is_row && debezium::is_event(object);
-        if !is_row && !is_event && !is_payload && object.has("payload") {
+        if !is_row && !is_event && !outer.is_payload && object.has("payload") {
             let schema = object.text("schema")?.unwrap_or_default();
             if schema != self.envelope.0 {
-                self.envelope = (schema.to_string(), Types::of(&schema, names)?);
+                self.envelope = (schema.to_string(), Types::of(&schema, names)?.into());
             }
-            return self.read_text(&object.text("payload")?.unwrap_or_default(), true);
+            let outer = Outer { types: &self.envelope.1.clone(), is_payload: true, ..outer };
+            return self.read_text(&object.text("payload")?.unwrap_or_default(), outer);
         }
-        let mut push = |mut fields: Fields| {
-            if is_payload {
-                self.envelope.1.convert(&mut fields);
-            }
-            self.rows.push(&fields)
-        };
-        if is_event {
-            debezium::read(object, names, delta, push)
-        } else {
-            push(object.fields(names)?)
+        let Outer { key, types, .. } = outer;
+        let columns = Columns { names, delta, types, key };
+        let mut reader = RowReader { rows: &mut self.rows, columns, dialect: self.dialect };
+        if !is_event {
+            // `__deleted` alone does not tell an update from an insert.
+            let hides_updates = delta.is_some() && object.has("__deleted") && !object.has("__op");
+            ensure!(
+                !(self.dialect.is_strict && (types.is_flattened || hides_updates)),
+                debezium::FLATTENED
+            );
+            let fields = reader.fields(object, false)?;
+            return self.rows.push(&fields);
         }
+        let source = object
+            .json("source")
+            .ok()
+            .flatten()
+            .and_then(|it| serde_json::from_str::<Object>(it).ok());
+        self.event = source.as_ref().and_then(|it| Event::of(object, it, !key.is_empty()));
+        ensure!(
+            !(outer.is_repeat && self.event.is_some()),
+            "it repeats what Debezium has written before"
+        );
+        let connector = source.and_then(|it| it.field("connector").ok());
+        debezium::read(object, connector.as_deref(), &mut reader)
     }
 }

@@ -10,8 +10,6 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
-use crate::input::Fields;
-
 pub struct Object<'a>(SmallVec<[(Text<'a>, &'a RawValue); 4]>);
 
 /// A string that is copied only if it has escapes.
@@ -24,8 +22,8 @@ impl<'a> Object<'a> {
         self.0.iter().any(|(key, _)| key.0.eq_ignore_ascii_case(name))
     }
 
-    /// A string's contents, or any other value as it was written. `None` if it is null or missing.
-    pub fn text(&self, name: &str) -> Result<Option<Cow<'a, str>>> {
+    /// A value as it was written.
+    pub fn json(&self, name: &str) -> Result<Option<&'a str>> {
         // The last value and the count, of the fields in another case and of those with exactly this name.
         let mut found = [(None, 0); 2];
         for (Text(key), value) in self.0.iter().filter(|it| it.0.0.len() == name.len()) {
@@ -37,7 +35,12 @@ impl<'a> Object<'a> {
         }
         let (value, count) = found[usize::from(found[1].1 > 0)];
         ensure!(count < 2, "it has `{name}` twice");
-        Ok(match value {
+        Ok(value)
+    }
+
+    /// A string's contents, or any other value as it was written. `None` if it is null or missing.
+    pub fn text(&self, name: &str) -> Result<Option<Cow<'a, str>>> {
+        Ok(match self.json(name)? {
             None | Some("null") => None,
             Some(json) if json.starts_with('"') && !json.contains('\\') => {
                 Some(json[1..json.len() - 1].into())
@@ -49,14 +52,6 @@ impl<'a> Object<'a> {
 
     pub fn field(&self, name: &str) -> Result<Cow<'a, str>> {
         self.text(name)?.with_context(|| format!("it has no `{name}`"))
-    }
-
-    pub fn fields(&self, names: &[String]) -> Result<Fields<'a>> {
-        let mut fields = Fields::new();
-        for name in names {
-            fields.push(self.field(name)?);
-        }
-        Ok(fields)
     }
 }
 

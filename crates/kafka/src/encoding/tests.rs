@@ -4,7 +4,7 @@ use anyhow::Result;
 use tidewater::rows::Input;
 use tidewater::{Fields, Invalid, Job, Row};
 
-use super::{Avro, Decoder, Schema, Schemas, Unreadable, first_format};
+use super::{Avro, Decoder, Dialect, Schema, Schemas, Unreadable, first_format};
 use crate::input::Rows;
 
 #[derive(borsh::BorshSerialize)]
@@ -37,10 +37,24 @@ fn input(name: &str) -> &'static Input {
 
 /// The CSV that `value` gives, if the registry has this Avro `schema` as number 7.
 fn read(name: &str, schema: Option<Avro>, value: &[u8]) -> (String, Result<()>) {
+    read_as(true, name, schema, value)
+}
+
+fn read_as(
+    is_strict: bool,
+    name: &str,
+    schema: Option<Avro>,
+    value: &[u8],
+) -> (String, Result<()>) {
     let names = Vec::from_iter(input(name).columns().iter().map(|&it| it.to_owned()));
     let schemas = Schemas::from_iter(schema.map(|it| (7, Arc::new(Schema::Avro(it.into())))));
-    let mut decoder = Decoder::new(Rows::new(input(name)), &names, &schemas);
-    let result = decoder.read(value);
+    let mut decoder = Decoder::new(
+        Rows::new(input(name)),
+        &names,
+        &schemas,
+        Dialect { is_strict, whole_old_rows: false },
+    );
+    let result = decoder.read(br#"{"id":1}"#, value, false);
     (String::from_utf8(decoder.rows.lines).unwrap(), result)
 }
 
@@ -141,7 +155,7 @@ fn text_and_times_reach_any_input_unchanged() {
         r#"{{"schema":{micros},"payload":{{"op":"u","after":{{"text":"a","AT":1000001}}}}}}"#
     );
     let cases = [
-        (r#"{"text":" a,\"b\"\n","at":true}"#, "\" a,\"\"b\"\"\n\",true\n"),
+        (r#"{"text":" a,\"b\"\n","at":"true"}"#, "\" a,\"\"b\"\"\n\",true\n"),
         (" a,\r\n", " a,\"\"\n"),
         ("\"a,b\";c", "\"a,b\",c\n"),
         (&update, "a,1970-01-01T00:00:01.000001Z\n"),
@@ -160,11 +174,66 @@ fn avro_is_read_by_its_logical_types_and_only_if_it_fits_its_schema() {
         {"name":"at","type":{"type":"long","connect.name":"io.debezium.time.Timestamp"}}]}"#;
     let event = r#"{"type":"record","name":"Event","fields":[
         {"name":"after","type":["null","Note"]},{"name":"op","type":"string"}]}"#;
-    let read = |value| read("notes", Some(Avro::new(event, &[note.into()]).unwrap()), value);
+    let read = |value| {
+        read_as(false, "notes", Some(Avro::new(event, &[note.into()], false).unwrap()), value)
+    };
     let value = b"\0\0\0\0\x07\x02\x04\x01\x00\x06\x02c\0";
     let whole = value.len() - 1;
     assert_eq!(read(&value[..whole]).0, "2.56,1970-01-01T00:00:00.003Z\n");
     for length in (6..=value.len()).filter(|&it| it != whole) {
         assert!(read(&value[..length]).1.unwrap_err().is::<Unreadable>(), "{length} bytes");
+    }
+}
+
+#[test]
+fn what_may_be_misread_stops_the_connector_but_an_old_round_keeps_its_rows() {
+    let cases = [
+        (
+            "links",
+            r#"{"op":"d","before":{"from":5,"to":0},"source":{"connector":"postgresql"}}"#,
+            "5,0,-1\n",
+        ),
+        (
+            "links",
+            r#"{"schema":{"fields":[{"field":"to","default":7}]},"payload":{"op":"d","before":{"from":5,"to":7},"source":{"connector":"postgresql"}}}"#,
+            "5,7,-1\n",
+        ),
+        (
+            "links",
+            r#"{"schema":{"name":"db.t.Value"},"payload":{"from":1,"to":2,"delta":1}}"#,
+            "1,2,1\n",
+        ),
+        ("notes", r#"{"text":{},"at":"b"}"#, "{},b\n"),
+        ("notes", r#"{"text":4.6e18,"at":"b"}"#, "4.6e18,b\n"),
+        ("notes", r#"{"text":"a","at":true}"#, "a,true\n"),
+    ];
+    for (name, value, old_rows) in cases {
+        let (rows, result) = read(name, None, value.as_bytes());
+        assert!(rows.is_empty() && result.unwrap_err().is::<Unreadable>(), "{value}");
+        assert_eq!(read_as(false, name, None, value.as_bytes()).0, old_rows);
+    }
+}
+
+#[test]
+fn the_delete_of_a_whole_row_with_a_null_is_only_set_aside() {
+    let delete = br#"{"op":"d","before":{"from":5,"to":null},"source":{"connector":"postgresql"}}"#;
+    assert!(!outcome(delete).1.unwrap_err().is::<Unreadable>());
+}
+
+#[test]
+fn ids_keep_their_spelling_but_an_old_round_keeps_its_rows() {
+    for (value, rows) in
+        [("{0F-3A},b", "{0F-3A},b\n"), ("[::1],b", "[::1],b\n"), ("a,b,c\td", "\"a,b,c\",d\n")]
+    {
+        assert_eq!(read("notes", None, value.as_bytes()).0, rows);
+        assert_eq!(read_as(false, "notes", None, value.as_bytes()).0, "");
+    }
+    let schema = r#"{"type":"record","name":"Note","fields":[
+        {"name":"text","type":{"type":"string","logicalType":"uuid"}},{"name":"at","type":"string"}]}"#;
+    let id = "0F3A9C7E-52B1-4D8A-9E6C-AB12CD34EF56";
+    for (is_strict, spelled) in [(true, id.to_owned()), (false, id.to_lowercase())] {
+        let (avro, value) =
+            (Avro::new(schema, &[], is_strict).ok(), format!("\0\0\0\0\x07\x48{id}\x02b"));
+        assert_eq!(read_as(is_strict, "notes", avro, value.as_bytes()).0, spelled + ",b\n");
     }
 }

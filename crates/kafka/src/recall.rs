@@ -1,0 +1,82 @@
+//! Keeps the remembered Debezium events in step with the progress log, by reading back from the topic
+//! whatever this process has not seen.
+
+use anyhow::Result;
+
+use crate::input::Mapping;
+use crate::repeats::{Events, Seen};
+use crate::round::Round;
+use crate::sieve::{Rules, Sieve};
+use crate::source::Source;
+
+/// How far to look back if the log says nothing of events, as that of an earlier release does not.
+const UNRECORDED_RECORDS: usize = 200_000;
+
+#[derive(Default)]
+pub struct Recall {
+    seen: Seen,
+    /// The offsets up to which those are, and what was last known of them.
+    ends: Vec<i64>,
+    events: Events,
+    /// Whether some had expired before they could be read back, which the log does not yet say.
+    has_expired: bool,
+    /// The ends and the events of a round that may not come to count.
+    proposed: Option<(Vec<i64>, Events, Seen)>,
+}
+
+impl Recall {
+    /// The events up to the end of `round`.
+    pub async fn up_to(
+        &mut self,
+        round: &Round,
+        source: &Source<'_>,
+        sieve: &mut Sieve<'_>,
+        mapping: &Mapping,
+    ) -> Result<(Events, &Seen)> {
+        let ends = round.ends();
+        self.confirm(round);
+        if round.events.is_none() || self.ends.iter().zip(&ends).any(|(seen, end)| seen > end) {
+            *self = Self::default();
+        }
+        let back = (UNRECORDED_RECORDS / ends.len().max(1)) as i64;
+        let unrecorded = || Events::from(ends.iter().map(|it| (it - back).max(0)).collect());
+        let mut events = round.events.clone().unwrap_or_else(unrecorded);
+        self.seen.forget(&std::mem::replace(&mut self.events, events.clone()), &events);
+
+        let mut found = Vec::new();
+        for (partition, &end) in ends.iter().enumerate() {
+            let mut next =
+                events.first_offset(partition).max(*self.ends.get(partition).unwrap_or(&0));
+            while next < end {
+                let (offsets, records) = source.some_of(partition, next..end).await?;
+                self.has_expired |= offsets.start > next && round.events.is_some();
+                found.extend(sieve.sift(Rules::new(mapping), records.into()).await?.events);
+                next = offsets.end;
+            }
+        }
+        if round.events.is_none() {
+            events.follow(&self.seen, &found, ends.clone(), true);
+        }
+        self.seen.extend(found.into_iter().collect());
+        self.ends = ends;
+        if self.has_expired {
+            events.note_expiry();
+        }
+        Ok((events, &self.seen))
+    }
+
+    /// A round that follows the last one asked about has these `ends`, and these `new` events.
+    pub fn propose(&mut self, ends: Vec<i64>, events: Events, new: Seen) {
+        self.proposed = Some((ends, events, new));
+    }
+
+    /// Takes up what was proposed, if that is what `round` holds.
+    pub fn confirm(&mut self, round: &Round) {
+        if let Some((ends, events, new)) = self.proposed.take()
+            && (&ends, Some(&events)) == (&round.ends(), round.events.as_ref())
+        {
+            self.seen.extend(new);
+            (self.ends, self.has_expired) = (ends, false);
+        }
+    }
+}
