@@ -20,6 +20,8 @@ from ._errors import Error
 
 #: The clusters that this process has started and not stopped, by the process id of `up`.
 _running: dict[int, tuple[subprocess.Popen[bytes], Path | None]] = {}
+#: For each client that something refers to, by the process that it began with, the one that now serves it.
+_served_by: dict[int, int] = {}
 
 
 class LocalCluster(Client):
@@ -33,7 +35,8 @@ class LocalCluster(Client):
         self.folder = folder
         self._process = process
         # An iterator can outlive its client, but not these.
-        weakref.finalize(self._nodes, _stop, process)
+        weakref.finalize(self._nodes, _stop_unless_used, process)
+        _served_by[process] = process
 
     def stop(self) -> None:
         """Stop every node. In any process but the one that started them, this does nothing."""
@@ -67,9 +70,9 @@ def local(
     """
     place = None if folder is None else Path(folder).expanduser().resolve()
     # A notebook's cell may be run again while its last result is still referred to.
-    for process, (_, its_place) in _running.copy().items():
-        if place and place == its_place:
-            _stop(process)
+    earlier = [process for process, (_, its_place) in _running.copy().items() if place and place == its_place]
+    for process in earlier:
+        _stop(process)
     kinds = kinds if isinstance(kinds, str) else ",".join(kinds)
     flags = {"nodes": nodes, "workers": workers, "epoch-every": epoch_every, "ids": ids, "kinds": kinds or None}
     command = [os.fspath(program or _installed_program()), "up", "--json", "--supervised"]
@@ -86,7 +89,9 @@ def local(
                 errors.seek(0)
                 raise Error(f"the cluster did not start: {errors.read().strip().removeprefix('error: ')}")
             ready = json.loads(line)
-            return LocalCluster(up.pid, ready["http"], Path(ready["dir"]))
+            client = LocalCluster(up.pid, ready["http"], Path(ready["dir"]))
+            _served_by.update({it: up.pid for it, process in _served_by.copy().items() if process in earlier})
+            return client
         except BaseException:
             _stop(up.pid)
             raise
@@ -106,6 +111,11 @@ def _installed_program() -> str:
 def _stop(process: int) -> None:
     if cluster := _running.pop(process, None):
         cluster[0].communicate()
+
+
+def _stop_unless_used(client: int) -> None:
+    if (process := _served_by.pop(client, client)) not in _served_by.values():
+        _stop(process)
 
 
 def _let_go() -> None:

@@ -5,9 +5,9 @@
 
 use tidewater::{Epoch, WorkerId};
 
-use crate::block::{Reader, SmallestMembers, logged_changes, members_of, new_ends};
+use crate::apply::Correction;
+use crate::block::{Degree, Reader, SmallestMembers, logged_changes, members_of, new_ends};
 use crate::blocks::Settled;
-use crate::change::Change;
 use crate::history::SavedArchive;
 use crate::ids::{Address, BlockId, SegmentId};
 use crate::map::Map;
@@ -23,7 +23,7 @@ pub struct Present<'a, 'c> {
 /// What lasts from one step of a stage to the next.
 #[derive(Default)]
 pub struct Memory {
-    pub changes: Vec<Change>,
+    pub corrections: Vec<Correction>,
     smallest: Map<BlockId, SmallestMembers>,
 }
 
@@ -54,6 +54,21 @@ impl<'a, 'c> Present<'a, 'c> {
     /// The blocks that this worker is home to.
     pub fn blocks(&self) -> Vec<BlockId> {
         self.cx.blocks.ids().collect()
+    }
+
+    /// How many vertices and link ends a block has.
+    pub fn weight(&self, block: BlockId) -> u64 {
+        self.cx.blocks[block].weight()
+    }
+
+    /// The most accounts that a segment of its weight can have.
+    pub fn most_accounts(&self, id: SegmentId) -> u64 {
+        self.cx.blocks[id.block].segment(id.label).weight.div_ceil(3).into()
+    }
+
+    /// Tells of each account in a block.
+    pub fn degrees(&self, block: BlockId, each: impl FnMut(Degree)) {
+        Reader(&self.cx.blocks[block]).degrees(each);
     }
 
     /// On their owner: makes it quicker to ask about up to 32 accounts next.
@@ -105,9 +120,12 @@ impl<'a, 'c> Present<'a, 'c> {
         accounts
     }
 
-    /// Has a change applied once this stage has ended. Only the stage before solving may do that.
-    pub fn change(&mut self, change: Change) {
-        self.memory.changes.push(change);
+    /// Has a pair's sum, which is `old`, become `new` once this stage has ended. Only the stage before
+    /// solving may do that, and only once for each pair.
+    pub fn correct(&mut self, pair: (u64, u64), old: i64, new: i64) {
+        if new != old {
+            self.memory.corrections.push(Correction { pair, delta: new - old, is_new: old == 0 });
+        }
     }
 
     /// After solving, once: this worker's segments, except those that are a whole ring and were so before.

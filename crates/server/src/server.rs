@@ -202,6 +202,7 @@ impl Parts {
             Staged::open(&options.data, &owner).context("cannot move to the restored folder")?;
         let staged = Arc::new(staged);
         let (disk, stored) = Disk::open(&options.data, &owner, &metrics.syncs, report)?;
+        crate::disk::note_run(&options.data, &config.inherited().to_text());
         let (for_clients, for_peers) = (os::bind(&addresses.http)?, os::bind(&addresses.peer)?);
         socket2::SockRef::from(&for_clients).set_recv_buffer_size(UPLOAD_WINDOW_BYTES)?;
 
@@ -273,7 +274,7 @@ impl Parts {
             strangers_room,
         ));
         let clients = runtime("clients", threads.div_ceil(4).clamp(2, 8), &recorder)?;
-        let mut gateway = Gateway::new(events.clone(), view.subscribe(), config.workers);
+        let mut gateway = Gateway::new(events.clone(), view.subscribe(), config.workers, memory);
         gateway.longer_history.clone_from(&job.longer_history);
         let gateway = Arc::new(gateway);
         let stopping = stopping.subscribe();
@@ -281,7 +282,7 @@ impl Parts {
         let to_node = (events.clone(), view.subscribe());
         let archive = ArchiveTasks::start(
             (id, &config.ids.describe(&job.name)),
-            config.archive.clone(),
+            &config,
             restorer.clone(),
             to_node,
         )?;

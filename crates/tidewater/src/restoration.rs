@@ -3,18 +3,22 @@
 //! Node 0 chooses the epoch, and the others are told exactly what it has read, since an archive may
 //! still be growing. No cluster is formed until all have a whole folder, under one id.
 
-use std::fs;
 use std::path::PathBuf;
+use std::{fmt, fs};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidewater_server::{Config, RestorePoint, RestoreProgress, RestoreRequest, StoreUrl, durable};
+use tidewater_server::{
+    Config, Inherited, Keep, RestorePoint, RestoreProgress, RestoreRequest, StoreUrl, durable,
+};
 
 use crate::client::{Client, Error};
+use crate::comparison::SameAs;
 
 /// The flags that name a backup.
 #[derive(clap::Args)]
+#[command(mut_arg("same_as", |flag| flag.requires("from")))]
 pub(crate) struct Source {
     /// Restore from the backup or archive at file:///FOLDER or s3://BUCKET/PREFIX, as the nodes see it
     #[arg(long, value_name = "URL")]
@@ -22,10 +26,8 @@ pub(crate) struct Source {
     /// Restore the last epoch that closed by this time, such as 2026-03-01T12:00:00Z [default: the latest]
     #[arg(long, value_name = "TIME", requires = "from")]
     at: Option<String>,
-    /// The program that made the backup, which must give this one's results on made-up rows. A job with
-    /// collections needs this to restore another build's backup
-    #[arg(long, value_name = "PROGRAM", requires = "from")]
-    same_as: Option<PathBuf>,
+    #[command(flatten)]
+    same_as: SameAs,
 }
 
 /// What `restore.json`, beside `cluster.toml`, says. By it, a command that is run again knows its cluster.
@@ -48,7 +50,23 @@ pub(crate) enum Stage {
     Ready(String),
 }
 
+/// The nodes run with defaults where the old cluster had settings of its own. This is what they need.
+#[derive(Debug)]
+pub(crate) struct NeedsSettings(pub(crate) Config);
+
+impl fmt::Display for NeedsSettings {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "the old cluster had settings that `init` was not given; run it again in a new folder with \
+             `{}`, or with the values that you want instead",
+            self.0.inherited().flags()
+        )
+    }
+}
+
 pub(crate) struct Restoration {
+    config: Config,
     from: StoreUrl,
     at: Option<String>,
     same_as: Option<String>,
@@ -71,10 +89,16 @@ impl Source {
         let (from, at) = (from.parse().map_err(|why: String| anyhow!(why))?, self.at.clone());
         let record = config.dir.join("restore.json");
         let restored = fs::read(&record).ok().and_then(|it| serde_json::from_slice(&it).ok());
-        let same_as =
-            self.same_as.as_ref().map(|it| crate::comparison::require_same_results(job, it));
-        let (same_as, attempt) = (same_as.transpose()?, fastrand::u32(..));
-        Ok(Some(Restoration { from, at, same_as, attempt, record, restored }))
+        let (same_as, attempt) = (self.same_as.check(job)?, fastrand::u32(..));
+        Ok(Some(Restoration {
+            config: config.clone(),
+            from,
+            at,
+            same_as,
+            attempt,
+            record,
+            restored,
+        }))
     }
 }
 
@@ -90,6 +114,7 @@ impl Restoration {
             Err(silence) => return Ok(Stage::Waiting(silence)),
         };
         let Some(point) = first.point.clone() else { return Ok(Stage::Reading(0)) };
+        self.check_settings(first.settings)?;
         let request =
             RestoreRequest { from: point.backup.clone(), through: Some(point.through), ..request };
         let others = nodes.iter().enumerate().skip(1).map(|(id, it)| self.ask(id, it, &request));
@@ -130,6 +155,14 @@ impl Restoration {
                  in a new folder, and start its nodes on empty data folders"
             )
         })
+    }
+
+    /// A longer `keep` than the `old` one loses nothing, and so is no reason to start again.
+    fn check_settings(&self, old: Inherited) -> Result<()> {
+        let keep = old.keep.filter(|it| it.0 > Keep::default().0);
+        let heir = self.config.inheriting(Inherited { keep, ..old })?;
+        ensure!(heir.inherited() == self.config.inherited(), NeedsSettings(heir));
+        Ok(())
     }
 
     /// The inner error is for a node that may answer later.
