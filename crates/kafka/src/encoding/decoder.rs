@@ -104,8 +104,8 @@ impl<'a> Decoder<'a> {
         {
             return self.read_text(&inner, outer);
         }
-        if text.starts_with('[') {
-            ensure!(!text[1..].contains(['{', '[']), SEVERAL_ROWS);
+        if let Some(items) = text.strip_prefix('[') {
+            ensure!(!items.contains(['{', '[']), SEVERAL_ROWS);
             bail!("it is a JSON array, and a record holds one object");
         }
         self.read_csv(line)
