@@ -86,3 +86,10 @@ def test_an_unsent_round_gives_the_same_rows_whatever_the_flags_are_later(start_
     topic.connect(cluster, "--schema-registry", url)
     tally.reaches(2)
     assert cluster.client().ring(0).size == 3
+
+
+def test_a_schema_that_one_registry_lacks_is_taken_from_another(start_cluster, topic):
+    topic.write([avro(1, 0, 1, 1)])
+    urls = f"{Registry({}).url},{Registry(SCHEMAS).url}"
+    topic.connect(cluster := start_cluster(), *COLUMNS, "--schema-registry", urls)
+    Tally(cluster).reaches(1)

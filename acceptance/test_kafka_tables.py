@@ -1,17 +1,23 @@
 """An input ends up like the table that a topic follows, whatever is repeated and however late it is read."""
 
 import json
+from collections.abc import Callable
 
-from cluster import eventually
+from broker import Topic
+from cluster import Cluster, eventually
 from connector import Tally, leave_a_round_unsent, refusal, wait_for_round
 
+StartCluster = Callable[..., Cluster]
 
-def event(op, lsn, to):
+
+def event(op: str, lsn: int, to: int) -> bytes:
     source = {"connector": "postgresql", "lsn": lsn, "ts_ms": 1000}
     return json.dumps({"op": op, "before" if op == "d" else "after": {"from": 1, "to": to}, "source": source}).encode()
 
 
-def test_what_debezium_repeats_counts_once_across_restarts_and_a_second_snapshot_stops(start_cluster, topic):
+def test_what_debezium_repeats_counts_once_across_restarts_and_a_second_snapshot_stops(
+    start_cluster: StartCluster, topic: Topic
+) -> None:
     tally = Tally(cluster := start_cluster())
     # Transactions interleave, and the rows of one COPY share a position.
     changes = [event("c", 300, 3), event("c", 200, 4), event("c", 200, 5)]
@@ -30,7 +36,9 @@ def test_what_debezium_repeats_counts_once_across_restarts_and_a_second_snapshot
     assert "snapshot" in refusal(topic, cluster)
 
 
-def test_a_flag_that_is_cleared_within_one_batch_or_one_epoch_ends_up_cleared(start_cluster, topic):
+def test_a_flag_that_is_cleared_within_one_batch_or_one_epoch_ends_up_cleared(
+    start_cluster: StartCluster, topic: Topic
+) -> None:
     tally = Tally(cluster := start_cluster())
     topic.write([b"7,true", b"8,true", b"9,true", b"007,false"], partition=0)
     topic.create(".progress")

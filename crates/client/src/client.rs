@@ -18,7 +18,7 @@ use crate::error::{Error, parse};
 use crate::export::{Exported, Format, export, path_of};
 use crate::failover::fetch;
 use crate::follower::Follower;
-use crate::history::{History, Position};
+use crate::history::{History, Position, subscribe_after};
 use crate::nodes::{Nodes, Options};
 use crate::producer::Producer;
 use crate::rings::{Alerts, Rings};
@@ -211,6 +211,15 @@ impl Client {
     /// remembers. If that one is too old to compare, the error's code is `gone`.
     pub async fn check_history(&self) -> Result<(), Error> {
         self.history.check(&self.nodes).await
+    }
+
+    /// Whether the cluster's history holds `position`, which may have been heard with another token. If
+    /// it is too old to compare, the error's code is `gone`.
+    pub async fn has_in_history(&self, position: &Position) -> Result<bool, Error> {
+        match subscribe_after(&self.nodes, position).await {
+            Err(Error::HistoryChanged { .. }) => Ok(false),
+            compared => compared.map(|_| true),
+        }
     }
 
     /// The cluster's state.

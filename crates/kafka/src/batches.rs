@@ -14,6 +14,7 @@ use tidewater::rows::Input;
 use tidewater_client::{Batch, Client, Error, Producer, SendError};
 use tokio::time::{Instant, sleep};
 
+use crate::epochs::insist;
 use crate::input;
 use crate::round::Round;
 use crate::timings::{COMPLAIN_EVERY, POLL_EVERY};
@@ -83,12 +84,7 @@ impl Batches<'_> {
 
     /// No batch that is applied by now is in a later epoch than this.
     pub async fn open_epoch(&self) -> Result<u64> {
-        loop {
-            match self.client.status().await {
-                Err(error @ Error::Unavailable { .. }) => eprintln!("still trying: {error}"),
-                status => return Ok(status?.open_epoch),
-            }
-        }
+        Ok(insist(async || self.client.status().await).await?.open_epoch)
     }
 
     pub async fn wait_for_close(&self, epoch: u64) -> Result<()> {

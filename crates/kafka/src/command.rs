@@ -8,10 +8,11 @@ use tidewater::{Job, Target};
 use tokio::sync::watch;
 
 use crate::alerts::Alerts;
+use crate::batch_size::BatchSize;
 use crate::batches::Batches;
 use crate::broker::{Brokers, Group, Partition, Properties};
 use crate::delivery::Delivery;
-use crate::epochs::Epochs;
+use crate::epochs::{Epochs, rule_out_live_cluster};
 use crate::input::Mapping;
 use crate::intake::Intake;
 use crate::overrides::Overrides;
@@ -104,9 +105,14 @@ impl Kafka {
         let source = Source::open(brokers, topic, &overrides.nothing_lost_before).await?;
         let own = async |suffix| Partition::own(brokers, &format!("{name}.{suffix}")).await;
         let progress = Progress::open(own("progress").await?).await?;
+        let announcements = own("announcements").await?;
+        let cluster = client.cluster().context("the cluster did not give its id")?;
+        if progress.head().is_some_and(|it| it.round.cluster != cluster) {
+            rule_out_live_cluster(cluster, &status, &announcements).await?;
+        }
         let group = self.group.clone().unwrap_or(format!("tidewater-{name}"));
         let delivery = Delivery {
-            cluster: client.cluster().context("the cluster did not give its id")?,
+            cluster,
             lineage: status.lineage,
             batches: Batches { client, input_name: &mapping.input, input, name },
             rejected: own("rejected").await?,
@@ -115,11 +121,10 @@ impl Kafka {
             last_epoch: RefCell::default(),
         };
         let sieve = Sieve { input, topic, registry, set_aside_before: &overrides.set_aside_before };
-        let supply = Supply::new(source, sieve, mapping.clone());
+        let supply = Supply::new(source, sieve, mapping.clone(), BatchSize::of(client).await?);
         let mut intake =
             Intake::new(brokers, supply, progress, delivery, overrides.continue_from.as_deref());
 
-        let announcements = own("announcements").await?;
         // Before any record is sent: the cluster may have taken back what was published.
         let epochs = Epochs::resume(client, &announcements).await?;
         intake.claim_cluster().await?;

@@ -1,35 +1,56 @@
 //! Follows the cluster's announcements from the last one in a topic. That record says where to resume, and
 //! its chain which history of the cluster the connector has fed.
 
-use anyhow::{Context, Result};
-use tidewater_client::{Announcement, Announcements, Client, Error};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tidewater_client::{Announcement, Announcements, Client, Error, Status};
+use tokio::time::sleep;
 
 use crate::advice::START_AFRESH;
 use crate::broker::Partition;
+use crate::timings::{LONGEST_WATCH, SHORTEST_WATCH};
 
 const RECORDS_AT_A_TIME: i64 = 4096;
+
+/// An announcement as a topic holds it.
+#[derive(Serialize, Deserialize)]
+pub struct Noted {
+    #[serde(flatten)]
+    pub announcement: Announcement,
+    /// Where the next page of its alerts begins, if only some are written.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_page: Option<String>,
+}
 
 pub struct Epochs<'a> {
     client: &'a Client,
     first: u64,
+    /// That of the epoch at which these began, if it is written in part.
+    pub next_page: Option<String>,
     announcements: Option<Announcements>,
 }
 
 impl<'a> Epochs<'a> {
+    pub fn from(client: &'a Client, first: u64) -> Self {
+        Self { client, first, next_page: None, announcements: None }
+    }
+
+    fn after(client: &'a Client, Noted { announcement, next_page }: Noted) -> Self {
+        let first = announcement.epoch + u64::from(next_page.is_none());
+        Self { next_page, ..Self::from(client, first) }
+    }
+
     /// Those after the last announcement in `topic`, once the cluster has confirmed that one.
     pub async fn resume(client: &'a Client, topic: &Partition<'_>) -> Result<Self> {
-        let from = |first| Self { client, first, announcements: None };
-        let Some(record) = topic.last().await? else { return Ok(from(0)) };
+        let Some(record) = topic.last().await? else { return Ok(Self::from(client, 0)) };
         let last = parse(&record.value, topic)?;
-        if client.cluster() != Some(&last.cluster) {
-            return first_not_inherited(client, topic).await.map(from);
+        if client.cluster() != Some(&last.announcement.cluster) {
+            return not_inherited(client, topic).await;
         }
-        loop {
-            match first_after(client, &last).await {
-                Err(error @ Error::Unavailable { .. }) => eprintln!("still trying: {error}"),
-                first => return first.map(from).map_err(explain),
-            }
-        }
+        insist(async || confirm(client, &last.announcement).await).await.map_err(explain)?;
+        Ok(Self::after(client, last))
     }
 
     /// The first epoch that has not been given.
@@ -61,54 +82,83 @@ impl<'a> Epochs<'a> {
     }
 }
 
-fn parse(record: &[u8], topic: &Partition<'_>) -> Result<Announcement> {
+/// Repeats `request` for as long as no node answers.
+pub async fn insist<T>(request: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+    loop {
+        match request().await {
+            Err(error @ Error::Unavailable { .. }) => eprintln!("still trying: {error}"),
+            answer => return answer,
+        }
+    }
+}
+
+/// Fails if a copy of the connector is still publishing another cluster's announcements to `topic`.
+pub async fn rule_out_live_cluster(
+    ours: &str,
+    status: &Status,
+    topic: &Partition<'_>,
+) -> Result<()> {
+    let two_epochs = Duration::from_millis(status.epoch_every_ms.unwrap_or(0)) * 2;
+    let before = topic.end().await?;
+    sleep((SHORTEST_WATCH + two_epochs).min(LONGEST_WATCH)).await;
+    for record in topic.read(before..topic.end().await?).await?.iter().flatten() {
+        let cluster = parse(&record.value, topic)?.announcement.cluster;
+        ensure!(
+            cluster == ours,
+            "a connector of this name is still feeding cluster {cluster}, and one name cannot serve two clusters; stop that one first, if this cluster is to replace it"
+        );
+    }
+    Ok(())
+}
+
+fn parse(record: &[u8], topic: &Partition<'_>) -> Result<Noted> {
     serde_json::from_slice(record)
         .with_context(|| format!("{topic} was not written by this connector"))
 }
 
 /// A cluster that was salvaged or restored shares the topic's history only up to some epoch, and has closed
-/// the later ones afresh. Returns the epoch after the last in `topic` that has the same chain in both.
-async fn first_not_inherited(client: &Client, topic: &Partition<'_>) -> Result<u64> {
-    let open = loop {
-        match client.status().await {
-            Err(error @ Error::Unavailable { .. }) => eprintln!("still trying: {error}"),
-            status => break status?.open_epoch,
-        }
-    };
+/// the later ones afresh. Returns those after the last in `topic` that is in both histories.
+async fn not_inherited<'a>(client: &'a Client, topic: &Partition<'_>) -> Result<Epochs<'a>> {
+    let open = insist(async || client.status().await).await?.open_epoch;
     let mut unread = topic.offsets().await?;
     while !unread.is_empty() {
         let first = unread.start.max(unread.end - RECORDS_AT_A_TIME);
         for record in topic.read(first..unread.end).await?.iter().flatten().rev() {
             let written = parse(&record.value, topic)?;
-            if written.epoch >= open {
+            let position = written.announcement.position();
+            if position.epoch >= open {
                 continue;
             }
-            loop {
-                match client.announcements(Some(written.epoch)).next().await {
-                    Ok(heard) if heard.chain == written.chain => return Ok(written.epoch + 1),
-                    Ok(_) => break,
-                    // Nobody can tell now where the two parted, so a gap is recorded from here.
-                    Err(error) if error.code() == Some("gone") => return Ok(written.epoch),
-                    Err(error @ Error::Unavailable { .. }) => eprintln!("still trying: {error}"),
-                    Err(error) => return Err(explain(error)),
+            let is_inherited = async || {
+                let heard = client.announcements(Some(position.epoch)).next().await?;
+                // A chain differs with the rights of the token that heard it.
+                Ok(heard.chain == position.chain || client.has_in_history(&position).await?)
+            };
+            match insist(is_inherited).await {
+                Ok(true) => return Ok(Epochs::after(client, written)),
+                Ok(false) => {}
+                // Nobody can tell now where the two parted, so a gap is recorded from here.
+                Err(error) if error.code() == Some("gone") => {
+                    return Ok(Epochs::from(client, position.epoch));
                 }
+                Err(error) => return Err(explain(error)),
             }
         }
         unread.end = first;
     }
-    Ok(0)
+    Ok(Epochs::from(client, 0))
 }
 
-async fn first_after(client: &Client, last: &Announcement) -> Result<u64, Error> {
+async fn confirm(client: &Client, last: &Announcement) -> Result<(), Error> {
     client.remember(&last.position())?;
     match client.check_history().await {
         // Whether the cluster still has every record is for the intake to prove.
         Err(error) if error.code() == Some("gone") => {
             eprintln!("warning: the last published announcement is too old to compare: {error}");
+            Ok(())
         }
-        checked => checked?,
+        checked => checked,
     }
-    Ok(last.epoch + 1)
 }
 
 /// The oldest announcement from epoch `from` that the cluster keeps, and those after it. The search keeps

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use crate::advice::START_AFRESH;
 use crate::batches::{Batches, Verdict};
-use crate::broker::Brokers;
+use crate::broker::{Brokers, Partition};
 use crate::delivery::Delivery;
 use crate::offsets::Offsets;
 use crate::offsets_only;
@@ -77,11 +77,18 @@ impl<'a> Intake<'a> {
 
     /// Follows this intake, to tell how far each epoch has read.
     pub fn offsets(&self) -> Offsets<'a> {
-        Offsets::new(self.progress.clone(), self.delivery.settled.subscribe())
+        Offsets::new(self.cluster, self.progress.clone(), self.delivery.settled.subscribe())
     }
 
     pub async fn run(mut self) -> Result<()> {
         loop {
+            if let Some(head) = self.progress.head() {
+                ensure!(
+                    head.round.cluster == self.cluster,
+                    "another copy of this connector has moved on to cluster {}, and one name cannot serve two clusters; if that is a mistake, stop that copy and start this one again",
+                    head.round.cluster
+                );
+            }
             self.step().await?;
         }
     }
@@ -114,8 +121,7 @@ impl<'a> Intake<'a> {
             self.supply.source.first_round(self.cluster, self.supply.mapping.clone()).await?;
         round.lineage.clone_from(&self.delivery.lineage);
         if let Some(name) = self.continues_from {
-            let batches = Batches { name, ..self.delivery.batches };
-            offsets_only::skip_applied(&mut round, name, self.brokers, &batches).await?;
+            self.continue_from(name, &mut round).await?;
         }
         ensure!(
             !self.delivery.batches.is_used(&round, 0).await?,
@@ -124,6 +130,32 @@ impl<'a> Intake<'a> {
             round.topic
         );
         self.progress.propose(&round).await
+    }
+
+    /// Moves a log's `first` round past all that the connector of this `name` applied.
+    async fn continue_from(&mut self, name: &str, first: &mut Round) -> Result<()> {
+        let log = format!("{name}.progress");
+        self.brokers.topic(&log).await?;
+        let log = Partition::new(self.brokers, &log, 0);
+        let batches = Batches { name, ..self.delivery.batches };
+        if offsets_only::has_written(&log).await? {
+            return offsets_only::skip_applied(first, &log, self.brokers, &batches).await;
+        }
+        let old = Progress::open(log).await?;
+        let last = &old.head().with_context(|| format!("{} is empty", old.log()))?.round;
+        self.supply.recognize(last)?;
+        ensure!(
+            last.cluster != first.cluster
+                && (last.lineage.is_none() || last.lineage != first.lineage),
+            "`{name}` has fed this cluster, or one that it was restored from, so go on under that --name"
+        );
+        ensure!(
+            !last.has_batch(),
+            "`{name}` was stopped before it knew that its last batch was applied; let it finish with the old cluster, and move the data again"
+        );
+        (first.spans, first.events) = (last.spans.clone(), last.events.clone());
+        first.applied = Applied::By(batches.open_epoch().await?);
+        Ok(())
     }
 
     /// Writes the round after `head`, and sends it if it counts.
@@ -186,7 +218,7 @@ impl<'a> Intake<'a> {
             absent.len() < recent.clone().count()
                 || round.lineage.is_some() && round.lineage == self.delivery.lineage
                 || self.delivery.batches.is_used(round, 0).await?,
-            "this connector has fed `{}` to cluster {old}, and this cluster has none of that; to feed it from the start, give a new --name",
+            "this connector has fed `{}` to cluster {old}, and this cluster has none of its batches; give a new --name, and if this cluster was loaded with that one's exports, also give the old name as --continue-from, or every record will count twice",
             round.topic
         );
         let cannot_tell = format!(

@@ -35,13 +35,14 @@
 //! |---|---|
 //! | `broker`, `record` | Ask Kafka, through librdkafka, which no other module knows. |
 //! | `source`, `reader`, `merge` | Read the partitions in step, and notice records that Kafka has lost. |
-//! | `encoding`, `registry`, `input`, `sieve`, `supply` | Turn records into a batch, and set aside the malformed. |
+//! | `encoding`, `registry`, `input`, `sieve`, `batch_size`, `supply` | Turn records into a batch, and set aside the malformed. |
 //! | `keys`, `repeats`, `recall` | Keep the order of rows with one key, and leave out what Debezium repeats. |
 //! | `round`, `progress`, `batches`, `delivery`, `intake` | Apply each batch exactly once. |
 //! | `epochs`, `publisher`, `offsets`, `alerts` | Publish announcements, how far each has read, and alerts. |
 
 mod advice;
 mod alerts;
+mod batch_size;
 mod batches;
 mod broker;
 mod command;

@@ -21,8 +21,8 @@ use crate::record::Record;
 /// A queue that holds this much is given no more.
 const QUEUE_BYTES: usize = 1 << 20;
 /// Records of one millisecond go into one batch. If that has kept a partition waiting for this many
-/// polls, they do not fit or do not end, and are split.
-const TIED_POLLS: u32 = 4;
+/// polls, they are all there, or do not fit, or do not end, and go as they are.
+const TIED_POLLS: u32 = 5;
 
 /// The records of one partition that are fetched, and that no round holds yet.
 #[derive(Default)]
@@ -170,6 +170,11 @@ fn ready(queues: &[&mut Queue], poll: u64, ties: Ties) -> Vec<usize> {
     let all = Vec::from_iter(queues.iter().map(|it| it.waiting.len()));
     // What this poll has found may have come after records that no poll has found.
     let mut counts = narrow(queues, &all, |it| it.poll < poll);
+    if ties == Ties::Together {
+        // More may be coming with the latest timestamp.
+        let latest = queues.iter().map(|it| it.latest_time()).max();
+        counts = narrow(queues, &counts, |it| Some(it.time) < latest);
+    }
     loop {
         let mut left_out =
             Vec::from_iter(queues.iter().zip(&counts).filter_map(|(it, &count)| it.after(count)));

@@ -23,6 +23,7 @@ pub struct Settled {
 }
 
 pub struct Offsets<'a> {
+    cluster: &'a str,
     /// Stays at the last round that the epoch last asked about can hold.
     progress: Progress<'a>,
     settled: watch::Receiver<Option<Settled>>,
@@ -31,8 +32,12 @@ pub struct Offsets<'a> {
 }
 
 impl<'a> Offsets<'a> {
-    pub fn new(progress: Progress<'a>, settled: watch::Receiver<Option<Settled>>) -> Self {
-        Self { progress, settled, overdue: None }
+    pub fn new(
+        cluster: &'a str,
+        progress: Progress<'a>,
+        settled: watch::Receiver<Option<Settled>>,
+    ) -> Self {
+        Self { cluster, progress, settled, overdue: None }
     }
 
     /// For each partition, the first offset that is not in the output of `epoch`, if that is known.
@@ -46,7 +51,9 @@ impl<'a> Offsets<'a> {
                 self.progress.catch_up().await?;
                 continue;
             }
-            let head = self.progress.head().filter(|it| it.round.applied.is_by(epoch));
+            // Another cluster's epochs say nothing of ours.
+            let head = self.progress.head().filter(|it| it.round.cluster == self.cluster);
+            let head = head.filter(|it| it.round.applied.is_by(epoch));
             let Some((round, link)) = head.map(|it| (&it.round, it.link)) else { return Ok(None) };
             match *self.settled.borrow_and_update() {
                 _ if reached == Reached::Round => return Ok(Some(starts(round))),

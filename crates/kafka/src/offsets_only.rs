@@ -23,16 +23,19 @@ struct OldRound {
     offsets: Vec<Range<i64>>,
 }
 
-/// Moves a log's `first` round past all that the old connector of this `name` applied as its `batches`.
+/// Whether the last record of `log` is of that connector.
+pub async fn has_written(log: &Partition<'_>) -> Result<bool> {
+    Ok(log.last().await?.is_some_and(|it| serde_json::from_slice::<OldRound>(&it.value).is_ok()))
+}
+
+/// Moves a log's `first` round past all that the old connector with this `log` applied as its `batches`.
 pub async fn skip_applied(
     first: &mut Round,
-    name: &str,
+    log: &Partition<'_>,
     brokers: &Brokers,
     batches: &Batches<'_>,
 ) -> Result<()> {
-    let log = format!("{name}.progress");
-    brokers.topic(&log).await?;
-    let last = last_round(&Partition::new(brokers, &log, 0)).await?;
+    let (last, name, log) = (last_round(log).await?, batches.name, log.topic());
     ensure!(
         (&last.cluster, &last.topic) == (&first.cluster, &first.topic)
             && last.offsets.len() <= first.spans.len(),

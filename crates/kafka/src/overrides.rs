@@ -14,7 +14,8 @@ pub struct Overrides {
     /// Before this offset, set aside records in an encoding that cannot be read, and do not stop.
     #[arg(long, value_name = "PARTITION:OFFSET")]
     pub set_aside_before: Vec<Place>,
-    /// With a new --name, begin where commit cef0337's connector of this name stopped.
+    /// With a new --name, begin where the connector of this name stopped, whose cluster's data has been
+    /// exported and loaded into this one, or migrated.
     #[arg(long, value_name = "OLD_NAME")]
     pub continue_from: Option<String>,
 }

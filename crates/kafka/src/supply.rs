@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 
+use crate::batch_size::BatchSize;
 use crate::encoding::Unreadable;
 use crate::input::Mapping;
 use crate::recall::Recall;
@@ -13,15 +14,11 @@ use crate::round::{Round, Span};
 use crate::sieve::{Rules, Sieve, Sifted};
 use crate::source::Source;
 
-/// A node with the smallest budget takes a batch of this size. A round that was too large for one
-/// could never be sent.
-const BATCH_BYTES: usize = 2 << 20;
-const BATCH_RECORDS: usize = 128_000;
-
 pub struct Supply<'a> {
     pub source: Source<'a>,
     sieve: Sieve<'a>,
     pub mapping: Mapping,
+    largest: BatchSize,
     /// How many records are likely to fit in a batch, going by the last.
     room: usize,
     recall: Recall,
@@ -36,8 +33,8 @@ pub struct Contents {
 }
 
 impl<'a> Supply<'a> {
-    pub fn new(source: Source<'a>, sieve: Sieve<'a>, mapping: Mapping) -> Self {
-        Self { source, sieve, mapping, room: BATCH_RECORDS, recall: Recall::default() }
+    pub fn new(source: Source<'a>, sieve: Sieve<'a>, mapping: Mapping, largest: BatchSize) -> Self {
+        Self { source, sieve, mapping, largest, room: largest.records, recall: Recall::default() }
     }
 
     /// Fails unless `round` was read from this very topic, into the same input.
@@ -60,10 +57,10 @@ impl<'a> Supply<'a> {
             let records = Arc::new(records);
             let sift = self.sieve.sift(Rules::new(&self.mapping), records.clone());
             let sifted = tokio::join!(sift, self.source.fetch_ahead(self.room)).0?;
-            if let Some(fitting) = (count * BATCH_BYTES).checked_div(sifted.bytes) {
-                self.room = (fitting * 15 / 16).clamp(1, BATCH_RECORDS);
+            if let Some(fitting) = (count * self.largest.bytes).checked_div(sifted.bytes) {
+                self.room = (fitting * 15 / 16).clamp(1, self.largest.records);
             }
-            if sifted.bytes <= BATCH_BYTES {
+            if sifted.bytes <= self.largest.bytes || count == 1 {
                 let (events, repeats) = (round.events.clone(), Repeats::default());
                 let mut contents = Contents { spans, events, repeats, sifted };
                 self.leave_out_repeats(round, &mut contents, &records).await?;

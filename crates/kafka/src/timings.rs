@@ -37,10 +37,15 @@ pub const OFFSETS_TIMEOUT: Duration = Duration::from_secs(3);
 pub const COMMIT_EVERY: Duration = Duration::from_secs(1);
 /// How long each step of a transaction may take, before a new writer starts again.
 pub const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(15);
-/// While epochs have no alerts, how often the writer of alerts notes how far it has got.
+/// While epochs have no alerts, or one has very many, how often the writer of alerts notes how far it has got.
 pub const ALERTED_EVERY: Duration = Duration::from_secs(2);
 /// A copy whose alerts another has taken over takes them back once that one has noted nothing for this long.
 pub const TAKE_OVER_AFTER: Duration = Duration::from_secs(6);
+/// A connector that is moved to another cluster watches for announcements of the old one for two epochs,
+/// and this much longer.
+pub const SHORTEST_WATCH: Duration = Duration::from_secs(2);
+/// Where that watch ends, however long an epoch is.
+pub const LONGEST_WATCH: Duration = Duration::from_secs(12);
 /// Debezium saves its position every minute by default, and after a crash repeats what it wrote since.
 pub const EVENTS_REMEMBERED_FOR: Duration = Duration::from_secs(600);
 /// Equal events without a key that Debezium read closer together than this are different rows.

@@ -24,7 +24,7 @@ use crate::timings::{
 };
 
 /// Of the connector's own topics, where there are that many brokers.
-const REPLICAS: usize = 3;
+const REPLICAS: i32 = 3;
 
 pub struct Brokers {
     properties: RefCell<Properties>,
@@ -117,22 +117,29 @@ impl Brokers {
             if topic_in(&metadata).is_ok() {
                 return Ok(());
             }
-            let replicas = metadata.brokers().len().min(REPLICAS);
-            if replicas == 0 {
-                return Err(Code::BrokerNotAvailable);
+            // The metadata leaves out brokers that are down, but the controller counts them.
+            for replicas in (1..=REPLICAS).rev() {
+                let new = NewTopic::new(topic, 1, TopicReplication::Fixed(replicas))
+                    .set("cleanup.policy", "delete")
+                    .set("flush.messages", "1")
+                    .set("min.insync.replicas", if replicas < REPLICAS { "1" } else { "2" })
+                    .set("unclean.leader.election.enable", "false");
+                let new = settings.iter().fold(new, |new, (name, value)| new.set(name, value));
+                let options = AdminOptions::new().request_timeout(Some(patience));
+                match admin.create_topics([&new], &options).await.map_err(code_of)?.pop() {
+                    Some(Ok(_)) if replicas < REPLICAS => {
+                        eprintln!(
+                            "warning: Kafka has brokers for only {replicas} of the {REPLICAS} replicas of `{topic}`"
+                        );
+                        return Ok(());
+                    }
+                    Some(Ok(_) | Err((_, Code::TopicAlreadyExists))) => return Ok(()),
+                    Some(Err((_, Code::InvalidReplicationFactor))) => {}
+                    Some(Err((_, code))) => return Err(code),
+                    None => return Err(Code::BadMessage),
+                }
             }
-            let new = NewTopic::new(topic, 1, TopicReplication::Fixed(replicas as i32))
-                .set("cleanup.policy", "delete")
-                .set("flush.messages", "1")
-                .set("min.insync.replicas", if replicas < REPLICAS { "1" } else { "2" })
-                .set("unclean.leader.election.enable", "false");
-            let new = settings.iter().fold(new, |new, (name, value)| new.set(name, value));
-            let options = AdminOptions::new().request_timeout(Some(patience));
-            match admin.create_topics([&new], &options).await.map_err(code_of)?.pop() {
-                Some(Ok(_) | Err((_, Code::TopicAlreadyExists))) => Ok(()),
-                Some(Err((_, code))) => Err(code),
-                None => Err(Code::BadMessage),
-            }
+            Err(Code::BrokerNotAvailable)
         };
         let created = self.persist(create).await;
         discard(admin);

@@ -38,11 +38,14 @@ impl Transactions {
         Ok(writer)
     }
 
-    /// Commits a record for each topic, key and value, in the topic's first partition.
-    pub async fn commit(&self, records: &[(&str, String, String)]) -> Result<(), Failure> {
-        self.call(|it| it.begin_transaction()).await?;
+    pub async fn begin(&self) -> Result<(), Failure> {
+        self.call(|it| it.begin_transaction()).await
+    }
+
+    /// Writes a record for each key and value to the topic's first partition.
+    pub async fn write(&self, topic: &str, records: &[(String, String)]) -> Result<(), Failure> {
         for some in records.chunks(RECORDS_AT_ONCE) {
-            let sent = some.iter().map(|(topic, key, value)| {
+            let sent = some.iter().map(|(key, value)| {
                 let record = FutureRecord::to(topic).partition(0).key(key).payload(value);
                 self.0.send_result(record).map_err(|it| self.failure(it.0))
             });
@@ -53,6 +56,10 @@ impl Transactions {
                     .map_err(|it| self.failure(it.0))?;
             }
         }
+        Ok(())
+    }
+
+    pub async fn commit(&self) -> Result<(), Failure> {
         self.call(|it| it.commit_transaction(TRANSACTION_TIMEOUT)).await
     }
 

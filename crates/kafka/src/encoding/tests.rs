@@ -237,3 +237,12 @@ fn ids_keep_their_spelling_but_an_old_round_keeps_its_rows() {
         assert_eq!(read_as(is_strict, "notes", avro, value.as_bytes()).0, spelled + ",b\n");
     }
 }
+
+#[test]
+fn a_delta_that_was_named_has_no_default() {
+    let (names, schemas) = (["from", "to", "change"].map(String::from), Schemas::new());
+    let dialect = Dialect { is_strict: true, whole_old_rows: false };
+    let mut decoder = Decoder::new(Rows::new(input("links")), &names, &schemas, dialect);
+    let read = decoder.read(b"", br#"{"op":"c","after":{"from":7,"to":9,"chnage":-1}}"#, false);
+    assert!(read.unwrap_err().is::<Unreadable>() && decoder.rows.lines.is_empty());
+}

@@ -105,3 +105,16 @@ fn no_timestamps_keep_a_record_waiting_while_others_keep_coming() {
         }
     }
 }
+
+#[test]
+fn a_record_waits_four_polls_for_another_with_its_timestamp() {
+    let mut queue = Queue::default();
+    let taken = (1..=6).map(|poll| {
+        if poll == 1 || poll == 5 {
+            queue.note_end(queue.next() + 1, poll);
+            queue.extend(vec![Record::at(queue.next(), 7)], poll);
+        }
+        cut(&mut [&mut queue], poll, MOST)[0]
+    });
+    assert_eq!(Vec::from_iter(taken), [0, 0, 0, 0, 0, 2]);
+}
