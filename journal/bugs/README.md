@@ -155,6 +155,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kafka-drops-changes-in-common-encodings](kafka-drops-changes-in-common-encodings.md) | The Kafka connector set aside changes in common encodings |
 | [kafka-drops-records-from-new-brokers](kafka-drops-records-from-new-brokers.md) | The Kafka connector dropped records from new brokers that had the same topic name |
 | [kafka-hangs-on-silent-connection](kafka-hangs-on-silent-connection.md) | The Kafka connector waited for ever on a silent broker |
+| [kafka-links-and-unlinks-lose-their-order](kafka-links-and-unlinks-lose-their-order.md) | Links and unlinks from Kafka lost their order in an outage or a restore |
 | [kafka-loses-records-after-broker-power-loss](kafka-loses-records-after-broker-power-loss.md) | After a broker's power cut, the Kafka connector dropped new records in silence |
 | [kafka-malformed-records-hold-up-the-rest](kafka-malformed-records-hold-up-the-rest.md) | Malformed Kafka records held up the rest |
 | [kafka-merges-avro-numeric-ids](kafka-merges-avro-numeric-ids.md) | All values of an Avro `NUMERIC` column became one account |

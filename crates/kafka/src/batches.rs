@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::epochs::insist;
 use crate::input;
-use crate::round::Round;
+use crate::round::{Applied, Round};
 use crate::timings::{COMPLAIN_EVERY, POLL_EVERY};
 
 const QUESTIONS_AT_ONCE: usize = 32;
@@ -87,7 +87,12 @@ impl Batches<'_> {
         Ok(insist(async || self.client.status().await).await?.open_epoch)
     }
 
-    pub async fn wait_for_close(&self, epoch: u64) -> Result<()> {
+    /// Waits until a batch that was `applied` is in a closed epoch, and returns that or a later one.
+    pub async fn wait_for_close(&self, applied: Applied) -> Result<u64> {
+        let epoch = match applied {
+            Applied::In(epoch) | Applied::By(epoch) => epoch,
+            Applied::Unknown => self.open_epoch().await?,
+        };
         let mut complained = Instant::now();
         while self.open_epoch().await? <= epoch {
             if complained.elapsed() >= COMPLAIN_EVERY {
@@ -98,7 +103,7 @@ impl Batches<'_> {
             }
             sleep(POLL_EVERY).await;
         }
-        Ok(())
+        Ok(epoch)
     }
 
     fn producer(&self, round: &Round, sequence: u64) -> Producer {

@@ -16,6 +16,8 @@ use crate::epochs::{Epochs, rule_out_live_cluster};
 use crate::input::Mapping;
 use crate::intake::Intake;
 use crate::overrides::Overrides;
+use crate::pairs::{CLEARED, UNLINKS};
+use crate::peers::{PeerFlags, Peers, Precedence, Roster};
 use crate::progress::Progress;
 use crate::publisher;
 use crate::registry::Registry;
@@ -68,6 +70,8 @@ pub struct Kafka {
     #[arg(long, value_name = "N", requires = "alerts")]
     max_size: Option<u64>,
     #[command(flatten)]
+    peers: PeerFlags,
+    #[command(flatten)]
     overrides: Overrides,
     #[command(flatten)]
     target: Target,
@@ -119,9 +123,15 @@ impl Kafka {
             settled: watch::Sender::new(None),
             group: Group::join(&brokers.properties(), group, topic.clone())?,
             last_epoch: RefCell::default(),
+            precedence: Precedence::new(brokers, &job, &self.peers.independent_of),
         };
         let sieve = Sieve { input, topic, registry, set_aside_before: &overrides.set_aside_before };
-        let supply = Supply::new(source, sieve, mapping.clone(), BatchSize::of(client).await?);
+        let roster = Roster { client, name, input: &mapping.input, flags: &self.peers };
+        let is_ordered = roster.input == UNLINKS || CLEARED.contains(&roster.input);
+        let unlinks = job.inputs().get(UNLINKS).filter(|_| is_ordered);
+        let peers = unlinks.map(|it| Peers::new(brokers, roster, it));
+        let supply =
+            Supply::new(source, sieve, mapping.clone(), BatchSize::of(client).await?, peers);
         let mut intake =
             Intake::new(brokers, supply, progress, delivery, overrides.continue_from.as_deref());
 

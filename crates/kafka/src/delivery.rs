@@ -10,6 +10,7 @@ use crate::batches::{Batches, Verdict};
 use crate::broker::{Group, Partition};
 use crate::keys::LastEpoch;
 use crate::offsets::Settled;
+use crate::peers::Precedence;
 use crate::round::{Applied, Entry, Round};
 use crate::sieve::Sifted;
 
@@ -22,6 +23,7 @@ pub struct Delivery<'a> {
     pub settled: watch::Sender<Option<Settled>>,
     pub group: Group,
     pub last_epoch: RefCell<LastEpoch>,
+    pub precedence: Precedence<'a>,
 }
 
 impl Delivery<'_> {
@@ -72,13 +74,9 @@ impl Delivery<'_> {
             if round.cluster == self.cluster { round.applied } else { Applied::Unknown };
         let is_admitted = self.last_epoch.borrow().admits(round.sequence, &keys);
         if !is_admitted && !self.batches.is_used(round, round.sequence).await? {
-            let epoch = match before {
-                Applied::In(epoch) | Applied::By(epoch) => epoch,
-                Applied::Unknown => self.batches.open_epoch().await?,
-            };
-            self.batches.wait_for_close(epoch).await?;
-            before = Applied::By(epoch);
+            before = Applied::By(self.batches.wait_for_close(before).await?);
         }
+        self.precedence.wait(round, &self.batches).await?;
         let verdict = self.batches.send(round, &batch).await?;
         if let Verdict::Applied(Some(epoch)) = verdict {
             self.last_epoch.borrow_mut().note(round.sequence, before, epoch, keys);

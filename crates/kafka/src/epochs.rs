@@ -105,7 +105,7 @@ pub async fn rule_out_live_cluster(
         let cluster = parse(&record.value, topic)?.announcement.cluster;
         ensure!(
             cluster == ours,
-            "a connector of this name is still feeding cluster {cluster}, and one name cannot serve two clusters; stop that one first, if this cluster is to replace it"
+            "a connector of this name is still feeding cluster {cluster}, and one --name cannot serve two clusters; stop that one first, if this cluster is to replace it"
         );
     }
     Ok(())

@@ -14,6 +14,7 @@ use tidewater::rows::{Input, Value};
 use tidewater_client::Batch;
 
 use crate::keys::KeyColumn;
+use crate::pairs::Pair;
 
 /// The input that is fed if none is named, in a job that has several.
 const USUAL_INPUT: &str = "links";
@@ -46,6 +47,8 @@ pub struct Rows<'a> {
     key_column: Option<KeyColumn>,
     /// The key of the last row, if the input has keys.
     pub key: Option<String>,
+    /// Those of the last rows, if they are wanted.
+    pub pairs: Option<Vec<Pair>>,
 }
 
 /// That of the formats whose rounds name none.
@@ -85,7 +88,14 @@ impl Mapping {
 
 impl<'a> Rows<'a> {
     pub fn new(input: &'a Input) -> Self {
-        Self { input, lines: Vec::new(), numbers: Some(Vec::new()), key_column: None, key: None }
+        Self {
+            input,
+            lines: Vec::new(),
+            numbers: Some(Vec::new()),
+            key_column: None,
+            key: None,
+            pairs: None,
+        }
     }
 
     pub fn with_keys(self, key_column: Option<KeyColumn>) -> Self {
@@ -124,6 +134,9 @@ impl<'a> Rows<'a> {
             SmallVec::<[_; 4]>::from_iter(fields.iter().map(|it| Value::Text(it.as_bytes())));
         self.input.check(&values)?;
         self.key = self.key_column.map(|it| it.key(fields));
+        if let Some(pairs) = &mut self.pairs {
+            pairs.push(Pair::of(fields));
+        }
 
         self.numbers = self.numbers.take().and_then(|mut numbers| {
             for (field, value) in fields.iter().zip(&mut values) {

@@ -72,6 +72,9 @@ impl<'a> Intake<'a> {
         while self.progress.head().is_none_or(|head| head.round.cluster != self.cluster) {
             self.step().await?;
         }
+        if let Some(peers) = &self.supply.peers {
+            peers.roster.enter().await?;
+        }
         Ok(())
     }
 
@@ -85,7 +88,7 @@ impl<'a> Intake<'a> {
             if let Some(head) = self.progress.head() {
                 ensure!(
                     head.round.cluster == self.cluster,
-                    "another copy of this connector has moved on to cluster {}, and one name cannot serve two clusters; if that is a mistake, stop that copy and start this one again",
+                    "another copy of this connector has moved on to cluster {}, and one --name cannot serve two clusters; if that is a mistake, stop that copy and start this one again",
                     head.round.cluster
                 );
             }
@@ -129,6 +132,9 @@ impl<'a> Intake<'a> {
             self.progress.log(),
             round.topic
         );
+        if let Some(peers) = &mut self.supply.peers {
+            peers.begin(&round, &self.supply.source).await?;
+        }
         self.progress.propose(&round).await
     }
 
@@ -165,14 +171,14 @@ impl<'a> Intake<'a> {
             self.supply.source.refresh().await?;
             (self.refreshed, self.ahead) = (Instant::now(), None);
         }
-        let Contents { spans, events, repeats, sifted } = match self.ahead.take() {
+        let Contents { spans, events, repeats, follows, sifted } = match self.ahead.take() {
             Some((before, contents)) if before == head.round => contents,
             _ => self.supply.after(&head.round).await?,
         };
         let Self { supply, progress, delivery, .. } = self;
         let round =
             head.successor(self.cluster, self.client.membership(), applied, &supply.mapping, spans);
-        let round = Round { lineage: delivery.lineage.clone(), events, repeats, ..round };
+        let round = Round { lineage: delivery.lineage.clone(), events, repeats, follows, ..round };
         // An empty round records that the batch before it is applied, so a restart need not ask.
         if !is_due && !head.round.has_batch() && round == head.repeat() {
             return Ok(());

@@ -37,6 +37,7 @@
 //! | `source`, `reader`, `merge` | Read the partitions in step, and notice records that Kafka has lost. |
 //! | `encoding`, `registry`, `input`, `sieve`, `batch_size`, `supply` | Turn records into a batch, and set aside the malformed. |
 //! | `keys`, `repeats`, `recall` | Keep the order of rows with one key, and leave out what Debezium repeats. |
+//! | `pairs`, `peers` | Keep links and unlinks in order, across two connectors. |
 //! | `round`, `progress`, `batches`, `delivery`, `intake` | Apply each batch exactly once. |
 //! | `epochs`, `publisher`, `offsets`, `alerts` | Publish announcements, how far each has read, and alerts. |
 
@@ -56,6 +57,8 @@ mod merge;
 mod offsets;
 mod offsets_only;
 mod overrides;
+mod pairs;
+mod peers;
 mod progress;
 mod publisher;
 mod reader;

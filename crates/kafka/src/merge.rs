@@ -165,15 +165,22 @@ pub fn cut(queues: &mut [&mut Queue], poll: u64, most: usize) -> Vec<usize> {
     if queues.iter().any(|it| it.tied_polls >= TIED_POLLS) { split } else { together }
 }
 
+/// Of `counts`, those that are no later than `time`.
+pub fn up_to(queues: &[&mut Queue], counts: &[usize], time: i64) -> Vec<usize> {
+    narrow(queues, counts, |it| it.time <= time)
+}
+
 /// The most of each queue such that nothing which is left out may have come before any of it.
 fn ready(queues: &[&mut Queue], poll: u64, ties: Ties) -> Vec<usize> {
     let all = Vec::from_iter(queues.iter().map(|it| it.waiting.len()));
     // What this poll has found may have come after records that no poll has found.
     let mut counts = narrow(queues, &all, |it| it.poll < poll);
-    if ties == Ties::Together {
-        // More may be coming with the latest timestamp.
-        let latest = queues.iter().map(|it| it.latest_time()).max();
-        counts = narrow(queues, &counts, |it| Some(it.time) < latest);
+    // More may be coming with the latest timestamp.
+    if let Some(since) = latest_since(queues)
+        && ties == Ties::Together
+        && poll < since + u64::from(TIED_POLLS)
+    {
+        counts = narrow(queues, &counts, |it| it.poll < since);
     }
     loop {
         let mut left_out =
@@ -188,6 +195,15 @@ fn ready(queues: &[&mut Queue], poll: u64, ties: Ties) -> Vec<usize> {
         }
         counts = fewer;
     }
+}
+
+/// The first poll that found the latest timestamp.
+fn latest_since(queues: &[&mut Queue]) -> Option<u64> {
+    let latest = queues.iter().map(|it| it.latest_time()).max()?;
+    let first = |queue: &&mut Queue| {
+        Some(queue.waiting.get(queue.waiting.partition_point(|it| it.1.time < latest))?.1.poll)
+    };
+    queues.iter().filter_map(first).min()
 }
 
 /// Of `counts`, the earliest `most`.

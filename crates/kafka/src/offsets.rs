@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use crate::progress::{Progress, Reached};
-use crate::round::{Applied, Link, Round};
+use crate::round::{Applied, Link};
 use crate::timings::{OFFSETS_TIMEOUT, POLL_EVERY};
 
 /// The last round that this process has proven to be applied.
@@ -56,12 +56,12 @@ impl<'a> Offsets<'a> {
             let head = head.filter(|it| it.round.applied.is_by(epoch));
             let Some((round, link)) = head.map(|it| (&it.round, it.link)) else { return Ok(None) };
             match *self.settled.borrow_and_update() {
-                _ if reached == Reached::Round => return Ok(Some(starts(round))),
+                _ if reached == Reached::Round => return Ok(Some(round.starts())),
                 Some(it) if !round.has_batch() && it.batches <= round.sequence => {
-                    return Ok(Some(starts(round)));
+                    return Ok(Some(round.starts()));
                 }
                 Some(it) if it.link == link && is_later(it.applied) => {
-                    return Ok(Some(starts(round)));
+                    return Ok(Some(round.starts()));
                 }
                 Some(it) if it.link == link => {
                     return Ok(it.applied.is_by(epoch).then(|| round.ends()));
@@ -77,8 +77,4 @@ impl<'a> Offsets<'a> {
             timeout(POLL_EVERY, self.settled.changed()).await.ok();
         }
     }
-}
-
-fn starts(round: &Round) -> Vec<i64> {
-    round.spans.iter().map(|it| it.offsets.start).collect()
 }

@@ -1,5 +1,6 @@
 //! A round, which is one record of the progress log, and how it is written.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -50,7 +51,12 @@ pub struct Round {
     /// The events that the batch leaves out.
     #[serde(default, skip_serializing_if = "Repeats::is_empty")]
     pub repeats: Repeats,
+    #[serde(default, skip_serializing_if = "Follows::is_empty")]
+    pub follows: Follows,
 }
+
+/// How many batches of each [peer](crate::peers), by name, must be applied before a round's own.
+pub type Follows = BTreeMap<String, u64>;
 
 /// Which epoch took a batch.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -181,6 +187,11 @@ impl Link {
 impl Round {
     pub fn has_batch(&self) -> bool {
         self.spans.iter().any(|span| !span.offsets.is_empty())
+    }
+
+    /// For each partition, the first offset that is not known to be applied.
+    pub fn starts(&self) -> Vec<i64> {
+        self.spans.iter().map(|it| it.offsets.start).collect()
     }
 
     /// For each partition, the first offset that is not read.

@@ -9,12 +9,14 @@ use rayon::prelude::*;
 use serde_json::json;
 use tidewater::rows::Input;
 use tidewater_client::Batch;
+use tokio::task::spawn_blocking;
 
 use crate::broker::Partition;
 use crate::encoding::{Decoder, Dialect, Event, Schemas, Unreadable, first_format};
 use crate::input::{self, Mapping, Rows};
 use crate::keys::{self, KeyColumn, Keys};
 use crate::overrides::Place;
+use crate::pairs::Pair;
 use crate::record::{Found, Record, Records};
 use crate::registry::Registry;
 use crate::repeats::Repeats;
@@ -56,6 +58,7 @@ pub struct Sifted {
 #[derive(Default)]
 struct Notes {
     keys: Vec<(Found, String)>,
+    pairs: Vec<(Found, Pair)>,
     events: Vec<(Found, Event)>,
     rejects: Vec<Reject>,
 }
@@ -77,13 +80,13 @@ impl Rules {
     }
 
     fn sift(&self, input: &Input, schemas: &Schemas, records: &Records) -> Sifted {
-        let (mut parts, notes) = self.read(input, schemas, records, &HashSet::new());
+        let (mut parts, notes) = self.read(input, schemas, records, &HashSet::new(), false);
         let overruled = keys::overruled(&notes.keys);
         if self.is_strict() && !overruled.is_empty() {
-            (parts, _) = self.read(input, schemas, records, &overruled);
+            (parts, _) = self.read(input, schemas, records, &overruled, false);
         }
         let (batch, bytes) = input::batch(input, &parts);
-        let Notes { keys, events, rejects } = notes;
+        let Notes { keys, events, rejects, .. } = notes;
         Sifted { batch, bytes, keys: keys.into_iter().map(|it| it.1).collect(), events, rejects }
     }
 
@@ -93,12 +96,14 @@ impl Rules {
         schemas: &'a Schemas,
         records: &Records,
         skipped: &HashSet<(usize, i64)>,
+        wants_pairs: bool,
     ) -> (Vec<Rows<'a>>, Notes) {
         let Mapping { fields, whole_old_rows, .. } = &self.mapping;
         let dialect = Dialect { is_strict: self.is_strict(), whole_old_rows: *whole_old_rows };
         let key_column = KeyColumn::of(&self.mapping.input, input);
         let read = |(partition, mut time, records): (usize, i64, &[Record])| {
-            let rows = Rows::new(input).with_keys(key_column);
+            let mut rows = Rows::new(input).with_keys(key_column);
+            rows.pairs = wants_pairs.then(Vec::new);
             let (mut decoder, mut notes) =
                 (Decoder::new(rows, fields, schemas, dialect), Notes::default());
             for record @ &Record { offset, ref key, ref value, .. } in records {
@@ -112,6 +117,9 @@ impl Rules {
                 };
                 let found = Found { partition, offset, time };
                 notes.keys.extend(decoder.rows.key.take().map(|it| (found, it)));
+                if let Some(pairs) = &mut decoder.rows.pairs {
+                    notes.pairs.extend(pairs.drain(..).map(|it| (found, it)));
+                }
                 notes.events.extend(decoder.event.take().map(|it| (found, it)));
                 notes.rejects.extend(read.err().map(|why| Reject {
                     partition,
@@ -131,8 +139,9 @@ impl Rules {
         }
         let (parts, notes): (Vec<_>, Vec<_>) = chunks.into_par_iter().map(read).unzip();
         let mut all = Notes::default();
-        for Notes { keys, events, rejects } in notes {
+        for Notes { keys, pairs, events, rejects } in notes {
             all.keys.extend(keys);
+            all.pairs.extend(pairs);
             all.events.extend(events);
             all.rejects.extend(rejects);
         }
@@ -143,16 +152,31 @@ impl Rules {
 impl Sieve<'_> {
     /// The batch depends on the round alone, so that every copy of the connector makes the same one.
     pub async fn sift(&mut self, rules: Rules, records: Arc<Records>) -> Result<Sifted> {
-        let mut schemas = Schemas::new();
-        if rules.mapping.registry && records.iter().any(|it| !it.is_empty()) {
-            let registry = self.registry.as_mut();
-            let registry = registry.context(
-                "the last records were read with a --schema-registry, so give that again",
-            )?;
-            schemas = registry.schemas_of(&records, rules.is_strict()).await?;
+        let (input, schemas) = (self.input.clone(), self.schemas(&rules, &records).await?);
+        Ok(spawn_blocking(move || rules.sift(&input, &schemas, &records)).await?)
+    }
+
+    /// The pair of each row that these `records` give to an `input`, which may be a peer's.
+    pub async fn pairs(
+        &mut self,
+        input: &Input,
+        mapping: &Mapping,
+        records: Arc<Records>,
+    ) -> Result<Vec<(Found, Pair)>> {
+        let rules = Rules::new(mapping);
+        let (input, schemas) = (input.clone(), self.schemas(&rules, &records).await?);
+        let read = move || rules.read(&input, &schemas, &records, &HashSet::new(), true).1.pairs;
+        Ok(spawn_blocking(read).await?)
+    }
+
+    async fn schemas(&mut self, rules: &Rules, records: &Records) -> Result<Schemas> {
+        if !rules.mapping.registry || records.iter().all(Vec::is_empty) {
+            return Ok(Schemas::new());
         }
-        let input = self.input.clone();
-        Ok(tokio::task::spawn_blocking(move || rules.sift(&input, &schemas, &records)).await?)
+        let registry = self.registry.as_mut();
+        let registry = registry
+            .context("the last records were read with a --schema-registry, so give that again")?;
+        registry.schemas_of(records, rules.is_strict()).await
     }
 
     /// Fails if a record that probably holds a change would be set aside, for a cause that `matters`.

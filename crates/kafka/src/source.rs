@@ -15,7 +15,7 @@ use crate::overrides::Election;
 use crate::reader::Reader;
 use crate::record::Records;
 use crate::repeats::Repeats;
-use crate::round::{Applied, FORMAT, Round, Span};
+use crate::round::{Applied, FORMAT, Follows, Round, Span};
 use crate::timings::POLL_EVERY;
 
 /// Each takes a thread.
@@ -23,7 +23,7 @@ const FETCHES_AT_ONCE: usize = 16;
 
 pub struct Source<'a> {
     brokers: &'a Brokers,
-    topic: &'a str,
+    topic: String,
     id: String,
     vouched: &'a [Election],
     readers: Vec<Reader<'a>>,
@@ -38,15 +38,11 @@ pub struct Source<'a> {
 }
 
 impl<'a> Source<'a> {
-    pub async fn open(
-        brokers: &'a Brokers,
-        topic: &'a str,
-        vouched: &'a [Election],
-    ) -> Result<Self> {
+    pub async fn open(brokers: &'a Brokers, topic: &str, vouched: &'a [Election]) -> Result<Self> {
         let (id, readers, polls, ends, next_poll, keeps_every_record) = Default::default();
         let mut source = Self {
             brokers,
-            topic,
+            topic: topic.to_owned(),
             id,
             vouched,
             readers,
@@ -61,7 +57,7 @@ impl<'a> Source<'a> {
 
     /// Finds out the topic's id and partitions anew, and has even the quiet ones checked again.
     pub async fn refresh(&mut self) -> Result<()> {
-        let topic = self.brokers.topic(self.topic).await?;
+        let topic = self.brokers.topic(&self.topic).await?;
         self.id = topic.id;
         self.keeps_every_record.set(false);
         self.find_partitions(topic.partitions.len());
@@ -71,7 +67,7 @@ impl<'a> Source<'a> {
 
     fn find_partitions(&mut self, count: usize) {
         for index in self.readers.len()..count {
-            let partition = Partition::new(self.brokers, self.topic, index);
+            let partition = Partition::new(self.brokers, &self.topic, index);
             self.readers.push(Reader::new(partition, index, self.vouched));
         }
     }
@@ -81,7 +77,7 @@ impl<'a> Source<'a> {
     pub async fn first_round(&self, cluster: &str, mapping: Mapping) -> Result<Round> {
         let mut spans = Vec::new();
         for index in 0..self.readers.len() {
-            let partition = Partition::new(self.brokers, self.topic, index);
+            let partition = Partition::new(self.brokers, &self.topic, index);
             let leader_epoch = partition.leader_epoch().await?;
             let earliest = partition.offsets().await?.start;
             let expired_in = (earliest > 0).then_some(leader_epoch);
@@ -94,7 +90,7 @@ impl<'a> Source<'a> {
             membership: 0,
             first_cluster: cluster.to_owned(),
             lineage: None,
-            topic: self.topic.to_owned(),
+            topic: self.topic.clone(),
             topic_id: self.id.clone(),
             mapping,
             sequence: 0,
@@ -102,6 +98,7 @@ impl<'a> Source<'a> {
             spans,
             events: None,
             repeats: Repeats::default(),
+            follows: Follows::new(),
         })
     }
 
@@ -134,7 +131,7 @@ impl<'a> Source<'a> {
         index: usize,
         offsets: Range<i64>,
     ) -> Result<(Range<i64>, Records)> {
-        let partition = Partition::new(self.brokers, self.topic, index);
+        let partition = Partition::new(self.brokers, &self.topic, index);
         let Some(mut found) = partition.fetch(offsets.clone()).await? else {
             let earliest = partition.offsets().await?.start;
             ensure!(
@@ -150,6 +147,40 @@ impl<'a> Source<'a> {
         Ok((offsets.start..end, records))
     }
 
+    pub async fn ends(&self) -> Result<Vec<Mark>> {
+        self.brokers.ends(&self.topic, self.readers.len()).await
+    }
+
+    /// The earliest timestamp among each partition's first record from these `starts`. One that is behind
+    /// an open transaction may have any.
+    pub async fn first_time(&self, starts: &[i64]) -> Result<Option<i64>> {
+        let first = async |(index, end): (usize, Mark)| {
+            let mut next = starts.get(index).copied().unwrap_or(0);
+            while next < end.offset {
+                let (offsets, records) = self.some_of(index, next..end.offset).await?;
+                match records.iter().flatten().next() {
+                    Some(record) => return anyhow::Ok(Some(record.time)),
+                    None if offsets.end == next => return Ok(Some(i64::MIN)),
+                    None => next = offsets.end,
+                }
+            }
+            Ok(None)
+        };
+        let times = stream::iter(self.ends().await?.into_iter().enumerate().map(first));
+        let times: Vec<_> = times.buffered(FETCHES_AT_ONCE).try_collect().await?;
+        Ok(times.into_iter().flatten().min())
+    }
+
+    /// The latest timestamp among each partition's last record up to `round`, of those that Kafka holds.
+    pub async fn last_time(&self, round: &Round) -> Result<Option<i64>> {
+        let mut latest = None;
+        for (index, span) in round.spans.iter().enumerate().filter(|it| it.1.last.is_some()) {
+            let partition = Partition::new(self.brokers, &self.topic, index);
+            latest = latest.max(partition.record_at(span.last_offset()).await?.map(|it| it.time));
+        }
+        Ok(latest)
+    }
+
     /// Fails unless offsets without a record are due to transactions. Compaction drops changes, and makes
     /// the same offsets read differently later.
     async fn explain_gaps(&self, spans: &[Span], records: &Records) -> Result<()> {
@@ -158,7 +189,7 @@ impl<'a> Source<'a> {
         if self.keeps_every_record.get() || spans.iter().zip(records).all(is_full) {
             return Ok(());
         }
-        let topic = self.topic;
+        let topic = &self.topic;
         let is_compacted = self.brokers.is_compacted(topic).await.with_context(|| {
             format!("`{topic}` skips offsets, so the connector needs DescribeConfigs on it, to see that it is not compacted")
         })?;
@@ -176,13 +207,19 @@ impl<'a> Source<'a> {
         stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE).count().await;
     }
 
-    /// Polls the topic, and gives up to `most` records that may follow `round`, and their spans.
-    pub async fn read_after(&mut self, round: &Round, most: usize) -> Result<(Vec<Span>, Records)> {
+    /// Polls the topic, and gives up to `most` records that may follow `round`, and their spans. None has
+    /// a timestamp after `until`.
+    pub async fn read_after(
+        &mut self,
+        round: &Round,
+        most: usize,
+        until: i64,
+    ) -> Result<(Vec<Span>, Records)> {
         if let Some(due) = self.next_poll {
             sleep_until(due).await;
         }
         let (poll, began) = (self.polls + 1, Instant::now());
-        let ends = self.brokers.ends(self.topic, self.readers.len()).await?;
+        let ends = self.ends().await?;
         self.find_partitions(ends.len());
         let share = most.div_ceil(ends.len());
         let fills = self.readers.iter_mut().enumerate().map(|(index, reader)| {
@@ -197,6 +234,7 @@ impl<'a> Source<'a> {
 
         let mut queues = Vec::from_iter(self.readers.iter_mut().map(Reader::queue));
         let counts = merge::cut(&mut queues, poll, most);
+        let counts = merge::up_to(&queues, &counts, until);
         let taken: usize = counts.iter().sum();
         let has_unfetched = queues.iter().zip(&ends).any(|(queue, end)| queue.next() < end.offset);
         let has_backlog = taken > most / 2 || taken > 0 && has_unfetched;

@@ -7,10 +7,11 @@ use anyhow::{Result, ensure};
 use crate::batch_size::BatchSize;
 use crate::encoding::Unreadable;
 use crate::input::Mapping;
+use crate::peers::Peers;
 use crate::recall::Recall;
 use crate::record::Records;
 use crate::repeats::{Events, Findings, Repeats};
-use crate::round::{Round, Span};
+use crate::round::{Follows, Round, Span};
 use crate::sieve::{Rules, Sieve, Sifted};
 use crate::source::Source;
 
@@ -22,6 +23,8 @@ pub struct Supply<'a> {
     /// How many records are likely to fit in a batch, going by the last.
     room: usize,
     recall: Recall,
+    /// Absent if the input can have none.
+    pub peers: Option<Peers<'a>>,
 }
 
 /// What a round is made of.
@@ -29,12 +32,27 @@ pub struct Contents {
     pub spans: Vec<Span>,
     pub events: Option<Events>,
     pub repeats: Repeats,
+    pub follows: Follows,
     pub sifted: Sifted,
 }
 
 impl<'a> Supply<'a> {
-    pub fn new(source: Source<'a>, sieve: Sieve<'a>, mapping: Mapping, largest: BatchSize) -> Self {
-        Self { source, sieve, mapping, largest, room: largest.records, recall: Recall::default() }
+    pub fn new(
+        source: Source<'a>,
+        sieve: Sieve<'a>,
+        mapping: Mapping,
+        largest: BatchSize,
+        peers: Option<Peers<'a>>,
+    ) -> Self {
+        Self {
+            source,
+            sieve,
+            mapping,
+            largest,
+            room: largest.records,
+            recall: Recall::default(),
+            peers,
+        }
     }
 
     /// Fails unless `round` was read from this very topic, into the same input.
@@ -51,10 +69,20 @@ impl<'a> Supply<'a> {
     pub async fn after(&mut self, round: &Round) -> Result<Contents> {
         self.recognize(round)?;
         self.recall.confirm(round);
+        let mut until = i64::MAX;
         loop {
-            let (spans, records) = self.source.read_after(round, self.room).await?;
+            let (spans, records) = self.source.read_after(round, self.room, until).await?;
             let count: usize = records.iter().map(Vec::len).sum();
             let records = Arc::new(records);
+            let mut follows = round.follows.clone();
+            if let Some(peers) = self.peers.as_mut().filter(|_| count > 0) {
+                let allowed = peers.allow(round, &records, &mut self.sieve, &self.mapping).await?;
+                if records.iter().flatten().any(|it| it.time > allowed.until) {
+                    until = allowed.until;
+                    continue;
+                }
+                follows = allowed.follows;
+            }
             let sift = self.sieve.sift(Rules::new(&self.mapping), records.clone());
             let sifted = tokio::join!(sift, self.source.fetch_ahead(self.room)).0?;
             if let Some(fitting) = (count * self.largest.bytes).checked_div(sifted.bytes) {
@@ -62,7 +90,7 @@ impl<'a> Supply<'a> {
             }
             if sifted.bytes <= self.largest.bytes || count == 1 {
                 let (events, repeats) = (round.events.clone(), Repeats::default());
-                let mut contents = Contents { spans, events, repeats, sifted };
+                let mut contents = Contents { spans, events, repeats, follows, sifted };
                 self.leave_out_repeats(round, &mut contents, &records).await?;
                 rayon::spawn(|| drop(records));
                 return self.sieve.refuse_unreadable(&contents.sifted, |_| true).map(|()| contents);

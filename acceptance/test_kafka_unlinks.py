@@ -1,0 +1,87 @@
+"""Links and unlinks keep the order of their timestamps, though each has a connector of its own."""
+
+import contextlib
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from backup_sites import Site, result_of
+from broker import Topic
+from cluster import eventually
+from connector import Tally, feed_in_rounds, refusal, wait_for_round
+
+Sites = Callable[..., Site]
+
+
+@pytest.fixture
+def unlinks(topic: Topic) -> Iterator[Topic]:
+    with contextlib.closing(Topic(topic.broker, f"{topic.name}-un")) as unlinks:
+        yield unlinks
+
+
+def write_in_turn(*steps: tuple[Topic, bytes]) -> None:
+    for topic, value in steps:
+        topic.write([value], partition=0)
+        time.sleep(0.002)
+
+
+def sums(site: Site) -> dict[int, int]:
+    return {int(it["to"]): it["sum"] for it in site.client().get("/v1/accounts/0/links")["links"]}
+
+
+def test_links_and_unlinks_keep_their_order_in_a_backlog_and_a_restore(
+    sites: Sites, folder: Path, topic: Topic, unlinks: Topic
+) -> None:
+    tally = Tally(old := sites())
+    tally.count()
+    old.back_up(folder.as_uri())
+    write_in_turn((topic, b"0,1,1"), (topic, b"0,2,1"), (unlinks, b"1,0"), (unlinks, b"02,0"), (topic, b"0,2,1"))
+    unlinks.create(".progress")
+    unlinks.connect(old, "--input", "unlinks", "--beside", topic.name)
+    eventually(lambda: unlinks.read(".progress"))
+    topic.connect(old)
+    tally.reaches(5)
+    assert sums(old) == {2: 1}
+
+    topic.disconnect()
+    unlinks.disconnect()
+    result_of((new := sites(empty=True)).begin_restore(folder.as_uri()))
+    topic.connect(new)
+    unlinks.connect(new, "--input", "unlinks")
+    Tally(new).reaches(5)
+    assert sums(new) == {2: 1}
+
+
+def test_an_unlink_waits_for_earlier_links_and_holds_up_only_its_pair(
+    sites: Sites, topic: Topic, unlinks: Topic
+) -> None:
+    tally = Tally(site := sites())
+    topic.connect(site)
+    feed_in_rounds(topic, tally, [1])
+    topic.disconnect()
+    write_in_turn((topic, b"0,2,1"), (unlinks, b"0,2"))
+    unlinks.connect(site, "--input", "unlinks")
+    time.sleep(2.5)
+    assert tally.count() == 1
+    topic.connect(site)
+    tally.reaches(3)
+    wait_for_round(unlinks, start=1, end=1)
+
+    unlinks.disconnect()
+    write_in_turn((unlinks, b"0,1"), (topic, b"0,3,1"), (topic, b"0,1,1"))
+    tally.reaches(4)
+    unlinks.connect(site, "--input", "unlinks")
+    tally.reaches(6)
+    assert sums(site) == {1: 1, 3: 1}
+
+
+def test_a_new_connector_whose_records_a_peer_has_passed_asks_first(sites: Sites, topic: Topic, unlinks: Topic) -> None:
+    write_in_turn((unlinks, b"0,1"))
+    tally = Tally(site := sites())
+    topic.connect(site)
+    feed_in_rounds(topic, tally, [1])
+    assert "has applied later records" in refusal(unlinks, site, "--input", "unlinks")
+    feed_in_rounds(topic, tally, [2])
+    unlinks.connect(site, "--input", "unlinks", "--independent-of", topic.name)
+    tally.reaches(3)
