@@ -20,6 +20,7 @@ advertised.listeners=CONTROLLER://controller:{controller},PLAINTEXT://127.0.0.1:
 listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,RELAYED:PLAINTEXT
 log.dirs={folder}/data
 num.partitions=3
+log.cleaner.backoff.ms=1000
 offsets.topic.replication.factor=1
 transaction.state.log.replication.factor=1
 transaction.state.log.min.isr=1

@@ -2,15 +2,16 @@
 
 import contextlib
 import signal
+import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import kafka
 import pytest
 from broker import Broker, SecondBroker, Topic
 from cluster import Cluster, eventually
-from connector import Tally, feed_in_rounds, star
+from connector import Tally, feed_in_rounds, star, wait_for_round
 
 StartCluster = Callable[..., Cluster]
 
@@ -75,19 +76,31 @@ def test_small_nodes_get_a_backlog_in_small_batches(
     assert max(it["spans"][0]["end"] - it["spans"][0]["start"] for it in topic.read(".progress")) < 20_000
 
 
-def test_a_broker_that_is_down_gets_its_replicas_and_is_waited_for(start_cluster: StartCluster, tmp_path: Path) -> None:
-    tally = Tally(cluster := start_cluster())
-    for name in "first", "second":
-        (tmp_path / name).mkdir()
-    second = SecondBroker(tmp_path / "second", first := Broker(tmp_path / "first"))
+@pytest.fixture
+def two_brokers(tmp_path: Path) -> Iterator[list[Broker]]:
+    (tmp_path / "second").mkdir()
+    brokers = [first := Broker(tmp_path), SecondBroker(tmp_path / "second", first)]
     with contextlib.ExitStack() as stack:
-        for broker in first, second:
+        for broker in brokers:
             broker.start()
             stack.callback(broker.kill)
         with first.admin() as admin:
-            homes = {"links": 1, "links.announcements": 2}
-            admin.create_topics([kafka.admin.NewTopic(name, -1, -1, {0: [home]}) for name, home in homes.items()])
-        topic = stack.enter_context(contextlib.closing(Topic(first, "links")))
+            eventually(lambda: sum(not it.get("is_fenced") for it in admin.describe_cluster()["brokers"]) == 2)
+        yield brokers
+
+
+def placed(broker: Broker, homes: dict[str, list[int]]) -> contextlib.closing[Topic]:
+    """The topic `links`. It and the connector's topics, by their suffixes, are on these brokers."""
+    with broker.admin() as admin:
+        admin.create_topics([kafka.admin.NewTopic(f"links{it}", -1, -1, {0: homes[it]}) for it in homes])
+    return contextlib.closing(Topic(broker, "links"))
+
+
+def test_a_broker_that_is_down_gets_its_replicas_and_is_waited_for(
+    start_cluster: StartCluster, two_brokers: list[Broker]
+) -> None:
+    (first, second), tally = two_brokers, Tally(cluster := start_cluster())
+    with placed(first, {"": [1], ".announcements": [2]}) as topic:
         second.process.terminate()
         second.process.wait()
         connector = topic.connect(cluster)
@@ -97,3 +110,27 @@ def test_a_broker_that_is_down_gets_its_replicas_and_is_waited_for(start_cluster
         second.start()
         feed_in_rounds(topic, tally, [1])
         eventually((second.folder / "data/links.progress-0").exists)
+
+
+def test_a_round_is_read_again_from_the_new_leader_while_the_old_one_still_answers(
+    start_cluster: StartCluster, two_brokers: list[Broker]
+) -> None:
+    def leader() -> int:
+        with first.admin() as admin:
+            return admin.describe_topics(["links"])[0]["partitions"][0]["leader_id"]
+
+    (first, second), tally = two_brokers, Tally(cluster := start_cluster())
+    with placed(first, {"": [2, 1], ".progress": [1], ".rejected": [1], ".announcements": [1]}) as topic:
+        sleeper = topic.connect(cluster)
+        feed_in_rounds(topic, tally, [1])
+        sleeper.send_signal(signal.SIGSTOP)
+        topic.write(star(2, 1))
+        second.relay.cut()
+        eventually(lambda: leader() == 1)
+        topic.open()
+        # This copy writes down a round, and is then held up by its reports, which nobody reads.
+        topic.write([*star(3, 1), *[b"malformed"] * 100])
+        topic.connect(cluster, stderr=subprocess.PIPE, pipesize=4096)
+        wait_for_round(topic, start=1, end=103)
+        sleeper.send_signal(signal.SIGCONT)
+        tally.reaches(3)

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import time
 
 import kafka
 import pytest
@@ -111,3 +112,18 @@ def test_a_gap_in_a_compacted_topic_stops_the_connector(start_cluster, broker):
         admin.alter_configs([kafka.admin.ConfigResource("TOPIC", topic.name, {"cleanup.policy": "compact"})])
         assert "compacted topics" in refusal(topic, cluster := start_cluster())
         assert Tally(cluster).count() == 0
+
+
+def test_a_topic_that_was_once_compacted_stops_the_connector(start_cluster, broker):
+    settings = {"cleanup.policy": "compact", "segment.ms": "100", "min.cleanable.dirty.ratio": "0"}
+    with broker.admin() as admin:
+        admin.create_topics([kafka.admin.NewTopic("once", 1, 1, topic_configs=settings)])
+    with contextlib.closing(Topic(broker, "once")) as topic, broker.admin() as admin:
+        for second, value in enumerate([b"1,2,1", b"5,6,-1", b"5,6,1", b"8,9,1"]):
+            topic.write([value], key=value[:3], timestamp_ms=int(time.time() + second) * 1000)
+        checkpoint = broker.folder / "data/cleaner-offset-checkpoint"
+        eventually(lambda: "once 0 3" in checkpoint.read_text())
+        admin.alter_configs([kafka.admin.ConfigResource("TOPIC", topic.name, {"cleanup.policy": "delete"})])
+        assert "lost offset 1 to compaction" in refusal(topic, cluster := start_cluster())
+        topic.connect(cluster, "--set-aside-before", "0:4")
+        Tally(cluster).reaches(3)

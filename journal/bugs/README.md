@@ -16,6 +16,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [four-of-seven-on-tight-disks-refuse-input](four-of-seven-on-tight-disks-refuse-input.md) | Four nodes of seven on tight disks went on refusing input |
 | [frozen-workers-stall-every-epoch](frozen-workers-stall-every-epoch.md) | Frozen workers, on a node that has under three, stall every epoch |
 | [input-waits-for-a-replay-and-then-a-save](input-waits-for-a-replay-and-then-a-save.md) | Input waits for a replay and then for a save |
+| [kafka-clocks-and-transactions-give-false-rings](kafka-clocks-and-transactions-give-false-rings.md) | Producers' clocks and split transactions give rings that never existed |
 | [links-too-slow-for-heartbeats](links-too-slow-for-heartbeats.md) | Links that are too slow for heartbeats cause elections and generations |
 | [one-link-waited-for-the-close](one-link-waited-for-the-close.md) | A flood of changes to one link waits for the close |
 | [quota-leaves-no-room-for-a-checkpoint](quota-leaves-no-room-for-a-checkpoint.md) | Under a quota, input takes the room for a checkpoint, and is then refused for good |
@@ -164,6 +165,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kafka-progress-gets-too-few-replicas](kafka-progress-gets-too-few-replicas.md) | The Kafka connector's topics got too few replicas while a broker was down |
 | [kafka-progress-outgrows-the-topic](kafka-progress-outgrows-the-topic.md) | The Kafka connector's progress outgrew its input |
 | [kafka-quits-while-its-topic-has-no-leader](kafka-quits-while-its-topic-has-no-leader.md) | The Kafka connector quit while one of its topics had no leader |
+| [kafka-reads-a-topic-that-was-once-compacted](kafka-reads-a-topic-that-was-once-compacted.md) | A topic that was once compacted gave rings that never existed |
 | [kafka-refuses-a-backup-from-before-its-first-record](kafka-refuses-a-backup-from-before-its-first-record.md) | The Kafka connector refuses a cluster that was restored to before its first record |
 | [kafka-repeats-alerts-once-their-notes-expire](kafka-repeats-alerts-once-their-notes-expire.md) | Every alert was written again once `NAME.alerted` had expired |
 | [kafka-respells-avro-uuids](kafka-respells-avro-uuids.md) | An Avro `uuid` was respelled, and missed its flag |
@@ -183,6 +185,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kafka-stops-for-one-lagging-registry](kafka-stops-for-one-lagging-registry.md) | One lagging schema registry stopped the Kafka connector |
 | [kafka-takes-a-replaced-leader-for-lost-records](kafka-takes-a-replaced-leader-for-lost-records.md) | The Kafka connector took a replaced leader for a loss of records |
 | [kafka-takes-rounded-floats-for-ids](kafka-takes-rounded-floats-for-ids.md) | The Kafka connector took rounded floats for text ids |
+| [kafka-waits-for-a-replaced-leader](kafka-waits-for-a-replaced-leader.md) | The Kafka connector waited for records at a broker that had been replaced |
 | [kafka-word-for-one-election-excuses-the-next](kafka-word-for-one-election-excuses-the-next.md) | An operator's word for one Kafka election excused the next |
 | [kept-checkpoint-is-dropped](kept-checkpoint-is-dropped.md) | A salvage, or a failing job, dropped the checkpoint that held the last copy |
 | [kill-during-the-first-start-raises-an-alarm](kill-during-the-first-start-raises-an-alarm.md) | A kill during a node's very first start raised an alarm about a quarantined copy |

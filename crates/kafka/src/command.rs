@@ -106,7 +106,7 @@ impl Kafka {
         let input = &job.inputs()[&mapping.input];
 
         let brokers = &Brokers::connect(properties, topic).await?;
-        let source = Source::open(brokers, topic, &overrides.nothing_lost_before).await?;
+        let source = Source::open(brokers, topic, overrides).await?;
         let own = async |suffix| Partition::own(brokers, &format!("{name}.{suffix}")).await;
         let progress = Progress::open(own("progress").await?).await?;
         let announcements = own("announcements").await?;

@@ -11,7 +11,8 @@ pub struct Overrides {
     /// offset. The connector says what to give when it needs this.
     #[arg(long, value_name = "PARTITION:OFFSET:LEADER_EPOCH")]
     pub nothing_lost_before: Vec<Election>,
-    /// Before this offset, set aside records in an encoding that cannot be read, and do not stop.
+    /// Before this offset, set aside records in an encoding that cannot be read, pass over those that
+    /// compaction has removed, and do not stop.
     #[arg(long, value_name = "PARTITION:OFFSET")]
     pub set_aside_before: Vec<Place>,
     /// With a new --name, begin where the connector of this name stopped, whose cluster's data has been
@@ -19,6 +20,13 @@ pub struct Overrides {
     #[arg(long, value_name = "OLD_NAME")]
     pub continue_from: Option<String>,
 }
+
+/// Those of an operator who has said nothing.
+pub static NO_OVERRIDES: Overrides = Overrides {
+    nothing_lost_before: Vec::new(),
+    set_aside_before: Vec::new(),
+    continue_from: None,
+};
 
 /// An offset of one partition.
 #[derive(Clone, Copy, PartialEq)]

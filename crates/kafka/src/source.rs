@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep_until};
 
@@ -11,7 +11,7 @@ use crate::advice::START_AFRESH;
 use crate::broker::{Brokers, Mark, Partition};
 use crate::input::Mapping;
 use crate::merge;
-use crate::overrides::Election;
+use crate::overrides::Overrides;
 use crate::reader::Reader;
 use crate::record::Records;
 use crate::repeats::Repeats;
@@ -25,7 +25,7 @@ pub struct Source<'a> {
     brokers: &'a Brokers,
     topic: String,
     id: String,
-    vouched: &'a [Election],
+    overrides: &'a Overrides,
     readers: Vec<Reader<'a>>,
     /// How many polls have reached every partition.
     polls: u64,
@@ -38,13 +38,13 @@ pub struct Source<'a> {
 }
 
 impl<'a> Source<'a> {
-    pub async fn open(brokers: &'a Brokers, topic: &str, vouched: &'a [Election]) -> Result<Self> {
+    pub async fn open(brokers: &'a Brokers, topic: &str, overrides: &'a Overrides) -> Result<Self> {
         let (id, readers, polls, ends, next_poll, keeps_every_record) = Default::default();
         let mut source = Self {
             brokers,
             topic: topic.to_owned(),
             id,
-            vouched,
+            overrides,
             readers,
             polls,
             ends,
@@ -68,7 +68,7 @@ impl<'a> Source<'a> {
     fn find_partitions(&mut self, count: usize) {
         for index in self.readers.len()..count {
             let partition = Partition::new(self.brokers, &self.topic, index);
-            self.readers.push(Reader::new(partition, index, self.vouched));
+            self.readers.push(Reader::new(partition, index, &self.overrides.nothing_lost_before));
         }
     }
 
@@ -140,6 +140,9 @@ impl<'a> Source<'a> {
             );
             return Ok((earliest..earliest, Records::new()));
         };
+        if found.is_empty() {
+            partition.pause().await?;
+        }
         let end = found.last().map_or(offsets.start, |it| it.offset + 1);
         found.retain(|it| !it.is_gap && it.offset < offsets.end);
         let mut records = vec![Vec::new(); index];
@@ -184,11 +187,34 @@ impl<'a> Source<'a> {
     /// Fails unless offsets without a record are due to transactions. Compaction drops changes, and makes
     /// the same offsets read differently later.
     async fn explain_gaps(&self, spans: &[Span], records: &Records) -> Result<()> {
-        let is_full =
-            |(span, records): (&Span, &Vec<_>)| span.offsets.clone().count() == records.len();
-        if self.keeps_every_record.get() || spans.iter().zip(records).all(is_full) {
-            return Ok(());
+        let parts = spans.iter().zip(records).enumerate();
+        let gapped =
+            parts.filter(|(_, (span, records))| span.offsets.clone().count() != records.len());
+        let checks =
+            Vec::from_iter(gapped.map(|(index, (span, _))| self.rule_out_holes(index, span)));
+        if !checks.is_empty() && !self.keeps_every_record.get() {
+            self.rule_out_compaction().await?;
         }
+        stream::iter(checks).buffered(FETCHES_AT_ONCE).try_collect().await
+    }
+
+    /// The topic may have been compacted in the past.
+    async fn rule_out_holes(&self, index: usize, span: &Span) -> Result<()> {
+        let excused = self.overrides.set_aside_before.iter().filter(|it| it.partition == index);
+        let first = excused.fold(span.offsets.start, |first, it| first.max(it.offset));
+        let partition = Partition::new(self.brokers, &self.topic, index);
+        if first < span.offsets.end
+            && let Some(hole) = partition.first_hole(first..span.offsets.end).await?
+        {
+            bail!(
+                "{partition} has lost offset {hole} to compaction, and compacted topics cannot be read; to go on without the records that are gone, give --set-aside-before {index}:{}",
+                partition.end().await?
+            );
+        }
+        Ok(())
+    }
+
+    async fn rule_out_compaction(&self) -> Result<()> {
         let topic = &self.topic;
         let is_compacted = self.brokers.is_compacted(topic).await.with_context(|| {
             format!("`{topic}` skips offsets, so the connector needs DescribeConfigs on it, to see that it is not compacted")

@@ -60,7 +60,7 @@ impl Brokers {
     }
 
     pub async fn topic(&self, topic: &str) -> Result<View> {
-        self.session()?.forget_leaders();
+        self.survey_again()?;
         let describe = async |session: &Arc<Session>, patience| {
             session.survey(Role::Control, topic, patience).await?;
             let metadata = session.metadata(Role::Control, topic, patience).await?;
@@ -149,6 +149,11 @@ impl Brokers {
     /// Has the next request about each topic ask who leads it now, on new connections.
     pub fn forget_leaders(&self) {
         discard(self.session.take());
+    }
+
+    /// The same, on the connections that are open.
+    pub fn survey_again(&self) -> Result<()> {
+        self.session().map(|it| it.forget_leaders())
     }
 
     /// Repeats `attempt` until it succeeds, or fails in a way that waiting cannot mend. It is told

@@ -187,6 +187,62 @@ pub fn fetch(
     }
 }
 
+/// The first of these `offsets` that the `auditor` skips. It is given one message a call. The mark that ends
+/// a transaction is never delivered, but it takes a call, and moves the position.
+pub fn first_hole(
+    auditor: &Client<impl ClientContext>,
+    topic: &str,
+    partition: i32,
+    offsets: Range<i64>,
+    patience: Duration,
+) -> Result<Option<i64>, Code> {
+    type Delivered = Option<(Code, i64)>;
+    unsafe extern "C" fn note(message: *mut rd_kafka_message_t, delivered: *mut c_void) {
+        // SAFETY: it is called only below, on the same thread, with a message that is valid meanwhile.
+        unsafe { *delivered.cast::<Delivered>() = Some(((*message).err.into(), (*message).offset)) }
+    }
+    let (client, name, mut list) =
+        (auditor.native_ptr(), c_name(topic)?, TopicPartitionList::new());
+    list.add_partition(topic, partition);
+    // SAFETY: the topic, the list of one element and `delivered` outlive every call that is given them.
+    unsafe {
+        let topic = Owned(
+            rd_kafka_topic_new(client, name.as_ptr(), ptr::null_mut()),
+            rd_kafka_topic_destroy,
+        );
+        if topic.0.is_null() || rd_kafka_consume_start(topic.0, partition, offsets.start) < 0 {
+            return Err(rd_kafka_last_error().into());
+        }
+        let mut next = offsets.start;
+        let outcome = loop {
+            if next >= offsets.end {
+                break Ok(None);
+            }
+            let mut delivered: Delivered = None;
+            let (wait, to) = (millis(patience), (&raw mut delivered).cast());
+            if rd_kafka_consume_callback(topic.0, partition, wait, Some(note), to) <= 0 {
+                break Err(Code::OperationTimedOut);
+            }
+            let passed = match delivered {
+                Some((Code::NoError, offset)) => offset,
+                Some((Code::PartitionEOF, end)) if end > next => end,
+                Some((Code::AutoOffsetReset | Code::OffsetOutOfRange, _)) => break Ok(None),
+                Some((code, _)) => break Err(code),
+                None => {
+                    rd_kafka_position(client, list.ptr());
+                    (*(*list.ptr()).elems).offset - 1
+                }
+            };
+            if passed > next {
+                break Ok(Some(next));
+            }
+            next = next.max(passed + 1);
+        };
+        rd_kafka_consume_stop(topic.0, partition);
+        outcome
+    }
+}
+
 impl Harvest {
     /// # Safety
     /// `pointer` is to a message that librdkafka has just delivered.

@@ -136,12 +136,27 @@ impl<'a> Partition<'a> {
             match more.last() {
                 Some(last) => next = last.offset + 1,
                 // A new leader holds back its last records for a moment, but then gives no end.
-                None if self.end().await? >= offsets.end => sleep(POLL_EVERY).await,
+                None if self.end().await? >= offsets.end => self.pause().await?,
                 None => return Ok(None),
             }
             records.extend(more.into_iter().filter(|it| !it.is_gap && it.offset < offsets.end));
         }
         Ok(Some(records))
+    }
+
+    /// Waits after a fetch that gave nothing, though there is more. A replaced leader may have answered it.
+    pub async fn pause(&self) -> Result<()> {
+        sleep(POLL_EVERY).await;
+        self.brokers.survey_again()
+    }
+
+    /// The first of these `offsets` that holds neither a record, even an aborted one, nor the end of a
+    /// transaction. Only compaction leaves such a hole. Those that have expired do not count.
+    pub async fn first_hole(&self, offsets: Range<i64>) -> Result<Option<i64>> {
+        let found = self.ask(Role::Auditor, async |session, patience| {
+            session.first_hole(&self.topic, self.index, offsets.clone(), patience).await
+        });
+        found.await.with_context(|| format!("cannot read {self}"))
     }
 
     /// Appends a record for each key and value, perhaps more than once.

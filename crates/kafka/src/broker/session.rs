@@ -1,6 +1,7 @@
 //! One set of librdkafka clients. A session that fails is dropped whole, with all that it believed.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -40,6 +41,9 @@ const READER: &[(&str, &str)] = &[
     ("queued.min.messages", "1"),
     ("fetch.queue.backoff.ms", "1"),
 ];
+/// Besides those, so that it passes each offset that holds anything.
+const AUDITOR: &[(&str, &str)] =
+    &[("isolation.level", "read_uncommitted"), ("consume.callback.max.messages", "1")];
 /// A write may land twice, but never out of order.
 const WRITER: &[(&str, &str)] =
     &[("acks", "all"), ("max.in.flight", "1"), ("enable.idempotence", "false"), ("linger.ms", "0")];
@@ -51,6 +55,8 @@ const CONTROL: &[(&str, &str)] = &[("isolation.level", "read_uncommitted"), ("li
 pub enum Role {
     /// One of the [`READERS`].
     Reader(usize),
+    /// Looks for holes that compaction has left.
+    Auditor,
     /// Writes single records, at once.
     Writer,
     /// Asks about topics and offsets, and writes records in bulk.
@@ -61,6 +67,7 @@ pub struct Session {
     properties: Properties,
     /// Each is opened when it is first used.
     readers: [OnceLock<Option<BaseConsumer<Listener>>>; READERS],
+    auditor: OnceLock<Option<BaseConsumer<Listener>>>,
     writer: ThreadedProducer<Listener>,
     control: ThreadedProducer<Listener>,
     /// A lock for each partition that has been read.
@@ -84,6 +91,7 @@ impl Session {
         Ok(Self {
             properties: properties.clone(),
             readers: Default::default(),
+            auditor: OnceLock::new(),
             writer: properties.client(WRITER, listener.clone())?,
             control: properties.client(&[WRITER, CONTROL].concat(), listener.clone())?,
             turns: Mutex::default(),
@@ -100,17 +108,24 @@ impl Session {
     ) -> Result<T, Code> {
         let (session, topic) = (self.clone(), topic.to_owned());
         blocking(move || match role {
-            Role::Reader(index) => call(session.reader(index)?.client(), &topic),
+            Role::Reader(_) | Role::Auditor => call(session.reader(role)?.client(), &topic),
             Role::Writer => call(session.writer.client(), &topic),
             Role::Control => call(session.control.client(), &topic),
         })
         .await
     }
 
-    fn reader(&self, index: usize) -> Result<&BaseConsumer<Listener>, Code> {
-        let open = || self.properties.client(READER, Listener::clone(self.control.context())).ok();
-        let reader: &BaseConsumer<_> =
-            self.readers[index].get_or_init(open).as_ref().ok_or(Code::Fail)?;
+    fn reader(&self, role: Role) -> Result<&BaseConsumer<Listener>, Code> {
+        let (kept, more) = match role {
+            Role::Reader(index) => (&self.readers[index], &[][..]),
+            _ => (&self.auditor, AUDITOR),
+        };
+        let open = || {
+            self.properties
+                .client(&[READER, more].concat(), Listener::clone(self.control.context()))
+                .ok()
+        };
+        let reader: &BaseConsumer<_> = kept.get_or_init(open).as_ref().ok_or(Code::Fail)?;
         // It has no thread of its own to pass on what it has to say.
         while reader.poll(Duration::ZERO).is_some() {}
         Ok(reader)
@@ -171,12 +186,31 @@ impl Session {
         wanted: Wanted,
         patience: Duration,
     ) -> Result<Vec<Record>, Code> {
-        let turn = self.turns.lock().entry((topic.to_owned(), partition)).or_default().clone();
+        let turn = self.turn(topic, partition);
         let fetch = self.call(reader, topic, move |client, topic| {
             let _turn = turn.lock();
             native::fetch(client, topic, partition, wanted, patience)
         });
         fetch.await
+    }
+
+    pub async fn first_hole(
+        self: &Arc<Self>,
+        topic: &str,
+        partition: i32,
+        offsets: Range<i64>,
+        patience: Duration,
+    ) -> Result<Option<i64>, Code> {
+        let turn = self.turn(topic, partition);
+        let search = self.call(Role::Auditor, topic, move |client, topic| {
+            let _turn = turn.lock();
+            native::first_hole(client, topic, partition, offsets, patience)
+        });
+        search.await
+    }
+
+    fn turn(&self, topic: &str, partition: i32) -> Turn {
+        self.turns.lock().entry((topic.to_owned(), partition)).or_default().clone()
     }
 
     /// Returns once every replica in sync has these keys and values.

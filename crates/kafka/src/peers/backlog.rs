@@ -9,6 +9,7 @@ use tidewater::rows::Input;
 use super::log::Log;
 use crate::broker::Brokers;
 use crate::input::Mapping;
+use crate::overrides::NO_OVERRIDES;
 use crate::pairs::{Pair, UNLINKS, are_opposed};
 use crate::record::Records;
 use crate::round::Round;
@@ -154,7 +155,7 @@ async fn source_of<'a, 'k>(
 ) -> Result<&'k Source<'a>> {
     let mut source = match kept.take() {
         Some(source) => source,
-        None => Source::open(brokers, &head.topic, &[]).await?,
+        None => Source::open(brokers, &head.topic, &NO_OVERRIDES).await?,
     };
     source.recognize(head)?;
     Ok(kept.insert(source))

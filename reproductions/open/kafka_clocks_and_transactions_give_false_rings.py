@@ -1,16 +1,14 @@
 #!/usr/bin/env python3
 # Runs only when named.
-"""K4: Kafka input gives rings that never existed, in three ways. Name some of them to run only those.
+"""Kafka input gives rings that never existed, in two ways. Name one to run only that.
 
 clocks       A card moves from one customer to another: the removal is acknowledged, and only then is the addition
              produced, to another partition, by a producer whose clock is a second behind. The connector reads a
              backlog, and an epoch that has the addition without the removal joins the two customers.
 transaction  One transaction adds the new link, and then removes the old. It has 300,000 other records between them,
              so it falls into several epochs, and one of those joins the two customers.
-compaction   A topic, keyed by the link, is compacted for a while, and then has `cleanup.policy=delete` again. A link
-             was removed and added, so its sum is 0. Only the addition is left, and the connector applies it unwarned.
 
-With --control, the clocks agree, the transaction removes first, and the topic is never compacted.
+With --control, the clocks agree, and the transaction removes first.
 """
 
 import contextlib
@@ -18,7 +16,7 @@ import sys
 import time
 
 import kafka
-from harness import cannot_tell, verdict, within
+from harness import verdict
 from kafka_harness import CONTROL, Cluster, Topic, running_broker
 
 FILLER = b"9,9,1"
@@ -59,24 +57,7 @@ def transaction(broker, cluster):
     return epochs_that_join(cluster, 3, 4)
 
 
-def compaction(broker, cluster):
-    settings = {"cleanup.policy": "compact", "segment.ms": "100", "min.cleanable.dirty.ratio": "0"}
-    topic = Topic(broker, cluster, "compaction", **{} if CONTROL else settings)
-    topic.write([FILLER], key=b"first")
-    topic.write([b"5,6,-1", b"5,6,1"], key=b"5,6")
-    time.sleep(0.5)
-    topic.write([FILLER], key=b"last")
-    if not CONTROL and within(60, lambda: time.sleep(1) or b"5,6,-1" not in topic.read(parse=bytes)) is None:
-        cannot_tell("the broker did not compact the topic")
-    with broker.admin() as admin:
-        admin.alter_configs([kafka.admin.ConfigResource("TOPIC", topic.name, {"cleanup.policy": "delete"})])
-    time.sleep(1)
-    topic.connect()
-    topic.drain()
-    return epochs_that_join(cluster, 5, 6)
-
-
-CASES = [clocks, transaction, compaction]
+CASES = [clocks, transaction]
 with running_broker() as broker:
     wrong = {}
     for case in [it for it in CASES if it.__name__ in sys.argv] or CASES:
