@@ -21,8 +21,8 @@ use crate::record::Record;
 /// A queue that holds this much is given no more.
 const QUEUE_BYTES: usize = 1 << 20;
 /// Records of one millisecond go into one batch. If that has kept a partition waiting for this many
-/// polls, they do not fit or do not end, and are split.
-const TIED_POLLS: u32 = 4;
+/// polls, they are all there, or do not fit, or do not end, and go as they are.
+const TIED_POLLS: u32 = 5;
 
 /// The records of one partition that are fetched, and that no round holds yet.
 #[derive(Default)]
@@ -165,11 +165,23 @@ pub fn cut(queues: &mut [&mut Queue], poll: u64, most: usize) -> Vec<usize> {
     if queues.iter().any(|it| it.tied_polls >= TIED_POLLS) { split } else { together }
 }
 
+/// Of `counts`, those that are no later than `time`.
+pub fn up_to(queues: &[&mut Queue], counts: &[usize], time: i64) -> Vec<usize> {
+    narrow(queues, counts, |it| it.time <= time)
+}
+
 /// The most of each queue such that nothing which is left out may have come before any of it.
 fn ready(queues: &[&mut Queue], poll: u64, ties: Ties) -> Vec<usize> {
     let all = Vec::from_iter(queues.iter().map(|it| it.waiting.len()));
     // What this poll has found may have come after records that no poll has found.
     let mut counts = narrow(queues, &all, |it| it.poll < poll);
+    // More may be coming with the latest timestamp.
+    if let Some(since) = latest_since(queues)
+        && ties == Ties::Together
+        && poll < since + u64::from(TIED_POLLS)
+    {
+        counts = narrow(queues, &counts, |it| it.poll < since);
+    }
     loop {
         let mut left_out =
             Vec::from_iter(queues.iter().zip(&counts).filter_map(|(it, &count)| it.after(count)));
@@ -183,6 +195,15 @@ fn ready(queues: &[&mut Queue], poll: u64, ties: Ties) -> Vec<usize> {
         }
         counts = fewer;
     }
+}
+
+/// The first poll that found the latest timestamp.
+fn latest_since(queues: &[&mut Queue]) -> Option<u64> {
+    let latest = queues.iter().map(|it| it.latest_time()).max()?;
+    let first = |queue: &&mut Queue| {
+        Some(queue.waiting.get(queue.waiting.partition_point(|it| it.1.time < latest))?.1.poll)
+    };
+    queues.iter().filter_map(first).min()
 }
 
 /// Of `counts`, the earliest `most`.

@@ -11,13 +11,22 @@ pub struct Overrides {
     /// offset. The connector says what to give when it needs this.
     #[arg(long, value_name = "PARTITION:OFFSET:LEADER_EPOCH")]
     pub nothing_lost_before: Vec<Election>,
-    /// Before this offset, set aside records in an encoding that cannot be read, and do not stop.
+    /// Before this offset, set aside records in an encoding that cannot be read, pass over those that
+    /// compaction has removed, and do not stop.
     #[arg(long, value_name = "PARTITION:OFFSET")]
     pub set_aside_before: Vec<Place>,
-    /// With a new --name, begin where commit cef0337's connector of this name stopped.
+    /// With a new --name, begin where the connector of this name stopped, whose cluster's data has been
+    /// exported and loaded into this one, or migrated.
     #[arg(long, value_name = "OLD_NAME")]
     pub continue_from: Option<String>,
 }
+
+/// Those of an operator who has said nothing.
+pub static NO_OVERRIDES: Overrides = Overrides {
+    nothing_lost_before: Vec::new(),
+    set_aside_before: Vec::new(),
+    continue_from: None,
+};
 
 /// An offset of one partition.
 #[derive(Clone, Copy, PartialEq)]
