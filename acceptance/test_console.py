@@ -2,42 +2,13 @@
 
 import csv
 import re
-import shutil
 import subprocess
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-import pytest
+from browser import launch, search
 from cluster import PROGRAM, TOOLS
 from playwright.sync_api import expect, sync_playwright
-
-expect.set_options(timeout=60_000)
-
-
-def launch(playwright, *flags):
-    program = next(filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"])))
-    return playwright.chromium.launch(executable_path=program, args=flags)
-
-
-@pytest.fixture
-def page():
-    """A page that fails the test if a script throws, or anything is fetched from elsewhere."""
-    with sync_playwright() as playwright:
-        browser = launch(playwright)
-        page = browser.new_page(viewport={"width": 1240, "height": 900}, ignore_https_errors=True)
-        errors, urls = [], []
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on("request", lambda request: urls.append(request.url))
-        yield page
-        browser.close()
-    assert errors == []
-    assert all(re.match(r"https?://127\.0\.0\.1:", url) for url in urls)
-
-
-def search(page, account):
-    page.get_by_label("Account", exact=True).fill(account)
-    page.get_by_role("button", name="Find").click()
-    return page.locator("#ring")
 
 
 def test_it_shows_live_latency_frontiers_nodes_and_a_ring(start_cluster, page):

@@ -123,6 +123,7 @@ def test_a_pinned_table_is_refused_whole_or_finished_when_its_epoch_closes(clust
     client.close(2)
     heard = [client.wait_for(epoch) for epoch in range(3)]
     assert [it.changes for it in heard] == [0, 20, 30] and [it.loading for it in heard[1:]] == [True, False]
+    assert [client.evidence(1, epoch)["loading"] for epoch in (1, 2)] == [True, False]
 
 
 def test_a_subscription_begins_when_it_is_made_and_not_when_it_is_first_read(cluster):

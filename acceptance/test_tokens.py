@@ -74,7 +74,7 @@ def test_each_right_opens_its_own_routes_and_no_other(cluster):
         ("POST", "/v1/bookmarks?version=1&value=x&name=a@links"),
     }
     reads = {it for it in requests if it[0] == "GET" and it[1] not in ("/v1/tokens", "/v1/audit")}
-    assert allowed["reader"] == reads | {("POST", "/v1/lookup")}
+    assert allowed["reader"] == reads | {("POST", "/v1/lookup"), ("POST", "/v1/links")}
     twice = "/v1/bookmarks?version=1&value=x&name=b@links&name=b@flags"
     assert reply(cluster, tokens["links"], "POST", twice).status == 400
 

@@ -17,6 +17,7 @@ mod code;
 mod dataflow;
 mod dated;
 mod flagged_rings;
+mod hubs;
 mod inputs;
 mod links;
 mod names;

@@ -4,11 +4,10 @@ use futures_util::{Stream, TryStreamExt, stream};
 use tidewater::{AsOf, Timestamp};
 use tidewater_rings::{self as rings, EndFilter, Ring, Search};
 
+pub use crate::hubs::{Hub, hubs};
 use crate::pair::HELD_WHILE_CUT;
-use crate::tables::{CUT_LINKS, FLAGGED, FLAGGED_RINGS, IGNORED_ACCOUNTS, LIMITS, MUTED, PAIRS};
+use crate::tables::{FLAGGED, FLAGGED_RINGS, IGNORED_ACCOUNTS, LIMITS, PAIRS};
 
-/// The most accounts whose links are counted exactly, to find those that have most.
-const MOST_CANDIDATES: usize = 1 << 16;
 /// How many more links are read at a time, if too few of the first exist.
 const LINKS_AT_A_TIME: usize = 1 << 16;
 
@@ -23,17 +22,6 @@ pub struct Link {
     pub sum: i64,
     /// When its sighting lapses, if it has one.
     pub until: Option<Timestamp>,
-}
-
-/// An account with many links.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Hub {
-    /// The account.
-    pub account: u64,
-    /// How many links it has, whether they connect or not.
-    pub degree: u64,
-    /// False if it is ignored or over its limit.
-    pub connects: bool,
 }
 
 /// How many flagged members each ring has.
@@ -82,38 +70,6 @@ pub async fn links_of<J: AsOf>(
     let next = (links.len() > limit).then(|| links[limit - 1].to);
     links.truncate(limit);
     Ok((links, next))
-}
-
-/// The `limit` accounts with the most links. Equals are in ascending order.
-///
-/// The rings cannot tell a cut link from a sum of -1, so they rank accounts by an upper bound, and the
-/// first are counted exactly. Returns `None` if too many accounts have such sums for that to settle it.
-pub async fn hubs<J: AsOf>(job: &J, limit: usize) -> Result<Option<Vec<Hub>>, J::Error> {
-    let ends = match CUT_LINKS.is_in_use(job).await? {
-        true => EndFilter::AndWithSum(HELD_WHILE_CUT),
-        false => EndFilter::Live,
-    };
-    let mut count = limit;
-    while count <= MOST_CANDIDATES {
-        let candidates = rings::most_ends(job, ends, count).await?;
-        let cut = CUT_LINKS.get(job, &Vec::from_iter(candidates.iter().map(|it| it.0))).await?;
-        let exact = candidates.iter().zip(cut).map(|(it, cut)| (!(it.2 + cut.unwrap_or(0)), it.0));
-        let mut ranks = Vec::from_iter(exact.filter(|rank| !rank.0 > 0));
-        ranks.sort_unstable();
-        ranks.truncate(limit);
-        let bound = candidates.get(count - 1).map(|last| (!last.1, last.0));
-        if bound.is_none_or(|bound| ranks.get(limit - 1).is_some_and(|&last| last <= bound)) {
-            let muted = MUTED.get(job, &Vec::from_iter(ranks.iter().map(|it| it.1))).await?;
-            let hubs = ranks.into_iter().zip(muted).map(|((degree, account), muted)| Hub {
-                account,
-                degree: !degree,
-                connects: muted.is_none(),
-            });
-            return Ok(Some(hubs.collect()));
-        }
-        count *= 16;
-    }
-    Ok(None)
 }
 
 /// A shortest path from an account to any that is flagged. It reads at most about `most_links`.

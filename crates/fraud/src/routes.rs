@@ -47,6 +47,7 @@ fn job_with<A: AccountId + Exported, C: Row>(ids: &Ids) -> Job {
         .routes(routes!(accounts::account))
         .routes(routes!(accounts::links))
         .routes(routes!(accounts::lookup))
+        .routes(routes!(accounts::links_among))
         .routes(routes!(accounts::hubs))
         .routes(routes!(rings::rings))
         .routes(routes!(rings::members))

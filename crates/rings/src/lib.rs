@@ -49,8 +49,8 @@ pub use history::answers::EndFilter;
 pub use history::census::{Census, census};
 pub use history::paths::{Search, shortest_path};
 pub use history::questions::{
-    keep_smallest, largest_rings, links_from, links_in, members, most_ends, ring_of, rings_of,
-    smallest,
+    keep_smallest, largest_rings, links_among, links_from, links_in, members, most_ends, ring_of,
+    rings_of, smallest,
 };
 pub use history::whole::{all_links, all_rings, feed};
 pub use ids::{BlockId, SegmentId};

@@ -2,6 +2,7 @@
 
 const byId = (id) => document.getElementById(id);
 const grouped = (number) => number.toLocaleString("en");
+const counted = (number, noun) => `${grouped(number)} ${noun}${number === 1 ? "" : "s"}`;
 
 function fill(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
@@ -16,3 +17,5 @@ function html(tag, attributes, ...children) {
 function svg(tag, attributes, ...children) {
   return fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
+
+const note = (error) => html("p", { class: "note" }, error.message);

@@ -25,12 +25,13 @@ function drawGraph({ members, links, flagged_members }, sought, path, epoch) {
   };
   const dot = ({ id, x, y }) => {
     const marks = [id === sought && "sought", flagged_members.includes(id) && "flagged"].filter(Boolean);
-    const label = id.length > 20 ? `${id.slice(0, 10)}…${id.slice(-8)}` : id;
+    const name = spell(id);
+    const label = name.length > 20 ? `${name.slice(0, 10)}…${name.slice(-8)}` : name;
     const isLabelled = nodes.length <= MOST_LABELLED || id === sought || id === path.at(-1);
     return svg(
       "a",
-      { href: accountLink(id, epoch).getAttribute("href") },
-      svg("title", {}, id),
+      { href: addressOf(id, epoch) },
+      svg("title", {}, name),
       svg("circle", { class: ["member", ...marks].join(" "), cx: x, cy: y, r: marks.length ? 7 : 4.5 }),
       svg("text", { class: "middle", x, y: y - 11 }, isLabelled ? label : ""),
     );

@@ -11,7 +11,7 @@ function showVerdict(words, trouble) {
 
 function showHealth(status) {
   const { job, cluster, node, workers, checkpoint, holding_back: blocker } = status;
-  byId("identity").textContent = `${job} · ${workers} workers · cluster ${cluster} · seen from node ${node}`;
+  byId("identity").textContent = `${job} · ${counted(workers, "worker")} · cluster ${cluster} · seen from node ${node}`;
   byId("checkpoint").textContent = checkpoint ? `checkpoint at epoch ${checkpoint.epoch}` : "no checkpoint yet";
 
   if (waiting.epoch !== blocker?.epoch) waiting = { epoch: blocker?.epoch, since: performance.now() };
@@ -32,7 +32,7 @@ function showHealth(status) {
     const holding = stalled && blocker.nodes.includes(id) ? " holding" : "";
     const role = id === status.leader ? ", leader" : "";
     const limits = status.bottlenecks.filter((it) => it.nodes.includes(id)).map((it) => `limited by ${it.resource}`);
-    const details = [address, `${workers} workers${role}`, ...limits].map((words) => html("small", {}, words));
+    const details = [address, counted(workers, "worker") + role, ...limits].map((words) => html("small", {}, words));
     return html("li", { class: state + holding }, `node ${id}: ${state}`, ...details);
   };
   byId("nodes").replaceChildren(...status.nodes.map(tile));

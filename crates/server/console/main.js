@@ -1,59 +1,56 @@
 // Asks this node for its readings twice a second, and hands each to its panel.
 
 const REFRESH_MS = 500;
-const TIMEOUT_MS = 10000;
-
-async function ask(method, path, body) {
-  const token = sessionStorage.getItem("token");
-  const headers = { ...heardOfNodes(), ...(token && { authorization: `Bearer ${token}` }) };
-  const response = await fetch(path, { method, headers, body, signal: AbortSignal.timeout(TIMEOUT_MS) }).catch(() => {
-    throw new Error("it does not answer; try the console of another node");
-  });
-  hearOfNodes(response.headers);
-  return response;
-}
-
-// With a `question`, it is a POST that only reads.
-async function get(path, question) {
-  const response = await ask(question ? "POST" : "GET", path, JSON.stringify(question));
-  byId("sign-in").hidden = response.status !== 401;
-  document.querySelector("main").hidden = response.status === 401;
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.detail);
-  return body;
-}
-
-const note = (error) => html("p", { class: "note" }, error.message);
+// A status that takes longer than this leaves the page out of date.
+const LATE_STATUS_MS = 2000;
 
 let readingAlerts = null;
+let hasNumericIds = false;
+
+function showStale(words) {
+  document.querySelector("main").classList.add("stale");
+  showVerdict(words, true);
+}
+
+function showStatus(status) {
+  hasNumericIds = !status.ids;
+  document.querySelector("main").classList.remove("stale");
+  showHealth(status);
+}
 
 async function refresh() {
-  const [status] = await Promise.allSettled([
-    get("/v1/status").then((it) => checkHistory(it, (path) => ask("HEAD", path))).then(showHealth),
+  const late = setInterval(showStale, LATE_STATUS_MS, "This node is slow to answer, so this page may be out of date.");
+  const errors = (await Promise.allSettled([
+    get("/v1/status").then((it) => checkHistory(it, (path) => ask("HEAD", path))).then(showStatus),
     get("/v1/timings").then(showLatency),
-    get("/v1/dataflow").then(showDataflow, (error) => byId("dataflow").replaceChildren(note(error))),
-  ]);
-  document.querySelector("main").classList.toggle("stale", status.status === "rejected");
-  if (status.reason instanceof HistoryChanged) {
+    get("/v1/dataflow").then(showDataflow),
+    findPanels(),
+  ])).map((it) => it.reason);
+  clearInterval(late);
+  const [ofStatus, ofTimings, ofDataflow] = errors;
+  askForTokenIf([ofStatus, ofTimings]);
+  if (ofDataflow) byId("dataflow").replaceChildren(note(ofDataflow));
+  if (ofStatus instanceof HistoryChanged) {
     byId("rings").inert = true;
-    return showVerdict(`${status.reason.message} This page has stopped; reload it to follow the new history.`, true);
+    return showStale(`${ofStatus.message} This page has stopped; reload it to follow the new history.`);
   }
-  if (status.reason) showVerdict(`This node has no current view of the cluster: ${status.reason.message}`, true);
+  if (ofStatus) showStale(`This node has no current view of the cluster: ${ofStatus.message}`);
   // Reads wait while workers recover, which is when the other panels must not.
-  if (status.status === "fulfilled" && !byId("rings").hidden) {
-    readingAlerts ??= showAlerts(seen.epoch, get).then(() => "", (error) => error.message).then((trouble) => {
-      [byId("alerts-trouble").textContent, readingAlerts] = [trouble, null];
-    });
+  if (!ofStatus && !byId("rings").hidden) {
+    readingAlerts ??= showAlerts(() => (byId("rings").inert ? null : seen.epoch), get)
+      .catch((error) => (byId("alerts-trouble").textContent = error.message))
+      .finally(() => (readingAlerts = null));
   }
   setTimeout(refresh, REFRESH_MS);
 }
 
-byId("sign-in").onsubmit = (event) => {
-  event.preventDefault();
-  sessionStorage.setItem("token", byId("token").value.trim());
-  event.target.reset();
-  showRing();
-};
+let routes = null;
+
+// Every job gets this console, but only one with rings gets their panels.
+async function findPanels() {
+  routes ??= (await get("/openapi.json")).paths;
+  byId("rings").hidden = !("/v1/rings/{id}/members" in routes);
+}
 
 byId("latency").onpointerdown = async ({ target: { dataset: { epoch } } }) => {
   if (!epoch) return;
@@ -63,35 +60,55 @@ byId("latency").onpointerdown = async ({ target: { dataset: { epoch } } }) => {
   byId("traced").hidden = false;
 };
 
-// The page's address says which ring is shown.
+// Only the latest request for a panel may fill it.
+const requests = { ring: 0, list: 0 };
+// Whether the search box has been typed in since it was given the address's account.
+let isEdited = false;
+
+const inAddress = (name) => new URLSearchParams(location.hash.slice(1)).get(name);
+
+// The page's address says which ring is shown, and as of which epoch.
 async function showRing() {
-  const { hash } = location;
-  const wanted = new URLSearchParams(hash.slice(1));
-  if (!wanted.get("account")) return;
-  byId("account").value = wanted.get("account");
-  const found = await findRing(wanted.get("account"), wanted.get("epoch"), get).catch((error) => [
-    note(error),
-    wanted.has("epoch") ? accountLink(wanted.get("account"), null, "Show the latest epoch") : "",
-  ]);
-  if (hash === location.hash) byId("ring").replaceChildren(...found);
+  const [account, epoch, request] = [inAddress("account") ?? "", inAddress("epoch"), ++requests.ring];
+  const show = (...parts) => request === requests.ring && byId("ring").replaceChildren(...parts);
+  const getIfWanted = (...question) => (request === requests.ring ? get(...question) : Promise.reject(new Error()));
+  [byId("account").value, isEdited] = [account, false];
+  if (!account) return show();
+  show(html("p", { class: "note" }, "Looking up ", showId(account), "…"));
+  try {
+    const ring = await findRing(account, epoch, get);
+    if (request === requests.ring) history.replaceState(null, "", addressOf(account, ring.epoch));
+    show(...(await describeRing(account, ring, getIfWanted)));
+  } catch (error) {
+    show(note(error), inAddress("epoch") ? accountLink(account, null, "Show the latest epoch") : "");
+  }
 }
 
 onhashchange = showRing;
 
 byId("search").onsubmit = (event) => {
   event.preventDefault();
-  history.pushState(null, "", accountLink(byId("account").value.trim()).href);
+  const [typed, shown] = [byId("account").value, inAddress("account")];
+  // The box drops the line breaks of an id that it is given. Spaces count in a text id.
+  const account = isEdited || !shown ? typed : shown;
+  history.pushState(null, "", addressOf(hasNumericIds ? account.trim() : account));
   showRing();
 };
 
+byId("account").oninput = () => (isEdited = true);
+
 for (const button of byId("lists").querySelectorAll("button")) {
-  button.onclick = async () =>
-    byId("listed").replaceChildren(...(await listRings(button.value, get).catch((error) => [note(error)])));
+  button.onclick = async () => {
+    const request = ++requests.list;
+    const show = (caption, ...items) => {
+      if (request !== requests.list) return;
+      byId("listed-caption").textContent = caption;
+      byId("listed").replaceChildren(...items);
+    };
+    show("Reading…");
+    show(...(await listRings(button, get).catch((error) => [error.message])));
+  };
 }
 
-// Every job gets this console, but only one with rings gets their panels.
-fetch("/openapi.json").then(async (response) => {
-  byId("rings").hidden = !("/v1/rings/{id}/members" in (await response.json()).paths);
-});
 refresh();
 showRing();

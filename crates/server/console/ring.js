@@ -1,93 +1,96 @@
-// An account's ring: what is read of it, and what is said and offered about it. Ids stay strings.
+// An account's ring: what is read of it, and what is said about it.
 
 const MOST_DRAWN = 120;
-// Of one account's links in a larger ring, so that a hub does not fill the picture.
+// Of one account's links at a turn, so that a hub does not crowd the others out of the picture.
 const MOST_FOLLOWED = 12;
-
-// A link that shows an account's ring. Its address can be shared.
-const accountLink = (account, epoch, text = account) =>
-  html("a", { class: "id", href: `#${new URLSearchParams({ account, ...(epoch != null && { epoch }) })}` }, text);
+// The search for accounts to draw ends after so many turns, since an account may have any number of cut links.
+const MOST_TURNS = 2 * MOST_DRAWN;
+const LISTED_LINKS = 100;
 
 const describeSize = ({ size, flagged, kinds }) =>
-  `${grouped(size)} account${size === 1 ? "" : "s"}` +
+  counted(size, "account") +
   (kinds ? ` (${Object.entries(kinds).map(([kind, count]) => `${grouped(count)} ${kind}`).join(", ")})` : "") +
   (flagged ? `, ${grouped(flagged)} flagged` : "");
 
-async function findRing(account, wantedEpoch, get) {
-  const id = encodeURIComponent(account);
-  const ring = await get(`/v1/accounts/${id}${wantedEpoch ? `?epoch=${encodeURIComponent(wantedEpoch)}` : ""}`);
+async function findRing(account, epoch, get) {
+  if (epoch && !/^\d+$/.test(epoch)) throw new Error(`The epoch in this address must be a whole number, not “${epoch}”.`);
+  return get(about("accounts", account) + (epoch ? `epoch=${epoch}` : ""));
+}
+
+async function describeRing(account, ring, get) {
   const { epoch, size, flagged } = ring;
   const read = (path, body) => get(`${path}epoch=${epoch}`, body);
-  const start = `As of epoch ${epoch}, account ${account}`;
-  if (size === 1) return [html("p", {}, `${start} has no links that connect.${flagged ? " It is flagged." : ""}`)];
-
   // A number may have been typed with leading zeros.
   const sought = ring.ids ? account : String(BigInt(account));
-  const evidence = () => read(`/v1/rings/${id}/evidence?`);
-  const nearest = flagged ? await read(`/v1/paths?from=${id}&to_flagged=true&`).catch((error) => error) : {};
+  const start = [`As of epoch ${epoch}, account `, showId(sought)];
+  const addresses = [accountLink(account, epoch, "The address of this view"), accountLink(account, null, "Show the latest epoch")];
+  const own = await linksOf(sought, null, LISTED_LINKS, read);
+  const neighbours = own.links.length ? listLinks(sought, own, read) : "";
+  if (size === 1) {
+    const why = own.links.length ? " that connect: it, or each account that it is linked to, is ignored or over its limit" : "";
+    const sentence = html("p", {}, ...start, ` has no links${why}.${flagged ? " It is flagged." : ""}`);
+    return [sentence, neighbours, html("p", { class: "actions" }, ...addresses)];
+  }
+
+  const evidence = () => read(about("rings", sought, "/evidence"));
+  const toFlagged = `/v1/paths?from=${encodeURIComponent(sought)}&to_flagged=true&`;
+  const nearest = flagged ? await read(toFlagged).catch((error) => error) : {};
   const path = nearest.path ?? [];
   const graph = await (size <= MOST_DRAWN ? evidence() : explore(sought, ring.ring, path, read));
   const some = graph.members.length < size
-    ? ` Here are ${graph.members.length} near it${path.length ? ", with only the nearest flag marked" : ""}. Click one to go on from there.`
+    ? ` Here are ${graph.members.length} near it, with every link among them. Click one, or one of its links below, to go on from there.`
     : "";
+  const partial = graph.loading ? " A load was unfinished then, so the ring may hold only part of it." : "";
   return [
-    html("p", {}, `${start} is in ring ${ring.ring}, of ${describeSize(ring)}.${some}`),
+    html("p", {}, ...start, " is in ring ", showId(ring.ring), `, of ${describeSize(ring)}.${partial}${some}`),
     drawGraph(graph, sought, path, epoch),
-    nearest instanceof Error ? html("p", { class: "note" }, nearest.message) : describePath(path, epoch),
-    html(
-      "p",
-      { class: "actions" },
-      download("Download evidence", `ring-${epoch}.json`, async () => JSON.stringify(await evidence(), null, 1)),
-      download("Download members", `ring-${epoch}.csv`, async () => membersAsCsv(await evidence())),
-      accountLink(account, epoch, "The address of this view"),
-    ),
+    nearest instanceof Error ? note(nearest) : describePath(path, epoch),
+    neighbours,
+    html("p", { class: "actions" }, ...offerDownloads(ring, evidence), ...addresses),
   ];
 }
 
-// The accounts nearest to `start` in its ring, and those on `path`, in the form of evidence.
+const linksOf = (id, after, limit, read) => read(`${about("accounts", id, "/links")}limit=${limit}&${after ? `after=${after}&` : ""}`);
+
+// The start of `path`, and the accounts nearest to it and to `start` in their ring, in the form of evidence.
 async function explore(start, ring, path, read) {
-  const members = new Set([start, ...path]);
-  const links = path.slice(1).map((to, index) => ({ from: path[index], to }));
-  const waiting = [...members];
-  while (waiting.length && members.size < MOST_DRAWN) {
-    const linksOf = (id) => read(`/v1/accounts/${encodeURIComponent(id)}/links?limit=${MOST_FOLLOWED}&`);
-    const found = (await Promise.all(waiting.splice(0, 6).map(linksOf))).flatMap((page) => page.links);
+  const members = new Set([start, ...path.slice(0, MOST_DRAWN)]);
+  const waiting = [...members].map((id) => ({ id }));
+  for (let turn = 0; turn < MOST_TURNS && waiting.length && members.size < MOST_DRAWN; turn++) {
+    const asked = waiting.splice(0, 6);
+    const pages = await Promise.all(asked.map(({ id, after }) => linksOf(id, after, MOST_FOLLOWED, read)));
     // An account's own links include those that connect nothing.
-    const { accounts } = await read("/v1/lookup?", { accounts: found.map((link) => link.to) });
-    for (const link of found.filter((_, index) => accounts[index].ring === ring)) {
-      if (!members.has(link.to) && members.size < MOST_DRAWN) {
-        members.add(link.to);
-        waiting.push(link.to);
+    const { accounts } = await read("/v1/lookup?", { accounts: pages.flatMap((page) => page.links).map((link) => link.to) });
+    for (const { account } of accounts.filter((it) => it.ring === ring)) {
+      if (!members.has(account) && members.size < MOST_DRAWN) {
+        members.add(account);
+        waiting.push({ id: account });
       }
-      if (members.has(link.to)) links.push(link);
     }
+    waiting.push(...asked.map(({ id }, place) => ({ id, after: pages[place].next })).filter((it) => it.after));
   }
-  return { members: [...members], links, flagged_members: path.slice(-1) };
+  const { links, flagged_accounts } = await read("/v1/links?", { accounts: [...members] });
+  return { members: [...members], links, flagged_members: flagged_accounts };
+}
+
+// The accounts that one is linked to, beginning with a `first` page of them.
+function listLinks(account, first, read) {
+  const [list, more, trouble] = [html("span", {}), html("button", { type: "button" }, "More links"), html("span", { class: "note" })];
+  const add = ({ epoch, links, next }) => {
+    list.append(...links.flatMap(({ to }) => [accountLink(to, epoch), " "]));
+    [more.hidden, trouble.textContent] = [!next, ""];
+    more.onclick = async () => {
+      more.disabled = true;
+      await linksOf(account, next, LISTED_LINKS, read).then(add, (error) => (trouble.textContent = error.message));
+      more.disabled = false;
+    };
+  };
+  add(first);
+  return html("p", { id: "neighbours" }, "Its links, whether they connect or not: ", list, more, trouble);
 }
 
 function describePath(path, epoch) {
   if (path.length < 2) return html("p", { id: "path" }, path.length ? "This account is flagged." : "");
   const steps = path.flatMap((id) => [" → ", accountLink(id, epoch)]).slice(1);
   return html("p", { id: "path" }, "The path to the nearest flagged account: ", ...steps);
-}
-
-function download(label, name, make) {
-  const button = html("button", { type: "button" }, label);
-  button.onclick = async () => {
-    try {
-      const href = URL.createObjectURL(new Blob([await make()]));
-      html("a", { href, download: name }).click();
-      URL.revokeObjectURL(href);
-    } catch (error) {
-      button.replaceWith(html("span", { class: "note" }, error.message));
-    }
-  };
-  return button;
-}
-
-// A spreadsheet would run a cell that begins like a formula, unless an apostrophe comes first.
-function membersAsCsv({ members, flagged_members }) {
-  const flagged = new Set(flagged_members);
-  const cell = (id) => `"${id.replace(/^(?=[\s=+@-])/, "'").replaceAll('"', '""')}"`;
-  return `\ufeffaccount,flagged\r\n${members.map((id) => `${cell(id)},${flagged.has(id)}\r\n`).join("")}`;
 }

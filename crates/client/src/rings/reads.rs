@@ -77,7 +77,7 @@ impl<I: AccountId> Rings<I> {
 
     /// The members of an account's ring, in ascending order.
     pub fn members(&self, account: I::Given) -> Pages<I> {
-        self.pages(format!("/v1/rings/{}/members?", escaped(account)))
+        self.pages(about("rings", account, "members"))
     }
 
     /// Those of them that are of one kind.
@@ -87,12 +87,12 @@ impl<I: AccountId> Rings<I> {
 
     /// An account's own links, whether they connect or not.
     pub fn links(&self, account: I::Given) -> Pages<Link<I>> {
-        self.pages(format!("/v1/accounts/{}/links?", escaped(account)))
+        self.pages(about("accounts", account, "links"))
     }
 
     /// All the links of an account's ring, each once.
     pub fn ring_links(&self, account: I::Given) -> Pages<Link<I>> {
-        self.pages(format!("/v1/rings/{}/links?", escaped(account)))
+        self.pages(about("rings", account, "links"))
     }
 
     /// The 100 accounts with the most links.
@@ -112,7 +112,7 @@ impl<I: AccountId> Rings<I> {
 
     /// An account's whole ring. Above 100,000 members, the error's code is `ring-too-large`.
     pub async fn evidence(&self, account: I::Given) -> Result<Evidence<I>, Error> {
-        self.read(&format!("/v1/rings/{}/evidence?", escaped(account)), Kind::Read).await
+        self.read(&about("rings", account, "evidence"), Kind::Read).await
     }
 
     async fn lookup_page(&self, body: Vec<u8>) -> Result<Read<Vec<Account<I>>>, Error> {
@@ -161,6 +161,14 @@ fn take_body(accounts: &mut &[impl Display]) -> Vec<u8> {
         count += 1;
     }
     [&body[..], b"]}"].concat()
+}
+
+/// A route about one account, up to where more parameters may follow. URLs drop `.` and `..` from paths.
+fn about(collection: &str, account: impl Display, what: &str) -> String {
+    match account.to_string().as_str() {
+        dots @ ("." | "..") => format!("/v1/{collection}/-/{what}?id={dots}&"),
+        id => format!("/v1/{collection}/{}/{what}?", escaped(id)),
+    }
 }
 
 fn escaped(text: impl Display) -> String {

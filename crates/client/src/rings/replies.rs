@@ -98,6 +98,9 @@ pub struct Evidence<I = Id> {
     pub closed_at: Option<String>,
     /// The chain that it was announced with.
     pub chain: String,
+    /// Whether a `load` was unfinished when it closed, so that the ring may hold only part of it.
+    #[serde(default)]
+    pub loading: bool,
     /// The ring.
     #[serde(flatten)]
     pub ring: Ring<I>,
@@ -110,13 +113,13 @@ pub struct Evidence<I = Id> {
 }
 
 /// A ring whose members or flags have changed, and that has a flagged member, or an account from a ring
-/// that had one in the epoch before. Each list has at most its 1,000 smallest.
+/// that had one in the epoch before. A list has at most 1,000, which are usually its smallest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Alert<I = Id> {
     /// The ring.
     #[serde(flatten)]
     pub ring: Ring<I>,
-    /// Its flagged accounts.
+    /// Its flagged accounts. Of over 1,000, it keeps the newly flagged, and then those from the smallest rings.
     pub flagged_members: Vec<I>,
     /// The flagged rings of the epoch before that it has accounts from.
     pub was: Vec<I>,

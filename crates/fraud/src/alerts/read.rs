@@ -8,14 +8,11 @@ use super::remains::Remains;
 use super::share::{Body, LISTED, keep_smallest};
 use super::store::{ALERTS, Answer, Question};
 
-/// A page ends early once its bodies hold about so many numbers, or its remains so many accounts.
-const MOST_IDS: usize = 1 << 21;
-
 /// Some of an epoch's alerts, in ascending order of their rings.
 pub struct Alerts {
-    /// Each ring, and the place of its body.
+    /// Each ring, and the key of its body.
     rings: Vec<(u64, usize)>,
-    bodies: Vec<Body>,
+    bodies: BTreeMap<usize, Body>,
     remains: BTreeMap<u64, Remains>,
     /// If there may be more, they come after this ring.
     pub next: Option<u64>,
@@ -40,21 +37,21 @@ pub struct Alert {
     pub joined: Vec<u64>,
     /// Their members that it lacks.
     pub left: Vec<u64>,
-    /// Whether a list has only its 1,000 smallest.
+    /// Whether a list has been cut to 1,000.
     pub truncated: bool,
 }
 
 /// Up to `limit` alerts, of the rings above `after`. Those that only concern rings above `max_size` are
-/// left out.
+/// left out. The page ends early once it holds about `most_ids`.
 pub async fn alerts<J: AsOf>(
     job: &J,
     max_size: u64,
     after: Option<u64>,
-    limit: usize,
+    (limit, most_ids): (usize, usize),
 ) -> Result<Alerts, J::Error> {
     // Keepers are chosen by a secret hash, so each has little over its share.
     let workers = job.router().workers() as usize;
-    let (rings, weight) = ((2 * limit / workers + 64) as u32, MOST_IDS.div_ceil(workers) as u32);
+    let (rings, weight) = ((2 * limit / workers + 64) as u32, most_ids.div_ceil(workers) as u32);
     let question = Question::Alerts { after, max_size, rings, weight };
     // One question to all would have a node's workers answer in turn.
     let questions = (0..workers as u32).map(|it| (WorkerId(it), question.clone())).collect();
@@ -69,8 +66,11 @@ pub async fn alerts<J: AsOf>(
     rings.sort_unstable();
 
     let (mut broken, mut accounts, mut taken) = (BTreeSet::new(), 0, 0);
-    while taken < limit.min(rings.len()) && accounts < MOST_IDS {
-        let new = bodies[rings[taken].1].broken.iter().filter(|old| broken.insert(old.0));
+    let mut used = BTreeSet::new();
+    while taken < limit.min(rings.len()) && accounts < most_ids {
+        let body = rings[taken].1;
+        accounts += if used.insert(body) { bodies[body].ids().count() } else { 0 };
+        let new = bodies[body].broken.iter().filter(|old| broken.insert(old.0));
         accounts += new.map(|old| old.1.min(2 * LISTED as u64) as usize).sum::<usize>();
         taken += 1;
     }
@@ -85,6 +85,7 @@ pub async fn alerts<J: AsOf>(
     let questions = Vec::from_iter(by_keeper.into_iter().map(|it| (it.0, Question::Remains(it.1))));
     let answers: Vec<Answer> = job.ask_many_retained(ALERTS, questions).await?;
     let remains = answers.into_iter().flat_map(|answer| answer.remains).collect();
+    let bodies = bodies.into_iter().enumerate().filter(|it| used.contains(&it.0)).collect();
     Ok(Alerts { rings, bodies, remains, next })
 }
 
@@ -93,7 +94,7 @@ impl Alerts {
     pub fn get(&self, place: usize) -> Option<Alert> {
         let &(ring, body) = self.rings.get(place)?;
         let Body { size, kinds, flagged, flagged_members, was, joined, broken, truncated, .. } =
-            self.bodies[body].clone();
+            self.bodies[&body].clone();
         let mut left = Vec::new();
         broken.iter().for_each(|old| self.remains[&old.0].lacked_by(ring, &mut left));
         if broken.len() > 1 {
@@ -106,7 +107,7 @@ impl Alerts {
     pub fn bytes(&self) -> usize {
         let of_remains = self.remains.values().map(|it| 2 * it.accounts().len());
         8 * (2 * self.rings.len()
-            + self.bodies.iter().map(Body::weight).chain(of_remains).sum::<usize>())
+            + self.bodies.values().map(Body::weight).chain(of_remains).sum::<usize>())
     }
 
     /// Every account and ring that they name, and perhaps others, some more than once.
@@ -115,7 +116,7 @@ impl Alerts {
         self.rings
             .iter()
             .map(|it| it.0)
-            .chain(self.bodies.iter().flat_map(Body::ids))
+            .chain(self.bodies.values().flat_map(Body::ids))
             .chain(in_remains)
     }
 }

@@ -9,13 +9,17 @@ use tidewater_rings::Ring;
 /// Each list in an alert keeps so many of its smallest.
 pub const LISTED: usize = 1000;
 
+/// The size of the ring in which an account was flagged in the last epoch, or 0 if it was not, and that
+/// account. So the smallest are those that are news to a giant ring.
+type Flagged = (u64, u64);
+
 /// What some of a ring's accounts contribute to its alert.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Share {
     /// That of the whole ring.
     pub size: u64,
     pub flagged: u64,
-    flagged_members: Vec<u64>,
+    flagged_members: Vec<Flagged>,
     has_changed_flag: bool,
     /// By flagged ring of the last epoch: its size, and how many of these accounts were in it.
     was: BTreeMap<u64, (u64, u64)>,
@@ -43,7 +47,7 @@ pub struct Body {
 }
 
 /// Sorts the list, and cuts it to [`LISTED`].
-pub fn keep_smallest(ids: &mut Vec<u64>) {
+pub fn keep_smallest<T: Ord>(ids: &mut Vec<T>) {
     if ids.len() > LISTED {
         ids.select_nth_unstable(LISTED);
         ids.truncate(LISTED);
@@ -52,7 +56,7 @@ pub fn keep_smallest(ids: &mut Vec<u64>) {
 }
 
 impl Share {
-    pub fn new(size: u64, mut flagged_members: Vec<u64>, has_changed_flag: bool) -> Self {
+    pub fn new(size: u64, mut flagged_members: Vec<Flagged>, has_changed_flag: bool) -> Self {
         let flagged = flagged_members.len() as u64;
         keep_smallest(&mut flagged_members);
         Self { size, flagged, flagged_members, has_changed_flag, ..Self::default() }
@@ -76,6 +80,8 @@ impl Share {
     /// Call it once every holder's share has been added.
     pub fn finish(self, kinds: Box<[u32]>) -> Body {
         let Self { size, flagged, mut flagged_members, has_changed_flag, was, mut joined } = self;
+        keep_smallest(&mut flagged_members);
+        let mut flagged_members = Vec::from_iter(flagged_members.iter().map(|it| it.1));
         [&mut flagged_members, &mut joined].into_iter().for_each(keep_smallest);
         let stayed: u64 = was.values().map(|it| it.1).sum();
         let left = was.values().map(|it| it.0).sum::<u64>() - stayed;

@@ -15,10 +15,12 @@ use utoipa::ToSchema;
 use super::ids::{Asked, Id, Naming, Number};
 use super::latest::{Latest, Shared};
 use super::replies::{Described, Heading, Link, Ring};
-use super::requests::{LARGEST_PAGE, Page, Paging, ROW_BYTES, When, reply};
+use super::requests::{InQuery, LARGEST_PAGE, Page, Paging, ROW_BYTES, When, reply};
 use crate::reads;
 
 const HUBS: usize = 100;
+/// The links among so many accounts fit in the largest page.
+const LARGEST_GROUP: usize = 140;
 /// Our clients halve a list of long ids until it fits in a body of 1 MiB.
 const FULL_BODY_BYTES: usize = 256 << 10;
 
@@ -34,7 +36,7 @@ pub struct Account {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Lookup<I> {
-    /// Up to 10,000.
+    /// Their ids.
     accounts: Vec<I>,
 }
 
@@ -65,6 +67,19 @@ struct Links {
     next: Option<String>,
 }
 
+/// How some accounts are linked to each other.
+#[derive(Serialize, ToSchema)]
+struct Group {
+    #[serde(flatten)]
+    heading: Heading,
+    /// Whether a `load` was unfinished when the epoch closed.
+    loading: bool,
+    /// Those of them that are flagged.
+    flagged_accounts: Vec<Id>,
+    /// Each link that connects two of them, once.
+    links: Vec<Link>,
+}
+
 /// The accounts with the most links.
 #[derive(Serialize, ToSchema)]
 pub struct Hubs {
@@ -87,7 +102,7 @@ struct Hub {
 #[utoipa::path(
     get,
     path = "/v1/accounts/{id}",
-    params(("id" = String, Path, description = "Any account"), When),
+    params(("id" = String, Path, description = "Any account"), InQuery, When),
     responses((status = 200, body = Account), (status = "default", body = Problem)),
 )]
 pub async fn account(
@@ -95,8 +110,10 @@ pub async fn account(
     Extension(naming): Extension<Naming>,
     Extension(latest): Extension<Arc<Latest>>,
     Path(id): Path<String>,
+    Query(in_query): Query<InQuery>,
     Query(when): Query<When>,
 ) -> Result<Json<Account>, Problem> {
+    let id = in_query.or(id)?;
     let (asked, naming) = (&[(naming.check("id", &id)?, id)], &naming);
     // A named epoch may have to be waited for, which must not hold up other requests.
     let Accounts { heading, mut accounts } = if when.is_latest() {
@@ -126,18 +143,7 @@ pub async fn lookup(
 ) -> Result<Response, Problem> {
     let rows = body.split(|&it| it == b',').take(LARGEST_PAGE).count();
     let _room = workers.room(rows * ROW_BYTES + 2 * body.len()).await?;
-    let of_number = |Number(number)| (number, String::new());
-    let of_text = |(place, id): (usize, String)| {
-        Ok((naming.check(format_args!("accounts[{place}]"), &id)?, id))
-    };
-    let asked: Vec<Asked> = match naming.0.are_numbers() {
-        true => listed_in(&body)?.into_iter().map(of_number).collect(),
-        false => listed_in(&body)?
-            .into_iter()
-            .enumerate()
-            .map(of_text)
-            .collect::<Result<_, Problem>>()?,
-    };
+    let asked = asked_in(&body, &naming, LARGEST_PAGE)?;
     let job = when.snapshot(&workers).await?;
     let accounts = look_up((&job, &job), &naming, &asked).await?;
     // A client that fills a request, in ids or in bytes, has more to ask of the same epoch.
@@ -164,11 +170,22 @@ async fn look_up(
     Ok(Accounts { heading: Heading::new(snapshot, naming).await?, accounts })
 }
 
-fn listed_in<I: DeserializeOwned>(body: &[u8]) -> Result<Vec<I>, Problem> {
+fn asked_in(body: &[u8], naming: &Naming, most: usize) -> Result<Vec<Asked>, Problem> {
+    let of_number = |Number(number)| (number, String::new());
+    let of_text = |(place, id): (usize, String)| {
+        Ok((naming.check(format_args!("accounts[{place}]"), &id)?, id))
+    };
+    match naming.0.are_numbers() {
+        true => Ok(listed_in(body, most)?.into_iter().map(of_number).collect()),
+        false => listed_in(body, most)?.into_iter().enumerate().map(of_text).collect(),
+    }
+}
+
+fn listed_in<I: DeserializeOwned>(body: &[u8], most: usize) -> Result<Vec<I>, Problem> {
     let Json(Lookup { accounts }) =
         Json::from_bytes(body).map_err(|why| Problem::bad_request(why.body_text()))?;
-    if accounts.len() > LARGEST_PAGE {
-        let why = format!("`accounts` has {} ids, and may have {LARGEST_PAGE}", accounts.len());
+    if accounts.len() > most {
+        let why = format!("`accounts` has {} ids, and may have {most}", accounts.len());
         return Err(Problem::bad_request(why));
     }
     Ok(accounts)
@@ -178,16 +195,18 @@ fn listed_in<I: DeserializeOwned>(body: &[u8]) -> Result<Vec<I>, Problem> {
 #[utoipa::path(
     get,
     path = "/v1/accounts/{id}/links",
-    params(("id" = String, Path, description = "Any account"), When, Paging),
+    params(("id" = String, Path, description = "Any account"), InQuery, When, Paging),
     responses((status = 200, body = Links), (status = "default", body = Problem)),
 )]
 pub async fn links(
     State(workers): State<Workers>,
     Extension(naming): Extension<Naming>,
     Path(id): Path<String>,
+    Query(in_query): Query<InQuery>,
     Query(when): Query<When>,
     Query(paging): Query<Paging>,
 ) -> Result<Response, Problem> {
+    let id = in_query.or(id)?;
     naming.check("id", &id)?;
     let page = Page::new(&workers, when, paging).await?;
     let (job, after) = (&page.snapshot, page.after.map(|[to]| to));
@@ -195,6 +214,35 @@ pub async fn links(
     let (found, last) = reads::links_of(job, code, after, page.limit).await?;
     let (links, next) = (Link::all(job, &naming, &found).await?, last.map(|to| page.next([to])));
     reply(found.len(), Links { heading: Heading::new(job, &naming).await?, links, next }).await
+}
+
+/// The links that connect up to 140 accounts to each other, and their flags.
+#[utoipa::path(
+    post,
+    path = "/v1/links",
+    params(When),
+    request_body = Lookup<String>,
+    responses((status = 200, body = Group), (status = "default", body = Problem)),
+)]
+pub async fn links_among(
+    State(workers): State<Workers>,
+    Extension(naming): Extension<Naming>,
+    Query(when): Query<When>,
+    body: Bytes,
+) -> Result<Response, Problem> {
+    let _turn = workers.long_read().await?;
+    let asked = asked_in(&body, &naming, LARGEST_GROUP)?;
+    let job = when.snapshot(&workers).await?;
+    let mut codes = naming.codes(&job, &asked).await?;
+    codes.sort_unstable();
+    codes.dedup();
+    let held = tidewater_rings::links_among(&job, &codes).await?;
+    let links = Link::all(&job, &naming, &reads::describe(&job, &held).await?).await?;
+    let flagged = reads::flagged_among(&job, &codes).await?;
+    let flagged_accounts = naming.names(&job, flagged.clone()).await?.of_all(&flagged);
+    let heading = Heading::new(&job, &naming).await?;
+    reply(held.len(), Group { loading: heading.moment.loading, heading, flagged_accounts, links })
+        .await
 }
 
 /// The 100 accounts with the most links.
@@ -211,12 +259,7 @@ pub async fn hubs(
 ) -> Result<Json<Hubs>, Problem> {
     let _turn = workers.long_read().await?;
     let job = when.snapshot(&workers).await?;
-    let found = reads::hubs(&job, HUBS).await?.ok_or_else(|| {
-        Problem::search_limit(
-            "too many accounts have pairs whose sum is -1 for the hubs to be found; export `links`, \
-             and count them there",
-        )
-    })?;
+    let found = reads::hubs(&job, HUBS).await?;
     let names = naming.names(&job, Vec::from_iter(found.iter().map(|hub| hub.account)));
     let names = names.await?;
     let hub = |reads::Hub { account, degree, connects }| Hub {

@@ -16,6 +16,10 @@ use super::replies::{Heading, Ring, before_last_list};
 use super::requests::{LARGEST_PAGE, Paging};
 use crate::alerts;
 
+/// A page ends early once it holds about so many ids. Either takes some 20 MiB at most.
+const MOST_NUMBERS: usize = 1 << 21;
+const MOST_TEXTS: usize = 1 << 16;
+
 #[derive(Clone, Copy, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Filter {
@@ -42,12 +46,12 @@ struct Alerts {
 }
 
 /// A ring whose members or flags have changed, and that has a flagged member, or an account from a ring
-/// that had one in the epoch before. Each list has at most its 1,000 smallest.
+/// that had one in the epoch before. A list has at most 1,000, which are usually its smallest.
 #[derive(Serialize, ToSchema)]
 struct Alert {
     #[serde(flatten)]
     ring: Ring,
-    /// Its flagged accounts.
+    /// Its flagged accounts. Of over 1,000, it keeps the newly flagged, and then those from the smallest rings.
     flagged_members: Vec<Id>,
     /// The flagged rings of the epoch before that it has accounts from.
     was: Vec<Id>,
@@ -111,7 +115,11 @@ async fn gather(
     (after, limit): (Option<[u64; 1]>, usize),
 ) -> Result<Gathered, Problem> {
     let (job, max_size) = (workers.stored_in(epoch).await?, filter.max_size.unwrap_or(u64::MAX));
-    let found = alerts::alerts(&job, max_size, after.map(|[ring]| ring), limit).await?;
+    let most_ids = if naming.0.are_numbers() { MOST_NUMBERS } else { MOST_TEXTS };
+    let found = alerts::alerts(&job, max_size, after.map(|[ring]| ring), (limit, most_ids)).await?;
+    if found.next.is_some() {
+        job.hold_unless_recent();
+    }
     let ids = if naming.0.are_numbers() { Vec::new() } else { found.ids().collect() };
     let (names, heading) = (naming.names(&job, ids).await?, Heading::new(&job, &naming).await?);
     let start = before_last_list(&Alerts {

@@ -13,7 +13,7 @@ use utoipa::ToSchema;
 
 use super::ids::{Id, Naming};
 use super::replies::{Described, Heading, Link, Ring, before_last_list};
-use super::requests::When;
+use super::requests::{InQuery, When};
 use crate::reads;
 
 const MOST_MEMBERS: u64 = 100_000;
@@ -30,6 +30,8 @@ struct Evidence {
     heading: Heading,
     /// That of the epoch's announcement.
     chain: String,
+    /// Whether a `load` was unfinished when the epoch closed, so that the ring may hold part of it.
+    loading: bool,
     #[serde(flatten)]
     ring: Ring,
     /// In ascending order.
@@ -54,7 +56,7 @@ struct Rest {
 #[utoipa::path(
     get,
     path = "/v1/rings/{id}/evidence",
-    params(("id" = String, Path, description = "The ring, or any account in it"), When),
+    params(("id" = String, Path, description = "The ring, or any account in it"), InQuery, When),
     responses((status = 200, body = Evidence), (status = "default", body = Problem)),
 )]
 pub async fn evidence(
@@ -62,8 +64,10 @@ pub async fn evidence(
     Extension(naming): Extension<Naming>,
     Extension(replier): Extension<Replier>,
     Path(id): Path<String>,
+    Query(in_query): Query<InQuery>,
     Query(when): Query<When>,
 ) -> Result<Response, Problem> {
+    let id = in_query.or(id)?;
     naming.check("id", &id)?;
     let _turn = workers.long_read().await?;
     let job = when.snapshot(&workers).await?;
@@ -82,6 +86,7 @@ pub async fn evidence(
     let start = Evidence {
         cluster: workers.cluster(),
         chain: heading.moment.chain.clone(),
+        loading: heading.moment.loading,
         heading,
         ring: described,
         members: names.of_all(&members),

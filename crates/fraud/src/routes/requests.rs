@@ -27,6 +27,14 @@ pub struct Paging {
     limit: Option<usize>,
 }
 
+/// How to name the accounts `.` and `..`, which browsers and HTTP libraries drop from a path.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct InQuery {
+    /// The account, if the path has `-` in its place. The ids `.` and `..` need this.
+    id: Option<String>,
+}
+
 /// A request for one page of a list whose items are ordered by `N` numbers.
 pub struct Page<const N: usize> {
     pub snapshot: Snapshot,
@@ -42,6 +50,18 @@ impl When {
 
     pub async fn snapshot(&self, workers: &Workers) -> Result<Snapshot, Problem> {
         workers.as_of(self.epoch.map(Epoch)).await
+    }
+}
+
+impl InQuery {
+    /// The account that a request is about.
+    pub fn or(self, in_path: String) -> Result<String, Problem> {
+        match self.id {
+            Some(_) if in_path != "-" => Err(Problem::bad_request(
+                "with `id`, the path must have `-` in place of the account",
+            )),
+            id => Ok(id.unwrap_or(in_path)),
+        }
     }
 }
 

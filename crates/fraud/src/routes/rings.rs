@@ -12,7 +12,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::ids::{Id, Naming};
 use super::replies::{Described, Heading, Link, Ring};
-use super::requests::{Page, Paging, When, reply};
+use super::requests::{InQuery, Page, Paging, When, reply};
 use crate::code::codes_of_kind;
 use crate::flagged_rings::flagged_rings;
 use crate::reads;
@@ -109,17 +109,19 @@ pub async fn rings(
 #[utoipa::path(
     get,
     path = "/v1/rings/{id}/members",
-    params(("id" = String, Path, description = "The ring, or any account in it"), OfKind, When, Paging),
+    params(("id" = String, Path, description = "The ring, or any account in it"), InQuery, OfKind, When, Paging),
     responses((status = 200, body = Members), (status = "default", body = Problem)),
 )]
 pub async fn members(
     State(workers): State<Workers>,
     Extension(naming): Extension<Naming>,
     Path(id): Path<String>,
+    Query(in_query): Query<InQuery>,
     Query(kind): Query<OfKind>,
     Query(when): Query<When>,
     Query(paging): Query<Paging>,
 ) -> Result<Response, Problem> {
+    let id = in_query.or(id)?;
     naming.check("id", &id)?;
     let wanted = kind.codes(&naming)?;
     let page = Page::new(&workers, when, paging).await?;
@@ -138,16 +140,18 @@ pub async fn members(
 #[utoipa::path(
     get,
     path = "/v1/rings/{id}/links",
-    params(("id" = String, Path, description = "The ring, or any account in it"), When, Paging),
+    params(("id" = String, Path, description = "The ring, or any account in it"), InQuery, When, Paging),
     responses((status = 200, body = RingLinks), (status = "default", body = Problem)),
 )]
 pub async fn ring_links(
     State(workers): State<Workers>,
     Extension(naming): Extension<Naming>,
     Path(id): Path<String>,
+    Query(in_query): Query<InQuery>,
     Query(when): Query<When>,
     Query(paging): Query<Paging>,
 ) -> Result<Response, Problem> {
+    let id = in_query.or(id)?;
     naming.check("id", &id)?;
     let _turn = workers.long_read().await?;
     let page = Page::<2>::new(&workers, when, paging).await?;

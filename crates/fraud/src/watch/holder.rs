@@ -32,7 +32,8 @@ pub struct Holder {
 
 #[derive(Default)]
 struct Watched {
-    flags: Vec<Flag>,
+    /// Each with the size of its account's ring in the last epoch.
+    flags: Vec<(Flag, u64)>,
     /// The flagged accounts that were alone, and in no segment.
     were_alone: Vec<u64>,
     /// Whether other workers have some of the ring, so that its keeper decides on an alert.
@@ -107,7 +108,7 @@ impl Holder {
         let Settled { old, ring, .. } = self.segments[place as usize];
         self.flagged_old_rings.extend(old.filter(|_| flag.was).map(|old| old.id));
         let watched = self.watch(ring.id, flag.was != flag.is, out);
-        watched.flags.push(flag);
+        watched.flags.push((flag, old.map_or(1, |old| old.size)));
         if flag.was && old.is_none() {
             watched.were_alone.push(flag.account);
             out.push(Message::ToKeeper(
@@ -219,7 +220,7 @@ pub fn of_unchanged_ring(mut members: Vec<u64>, flags: &[Flag]) -> Message {
     let size = members.len() as u64;
     keep_smallest(&mut members);
     let ring = Ring { id: members[0], size };
-    let mut share = share_of_flags(ring, flags);
+    let mut share = share_of_flags(ring, &Vec::from_iter(flags.iter().map(|&it| (it, size))));
     match flags.iter().any(|flag| flag.was) {
         true => share.add_from(ring, size),
         false => share.joined = members,
@@ -227,9 +228,10 @@ pub fn of_unchanged_ring(mut members: Vec<u64>, flags: &[Flag]) -> Message {
     Message::ToKeeper(ring.id, ToKeeper::Share(share.into()))
 }
 
-fn share_of_flags(ring: Ring, flags: &[Flag]) -> Share {
-    let flagged = flags.iter().filter(|flag| flag.is).map(|flag| flag.account);
-    Share::new(ring.size, flagged.collect(), flags.iter().any(|flag| flag.was != flag.is))
+fn share_of_flags(ring: Ring, flags: &[(Flag, u64)]) -> Share {
+    let flagged = flags.iter().filter(|(flag, _)| flag.is);
+    let ranked = flagged.map(|&(flag, size)| (if flag.was { size } else { 0 }, flag.account));
+    Share::new(ring.size, ranked.collect(), flags.iter().any(|(flag, _)| flag.was != flag.is))
 }
 
 fn is_shared(parts: &[Settled]) -> bool {

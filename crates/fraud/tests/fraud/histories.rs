@@ -140,6 +140,31 @@ fn alerts_are_right_as_a_giant_ring_sheds_splits_and_mends() {
 }
 
 #[test]
+fn the_alert_of_a_ring_with_over_1000_flags_names_those_that_are_new_to_it() {
+    let mut trial = Trial::new(0, Ids::Numbers, |_| Limits::default());
+    let mut rows = Vec::from_iter((1..1500).map(|it| Row::Change(0, it, 1)));
+    rows.extend((1..1200).chain([7001, 8000]).map(|it| Row::Flag(it, true)));
+    rows.push(Row::Change(7000, 7001, 1));
+    trial.epoch(rows);
+    trial.epoch(vec![Row::Change(7000, 0, 1), Row::Change(8000, 0, 1)]);
+    trial.epoch(vec![Row::Flag(1444, true)]);
+    trial.finish();
+}
+
+#[test]
+fn hubs_are_found_among_any_number_of_pairs_that_were_only_removed() {
+    let mut trial = Trial::new(0, Ids::Numbers, |_| Limits::default());
+    let removed =
+        (0..1000).flat_map(|it| (1..5).map(move |by| Row::Change(it, (it + by) % 1000, -1)));
+    let links = [(0, 4), (0, 5), (1, 2), (1, 3), (2, 3), (4, 5), (4, 6), (4, 7), (8, 9)];
+    let mut rows =
+        Vec::from_iter(removed.chain(links.map(|(a, b)| Row::Change(2000 + a, 2000 + b, 1))));
+    rows.extend([2000, 2007].map(|it| Row::Ignore(it, true)));
+    trial.epoch(rows);
+    trial.finish();
+}
+
+#[test]
 fn alerts_outlast_look_ups_and_then_are_forgotten() {
     let mut trial = Trial::new(0, Ids::Numbers, |_| Limits::default());
     trial.epoch(vec![Row::Flag(1, true), Row::Change(1, 2, 1), Row::Sighting(2, 3, TICK + 1)]);

@@ -136,7 +136,7 @@ impl Model {
             let mut left = Vec::from_iter(was.iter().flat_map(|&old| before.members(old)));
             left.retain(|account| members.binary_search(account).is_err());
             left.sort_unstable();
-            let flagged_members = flagged_now.get(&ring).cloned().unwrap_or_default();
+            let mut flagged_members = flagged_now.get(&ring).cloned().unwrap_or_default();
             let (size, flagged) = (members.len() as u64, flagged_members.len() as u64);
             let is_left_out = !was.is_empty()
                 && was.iter().all(|&old| before.members(old).len() as u64 > max_size)
@@ -147,6 +147,10 @@ impl Model {
             }
             let of_kind = |kind| members.iter().filter(|&&it| it >> 60 == kind).count() as u32;
             let kinds = (0..self.kinds.len() as u64).filter(|_| size > 1).map(of_kind).collect();
+            let size_before = |it: u64| before.members(before.ring(it)).len();
+            flagged_members
+                .sort_by_cached_key(|it| before.flagged.contains(it).then(|| size_before(*it)));
+            flagged_members[..flagged.min(1000) as usize].sort_unstable();
             let lists = [flagged_members, was, joined, left];
             let truncated = lists.iter().any(|list| list.len() > 1000);
             let [flagged_members, was, joined, left] =

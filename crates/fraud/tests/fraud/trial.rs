@@ -182,12 +182,14 @@ impl Trial {
     pub fn check_alerts(&mut self, epoch: usize) -> Result<(), Forgotten> {
         let before = epoch.checked_sub(1).map_or(&self.blank, |last| &self.models[last]);
         let job = TestSnapshot(&self.run, Epoch(epoch as u64));
-        for max_size in [u64::MAX, self.random.u64(..12)] {
+        for (max_size, most_ids) in [(u64::MAX, 1 << 21), (self.random.u64(..12), 20)] {
             let right = self.models[epoch].alerts(before, max_size);
             let (limit, mut found, mut after) =
                 (1 + right.len() / self.random.usize(1..4), Vec::new(), None);
             loop {
-                let page = fraud::alerts(&job, max_size, after, limit).now_or_never().unwrap()?;
+                let page = fraud::alerts(&job, max_size, after, (limit, most_ids))
+                    .now_or_never()
+                    .unwrap()?;
                 assert_eq!(page.get(limit), None);
                 found.extend((0..).map_while(|place| page.get(place)));
                 after = page.next;
@@ -248,12 +250,18 @@ async fn check_lists(
         }
     }
 
+    let some = BTreeSet::from_iter(accounts.iter().copied().take(20));
+    let links = some.iter().flat_map(|&from| model.neighbours(from).map(move |to| (from, to)));
+    let found = rings::links_among(&job, &Vec::from_iter(some.clone())).await?;
+    let right = links.filter(|(from, to)| from < to && some.contains(to));
+    assert_eq!(Vec::from_iter(found.iter().map(|it| (it.0, it.1))), Vec::from_iter(right));
+
     let degrees = model.links.iter().map(|(&account, links)| (account, links.len() as u64));
     let hub = |(account, degree)| Hub { account, degree, connects: model.connects(account) };
     let mut hubs = Vec::from_iter(degrees.map(hub));
     hubs.sort_by_key(|hub| Reverse(hub.degree));
     hubs.truncate(3);
-    assert_eq!(reads::hubs(&job, 3).await?, Some(hubs), "hubs at epoch {}", job.1);
+    assert_eq!(reads::hubs(&job, 3).await?, hubs, "hubs at epoch {}", job.1);
     Ok(())
 }
 

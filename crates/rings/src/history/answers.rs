@@ -17,6 +17,7 @@ pub(super) const RINGS_OF: &str = "rings of";
 pub(super) const MEMBERS: &str = "members";
 pub(super) const LINKS_OF: &str = "links of";
 pub(super) const SOME_LINKS_OF: &str = "some links of";
+pub(super) const LINKS_AMONG: &str = "links among";
 pub(super) const LARGEST: &str = "largest rings";
 pub(super) const DEGREES: &str = "degrees";
 pub(super) const ALL_RINGS: &str = "all rings";
@@ -135,6 +136,7 @@ pub fn register(past: &Past, scope: &Scope) {
     add(to, SOME_LINKS_OF, some_links_of);
     add(to, MEMBERS, members);
     add(to, LINKS_OF, links_of);
+    add(to, LINKS_AMONG, links_among);
     add(to, LARGEST, largest);
     add(to, DEGREES, degrees);
     add(to, ALL_RINGS, all_rings);
@@ -182,6 +184,17 @@ fn links_of(past: &Past, epoch: Epoch, wanted: LinksWanted) -> Option<(Vec<End>,
         links.extend(ends.into_iter().filter(is_wanted));
     }
     Some((links.sorted(), all_split))
+}
+
+/// The `accounts` are in ascending order.
+fn links_among(past: &Past, epoch: Epoch, accounts: Vec<u64>) -> Option<Vec<End>> {
+    let is_wanted =
+        |end: &End| EndFilter::Upward.takes(end) && accounts.binary_search(&end.1).is_ok();
+    let mut links = Vec::new();
+    for block in past.ids() {
+        links.extend(past.ends(block, epoch, Some(&accounts))?.ends.into_iter().filter(is_wanted));
+    }
+    Some(links)
 }
 
 /// Also says where to go on from, unless it has read every block.

@@ -13,6 +13,8 @@ use super::questions::{links_from, links_of_whole, rings_of};
 use crate::block::End;
 
 const FIRST_ALLOWANCE: usize = 1 << 10;
+/// A level costs round trips however few links it has, so a long chain meets the limit too.
+const LEAST_COST: usize = FIRST_ALLOWANCE / 4;
 /// The most links that a search from one end asks for together.
 const LINKS_AT_A_TIME: usize = 1 << 16;
 /// The accounts whose links are asked for together, which bounds the size of the answers.
@@ -36,6 +38,8 @@ struct Side {
     level: Vec<u64>,
     /// The greatest allowance that has proved too small for those.
     too_small: usize,
+    /// How many of their links have been counted against the limit, and are not when they are read again.
+    paid: usize,
 }
 
 /// Searches until it has read about `most_links`.
@@ -54,7 +58,8 @@ pub async fn shortest_path<J: AsOf>(
         let cost = |side: &Side| (side.too_small, side.level.len());
         let turn = usize::from(cost(&sides[1]) < cost(&sides[0]));
         let (side, other) = (&sides[turn], &sides[1 - turn]);
-        let allowance = FIRST_ALLOWANCE.max(4 * side.too_small.max(side.level.len())).min(left);
+        let wanted = FIRST_ALLOWANCE.max(4 * side.too_small.max(side.level.len()));
+        let allowance = wanted.min(left.saturating_add(side.paid + side.level.len()));
         let mut links = Vec::new();
         for accounts in side.level.chunks(ACCOUNTS_AT_A_TIME) {
             let Some(room) = allowance.checked_sub(links.len()) else { break };
@@ -70,9 +75,10 @@ pub async fn shortest_path<J: AsOf>(
             }
             links.extend(more);
         }
-        left = left.saturating_sub(cost_of_turn(&links));
+        let new = side.count_onward(&links);
+        left = left.saturating_sub(new.saturating_sub(side.paid).max(LEAST_COST));
         match links.len() > allowance {
-            true => sides[turn].too_small = allowance,
+            true => (sides[turn].too_small, sides[turn].paid) = (allowance, new),
             false => sides[turn].advance(&links),
         }
     }
@@ -93,6 +99,7 @@ impl Search {
             let mut level = std::mem::take(&mut side.level);
             assert!(!level.is_empty(), "the ring has an account that is wanted");
             level.sort_unstable();
+            let most_left = most_links.saturating_sub(LEAST_COST);
             for accounts in level.chunks(ACCOUNTS_AT_A_TIME) {
                 let mut unread = Unread::Whole(None);
                 while !matches!(&unread, Unread::Split(_, workers) if workers.is_empty()) {
@@ -107,10 +114,11 @@ impl Search {
                         path.reverse();
                         return Ok(Self::Path(path));
                     }
-                    most_links = most_links.saturating_sub(cost_of_turn(&links));
+                    most_links = most_links.saturating_sub(side.count_onward(&links));
                     count = count.max(LINKS_AT_A_TIME.min(4 * links.len()));
                 }
             }
+            most_links = most_links.min(most_left);
         }
     }
 }
@@ -159,18 +167,18 @@ impl Unread {
     }
 }
 
-/// A turn costs round trips however little it reads, so a long chain meets the limit too.
-fn cost_of_turn(links: &[End]) -> usize {
-    links.len().max(FIRST_ALLOWANCE / 4)
-}
-
 impl Side {
     fn new(start: u64) -> Self {
-        Self { reached: [(start, None)].into_iter().collect(), level: vec![start], too_small: 0 }
+        Self {
+            reached: [(start, None)].into_iter().collect(),
+            level: vec![start],
+            too_small: 0,
+            paid: 0,
+        }
     }
 
     fn advance(&mut self, links: &[(u64, u64, i64)]) {
-        (self.level, self.too_small) = (Vec::new(), 0);
+        (self.level, self.too_small, self.paid) = (Vec::new(), 0, 0);
         self.reach(links);
         self.level.sort_unstable();
     }
@@ -182,6 +190,11 @@ impl Side {
                 self.level.push(far);
             }
         }
+    }
+
+    /// How many of the `links` are not the very link by which their account was reached.
+    fn count_onward(&self, links: &[End]) -> usize {
+        links.iter().filter(|(near, far, _)| self.reached[near] != Some(*far)).count()
     }
 
     fn way_back(&self, from: u64) -> impl Iterator<Item = u64> {

@@ -130,6 +130,16 @@ pub async fn links_in<J: AsOf>(
     Ok((links, next))
 }
 
+/// Each link that connects two of the `accounts`, once, however many others they have. Both are in
+/// ascending order.
+pub async fn links_among<J: AsOf>(job: &J, accounts: &[u64]) -> Result<Vec<End>, J::Error> {
+    let shares: Vec<Vec<End>> =
+        job.ask_all_retained(answers::LINKS_AMONG, accounts.to_vec()).await?;
+    let mut links = shares.concat();
+    links.sort_unstable();
+    Ok(links)
+}
+
 /// The first `limit` links of some `accounts` that come `after` one. Both are in ascending order.
 pub async fn links_from<J: AsOf>(
     job: &J,

@@ -117,7 +117,14 @@ impl Snapshot {
         // The worker's node may have heard the announcement before this one.
         let heard = timeout(QUEUE_TIMEOUT, view.wait_for(|it| it.has_announced(epoch))).await;
         let Ok(Ok(view)) = heard else { return Err(Failure::Recovering.into()) };
-        let chain = view.announcement(epoch).ok_or_else(|| self.forgotten())?.chain.to_string();
+        let is_held = view.horizons.held.is_some_and(|((oldest, _), _)| oldest <= epoch);
+        let missing = || match is_held {
+            true => Problem::unavailable(format!(
+                "this node has started too late to know epoch {epoch}; try another"
+            )),
+            false => self.forgotten(),
+        };
+        let chain = view.announcement(epoch).ok_or_else(missing)?.chain.to_string();
         Ok(Moment {
             epoch: epoch.0,
             closed_at: view.closed_at(epoch),
@@ -130,6 +137,14 @@ impl Snapshot {
     /// each page of a list but the last.
     pub fn hold(&self) {
         self.gateway.events.send(Event::Hold(self.epoch));
+    }
+
+    /// The same for what is kept as long as a feed. A recent epoch is far from expiring, and is not held,
+    /// since a reader that keeps up would then have the look-ups of every epoch kept too.
+    pub fn hold_unless_recent(&self) {
+        if self.epoch < self.gateway.view.borrow().horizons.of(Reads::LookUps) {
+            self.hold();
+        }
     }
 
     pub(crate) fn give_way(&self) -> impl Future<Output = ()> + use<> {
