@@ -8,6 +8,6 @@ An independent test of answers got `410` after 800,000 accounts.
 
 **Fix.** A full request holds it.
 
-**Test.** It has none yet.
+**Test.** `test_a_full_look_up_keeps_its_epoch_for_the_next`.
 
 **Cost.** That epoch stays for two more minutes.

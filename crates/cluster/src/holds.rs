@@ -1,7 +1,8 @@
 //! The epochs that exports and paged reads are still using.
 //!
 //! The node that serves such a read tells every node, since the next page may come from any replica. A hold
-//! lapses unless it is renewed, so nothing is lost with a reader, and a lost message is made up for.
+//! lapses unless it is renewed, so nothing is lost with a reader, and a lost message is made up for. The
+//! leader tells any node that starts or comes back, for which the hold then begins anew.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

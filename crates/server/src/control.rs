@@ -74,6 +74,8 @@ pub(crate) struct Control {
     pub(crate) waiting: HashMap<Ticket, oneshot::Sender<Answer>>,
     pub(crate) held: HeldConnections,
     pub(crate) build_log: BuildLog,
+    /// When the node last knew that it had all the news.
+    pub(crate) current_at: Duration,
     pub(crate) logged_generation: Option<Generation>,
     pub(crate) trace: ControlTrace,
 }
@@ -247,7 +249,7 @@ impl Control {
     }
 
     fn step(&mut self) -> Result<()> {
-        let effects = self.node.poll(self.now());
+        let mut effects = self.node.poll(self.now());
         // After the poll: a snapshot that is taken from here on can only repeat these very effects.
         if self.snapshots.may_have_gone_back() {
             self.disk.mark_as_copy();
@@ -259,6 +261,7 @@ impl Control {
         self.staged.check(self.node.ledger().chosen_cluster())?;
         self.trace.follow(self.node.ledger());
         self.transport.note_format(self.node.ledger().state().format());
+        self.forget_timings_of_old_news(&mut effects);
         self.publish(&effects);
         if self.node.ledger().incarnation().is_some() {
             self.build_log.follow(self.node.ledger().state().builds());
@@ -373,6 +376,18 @@ impl Control {
         // Freeing an engine's state can take seconds.
         let old = self.runner.replace(handle);
         self.state.add(move || drop(old));
+    }
+
+    /// A node that is catching up hears of a close and its announcement together, which is no latency.
+    fn forget_timings_of_old_news(&mut self, effects: &mut [Effect]) {
+        if self.view.borrow().health.doubt.is_none() && self.node.serving().is_ok() {
+            self.current_at = self.now();
+        }
+        for effect in effects {
+            if let Effect::Announce { timing, .. } = effect {
+                timing.take_if(|it| it.closed_at > self.current_at);
+            }
+        }
     }
 
     /// Shows a step's health and its announcements together. A handler that saw the node ready, but

@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::placement::{
     NodeHealth, Presence, Running, Survey, holders_of_checkpoint, most_members,
 };
-use crate::protocol::{Blocker, Heartbeat, MemberStatus, Place, Position, Signals, Symptom};
+use crate::protocol::{Blocker, Body, Heartbeat, MemberStatus, Place, Position, Signals, Symptom};
 use crate::timing::{LASTING_LOSS, SLOW_LEADER, WAIT_AFTER_LOSS, WAIT_FOR_WORKERS};
 
 pub(crate) struct FailureDetector {
@@ -102,7 +102,7 @@ impl FailureDetector {
         });
     }
 
-    pub fn heard(&mut self, cx: &Context, node: NodeId, heartbeat: Heartbeat) {
+    pub fn heard(&mut self, cx: &mut Context, node: NodeId, heartbeat: Heartbeat) {
         self.enrol_new_nodes(cx);
         let Some(entry) = self.entries.get_mut(node.index()) else { return };
         // A node that lags may not know yet that its build has been replaced.
@@ -114,6 +114,10 @@ impl FailureDetector {
         let is_back = entry.heartbeat.as_ref().is_none_or(|last| last.incarnation != run);
         if is_back {
             entry.present_since = cx.now;
+            // It must know of the holds before it is given workers, which would forget those epochs.
+            for epoch in cx.holds.span(cx.now).into_iter().flat_map(<[_; 2]>::from) {
+                cx.send(node, Body::Hold(epoch));
+            }
         }
         if is_back || heartbeat.position >= entry.awaited.0 {
             entry.awaited = (cx.position(), cx.now);
