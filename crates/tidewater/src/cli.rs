@@ -23,6 +23,7 @@ mod up;
 mod vouch;
 mod watch;
 
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -152,6 +153,7 @@ pub fn main(job: Job) -> ExitCode {
 /// Prints an error on one line.
 pub fn exit(result: Result<()>) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
-    eprintln!("error: {error:#}");
+    // `eprintln!` would panic on a full disk, and so abort a node.
+    writeln!(io::stderr(), "error: {error:#}").ok();
     ExitCode::FAILURE
 }

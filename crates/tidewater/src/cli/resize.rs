@@ -152,7 +152,15 @@ fn instructions(config: &Config, ids: &[usize]) -> String {
 
 impl RemoveNode {
     pub(super) async fn run(self) -> Result<()> {
-        let (_, client) = self.resizing.open()?;
+        let lock = self.resizing.lock()?;
+        let (config, client) = self.resizing.open()?;
+        if !self.resizing.no_wait {
+            let (path, advice) =
+                (config.path(), "no node was removed; use a folder that can be written");
+            tidewater_server::durable::write(&path, &std::fs::read_to_string(&path)?)
+                .context(advice)?;
+        }
+        drop(lock);
         change_patiently(&client, &json!({ "remove": self.ids })).await?;
         self.resizing.see_through(&client, &[], &self.ids).await
     }
