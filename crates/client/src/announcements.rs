@@ -133,6 +133,7 @@ impl Listener {
 
     /// Opens a stream, and says which position the node has agreed that it follows, if any.
     async fn open(&self) -> Result<(Response, Option<Position>), Error> {
+        self.history.check_earlier(&self.nodes, self.from).await?;
         let delivered = self.delivered.lock().await.clone();
         let adjoining = || self.history.newest().filter(|it| Some(it.epoch + 1) == self.from);
         if let Some(last) = delivered.or_else(adjoining) {
@@ -162,7 +163,7 @@ impl Listener {
         let is_next = wanted.is_none_or(|wanted| wanted == heard.epoch)
             && (delivered.is_none() || *delivered == previous);
         if is_next {
-            self.history.advance(&heard)?;
+            self.history.hear(&heard)?;
             if self.deliveries.send(Ok(announcement)).await.is_ok() {
                 *delivered = Some(heard);
             }

@@ -51,7 +51,9 @@ impl Follower {
     }
 
     async fn changes_after(&mut self, last: &Position) -> Result<Update, Error> {
-        self.history.advance(last)?;
+        if self.announcements.is_none() {
+            self.history.advance(last)?;
+        }
         let follow = || Announcements::follow(&self.nodes, &self.history, Some(last.epoch + 1));
         let mut announcements = self.announcements.take().unwrap_or_else(follow);
         let announcement = announcements.next().await?;

@@ -3,7 +3,8 @@
 //! A cluster that is restored from a copy of its disks keeps its id, and announces the epochs after
 //! that copy a second time, with other contents. An announcement's `chain` stands for everything up
 //! to its epoch. So a client remembers the newest that it has heard, and no subscription opens until
-//! a node has found that chain in its own history.
+//! a node has found that chain in its own history. The same goes for each position that a caller
+//! has saved, however old it is.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -25,35 +26,71 @@ pub struct Position {
     pub chain: String,
 }
 
-/// The newest position that a client has heard of. Clones share it.
+/// The positions that a client holds its cluster to. Clones share them.
 #[derive(Clone, Default)]
-pub(crate) struct History(Arc<Mutex<Option<Position>>>);
+pub(crate) struct History(Arc<Mutex<Positions>>);
+
+#[derive(Default)]
+struct Positions {
+    newest: Option<Position>,
+    /// Those that the newest is not known to follow from, until a node has compared them.
+    earlier: Vec<Position>,
+}
+
+impl Positions {
+    /// Keeps the newer of `position` and the newest, and returns the other unless they are the same.
+    fn keep_newer(&mut self, position: &Position) -> Result<Option<Position>, Error> {
+        match &self.newest {
+            Some(known) if known == position => Ok(None),
+            Some(known) if known.epoch == position.epoch => {
+                Err(Error::HistoryChanged { epoch: known.epoch })
+            }
+            Some(known) if known.epoch > position.epoch => Ok(Some(position.clone())),
+            _ => Ok(self.newest.replace(position.clone())),
+        }
+    }
+}
 
 impl History {
     pub fn newest(&self) -> Option<Position> {
-        self.lock().clone()
+        self.lock().newest.clone()
     }
 
-    /// Moves on to `heard` if that is newer, and fails if it contradicts what is remembered.
-    pub fn advance(&self, heard: &Position) -> Result<(), Error> {
-        let mut newest = self.lock();
-        match &*newest {
-            Some(known) if known.epoch > heard.epoch => {}
-            Some(known) if known.epoch == heard.epoch && known != heard => {
-                return Err(Error::HistoryChanged { epoch: known.epoch });
-            }
-            _ => *newest = Some(heard.clone()),
-        }
+    /// Moves on to what a subscription has `heard`, if that is newer. It fails on a contradiction.
+    pub fn hear(&self, heard: &Position) -> Result<(), Error> {
+        self.lock().keep_newer(heard).map(drop)
+    }
+
+    /// The same for a position that the caller has `saved`, which may be of any history.
+    pub fn advance(&self, saved: &Position) -> Result<(), Error> {
+        let mut positions = self.lock();
+        let other = positions.keep_newer(saved)?.filter(|it| !positions.earlier.contains(it));
+        positions.earlier.extend(other);
         Ok(())
     }
 
-    /// Has the newest position compared. One that the cluster has forgotten is the error `gone`.
+    /// Has every position compared. If the cluster has forgotten the newest, that is the error `gone`.
     pub async fn check(&self, nodes: &Nodes) -> Result<(), Error> {
+        self.check_earlier(nodes, None).await?;
         let Some(newest) = self.newest() else { return Ok(()) };
         subscribe_after(nodes, &newest).await.map(drop)
     }
 
-    fn lock(&self) -> MutexGuard<'_, Option<Position>> {
+    /// Has all but the newest compared. A forgotten one stops only a subscription `from` the epoch after it.
+    pub async fn check_earlier(&self, nodes: &Nodes, from: Option<u64>) -> Result<(), Error> {
+        let earlier = self.lock().earlier.clone();
+        for position in earlier {
+            if let Err(error) = subscribe_after(nodes, &position).await
+                && (error.code() != Some("gone") || from == Some(position.epoch + 1))
+            {
+                return Err(error);
+            }
+            self.lock().earlier.retain(|it| *it != position);
+        }
+        Ok(())
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Positions> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -11,7 +11,7 @@ use axum::extract::Query;
 use axum::http::StatusCode;
 use axum::routing::{any, get};
 use serde_json::json;
-use tidewater_client::{Batch, Client, Error, Options, SendError};
+use tidewater_client::{Batch, Client, Error, Options, Position, SendError};
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
 
@@ -322,7 +322,10 @@ async fn announcing(skip: u64) -> String {
             format!(":\n\nid: {epoch}\ndata: {data}\n\n")
         };
         let from: u64 = query["from"].parse().unwrap();
-        (from + skip..).take(3).map(event).collect::<String>() + "data: {\"clus"
+        if query.get("after").is_some_and(|chain| *chain != format!("c{}", from - 1)) {
+            return Err((StatusCode::CONFLICT, json!({"code": "history-changed"}).to_string()));
+        }
+        Ok((from + skip..).take(3).map(event).collect::<String>() + "data: {\"clus")
     };
     serve(Router::new().route("/v1/announcements", get(events))).await
 }
@@ -335,6 +338,26 @@ async fn announcements_resume_without_gaps_or_repeats() {
     for epoch in 5..25 {
         assert_eq!(announcements.next().await.unwrap().epoch, epoch);
     }
+}
+
+#[tokio::test]
+async fn a_saved_position_is_compared_though_a_later_epoch_has_been_heard() {
+    let node = announcing(0).await;
+    let connect = async || {
+        let client = Client::new([node.clone()]).unwrap();
+        client.announcements(Some(9)).next().await.unwrap();
+        client
+    };
+    let saved = |chain: &str| Position { epoch: 1, chain: chain.into() };
+    let followed = connect().await.follow("rings", Some(saved("other"))).next().await;
+    assert!(matches!(followed, Err(Error::HistoryChanged { epoch: 1 })), "{followed:?}");
+    let resume = async |chain| {
+        let client = connect().await;
+        client.remember(&saved(chain))?;
+        client.announcements(Some(2)).next().await
+    };
+    assert!(matches!(resume("other").await, Err(Error::HistoryChanged { epoch: 1 })));
+    assert_eq!(resume("c1").await.unwrap().epoch, 2);
 }
 
 #[tokio::test]
