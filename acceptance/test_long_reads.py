@@ -4,6 +4,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable
+from urllib.request import urlopen
 
 import pytest
 from cluster import PROGRAM, Cluster, eventually
@@ -87,3 +88,35 @@ def test_a_node_does_not_time_the_epochs_that_it_slept_through(start_cluster: St
     sleeper.wait_for(finish(client))
     assert [it["epoch"] for it in sleeper.get("/v1/timings") if 1 <= it["epoch"] <= 10] == []
     eventually(lambda: sleeper.wait_for(finish(client)).epoch in [it["epoch"] for it in sleeper.get("/v1/timings")])
+
+
+@pytest.mark.xfail(strict=True, raises=Rejected)
+def test_known_bug_a_paged_read_loses_its_epoch_when_all_nodes_restart(start_cluster: Start) -> None:
+    cluster = start_cluster(nodes=1, keep="0s")
+    client = cluster.client()
+    client.send([(1, 2, 1)])
+    path = f"/v1/rings/1/members?epoch={finish(client)}&limit=1"
+    path += f"&after={client.get(path)['next']}"
+    cluster.kill(0)
+    cluster.start(0)
+    finish(client, 80)
+    assert client.get(path)["members"] == ["2"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_bug_a_giant_rings_alert_does_not_show_whose_flag_was_cleared(start_cluster: Start) -> None:
+    client = start_cluster(nodes=1).client()
+    client.send([(0, it, 1) for it in range(1, 1200)])
+    client.send([(it, True) for it in range(1200)], input="flags")
+    finish(client)
+    client.send([(1111, False)], input="flags")
+    assert "'1111'" in str(client.get(f"/v1/alerts/{finish(client)}")["rings"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_bug_status_is_silent_about_an_unfinished_load(start_cluster: Start) -> None:
+    cluster = start_cluster(nodes=1)
+    client, node = cluster.client(), cluster.addresses[0]
+    urlopen(f"http://{node}/v1/bookmarks?name=loading-killed@links&version=1&value=x", b"").close()
+    finish(client)
+    assert "load" in subprocess.check_output([PROGRAM, "status", "--to", node], text=True)
