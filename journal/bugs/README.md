@@ -92,6 +92,18 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [commands-obey-another-inputs-bookmarks](commands-obey-another-inputs-bookmarks.md) | `load` and `replay` obeyed the bookmarks of another input |
 | [configuration-is-never-synced](configuration-is-never-synced.md) | The configuration, keys and `salvage.json` are never synced |
 | [connections-with-a-token-stop-all-input](connections-with-a-token-stop-all-input.md) | Connections that once showed a token stop all input |
+| [commands-fail-late-on-unwritable-files](commands-fail-late-on-unwritable-files.md) | Two commands fail badly on files that cannot be written |
+| [commands-obey-another-inputs-bookmarks](commands-obey-another-inputs-bookmarks.md) | `load` and `replay` obeyed the bookmarks of another input |
+| [configuration-is-never-synced](configuration-is-never-synced.md) | The configuration, keys and `salvage.json` are never synced |
+| [connections-with-a-token-stop-all-input](connections-with-a-token-stop-all-input.md) | Connections that once showed a token stop all input |
+| [console-answers-for-another-id](console-answers-for-another-id.md) | The console answers for another id |
+| [console-cannot-read-dots](console-cannot-read-dots.md) | The ids `.` and `..` cannot be read |
+| [console-csv-changes-ids](console-csv-changes-ids.md) | A spreadsheet changes the ids in the console's CSV |
+| [console-downloads-the-previous-ring](console-downloads-the-previous-ring.md) | The console downloads the previous ring's evidence |
+| [console-ends-slow-downloads](console-ends-slow-downloads.md) | The console ends a slow download |
+| [console-hides-the-sign-in-form](console-hides-the-sign-in-form.md) | An unsuitable token leaves the console without its form |
+| [console-leaves-out-links](console-leaves-out-links.md) | The console leaves out links and flags |
+| [console-loses-alerts](console-loses-alerts.md) | The console loses alerts |
 | [copies-for-a-resize-are-counted-twice](copies-for-a-resize-are-counted-twice.md) | A resize on tight disks never ends, though all its copies would fit |
 | [copies-for-a-resize-fill-the-disks](copies-for-a-resize-fill-the-disks.md) | The copies for a change of nodes fill the disks, and then nothing can free them |
 | [csv-text-swallows-rows-and-loses-spaces](csv-text-swallows-rows-and-loses-spaces.md) | Text in CSV swallowed later rows, and lost its spaces |
@@ -112,6 +124,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [empty-pinned-batches-starve-the-open-epoch](empty-pinned-batches-starve-the-open-epoch.md) | Empty batches that are pinned ahead starve the open epoch |
 | [epoch-never-ends-after-one-large-step](epoch-never-ends-after-one-large-step.md) | An epoch never ended after one large step |
 | [every-pod-can-read-every-key](every-pod-can-read-every-key.md) | On Kubernetes, every pod could read every node's key |
+| [evidence-hides-an-unfinished-load](evidence-hides-an-unfinished-load.md) | Evidence hides an unfinished load |
 | [failure-after-a-load-in-several-epochs](failure-after-a-load-in-several-epochs.md) | A load in several epochs is repeated by a much later failure |
 | [fault-makes-a-checkpoint-wait-for-a-close-again](fault-makes-a-checkpoint-wait-for-a-close-again.md) | On full disks, a fault makes the checkpoint wait for a close all over again |
 | [fetched-false-entries-leave-no-leader](fetched-false-entries-leave-no-leader.md) | False entries that were fetched left no leader |
@@ -123,11 +136,14 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [forecast-stays-high-after-a-close](forecast-stays-high-after-a-close.md) | The forecast of memory stayed several times too high until a load was complete |
 | [form-with-a-stale-file-makes-a-second-cluster](form-with-a-stale-file-makes-a-second-cluster.md) | `form` with a stale file made a second cluster, which acknowledged input |
 | [fragment-of-a-lost-cluster-is-read-as-wrong-bytes](fragment-of-a-lost-cluster-is-read-as-wrong-bytes.md) | After a salvage, a fragment of the lost cluster was read as wrong bytes |
+| [frozen-node-looks-healthy-and-quick](frozen-node-looks-healthy-and-quick.md) | A frozen node looks healthy, and then quick |
 | [frozen-nodes-seem-to-return](frozen-nodes-seem-to-return.md) | Frozen nodes seem to return when the rest grow busy |
+| [giant-rings-alert-omits-its-new-fraudster](giant-rings-alert-omits-its-new-fraudster.md) | A giant ring's alert omits its new fraudster |
 | [grow-dropped-a-vote](grow-dropped-a-vote.md) | `grow` dropped a confirmed vote to close |
 | [grow-took-a-removed-nodes-folder](grow-took-a-removed-nodes-folder.md) | `grow` took a removed node's folder, and lost acknowledged batches |
 | [halted-job-with-a-text-filter-could-not-be-mended](halted-job-with-a-text-filter-could-not-be-mended.md) | No command could mend a halted job that filters on a word |
 | [honest-force-contradicts-an-announcement](honest-force-contradicts-an-announcement.md) | `--force` contradicts an announcement, even when the operator's word is true |
+| [hubs-is-refused-after-removals](hubs-is-refused-after-removals.md) | `hubs` is refused after early removals |
 | [hung-checkpoint-writes-stop-checkpoints-unseen](hung-checkpoint-writes-stop-checkpoints-unseen.md) | Hung checkpoint writes stopped all checkpoints, unseen |
 | [idle-cluster-answers-no-look-up-after-a-job-change](idle-cluster-answers-no-look-up-after-a-job-change.md) | After a job change, an idle cluster answers no look-up of the latest epoch |
 | [idle-cluster-rewrites-its-checkpoint](idle-cluster-rewrites-its-checkpoint.md) | An idle cluster rewrites its checkpoint |
@@ -217,6 +233,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [load-trusts-a-total-of-no-rows](load-trusts-a-total-of-no-rows.md) | `load` read no rows from a Parquet file whose footer had a total of 0 |
 | [load-wraps-sparks-far-times](load-wraps-sparks-far-times.md) | `load` read Spark's times after 2262 as times in the past |
 | [long-checkpoint-holds-each-epoch](long-checkpoint-holds-each-epoch.md) | Late in a long checkpoint, each epoch was held back until its close |
+| [long-ids-hang-the-alert-stream](long-ids-hang-the-alert-stream.md) | Many long ids hang the stream of alerts |
 | [long-lookup-loses-its-epoch](long-lookup-loses-its-epoch.md) | A long look-up loses its epoch |
 | [look-up-of-latest-epoch-is-gone](look-up-of-latest-epoch-is-gone.md) | A look-up that names no epoch gets a final `410` |
 | [look-ups-that-timed-out-keep-input-stalled](look-ups-that-timed-out-keep-input-stalled.md) | A burst of look-ups stops all input, long after the last has timed out |
@@ -299,6 +316,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [resize-and-checkpoint-stall-on-full-disks](resize-and-checkpoint-stall-on-full-disks.md) | A resize at a bare majority, on nearly full disks, holds up input |
 | [resize-drops-or-ignores-the-last-copy](resize-drops-or-ignores-the-last-copy.md) | A resize could not use the last copy of some data, and calling it off deleted that |
 | [restart-gets-input-refused-for-memory](restart-gets-input-refused-for-memory.md) | One node's restart got all input refused for memory |
+| [restart-loses-a-paged-reads-epoch](restart-loses-a-paged-reads-epoch.md) | A restart loses a paged read's epoch |
 | [restarted-node-says-to-run-form](restarted-node-says-to-run-form.md) | A node that was restarting told clients to run `form` |
 | [restore-lost-a-new-history](restore-lost-a-new-history.md) | A restore lost a new history, and halted |
 | [restore-picked-another-cluster](restore-picked-another-cluster.md) | With two clusters at one URL, a restore picked the wrong one |
@@ -316,6 +334,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [room-that-swings-restarts-the-workers](room-that-swings-restarts-the-workers.md) | Room that swings restarts the workers without end |
 | [rot-in-a-log-is-found-late](rot-in-a-log-is-found-late.md) | Rot in a log could go unseen for over 10 s |
 | [rot-in-one-log-and-a-disk-replacement-end-the-cluster](rot-in-one-log-and-a-disk-replacement-end-the-cluster.md) | Rot in one log, and a disk replaced by the runbook, ended the cluster |
+| [rust-follow-resumes-on-another-history](rust-follow-resumes-on-another-history.md) | Rust's `follow` resumes on another history |
 | [salvage-drops-one-of-two-histories-unreported](salvage-drops-one-of-two-histories-unreported.md) | `salvage` picks one of two histories, and reports nothing missing |
 | [salvage-during-a-job-change-plans-a-false-checkpoint](salvage-during-a-job-change-plans-a-false-checkpoint.md) | A salvage during a job change could plan a checkpoint before epoch 0 |
 | [salvage-keeps-a-batch-that-was-refused](salvage-keeps-a-batch-that-was-refused.md) | A salvage kept a batch that was refused, so its rows could be in twice |
@@ -334,6 +353,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [secret-follows-from-cluster-id](secret-follows-from-cluster-id.md) | The job's secret and the cluster's public id came from one seed |
 | [segment-that-cannot-be-opened-fails-every-start](segment-that-cannot-be-opened-fails-every-start.md) | A segment that could not be opened failed every start |
 | [shared-load-causes-an-election-or-a-generation](shared-load-causes-an-election-or-a-generation.md) | Shared load causes an election, or a new generation |
+| [short-path-is-too-far](short-path-is-too-far.md) | A path of four links is too far |
 | [shrink-to-two-leaves-a-batch-on-half-of-each-disk](shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) | After a shrink to two nodes, one lost disk lost an acknowledged batch |
 | [simulator-times-a-recovery-from-before-a-flawed-upgrade](simulator-times-a-recovery-from-before-a-flawed-upgrade.md) | The simulator timed a recovery from before a flawed upgrade took effect |
 | [slow-counters-leave-no-majority](slow-counters-leave-no-majority.md) | A cluster had no majority while the kernel's counters were slow to read |
