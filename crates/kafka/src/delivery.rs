@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use crate::advice::START_AFRESH;
 use crate::batches::{Batches, Verdict};
 use crate::broker::{Group, Partition};
-use crate::keys::LastEpoch;
+use crate::last_epoch::LastEpoch;
 use crate::offsets::Settled;
 use crate::peers::Precedence;
 use crate::round::{Applied, Entry, Round};

@@ -36,7 +36,7 @@
 //! | `broker`, `record` | Ask Kafka, through librdkafka, which no other module knows. |
 //! | `source`, `reader`, `merge` | Read the partitions in step, and notice records that Kafka has lost. |
 //! | `encoding`, `registry`, `input`, `sieve`, `batch_size`, `supply` | Turn records into a batch, and set aside the malformed. |
-//! | `keys`, `repeats`, `recall` | Keep the order of rows with one key, and leave out what Debezium repeats. |
+//! | `keys`, `last_epoch`, `repeats`, `recall` | Keep the order of rows with one key, and leave out what Debezium repeats. |
 //! | `pairs`, `peers` | Keep links and unlinks in order, across two connectors. |
 //! | `round`, `progress`, `batches`, `delivery`, `intake` | Apply each batch exactly once. |
 //! | `epochs`, `publisher`, `offsets`, `alerts` | Publish announcements, how far each has read, and alerts. |
@@ -53,6 +53,7 @@ mod epochs;
 mod input;
 mod intake;
 mod keys;
+mod last_epoch;
 mod merge;
 mod offsets;
 mod offsets_only;
