@@ -52,6 +52,8 @@ struct Origin {
     backup: State,
     /// The epochs that have closed since the backup's checkpoint. The state trims them as it goes.
     closed: BTreeMap<Epoch, EpochRecord>,
+    /// By each epoch that has opened since the backup, whether history was being replayed then.
+    replaying: BTreeMap<Epoch, bool>,
 }
 
 impl Replay {
@@ -61,7 +63,8 @@ impl Replay {
         let closed = backup.epochs().filter(|&(epoch, _)| epoch < backup.open_epoch());
         let closed = closed.map(|(epoch, record)| (epoch, record.clone())).collect();
         let (state, beyond) = (backup.clone().keeping_announcements(), backup.unannounced());
-        let (builds, origin) = (backup.builds().clone(), Some(Origin { backup, closed }));
+        let builds = backup.builds().clone();
+        let origin = Some(Origin { backup, closed, replaying: BTreeMap::new() });
         let mut replay = Replay { origin, builds, state, at, beyond, job_changed_at: None };
         replay.pass_closed_epochs();
         Ok(replay)
@@ -99,6 +102,7 @@ impl Replay {
         for event in apply(&mut self.state, *at, data, commands).events {
             if let (StateEvent::Closed(epoch), Some(origin)) = (event, &mut self.origin) {
                 origin.closed.extend(self.state.epoch(epoch).map(|it| (epoch, it.clone())));
+                origin.replaying.insert(self.state.open_epoch(), self.state.is_replaying());
             }
         }
         let (then, now) = (&self.builds, self.state.builds());
@@ -139,8 +143,11 @@ impl Replay {
     /// The state as it was when the epoch to restore closed, with the backup's checkpoint.
     pub(crate) fn rewind(self, cluster: ClusterId) -> Result<SalvagedState, ReplayError> {
         let (epoch, mut state) = (self.epoch()?, SalvagedState::new(self.state));
-        let Origin { backup, closed } = self.origin.expect("it was not begun only to check");
-        state.rewind_to(epoch, cluster, (SalvagedState::new(backup), closed));
+        let Origin { backup, closed, replaying } =
+            self.origin.expect("it was not begun only to check");
+        let then = replaying.range(..=epoch.next()).next_back();
+        let was_replaying = then.map_or(backup.is_replaying(), |(_, &it)| it);
+        state.rewind_to((epoch, was_replaying), cluster, (SalvagedState::new(backup), closed));
         Ok(state)
     }
 

@@ -54,6 +54,11 @@ impl Restore {
         self.state.answer_only_from(self.state.first_epoch());
     }
 
+    /// Names the cluster that was backed up, so that `load` can rely on what that one acknowledged.
+    pub fn descend_from(&mut self, old: &str) {
+        self.state.note_ancestor(old, self.state.open_epoch());
+    }
+
     /// The new cluster's id.
     pub fn cluster(&self) -> ClusterId {
         self.formation.cluster

@@ -16,7 +16,6 @@ use tidewater_progress::Epoch;
 
 use crate::code::Coding;
 use crate::disk::{key, load};
-use crate::position::Position;
 use crate::rejoin::Identity;
 use crate::state::MissingBatch;
 use crate::state::salvaged::SalvagedState;
@@ -71,6 +70,20 @@ pub enum SalvageError {
          salvage; add any other folders that have survived, or load a new cluster from the source"
     )]
     NothingReadable,
+    /// A producer that resumed from one of these bookmarks might never send a missing batch again.
+    #[error(
+        "a batch of epoch {epoch} is missing, and the log no longer says what {count} bookmarks, such as \
+         `{name}`, were before it; add any other folders that have survived, or pass --keep-bookmarks \
+         and have their producers resend from that epoch, whatever the bookmarks say"
+    )]
+    BookmarksAhead {
+        /// The first epoch that lacks a batch.
+        epoch: Epoch,
+        /// How many bookmarks the producers have.
+        count: usize,
+        /// The name of the first.
+        name: String,
+    },
 }
 
 /// A checkpoint that cannot be decoded whole, which makes the rest of it useless.
@@ -109,6 +122,8 @@ pub struct SalvageReport {
     pub missing_batches: Vec<MissingBatch>,
     /// How many of those can be decoded, and were left out as [unconfirmed](Salvage::keep_unconfirmed).
     pub unconfirmed_batches: usize,
+    /// How many of the producers' bookmarks were put back to before the first missing batch.
+    pub bookmarks_put_back: usize,
     /// The epoch that is open again, because a missing batch belongs in it. Later ones keep their
     /// batches, and must be closed again too.
     pub reopened: Option<Epoch>,
@@ -123,20 +138,18 @@ pub struct SalvageReport {
 /// [`blobs`](Salvage::blobs), and [`finish`](Salvage::finish).
 pub struct Salvage {
     successor: Successor,
-    old_cluster: ClusterId,
-    /// The state at `end`, which is where the best log ends.
+    /// The state where the best log ends.
     state: SalvagedState,
-    end: Position,
     /// The open epoch at the last entry that is known to have committed, and that no log disputes.
     committed_open: Epoch,
     /// The pinned batches that are not known to have committed, by epoch and index.
     unconfirmed: BTreeSet<(Epoch, u32)>,
     /// By folder, the node whose fragments it seems to hold.
     owners: BTreeMap<usize, NodeId>,
-    /// The place of the best log among those given, and its node.
-    best: (usize, NodeId),
+    best: Survivor,
     ordered_inputs: BTreeSet<String>,
     keeps_votes: bool,
+    keeps_bookmarks: bool,
     missing_through: Option<Epoch>,
 }
 
@@ -191,18 +204,17 @@ impl Salvage {
             return Err(SalvageError::OtherWorkers(saved_by));
         }
         let (successor, owners) = (Successor::new(config), BTreeMap::new());
-        let (old_cluster, state, end) = (best.cluster, SalvagedState::new(state), best.end());
+        let (state, place) = (SalvagedState::new(state), best.number);
         Ok(Self {
             successor,
-            old_cluster,
             state,
-            end,
             committed_open,
             unconfirmed,
             owners,
-            best: (best.number, best.node),
+            best: usable.into_iter().find(|it| it.number == place).expect("it is one of them"),
             ordered_inputs: BTreeSet::new(),
             keeps_votes: false,
+            keeps_bookmarks: false,
             missing_through: None,
         })
     }
@@ -214,7 +226,7 @@ impl Salvage {
 
     /// The place of that log among those that were given, and the node that wrote it.
     pub fn best_log(&self) -> (usize, NodeId) {
-        self.best
+        (self.best.number, self.best.node)
     }
 
     /// Names the inputs whose rows mean something else if they move to another epoch than their neighbours.
@@ -225,6 +237,11 @@ impl Salvage {
     /// Keeps the votes to close the open epoch. That is right only if no batch can be missing.
     pub fn keep_votes(&mut self) {
         self.keeps_votes = true;
+    }
+
+    /// Keeps the producers' bookmarks as they are, if the log cannot put them back to before a missing batch.
+    pub fn keep_bookmarks(&mut self) {
+        self.keeps_bookmarks = true;
     }
 
     /// Notes that a log which reached the `open` epoch was left out, since its checkpoint is unreadable.
@@ -315,12 +332,13 @@ impl Salvage {
         let holes = || batches().filter(|it| is_missing(it) && it.epoch < self.state.open_epoch());
         let reopened = holes().find(|it| it.is_pinned || has_a_place(it)).map(|it| it.epoch);
         let must_stay_open = lost_checkpoint.is_none() && holes().any(has_a_place);
+        let places = batches().filter(|it| is_missing(it)).map(|it| (it.epoch, it.index)).collect();
         let missing_batches = self.state.drop_batches(formation.cluster, is_missing);
         if !self.keeps_votes {
             self.state.forget_votes();
         }
         if let Some(epoch) = reopened {
-            self.state.reopen(epoch);
+            self.state.reopen(epoch, self.best.was_replaying_in(epoch));
         }
         let kept_batches = self.state.epochs().map(|(_, record)| record.batches.len()).sum();
         let has_checkpoint = self.state.checkpoint().is_some() && lost_checkpoint.is_none();
@@ -336,10 +354,15 @@ impl Salvage {
             }
             (self.state, unchanged_before) = (self.state.into_one_epoch(), Epoch(0));
         }
-        let logs = self.successor.logs(&mut self.state, self.end, &formation);
+        let bookmarks_put_back =
+            if lost_checkpoint.is_some() { 0 } else { self.put_bookmarks_back(&places)? };
+        // A load's record follows its batches in the log, so only the listed ones can be missing.
+        let whole_before = places.first().map_or(self.state.open_epoch().next(), |it| it.0);
+        self.state.note_ancestor(&self.best.cluster.to_string(), whole_before);
+        let logs = self.successor.logs(&mut self.state, self.best.end(), &formation);
 
         let report = SalvageReport {
-            old_cluster: self.old_cluster,
+            old_cluster: self.best.cluster,
             cluster: formation.cluster,
             last_seen_open,
             unchanged_before,
@@ -348,11 +371,28 @@ impl Salvage {
             kept_batches,
             missing_batches,
             unconfirmed_batches,
+            bookmarks_put_back,
             reopened: reopened.filter(|_| lost_checkpoint.is_none()),
             must_stay_open,
             missing_through: self.missing_through,
         };
         Ok((logs, report))
+    }
+
+    /// Leaves no bookmark that vouches for a `missing` batch. Returns how many that changes.
+    fn put_bookmarks_back(
+        &mut self,
+        missing: &BTreeSet<(Epoch, u32)>,
+    ) -> Result<usize, SalvageError> {
+        let Some(&(epoch, _)) = missing.first() else { return Ok(0) };
+        if let Some(earlier) = self.best.bookmarks_before(missing) {
+            return Ok(self.state.put_bookmarks_back(&earlier));
+        }
+        let names = self.state.bookmarks().changed_by_producers(&Default::default());
+        match names.first().filter(|_| !self.keeps_bookmarks).cloned() {
+            Some(name) => Err(SalvageError::BookmarksAhead { epoch, count: names.len(), name }),
+            None => Ok(0),
+        }
     }
 
     fn lost_checkpoint(&self) -> Option<LostCheckpoint> {

@@ -3,7 +3,7 @@
 //! The chosen log holds every entry that any survivor knows to have committed. If no log does, the
 //! cluster had two histories, and only an operator can choose between them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tidewater_progress::Epoch;
@@ -13,7 +13,7 @@ use crate::position::Position;
 use crate::raft::Log;
 use crate::rejoin::Identity;
 use crate::state::{Changes, Command, apply};
-use crate::{ClusterId, LogKey, NodeId, State, StateEvent};
+use crate::{Batch, Bookmarks, ClusterId, LogKey, NodeId, State, StateEvent};
 
 /// All that one node's log store holds.
 pub(crate) type StoredLog = BTreeMap<LogKey, Bytes>;
@@ -74,6 +74,34 @@ impl Survivor {
             watch(&state, &changes);
         }
         state
+    }
+
+    /// Whether history was being replayed while `epoch` was open, or as soon after that as the log begins.
+    pub fn was_replaying_in(&self, epoch: Epoch) -> bool {
+        let mut was_replaying = self.snapshot.is_replaying();
+        self.replay(|state, _| {
+            if state.open_epoch() <= epoch {
+                was_replaying = state.is_replaying();
+            }
+        });
+        was_replaying
+    }
+
+    /// The bookmarks as of the entry with the first of these `batches`, by epoch and index. None of them can
+    /// have been acknowledged by then. There is no answer if the log begins after that entry.
+    pub fn bookmarks_before(&self, batches: &BTreeSet<(Epoch, u32)>) -> Option<Bookmarks> {
+        let is_wanted = |it: &Batch| batches.contains(&(it.epoch, it.index));
+        if self.snapshot.epochs().flat_map(|(_, record)| &record.batches).any(is_wanted) {
+            return None;
+        }
+        let mut found = None;
+        self.replay(|state, changes| {
+            if changes.events.iter().any(|it| matches!(it, StateEvent::Batch(it) if is_wanted(it)))
+            {
+                found.get_or_insert_with(|| state.bookmarks().clone());
+            }
+        });
+        found
     }
 
     /// The last entry after `index` that a majority of `all` took in its own term, or else `index`.

@@ -39,12 +39,12 @@ use tidewater_ledger::{
 use self::files::{RESERVE_BYTES, is_full};
 pub use self::folder::DISK_FORMAT;
 use self::folder::Folder;
-pub(crate) use self::folder::{Owner, check_ids_of};
+pub(crate) use self::folder::{Owner, check_ids_of, fingerprint_of};
 use self::fragments::{Fragments, Tail};
 use self::log::Log;
 use self::log_scrub::{ScrubRequest, ScrubbedLog};
 pub use self::migration::{read_log, replace_log};
-pub(crate) use self::notes::{is_unused_folder_of, note_run, settings_of};
+pub(crate) use self::notes::{SETTINGS, discard_unused, note_run, note_unused, settings_of};
 pub(crate) use self::offline::{NewFolder, OldFolder};
 pub(crate) use self::release::released_at;
 pub use self::release::{

@@ -59,12 +59,16 @@ pub use job::{ExportRow, ExportValue, Gauge, Job, Moment, Snapshot, Workers, com
 pub use os::{allow_many_connections, catch_stack_overflows};
 pub use problem::Problem;
 pub use rows::{Fields, Ids, Invalid, Row, Timestamp};
-pub use salvage::{SalvageOptions, UNFINISHED_SALVAGE, salvage, take_back_unused_folders};
+pub use salvage::{
+    SalvageOptions, UNFINISHED_SALVAGE, check_folder_is_of, salvage, take_back_unused_folders,
+};
 pub use samples::digests_of_sample;
 pub use security::{NodeKey, certify, forming_ticket, random_bytes, secure};
 pub use server::{Options, Server, Stopper};
 pub use tidewater_cluster::ledger::{Build, BuildObjection};
 pub use tidewater_cluster::usual_workers;
-pub use tidewater_ledger::{LostCheckpoint, MissingBatch, SALVAGE_BOOKMARK, SalvageReport};
+pub use tidewater_ledger::{
+    ANCESTOR_BOOKMARK, LostCheckpoint, MissingBatch, SALVAGE_BOOKMARK, SalvageReport,
+};
 pub use tidewater_ledger::{OLDEST_FORMAT, latest_format};
 pub use tidewater_pool::chore::ask_of_every_thread;

@@ -4,14 +4,15 @@
 //! salvage that fails or is killed leaves nothing that looks like a cluster, and can be run again.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tidewater_ledger::{NodeId, Salvage, SalvageError, SalvageReport};
 use tidewater_progress::Epoch;
 
 use crate::disk::{
-    NewFolder, OldFolder, Owner, check_ids_of, is_unused_folder_of, released_at, settings_of,
+    NewFolder, OldFolder, Owner, SETTINGS, check_ids_of, discard_unused, fingerprint_of,
+    note_unused, released_at, settings_of,
 };
 use crate::security::random_bytes;
 use crate::{Config, Inherited, Job, durable};
@@ -29,6 +30,8 @@ pub struct SalvageOptions {
     pub may_lose_checkpoint: bool,
     /// Whether to [keep unconfirmed batches](Salvage::keep_unconfirmed).
     pub keeps_unconfirmed: bool,
+    /// Whether to [keep bookmarks that cannot be put back](Salvage::keep_bookmarks).
+    pub keeps_bookmarks: bool,
     /// Whether to fail unless the survivor is a whole cluster of one, from which nothing is missing.
     pub is_growth: bool,
 }
@@ -68,17 +71,23 @@ pub fn salvage(
 }
 
 /// Takes back the folders that a salvage had given their names when it was killed, so that it can be run
-/// again. One on which a node has run stays.
+/// again. It fails if any may have been used since.
 pub fn take_back_unused_folders(config: &Config) -> Result<()> {
-    let working = config.dir.join(UNFINISHED_SALVAGE);
-    let mut names = folder_names(config);
-    names.retain(|name| config.dir.join(name).exists());
-    if names.iter().all(|name| is_unused_folder_of(&config.dir.join(name), &config.name)) {
-        for name in names {
-            durable::create_dir_all(&working)?;
-            fs::rename(config.dir.join(&name), working.join(name))?;
-        }
-    }
+    let folders = folder_names(config).into_iter().map(|name| config.dir.join(name));
+    let folders = Vec::from_iter(folders.filter(|it| it.exists()));
+    discard_unused(&folders, &config.dir.join(UNFINISHED_SALVAGE))
+}
+
+/// Fails if `folder` says that it is not of the cluster that runs `job` with this `config`.
+pub fn check_folder_is_of(job: &Job, config: &Config, folder: &Path) -> Result<()> {
+    ensure!(
+        fingerprint_of(folder).is_none_or(|it| it == config.fingerprint(&job.name)),
+        "{} belongs to another job than `{}`, or to another cluster than that of {}; run the program \
+         that its node runs, and name that node's cluster",
+        folder.display(),
+        job.name,
+        config.path().display()
+    );
     Ok(())
 }
 
@@ -139,9 +148,7 @@ fn write(
     // A log from before the first checkpoint has too little to be chosen unasked.
     ensure!(passed_over.is_empty() || state.checkpoint().is_some(), SalvageError::NoLog);
     passed_over.push((place, state.open_epoch()));
-    let recorded = settings_of(&survivors[place]);
-    let mut inherited = Inherited::of_old_cluster(recorded.as_deref(), state);
-    if options.is_growth {
+    let inherited = if options.is_growth {
         ensure!(
             salvage.old_voter_count() == 1,
             "this folder is one of a cluster of several nodes; start its node again, and use `add-node`"
@@ -150,10 +157,13 @@ fn write(
             state.membership().is_voter(node),
             "this is the folder of node {node}, which has been removed; name that of the node that is left"
         );
-        // It has the old `cluster.toml`, which may have been edited since the node ran.
-        inherited = config.inherited();
         salvage.keep_votes();
-    }
+        // It has the old `cluster.toml`, which may have been edited since the node ran.
+        config.inherited()
+    } else {
+        let (recorded, note) = (settings_of(&survivors[place]), survivors[place].join(SETTINGS));
+        Inherited::of_old_cluster(recorded.as_deref(), note.display(), state)?
+    };
     let heir = config.inheriting(inherited)?;
     if let [(_, open), _, ..] = passed_over[..] {
         salvage.falls_back_from(open);
@@ -163,6 +173,9 @@ fn write(
     salvage.keep_order_of(ordered.map(|(name, _)| name.clone()).collect());
     if options.keeps_unconfirmed {
         salvage.keep_unconfirmed();
+    }
+    if options.keeps_bookmarks {
+        salvage.keep_bookmarks();
     }
 
     let create = |(id, path): (u32, &PathBuf)| {
@@ -219,6 +232,7 @@ fn write(
             )?]);
         }
         folder.finish(log).with_context(cannot_write)?;
+        note_unused(draft)?;
     }
     Ok(report)
 }

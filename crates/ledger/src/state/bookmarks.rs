@@ -5,10 +5,10 @@
 //!
 //! The invariant is that a bookmark is replaced only by a writer who has seen its latest version.
 //!
-//! The ledger never looks into a value. One kind of name means something to it: while any begins with
+//! The ledger never looks into a client's value. One kind of name means something to it: while any begins with
 //! [`LOADING`], a load is unfinished, and the epochs that close are said to hold only part of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,6 +17,12 @@ use tidewater_progress::Epoch;
 use crate::Failure;
 
 const LOADING: &str = "loading-";
+/// How the names of the commands' own bookmarks begin. Those find out for themselves what a salvage has lost.
+const OF_COMMANDS: [&str; 3] = [LOAD, LOADING, "workload-"];
+const LOAD: &str = "load-";
+/// With the id of a cluster that this one was made from, the name of a bookmark for `load`. Its value is
+/// the first epoch of which this cluster may lack a batch that the other acknowledged.
+pub const ANCESTOR_BOOKMARK: &str = "load-ancestor-";
 const UNENDED: Epoch = Epoch(u64::MAX);
 
 /// One version of a bookmark.
@@ -117,6 +123,35 @@ impl Bookmarks {
         self.loading.iter_mut().for_each(|epochs| epochs.end = epochs.end.min(epoch));
         let is_loading = self.list(LOADING, "").next().is_some();
         self.loading.extend(is_loading.then_some(epoch..UNENDED));
+    }
+
+    /// The names of the producers' own bookmarks that differ from those of `other`.
+    pub(crate) fn changed_by_producers(&self, other: &Bookmarks) -> BTreeSet<String> {
+        (self.by_name.keys().chain(other.by_name.keys()))
+            .filter(|name| !OF_COMMANDS.iter().any(|it| name.starts_with(it)))
+            .filter(|&name| self.by_name.get(name) != other.by_name.get(name))
+            .cloned()
+            .collect()
+    }
+
+    /// For a salvage: gives the producers their `earlier` bookmarks. Returns how many that changes.
+    pub(super) fn put_producers_back(&mut self, earlier: &Bookmarks) -> usize {
+        let names = self.changed_by_producers(earlier);
+        for name in &names {
+            self.by_name.remove(name);
+            self.by_name.extend(earlier.by_name.get(name).map(|it| (name.clone(), it.clone())));
+        }
+        names.len()
+    }
+
+    /// For a new cluster, which has every batch that the `old` one had in the epochs before `end`.
+    pub(super) fn note_ancestor(&mut self, old: &str, end: Epoch) {
+        for Bookmark { name, version, value } in Vec::from_iter(self.list(ANCESTOR_BOOKMARK, "")) {
+            self.by_name.insert(name, (version, value.parse().unwrap_or(0).min(end.0).to_string()));
+        }
+        if self.list(LOAD, "").next().is_some() && self.count() < Bookmark::MAX_COUNT {
+            self.by_name.insert(format!("{ANCESTOR_BOOKMARK}{old}"), (1, end.0.to_string()));
+        }
     }
 
     /// Repeating the latest changes nothing, and succeeds.

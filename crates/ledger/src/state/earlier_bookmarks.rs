@@ -3,7 +3,7 @@
 //! A restore ends with an announced epoch, and drops the later batches. A bookmark that was set after
 //! that epoch closed may vouch for one of those, and its producer would then never send it again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::Epoch;
@@ -37,6 +37,11 @@ impl EarlierBookmarks {
         let is_needless =
             |_: &Epoch, it: &mut WhileOpen| it.ahead.keys().all(|&it| it < unannounced);
         self.0.extract_if(..unannounced, is_needless).for_each(drop);
+    }
+
+    /// Forgets the bookmarks that a salvage has put back, which no restore may then bring forward again.
+    pub fn forget(&mut self, names: &BTreeSet<String>) {
+        self.0.values_mut().for_each(|it| it.replaced.retain(|name, _| !names.contains(name)));
     }
 
     /// Puts `bookmarks` back as they were when `epoch` opened.

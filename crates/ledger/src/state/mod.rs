@@ -448,6 +448,11 @@ impl State {
         self.times.earliest_next_close()
     }
 
+    /// Whether the last epoch closed at a time that a client gave.
+    pub(crate) fn is_replaying(&self) -> bool {
+        self.times.is_replaying()
+    }
+
     pub(crate) fn draft(&self) -> Draft<'_> {
         Draft::of(&self.epochs, &self.times)
     }

@@ -9,6 +9,7 @@ use std::ops::Deref;
 use tidewater_progress::Epoch;
 
 use super::State;
+pub use super::bookmarks::ANCESTOR_BOOKMARK;
 use super::bookmarks::{Bookmark, Bookmarks};
 use super::catalog::Catalog;
 use super::changes::{Batch, Changes};
@@ -72,10 +73,23 @@ impl SalvagedState {
         missing
     }
 
+    /// Gives the producers their `earlier` bookmarks. Returns how many that changes.
+    pub fn put_bookmarks_back(&mut self, earlier: &Bookmarks) -> usize {
+        self.0.earlier_bookmarks.forget(&self.0.bookmarks.changed_by_producers(earlier));
+        self.0.bookmarks.put_producers_back(earlier)
+    }
+
+    /// Tells `load` that the `old` cluster's acknowledgements still hold for the epochs before `end`.
+    pub fn note_ancestor(&mut self, old: &str, end: Epoch) {
+        self.0.bookmarks.note_ancestor(old, end);
+    }
+
     /// Takes back the closes of `epoch` and all later ones, none of which may be announced. A fence
-    /// comes back with them, since none is ever beyond the open epoch.
-    pub fn reopen(&mut self, epoch: Epoch) {
+    /// comes back with them, since none is ever beyond the open epoch. `was_replaying` is as of when `epoch`
+    /// was open before.
+    pub fn reopen(&mut self, epoch: Epoch, was_replaying: bool) {
         let state = &mut self.0;
+        state.times.set_replaying(was_replaying);
         state.builds.fence = state.builds.fence.map(|fence| fence.min(epoch));
         state.epochs.reopen(epoch);
         state.announcements.age_from(epoch);
@@ -87,7 +101,7 @@ impl SalvagedState {
     /// Later batches are dropped, unless a bookmark that stays may vouch for them.
     pub fn rewind_to(
         &mut self,
-        epoch: Epoch,
+        (epoch, was_replaying): (Epoch, bool),
         cluster: ClusterId,
         (mut backup, mut closed): (SalvagedState, BTreeMap<Epoch, EpochRecord>),
     ) {
@@ -103,7 +117,7 @@ impl SalvagedState {
         state.epochs.age_ids(Epoch(0), epoch.next());
         let earlier = state.earlier_bookmarks.clone();
         self.drop_batches(cluster, |batch| batch.epoch > epoch && !earlier.may_vouch_for(batch));
-        self.reopen(epoch.next());
+        self.reopen(epoch.next(), was_replaying);
         // Only now, or the ids of all these batches would be kept for good, however old they are.
         self.0.epochs.put_back(closed);
     }

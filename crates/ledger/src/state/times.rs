@@ -105,6 +105,15 @@ impl Times {
         self.asked = None;
     }
 
+    pub fn is_replaying(&self) -> bool {
+        self.is_replaying
+    }
+
+    /// For a salvage or a restore that takes closes back: says how the last that stays was made.
+    pub fn set_replaying(&mut self, is_replaying: bool) {
+        self.is_replaying = is_replaying;
+    }
+
     pub fn kept_from(&self) -> Option<Epoch> {
         self.kept_from
     }

@@ -849,3 +849,28 @@ fn a_chain_of_increments_is_salvaged_whole() {
     assert_eq!(report.checkpoint, Some(Epoch(2)));
     assert_eq!(chains::read(&mut world, 2), chains::CHAIN);
 }
+
+#[test]
+fn a_bookmark_is_put_back_to_before_a_missing_batch_or_else_the_salvage_is_refused() {
+    for later_versions in [1, 100] {
+        let mut world = World::new(1);
+        let mark = |world: &mut World, version: u64| {
+            let bookmark = Bookmark { name: "sent".into(), version, value: version.to_string() };
+            world.call(0, |ledger, now| ledger.set_bookmark(bookmark, now)).unwrap();
+        };
+        world.submit(0, batch(0, None)).unwrap();
+        mark(&mut world, 1);
+        let earlier_fragments = world.machines[0].disk.fragments.clone();
+        world.submit(0, batch(1, None)).unwrap();
+        (0..later_versions).for_each(|later| mark(&mut world, 2 + later));
+        let mut disks = disks_of(&mut world, [0]);
+        disks[0].fragments = earlier_fragments;
+
+        let found = salvage(&disks, 1, false)
+            .map(|(new, _)| new.ledger(0).state().bookmarks().list("", "").next().unwrap().version);
+        let refusal =
+            SalvageError::BookmarksAhead { epoch: Epoch(0), count: 1, name: "sent".into() };
+        // So many entries have the log compacted.
+        assert_eq!(found, if later_versions == 1 { Ok(1) } else { Err(refusal) });
+    }
+}

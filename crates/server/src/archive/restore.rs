@@ -187,9 +187,12 @@ impl Restorer {
             );
         }
         let recorded: Option<String> = layout::read_if_present(&store, SETTINGS).await?;
-        let settings = Inherited::of_old_cluster(recorded.as_deref(), replay.state());
+        let settings =
+            Inherited::of_old_cluster(recorded.as_deref(), store.url_of(SETTINGS), replay.state())?;
         let mut restore =
             Restore::begin(replay, self.settings.clone(), request.folders.concat().as_bytes())?;
+        // A cluster's folder has its id for a name.
+        restore.descend_from(store.url().to_string().rsplit('/').next().unwrap_or_default());
         if has_others_state {
             restore.answer_only_after_checkpoint();
         }

@@ -3,6 +3,7 @@
 //! Their defaults would do harm there: a timer would announce an epoch that producers are still filling, and
 //! a shorter `keep` would delete alerts. So each data folder and each store has a copy of them.
 
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tidewater_ledger::State;
 use utoipa::ToSchema;
@@ -24,17 +25,37 @@ pub struct Inherited {
 }
 
 impl Inherited {
-    /// From the copy that was `recorded`, if there is one. The log knows only `keep`.
-    pub(crate) fn of_old_cluster(recorded: Option<&str>, state: &State) -> Inherited {
-        let recorded: Inherited =
-            recorded.and_then(|it| toml::from_str(it).ok()).unwrap_or_default();
+    /// From the copy that was `recorded` at some `place`, if there is one. The log knows only `keep`.
+    pub(crate) fn of_old_cluster(
+        recorded: Option<&str>,
+        place: impl std::fmt::Display,
+        state: &State,
+    ) -> Result<Inherited> {
+        let recorded = recorded.map_or(Some(Inherited::default()), Inherited::from_text);
+        let recorded = recorded.with_context(|| {
+            format!(
+                "{place} is damaged; delete it, and make the new cluster again in a new folder, with the \
+                 old `--epoch-every` and any `--keep` and `--keep-bytes`"
+            )
+        })?;
         let logged = state.keep().map(Keep).filter(|&it| it != Keep::default());
-        Inherited { keep: recorded.keep.or(logged), ..recorded }
+        Ok(Inherited { keep: recorded.keep.or(logged), ..recorded })
     }
 
-    /// What is recorded.
+    /// What is recorded. The checksum comes first, so that a copy which is cut short still has it.
     pub(crate) fn to_text(self) -> String {
-        toml::to_string(&self).unwrap_or_default()
+        let text = toml::to_string(&self).unwrap_or_default();
+        format!("# {:08x}\n{text}", crc32fast::hash(text.as_bytes()))
+    }
+
+    fn from_text(text: &str) -> Option<Inherited> {
+        let settings: Inherited = toml::from_str(text).ok()?;
+        let is_sound = match text.strip_prefix("# ").and_then(|it| it.split_once('\n')) {
+            Some((sum, rest)) => sum == format!("{:08x}", crc32fast::hash(rest.as_bytes())),
+            // The first builds to record them wrote no checksum.
+            None => toml::to_string(&settings).is_ok_and(|it| it == text),
+        };
+        (is_sound && settings.epoch_every.is_some()).then_some(settings)
     }
 
     /// The options of `init` that give these settings.
@@ -47,5 +68,30 @@ impl Inherited {
             keep_bytes.map(|it| format!("--keep-bytes {it}")),
         ];
         Vec::from_iter(flags.into_iter().flatten()).join(" ")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_that_is_cut_short_or_has_a_flipped_bit_gives_no_settings() {
+        let settings = Inherited {
+            epoch_every: Some(EpochEvery::SECOND),
+            keep: Some(Keep::default()),
+            keep_bytes: Some(50_000_000),
+        };
+        let text = settings.to_text();
+        assert_eq!(Inherited::from_text(&text), Some(settings));
+        assert_eq!(Inherited::from_text(text.split_once('\n').unwrap().1), Some(settings));
+        for at in 0..text.len() {
+            assert_eq!(Inherited::from_text(&text[..at]), None);
+            for bit in 0..7 {
+                let mut bytes = text.clone().into_bytes();
+                bytes[at] ^= 1 << bit;
+                assert_eq!(Inherited::from_text(str::from_utf8(&bytes).unwrap()), None);
+            }
+        }
     }
 }

@@ -11,7 +11,7 @@ use tidewater_ledger::{NodeId, OLDEST_FORMAT, latest_format};
 
 use super::ballast::{BALLAST, Ballast};
 use super::files::{FRAGMENTS, LOG, LOG_FILE, is_bad_block, names_in, read_patiently, sync_dir};
-use super::notes::{SETTINGS, VOUCHED};
+use super::notes::{SETTINGS, UNUSED, VOUCHED};
 use super::quarantine::{self, QUARANTINE};
 use crate::durable;
 use crate::durable::private::{self, GROUP, OTHERS};
@@ -98,7 +98,9 @@ impl Folder {
     fn shut_out(&self, users: u32) -> Result<()> {
         let is_closed = private::restrict(users, &self.path).is_ok();
         let outsiders = private::outsiders_of(&self.lock.0.metadata()?);
-        for name in ["owner", DISOWNED, BALLAST, LOG, FRAGMENTS, QUARANTINE, SETTINGS, VOUCHED] {
+        for name in
+            ["owner", DISOWNED, BALLAST, LOG, FRAGMENTS, QUARANTINE, SETTINGS, UNUSED, VOUCHED]
+        {
             let path = self.path.join(name);
             if let (Err(error), false) = (private::shut_out(outsiders, &path), is_closed) {
                 bail!(
@@ -254,6 +256,11 @@ pub(crate) fn check_ids_of(path: &Path, ids: &Ids) -> Result<()> {
         "its cluster had other ids; run `init` again, {advice}"
     );
     Ok(())
+}
+
+/// The fingerprint of the cluster that the folder at `path` says it belongs to.
+pub(crate) fn fingerprint_of(path: &Path) -> Option<u64> {
+    u64::from_str_radix(owner_of(path)?.lines().nth(2)?.strip_prefix("settings ")?, 16).ok()
 }
 
 /// What the folder's file `owner` says, unless that is missing or damaged.

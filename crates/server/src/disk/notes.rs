@@ -1,35 +1,67 @@
-//! Two small files in a data folder that only commands read. Either may be absent.
+//! Small files in a data folder that only commands read. Any may be absent, which proves nothing.
 
-use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
+use sha2::{Digest, Sha256};
 
-use super::folder::owner_of;
+use super::files::{LOG, LOG_FILE};
+use super::offline::lock;
 use crate::durable;
 
 /// The settings with which a node last ran there, for a salvage to inherit.
-pub(super) const SETTINGS: &str = "tidewater-settings";
+pub(crate) const SETTINGS: &str = "tidewater-settings";
 /// The ticket by which the folder got its vote, until a node runs there.
 pub(super) const VOUCHED: &str = "tidewater-vouched";
+/// A hash of the log as a salvage wrote it. A node changes that log, and so does giving its vote to a copy.
+pub(super) const UNUSED: &str = "tidewater-unused";
 
 /// Notes that a node runs on the folder. It must start even on a full disk, so a failure leaves no record.
 pub(crate) fn note_run(folder: &Path, settings: &str) {
     fs::remove_file(folder.join(VOUCHED)).ok();
+    fs::remove_file(folder.join(UNUSED)).ok();
     if settings_of(folder).as_deref() != Some(settings) {
         fs::remove_file(folder.join(SETTINGS)).ok();
         durable::replace_private(&folder.join(SETTINGS), settings).ok();
     }
 }
 
+/// A note that is there and cannot be read counts as empty, and so as damaged.
 pub(crate) fn settings_of(folder: &Path) -> Option<String> {
-    fs::read_to_string(folder.join(SETTINGS)).ok()
+    match fs::read_to_string(folder.join(SETTINGS)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        text => Some(text.unwrap_or_default()),
+    }
 }
 
-/// Whether the folder was made for the cluster of that name, and no node has run on it.
-pub(crate) fn is_unused_folder_of(folder: &Path, name: &str) -> bool {
-    let is_ours = |owner: String| owner.lines().any(|line| line == format!("cluster {name}"));
-    owner_of(folder).is_some_and(is_ours) && !folder.join(SETTINGS).exists()
+/// Notes that the folder's log is as a salvage has just written it.
+pub(crate) fn note_unused(folder: &Path) -> Result<()> {
+    durable::replace_private(&folder.join(UNUSED), &hash_of_log(folder)?)
+}
+
+/// Moves `folders` into `bin`, but only if each is known to have nothing that its salvage did not write.
+pub(crate) fn discard_unused(folders: &[PathBuf], bin: &Path) -> Result<()> {
+    let lock_unused = |folder: &PathBuf| {
+        let lock = lock(folder).with_context(|| format!("cannot replace {}", folder.display()))?;
+        let noted = fs::read_to_string(folder.join(UNUSED)).ok();
+        ensure!(
+            noted.is_some() && noted == hash_of_log(folder).ok(),
+            "{} may have been used; start that cluster's nodes, or run `init` in a new folder",
+            folder.display()
+        );
+        Ok(lock)
+    };
+    let _locks = folders.iter().map(lock_unused).collect::<Result<Vec<_>>>()?;
+    for folder in folders {
+        durable::create_dir_all(bin)?;
+        fs::rename(folder, bin.join(folder.file_name().context("a folder has no name")?))?;
+    }
+    Ok(())
+}
+
+fn hash_of_log(folder: &Path) -> io::Result<String> {
+    Ok(hex::encode(Sha256::digest(fs::read(folder.join(LOG).join(LOG_FILE))?)))
 }
 
 pub(super) fn note_vouching(folder: &Path, ticket: &str) -> Result<()> {

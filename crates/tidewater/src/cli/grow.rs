@@ -34,6 +34,7 @@ pub struct Grow {
 impl Grow {
     pub(super) fn run(self, job: &Job) -> Result<()> {
         let (old, mut layout) = (Config::load(&self.dir.join("cluster.toml"))?, self.layout);
+        tidewater_server::check_folder_is_of(job, &old, &self.data)?;
         ensure!(
             *layout.workers.get_or_insert(old.workers) == old.workers,
             "the cluster has {} workers for good; drop --workers",
@@ -81,8 +82,12 @@ impl Grow {
             new.dir.display()
         );
 
-        let options =
-            SalvageOptions { is_growth: true, may_lose_checkpoint: false, keeps_unconfirmed: true };
+        let options = SalvageOptions {
+            is_growth: true,
+            may_lose_checkpoint: false,
+            keeps_unconfirmed: true,
+            keeps_bookmarks: true,
+        };
         // Before the new folders get their names, so that the two clusters never both take input.
         let report = salvage_into(job, &new, std::slice::from_ref(&self.data), options, |_| {
             tidewater_server::release_for_good(&self.data)

@@ -33,6 +33,9 @@ pub struct Salvage {
     /// Keep the last batches that were pinned to an epoch, though the cluster may have refused them
     #[arg(long)]
     keep_unconfirmed: bool,
+    /// Go on with producers' bookmarks that may be beyond a missing batch, if they cannot be put back
+    #[arg(long)]
+    keep_bookmarks: bool,
     /// Print the report as one line of JSON
     #[arg(long)]
     json: bool,
@@ -47,6 +50,7 @@ impl Salvage {
         let options = SalvageOptions {
             may_lose_checkpoint: self.without_checkpoint,
             keeps_unconfirmed: self.keep_unconfirmed,
+            keeps_bookmarks: self.keep_bookmarks,
             is_growth: false,
         };
         let report = salvage_into(job, &config, &self.survivors, options, record)?;
@@ -110,6 +114,10 @@ impl Salvage {
                  producers cannot send them again, salvage anew with --keep-unconfirmed.",
                 report.unconfirmed_batches
             )?;
+        }
+        if report.bookmarks_put_back > 0 {
+            let count = report.bookmarks_put_back;
+            writeln!(out, "{count} bookmarks are put back to before the first missing batch.")?;
         }
         writeln!(
             out,
@@ -191,6 +199,7 @@ fn as_json(report: &SalvageReport) -> Value {
         "kept_batches": report.kept_batches,
         "missing_batches": Vec::from_iter(report.missing_batches.iter().map(batch)),
         "unconfirmed_batches": report.unconfirmed_batches,
+        "bookmarks_put_back": report.bookmarks_put_back,
         "missing_through_epoch": report.missing_through.map(|epoch| epoch.0),
         "reopened_epoch": report.reopened.map(|epoch| epoch.0),
     })

@@ -77,19 +77,29 @@ impl Mark {
 }
 
 impl Record {
-    /// A cluster that was salvaged has a new id, and may lack any batch, so there a file starts again.
+    /// A file starts again if another cluster acknowledged its batches, and this one may lack any.
     pub async fn read(client: &Client, file: &CheckedFile) -> Result<Self> {
         let record = client.bookmark(&format!("{RECORD}{}", file.key)).await?.json::<Self>()?;
         let (opening, cluster) =
             (file.opening.clone(), client.cluster().unwrap_or_default().to_owned());
-        Ok(record.filter(|it| it.cluster == cluster).unwrap_or(Self {
+        if let Some(record) = record
+            && (record.cluster == cluster || record.is_inherited(client).await?)
+        {
+            return Ok(Self { cluster, ..record });
+        }
+        Ok(Self {
             opening,
             contents: file.contents,
             rows: file.rows,
             cluster,
             batches: 0,
             epoch: 0,
-        }))
+        })
+    }
+
+    async fn is_inherited(&self, client: &Client) -> Result<bool> {
+        let name = format!("{}{}", tidewater_server::ANCESTOR_BOOKMARK, self.cluster);
+        Ok(client.bookmark(&name).await?.json::<u64>()?.is_some_and(|end| self.epoch < end))
     }
 
     pub async fn write(&self, client: &Client, key: &str) -> Result<()> {

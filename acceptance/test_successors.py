@@ -1,0 +1,121 @@
+"""What a restored, salvaged or grown cluster takes from the old one, and what it refuses to guess."""
+
+import json
+import random
+import shutil
+import subprocess
+from collections.abc import Callable
+from contextlib import nullcontext
+from pathlib import Path
+
+import pytest
+import tidewater
+from backup_sites import Site, refusal_of, time_of
+from cluster import PROGRAM
+from test_procedures import must, run, salvaged
+
+Sites = Callable[..., Site]
+
+
+def damage_a_batch(site: Site) -> None:
+    """Flips a bit in the middle of a stopped lone node's fragments."""
+    files = (site.folder / "data-0" / "tidewater-fragments").iterdir()
+    segment = max(files, key=lambda it: len(it.read_bytes().rstrip(b"\0")))
+    data = bytearray(segment.read_bytes())
+    data[len(data.rstrip(b"\0")) // 2] ^= 1
+    segment.write_bytes(data)
+
+
+def test_a_salvage_that_is_run_again_never_replaces_a_folder_that_was_used(sites: Sites) -> None:
+    (old := sites(nodes=1)).stop()
+
+    def salvage_until_its_last_step(site: Site) -> None:
+        (obstacle := site.folder / "formed.new").mkdir()
+        assert "cannot write" in run("salvage", site.folder, old.folder / "data-0").stderr
+        obstacle.rmdir()
+        shutil.copytree(site.folder / "node-0", site.folder / "fresh")
+        (site.folder / "data-0").symlink_to("node-0")
+
+    new = sites(nodes=1, empty=True, prepare=salvage_until_its_last_step)
+    [first] = new.pass_epochs(1)
+    new.stop()
+    # As an earlier release would have left the notes.
+    (new.folder / "node-0" / "tidewater-settings").unlink()
+    for note in (new.folder / "fresh").glob("tidewater-unused"):
+        shutil.copy(note, new.folder / "node-0")
+    assert "may have been used" in run("salvage", new.folder, old.folder / "data-0").stderr
+    assert new.start_all().client().wait_for(0).digest == first.digest
+
+
+def test_damaged_settings_are_refused_though_the_timer_is_given(sites: Sites, folder: Path) -> None:
+    [last] = (old := sites("--keep-bytes", "50000000", nodes=1)).pass_epochs(1)
+    old.back_up(folder.as_uri())
+    old.stop()
+    for record in [folder / last.cluster / "settings", note := old.folder / "data-0" / "tidewater-settings"]:
+        record.write_bytes(record.read_bytes()[:-3])
+    new = sites(nodes=1, empty=True)
+    assert "settings is damaged" in refusal_of(new.begin_restore(folder.as_uri()))
+    assert f"{note} is damaged" in run("salvage", new.folder, old.folder / "data-0").stderr
+
+
+@pytest.mark.parametrize(("first", "is_replaying"), [("2026-01-01T00:00:00Z", True), ("now", False)])
+def test_a_restored_cluster_is_replaying_if_the_restored_epoch_was_replayed(
+    sites: Sites, folder: Path, first: str, is_replaying: bool
+) -> None:
+    old = sites("--archive", folder.as_uri(), nodes=1)
+    old.client().close(0, at=first)
+    restored = old.client().wait_for(0)
+    old.await_archive(restored)
+    old.client().close(1, at="now" if is_replaying else time_of(restored, milliseconds=1))
+    old.await_archive(old.client().wait_for(1))
+    new = sites(nodes=1, empty=True).restore(folder.as_uri(), restored, at=time_of(restored))
+    with pytest.raises(tidewater.Error, match="replaying history") if is_replaying else nullcontext():
+        new.client().close(1)
+
+
+def test_after_a_salvage_producers_and_loads_resume_from_before_the_missing_batch(sites: Sites, tmp_path: Path) -> None:
+    pick = random.Random(1).getrandbits
+    files = [tmp_path / f"{number}.csv" for number in range(5)]
+    for file in files:
+        file.write_text("from,to\n" + "".join(f"{pick(60)},{pick(60)}\n" for _ in range(2000)))
+
+    def produce(site: Site) -> str | None:
+        digest = None
+        for number in range(int(site.bookmarks().get("sent", 0)), len(files)):
+            lines = must("load", files[number], "--to", site.addresses[0], "--json").splitlines()
+            digest = json.loads(lines[-1])["digest"]
+            site.set_bookmark("sent", number + 1, number + 1)
+        return digest
+
+    digest = produce(old := sites(nodes=1))
+    old.stop()
+    damage_a_batch(old)
+    new, report = salvaged(sites, [old.folder / "data-0"])
+    assert [it["epoch"] for it in report["missing_batches"]] == [2]
+    assert (new.bookmarks()["sent"], report["bookmarks_put_back"]) == ("2", 1)
+    assert produce(new) == digest
+
+
+def test_dated_loads_can_be_run_again_after_a_restore_and_then_a_salvage(
+    sites: Sites, folder: Path, tmp_path: Path
+) -> None:
+    def load(site: Site, days: int) -> str:
+        for day in range(1, days + 1):
+            (file := tmp_path / f"{day}.csv").write_text(f"from,to\n{day},{day + 1}\n")
+            must("load", file, "--at", f"2026-01-0{day}T00:00:00Z", "--to", site.addresses[0])
+        assert site.status()["open_epoch"] == days
+        return site.client().wait_for(days - 1).digest
+
+    load(old := sites(nodes=1), 2)
+    old.back_up(folder.as_uri())
+    restored = sites(nodes=1, empty=True).restore(folder.as_uri(), old.client().wait_for(1))
+    assert load(restored, 3) == load(old, 3)
+    restored.stop()
+    assert load(salvaged(sites, [restored.folder / "data-0"])[0], 4) == load(old, 4)
+
+
+def test_grow_refuses_the_folder_of_another_job_and_leaves_it_its_vote(sites: Sites, tmp_path: Path) -> None:
+    (old := sites(nodes=1)).stop()
+    words = [Path(PROGRAM).with_name("hops"), "grow", old.folder, old.folder / "data-0", tmp_path / "new", "--nodes=3"]
+    assert "another job than `hops`" in subprocess.run(words, capture_output=True, text=True, check=False).stderr
+    old.start_all().pass_epochs(1)
