@@ -109,9 +109,11 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [csv-text-swallows-rows-and-loses-spaces](csv-text-swallows-rows-and-loses-spaces.md) | Text in CSV swallowed later rows, and lost its spaces |
 | [cut-off-feed-passes-for-complete](cut-off-feed-passes-for-complete.md) | A feed that was cut off passed for complete |
 | [cut-off-hides-a-bulk-load](cut-off-hides-a-bulk-load.md) | A bulk load that the early cut-off divides is not compacted before it is solved |
+| [damaged-settings-passed-for-none](damaged-settings-passed-for-none.md) | A damaged record of the old settings passed for none |
 | [data-files-are-readable-by-all](data-files-are-readable-by-all.md) | On a volume that root owns, every user can read a node's data |
 | [data-folders-are-readable-by-all-users](data-folders-are-readable-by-all-users.md) | Every user of a machine can read a node's data folder |
 | [dated-folder-was-taken-for-a-manifest](dated-folder-was-taken-for-a-manifest.md) | A backup in `backups/2027_01_08` could not be restored |
+| [dated-loads-failed-after-a-restore](dated-loads-failed-after-a-restore.md) | Dated loads could not be run again after a restore |
 | [device-that-drops-out-at-a-start-costs-its-log](device-that-drops-out-at-a-start-costs-its-log.md) | A device that dropped out for a moment at a start cost its node the log |
 | [differing-digests-contradict-an-announcement](differing-digests-contradict-an-announcement.md) | After two digests differ, the cluster contradicts itself |
 | [digests-tell-a-sender-of-rings](digests-tell-a-sender-of-rings.md) | A sender learns rings from the digests |
@@ -141,6 +143,9 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [giant-rings-alert-omits-its-new-fraudster](giant-rings-alert-omits-its-new-fraudster.md) | A giant ring's alert omits its new fraudster |
 | [grow-dropped-a-vote](grow-dropped-a-vote.md) | `grow` dropped a confirmed vote to close |
 | [grow-took-a-removed-nodes-folder](grow-took-a-removed-nodes-folder.md) | `grow` took a removed node's folder, and lost acknowledged batches |
+| [grow-dropped-a-vote](grow-dropped-a-vote.md) | `grow` dropped a confirmed vote to close |
+| [grow-took-a-removed-nodes-folder](grow-took-a-removed-nodes-folder.md) | `grow` took a removed node's folder, and lost acknowledged batches |
+| [grow-took-another-jobs-folder](grow-took-another-jobs-folder.md) | `grow` took the folder of another job |
 | [halted-job-with-a-text-filter-could-not-be-mended](halted-job-with-a-text-filter-could-not-be-mended.md) | No command could mend a halted job that filters on a word |
 | [honest-force-contradicts-an-announcement](honest-force-contradicts-an-announcement.md) | `--force` contradicts an announcement, even when the operator's word is true |
 | [hubs-is-refused-after-removals](hubs-is-refused-after-removals.md) | `hubs` is refused after early removals |
@@ -307,6 +312,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [removed-node-never-stops](removed-node-never-stops.md) | A removed node ran on for ever, saying that it had no majority |
 | [repair-fills-the-room-kept-for-a-checkpoint](repair-fills-the-room-kept-for-a-checkpoint.md) | Repair filled the room that was kept for a checkpoint |
 | [repair-never-ends-under-load](repair-never-ends-under-load.md) | A node's repair never ended under load |
+| [repeated-salvage-deleted-a-used-folder](repeated-salvage-deleted-a-used-folder.md) | A repeated salvage could delete a folder that had been used |
 | [replay-cannot-resend-a-batch-that-a-salvage-lost](replay-cannot-resend-a-batch-that-a-salvage-lost.md) | `replay` could not send again a batch that a salvage had lost |
 | [replay-cannot-restart-after-300-epochs](replay-cannot-restart-after-300-epochs.md) | A `replay --part` producer could not be restarted after epoch 300 |
 | [replay-closes-epochs-of-bad-input](replay-closes-epochs-of-bad-input.md) | `replay` closed epochs of input that was cut off or out of order |
@@ -318,6 +324,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [restart-gets-input-refused-for-memory](restart-gets-input-refused-for-memory.md) | One node's restart got all input refused for memory |
 | [restart-loses-a-paged-reads-epoch](restart-loses-a-paged-reads-epoch.md) | A restart loses a paged read's epoch |
 | [restarted-node-says-to-run-form](restarted-node-says-to-run-form.md) | A node that was restarting told clients to run `form` |
+| [restore-forgot-the-replay](restore-forgot-the-replay.md) | A restore to a replayed epoch forgot the replay |
 | [restore-lost-a-new-history](restore-lost-a-new-history.md) | A restore lost a new history, and halted |
 | [restore-picked-another-cluster](restore-picked-another-cluster.md) | With two clusters at one URL, a restore picked the wrong one |
 | [restored-founder-forks-the-cluster](restored-founder-forks-the-cluster.md) | One machine, restored with its old `cluster.toml`, forks the cluster |
@@ -339,6 +346,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [salvage-during-a-job-change-plans-a-false-checkpoint](salvage-during-a-job-change-plans-a-false-checkpoint.md) | A salvage during a job change could plan a checkpoint before epoch 0 |
 | [salvage-keeps-a-batch-that-was-refused](salvage-keeps-a-batch-that-was-refused.md) | A salvage kept a batch that was refused, so its rows could be in twice |
 | [salvage-keeps-an-unpinned-batch-that-was-refused](salvage-keeps-an-unpinned-batch-that-was-refused.md) | A salvage could keep an unpinned batch that the next leader refused |
+| [salvage-kept-a-bookmark-beyond-a-missing-batch](salvage-kept-a-bookmark-beyond-a-missing-batch.md) | A salvage kept a bookmark beyond a missing batch |
 | [salvage-lets-an-upgrade-pass-untried](salvage-lets-an-upgrade-pass-untried.md) | A salvage during an upgrade's trial could let the new build pass untried |
 | [salvage-names-too-late-an-epoch-to-resend](salvage-names-too-late-an-epoch-to-resend.md) | `salvage` names too late an epoch to resend from |
 | [salvage-without-checkpoint-announced-partial-epochs](salvage-without-checkpoint-announced-partial-epochs.md) | After a salvage without the checkpoint, partial epochs were announced as whole |
