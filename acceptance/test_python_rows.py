@@ -1,7 +1,10 @@
 """When the Python client's `send` returns, the very rows that it was given are saved."""
 
 import contextlib
+import csv
 import enum
+import ipaddress
+import sqlite3
 import uuid
 from collections import namedtuple
 from decimal import Decimal
@@ -49,6 +52,42 @@ def test_rows_that_name_their_fields_are_not_misread_by_position(node):
     for rows in [frame[["delta", "from", "to"]].itertuples(index=False), [{"from": 1, "to": 2}], ["121"]]:
         with pytest.raises(tidewater.Refused):
             client.send(rows)
+
+
+def test_records_addresses_and_blank_lines_are_taken(node):
+    node.replies, client = [SAVED] * 4, tidewater.Client(node.address)
+    frame = pandas.DataFrame(ROWS, columns=["from", "to", "delta"])
+    client.send(frame[["delta", "from", "to"]].to_records(index=False))
+    client.send(numpy.array(ROWS, dtype="u8,u8,i1"))
+    client.send(csv.reader(["1,2,1", "", "3,4,1"]))
+    client.send([(ipaddress.ip_address("2001:db8::1"), ipaddress.ip_network("192.0.2.0/24"), 1)])
+    assert [body for _, body in node.puts] == [BODY] * 3 + [b"from,to,delta\r\n2001:db8::1,192.0.2.0/24,1\r\n"]
+
+
+def test_a_frames_index_does_not_fill_in_for_a_missing_column(node):
+    frame = pandas.DataFrame({"payer": [7], "payee": [1]})
+    for rows in [frame.itertuples(), frame.to_records()]:
+        with pytest.raises(tidewater.Refused, match="lacks the columns"):
+            tidewater.Client(node.address).send(rows)
+
+
+def test_a_tables_uuids_are_spelled_as_a_rows_are(node):
+    node.replies, name = [SAVED], uuid.UUID(int=7)
+    accounts = pyarrow.array([name.bytes], pyarrow.uuid())
+    tidewater.Client(node.address).send(pyarrow.table({"account": accounts, "value": [True]}), input="flags")
+    assert pyarrow.ipc.open_stream(node.puts[0][1]).read_all()["account"].to_pylist() == [str(name)]
+
+
+def test_a_refused_cursor_is_taken_only_with_a_new_query(node):
+    node.replies, client = [SAVED], tidewater.Client(node.address)
+    with contextlib.closing(sqlite3.connect(":memory:")) as database:
+        cursor = database.execute("values (null, 2, 1), (3, 4, 1)")
+        with pytest.raises(tidewater.Refused, match="missing"):
+            client.send(cursor)
+        with pytest.raises(ValueError, match="give a new one"):
+            client.send(cursor)
+        client.send(cursor.execute("values (1, 2, 1), (3, 4, 1)"))
+    assert [body for _, body in node.puts] == [BODY]
 
 
 def interrupt():

@@ -10,4 +10,4 @@ An independent test of the clients lost every row in the documented resend.
 
 **Test.** `test_what_is_left_of_an_iterator_does_not_pass_for_all_of_it`.
 
-**Cost.** A cursor that broke off must be replaced, and only the latest 4,096 iterators are remembered.
+**Cost.** A cursor that was interrupted must be replaced, and only the latest 4,096 iterators are remembered.

@@ -147,7 +147,7 @@ class Client:
                 session.note_acknowledgement(sent_at, receipt)
             return receipt
         except Refused:
-            _sources.let_rows_go(rows)
+            _sources.note_refusal(rows)
             raise
         except BaseException as error:
             # This makes no call, at which a second signal could be handled.

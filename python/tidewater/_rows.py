@@ -2,9 +2,9 @@
 
 import csv
 import io
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence, Sized
 from dataclasses import dataclass, replace
-from typing import Any, Protocol
+from typing import Any, Protocol, cast
 
 from ._columns import places
 from ._errors import Refused
@@ -60,15 +60,18 @@ def _checked(rows: Iterable[Any], columns: Sequence[str], ids: Collection[str]) 
     keys_by_names: dict[tuple[type, tuple[Any, ...]], Sequence[Any]] = {}
     for number, row in enumerate(rows, 1):
         if type(row) not in (tuple, list):
-            if names := tuple(getattr(row, "_fields", None) or getattr(row, "keys", tuple)()):
+            if names := _names(row):
                 if (shape := (type(row), names)) not in keys_by_names:
                     keys_by_names[shape] = _keys(names, columns, isinstance(row, Mapping))
                 values = row if isinstance(row, Mapping) else list(row)
                 row = [values[key] for key in keys_by_names[shape]]
-            elif isinstance(row, (str, bytes, set, frozenset)) or not isinstance(row, Iterable):
+            elif isinstance(row, (str, bytes, set, frozenset)) or not isinstance(row, (Iterable, Sized)):
                 raise Refused(f"row {number} must be a tuple or a dict, not the {type(row).__name__} {row!r}")
             else:
-                row = list(row)
+                row = list(cast(Iterable[Any], row))
+        elif not row:
+            # This is what `csv.reader` makes of a blank line.
+            continue
         if len(row) != len(columns):
             raise Refused(f"row {number} has {len(row)} fields, but the columns are {list(columns)}")
         if not PLAIN.issuperset(map(type, row)):
@@ -79,11 +82,20 @@ def _checked(rows: Iterable[Any], columns: Sequence[str], ids: Collection[str]) 
         yield row
 
 
+def _names(row: Any) -> tuple[Any, ...]:
+    """What a named tuple, a numpy record or a mapping calls its fields."""
+    names = getattr(row, "_fields", None) or getattr(getattr(row, "dtype", None), "names", None)
+    return tuple(names or getattr(row, "keys", tuple)())
+
+
 def _keys(names: Sequence[Any], columns: Sequence[str], is_mapping: bool) -> Sequence[Any]:
     """Where a row with those `names` has each column: under which keys, or else at which places."""
     if is_mapping:
         return [names[place] for place in places(names, columns)]
     wanted, found = [name.lower() for name in columns], [str(name).strip().lower() for name in names]
+    # pandas puts a frame's index first, unasked. It is a column only if all the others are there by name.
+    if found[0] == "index" and found[1:] != wanted[1:]:
+        return places(names, columns)
     # A named tuple can have no field `from`. So its order counts, unless its names contradict that.
     if len(found) == len(wanted) and all(it == own or it not in wanted for it, own in zip(found, wanted, strict=True)):
         return range(len(names))

@@ -5,7 +5,9 @@ So it is remembered from before its first row is read, until a call succeeds.
 """
 
 import weakref
-from collections.abc import Sized
+from collections import deque
+from collections.abc import Iterator, Sized
+from contextlib import suppress
 from dataclasses import dataclass
 
 from ._rows import Content
@@ -57,6 +59,17 @@ def begin(rows: object, input: str, is_carried: bool) -> Reading:
         reading.input, reading.unsent = input, None
     reading.is_finished, reading.is_carried = False, is_carried
     return reading
+
+
+def note_refusal(rows: object) -> None:
+    """The rows are refused. A database's cursor is read to its end, so any that it gives later are a new query's."""
+    let_rows_go(rows)
+    reading = _readings.get(id(rows))
+    if reading and not reading.is_finished and isinstance(rows, Iterator) and hasattr(rows, "execute"):
+        # If it fails, it stays known as half read, and the refusal says more than that failure.
+        with suppress(Exception):
+            deque(rows, maxlen=0)
+            reading.is_finished = reading.had_rows = True
 
 
 def let_rows_go(rows: object) -> None:

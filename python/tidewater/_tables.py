@@ -50,6 +50,8 @@ def _plain(column: Any) -> Any:
         return pyarrow.chunked_array(
             _plain(chunk.dictionary).take(chunk.indices) for chunk in column.chunks
         )
+    if getattr(kind, "extension_name", None) == "arrow.uuid":
+        return pyarrow.array([it and str(it) for it in column.to_pylist()], pyarrow.large_string())
     if pyarrow.types.is_decimal(kind):
         try:
             return column.cast(pyarrow.decimal128(38, 0)).cast(pyarrow.large_string())

@@ -7,6 +7,7 @@ Anything can be turned into text, and a cluster with text ids takes any text for
 import operator
 from collections.abc import Collection
 from decimal import Decimal
+from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network
 from typing import Any
 from uuid import UUID
 
@@ -18,7 +19,7 @@ def as_id(value: Any) -> int | str:
         return str.__str__(value)
     if hasattr(value, "__index__") and not isinstance(value, bool):
         return operator.index(value)
-    if isinstance(value, UUID):
+    if isinstance(value, (UUID, IPv4Address, IPv6Address, IPv4Network, IPv6Network)):
         return str(value)
     if isinstance(value, Decimal) and value.is_finite() and value == int(value):
         return int(value)
