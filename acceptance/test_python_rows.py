@@ -154,6 +154,15 @@ def test_forgotten_pieces_count_only_for_the_table_that_they_were_cut_from(clust
     assert client.links(0, client.wait_for(320).epoch)["sum"].to_pylist() == [1] * 50
 
 
+def test_another_table_under_a_used_id_fails_and_leaves_no_mark(cluster):
+    cluster.client().send(table().slice(0, 30), epoch=0, batch_id=("import", 7))
+    for other in [table().slice(0, 20), table(), table(range(50, 0, -1))]:
+        unknown(cluster.client(), other, epoch=0, batch_id=("import", 7))
+    cluster.client().close(0)
+    heard = cluster.client().wait_for(0)
+    assert (heard.changes, heard.loading) == (30, False)
+
+
 def test_a_pinned_table_is_refused_whole_or_finished_when_its_epoch_closes(cluster):
     client = cluster.client()
     with pytest.raises(tidewater.Refused, match="closed without"):

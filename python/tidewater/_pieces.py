@@ -2,6 +2,7 @@
 
 An empty batch takes the table's id first. The pieces then go in order, from a producer that is
 named for that id. So a second call with the id applies only the pieces that are missing.
+An empty piece comes last, so that a shorter or longer table conflicts with them.
 
 The cluster soon forgets what a piece held, and the second call may have other rows. So each batch that
 is acknowledged is followed by an empty *witness*, whose producer is named for the whole table's bytes.
@@ -40,6 +41,7 @@ class LargeTable:
         self._empty = replace(content, pieces=())
         name = hashlib.sha256(f"{batch_id[0]}/{batch_id[1]}".encode())
         self._producer = f"table-{name.hexdigest()[:32]}"
+        self._mark_name = f"loading-{self._producer}@{batch_id.input}"
         for piece in self._pieces:
             name.update(hashlib.sha256(piece.body).digest())
         self._witness = f"table-{name.hexdigest()[:32]}"
@@ -54,9 +56,22 @@ class LargeTable:
         If `epoch` closes without the first piece, none is sent, and this returns None. If it closes later,
         it says `loading`, and the rest join later epochs, since the first cannot be taken back.
         """
-        joined = None
+        is_own_mark = epoch is not None and not self._is_marked()
         if epoch is not None:
             self._mark(1, f"a table from Python, with the id {self._id[0]}/{self._id[1]}")
+        try:
+            joined = self._send_pieces(epoch)
+        except Rejected as error:
+            # The id has this piece already, so this call has applied none.
+            if is_own_mark and error.code == "batch-conflict":
+                self._mark(2, "")
+            raise
+        # An earlier call with this id may have set it.
+        self._mark(2, "")
+        return joined
+
+    def _send_pieces(self, epoch: int | None) -> int | None:
+        joined = None
         for number, piece in enumerate(self._pieces):
             try:
                 joined = self._step(number + 1, (self._producer, number), epoch, piece)
@@ -64,12 +79,10 @@ class LargeTable:
                 if error.code != "epoch-closed":
                     raise
                 if number == 0:
-                    self._mark(2, "")
                     return None
                 epoch = None
                 joined = self._step(number + 1, (self._producer, number), epoch, piece)
-        # An earlier call with this id may have set it.
-        self._mark(2, "")
+        self._step(len(self._pieces) + 1, (self._producer, len(self._pieces)), None, self._empty)
         return int(self._nodes.request("GET", "/v1/status").json()["announced_epoch"]) if joined is None else joined
 
     def _step(self, step: int, batch_id: tuple[str, int], epoch: int | None, content: Content) -> int | None:
@@ -94,5 +107,9 @@ class LargeTable:
 
     def _mark(self, version: int, value: str) -> None:
         """While this bookmark has a value, the epochs that close say `loading`."""
-        name = f"loading-{self._producer}@{self._id.input}"
-        self._nodes.request("POST", "/v1/bookmarks?" + urlencode({"name": name, "version": version, "value": value}))
+        query = urlencode({"name": self._mark_name, "version": version, "value": value})
+        self._nodes.request("POST", f"/v1/bookmarks?{query}")
+
+    def _is_marked(self) -> bool:
+        query = urlencode({"prefix": self._mark_name})
+        return bool(self._nodes.request("GET", f"/v1/bookmarks?{query}").json()["bookmarks"])
