@@ -124,6 +124,25 @@ def test_no_default_is_given_while_another_column_may_say_otherwise(node):
     assert (node.rows(), node.rows("flags")) == ([(1, 2, 1), (3, 4, 1), (5, 6, 1)], [(1, True)])
 
 
+def test_folders_are_judged_as_the_column_that_they_stand_for(node):
+    table = pa.table({"account": [1, 2, 3], "is_fraud": [1, 0, None], "hour": [0, 1, 2]})
+    for column in "is_fraud", "hour":
+        pq.write_to_dataset(table.select(["account", column]), node.folder / column, partition_cols=[column])
+    for chosen in "*", "0":
+        node.refuse("`--ignore is_fraud`", *node.folder.glob(f"*/is_fraud={chosen}/*"), "--input", "flags")
+    node.load(*node.folder.glob("*/is_fraud=1/*"), "--input", "flags")
+    node.load(*node.folder.glob("*/is_fraud=0/*"), "--input", "flags", "--ignore", "is_fraud")
+    node.load(*node.folder.glob("*/hour=*/*"), "--input", "ignored")
+    assert (len(node.rows("flags")), len(node.rows("ignored"))) == (2, 3)
+
+
+def test_signs_and_missing_values_do_not_hide_a_column_that_says_otherwise(node):
+    node.refuse("`--ignore action`", node.write("a.csv", "from,to,action\n1,2,+\n1,2,-\n"))
+    node.refuse("`--ignore active`", node.write("a.csv", "from,to,active\n1,2,true\n3,4,false\n"))
+    for null in "NA", "NULL", "\\N":
+        node.refuse("`--ignore bad`", node.write("a.csv", f"account,bad\n1,1\n2,{null}\n3,0\n"), "--input", "flags")
+
+
 def test_csv_that_may_have_been_cut_off_needs_the_users_word(node):
     node.refuse("cut off", "-", pipe=gzip.compress(b"from,to\n1,2\n"))
     node.refuse("cut off", node.write("a.csv", "from,to,until\n1,2,2999-01-01T00:00:00"), "--input", "sightings")
@@ -168,3 +187,12 @@ def test_tabs_and_padding_do_not_become_part_of_text_ids(text_node):
     for text in " account, value\n dan, true\n", "account | value\ndan | true\n":
         text_node.refuse("may be padding", text_node.write("a.csv", text), "--input", "flags")
     assert text_node.rows("flags") == [("ann", True), ("bob", True), ("cy", True)]
+
+
+def test_no_separator_becomes_part_of_an_id_under_a_header_of_one_name(text_node):
+    for text in "account\nann,\n", "account\nauth0|7\n", "account;\nbob;\n", "account,\nc;d\n":
+        text_node.load(text_node.write("a.csv", text), "--input", "flags")
+    for row in "di,bad", "di;bad", "di\tbad", "di|":
+        cause = "must have 1 fields" if "," in row else "may hold a separator"
+        text_node.refuse(cause, text_node.write("a.csv", f"account\ncy\n{row}\n"), "--input", "flags")
+    assert [row[0] for row in text_node.rows("flags")] == ["ann", "auth0|7", "bob", "c;d"]

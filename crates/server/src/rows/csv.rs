@@ -168,6 +168,10 @@ impl CsvRow {
             if record.len() > MAX_COLUMNS {
                 return Err(Malformed::new(format!("the header has over {MAX_COLUMNS} columns")));
             }
+            // A header of one name shows no separator, and then it is the comma.
+            if separator == b'\t' && record.len() == 1 {
+                continue;
+            }
             is_split |= record.len() > 1;
             let names = Vec::from_iter((0..record.len()).map(|at| record.field(at)));
             let Some(header) = wanted.find_if_all(&names)? else { continue };

@@ -4,7 +4,8 @@
 //! place. So the value is taken from a folder such as `delta=-1`, where a partitioned table keeps it,
 //! and a file is refused if an ignored column seems to *stand in* for the missing one.
 
-use std::path::{Component, Path};
+use std::ffi::OsStr;
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Error, Result, anyhow, ensure};
 
@@ -13,6 +14,8 @@ use crate::rows::{Header, Value, Wanted, WantedColumn};
 pub const DELTA: &str = "delta";
 /// What an export has in its place.
 pub const SUM: &str = "sum";
+/// How tools write that a value is missing.
+const NULLS: &str = r"na n/a #n/a <na> nan null none \N __HIVE_DEFAULT_PARTITION__";
 
 /// A column that a file may lack. The lists are words with spaces between them.
 struct Optional {
@@ -30,16 +33,16 @@ static OPTIONAL: [Optional; 2] = [
         column: DELTA,
         default: "1",
         names: "delta deltas sum diff sign op operation change changetype deleted deletedat removed \
-                removedat",
+                removedat active",
         same: "1 +1 + i c r u add added insert inserted create created update updated link linked",
-        opposite: "-1 d del delete deleted remove removed unlink unlinked",
+        opposite: "-1 - d del delete deleted remove removed unlink unlinked",
     },
     Optional {
         column: "value",
         default: "true",
         names: "value values flag flagged ignored cleared clearedat label verdict deleted deletedat",
-        same: "1 true t yes y fraud flagged confirmed",
-        opposite: "0 -1 false no n f legit legitimate cleared",
+        same: "1 + true t yes y fraud flagged confirmed",
+        opposite: "0 -1 - false no n f legit legitimate cleared",
     },
 ];
 
@@ -51,9 +54,16 @@ pub fn has_default(column: &str) -> bool {
 pub struct Defaults {
     /// For each of the input's columns that it may lack: its rules, and the values that folders give it.
     columns: Vec<Option<(&'static Optional, Vec<String>)>>,
-    /// The names and values of its other folders.
-    folders: Vec<(String, String)>,
+    /// Its other folders.
+    folders: Vec<Partition>,
     dismissed: Vec<String>,
+}
+
+/// A folder `NAME=VALUE`. It is a column of its table, whose other values are in the folders beside it.
+struct Partition {
+    name: String,
+    value: String,
+    parent: PathBuf,
 }
 
 /// The ignored columns that, by their values so far, may stand in for a missing one.
@@ -74,8 +84,8 @@ impl Defaults {
         let mut folders = partitions(path);
         let of_column = |(column, wanted): (&&str, &WantedColumn)| {
             let optional = OPTIONAL.iter().find(|it| it.column == *column)?;
-            let own = folders.extract_if(.., |(name, _)| is_among(&wanted.names, name));
-            Some((optional, own.map(|it| it.1).collect()))
+            let own = folders.extract_if(.., |it| is_among(&wanted.names, &it.name));
+            Some((optional, own.map(|it| it.value).collect()))
         };
         let columns = columns.iter().zip(&wanted.columns).map(of_column).collect();
         Self { columns, folders, dismissed: dismissed.into() }
@@ -103,11 +113,11 @@ impl Defaults {
             }
             let stand_in =
                 |at, name: &str| StandIn { at, name: name.into(), missing, has_opposite: false };
-            for (name, value) in self.folders.iter().filter(|it| !is_among(&self.dismissed, &it.0))
-            {
-                // One short value says little: `hour=0` is no verdict.
-                let is_opposite = value.len() > 1 && has_word(missing.opposite, value.as_bytes());
-                ensure!(!is_opposite && !missing.may_be_called(name), stand_in(0, name).refusal());
+            for folder in self.folders.iter().filter(|it| !is_among(&self.dismissed, &it.name)) {
+                let mut column = stand_in(0, &folder.name);
+                let is_doubt =
+                    missing.may_be_called(&folder.name) || folder.contradicts(&mut column);
+                ensure!(!is_doubt, column.refusal());
             }
             for (at, name) in header.names.iter().enumerate() {
                 let is_ignored = !name.is_empty() && !header.positions.contains(&Some(at));
@@ -118,6 +128,22 @@ impl Defaults {
             }
         }
         Ok(StandIns(stand_ins))
+    }
+}
+
+impl Partition {
+    /// Whether it seems to give its rows the opposite of the default.
+    fn contradicts(&self, column: &mut StandIn) -> bool {
+        if !column.fits(Value::Text(self.value.as_bytes())) || !column.has_opposite {
+            return false;
+        }
+        // One character says little: `hour=0` is no verdict, as `hour=2` beside it shows.
+        self.value.len() > 1
+            || self.parent.read_dir().into_iter().flatten().flatten().all(|beside| {
+                name_and_value(&beside.file_name()).is_none_or(|(name, value)| {
+                    name != self.name || column.fits(Value::Text(value.as_bytes()))
+                })
+            })
     }
 }
 
@@ -155,7 +181,7 @@ impl StandIn {
             Value::Null => b"",
         };
         let word = word.strip_suffix(b".0").unwrap_or(word);
-        if word.is_empty() || has_word(self.missing.same, word) {
+        if word.is_empty() || has_word(self.missing.same, word) || has_word(NULLS, word) {
             return true;
         }
         self.has_opposite = has_word(self.missing.opposite, word);
@@ -181,10 +207,17 @@ fn is_among(names: &[String], name: &str) -> bool {
 }
 
 /// The folders `NAME=VALUE` that the file lies in, both as it was named and behind any links.
-fn partitions(path: &Path) -> Vec<(String, String)> {
+fn partitions(path: &Path) -> Vec<Partition> {
     let is_direct = !path.components().any(|it| it == Component::ParentDir);
     let paths = [std::path::absolute(path).ok().filter(|_| is_direct), path.canonicalize().ok()];
-    let folders = paths.iter().flatten().filter_map(|it| it.parent()).flatten();
-    let pairs = folders.filter_map(|it| it.to_str()?.split_once('='));
-    pairs.map(|(name, value)| (name.into(), value.into())).collect()
+    let folders = paths.iter().flatten().flat_map(|it| it.ancestors().skip(1));
+    let partition = |folder: &Path| {
+        let (name, value) = name_and_value(folder.file_name()?)?;
+        Some(Partition { name: name.into(), value: value.into(), parent: folder.parent()?.into() })
+    };
+    folders.filter_map(partition).collect()
+}
+
+fn name_and_value(folder: &OsStr) -> Option<(&str, &str)> {
+    folder.to_str()?.split_once('=')
 }

@@ -72,6 +72,7 @@ fn read_csv(file: impl Read, wanted: &Wanted, each: &mut impl EachRow) -> Result
                 let row = reader.row();
                 refuse_stray_line(row)?;
                 refuse_padded_text(row, each)?;
+                refuse_other_separator(row, each)?;
                 each.stand_ins().retain(|it| it.fits(Value::Text(row.field(it.at))));
                 begins_with_text.get_or_insert_with(|| may_go_on(row, 0, "x", each));
                 // A number or a text may have lost a digit, and a time its zone.
@@ -104,6 +105,20 @@ fn refuse_padded_text(row: &CsvRow, each: &impl EachRow) -> Result<()> {
             row.field(at).escape_ascii()
         );
     }
+    Ok(())
+}
+
+/// A header of one name is taken to mean commas. Another separator would become part of the text.
+/// A bar within the text is no sign of one, since ids such as `auth0|7` are common.
+fn refuse_other_separator(row: &CsvRow, each: &impl EachRow) -> Result<()> {
+    let has_one = |text: &[u8]| text.iter().any(|it| b"\t;".contains(it)) || text.ends_with(b"|");
+    ensure!(
+        row.header().names.len() > 1 || !has_one(row.field(0)) || !may_go_on(row, 0, "x", each),
+        "line {}: `{}` may hold a separator that the header lacks; end the header with that \
+         separator, or with a comma if this is all one text",
+        row.line(),
+        row.field(0).escape_ascii()
+    );
     Ok(())
 }
 
