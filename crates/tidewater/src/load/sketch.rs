@@ -60,7 +60,8 @@ impl Sketch {
         self.counts.keys().copied()
     }
 
-    /// Whether over half of the rows of one are in the other, about as often.
+    /// Whether over half of the rows of one are in the other about as often, or all of them at least
+    /// as often.
     pub fn is_like(&self, other: &Self) -> bool {
         let known = ..=self.bound.unwrap_or(u64::MAX).min(other.bound.unwrap_or(u64::MAX));
         let is_shared = |&(hash, &count): &(&u64, &u16)| {
@@ -68,6 +69,11 @@ impl Sketch {
         };
         let shared = self.counts.range(known).filter(is_shared).count();
         let [ours, theirs] = [self, other].map(|it| it.counts.range(known).count());
+        let is_within = |part: &Self, whole: &Self| {
+            part.counts.range(known).all(|(hash, count)| whole.counts.get(hash) >= Some(count))
+        };
+        let is_contained = is_within(self, other) || is_within(other, self);
+        let shared = if is_contained { ours.min(theirs) } else { shared };
         2 * shared > ours.min(theirs) && (shared >= TELLING || 2 * shared >= ours.max(theirs))
     }
 
@@ -113,6 +119,18 @@ mod tests {
                 assert_eq!(found, are_alike, "{loaded:?} and {new:?} in {scope}");
                 assert!(!sketch("another", new).is_like(&stored));
             }
+        }
+    }
+
+    #[test]
+    fn a_longer_export_of_busy_pairs_is_alike_and_another_days_is_not() {
+        for scope in (0..20).map(|it| it.to_string()) {
+            let payments = |numbers: std::ops::Range<u64>| {
+                sketch(&scope, numbers.map(|it| xxh3_64(&it.to_le_bytes()) % 500))
+            };
+            let stored = payments(0..5000).shortened();
+            assert!(payments(0..7500).is_like(&stored) && payments(0..2500).is_like(&stored));
+            assert!(!payments(5000..10_000).is_like(&stored));
         }
     }
 
