@@ -207,6 +207,17 @@ def test_a_load_closes_no_epoch_that_another_producer_is_filling(node, other):
         elif other == "replay":
             assert node.run("replay", "-", pipe=workload).returncode == 0 and node.client.ring(1, 1).size == 4
         else:
-            node.load("--abandon")
+            assert node.load("--abandon") == "" and bookmarks(node, "workload-unfinished-")
+            node.load("--abandon-replay")
         assert load.wait() == 0
     assert "epoch 2 is final" in node.load(node.write("b.csv", links([7])))
+
+
+def test_a_load_overrides_no_vote_that_waits_for_its_batches(node):
+    node.request("POST", "/v1/epochs/0/close?after=links/feed/1")
+    words = [PROGRAM, "load", node.write("a.csv", links([7])), "--to", node.address]
+    with subprocess.Popen(words, cwd=node.folder, stderr=subprocess.PIPE) as load:
+        assert any(b"waiting for epoch 0 to close" in line for line in load.stderr)
+        node.client.send([(1, 2, 1)], epoch=0, batch_id=("feed", 0))
+        assert load.wait() == 0
+    assert node.client.wait_for(0).changes == 2

@@ -313,6 +313,16 @@ def test_a_workload_is_fed_with_the_rights_to_send_links_and_to_close(start_clus
     assert cluster.client().wait_for(2, timeout=30).changes > 0
 
 
+def test_a_token_that_may_close_sees_that_a_replay_is_unfinished(cluster):
+    names = ["workload-part-0@links", "workload-unfinished-0@links"]
+    for name in names:
+        path = f"/v1/bookmarks?name={name}&version=1&value=x"
+        assert reply(cluster, cluster.token("write"), "POST", path).status == 200
+    for name, close, seen in ("closer", True, names[1:]), ("sender", False, []):
+        token = cluster.client("admin").tokens.add(name, send="flags", close=close)
+        assert [it["name"] for it in cluster.client(token=token).get("/v1/bookmarks")["bookmarks"]] == seen
+
+
 def test_a_sender_of_links_cannot_use_up_the_batch_ids_of_another_inputs_sender(cluster):
     admin = cluster.client("admin")
     links, flags = (cluster.client(token=admin.tokens.add(name, send=name)) for name in ["links", "flags"])

@@ -11,8 +11,7 @@ was announced as final, and the other part could never finish.
 not have voted yet, so each part also keeps a bookmark until it has finished. In either case `load` waits for the close.
 
 **Its cost.** Two more commits for each run of `replay`. After an interrupted replay, loads wait and then fail, until it
-is finished or abandoned. A replay that an earlier release began has no such bookmark until it is run again, and a token
-that may neither read nor send links cannot see it.
+is finished or abandoned. A replay that an earlier release began has no such bookmark until it is run again.
 
 **Not chosen.** A part's existing record does not say whether a lone part has ended.
 

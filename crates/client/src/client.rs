@@ -154,8 +154,20 @@ impl Client {
 
     /// Fails as closing the open epoch would, `at` that time or with none. It closes nothing.
     pub async fn check_close_at(&self, at: Option<&str>) -> Result<(), Error> {
+        self.would_override_vote(at).await.map(drop)
+    }
+
+    /// Whether that close would override a vote that waits for other votes, or for batches. It fails
+    /// as [`check_close_at`](Self::check_close_at) does.
+    pub async fn would_override_vote(&self, at: Option<&str>) -> Result<bool, Error> {
+        #[derive(Deserialize)]
+        struct Closable {
+            /// Release b7f5093d does not say.
+            #[serde(default)]
+            has_waiting_vote: bool,
+        }
         let path = self.with_query("/v1/closing", at.map(|at| ("at", at)).as_slice());
-        self.get(&path).await.map(drop)
+        self.get_json(&path).await.map(|it: Closable| it.has_waiting_vote)
     }
 
     /// The bookmark with this `name`. If there is none, its version is 0 and its value is empty.

@@ -185,6 +185,11 @@ impl State {
         self.epochs.open()
     }
 
+    /// Whether the open epoch has a vote that waits for other votes, or for batches.
+    pub fn has_waiting_vote(&self) -> bool {
+        self.epochs.votes().is_some_and(|votes| !votes.bind_nobody())
+    }
+
     /// Whether every part has voted in the open epoch that it has nothing more to send.
     pub fn are_all_parts_idle(&self) -> bool {
         self.epochs.are_all_parts_idle()

@@ -1,6 +1,7 @@
 //! Bookmarks, in which producers keep their progress for longer than batch ids are remembered.
 //!
-//! A bookmark can hold a hash of rows, so a token that may not read sees only those that it may set.
+//! A bookmark can hold a hash of rows, so a token that may not read sees only those that it may set,
+//! and, if it may close epochs, those that warn against that.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -24,6 +25,9 @@ const LISTED_BYTES: usize = 1 << 10;
 const FEW: usize = 32;
 /// The last so many places are divided among the inputs, so that one's senders cannot take them all.
 const RESERVED: usize = ledger::Bookmark::MAX_COUNT / 10;
+
+/// How the names begin by which a `replay` says that it has epochs to fill. They hold no data.
+const REPLAYING: &str = "workload-unfinished-";
 
 /// A short text that the cluster keeps under a name, until it is replaced.
 #[derive(Clone, Serialize, Deserialize, IntoParams, ToSchema)]
@@ -73,14 +77,18 @@ pub(super) async fn list(
 ) -> Result<Json<Bookmarks>, Problem> {
     api.gateway.refresh().await?;
     let inputs = only_inputs(&api, caller.as_deref()).filter(|_| !may_read(caller.as_deref()));
-    if inputs.as_ref().is_some_and(BTreeSet::is_empty) {
+    let may_close =
+        caller.as_deref().is_none_or(|it| Need::Close.is_met_by(&it.identity.rights, &api.job));
+    if !may_close && inputs.as_ref().is_some_and(BTreeSet::is_empty) {
         return Ok(Json(Bookmarks { bookmarks: Vec::new(), next: None }));
     }
     let first = |count| {
         let (prefix, after, inputs) = (prefix.clone(), after.clone(), inputs.clone());
         api.gateway.events.read(move |node| {
-            let is_shown =
-                |name: &str| inputs.as_ref().is_none_or(|it| it.contains(input_of(name)));
+            let is_shown = |name: &str| {
+                inputs.as_ref().is_none_or(|it| it.contains(input_of(name)))
+                    || (may_close && name.starts_with(REPLAYING))
+            };
             let found = node.ledger().state().bookmarks().list_where(&prefix, &after, is_shown);
             let describe =
                 |ledger::Bookmark { name, version, value }| Bookmark { name, version, value };

@@ -95,6 +95,8 @@ pub(super) struct Time {
 #[derive(Serialize, ToSchema)]
 pub(super) struct Closable {
     epoch: u64,
+    /// Whether it has a vote that waits for other votes, or for the batches named by `after`.
+    has_waiting_vote: bool,
 }
 
 /// Ask whether the open epoch could close at a time
@@ -115,11 +117,12 @@ pub(super) async fn ask(
     api.gateway.refresh().await?;
     let answer = api.gateway.events.read(move |node| {
         let state = node.ledger().state();
-        state.check_close_at(at).map(|()| state.open_epoch().0)
+        let (epoch, has_waiting_vote) = (state.open_epoch().0, state.has_waiting_vote());
+        state.check_close_at(at).map(|()| Closable { epoch, has_waiting_vote })
     });
-    let epoch =
+    let closable =
         answer.await.ok_or_else(Problem::stopping)?.map_err(tidewater_cluster::Failure::Ledger)?;
-    Ok(Json(Closable { epoch }))
+    Ok(Json(closable))
 }
 
 fn parse_at(text: &str, api: &Api) -> Result<CloseAt, Problem> {

@@ -27,7 +27,7 @@ const FIRST_SLICES_IF_EMPTY: u64 = 8;
 #[derive(clap::Args)]
 pub struct Load {
     /// CSV (which may be gzipped), Parquet or Arrow. `-` is standard input
-    #[arg(required_unless_present = "abandon")]
+    #[arg(required_unless_present_any = ["abandon", "abandon_replay"])]
     files: Vec<PathBuf>,
     #[command(flatten)]
     target: Target,
@@ -56,9 +56,12 @@ pub struct Load {
     /// With manual epochs, close them at this time, in RFC 3339, to replay history. `now` ends the replay
     #[arg(long, value_name = "TIME")]
     at: Option<String>,
-    /// End the unfinished loads of these files, or of `--input`, or else all loads and replays. The rows that were sent stay applied
+    /// End the unfinished loads of these files, or of `--input`, or else all loads. The rows that were sent stay applied
     #[arg(long)]
     abandon: bool,
+    /// End a `replay` that has stopped and will never be finished, so that loads close epochs again
+    #[arg(long, conflicts_with_all = ["files", "abandon", "input"])]
+    abandon_replay: bool,
     /// Print JSON lines: one for each file, and then the announcement
     #[arg(long)]
     json: bool,
@@ -70,11 +73,11 @@ impl Load {
             let client = self.target.client()?;
             // Checking can take minutes, which a mistyped address should not cost.
             client.clone().with_stall_timeout(FIRST_CONTACT_TIMEOUT).get("/healthz").await?;
+            if self.abandon_replay {
+                return self.abandon_replays(&client).await;
+            }
             if self.files.is_empty() {
                 let input = self.input.as_deref();
-                if input.is_none() {
-                    self.abandon_replays(&client).await?;
-                }
                 return self.abandon(&client, |mark| input.is_none_or(|it| mark.is_of(it))).await;
             }
             let job = job.for_ids(&ids_of(&client).await?)?;
@@ -184,7 +187,11 @@ impl Load {
         sender.progress.finish_and_clear();
         let rows: u64 = distinct.iter().map(|(_, rows)| rows).sum();
         let Announcement { epoch, digest, loading, .. } = &announcement;
-        let but = if *loading { ", but another load was unfinished" } else { "" };
+        let but = match (loading, marks.is_empty()) {
+            (false, _) => "",
+            (true, false) => ", but another load was unfinished",
+            (true, true) => ", but it closed before this load or another had ended",
+        };
         // A token that may not read is shown no digest.
         let digest = if digest.is_empty() { String::new() } else { format!(": digest {digest}") };
         let mut line = json!(announcement);

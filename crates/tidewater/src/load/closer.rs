@@ -6,6 +6,8 @@ use tokio::time::{Instant, sleep};
 use crate::client::{Bookmark, Client};
 use crate::timing::{LOAD_POLL, WAIT_FOR_OTHERS_CLOSE};
 
+const VOTE_WAITS: &str = "another producer's vote to close it waits for other votes or for batches";
+
 pub struct Closer {
     pub client: Client,
     /// The time at which the epochs close.
@@ -17,10 +19,14 @@ impl Closer {
     pub async fn try_close(&self, epoch: u64) -> Result<Option<&'static str>> {
         if !Self::replays(&self.client).await?.is_empty() {
             return Ok(Some(
-                "a `replay` is unfinished; finish it, or end it with `load --abandon`",
+                "a `replay` is unfinished; finish it, or end it with `load --abandon-replay`",
             ));
         }
-        // A plain close would override other producers' votes. One vote of one is refused beside them.
+        let asked = self.client.would_override_vote(self.at.as_deref()).await;
+        if asked.with_context(|| format!("cannot close epoch {epoch}"))? {
+            return Ok(Some(VOTE_WAITS));
+        }
+        // A vote may have come since. One vote of one is refused beside those of several parts.
         let closed = match &self.at {
             Some(at) => self.client.close_at(epoch, Some((0, 1)), at).await,
             None => self.client.close_part(epoch, 0, 1).await,
@@ -28,7 +34,7 @@ impl Closer {
         let outcome = match closed {
             Err(error) if error.code() == Some("conflict") => {
                 let checked = self.client.check_close_at(self.at.as_deref()).await;
-                checked.map(|()| Some("only some of its producers have voted to close it"))
+                checked.map(|()| Some(VOTE_WAITS))
             }
             closed => closed.map(|()| None),
         };
