@@ -99,6 +99,12 @@ def test_a_copy_that_is_sorted_edited_or_respelled_is_refused(node):
     assert sum(row[2] for row in node.rows()) == 3050
 
 
+def test_a_cumulative_export_of_repeated_pairs_is_refused(node):
+    payments = random.Random(1).choices(range(500), k=7500)
+    node.load(node.write("a.csv", links(reversed(payments[:5000]))))
+    node.refuse("many of the same rows", node.write("b.csv", links(reversed(payments))))
+
+
 def test_another_file_with_the_same_pairs_is_not_skipped(node):
     texts = [f"hour,from,to,delta\n{hour},7,9,{delta}\n" for hour, delta in enumerate([1, -1, 1])]
     hours = [node.write(f"{hour}.csv", text) for hour, text in enumerate(texts)]

@@ -60,20 +60,27 @@ impl Sketch {
         self.counts.keys().copied()
     }
 
-    /// Whether over half of the rows of one are in the other about as often, or all of them at least
-    /// as often.
+    /// Whether over half of the rows of one are in the other, about as often.
     pub fn is_like(&self, other: &Self) -> bool {
-        let known = ..=self.bound.unwrap_or(u64::MAX).min(other.bound.unwrap_or(u64::MAX));
         let is_shared = |&(hash, &count): &(&u64, &u16)| {
             other.counts.get(hash).is_some_and(|&its| its.abs_diff(count) <= its.max(count) / 10)
         };
-        let shared = self.counts.range(known).filter(is_shared).count();
-        let [ours, theirs] = [self, other].map(|it| it.counts.range(known).count());
-        let is_within = |part: &Self, whole: &Self| {
-            part.counts.range(known).all(|(hash, count)| whole.counts.get(hash) >= Some(count))
-        };
-        let is_contained = is_within(self, other) || is_within(other, self);
-        let shared = if is_contained { ours.min(theirs) } else { shared };
+        self.is_most_of_one(other, self.known_to(other).filter(is_shared).count())
+    }
+
+    /// Whether it has every row of `other` at least as often, as a later export of a growing table does.
+    pub fn holds(&self, other: &Self) -> bool {
+        other.known_to(self).all(|(hash, count)| self.counts.get(hash) >= Some(count))
+            && self.is_most_of_one(other, other.known_to(self).count())
+    }
+
+    /// The rows that `other` would have sampled too.
+    fn known_to(&self, other: &Self) -> impl Iterator<Item = (&u64, &u16)> {
+        self.counts.range(..=self.bound.unwrap_or(u64::MAX).min(other.bound.unwrap_or(u64::MAX)))
+    }
+
+    fn is_most_of_one(&self, other: &Self, shared: usize) -> bool {
+        let (ours, theirs) = (self.known_to(other).count(), other.known_to(self).count());
         2 * shared > ours.min(theirs) && (shared >= TELLING || 2 * shared >= ours.max(theirs))
     }
 
@@ -123,14 +130,14 @@ mod tests {
     }
 
     #[test]
-    fn a_longer_export_of_busy_pairs_is_alike_and_another_days_is_not() {
+    fn a_longer_export_of_busy_pairs_holds_the_first_and_another_days_does_not() {
         for scope in (0..20).map(|it| it.to_string()) {
             let payments = |numbers: std::ops::Range<u64>| {
                 sketch(&scope, numbers.map(|it| xxh3_64(&it.to_le_bytes()) % 500))
             };
             let stored = payments(0..5000).shortened();
-            assert!(payments(0..7500).is_like(&stored) && payments(0..2500).is_like(&stored));
-            assert!(!payments(5000..10_000).is_like(&stored));
+            assert!(payments(0..7500).holds(&stored));
+            assert!(!payments(5000..10_000).holds(&stored));
         }
     }
 

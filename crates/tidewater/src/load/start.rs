@@ -148,7 +148,10 @@ impl Start<'_> {
             let begin_alike = family.filter(|it| it.opening.is_like(&file.opening));
             let sharing = file.sketch.hashes().filter_map(|hash| by_hash.get(&hash)).flatten();
             let sharing = BTreeSet::from_iter(sharing).into_iter().map(|&place| &others[place]);
-            let alike = sharing.filter(|it| it.sketch.is_like(&file.sketch));
+            // Among the parts of one table, a large one may well hold every pair of a small one.
+            let outgrows =
+                |it: &Other| earlier.records.contains_key(it.key) && file.sketch.holds(&it.sketch);
+            let alike = sharing.filter(|it| it.sketch.is_like(&file.sketch) || outgrows(it));
             if let Some(version) = begin_alike.chain(alike).find(|it| it.key != file.key) {
                 bail!(
                     "nothing was sent, because {} has many of the same rows as {}, and would apply \
