@@ -41,6 +41,11 @@ impl IdleWindow {
         self.predictor.forecast().map_or(self.last_close + self.last_gap, |it| it.close_at)
     }
 
+    /// The same, going by closes alone. A batch after a silence is no proof that closes have resumed.
+    pub fn close_due_at(&self) -> Duration {
+        self.last_close + self.period()
+    }
+
     pub fn all_announced(&mut self, now: Duration) {
         if self.busy_since.take().is_some() {
             let forecast = self.predictor.forecast();

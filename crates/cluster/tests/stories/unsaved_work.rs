@@ -410,6 +410,23 @@ fn a_load_is_not_left_unsaved_if_the_next_epoch_is_begun_and_left_open() {
 }
 
 #[test]
+fn nor_if_it_is_begun_just_as_the_load_is_announced() {
+    let mut world = with_chores(with_slow_saves);
+    for sequence in 0..60 {
+        let batch = NewBatch { epoch: Some(Epoch(sequence / 12)), ..job::chore(sequence) };
+        world.request(0, |node, now| node.submit(batch, now)).unwrap();
+    }
+    for epoch in Vec::from_iter((0..5).map(|_| world.send_rows(0))) {
+        world.close(0, epoch);
+        world.run_for(Duration::from_millis(400));
+    }
+    world.run_until(|world| backlog(world) == 0);
+    world.send_rows(0);
+    world.run_for(seconds(10));
+    assert_eq!((unsaved(&world), world.generations.len()), (0, 1));
+}
+
+#[test]
 fn nor_if_it_is_begun_during_a_save_that_takes_over_15_s() {
     let mut world = load_while_each_chunk_takes(seconds(6));
     world.send_rows(0);
