@@ -1,6 +1,9 @@
 # Input waits for a replay and then for a save
 
-**Open.** [On 16 machines at scale 0.25](../outside-check-on-machines.md), a partition came 9 s after seven nodes had
+**Fixed.** [Unsaved work now has a limit](unsaved-work-has-no-limit.md). Below it the wait ends within 20 s, and at it
+empty epochs go on.
+
+**How it showed.** [On 16 machines at scale 0.25](../outside-check-on-machines.md), a partition came 9 s after seven nodes had
 returned, while input was waiting for a checkpoint. Input was refused for 34 s more. Later in that run, input went on
 during saves of over 15 s, and the next fault's replay then took 31 s.
 
@@ -13,4 +16,4 @@ further failure before the seal then has up to 15 s more input to replay, which 
 input to be refused, and do not allow a closed epoch to be late. `experiments/input-resumes-sooner.patch` has the code.
 The real fix is a quicker first save.
 
-**Test.** `known_bug_a_slow_replay_and_a_slow_save_add_up_to_over_30_s_without_input`
+**Test.** `a_slow_replay_and_a_slow_save_do_not_add_up_to_30_s_without_a_new_epoch`

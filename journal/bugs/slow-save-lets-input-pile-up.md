@@ -1,6 +1,6 @@
 # Input that goes on during a slow save piles up, and the next wait is for all of it
 
-**Partly fixed.** What is left takes saves of over 15 s, and a failure in the midst of a load.
+**Fixed.** [A limit on all unsaved work](unsaved-work-has-no-limit.md) has replaced this fix, and mends what it left.
 
 **How it showed.** In a story, a producer sent epochs of 4 s each as fast as they were taken. With saves of 18 s, its
 input was refused for 44 s at a stretch, with no fault at all.
@@ -20,10 +20,10 @@ The test is `input_that_goes_on_during_a_slow_save_does_not_wait_over_30_s_for_t
 
 **Cost.** More refusals, each of them shorter. A wait also grows with the size of one epoch.
 
-**What is left.** What is computed during a save is unsaved until the next, so with such saves a failure in the midst of
+**What it left.** What is computed during a save is unsaved until the next, so with such saves a failure in the midst of
 a load can still repeat over 30 s of work, and `status` warns of it. With saves of 20 s, a follower was killed after
 each of eight epochs in turn: recovery took 19 to 39 s, and over 30 s three times. With saves of 8 s it took 15 s at
 most. To hold input until the seal would only trade that for a refusal as long as the save, and for ever if that hangs.
-The test is `known_bug_a_failure_during_a_load_repeats_over_30_s_of_work_if_a_save_takes_20_s`.
+The test is `a_failure_during_a_load_repeats_under_30_s_of_work_though_a_save_takes_20_s`.
 
 **What failed.** With 10 s in place of 5, a wait still took 32 s.

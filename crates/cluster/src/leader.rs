@@ -18,14 +18,14 @@ mod tenure;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_ledger::NodeId;
+use tidewater_ledger::{GenerationRecord, NodeId};
 
 use self::pending_change::PendingChange;
 use self::proposal::Proposal;
 use self::situation::Situation;
 use self::tenure::Tenure;
 use crate::announce::Announcer;
-use crate::checkpoint::{Scheduler, Trimming, UnsavedWork};
+use crate::checkpoint::{Pace, Scheduler, Trimming, UnsavedWork};
 use crate::context::{Context, Waiter};
 use crate::health::{FailureDetector, FlapDamping, Monitor, Stragglers};
 use crate::overlay::Neighbourhood;
@@ -144,6 +144,16 @@ impl Leader {
         if let Some(proposal) = proposal {
             self.is_proposing = true;
             cx.request(Waiter::Leader, |ledger, now| proposal.submit(ledger, now));
+        }
+    }
+
+    pub fn pace_of(&self, record: &GenerationRecord, workers: u32) -> Pace {
+        let members = record.members.iter().filter_map(|it| self.detector.heartbeat(it.node));
+        let percents =
+            members.map(|it| it.signals.load_percent as f64 * f64::from(it.signals.workers));
+        Pace {
+            load: (percents.sum::<f64>() / 100.0 / f64::from(workers)).min(1.0),
+            bytes_per_second: self.detector.bytes_per_second(),
         }
     }
 

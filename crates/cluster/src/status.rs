@@ -163,7 +163,7 @@ impl Status {
             }),
             checkpointing: state.pending_checkpoint().map(|pending| pending.cut().epoch),
             cannot_checkpoint: news.cannot_checkpoint,
-            has_too_much_unsaved: unsaved.is_unbounded(),
+            has_too_much_unsaved: unsaved.is_saved_too_slowly(),
             quarantined: news.quarantined.clone(),
             bottlenecks: news.bottlenecks.clone(),
             holding_back,

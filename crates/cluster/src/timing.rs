@@ -127,11 +127,16 @@ pub(crate) const LONGEST_UNSAVED: Duration = seconds(10);
 pub(crate) const OFFER_LAPSES_AFTER: Duration = seconds(5);
 /// How long too much work stays unsaved for want of a close, before a replay is spent to save it.
 pub(crate) const STRANDED_AFTER: Duration = seconds(60);
-/// How long input waits for a save. With few nodes left, one can take minutes.
+/// How long input waits for a save, while a recovery has time to spare. One can take minutes.
 pub(crate) const WAIT_FOR_SAVE: Duration = seconds(15);
-/// How far input may then run ahead of the workers. The next wait is for that, a few more epochs and a
-/// save, and should end within a recovery's time.
-pub(crate) const LONGEST_BACKLOG: Duration = seconds(5);
+/// The same, with the replay or the backlog that comes before the save.
+pub(crate) const WAIT_FOR_REPLAY_AND_SAVE: Duration = seconds(20);
+/// What a recovery has for its restore and its replay, once the failure has been noticed.
+pub(crate) const RESTORE_AND_REPLAY: Duration = seconds(25);
+/// The most of that to be set aside for the restore. It is judged by saves, which go more gently.
+pub(crate) const LONGEST_RESTORE: Duration = seconds(10);
+/// How often the timer closes an empty epoch while input waits for nothing but a save.
+pub(crate) const CLOSE_WHILE_SAVING: Duration = seconds(5);
 
 // Health.
 

@@ -99,6 +99,15 @@ pub(super) fn transfer_time(bytes: f64, bytes_per_second: Option<u64>) -> Durati
     bytes_per_second.map_or(Duration::ZERO, |rate| Duration::from_secs_f64(bytes / rate as f64))
 }
 
+/// How long the members of a generation would take to fetch the checkpoint.
+pub(super) fn restore_time(
+    cx: &Context,
+    record: &GenerationRecord,
+    bytes_per_second: Option<u64>,
+) -> Duration {
+    transfer_time(saved_bytes(cx) as f64 / record.members.len() as f64, bytes_per_second)
+}
+
 /// About how long the successor of a generation would take to restore and catch up.
 pub(crate) fn recovery_time(
     cx: &Context,
@@ -106,8 +115,7 @@ pub(crate) fn recovery_time(
     record: &GenerationRecord,
     bytes_per_second: Option<u64>,
 ) -> Duration {
-    let restore =
-        transfer_time(saved_bytes(cx) as f64 / record.members.len() as f64, bytes_per_second);
+    let restore = restore_time(cx, record, bytes_per_second);
     // If no epoch was ever on time, the estimate has the straggler in it, and must not grow for ever.
     let timed = announcer.timely_cost_since_checkpoint(cx).min(LONG_REPLAY);
     restore + timed.max(untimed_replay_time(cx))

@@ -9,6 +9,7 @@ mod budget;
 pub(crate) mod cost;
 mod increments;
 mod load_order;
+mod recovery_cost;
 mod restorer;
 mod saver;
 mod schedule;
@@ -20,6 +21,7 @@ mod trimming;
 mod unsaved;
 
 pub(crate) use self::budget::Budget;
+pub(crate) use self::recovery_cost::Pace;
 pub(crate) use self::restorer::Restorer;
 pub(crate) use self::saver::Saver;
 pub(crate) use self::schedule::{Demand, Save, Scheduler};

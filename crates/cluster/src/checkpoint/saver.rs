@@ -18,8 +18,8 @@ use crate::context::{Context, Waiter};
 use crate::driver::{EngineHandle, Work};
 use crate::protocol::summary;
 use crate::timing::{
-    BULK_LOAD_SAVE_TIMEOUT, LONG_REPLAY, LONGEST_QUEUE, MADE_UP_AT_MOST, REPEAT_EVERY, RETRY_CHUNK,
-    SAVE_SLACK, SHORTEST_QUEUE,
+    BULK_LOAD_SAVE_TIMEOUT, LONG_REPLAY, LONGEST_QUEUE, MADE_UP_AT_MOST, PAUSE, REPEAT_EVERY,
+    RETRY_CHUNK, SAVE_DEADLINE, SAVE_SLACK, SHORTEST_QUEUE,
 };
 
 /// The budget is spent in this many chunks, so that one is packed while the others are sent.
@@ -98,6 +98,9 @@ pub(crate) struct Saver {
     unsaved: VecDeque<(WorkerId, u32)>,
     /// Whether a task is taking a chunk from the first of them.
     is_taking: bool,
+    /// For how long it has been, with no busy worker to wait for, and when that was counted.
+    taking_for: Duration,
+    advanced_at: Duration,
     /// Small chunks that wait for others to share their blob, and the size at which they stop waiting.
     gathered: Vec<NewChunk>,
     blob_bytes: usize,
@@ -143,6 +146,8 @@ impl Saver {
             frees_room: false,
             unsaved: workers.iter().map(|&worker| (worker, 0)).collect(),
             is_taking: false,
+            taking_for: Duration::ZERO,
+            advanced_at: cx.now,
             gathered: Vec::new(),
             blob_bytes: 0,
             storing: BTreeMap::new(),
@@ -208,7 +213,8 @@ impl Saver {
         let timeout = cx.config.ledger.request_timeout + cx.ledger.backoff();
         let timeouts =
             if self.frees_room { TIMEOUTS_UNTIL_STUCK_ON_FULL_DISKS } else { TIMEOUTS_UNTIL_STUCK };
-        !self.is_idle() && cx.now > self.progressed_at + timeouts * timeout
+        let cannot_take = self.is_hurried && self.taking_for > SAVE_DEADLINE;
+        cannot_take || (!self.is_idle() && cx.now > self.progressed_at + timeouts * timeout)
     }
 
     fn is_idle(&self) -> bool {
@@ -231,6 +237,10 @@ impl Saver {
                 cx.config.ledger.request_timeout + cx.config.ledger.election_timeout,
             );
             self.progressed_at = self.progressed_at.max(sure_at);
+        }
+        let elapsed = cx.now - std::mem::replace(&mut self.advanced_at, cx.now);
+        if self.is_taking && handle.engine.busy_workers() == 0 {
+            self.taking_for += elapsed.min(PAUSE);
         }
         self.is_giving_up |= self.timeout.is_some_and(|it| cx.now > self.progressed_at + it);
         let idle =
@@ -275,7 +285,7 @@ impl Saver {
 
     /// A task has taken a chunk from `worker`, or has failed to.
     pub fn taken(&mut self, cx: &mut Context, worker: WorkerId, saved: Saved) {
-        self.is_taking = false;
+        (self.is_taking, self.taking_for) = (false, Duration::ZERO);
         match saved {
             Saved::NotYet => self.not_before = cx.now + cx.timings.tick / 5,
             Saved::Abandoned => self.is_giving_up = true,

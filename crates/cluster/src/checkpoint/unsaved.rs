@@ -1,27 +1,33 @@
 //! Bounds the work that a failure would repeat, which is every epoch since the checkpoint.
 //!
-//! A cluster that keeps up is left to the schedule of checkpoints. One that is *behind*, because it is
-//! replaying or its epochs close faster than it computes them, can outrun any schedule. So once too
-//! much of that work is unsaved, the checkpoint is hurried, and input waits for it.
+//! All of that work has a *limit*, which is what a bare majority could [repeat in time](RecoveryCost).
+//! Near the limit the checkpoint is hurried. **At the limit input waits for it, however long it takes.**
+//!
+//! A cluster that is *behind*, because it is replaying or its epochs close faster than it computes them,
+//! would always be at the limit. So its input waits early, for a save that ends in good time.
 //!
 //! **Input waits only for a checkpoint whose epoch has closed.** That needs no batch and no close, so
-//! the wait cannot be what keeps it from ending. And if it does not end in good time, input goes on,
-//! as fast as it is computed.
+//! the wait cannot be what keeps it from ending.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_ledger::{Availability, Cut};
+use tidewater_ledger::{Availability, Cut, GenerationRecord};
 use tidewater_progress::{Epoch, Generation};
 
 use super::cost::is_haste_futile;
+use super::recovery_cost::{Pace, RecoveryCost, Took};
 use super::speed::Speed;
 use crate::announce::Announcer;
 use crate::context::Context;
 use crate::placement::{Plan, first_epoch};
 use crate::timing::{
-    LONGEST_BACKLOG, LONGEST_UNSAVED, STRANDED_AFTER, USUAL_PERIOD, WAIT_FOR_SAVE,
+    CLOSE_WHILE_SAVING, LONGEST_UNSAVED, PAUSE, STRANDED_AFTER, USUAL_PERIOD,
+    WAIT_FOR_REPLAY_AND_SAVE, WAIT_FOR_SAVE,
 };
+
+/// The share of the limit from which the checkpoint is hurried.
+const NEAR_THE_LIMIT: f64 = 0.75;
 
 #[derive(Default)]
 pub(crate) struct UnsavedWork {
@@ -32,7 +38,12 @@ pub(crate) struct UnsavedWork {
     unrecorded: Epoch,
     open: (Epoch, Duration),
     /// What each computed epoch took, if that was long or the cluster was behind with it.
-    slow: BTreeMap<Epoch, Took>,
+    slow: BTreeMap<Epoch, Slow>,
+    cost: RecoveryCost,
+    /// The unsaved work as a share of its limit, while there is a checkpoint that needs no close.
+    share_of_limit: f64,
+    followed_at: Duration,
+    paced_at: Duration,
     wait: Wait,
     /// The last time that a closed epoch was being computed or saved.
     busy_at: Duration,
@@ -48,6 +59,8 @@ struct Front {
     arrival: Arrival,
     /// Whether its time includes a restore, and so says nothing of the epoch.
     follows_restore: bool,
+    /// For how long the workers have been busy with it.
+    busy: Duration,
 }
 
 /// How the front came to its epoch.
@@ -62,7 +75,7 @@ enum Arrival {
     Unknown,
 }
 
-struct Took {
+struct Slow {
     time: Duration,
     was_behind: bool,
 }
@@ -76,8 +89,25 @@ struct Wait {
     is_too_much: bool,
     /// A hurried checkpoint has failed, or has taken too long.
     is_in_vain: bool,
-    /// The hurried checkpoint, and since when its epoch has been computed.
-    saving: Option<(Cut, Duration)>,
+    saving: Option<Saving>,
+}
+
+/// The checkpoint whose epoch has closed.
+struct Saving {
+    cut: Cut,
+    /// Since when its epoch has been computed, and since when it has been hurried.
+    computed_at: Option<Duration>,
+    hurried_at: Option<Duration>,
+}
+
+impl Saving {
+    fn is_overdue(&self, cx: &Context) -> bool {
+        self.computed_at.zip(self.hurried_at).is_some_and(|(computed_at, hurried_at)| {
+            let end = (computed_at.max(hurried_at) + WAIT_FOR_SAVE)
+                .min(hurried_at + WAIT_FOR_REPLAY_AND_SAVE);
+            cx.now > end + cx.ledger.backoff()
+        })
+    }
 }
 
 impl UnsavedWork {
@@ -86,10 +116,12 @@ impl UnsavedWork {
         if self.wait.first != first {
             self.wait = Wait { first, ..Wait::default() };
             self.slow = self.slow.split_off(&first);
+            self.cost.retain(|epoch| epoch >= first);
         }
         if self.open.0 != open {
             self.open = (open, cx.now);
         }
+        self.leave_out_stalls(cx);
         self.follow_front(cx, announcer);
         self.follow_save(cx);
         let is_computed = self.front.as_ref().is_some_and(|front| front.epoch >= open);
@@ -103,7 +135,42 @@ impl UnsavedWork {
                 self.slow.values().map(|it| it.time).sum::<Duration>() > LONGEST_UNSAVED;
         }
         self.wait.is_hurried |= self.wait.is_too_much;
-        self.wait.is_in_vain |= self.is_hurried() && is_haste_futile(cx);
+        self.wait.is_in_vain |= self.wait.is_hurried && is_haste_futile(cx);
+        self.share_of_limit = self.find_share_of_limit(cx, announcer).unwrap_or(0.0);
+    }
+
+    /// Takes what the leader hears of a generation, at each of its ticks.
+    pub fn follow_pace(&mut self, cx: &Context, pace_of: impl Fn(&GenerationRecord) -> Pace) {
+        let elapsed = (cx.now - std::mem::replace(&mut self.paced_at, cx.now)).min(PAUSE);
+        if let Some(front) = &mut self.front
+            && let Some(pace) = cx.generation(front.generation).map(pace_of)
+        {
+            front.busy += elapsed.mul_f64(pace.load);
+            self.cost.bytes_per_second = pace.bytes_per_second;
+        }
+    }
+
+    fn find_share_of_limit(&self, cx: &Context, announcer: &Announcer) -> Option<f64> {
+        cx.state().checkpoints().closed_cut()?;
+        let front = self.front.as_ref().filter(|it| it.arrival != Arrival::Unknown)?;
+        let coming = self.coming(cx);
+        // To refuse input would not make a lone epoch any smaller.
+        if self.wait.first.next() == self.open.0 && coming <= USUAL_PERIOD {
+            return None;
+        }
+        let uncomputed = self.speed.time_for(cx, front.epoch..self.open.0) + coming;
+        let work = (self.cost.work(cx) + uncomputed).max(work_behind_the_saver(cx, announcer));
+        Some(work.div_duration_f64(self.cost.limit(cx, cx.generation(front.generation)?)))
+    }
+
+    /// No replay would repeat the time for which this node was paused, or had no majority.
+    fn leave_out_stalls(&mut self, cx: &Context) {
+        let elapsed = cx.now - std::mem::replace(&mut self.followed_at, cx.now);
+        if let Some(since) = self.front.as_mut().and_then(|front| front.since.as_mut())
+            && (elapsed > PAUSE || cx.ledger.availability() != Availability::Ready)
+        {
+            *since += elapsed;
+        }
     }
 
     fn follow_front(&mut self, cx: &Context, announcer: &Announcer) {
@@ -118,6 +185,7 @@ impl UnsavedWork {
         let Some(mut front) = self.front.take().filter(|it| cx.generation(it.generation).is_some())
         else {
             self.slow.split_off(&heard);
+            self.cost.retain(|epoch| epoch < heard);
             self.wait.is_too_much |= first_epoch(record) == state.first_epoch()
                 && Plan::of(record).has_too_much_to_replay;
             let follows_restore = record.base.is_some() && heard == first_epoch(record);
@@ -127,7 +195,14 @@ impl UnsavedWork {
                 Some(_) if has_followed => Arrival::Behind,
                 Some(_) => Arrival::Unknown,
             };
-            self.front = Some(Front { generation, epoch: heard, since, arrival, follows_restore });
+            self.front = Some(Front {
+                generation,
+                epoch: heard,
+                since,
+                arrival,
+                follows_restore,
+                busy: Duration::ZERO,
+            });
             return;
         };
         // A member's news may be lost, but only a running generation has an epoch recorded.
@@ -139,8 +214,14 @@ impl UnsavedWork {
                 Some(at) if cx.now <= at + USUAL_PERIOD => Arrival::Overlapping,
                 _ => Arrival::Behind,
             };
-            front =
-                Front { generation, epoch: reached, since: None, arrival, follows_restore: false };
+            front = Front {
+                generation,
+                epoch: reached,
+                since: None,
+                arrival,
+                follows_restore: false,
+                busy: Duration::ZERO,
+            };
         }
         front.since = front.since.or((front.epoch < open).then_some(cx.now));
         self.front = Some(front);
@@ -159,9 +240,13 @@ impl UnsavedWork {
             }
             None => self.speed.time_for(cx, epochs),
         };
+        // Short epochs that overlap leave no gaps, however light they are. A replay waits for no close.
+        let is_paced_by_closes = front.arrival == Arrival::Overlapping && time <= USUAL_PERIOD / 2;
+        let after_close = if is_paced_by_closes { time / 2 } else { time };
+        self.cost.computed(Epoch(end.0 - 1), Took { after_close, busy: front.busy });
         if front.arrival != Arrival::InTime || time > USUAL_PERIOD {
             let was_behind = front.arrival == Arrival::Behind;
-            self.slow.insert(Epoch(end.0 - 1), Took { time, was_behind });
+            self.slow.insert(Epoch(end.0 - 1), Slow { time, was_behind });
         }
     }
 
@@ -171,29 +256,37 @@ impl UnsavedWork {
             self.front.as_ref().is_some_and(is_past)
         };
         let (wait, cut) = (&mut self.wait, cx.state().checkpoints().closed_cut());
-        let ended = wait.saving.take_if(|(saving, _)| Some(*saving) != cut);
+        let ended = wait.saving.take_if(|it| Some(it.cut) != cut);
+        let tried = ended.filter(|it| it.computed_at.and(it.hurried_at).is_some());
         wait.is_in_vain |=
-            cut.is_none() && ended.is_some_and(|(it, _)| cx.generation(it.generation).is_some());
+            cut.is_none() && tried.is_some_and(|it| cx.generation(it.cut.generation).is_some());
         let is_ready = cx.ledger.availability() == Availability::Ready;
-        if let Some(cut) = cut.filter(|cut| is_ready && wait.is_hurried && is_computed(cut)) {
-            let (_, since) = *wait.saving.get_or_insert((cut, cx.now));
-            wait.is_in_vain |= cx.now > since + WAIT_FOR_SAVE + cx.ledger.backoff();
+        if let Some(cut) = cut.filter(|_| is_ready) {
+            let saving =
+                wait.saving.get_or_insert(Saving { cut, computed_at: None, hurried_at: None });
+            let is_hurried = wait.is_hurried || self.share_of_limit > NEAR_THE_LIMIT;
+            saving.computed_at = is_computed(&cut).then(|| saving.computed_at.unwrap_or(cx.now));
+            saving.hurried_at = saving.hurried_at.or(is_hurried.then_some(cx.now));
+            wait.is_in_vain |= saving.is_overdue(cx);
         } else {
             wait.saving = None;
         }
     }
 
-    /// How long the unsaved work would take that the cluster has not kept up with. Input for epochs
-    /// that have not closed counts only as far as it has come faster than it can be computed.
+    /// How long the unsaved work would take that the cluster has not kept up with.
     fn work_behind(&self, cx: &Context) -> Duration {
         if self.front.as_ref().is_none_or(|it| it.arrival == Arrival::Unknown) {
             return Duration::ZERO;
         }
-        let (open, opened_at) = self.open;
         let computed: Duration =
             self.slow.values().filter(|it| it.was_behind).map(|it| it.time).sum();
-        let coming = self.speed.time_for(cx, open..Epoch(u64::MAX));
-        computed + self.backlog(cx) + coming.saturating_sub(cx.now - opened_at)
+        computed + self.backlog(cx) + self.coming(cx)
+    }
+
+    /// Input for epochs that have not closed counts as far as it has come faster than it can be computed.
+    fn coming(&self, cx: &Context) -> Duration {
+        let (open, opened_at) = self.open;
+        self.speed.time_for(cx, open..Epoch(u64::MAX)).saturating_sub(cx.now - opened_at)
     }
 
     /// How long the closed epochs will take that have had to wait for an earlier one.
@@ -223,23 +316,29 @@ impl UnsavedWork {
 
     /// Whether input is to wait for the next checkpoint, once that needs no close.
     pub fn is_too_much(&self) -> bool {
-        self.wait.is_too_much && !self.wait.is_in_vain
+        self.share_of_limit > 1.0 || (self.wait.is_too_much && !self.wait.is_in_vain)
     }
 
     /// Whether the next checkpoint comes before all else.
     pub fn is_hurried(&self) -> bool {
-        self.wait.is_hurried && !self.wait.is_in_vain
+        self.share_of_limit > NEAR_THE_LIMIT || (self.wait.is_hurried && !self.wait.is_in_vain)
     }
 
-    /// Whether input waits for the pending checkpoint. Once that wait has been given up, it still may
-    /// not outrun the workers, or the next wait would be for all that it had piled up.
+    /// Whether input waits for the pending checkpoint.
     pub fn holds_input(&self, cx: &Context) -> bool {
-        cx.state().checkpoints().closed_cut().is_some()
-            && (self.is_too_much() || (self.wait.is_in_vain && self.backlog(cx) > LONGEST_BACKLOG))
+        cx.state().checkpoints().closed_cut().is_some() && self.is_too_much()
     }
 
-    /// Whether the work is past its bound, and no checkpoint could be sealed in time to cut it short.
-    pub fn is_unbounded(&self) -> bool {
+    /// Whether the timer is to close an epoch though input waits, so that a long save stops no announcements.
+    pub fn is_close_due(&self, cx: &Context) -> bool {
+        let (open, opened_at) = self.open;
+        let computed_at = self.wait.saving.as_ref().and_then(|it| it.computed_at);
+        cx.state().unannounced() == open
+            && computed_at.is_some_and(|at| cx.now > at.max(opened_at) + CLOSE_WHILE_SAVING)
+    }
+
+    /// Whether a hurried checkpoint has failed, or has taken too long.
+    pub fn is_saved_too_slowly(&self) -> bool {
         self.wait.is_in_vain
     }
 

@@ -74,6 +74,9 @@ fn unsaved(world: &World) -> u64 {
     world.node(0).status().retained_batch_bytes / job::chore(0).payload.len() as u64
 }
 
+/// The chores that two nodes of three repeat in 25 s, and the few that are taken as that is reached.
+const MOST_UNSAVED: u64 = 54;
+
 /// Offers node 0 a chore at a steady rate, whatever became of the last.
 #[derive(Default)]
 struct Producer {
@@ -126,8 +129,7 @@ fn faults_that_land_in_every_checkpoint_stop_making_recoveries_longer() {
 }
 
 #[test]
-#[should_panic(expected = "the recovery is late")]
-fn known_bug_a_slow_replay_and_a_slow_save_add_up_to_over_30_s_without_input() {
+fn a_slow_replay_and_a_slow_save_do_not_add_up_to_30_s_without_a_new_epoch() {
     let (mut world, mut producer) = (with_chores(each_second), Producer::default());
     fail_while_saving(&mut world, &mut producer, 5);
     let (failed_at, epoch) = (world.now, Epoch(open(&world)));
@@ -520,7 +522,7 @@ fn no_further_offer_then_takes_the_place_of_the_cut_that_a_close_brings() {
 }
 
 #[test]
-fn steady_input_is_never_refused_however_slow_the_checkpoints() {
+fn steady_input_is_never_refused_if_a_hurried_save_is_quick_enough() {
     let mut world = with_cargo(|config| {
         each_second(config);
         with_slow_saves(config);
@@ -529,9 +531,10 @@ fn steady_input_is_never_refused_however_slow_the_checkpoints() {
     });
     let mut producer = Producer::default();
     for _ in 0..3 {
-        assert!(producer.run(&mut world, 60, |world| unsaved(world) > 60));
-        assert!(producer.run(&mut world, 60, |world| unsaved(world) < 60));
+        assert!(producer.run(&mut world, 60, |world| unsaved(world) > 33));
+        assert!(producer.run(&mut world, 60, |world| unsaved(world) < 33));
     }
+    assert!(!producer.run(&mut world, 60, |world| unsaved(world) > MOST_UNSAVED));
     assert_eq!(producer.refused, 0);
 }
 
@@ -579,6 +582,10 @@ fn steady_input_is_computed_before_its_close_however_long_a_save_takes() {
     for sequence in 0..80 {
         let epoch = open(&world) + 1;
         world.run_until(|world| open(world) == epoch);
+        if world.node(0).admission() == Err(Backpressure::Unsaved) {
+            assert!(unsaved(&world) / 2 >= 45, "input is refused with under 15 s unsaved");
+            continue;
+        }
         let counted = NewBatch { input: "counted".into(), ..job::chore(sequence) };
         let rows = counted.rows as usize;
         world.submit_at_once(vec![(0, job::chore(sequence)), (0, counted)]);
@@ -586,7 +593,7 @@ fn steady_input_is_computed_before_its_close_however_long_a_save_takes() {
         assert_eq!((arrived.swap(0, Ordering::Relaxed), open(&world)), (rows, epoch));
         most_unsaved = most_unsaved.max(epoch - world.node(0).ledger().state().first_epoch().0);
     }
-    assert!(most_unsaved > 50, "the epochs that are unsaved must have taken well over 10 s");
+    assert!(most_unsaved >= 45, "the epochs that are unsaved must have taken well over 10 s");
     assert!(world.node(0).status().checkpoint.is_some());
 }
 
@@ -624,15 +631,28 @@ fn the_checkpoint_that_input_waits_for_holds_back_no_close_and_needs_no_vote() {
 }
 
 #[test]
-fn input_does_not_wait_for_checkpoints_that_cannot_be_sealed() {
+fn a_member_that_never_saves_loses_its_workers_and_input_goes_on() {
     let (mut world, mut producer) = (with_chores(each_second), Producer::default());
     fail_while_saving(&mut world, &mut producer, 5);
     assert_eq!(world.node(0).admission(), Err(Backpressure::Unsaved));
     assert!(producer.run(&mut world, 45, |world| world.node(0).status().has_too_much_unsaved));
-    producer.run(&mut world, 1, |_| false);
     producer.refused = 0;
-    producer.run(&mut world, 60, |_| false);
-    assert_eq!((producer.refused, world.node(0).status().checkpoint.is_some()), (0, false));
+    assert!(producer.run(&mut world, 45, |world| world.node(0).status().checkpoint.is_some()));
+    assert!(producer.refused < 2 * 30, "input was refused for over 30 s");
+    assert!(!world.members(0).contains(&0));
+    producer.run(&mut world, 1, |_| false);
+    assert_eq!(world.node(0).admission(), Ok(()));
+}
+
+#[test]
+fn epochs_that_are_computed_on_time_do_not_outrun_saves_of_a_minute() {
+    let (mut world, mut producer) = (with_chores(each_second), Producer::default());
+    (0..3).for_each(|node| world.slow_saves(node, seconds(15)));
+    assert!(!producer.run(&mut world, 110, |world| unsaved(world) > MOST_UNSAVED));
+    assert!(producer.refused > 0 && world.node(0).status().has_too_much_unsaved);
+    let epoch = Epoch(open(&world));
+    world.kill(2);
+    world.run_until(|world| world.node(0).ledger().state().unannounced() > epoch);
 }
 
 /// Epochs are closed by hand, and hold keys. Two followers fail in turn with 12 s of work unsaved, so
@@ -677,8 +697,7 @@ fn a_node_that_returns_after_the_replay_does_not_wait_for_the_save_without_end()
 }
 
 #[test]
-#[should_panic(expected = "the recovery is late")]
-fn known_bug_a_failure_during_a_load_repeats_over_30_s_of_work_if_a_save_takes_20_s() {
+fn a_failure_during_a_load_repeats_under_30_s_of_work_though_a_save_takes_20_s() {
     let mut world = load_while_each_chunk_takes(seconds(5));
     load(&mut world, 1, 12);
     world.kill(2);
