@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidewater_ledger::*;
 use tidewater_progress::Epoch;
 
+use crate::checkpoints::{almost_checkpoint, save, start_generation};
 use crate::world::*;
 
 /// Restarts the leader, and waits for at most `allowed` until every node is ready.
@@ -51,6 +52,23 @@ fn a_leader_is_elected_and_takes_input_however_long_a_sync_takes() {
             }
             assert_eq!(world.ledger(0).statistics().term, term, "the leader keeps its office");
         }
+    }
+}
+
+#[test]
+fn a_long_save_does_without_a_minority_of_slow_disks() {
+    for nodes in [5, 7] {
+        let mut world = World::new(nodes);
+        start_generation(&mut world, None).unwrap();
+        let cut = almost_checkpoint(&mut world, 0);
+        let others = world.leader_first().into_iter().filter(|&node| node != 0);
+        world.quick_disks = [0].into_iter().chain(others).take(nodes / 2 + 1).collect();
+        world.extra_sync = millis(1400);
+        let began = world.now;
+        for index in 2..62 {
+            save(&mut world, cut, 1, index, false).unwrap();
+        }
+        assert!(world.now < began + seconds(15), "the save took {:?}", world.now - began);
     }
 }
 

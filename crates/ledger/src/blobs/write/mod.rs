@@ -6,6 +6,7 @@
 mod attempt;
 mod content;
 mod send_queues;
+mod slow_holders;
 mod writer;
 
 pub(super) use self::content::Content;

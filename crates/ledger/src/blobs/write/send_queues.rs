@@ -94,6 +94,8 @@ struct Queue {
     in_flight_bytes: usize,
     next_probe_at: Duration,
     losses: u32,
+    /// About how long the last few fragments took from being sent to being confirmed.
+    confirms_in: Duration,
 }
 
 impl Queue {
@@ -217,6 +219,11 @@ impl SendQueues {
         queue.map_or(0, |queue| queue.waiting.len() + queue.in_flight.len())
     }
 
+    /// About how long a holder takes to confirm a fragment of a chunk.
+    pub fn confirms_in(&self, holder: NodeId) -> Duration {
+        self.queues.get(&(holder, Urgency::Bulk)).map_or(Duration::ZERO, |it| it.confirms_in)
+    }
+
     /// Fills a holder's windows.
     pub fn send(&mut self, holder: NodeId, peers: &Peers, context: &mut Context) {
         let both = (holder, Urgency::Urgent)..=(holder, Urgency::Bulk);
@@ -243,6 +250,7 @@ impl SendQueues {
             queue.waiting.remove(&blob);
             let Some(fragment) = queue.land(blob) else { continue };
             queue.losses = 0;
+            queue.confirms_in = (queue.confirms_in + (now - fragment.sent_at)) / 2;
             // A straggler's delays must not pass for what is usual.
             if fragment.status != Status::Trailing {
                 self.confirmation[urgency as usize].add(now - fragment.sent_at);

@@ -1,0 +1,90 @@
+//! Has a long save do without a minority of holders that are far slower than the rest, as if they were down.
+//!
+//! A chunk leaves only a sixteenth of the nodes free to be slow. Coding it for fewer makes every fragment
+//! larger, so that is done only where it is quicker all the same, and the disks have room.
+
+use std::time::Duration;
+
+use crate::blobs::context::Context;
+use crate::node_set::NodeSet;
+use crate::placement::{fragments_needed, holders_required};
+use crate::{Cut, NodeId, Urgency};
+
+/// An ordinary increment is over by then, and is left alone.
+const LONG_SAVE: Duration = Duration::from_secs(8);
+/// A slow holder takes longer than this to confirm a fragment, and so many times as long as a majority.
+const SLOW_CONFIRMATION: Duration = Duration::from_millis(300);
+const SLOW_FACTOR: u32 = 3;
+/// For how long after a disk was full no fragment is made larger. It outlasts the next try at the save.
+const FULL_DISK_REMEMBERED: Duration = Duration::from_secs(3600);
+
+#[derive(Default)]
+pub(super) struct SlowHolders {
+    /// The latest save, and when its first chunk was placed.
+    save: Option<(Cut, Duration)>,
+    lacks_room_until: Duration,
+}
+
+impl SlowHolders {
+    pub fn note_chunk(&mut self, cut: Cut, now: Duration) {
+        self.save = self.save.filter(|it| it.0 == cut).or(Some((cut, now)));
+    }
+
+    pub fn note_full_disk(&mut self, now: Duration) {
+        self.lacks_room_until = now + FULL_DISK_REMEMBERED;
+    }
+
+    /// Those of the `usable` nodes that the next chunk should be coded for, unless that is all of them.
+    pub fn quick_majority(
+        &self,
+        usable: &NodeSet,
+        confirms_in: impl Fn(NodeId) -> Duration,
+        context: &Context,
+    ) -> Option<NodeSet> {
+        if context.now < (self.save?.1 + LONG_SAVE).max(self.lacks_room_until) {
+            return None;
+        }
+        let membership = context.state.membership();
+        let voters =
+            || membership.nodes().filter(|&it| membership.is_voter(it) && usable.contains(it));
+        let limit =
+            slowest_worth_awaiting(membership.voter_count(), voters().map(&confirms_in).collect())?;
+        Some(voters().filter(|&it| confirms_in(it) <= limit).collect())
+            .filter(|it| membership.is_quorum(it))
+    }
+}
+
+/// The longest confirmation that is worth waiting for, if the usable ones of so many `nodes` take these
+/// `times`, and to do without the slower ones would more than repay the larger fragments.
+fn slowest_worth_awaiting(nodes: u32, mut times: Vec<Duration>) -> Option<Duration> {
+    times.sort_unstable();
+    let limit = (*times.get(nodes as usize / 2)? * SLOW_FACTOR).max(SLOW_CONFIRMATION);
+    let cost_among = |holders: usize| {
+        let needed = fragments_needed(nodes, holders as u32, Urgency::Bulk)?;
+        Some(*times.get(holders_required(nodes, needed) as usize - 1)? / needed)
+    };
+    let quick = times.partition_point(|&it| it <= limit);
+    (3 * cost_among(quick)? < 2 * cost_among(times.len())?).then_some(limit)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn does_without(slow: usize, nodes: usize, slow_millis: u64) -> bool {
+        let millis = (0..nodes).map(|node| if node < slow { slow_millis } else { 100 });
+        slowest_worth_awaiting(nodes as u32, millis.map(Duration::from_millis).collect()).is_some()
+    }
+
+    #[test]
+    fn only_a_minority_that_costs_more_than_larger_fragments_is_left_out() {
+        assert!(does_without(2, 5, 1400) && does_without(20, 128, 1400));
+        assert!(
+            !does_without(1, 5, 1400) && !does_without(8, 128, 1400),
+            "no chunk waits for them"
+        );
+        assert!(!does_without(3, 5, 1400), "they are a majority");
+        assert!(!does_without(63, 128, 1400), "each fragment would be 57 times as large");
+        assert!(!does_without(2, 5, 250));
+    }
+}
