@@ -19,6 +19,9 @@ use crate::timing::SIGNALS_REMEMBERED;
 
 /// So much input that is waiting to be stored can fill a link's queue.
 const FLOOD_BYTES: usize = 64 << 10;
+/// Late uploads excuse long round trips for so long, and for a second more with each so many bytes.
+const UPLOADS_EXCUSED: Duration = Duration::from_secs(8);
+const LEAST_FULL_LINK: usize = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct Monitor {
@@ -35,8 +38,8 @@ pub(crate) struct Monitor {
     failing_until: Duration,
     /// Whether that was for want of room.
     found_disks_full: bool,
-    /// The bytes of late uploads that have come without a break, and when the last did.
-    late_uploads: (usize, Duration),
+    /// The bytes of late uploads that have come without a break, and when the first and the last did.
+    late_uploads: (usize, Duration, Duration),
     /// Until when producers' batches count as filling this node's link.
     link_full_until: Duration,
     /// Both are kept in case this node comes to lead. `refusals` says when each node last refused a
@@ -66,9 +69,11 @@ impl Monitor {
     }
 
     pub fn upload_is_late(&mut self, bytes: usize, now: Duration) {
-        let (before, last_at) = self.late_uploads;
-        self.late_uploads =
-            (if now < last_at + SIGNALS_REMEMBERED { before + bytes } else { bytes }, now);
+        let (before, first_at, last_at) = self.late_uploads;
+        self.late_uploads = match now < last_at + SIGNALS_REMEMBERED {
+            true => (before + bytes, first_at, now),
+            false => (bytes, now, now),
+        };
     }
 
     pub fn link_is_backed_up(&mut self, cx: &Context, node: NodeId) {
@@ -217,14 +222,22 @@ impl Monitor {
     }
 
     fn is_receiving(&self, now: Duration) -> bool {
-        let (uploaded, last_at) = self.late_uploads;
+        let (uploaded, _, last_at) = self.late_uploads;
         uploaded >= FLOOD_BYTES && now < last_at + SIGNALS_REMEMBERED
     }
 
-    /// While clients' uploads fill this node's link, its round trips say nothing of the link itself.
+    /// While clients' uploads fill this node's link, its round trips say nothing of the link itself. But a
+    /// trickle is no lasting excuse: a link that it fills is too thin for workers.
     fn signals(&self, now: Duration) -> Signals {
         let signals = self.meter.signals();
-        if self.is_receiving(now) { Signals { round_trip_micros: 0, ..signals } } else { signals }
+        let (uploaded, first_at, _) = self.late_uploads;
+        let excused_for =
+            UPLOADS_EXCUSED + Duration::from_secs((uploaded / LEAST_FULL_LINK) as u64);
+        if self.is_receiving(now) && now < first_at + excused_for {
+            Signals { round_trip_micros: 0, ..signals }
+        } else {
+            signals
+        }
     }
 
     /// Whether input is being refused because the disks have no room.

@@ -55,6 +55,22 @@ fn the_only_replica_that_keeps_up_is_not_restarted_for_a_straggler() {
 }
 
 #[test]
+fn a_slow_client_does_not_shield_the_straggler_that_it_sends_to() {
+    let mut world = World::new(5, |_| {});
+    let leader = world.leader(0);
+    let slow = (leader + 1) % 5;
+    for second in 0..25 {
+        if second == 5 {
+            world.slow_down(slow, 1, 197);
+        }
+        world.trickle_upload(slow, 100 << 10);
+        world.send_epoch(leader);
+        world.run_for(seconds(1));
+    }
+    assert!(!world.members(leader).contains(&slow));
+}
+
+#[test]
 fn heavy_input_that_is_steady_and_a_slow_client_shield_no_straggler() {
     for is_leader in [false, true] {
         let mut world = World::new(9, |_| {});
