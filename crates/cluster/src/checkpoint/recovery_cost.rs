@@ -50,6 +50,10 @@ impl RecoveryCost {
         kept.for_each(|(epoch, took)| self.computed(epoch, took));
     }
 
+    pub fn busy(&self) -> Duration {
+        self.total.busy
+    }
+
     /// How long the same members would take to repeat the computed epochs.
     ///
     /// With several replicas, a full save is rare, and takes a minute at the main job's size. Busy time

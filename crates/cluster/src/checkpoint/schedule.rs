@@ -39,8 +39,10 @@ pub(crate) enum Save {
 pub(crate) struct Demand {
     /// A new generation or a resize waits for it, or much work is unsaved.
     pub is_wanted: bool,
-    /// A new generation will replay the epochs that close while it is saved.
+    /// A new generation will replay the epochs that close while it is saved, or has just replayed many.
     pub is_to_be_short: bool,
+    /// The workers have been busy for long since the last one, however little the closes show of that.
+    pub has_kept_workers_busy: bool,
     pub is_refused_by_disks: bool,
     /// An upgrade is about to be tried on the epochs since the last one.
     pub needs_unsaved_epochs: bool,
@@ -125,6 +127,20 @@ impl Scheduler {
         self.tight_since.is_some()
     }
 
+    /// Whether a generation that started now should save an increment, and not the whole state.
+    pub fn prefers_increment(
+        &self,
+        cx: &Context,
+        announcer: &Announcer,
+        space: &DiskSpace,
+    ) -> bool {
+        cx.state().checkpoints().is_extensible()
+            && saved_bytes(cx) > LEAST_BYTES as u64
+            && space
+                .slack(cx, announcer)
+                .is_some_and(|it| self.increments.segments(cx, it).is_some())
+    }
+
     /// The full save that waits for a close, if only an increment fits.
     pub fn oversized_cut(&self, cx: &Context) -> Option<Cut> {
         let full = cx.state().pending_checkpoint().filter(|it| !it.is_increment())?.cut();
@@ -200,15 +216,16 @@ impl Scheduler {
         };
         // Small machines have no time to spare for catching up, so to wait would only lengthen the replay.
         let may_catch_up = |it| is_behind(it) && !(cx.ledger.grid().is_sparse() && is_excused(it));
+        let is_patient =
+            increment.is_some_and(|(owner, _)| may_catch_up(owner) || demand.needs_unsaved_epochs);
+        let is_wanted = demand.is_wanted || (demand.has_kept_workers_busy && !is_patient);
         let work_worth_saving = match increment {
-            Some((owner, _)) if may_catch_up(owner) || demand.needs_unsaved_epochs => {
-                patient_budget(cx)
-            }
+            Some(_) if is_patient => patient_budget(cx),
             Some(_) => self.increments.work_worth_saving(cx),
             None => cx.config.checkpoints.replay_budget,
         };
         let holds_back_input = input_waits && state.retained_batch_bytes() > 0;
-        let is_due = |slack| demand.is_wanted || is_due(cx, announcer, work_worth_saving, slack);
+        let is_due = |slack| is_wanted || is_due(cx, announcer, work_worth_saving, slack);
         if !holds_back_input && !slack.is_some_and(is_due) {
             return None;
         }

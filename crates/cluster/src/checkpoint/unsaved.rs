@@ -308,6 +308,11 @@ impl UnsavedWork {
             || computed + self.speed.time_for(cx, uncomputed..Epoch(u64::MAX)) > LONGEST_UNSAVED
     }
 
+    /// Whether the workers have done so much that a save should begin now, to end well below the limit.
+    pub fn has_kept_workers_busy(&self, cx: &Context) -> bool {
+        self.cost.busy() > cx.config.checkpoints.replay_budget.max(LONGEST_UNSAVED / 2)
+    }
+
     /// Whether the unsaved epochs have taken too long, and nothing has happened since that would save them.
     pub fn is_stranded(&self, cx: &Context) -> bool {
         self.slow.values().map(|it| it.time).sum::<Duration>() > LONGEST_UNSAVED

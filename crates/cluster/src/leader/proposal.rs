@@ -61,7 +61,7 @@ pub(super) fn next(
     if let Some((change, pending)) = change
         && (stuck.is_some_and(is_leaving) || pending.is_due(situation, survey))
     {
-        let saves = must_save_first(situation, survey, change.replica, news);
+        let saves = must_save_first(situation, survey, scheduler, change.replica, news);
         let start = match survey.mixed.as_ref().zip(change.members.first()) {
             Some((mixed, first)) if mixed.aside.contains(&first.node) => Proposal::StartShadow,
             _ if saves => Proposal::StartSaver,
@@ -130,8 +130,12 @@ fn next_for_checkpoints(
     if let Some(cut) = offer.filter(|_| situation.has_room_to_save()) {
         return Some(Proposal::CutLate(cut));
     }
+    let has_replayed = |it: &GenerationRecord| Plan::of(it).live_from > cx.state().first_epoch();
+    let follows_long_replay = unsaved.is_due(cx) && cx.generations().all(has_replayed);
     let demand = Demand {
-        is_to_be_short: change.is_some_and(|it| it.awaits_short_increment(situation)),
+        is_to_be_short: follows_long_replay
+            || change.is_some_and(|it| it.awaits_short_increment(situation)),
+        has_kept_workers_busy: unsaved.has_kept_workers_busy(cx),
         is_wanted: change.is_some_and(|it| it.awaits_checkpoint(situation))
             || unsaved.is_due(cx)
             || space.copies_await_trimming(cx),
@@ -145,13 +149,18 @@ fn next_for_checkpoints(
 fn must_save_first(
     situation: Situation,
     survey: &Survey,
+    scheduler: &Scheduler,
     replica: u32,
     news: &HeartbeatReply,
 ) -> bool {
-    let Situation { cx, unsaved, .. } = situation;
+    let Situation { cx, announcer, unsaved, space, .. } = situation;
+    // Such a save is full unless it takes an increment's place. One more epoch costs far less than that.
+    let would_be_needlessly_full = scheduler.prefers_increment(cx, announcer, space)
+        && !cx.state().pending_checkpoint().is_some_and(|it| it.is_increment());
     // With a cut at the open epoch, each failure would add another epoch to replay. But a sound replica
     // has less to do before it can save.
     let is_overdue = unsaved.is_too_much()
+        && !would_be_needlessly_full
         && cx.generations().all(|it| it.replica == replica || survey.is_broken(it.replica))
         && situation.has_room_to_save();
     // A checkpoint that needs no close must not give way to one that does, while input waits.

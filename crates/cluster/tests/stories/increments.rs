@@ -220,6 +220,38 @@ fn on_a_grid_input_does_not_outrun_the_replica_that_saves() {
 }
 
 #[test]
+fn the_save_after_a_long_replay_has_no_images_though_a_full_one_was_under_way() {
+    let mut world = World::running(job::doing_chores(), 3, with_dear_epochs);
+    let offers = (0..96).map(|sequence| (0, job::cargo(sequence))).collect();
+    assert!(world.submit_at_once(offers).iter().all(Result::is_ok));
+    while state(&world).checkpoint().is_none() {
+        steady_epochs(&mut world, 1);
+    }
+    steady_epochs(&mut world, 6);
+    world.slow_saves(2, seconds(2));
+    steady_epochs(&mut world, 6);
+    for sequence in 0..54 {
+        world.request(0, |node, now| node.submit(job::chore(sequence), now)).unwrap();
+    }
+    let epoch = world.send_epoch(0);
+    let is_saving = |world: &World| world.node(0).status().checkpointing == Some(epoch);
+    world.run_until(is_saving);
+    assert!(!state(&world).pending_checkpoint().unwrap().is_increment());
+    assert_eq!(world.node(0).admission(), Err(Backpressure::Unsaved));
+
+    world.kill(2);
+    world.run_until(|world| !world.members(0).contains(&2));
+    world.run_until(|world| state(world).pending_checkpoint().is_some());
+    assert_eq!(state(&world).pending_checkpoint().unwrap().images().len(), 0);
+    world.run_until(|world| world.node(0).admission().is_ok());
+    world.finish_epochs(0, 1);
+    world.run_until(|world| sealed(world).cut().epoch > epoch);
+    world.run_for(seconds(1));
+    restart(&mut world, 1);
+    world.finish_epochs(0, 1);
+}
+
+#[test]
 fn whichever_replica_fails_nothing_is_saved_in_full() {
     for owns in [true, false] {
         let mut world = with_cargo(6, with_two_replicas);
