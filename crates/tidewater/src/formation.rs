@@ -81,6 +81,10 @@ impl Formation {
         Ok(Formation { restoration: source.restoration(&self.config, job)?, ..self })
     }
 
+    pub(crate) fn clients(&self) -> impl Iterator<Item = Client> {
+        self.nodes.iter().map(|(_, it)| it.clone().with_stall_timeout(self.timeout))
+    }
+
     /// What the `cluster` that has formed was restored to. Fails if it should have been, and was not.
     pub(crate) fn restored(&self, cluster: &str) -> Result<Option<&Restored>> {
         self.restoration.as_ref().map(|it| it.outcome(cluster)).transpose()

@@ -2,6 +2,8 @@
 //!
 //! Announcements say nothing of that, since another replica makes them. An operator who went by them
 //! would stop a node of that other replica next, and none would be left running.
+//!
+//! Nor do they show that a restored cluster, of any size, has yet to compute what its archive announced.
 
 use std::time::Duration;
 
@@ -17,6 +19,7 @@ use crate::timing::WAIT_FOR_WORKERS;
 pub(crate) struct Comeback {
     began_at: Option<Duration>,
     is_over: bool,
+    has_computed_the_announced: bool,
 }
 
 impl Comeback {
@@ -28,6 +31,10 @@ impl Comeback {
         news: &HeartbeatReply,
         member: impl FnOnce() -> Option<MemberStatus>,
     ) {
+        if self.is_over(cx) {
+            (self.is_over, self.has_computed_the_announced) = (true, true);
+            return;
+        }
         let began_at = *self.began_at.get_or_insert(cx.now);
         let has_caught_up = |record: &GenerationRecord| {
             let reached = announcer.unfinished_in(record);
@@ -35,9 +42,17 @@ impl Comeback {
         };
         let run = cx.ledger.incarnation();
         let is_left_out = run.is_some_and(|run| news.left_out.contains(&(cx.node(), run)));
-        self.is_over = self.is_over(cx)
+        let member = member();
+        let mut members = cx.generations().flat_map(|it| &it.members).peekable();
+        let is_left_to_others = members.peek().is_some() && members.all(|it| it.node != cx.node());
+        self.has_computed_the_announced |= announcer.uncomputed() >= cx.state().unannounced()
             || cx.state().builds().fence.is_some()
-            || match member() {
+            || match &member {
+                Some(it) => !it.is_recovering,
+                None => is_left_to_others || cx.now > began_at + WAIT_FOR_WORKERS,
+            };
+        self.is_over |= cx.state().builds().fence.is_some()
+            || match member {
                 Some(it) => {
                     !it.is_recovering && cx.generation(it.generation).is_some_and(has_caught_up)
                 }
@@ -46,6 +61,7 @@ impl Comeback {
     }
 
     pub fn is_over(&self, cx: &Context) -> bool {
-        self.is_over || cx.places() == 1
+        let is_all_saved = cx.state().first_epoch() >= cx.state().unannounced();
+        (self.is_over || cx.places() == 1) && (self.has_computed_the_announced || is_all_saved)
     }
 }

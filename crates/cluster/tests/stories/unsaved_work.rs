@@ -297,6 +297,21 @@ fn with_an_unsaved_load(nodes: u32, tune: fn(&mut Config)) -> World {
     world
 }
 
+#[test]
+fn a_node_is_not_ready_until_it_has_computed_again_what_was_announced() {
+    let mut world = World::running(job::doing_chores(), 1, |_| {});
+    world.finish_epochs(0, 3);
+    assert!(world.node(0).status().checkpoint.is_none());
+    world.kill(0);
+    world.start(0);
+    world.slow_down(0, u64::MAX, 1);
+    world.run_for(seconds(10));
+    assert!(world.node(0).serving().is_ok() && world.node(0).ready(world.now).is_err());
+    world.slow_down(0, 1, 1);
+    world.run_for(seconds(1));
+    assert_eq!(world.node(0).ready(world.now), Ok(()));
+}
+
 fn is_saving_the_load(world: &World) -> bool {
     world.node(0).status().checkpointing == Some(Epoch(4))
 }
