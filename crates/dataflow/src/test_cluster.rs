@@ -103,6 +103,11 @@ impl TestCluster {
         self.run_until(|_| false);
     }
 
+    /// What the first node's average worker [reserves](Scope::reserve_memory).
+    pub fn reserve(&self, awaited: &crate::Awaited) -> crate::Reserve {
+        self.engines[0].reserve(awaited)
+    }
+
     /// Tells every node whether it [is short of memory](Scope::is_short_of_memory), until a restart.
     pub fn set_short_of_memory(&mut self, is_short: bool) {
         self.engines.iter().for_each(|engine| engine.set_short_of_memory(is_short));

@@ -196,3 +196,30 @@ impl Retention {
         self.oldest.lock().get(&()).is_none_or(|&oldest| epoch >= oldest)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Scope, TestCluster};
+
+    #[test]
+    fn a_workers_histories_share_one_allowance_and_the_largest_give_way() {
+        let job = |scope: &Scope| {
+            let histories = [("a", 100), ("b", 100), ("quiet", 1)].map(|(name, bytes)| {
+                let retention = scope.retention(name, Reads::Feeds);
+                (scope.with_longer_history(retention, &format!("sizes of {name}")), bytes)
+            });
+            for epoch in (0..2000).map(Epoch) {
+                let wanted = Some((Epoch(0), 100_000));
+                *histories[0].0.horizons.lock() = Horizons { wanted, ..Horizons::behind(epoch) };
+                for (retention, bytes) in &histories {
+                    retention.count(epoch, *bytes);
+                    retention.expire().for_each(drop);
+                }
+            }
+            let kept = histories.map(|it| (0..2000).filter(|&at| it.0.keeps(Epoch(at))).count());
+            assert_eq!(kept, [490, 490, 2000]);
+        };
+        TestCluster::new(job, 1, 1, 0).unwrap();
+    }
+}

@@ -4,5 +4,6 @@
 
 mod histories;
 mod model;
+mod reserves;
 mod text_ids;
 mod trial;

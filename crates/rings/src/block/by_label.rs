@@ -20,6 +20,10 @@ impl<T> Default for ByLabel<T> {
 }
 
 impl<T> ByLabel<T> {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
     #[inline]
     pub fn get(&self, label: Label) -> Option<&T> {
         self.entries.get(*self.positions.get(label as usize)? as usize).map(|it| &it.1)
