@@ -1,0 +1,55 @@
+# Reserving memory for the stages
+
+**The real machine.** The job says what work it has yet to begin, and the forecast adds that.
+
+## The problem
+
+[The forecast](memory-budget.md) prices bytes of input by what they take before the close. The stages work after it, and
+their work follows the state. Independent tests killed nodes at every replay with one row of `ignored`, `hub_limits` or
+`unlinks`, with a large epoch of sightings, and with a lapse.
+
+## What the work takes
+
+We first bounded it: a correction is one message, and a link that is cut or lapses is corrected as it is met. These are
+the MiB that a million links then added to one node's peak, in one run each of the dev build on four busy cores.
+
+| Graph | Cut | Released | Sighted | Lapsed |
+|---|--:|--:|--:|--:|
+| Ten links for each customer | 164, or 263 over the next 45 epochs | 231 | 289 | 105 |
+| One shared device | 535 | 970 | | |
+| The same, flagged | 925 | 1,353 | | |
+| Separate pairs | | | 424 | 614 |
+
+We had expected about 260 for the shared device. A heap profile showed 257 bytes of cached summary for each account that
+split off, which could be saved. What is left for a link is its record, that record's history and two
+logged ends, all of which are stored. A release costs most, since every account is solved as an open segment.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Bound the work, and reserve nothing | Built. It passed seven scripts of eight, but ignoring a device of 1.5M links still killed a node of 1 GiB. |
+| A fixed price for each input | Argued only. One row of `links` can take a hub over its limit. |
+| Always keep room to cut every link | Argued only. It would take two thirds of the capacity from those who cut none. |
+| Price a limit as cutting every link | Argued only. It would refuse a limit that cuts one hub of a large graph. |
+| Ask all workers what a row would cost | Not built. It is exact, and works on a node without workers, but a batch would wait for a look-up. |
+| **Price rows by a survey of the node's own workers** | It needs no message and no new format. A hub's keys are hashed, so any block that has a part of it can estimate its degree. |
+
+A reserve is a peak, so it may take the forecast to 90% of the budget. Sightings reserve for the busiest week of their
+`until`s. To reserve for all of them would more than halve the capacity for small rings, against an outage that long.
+
+## What it costs
+
+Nothing is reserved for a cluster that takes only `links`. With one `until` for all, three nodes of 512 MiB took 1.49M
+sightings where they had taken 2.25M, and one of 1 GiB 2.24M where it had taken all 2.9M. One epoch on the three took
+1.28M where it had taken 3.2M.
+
+Three nodes of 512 MiB refuse to ignore an account of 1.5M links, with a forecast of 199 MiB against a limit of 383. Unpriced, that
+row peaked at 457 MiB with all three up. They also refuse a limit that cuts all of 4M links, at a forecast of 305, and one node of
+1 GiB refuses to ignore 1.5M. Those refusals were seen with a lower price for an account than the present one.
+
+## What it misses
+
+A node that has no workers, or is restoring them, has no survey, and takes a row unpriced. So does one that has no part
+of the hub. Rows that two nodes take at the same moment are each priced without the other. An epoch of over a week can
+lapse more than is reserved.
