@@ -153,6 +153,8 @@ pub(crate) const SHORTEST_TRACED_WAIT: Duration = Duration::from_micros(300);
 /// A week of history answers "last Tuesday", and an hour of input is replayed in minutes.
 pub(crate) const USUAL_ARCHIVE_KEEP: Duration = Duration::from_secs(8 * 24 * 3600);
 pub(crate) const USUAL_BACKUP_EVERY: Duration = Duration::from_secs(3600);
+/// How often a request to add nodes looks whether the members have shown that they are there.
+pub(crate) const LOOK_FOR_MEMBERS_EVERY: Duration = Duration::from_millis(100);
 /// How often a node looks for something to copy, while anything is being copied.
 pub(crate) const LOOK_FOR_COPIES_EVERY: Duration = Duration::from_millis(100);
 /// A backup begins no blob this shortly before a close is expected, so that those in hand are done by then.
@@ -169,8 +171,10 @@ pub(crate) const RETRY_STORE_FOR: Duration = Duration::from_secs(5);
 pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The archive's pause after a failure, so that an outage does not fill the log with reports.
 pub(crate) const RETRY_ARCHIVE_AFTER: Duration = Duration::from_secs(3);
-/// A segment's work passes to other nodes this often, since only one node may be cut off from the store.
-pub(crate) const PASS_ON_SEGMENT_EVERY: Duration = Duration::from_secs(10);
+/// How often the keeper reads back what the archive has gained. Segments are cut no more often.
+pub(crate) const AUDIT_ARCHIVE_EVERY: Duration = Duration::from_secs(1);
+/// A share of copying passes to another node this often, since only one node may be cut off from the store.
+pub(crate) const PASS_ON_COPYING_EVERY: Duration = Duration::from_secs(10);
 /// An archive that is this far behind is reported as failing, and is ended if the disks run short.
 pub(crate) const LATE_ARCHIVE: Duration = Duration::from_secs(10);
 

@@ -55,6 +55,16 @@ pub(crate) const MEMORY_POLL: Duration = Duration::from_millis(250);
 /// workers.
 pub(crate) const LASTING_SHORTAGE: Duration = Duration::from_secs(1);
 
+/// How long `load` is refused before it closes the open epoch early. A job that is only behind makes
+/// room sooner, and each further epoch costs it memory.
+pub(crate) const REFUSED_BEFORE_CLOSE: Duration = Duration::from_secs(10);
+
+/// How long it waits for an epoch that other producers are filling. They may have stopped for good.
+pub(crate) const WAIT_FOR_OTHERS_CLOSE: Duration = Duration::from_secs(120);
+
+/// How often it looks at the cluster during either wait.
+pub(crate) const LOAD_POLL: Duration = Duration::from_secs(1);
+
 /// How often `backup` asks whether the nodes have finished.
 pub(crate) const BACKUP_POLL: Duration = Duration::from_millis(200);
 

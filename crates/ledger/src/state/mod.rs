@@ -270,6 +270,11 @@ impl State {
         self.times.kept_from()
     }
 
+    /// The [`Config::keep`](crate::Config::keep) of the latest leader. Logs of format 15 have none.
+    pub fn keep(&self) -> Option<std::time::Duration> {
+        self.times.keep()
+    }
+
     /// The first epoch that has not been announced.
     pub fn unannounced(&self) -> Epoch {
         self.announcements.unannounced()
@@ -447,12 +452,18 @@ impl State {
         Draft::of(&self.epochs, &self.times)
     }
 
-    pub(crate) fn clock(&self) -> u64 {
+    /// The ledger's own clock. It ticks once a second while there is a leader, whatever the time of day.
+    pub fn clock(&self) -> u64 {
         self.clock
     }
 
     pub(crate) fn start_of(&self, node: NodeId) -> Option<Start> {
         self.runs.start_of(node)
+    }
+
+    /// Whether the log records that `node` has the entry `index` on its disk. A slow node may go unrecorded.
+    pub fn is_known_to_have(&self, node: NodeId, index: u64) -> bool {
+        self.synced_by(node).index >= index
     }
 
     pub(crate) fn synced_by(&self, node: NodeId) -> Position {
