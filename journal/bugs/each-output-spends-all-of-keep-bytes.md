@@ -12,4 +12,4 @@
 
 **Cost.** A job with several busy outputs, or a nearly full cluster, keeps fewer of the epochs that are not promised.
 
-**Test.** None here yet, and the finder's script has not been run again.
+**Test.** `a_workers_histories_share_one_allowance_and_the_largest_give_way`. The finder's script now has all its 2,500 epochs taken, in 301 MiB.

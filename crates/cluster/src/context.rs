@@ -103,6 +103,7 @@ impl Context {
             state.kept_from().map(|oldest| (oldest, self.history.of(bytes) / workers));
         horizons.held =
             self.holds.span(self.now).map(|it| (it, bytes.saturating_add(tenth) / workers));
+        horizons.last_resort = self.history.last_resort(tenth / workers);
         horizons
     }
 

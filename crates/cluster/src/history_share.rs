@@ -7,6 +7,9 @@ use tidewater_progress::Epoch;
 
 /// After so many, what is left is too little to matter.
 const MOST_HALVINGS: u32 = 16;
+/// After so many, the histories that are not counted give way too, down to this part of the allowance.
+const LAST_RESORT_HALVINGS: u32 = 5;
+const UNCOUNTED_ONE_IN: u64 = 4;
 
 #[derive(Default)]
 pub(crate) struct HistoryShare {
@@ -30,5 +33,10 @@ impl HistoryShare {
 
     pub fn of(&self, bytes: u64) -> u64 {
         bytes >> self.halvings
+    }
+
+    /// What is left of so many `bytes` for the histories that are not counted, if they must give way.
+    pub fn last_resort(&self, bytes: u64) -> Option<u64> {
+        (self.halvings >= LAST_RESORT_HALVINGS).then_some(bytes / UNCOUNTED_ONE_IN)
     }
 }

@@ -48,12 +48,15 @@ pub struct Horizons {
     pub wanted: Option<(Epoch, u64)>,
     /// The oldest and the newest epoch that long reads are using, and the same limit for those.
     pub held: Option<((Epoch, Epoch), u64)>,
+    /// Present if memory stays short though the counted history has given way. It is how many bytes one
+    /// worker may then keep in a history that is not counted.
+    pub last_resort: Option<u64>,
 }
 
 impl Horizons {
     /// The horizons that `oldest` gives.
     pub fn new(oldest: impl Fn(Reads) -> Epoch) -> Horizons {
-        Horizons { promised: [Reads::LookUps, Reads::Feeds].map(oldest), wanted: None, held: None }
+        Horizons { promised: [Reads::LookUps, Reads::Feeds].map(oldest), ..Horizons::default() }
     }
 
     /// The horizons when `latest` has been announced, and no epoch was ever late.
@@ -76,7 +79,7 @@ impl Horizons {
     pub(crate) fn for_workers(self, unfinished: Epoch) -> Horizons {
         let earlier = |epoch: Epoch| Epoch(epoch.min(unfinished).0.saturating_sub(MARGIN));
         let wanted = self.wanted.map(|(epoch, bytes)| (earlier(epoch), bytes));
-        Horizons { promised: self.promised.map(earlier), wanted, held: self.held }
+        Horizons { promised: self.promised.map(earlier), wanted, ..self }
     }
 
     /// Whether a worker keeps `epoch`, if that takes so many `bytes` of history.
@@ -166,6 +169,22 @@ impl Retention {
         self.expire_before(end)
     }
 
+    /// For a history that counts no bytes, so that it outlasts the others: further epochs to forget, if it has
+    /// too many `bytes` while memory stays short. That is the older half of those that are not promised or held.
+    #[must_use = "each epoch is returned only once"]
+    pub fn give_way(&self, bytes: impl FnOnce() -> usize) -> Vec<Epoch> {
+        let horizons = *self.horizons.lock();
+        if horizons.last_resort.is_none_or(|most| bytes() as u64 <= most) {
+            return Vec::new();
+        }
+        let mut oldest = self.oldest.lock();
+        let first = oldest.get(&()).map_or(0, |it| it.0);
+        let needed = Horizons { wanted: None, ..horizons }.at_best(self.reads).0;
+        let end = first + needed.saturating_sub(first).div_ceil(2);
+        oldest.insert((), Epoch(end));
+        (first..end).map(Epoch).collect()
+    }
+
     fn expire_before(&self, end: Epoch) -> impl Iterator<Item = Epoch> + use<> {
         let (horizons, mut oldest) = (*self.horizons.lock(), self.oldest.lock());
         let first = oldest.get(&()).copied().unwrap_or_default();
@@ -201,6 +220,26 @@ impl Retention {
 mod tests {
     use super::*;
     use crate::{Scope, TestCluster};
+
+    #[test]
+    fn an_uncounted_history_gives_way_only_as_a_last_resort_and_keeps_what_is_promised() {
+        let job = |scope: &Scope| {
+            let retention = scope.with_longer_history(scope.retention("a", Reads::Feeds), "sizes");
+            let oldest_with = |last_resort, bytes| {
+                let wanted = Some((Epoch(0), 0));
+                *retention.horizons.lock() =
+                    Horizons { wanted, last_resort, ..Horizons::behind(Epoch(2000)) };
+                for _ in 0..20 {
+                    retention.expire().chain(retention.give_way(|| bytes)).for_each(drop);
+                }
+                (0..).find(|&at| retention.keeps(Epoch(at)))
+            };
+            assert_eq!(oldest_with(None, 1 << 30), Some(0));
+            assert_eq!(oldest_with(Some(1000), 1000), Some(0));
+            assert_eq!(oldest_with(Some(1000), 1001), Some(1700));
+        };
+        TestCluster::new(job, 1, 1, 0).unwrap();
+    }
 
     #[test]
     fn a_workers_histories_share_one_allowance_and_the_largest_give_way() {

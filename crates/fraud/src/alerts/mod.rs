@@ -4,6 +4,7 @@
 //! parts in an epoch, and each part's alert lists nearly the same accounts as having `left`. So that list is
 //! stored once for the old ring, as its *remains*, and is made for each alert when it is read.
 
+mod bases;
 mod read;
 mod remains;
 mod share;

@@ -13,6 +13,48 @@ use super::share::LISTED;
 #[derive(Clone, Default)]
 pub struct Remains(Vec<(u64, u64)>);
 
+/// What makes some remains out of a sorted list of accounts.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Difference {
+    /// The accounts that only one of the two has, in ascending order.
+    toggled: Vec<u64>,
+    /// The new ring of all accounts but the `others`.
+    usual_ring: u64,
+    others: Remains,
+}
+
+impl Difference {
+    pub fn drift(&self) -> usize {
+        self.toggled.len()
+    }
+
+    /// About how many numbers it holds.
+    pub fn weight(&self) -> usize {
+        4 + self.toggled.len() + 2 * self.others.0.len()
+    }
+
+    pub fn apply_to(&self, base: &[u64]) -> Remains {
+        let mut others = self.others.0.iter().copied().peekable();
+        let with_ring =
+            |account| others.next_if(|it| it.0 == account).unwrap_or((account, self.usual_ring));
+        let accounts = in_only_one(base, self.toggled.iter().copied());
+        Remains(accounts.into_iter().map(with_ring).collect())
+    }
+}
+
+/// All three lists are in ascending order.
+fn in_only_one(some: &[u64], others: impl Iterator<Item = u64>) -> Vec<u64> {
+    let (mut some, mut found) = (some.iter().copied().peekable(), Vec::new());
+    for other in others {
+        found.extend(std::iter::from_fn(|| some.next_if(|&it| it < other)));
+        if some.next_if_eq(&other).is_none() {
+            found.push(other);
+        }
+    }
+    found.extend(some);
+    found
+}
+
 impl Remains {
     pub fn add(&mut self, ring: u64, accounts: &[u64]) {
         self.0.extend(accounts.iter().map(|&account| (account, ring)));
@@ -45,6 +87,17 @@ impl Remains {
 
     pub fn accounts(&self) -> impl ExactSizeIterator<Item = u64> {
         self.0.iter().map(|it| it.0)
+    }
+
+    /// They must have been trimmed.
+    pub fn difference_from(&self, base: &[u64]) -> Difference {
+        // Boyer and Moore's vote finds the ring that has most of the accounts, if one has.
+        let (usual_ring, _) = self.0.iter().fold((0, 0), |(ring, lead), it| match lead {
+            0 => (it.1, 1),
+            _ => (ring, if it.1 == ring { lead + 1 } else { lead - 1 }),
+        });
+        let others = Self(self.0.iter().copied().filter(|it| it.1 != usual_ring).collect());
+        Difference { toggled: in_only_one(base, self.accounts()), usual_ring, others }
     }
 
     /// Appends the smallest that are not in `ring`.

@@ -1,10 +1,12 @@
-//! One worker's alerts of past epochs. They are kept for all of `--keep`, however many bytes that takes.
+//! One worker's alerts of past epochs. They are kept for all of `--keep`, unless they are large and
+//! memory stays short once all other history has given way.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Epoch, FEED, Reads, Record, Retention, Scope, State};
 
+use super::bases::{Based, Bases};
 use super::remains::Remains;
 use super::share::Body;
 
@@ -12,6 +14,9 @@ use super::share::Body;
 pub const ALERTS: &str = FEED;
 /// A page ends once it holds so many numbers. Tests take few, so that they have many pages.
 const PAGE: usize = if cfg!(debug_assertions) { 64 } else { 8192 };
+/// Once so many pages of whole remains are kept, an epoch adds only one, and has the rest as differences. Until
+/// then nothing is stored that would bar the way back to a release without those.
+const MOST_WHOLE_PAGES: usize = if cfg!(debug_assertions) { 2 } else { 128 };
 
 /// Some alerts: each body, with the rings that have it.
 pub type Groups = Vec<(Body, Vec<u64>)>;
@@ -43,16 +48,21 @@ struct Pages(State<(Epoch, u32), Page>);
 pub struct Store {
     alerts: Pages,
     remains: Pages,
+    /// Each epoch's further remains, whose rings come after those.
+    differences: Pages,
+    bases: Bases,
     retention: Retention,
 }
 
 impl Store {
     pub fn new(scope: &Scope) -> Self {
-        // No bytes are counted, so only their age makes alerts expire.
+        // No bytes are counted, so `keep_bytes` does not make alerts expire.
         let retention = scope.retention("retention of alerts", Reads::Feeds);
         let store = Self {
             alerts: Pages(scope.local("alerts")),
             remains: Pages(scope.local("remains of rings")),
+            differences: Pages(scope.local("differences of remains")),
+            bases: Bases::new(scope),
             retention: scope.with_longer_history(retention, "sizes of alerts"),
         };
         let own = store.clone();
@@ -68,12 +78,23 @@ impl Store {
     }
 
     pub fn expire(&self) {
-        for epoch in self.retention.expire() {
-            for Pages(pages) in [&self.alerts, &self.remains] {
+        for epoch in self.retention.expire().chain(self.retention.give_way(|| self.bytes())) {
+            for (_, page) in self.differences.read::<Vec<(u64, Based)>>(epoch, None) {
+                page.iter().for_each(|it| self.bases.release(it.0, epoch));
+            }
+            for Pages(pages) in self.all_pages() {
                 let mut pages = pages.lock();
                 (0..).map_while(|number| pages.remove(&(epoch, number))).for_each(drop);
             }
         }
+    }
+
+    fn all_pages(&self) -> [&Pages; 3] {
+        [&self.alerts, &self.remains, &self.differences]
+    }
+
+    fn bytes(&self) -> usize {
+        self.all_pages().map(Pages::bytes).iter().sum::<usize>() + self.bases.bytes()
     }
 
     /// Both must be in ascending order of their rings.
@@ -95,16 +116,12 @@ impl Store {
             }
             Some((last?, Groups::from_iter(groups)))
         });
+        let mut whole = 0..MOST_WHOLE_PAGES.saturating_sub(self.remains.0.lock().len()).max(1);
         self.remains.write(epoch, || {
-            let (mut page, mut weight) = (Vec::new(), 0);
-            while weight < PAGE
-                && let Some(next) = remains.next()
-            {
-                weight += 2 * next.1.accounts().len();
-                page.push(next);
-            }
-            Some((page.last()?.0, page))
+            whole.next().and_then(|_| next_page(&mut remains, |it| 2 * it.accounts().len()))
         });
+        let mut rest = remains.map(|(ring, it)| (ring, self.bases.reduce(ring, epoch, &it)));
+        self.differences.write(epoch, || next_page(&mut rest, |it| it.difference.weight()));
     }
 
     fn answer(&self, epoch: Epoch, question: Question) -> Answer {
@@ -133,10 +150,15 @@ impl Store {
             }
             Question::Remains(rings) => {
                 let before = rings.first().and_then(|first| first.checked_sub(1));
-                for (_, page) in self.remains.read::<Vec<(u64, Remains)>>(epoch, before) {
-                    answer
-                        .remains
-                        .extend(page.into_iter().filter(|it| rings.binary_search(&it.0).is_ok()));
+                let is_wanted = |ring: u64| rings.binary_search(&ring).is_ok();
+                // A base is missing only if the epoch has just expired, and then no answer is given.
+                let expand = |(ring, it)| Some((ring, self.bases.expand(ring, &it)?));
+                let whole = self.remains.read::<Vec<(u64, Remains)>>(epoch, before).map(|it| it.1);
+                let rest = self.differences.read::<Vec<(u64, Based)>>(epoch, before).map(|it| {
+                    it.1.into_iter().filter(|it| is_wanted(it.0)).filter_map(expand).collect()
+                });
+                for page in whole.chain(rest) {
+                    answer.remains.extend(page.into_iter().filter(|it| is_wanted(it.0)));
                     if answer.remains.len() == rings.len() {
                         break;
                     }
@@ -147,7 +169,26 @@ impl Store {
     }
 }
 
+/// As many `items` as fill a page, with the ring of the last.
+fn next_page<T>(
+    items: &mut impl Iterator<Item = (u64, T)>,
+    weigh: impl Fn(&T) -> usize,
+) -> Option<(u64, Vec<(u64, T)>)> {
+    let (mut page, mut weight) = (Vec::new(), 0);
+    while weight < PAGE
+        && let Some(next) = items.next()
+    {
+        weight += weigh(&next.1);
+        page.push(next);
+    }
+    Some((page.last()?.0, page))
+}
+
 impl Pages {
+    fn bytes(&self) -> usize {
+        self.0.lock().iter().map(|(_, page)| page.1.len()).sum()
+    }
+
     fn write<T: Record>(&self, epoch: Epoch, next: impl FnMut() -> Option<(u64, T)>) {
         for (number, (last, page)) in (0..).zip(std::iter::from_fn(next)) {
             let bytes = borsh::to_vec(&page).expect("a vector takes any bytes");
@@ -161,5 +202,42 @@ impl Pages {
         pages.filter(move |page| Some(page.0) > after).map(|(last, bytes)| {
             (last, borsh::from_slice(&bytes).expect("a page is read as it was written"))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater::TestCluster;
+
+    use super::*;
+
+    const RINGS: u64 = 20;
+    const SIZE: u64 = 800;
+
+    /// Its members drift, and one of them has left.
+    fn remains(ring: u64, epoch: u64) -> (u64, Remains) {
+        let (mut remains, first) = (Remains::default(), ring * 10_000 + epoch / 2);
+        (first..first + SIZE).for_each(|it| {
+            remains.add(if it == first + epoch % 7 { it } else { ring }, &[it]);
+        });
+        (ring, remains.trimmed())
+    }
+
+    #[test]
+    fn rings_that_keep_losing_a_member_are_not_stored_whole_each_time() {
+        let job = |scope: &Scope| {
+            let (store, epochs) = (Store::new(scope), 0..300);
+            let of_epoch = |epoch| (0..RINGS).map(move |ring| remains(ring, epoch));
+            epochs.clone().for_each(|it| store.add(Epoch(it), std::iter::empty(), of_epoch(it)));
+            assert!((store.bytes() as u64) < epochs.end * RINGS * SIZE * 16 / 5);
+            for epoch in epochs {
+                let read = store.answer(Epoch(epoch), Question::Remains((0..RINGS).collect()));
+                let [read, written] = [read.remains, of_epoch(epoch).collect()];
+                assert!(borsh::to_vec(&read).unwrap() == borsh::to_vec(&written).unwrap());
+                (0..RINGS).for_each(|ring| store.bases.release(ring, Epoch(epoch)));
+            }
+            assert_eq!(store.bases.bytes(), 0);
+        };
+        TestCluster::new(job, 1, 1, 0).unwrap();
     }
 }

@@ -19,7 +19,7 @@ const CUT_LINK: u64 = 170;
 const KEPT_LINK: u64 = 100;
 const LAPSED_LINK: u64 = 80;
 /// For an account that is parted from its ring, or joined to one, and on top if that ring is flagged.
-const PARTED_ACCOUNT: u64 = 190;
+const PARTED_ACCOUNT: u64 = 340;
 const JOINED_ACCOUNT: u64 = 800;
 const WATCHED_ACCOUNT: u64 = 400;
 /// For each account, when the first limit is set.
