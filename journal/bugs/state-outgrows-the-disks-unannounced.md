@@ -1,6 +1,6 @@
 # A state that grows faster than its input outgrows the disks, with no warning
 
-**Partly fixed.**
+**Fixed.**
 
 A graph that grew in small, closed epochs was taken until its next checkpoint, of 11.4 MB, no longer fitted in 7.8 MB.
 Input was then refused until the disks grew. Nothing is lost. But `status` advised a close, which does not help, and did
@@ -32,11 +32,10 @@ start afresh 31 times in ten minutes, and look-ups wait for each replay. The tes
 
 **Test.** `a_cluster_whose_state_has_outgrown_the_disks_says_so_and_rests_until_they_grow`,
 `a_checkpoint_that_did_not_fit_is_repeated_as_soon_as_there_is_more_room` and
-`a_disk_is_rebuilt_though_no_checkpoint_fits_on_any`. For what is open,
-`known_bug_a_disk_is_not_rebuilt_while_no_checkpoint_fits_and_no_majority_is_whole`.
+`a_disk_is_rebuilt_though_no_checkpoint_fits_on_any`. For the second fix,
+`a_disk_is_rebuilt_while_no_checkpoint_fits_and_no_majority_is_whole`.
 
-**Cost.** The leader's news has a new reason to refuse input, and a heartbeat says whether its node is whole. Where no
-other majority is whole, as with two nodes, a replaced disk still waits for the disks to grow. A checkpoint that fails
+**Cost.** The leader's news has a new reason to refuse input, and a heartbeat says whether its node is whole. A checkpoint that fails
 twice for a passing reason, while input waits and no epoch closes, is repeated after a minute, and not after 15 s. A new
 leader learns afresh, so it warns only after an attempt of its own.
 
@@ -45,5 +44,4 @@ With [increments on tight disks](../increments-on-tight-disks.md) it is over fou
 `a_state_can_grow_to_four_fifths_of_the_disks_through_failures_and_is_then_told_why_it_cannot`. Nothing can remove it,
 since a job can make its state as large as it likes.
 
-**Still open.** The replaced disk that is not rebuilt while no other majority is whole. We tried to have it follow the
-whole disks alone. A passing shortage on one of those then cost it its reserve, as in the first flaw above.
+**A second fix** is for the replaced disk that was not rebuilt while no other majority was whole. We had tried to have it follow the whole disks alone. A passing shortage on one of those then cost it its reserve, as in the first flaw above. Now such a repair takes the room of a checkpoint that has failed, but only if all of it fits. The small disk of that flaw can never finish, so it keeps its reserve.

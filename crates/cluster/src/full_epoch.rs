@@ -24,7 +24,7 @@ pub(crate) struct FullEpoch {
 impl FullEpoch {
     /// `disks_refuse` input at this moment, and `free_disk` is this node's.
     pub fn tick(&mut self, cx: &Context, disks_refuse: bool, free_disk: Option<u64>) {
-        let (state, reserve) = (cx.state(), ledger::checkpoint_reserve(cx.state()));
+        let (state, reserve) = (cx.state(), cx.ledger.kept_from_input(0));
         let input = (state.open_epoch(), state.computable_bytes_from(state.open_epoch()));
         let nothing_will_free_room = input.1 > 0
             && cx.config.ledger.epoch_every.is_none()

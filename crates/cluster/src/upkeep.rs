@@ -57,12 +57,18 @@ impl Upkeep {
 }
 
 fn set_room(cx: &mut Context, news: &HeartbeatReply, free_disk: Option<u64>) {
-    cx.ledger.disk_budget().rebuild_down_to(match news.backpressure {
+    let rebuilds_down_to = match news.backpressure {
         // No checkpoint fits, so to have more room than the others is of no use. Logs differ a little.
         // But none at all is the mark of another program, which may give it back.
         Some(Backpressure::Outgrown { free: Some(free) }) if free > 0 => Some(free - free / 8),
+        // No majority is whole, so one more lost disk could lose data. A repair that can be finished then
+        // comes before a checkpoint that has failed. One that cannot would take its room for nothing.
+        Some(Backpressure::Outgrown { free: None }) => {
+            free_disk.filter(|&free| free >= cx.ledger.room_to_rebuild()).map(|_| 0)
+        }
         _ => None,
-    });
+    };
+    cx.ledger.disk_budget().rebuild_down_to(rebuilds_down_to);
     cx.ledger.disk_budget().set_free(match news.backpressure {
         Some(Backpressure::Outgrown { .. }) => 0,
         _ => free_disk.unwrap_or(0),

@@ -10,6 +10,9 @@ use crate::{Checkpoint, State, Urgency};
 /// The changes that a byte of input is assumed to make at most. The main job makes eleven.
 const CHANGES_PER_INPUT_BYTE: u64 = 15;
 
+/// What a snapshot has for each batch that no checkpoint covers. The log writes everything twice.
+const SNAPSHOT_BYTES_PER_BATCH: u64 = 2 * 200;
+
 /// What a fragment is written for.
 #[derive(Clone, Copy)]
 pub(crate) enum Write {
@@ -38,6 +41,10 @@ impl DiskBudget {
         self.free = free;
     }
 
+    pub(crate) fn free(&self) -> u64 {
+        self.free
+    }
+
     /// While this is set, a resize's copies leave the [room to save](crate::Ledger::room_to_save) alone.
     /// It must not last unless a checkpoint is coming, or the resize would never end.
     pub fn have_copies_give_way(&mut self, give_way: bool) {
@@ -60,7 +67,7 @@ impl DiskBudget {
         up: &NodeSet,
     ) -> u64 {
         let to_save = room_to_save(state, up, self.free);
-        let kept = checkpoint_reserve(state).max(to_save + len) + unwritten;
+        let kept = kept_from_input(state, to_save + len) + unwritten;
         match write {
             Write::Chunk => 0,
             Write::Batch => kept,
@@ -79,6 +86,25 @@ impl DiskBudget {
             }
         }
     }
+}
+
+/// The room that input must leave on a disk that needs so many bytes `to_save`. The log's next snapshot may
+/// come before the checkpoint, and must not take that one's room.
+pub(crate) fn kept_from_input(state: &State, to_save: u64) -> u64 {
+    checkpoint_reserve(state).max(to_save) + snapshot_reserve(state)
+}
+
+/// The room that unsaved batches take in the log's next snapshot. Under a mebibyte is left to the log's own.
+pub(crate) fn snapshot_reserve(state: &State) -> u64 {
+    let batches: usize = state.epochs().map(|(_, record)| record.batches.len()).sum();
+    (batches as u64 * SNAPSHOT_BYTES_PER_BATCH) >> 20 << 20
+}
+
+/// The room that each disk would need for a checkpoint like the last, if only a bare majority were up.
+pub(crate) fn room_for_a_bare_majority(state: &State) -> u64 {
+    let voters = state.membership().voter_count();
+    let needed = fragments_needed(voters, voters / 2 + 1, Urgency::Bulk).unwrap_or(1);
+    state.checkpoint().map_or(0, Checkpoint::image_bytes) / u64::from(needed)
 }
 
 /// The room that each disk keeps for the next checkpoint, and so does not give to batches.

@@ -294,7 +294,8 @@ impl Parts {
             }
         }
         self.consensus.advance_reads(self.state.applied(), self.now, &mut self.out);
-        self.consensus.compact(&self.state, &mut self.writer, self.now);
+        let free_disk = self.blobs.disk_budget().free();
+        self.consensus.compact(&self.state, free_disk, &mut self.writer, self.now);
     }
 
     fn apply_final(&mut self) {

@@ -23,6 +23,10 @@ pub struct Statistics {
     pub scrub_age: Duration,
     /// Fragments rebuilt since this node started.
     pub repaired: u64,
+    /// The room that input must leave on each disk, at least.
+    pub kept_from_input: u64,
+    /// The room that each disk would need for a checkpoint like the last, if only a bare majority were up.
+    pub room_for_a_bare_majority: u64,
     /// Input that this node has taken and not yet stored.
     pub pending_bytes: u64,
 }

@@ -1,6 +1,6 @@
 //! Whether the cluster's disks have room for more input, and for the checkpoint that would trim it.
 
-use tidewater_ledger::{Urgency, checkpoint_reserve, fragments_needed, holders_required};
+use tidewater_ledger::{Urgency, fragments_needed, holders_required};
 use tidewater_progress::Epoch;
 
 use super::cost::{SavePlan, input_worth_trimming, saved_bytes, state_bytes};
@@ -43,7 +43,7 @@ impl DiskSpace {
         } else {
             0
         };
-        free >= (checkpoint_reserve(state).max(to_save) + to_copy).max(MIN_FREE_DISK)
+        free >= (cx.ledger.kept_from_input(free) + to_copy).max(MIN_FREE_DISK)
     }
 
     /// Whether a resize's copies do not fit, and a checkpoint would leave less to copy.

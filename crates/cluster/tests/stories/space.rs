@@ -118,6 +118,32 @@ fn expect_a_close_to_make_room(limit: fn(&mut World, usize)) {
 }
 
 #[test]
+fn small_batches_leave_room_for_their_records_in_the_log_until_they_are_saved() {
+    let mut world = World::new(3, |config| config.ledger.snapshot_every = 16);
+    world.limit_disks(24 << 20);
+    let epoch = world.send_rows(0);
+    let one_row = |sequence| NewBatch {
+        producer: format!("p{}", sequence % 1000),
+        rows: 1,
+        payload: tidewater_dataflow::encode_batch(&[sequence]),
+        ..job::ballast_of(0, sequence)
+    };
+    let mut sequences = 0..100_000;
+    while world.node(0).admission() != Err(Backpressure::Disk) {
+        assert!(!sequences.is_empty(), "a snapshot of so many batches would not fit");
+        let _ = world.request(0, |node, now| {
+            let tickets = sequences.by_ref().take(1000).map(|it| node.submit(one_row(it), now));
+            tickets.max().unwrap()
+        });
+    }
+    let flooded = world.log_bytes(0);
+    world.close(0, epoch);
+    world.run_until(|world| world.node(0).admission().is_ok());
+    world.run_for(seconds(5));
+    assert!(world.log_bytes(0) < flooded / 2, "the log has kept its {flooded} bytes");
+}
+
+#[test]
 fn a_limit_that_the_nodes_can_see_leaves_room_to_save_a_state() {
     expect_a_close_to_make_room(World::limit_disks);
 }
@@ -384,6 +410,8 @@ fn with_a_bare_majority_and_large_changes() -> World {
         world.run_for(seconds(1));
     }
     (0..7).for_each(|node| world.leave_room(node, 2 << 20));
+    let foretold = world.node(0).ledger().statistics().room_for_a_bare_majority;
+    assert!(foretold > 2 << 20, "four nodes are said to need only {foretold} bytes");
     (4..7).for_each(|node| world.kill(node));
     world.run_for(seconds(10));
     world
@@ -481,8 +509,7 @@ fn a_disk_is_rebuilt_though_no_checkpoint_fits_on_any() {
 }
 
 #[test]
-#[should_panic(expected = "the disk is not rebuilt")]
-fn known_bug_a_disk_is_not_rebuilt_while_no_checkpoint_fits_and_no_majority_is_whole() {
+fn a_disk_is_rebuilt_while_no_checkpoint_fits_and_no_majority_is_whole() {
     let mut world = with_no_room_for_the_state();
     world.kill(1);
     world.run_for(seconds(10));

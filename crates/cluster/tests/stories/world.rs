@@ -341,6 +341,10 @@ impl World {
         self.machines.iter_mut().for_each(|machine| machine.hides_capacity = true);
     }
 
+    pub fn log_bytes(&self, node: u32) -> usize {
+        self.machines[node as usize].disk.log.values().map(Bytes::len).sum()
+    }
+
     /// Has every write take this long. As in the simulator, all waits may then be 60 syncs longer.
     pub fn slow_syncs(&mut self, each: Duration) {
         self.machines.iter_mut().for_each(|machine| machine.sync_takes = each);

@@ -752,10 +752,16 @@ impl Consensus {
     }
 
     /// Trims the log behind `state`, if it has grown long enough, and notes its format on the disk.
-    pub fn compact(&mut self, state: &State, writer: &mut LogWriter, now: Duration) {
+    pub fn compact(
+        &mut self,
+        state: &State,
+        free_disk: u64,
+        writer: &mut LogWriter,
+        now: Duration,
+    ) {
         self.driver.log_mut().raise_format(state.format(), writer);
         if !self.is_yielding()
-            && self.compaction.is_due(self.driver.log(), state, &self.config, now)
+            && self.compaction.is_due(self.driver.log(), (state, free_disk), &self.config, now)
         {
             let keep = self.config.snapshot_every / 2;
             self.driver.compact(state.applied(), &encode(state), keep, writer);

@@ -291,6 +291,11 @@ impl Log {
         self.store_snapshot(snapshot, through, writer);
     }
 
+    /// About what its snapshot and entries take.
+    pub(super) fn stored_bytes(&self) -> usize {
+        self.snapshot.data.len() + self.bytes_since_snapshot
+    }
+
     /// Whether a snapshot at `applied` is worth writing. Waiting until the entries outweigh the
     /// last one keeps the cost of a large state in proportion to the traffic.
     pub(super) fn wants_snapshot(&self, applied: u64, every: u64, share: f64) -> bool {

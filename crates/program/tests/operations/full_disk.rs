@@ -9,14 +9,20 @@ use crate::program::{Site, wait_until};
 
 /// Makes `./full.so`, which refuses to rename while `./full` exists. Deleting the ballast makes room.
 /// While `./quota` exists, making the ballast takes that room again. While `./unsynced` exists, there is
-/// no room to sync a segment of node 0.
+/// no room to sync a segment of node 0. If `$QUOTA_MIB` is set, the kernel seems to have a quota for this user,
+/// of which that much is left.
 const BUILD: &str = r#"
 cc -shared -fPIC -o full.so -x c - <<C
+#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <stdarg.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
+#include <sys/quota.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 int rename(const char *from, const char *to) {
     if (access("full", F_OK) == 0) return errno = ENOSPC, -1;
@@ -30,7 +36,19 @@ int open64(const char *path, int flags, ...) {
     va_list rest;
     va_start(rest, flags);
     if (strstr(path, "ballast") && access("quota", F_OK) == 0) close(creat("full", 0600));
+    if (getenv("QUOTA_MIB") && !strcmp(path, "/proc/self/mounts")) path = "mounts";
     return openat(AT_FDCWD, path, flags, va_arg(rest, int));
+}
+uid_t geteuid(void) { return getenv("QUOTA_MIB") && !getuid() ? 1 : getuid(); }
+long call(long number, long a, long b, long c, long d, long e, long f) __asm__("syscall");
+long call(long number, long a, long b, long c, long d, long e, long f) {
+    static long (*next)(long, ...);
+    if (!next) next = dlsym((void *)-1, "syscall");
+    if (number == SYS_prctl && (int)a == PR_GET_SECCOMP) return 0;
+    if (number != SYS_quotactl_fd || !getenv("QUOTA_MIB")) return next(number, a, b, c, d, e, f);
+    long limit = (500 + atol(getenv("QUOTA_MIB"))) << 10;
+    *(struct dqblk *)d = (struct dqblk){.dqb_bhardlimit = limit, .dqb_curspace = 500 << 20};
+    return 0;
 }
 int fdatasync(int file) {
     char link[64], path[4096] = "";
@@ -76,6 +94,21 @@ fn a_node_votes_though_its_ballast_takes_the_last_of_a_quota() {
 
     ["quota", "full"].into_iter().for_each(|name| fs::write(site.path(name), "").unwrap());
     site.load();
+}
+
+#[test]
+fn a_node_sees_that_its_quota_is_used_up_and_the_status_of_another_says_so() {
+    let site = site_with_the_library();
+    fs::remove_dir_all(site.path("c")).unwrap();
+    site.run("init c --nodes 3 --workers 1 --port PORT --epoch-every manual");
+    let with = |id, left| site.node_with(id, &[("LD_PRELOAD", "./full.so"), ("QUOTA_MIB", left)]);
+    fs::write(site.path("mounts"), "/dev/a / ext4 rw,usrquota 0 0").unwrap();
+    let _nodes = [site.node(0), with(1, "100"), with(2, "1000")];
+    site.run("form c");
+    wait_until("it warns", || {
+        let said = site.run("status --to 127.0.0.1:PORT");
+        said.contains("node 1's disk is full") && !said.contains("node 2's disk")
+    });
 }
 
 /// A cluster of one that has stopped, with a batch in a segment that cannot be synced.

@@ -206,6 +206,7 @@ impl Folder {
             let bytes = |blocks| space.f_frsize.saturating_mul(blocks);
             let for_root = bytes(space.f_bfree).saturating_sub(KEPT_FROM_ROOT_BYTES);
             let free = bytes(space.f_bavail).max(if privileged { for_root } else { 0 });
+            let free = free.min(crate::os::left_of_quota(&self.lock.0).unwrap_or(u64::MAX));
             free.saturating_add(self.ballast.gained_bytes())
         })
     }

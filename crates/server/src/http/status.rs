@@ -8,7 +8,7 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
-use tidewater_cluster::ledger::Role;
+use tidewater_cluster::ledger::{Role, Statistics};
 use tidewater_cluster::{self as cluster, NodeId, Unready};
 use utoipa::ToSchema;
 
@@ -25,8 +25,8 @@ use crate::timings::UNDECODABLE_WARNING;
 
 const CANNOT_CHECKPOINT: &str = "no checkpoint fits on the disks, so they are filling and a recovery \
                                  takes ever longer; bring back or remove any dead nodes, or free some space";
-const TOO_MUCH_UNSAVED: &str = "checkpoints are failing or are too slow for the input, so a recovery \
-                                could take over 30 s; send less, or bring back any dead nodes";
+const TOO_MUCH_UNSAVED: &str = "checkpoints are failing or are too slow for the input, so input \
+                                may be refused; send less, or bring back any dead nodes";
 const WITHHELD: &str = "only a token that may read is told why";
 
 /// The cluster, as one node sees it.
@@ -196,7 +196,7 @@ fn undecodable(api: &Api) -> Option<String> {
 
 async fn read_status(api: &Api, may_read: bool) -> Result<Status, Problem> {
     let refreshed = api.gateway.refresh().await;
-    let Readings { mut status, next_node_id, ledger, .. } =
+    let Readings { mut status, next_node_id, ledger, room_bytes, .. } =
         api.gateway.events.readings().await.ok_or_else(Problem::stopping)?;
     if !may_read {
         withhold_data(api, &mut status);
@@ -213,6 +213,7 @@ async fn read_status(api: &Api, may_read: bool) -> Result<Status, Problem> {
             .warning
             .take()
             .into_iter()
+            .chain(disk_warning(api.node, room_bytes, &ledger))
             .chain(status.archive.as_ref().and_then(ArchiveReport::warning));
         status.warning = warnings.reduce(|first, second| format!("{first}. Also, {second}"));
         return Ok(status);
@@ -263,6 +264,28 @@ fn warning(status: &cluster::Status) -> Option<String> {
     warnings.extend(status.cannot_checkpoint.then(|| CANNOT_CHECKPOINT.to_owned()));
     warnings.extend(status.has_too_much_unsaved.then(|| TOO_MUCH_UNSAVED.to_owned()));
     (!warnings.is_empty()).then(|| warnings.join(". Also, "))
+}
+
+/// What this node's disk, which has so much `room`, cannot do or soon will not.
+fn disk_warning(node: NodeId, room: u64, ledger: &Statistics) -> Option<String> {
+    let Statistics { kept_from_input, room_for_a_bare_majority, .. } = *ledger;
+    let [has, kept, needed] =
+        [room, kept_from_input, room_for_a_bare_majority].map(|bytes| bytes.div_ceil(1 << 20));
+    if room == 0 {
+        Some(format!("node {node}'s disk is full, so it stores no input; free some space there"))
+    } else if room < room_for_a_bare_majority {
+        Some(format!(
+            "node {node}'s disk has {has} MiB of room, and would need {needed} for a checkpoint if \
+             only a bare majority were up, so input could stop then; grow it"
+        ))
+    } else {
+        (room / 2 < kept_from_input).then(|| {
+            format!(
+                "node {node}'s disk has {has} MiB of room, and takes no input once that is down to \
+                 the {kept} that it keeps for a checkpoint; close epochs sooner, or grow it"
+            )
+        })
+    }
 }
 
 fn describe(api: &Api, status: cluster::Status, next_node_id: u32, producer_names: u64) -> Status {
@@ -400,4 +423,20 @@ pub(super) async fn readyz(State(api): State<Arc<Api>>) -> Result<&'static str, 
     });
     let status = look.await.ok().flatten().ok_or_else(Problem::stopping)?.status;
     status.unready.map_or(Ok("ready\n"), |why| Err(Problem::unavailable(why.to_string())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_is_warned_of_before_it_stops_input() {
+        let (kept_from_input, room_for_a_bare_majority) = (40 << 20, 60 << 20);
+        let ledger = Statistics { kept_from_input, room_for_a_bare_majority, ..Default::default() };
+        let with = |mebibytes: u64| disk_warning(NodeId(1), mebibytes << 20, &ledger);
+        assert!(with(0).unwrap().starts_with("node 1's disk is full"));
+        assert!(with(59).unwrap().contains("would need 60"));
+        assert!(with(79).unwrap().contains("close epochs sooner"));
+        assert_eq!(with(80), None);
+    }
 }

@@ -1,13 +1,17 @@
 //! `status`: the cluster's state in words.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 
 use anyhow::Result;
 use bytesize::ByteSize;
+use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 
 use crate::Target;
 use crate::timing::{FIRST_CONTACT_TIMEOUT, WAIT_FOR_MAJORITY};
+
+const NODES_AT_ONCE: usize = 64;
 
 #[derive(clap::Args)]
 pub struct Status {
@@ -87,12 +91,26 @@ impl Status {
         if self.json {
             return Ok(writeln!(io::stdout(), "{reply}")?);
         }
-        Ok(Summary::deserialize(reply)?.print(&mut io::stdout().lock())?)
+        let summary = Summary::deserialize(reply)?;
+        let others = summary.nodes.iter().filter(|it| it.state == "up" && it.id != summary.node);
+        let others =
+            stream::iter(Vec::from_iter(others.map(|it| self.ask(&it.address, &summary.cluster))));
+        // A node knows only its own disk. Those that this machine cannot reach are left out.
+        let others = others.buffer_unordered(NODES_AT_ONCE).filter_map(std::future::ready);
+        let mut others: Vec<Summary> =
+            others.take_until(tokio::time::sleep(FIRST_CONTACT_TIMEOUT)).collect().await;
+        others.sort_by_key(|it| it.node);
+        Ok(summary.print(&others, &mut io::stdout().lock())?)
+    }
+
+    async fn ask(&self, address: &str, cluster: &str) -> Option<Summary> {
+        let node = Target { to: vec![address.to_owned()], ..self.target.clone() }.client().ok()?;
+        node.get_json("/v1/status").await.ok().filter(|it: &Summary| it.cluster == cluster)
     }
 }
 
 impl Summary {
-    fn print(&self, out: &mut impl Write) -> io::Result<()> {
+    fn print(&self, others: &[Summary], out: &mut impl Write) -> io::Result<()> {
         let Summary { cluster, job, open_epoch, nodes, .. } = self;
         let up = nodes.iter().filter(|node| node.state == "up").count();
         writeln!(out, "Cluster {cluster} runs `{job}`, with {up} of {} nodes up.", nodes.len())?;
@@ -117,13 +135,7 @@ impl Summary {
         for Bottleneck { description } in &self.bottlenecks {
             writeln!(out, "At present {description}.")?;
         }
-        if let Some(why) = self.not_ready.as_ref().filter(|_| self.not_ready != self.refusing_input)
-        {
-            writeln!(out, "Node {} is not ready: {why}.", self.node)?;
-        }
-        if let Some(warning) = &self.warning {
-            writeln!(out, "Warning: {warning}.")?;
-        }
+        self.print_warnings(others, out)?;
         if let Some(step) = &self.resizing {
             writeln!(out, "The set of nodes is changing: {step}.")?;
         }
@@ -136,6 +148,18 @@ impl Summary {
         }
         self.print_memory(out)?;
         self.print_nodes(out)
+    }
+
+    fn print_warnings(&self, others: &[Summary], out: &mut impl Write) -> io::Result<()> {
+        let all = || std::iter::once(self).chain(others);
+        for Summary { node, not_ready, refusing_input, .. } in all() {
+            if let Some(why) = not_ready.as_ref().filter(|_| not_ready != refusing_input) {
+                writeln!(out, "Node {node} is not ready: {why}.")?;
+            }
+        }
+        let warnings = all().flat_map(|it| &it.warning).flat_map(|it| it.split(". Also, "));
+        let mut said = BTreeSet::new();
+        warnings.filter(|&it| said.insert(it)).try_for_each(|it| writeln!(out, "Warning: {it}."))
     }
 
     fn print_build(&self, out: &mut impl Write) -> io::Result<()> {
