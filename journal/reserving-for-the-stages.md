@@ -21,7 +21,7 @@ the MiB that a million links then added to one node's peak, in one run each of t
 | Separate pairs | | | 424 | 614 |
 
 We had expected about 260 for the shared device. A heap profile showed 257 bytes of cached summary for each account that
-split off, which could be saved. What is left for a link is its record, that record's history and two
+split off, so a block now caches at most 4,096 of those. What is left for a link is its record, that record's history and two
 logged ends, all of which are stored. A release costs most, since every account is solved as an open segment.
 
 ## The options
@@ -46,7 +46,9 @@ sightings where they had taken 2.25M, and one of 1 GiB 2.24M where it had taken 
 
 Three nodes of 512 MiB refuse to ignore an account of 1.5M links, with a forecast of 199 MiB against a limit of 383. Unpriced, that
 row peaked at 457 MiB with all three up. They also refuse a limit that cuts all of 4M links, at a forecast of 305, and one node of
-1 GiB refuses to ignore 1.5M. Those refusals were seen with a lower price for an account than the present one.
+1 GiB refuses to ignore 1.5M.
+
+The first two refusals are of work that would not fit. With larger budgets and one node of the three dead, ignoring that account took a survivor from 316 to 728 MiB, and the limit took one from 472 to 900. About half of the first and most of the second stayed, as the records of cut links and as new rings. We tried a price of 190 for a parted account, and went back to 340 after those runs. With 1 GiB and 1.5 GiB the rows are taken, and a refusal names a budget that would do. To take them in 512 MiB, a cut link would have to need no record, which changes what is stored.
 
 ## What it misses
 

@@ -12,4 +12,4 @@
 
 **Cost.** A branch for each end that is sent or applied.
 
-**Test.** `pairs_with_large_sums_are_unlinked_sighted_cut_and_released` checks the answers. The finders' scripts pass, but no test here bounds the memory yet.
+**Test.** `pairs_with_large_sums_are_unlinked_sighted_cut_and_released` checks the answers. `reproductions/fixed/acknowledged_rows_take_a_node_past_its_memory.py` bounds the memory.

@@ -12,4 +12,4 @@
 
 **Cost.** A cluster holds up to a third fewer sightings that lapse together. A row that would not fit on a bare majority is refused.
 
-**Test.** The finders' scripts see no kill. No test here checks the reserves yet.
+**Test.** `crates/fraud/tests/fraud/reserves.rs`, `a_row_whose_work_would_not_fit_is_told_of_a_budget_in_which_it_does`, `history_gives_way_to_a_batch_that_keeps_being_refused_but_not_to_one_refusal` and `reproductions/fixed/acknowledged_rows_take_a_node_past_its_memory.py`.

@@ -40,7 +40,11 @@ pub enum Verdict {
 
 /// The last batch that did not fit in memory, unless one has fitted since.
 #[derive(Default)]
-pub(crate) struct LastShortage(Option<Unfit>);
+pub(crate) struct LastShortage {
+    unfit: Option<Unfit>,
+    /// When the present run of such batches began, and its latest. It ends once that one fits, or is given up.
+    run: Option<(Duration, Unfit)>,
+}
 
 #[derive(Clone, Copy)]
 struct Unfit {
@@ -85,9 +89,14 @@ impl LastShortage {
     /// Notes what became of the [reservation](reserve) for a batch of so many `bytes`.
     pub fn note(&mut self, cx: &Context, bytes: u64, reserved: &Result<(), Failure>) {
         match *reserved {
-            Ok(()) => self.0 = None,
-            Err(Failure::Backpressure(Backpressure::Memory(shortage))) => {
-                self.0 = Some(Unfit { shortage, bytes, at: cx.now });
+            Ok(()) => (self.unfit, self.run) = (None, self.run.filter(|it| it.1.bytes != bytes)),
+            Err(
+                Failure::Backpressure(Backpressure::Memory(shortage))
+                | Failure::NoRoomToRework(shortage),
+            ) => {
+                let unfit = *self.unfit.insert(Unfit { shortage, bytes, at: cx.now });
+                let run = self.run.filter(|it| it.1.is_recent(cx));
+                self.run = Some((run.map_or(cx.now, |it| it.0), unfit));
             }
             Err(_) => {}
         }
@@ -99,7 +108,19 @@ impl LastShortage {
     }
 
     fn recent(&self, cx: &Context) -> Option<Unfit> {
-        self.0.filter(|it| cx.now < it.at + SHORTAGE_SHOWN)
+        self.unfit.filter(|it| it.is_recent(cx))
+    }
+
+    /// Why a batch does not fit, if its sender has long been trying.
+    pub fn lasting(&self, cx: &Context) -> Option<Backpressure> {
+        let (since, latest) = self.run.filter(|it| it.1.is_recent(cx))?;
+        (latest.at >= since + SHORTAGE_SHOWN).then_some(Backpressure::Memory(latest.shortage))
+    }
+}
+
+impl Unfit {
+    fn is_recent(&self, cx: &Context) -> bool {
+        cx.now < self.at + SHORTAGE_SHOWN
     }
 }
 
@@ -199,7 +220,7 @@ pub(crate) fn reserve(
     let room = news.room.filter(|_| !cx.memory.knows()).or_else(|| cx.room(news));
     let room = room.unwrap_or_else(|| state.room(u64::MAX));
     let spare_disk =
-        free_disk.unwrap_or(u64::MAX).saturating_sub(ledger::checkpoint_reserve(state));
+        free_disk.map_or(u64::MAX, |free| free.saturating_sub(cx.ledger.kept_from_input(0)));
     let share = state.left_of(room).min(spare_disk) / AHEAD_ONE_IN;
     let share = share.min(unsaved.most_ahead(cx));
     batch.room = (batch.rows > 0).then(|| room.with_ahead_at_most(share));
@@ -213,7 +234,10 @@ pub(crate) fn reserve(
         _ if bytes > most => Failure::TooLarge { bytes, most },
         ledger::Failure::NoRoom if cx.memory.decides(news.room.is_some()) => {
             let shortage = Shortage { node, budget, needed: forecast.needed(bytes) };
-            Failure::Backpressure(Backpressure::Memory(shortage))
+            match bytes <= forecast.unreserved().room(budget) && !awaits_measurement(cx, news) {
+                true => Failure::NoRoomToRework(shortage),
+                false => Failure::Backpressure(Backpressure::Memory(shortage)),
+            }
         }
         _ => Failure::Ledger(refusal),
     })

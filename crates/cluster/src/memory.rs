@@ -32,6 +32,7 @@
 //! to itself, and drops it as soon as it hears from nodes that have measured their workers.
 //!
 //! It is a forecast and not a bound: a job that reserves nothing can make any amount of state out of one row.
+//! Such a job fails when its node [is running out](Memory::is_running_out), so that the node lives.
 
 use tidewater_dataflow::Reserve;
 use tidewater_ledger::{self as ledger, State};
@@ -82,6 +83,9 @@ const UNSAVED_BATCH_BYTES: u64 = 500;
 const BATCH_ID_BYTES: u64 = 200;
 /// A snapshot of the ledger takes up to as much again, and is over within so many measurements.
 const SNAPSHOT_MEASUREMENTS: usize = 20;
+/// A job is stopped before it has this part of the budget. That may take as long as so many measurements.
+const LAST_PERCENT: u64 = 95;
+const MEASUREMENTS_TO_STOP: u64 = 2;
 /// Room for more than a few terabytes is as good as any.
 const ROOM_BITS: u32 = 42;
 
@@ -216,6 +220,14 @@ impl Memory {
         self.ledger = (records + sudden.min(records)).min(used - self.empty());
     }
 
+    /// Whether the process is over its limit, and keeps growing at a pace that is about to use up its budget.
+    pub fn is_running_out(&self) -> bool {
+        let [latest, before, earlier, ..] = self.recent;
+        let pace = latest.saturating_sub(before).min(before.saturating_sub(earlier));
+        let soon = latest.saturating_add(MEASUREMENTS_TO_STOP * pace);
+        pace > 0 && latest > limit_of(self.budget) && soon > self.budget / 100 * LAST_PERCENT
+    }
+
     fn empty(&self) -> u64 {
         self.empty.unwrap_or(self.used)
     }
@@ -330,6 +342,11 @@ impl Forecast {
             reserved: 0,
             ..*self
         }
+    }
+
+    /// The same for a job that has reserved nothing.
+    pub fn unreserved(&self) -> Forecast {
+        Forecast { reserved: 0, ..*self }
     }
 
     /// What the node would need with so many `more` bytes of input.

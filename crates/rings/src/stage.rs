@@ -33,6 +33,10 @@ pub trait Stage: Send + 'static {
     /// Shows it some of an epoch's rows as they arrive.
     fn hear(&mut self, _: Epoch, _: &[Self::Row]) {}
 
+    /// Tells it, while an epoch's changes are applied, how many new accounts this worker owns so far, and
+    /// how many link ends those have at least.
+    fn hear_of_arrivals(&mut self, _: (usize, usize)) {}
+
     /// Begins round 0, on every worker, with all of that worker's rows for the epoch, which has closed.
     fn start(&mut self, rows: Vec<Self::Row>, graph: &mut Present, out: &mut Vec<Self::Message>);
 

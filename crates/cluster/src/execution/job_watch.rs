@@ -45,6 +45,13 @@ impl JobWatch {
         recorder: Option<&Recorder>,
         is_saving: bool,
     ) {
+        if cx.memory.is_running_out() && !handle.engine.reserves_memory() {
+            let (node, budget) = (cx.node(), cx.memory.budget() >> 20);
+            handle.engine.fail(format!(
+                "it was about to take more than node {node}'s {budget} MiB of memory, so raise the \
+                 nodes' --memory or bring back any dead nodes, unless the job is at fault"
+            ));
+        }
         if cx.now >= self.next_at
             && let Some(step) = self.step(cx, handle, recorder, is_saving)
         {

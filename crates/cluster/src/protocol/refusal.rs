@@ -110,6 +110,11 @@ pub struct Shortage {
 }
 
 impl Shortage {
+    /// A budget that would do, with some slack.
+    pub(crate) fn enough(self) -> u64 {
+        (self.needed / LIMIT_PERCENT * 100).max(self.budget) / 8 * 9
+    }
+
     /// Workers are dealt evenly, and any node may be among the survivors. So the highest forecast
     /// is held against the smallest budget.
     pub(crate) fn among(nodes: &[(NodeId, MemoryStatus)]) -> Option<Shortage> {

@@ -68,6 +68,14 @@ pub enum Failure {
         /// The most that could fit.
         most: u64,
     },
+    /// The batch would fit, but not with what the job reserves for the work that is awaited.
+    #[error(
+        "memory is short: with this batch, the job may rework so much of its state that node {} \
+         could need {} MiB if a minority of nodes failed, and its budget is {} MiB; close the open \
+         epoch and change less in each, add nodes, or raise their --memory to {} MiB",
+        .0.node, .0.needed >> 20, .0.budget >> 20, .0.enough() >> 20
+    )]
+    NoRoomToRework(super::Shortage),
     /// The batch names the open epoch, which the disks can hold no more of.
     #[error(
         "the disks have no room for more of epoch {0}, and only its close can free any; close it \

@@ -9,9 +9,10 @@ use tidewater_cluster::ledger::{self, Availability, Resize};
 use tidewater_cluster::{
     Ask, Backpressure, Config, Failure, NewBatch, NodeId, Reply, Shortage, Verdict,
 };
-use tidewater_dataflow::Scope;
+use tidewater_dataflow::{Reserve, Scope};
 use tidewater_progress::Epoch;
 
+use crate::half_working::STEP;
 use crate::unsaved_work::{begin_a_save_that_never_ends, let_only_some_offer_a_cut};
 use crate::world::World;
 use crate::{count_rows, job, look_up, seconds};
@@ -88,6 +89,62 @@ fn the_job_is_told_while_its_workers_are_over_the_limit() {
         let Ok(Reply::Answers { answers, .. }) = reply else { panic!("{reply:?}") };
         assert!(answers.iter().all(|answer| answer[..] == [u8::from(is_short)]));
     }
+}
+
+#[test]
+fn a_job_that_outgrows_its_forecast_halts_within_the_budget_and_can_be_resumed() {
+    let mut world = World::new(1, budget);
+    let earlier = grow_to(&mut world, 10);
+    let epoch = world.send_rows(0);
+    let (mut generations, mut mebibytes) = (world.generations.len(), 10);
+    while world.node(0).status().builds.failure.is_none() {
+        let is_afresh = std::mem::replace(&mut generations, world.generations.len()) < generations;
+        mebibytes = if is_afresh { 10 } else { mebibytes + 1 };
+        world.worker_bytes = mebibytes * MIB / 10;
+        world.run_for(STEP);
+        assert!(world.node(0).status().memory.used <= 1000 * MIB, "the node would be killed");
+    }
+    world.worker_bytes = 10 * MIB;
+    let failure = world.node(0).status().builds.failure.unwrap();
+    assert!(failure.message.contains("raise the nodes' --memory"), "{failure}");
+    look_up(&mut world, 0, earlier);
+
+    world.request(0, |node, now| node.change_build(None, now)).unwrap();
+    world.close(0, epoch);
+    look_up(&mut world, 0, epoch);
+}
+
+#[test]
+fn a_row_whose_work_would_not_fit_is_told_of_a_budget_in_which_it_does() {
+    let send_within = |tune: fn(&mut Config)| {
+        let job = |scope: &Scope| {
+            job::counting_by(1)(scope);
+            scope.reserve_memory(|it| Reserve {
+                own: it.offer.map_or(0, |_| 200 * MIB),
+                on_one_worker: 0,
+            });
+        };
+        let mut world = World::running(Arc::new(job), 1, tune);
+        world.run_for(seconds(1));
+        submit(&mut world, 0, job::ballast_of(1, 0))
+    };
+    let refusal = send_within(budget).unwrap_err().to_string();
+    assert!(refusal.ends_with("raise their --memory to 2775 MiB"), "{refusal}");
+    send_within(|config| config.memory_budget = 2775 * MIB).unwrap();
+}
+
+#[test]
+fn history_gives_way_to_a_batch_that_keeps_being_refused_but_not_to_one_refusal() {
+    let mut world = World::new(1, budget);
+    grow_to(&mut world, 55);
+    for second in 0..20 {
+        let refusal = submit(&mut world, 0, job::ballast_of(4096, 0)).unwrap_err();
+        assert!(matches!(refusal, Failure::Backpressure(Backpressure::Memory(_))), "{refusal}");
+        world.finish_epochs(0, 1);
+        world.run_for(seconds(1));
+        assert!(second > 7 || world.node(0).horizons().last_resort.is_none());
+    }
+    assert!(world.node(0).horizons().last_resort.is_some());
 }
 
 #[test]

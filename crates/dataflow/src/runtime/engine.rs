@@ -441,6 +441,11 @@ impl Engine {
         all
     }
 
+    /// Whether the job says what [memory](crate::Scope::reserve_memory) it will need.
+    pub fn reserves_memory(&self) -> bool {
+        self.slots.iter().any(|slot| !slot.exports.reservers.is_empty())
+    }
+
     /// Puts an encoded question to the answer called `name` on a local worker, as of a complete
     /// epoch. It may wait for the worker to finish a step.
     pub fn ask(

@@ -127,6 +127,7 @@ impl Stage for Links {
         let mut exposure = self.exposure.lock();
         exposure.checks_links = std::mem::take(&mut self.has_run) || ignores || !limits.is_empty();
         (exposure.epoch, exposure.limits, exposure.lapsing) = (graph.epoch(), limits, lapsing);
+        exposure.arrivals = (0, 0);
         exposure.new_limits.retain(|it| it.0 >= graph.epoch());
         groups.into_iter().for_each(|groups| exposure.groups = groups);
     }
@@ -137,6 +138,10 @@ impl Stage for Links {
                 self.exposure.lock().new_limits.push((epoch, HubLimit::clone(limit)));
             }
         }
+    }
+
+    fn hear_of_arrivals(&mut self, (accounts, ends): (usize, usize)) {
+        self.exposure.lock().arrivals = (accounts as u64, ends as u64);
     }
 
     fn start(&mut self, rows: Vec<Row>, graph: &mut Present, _: &mut Vec<Message>) {

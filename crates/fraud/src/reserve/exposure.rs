@@ -22,6 +22,11 @@ const LAPSED_LINK: u64 = 80;
 const PARTED_ACCOUNT: u64 = 340;
 const JOINED_ACCOUNT: u64 = 800;
 const WATCHED_ACCOUNT: u64 = 400;
+/// For a new account that is linked to an old one, and so is solved by itself. A worker's first so many
+/// take more, as the tables of its plans grow.
+const ATTACHED_ACCOUNT: u64 = 600;
+const PLANNED_ACCOUNT: u64 = 800;
+const MOST_PLANNED: u64 = 1 << 17;
 /// For each account, when the first limit is set.
 const COUNTED_ACCOUNT: u64 = 40;
 /// For a row that a stage handles, beyond what it takes before the close.
@@ -41,6 +46,8 @@ pub struct Exposure {
     pub checks_links: bool,
     /// The most of its sightings that are expected to lapse in one epoch.
     pub lapsing: u64,
+    /// The new accounts that it has met since, and how many link ends they have at least.
+    pub arrivals: (u64, u64),
     /// About how many of its accounts are in flagged rings.
     pub watched: u64,
 }
@@ -95,6 +102,7 @@ impl Exposure {
         }
 
         let Rework { cut, released, busiest } = rework;
+        let attached = self.attached(links / workers);
         let links = if self.checks_links || marks + limits > 0 { links } else { 0 };
         let [parted, joined] =
             [cut + 2 * (self.lapsing + unlinks / workers), released + 2 * sightings / workers];
@@ -109,11 +117,19 @@ impl Exposure {
             + parted * PARTED_ACCOUNT
             + joined * JOINED_ACCOUNT
             + (parted + joined).min(self.watched) * WATCHED_ACCOUNT
+            + attached * ATTACHED_ACCOUNT
+            + attached.min(MOST_PLANNED) * PLANNED_ACCOUNT
             + counted * COUNTED_ACCOUNT;
         Reserve {
             own: own - of_hub.min(cut + released) * KEPT_LINK,
             on_one_worker: hub.map_or(0, |hub| hub.degree().min(u32::MAX.into()) * KEPT_LINK),
         }
+    }
+
+    /// How many of its new accounts may be linked to old ones, if each worker has so many `links` to apply.
+    fn attached(&self, links: u64) -> u64 {
+        let (accounts, ends) = if self.groups.accounts > 0 { self.arrivals } else { (0, 0) };
+        accounts.min((2 * links).saturating_sub(ends))
     }
 
     fn ends_of(&self, hub: Option<u64>) -> impl Iterator<Item = (Class, u64)> {

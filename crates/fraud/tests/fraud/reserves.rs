@@ -52,6 +52,17 @@ fn a_link_reserves_for_an_account_that_it_may_take_over_the_limit() {
 }
 
 #[test]
+fn new_accounts_reserve_for_being_solved_only_if_they_are_linked_to_old_ones() {
+    let customers = Vec::from_iter((1..=LINKED).map(|it| (it, LINKED + it, 1i8)));
+    for (old, is_much) in [(star(), true), (Vec::new(), false)] {
+        let mut run = after(|run| run.feed(LINKS, &old));
+        run.feed(LINKS, &customers);
+        run.cut_off();
+        assert_eq!(reserved(&run, LINKS, &customers) > 10 * MUCH, is_much);
+    }
+}
+
+#[test]
 fn sightings_reserve_for_their_close_and_for_lapsing_together() {
     for (days, is_much) in [(1, true), (365, false)] {
         let until = |it: u64| Timestamp(DAY * (1 + it as i64 % days));

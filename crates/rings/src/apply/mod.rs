@@ -55,6 +55,11 @@ impl Apply {
         self.new_accounts
     }
 
+    /// How many accounts are new, staged or not, and how many ends they have at least.
+    pub fn arrivals(&self) -> (usize, usize) {
+        if self.is_staging() { self.staging.size() } else { (self.new_accounts, self.new_accounts) }
+    }
+
     /// Says whether the segments that change are to be noted, until they are next taken.
     pub fn note_touched(&mut self, is_wanted: bool) {
         self.touched = is_wanted.then(Map::default);

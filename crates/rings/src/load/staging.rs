@@ -12,12 +12,18 @@ use crate::ids::key;
 pub struct Staging {
     pub(super) shards: Vec<Shard>,
     accounts: u32,
+    ends: usize,
 }
 
 impl Staging {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.accounts == 0
+    }
+
+    /// How many accounts it has, and how many ends.
+    pub fn size(&self) -> (usize, usize) {
+        (self.accounts as usize, self.ends)
     }
 
     /// Returns the account's number.
@@ -51,6 +57,7 @@ impl Staging {
     /// `sum` must be 1 or -1, unless it is the first for its link.
     #[inline]
     pub fn add_end(&mut self, number: u32, far: u64, sum: i64) {
+        self.ends += 1;
         self.shards[(number / ACCOUNTS) as usize].add_end(number % ACCOUNTS, key(far), sum);
     }
 }
