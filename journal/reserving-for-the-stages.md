@@ -35,7 +35,7 @@ logged ends, all of which are stored. A release costs most, since every account 
 | Ask all workers what a row would cost | Not built. It is exact, and works on a node without workers, but a batch would wait for a look-up. |
 | **Price rows by a survey of the node's own workers** | It needs no message and no new format. A hub's keys are hashed, so any block that has a part of it can estimate its degree. |
 
-A reserve is a peak, so it may take the forecast to 90% of the budget. Sightings reserve for the busiest week of their
+A reserve is a peak, so it may take the forecast to 85% of the budget. At 90%, the script that fills small nodes had too little slack. Sightings reserve for the busiest week of their
 `until`s. To reserve for all of them would more than halve the capacity for small rings, against an outage that long.
 
 ## What it costs
@@ -48,10 +48,9 @@ Three nodes of 512 MiB refuse to ignore an account of 1.5M links, with a forecas
 row peaked at 457 MiB with all three up. They also refuse a limit that cuts all of 4M links, at a forecast of 305, and one node of
 1 GiB refuses to ignore 1.5M.
 
-The first two refusals are of work that would not fit. With larger budgets and one node of the three dead, ignoring that account took a survivor from 316 to 728 MiB, and the limit took one from 472 to 900. About half of the first and most of the second stayed, as the records of cut links and as new rings. We tried a price of 190 for a parted account, and went back to 340 after those runs. With 1 GiB and 1.5 GiB the rows are taken, and a refusal names a budget that would do. To take them in 512 MiB, a cut link would have to need no record, which changes what is stored.
+The first two refusals are of work that would not fit. With larger budgets and one node of the three dead, ignoring that account took a survivor from 316 to 728 MiB, and the limit took one from 472 to 900. About half of the first and most of the second stayed, as the records of cut links and as new rings. We tried a price of 190 for a parted account, and raised it to 400 after those runs. With 1 GiB and 1.5 GiB the rows are taken, and a refusal names a budget that would do. To take them in 512 MiB, a cut link would have to need no record, which changes what is stored.
 
 ## What it misses
 
-A node that has no workers, or is restoring them, has no survey, and takes a row unpriced. So does one that has no part
-of the hub. Rows that two nodes take at the same moment are each priced without the other. An epoch of over a week can
+A node whose workers have no part of a hub takes its row unpriced, and so does a spare take a link that puts a hub over its limit. Rows that two nodes take at the same moment are each priced without the other. An epoch of over a week can
 lapse more than is reserved.

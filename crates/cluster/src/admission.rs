@@ -16,6 +16,7 @@ use crate::checkpoint::{DiskSpace, UnsavedWork};
 use crate::context::Context;
 use crate::execution::Runtime;
 use crate::health::FailureDetector;
+use crate::memory::Activity;
 use crate::placement::fewest_members;
 use crate::protocol::{Backpressure, Failure, HeartbeatReply, Shortage, limit_of};
 use crate::timing::SHORTAGE_SHOWN;
@@ -204,6 +205,23 @@ fn too_far_behind(
     } else {
         unsaved.holds_input(cx).then_some(Backpressure::Unsaved)
     }
+}
+
+/// Refuses a batch that may rework the state, unless the job has just priced it by that state as it is now.
+pub(crate) fn check_priced(
+    cx: &Context,
+    runtime: Option<&Runtime>,
+    batch: &NewBatch,
+) -> Result<(), Failure> {
+    let holding = || runtime?.holding(cx, cx.state().unannounced());
+    let is_safe = batch.rows == 0
+        || !cx.config.reworking_inputs.contains(&batch.input)
+        || !cx.memory.reserve.is_unknown
+            && holding().is_some_and(|it| it.activity != Activity::Recovering)
+        || ledger_will_refuse(cx)
+        || cx.state().used_id(&batch.input, &batch.producer, batch.sequence).is_some()
+        || cx.memory.has_room_for_any_rework(cx.state(), cx.fewest_nodes());
+    if is_safe { Ok(()) } else { Err(Failure::Unpriced(cx.node())) }
 }
 
 /// Gives `batch` the room that it must fit in when it commits, unless it does not fit even now.

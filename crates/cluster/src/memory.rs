@@ -35,7 +35,7 @@
 //! Such a job fails when its node [is running out](Memory::is_running_out), so that the node lives.
 
 use tidewater_dataflow::Reserve;
-use tidewater_ledger::{self as ledger, State};
+use tidewater_ledger::{self as ledger, Checkpoint, State};
 use tidewater_progress::Epoch;
 
 use crate::protocol::{MemoryStatus, limit_of, worker_memory_of};
@@ -77,7 +77,9 @@ const BORROWED_ONE_IN: u64 = 6;
 const MOST_BORROWED_BYTES: u64 = 64 << 20;
 /// What a job reserves is its peak, with a checkpoint being saved. So it may use this part of the budget
 /// beyond the limit, and a cluster that is nearly full still takes the rows that mend its state.
-const RESERVE_MARGIN_PERCENT: u64 = 15;
+const RESERVE_MARGIN_PERCENT: u64 = 10;
+/// A row that cannot be priced is taken to make the state so many times as large. In the main job, it is nine.
+const WORST_REWORK: u64 = 12;
 /// About what the ledger takes for a batch: until a checkpoint covers it, and while its id is remembered.
 const UNSAVED_BATCH_BYTES: u64 = 500;
 const BATCH_ID_BYTES: u64 = 200;
@@ -322,6 +324,18 @@ impl Memory {
             later: state.computable_bytes_from(basis.unfinished.next()) / self.workers,
             basis,
         }
+    }
+
+    /// Whether any row fits, even one that reworks all of the state.
+    pub fn has_room_for_any_rework(&self, state: &State, fewest_nodes: u32) -> bool {
+        let unsaved = state.retained_batch_bytes() * USUAL_EXPANSION as u64 / self.workers;
+        // A writer that had no workers has recorded no size.
+        let saved = |it: &Checkpoint| {
+            worker_memory_of(it).max(it.image_bytes() * LOW_EXPANSION / self.workers)
+        };
+        let worker = state.checkpoint().map_or(0, saved) + unsaved;
+        let most = self.workers.div_ceil(fewest_nodes.into()) * worker;
+        self.empty() + most * WORST_REWORK <= limit_of(self.smallest_budget)
     }
 
     pub fn status(&self, forecast: Option<Forecast>) -> MemoryStatus {

@@ -14,7 +14,7 @@ pub type RowCounts = BTreeMap<Epoch, BTreeMap<String, u64>>;
 /// The input that a job is asked to reserve for.
 #[derive(Clone, Copy)]
 pub struct Awaited<'a> {
-    /// The whole cluster's acknowledged rows, from the last complete epoch through the open one.
+    /// The whole cluster's acknowledged rows, from the last complete epoch on.
     pub acknowledged: &'a RowCounts,
     /// A batch that will be acknowledged too, if there is room.
     pub offer: Option<Offer<'a>>,
@@ -38,6 +38,8 @@ pub struct Reserve {
     pub own: u64,
     /// What some one worker will need besides.
     pub on_one_worker: u64,
+    /// The worker cannot tell yet, since it has not looked at its state.
+    pub is_unknown: bool,
 }
 
 impl<'a> Awaited<'a> {

@@ -228,6 +228,7 @@ impl From<Failure> for Problem {
             Failure::Ledger(Ledger::Overloaded) | Failure::Backpressure(_) => Code::Overloaded,
             Failure::Ledger(Ledger::NoRoom | Ledger::NoRoomAhead { .. }) => Code::Overloaded,
             Failure::TooManyLookUps(_) | Failure::NoRoomToRework(_) => Code::Overloaded,
+            Failure::Unpriced(_) => Code::Overloaded,
             Failure::TooLarge { .. } | Failure::EpochFull(_) => Code::TooLarge,
             Failure::Ledger(Ledger::TooManyBookmarks) => Code::TooLarge,
             Failure::Ledger(Ledger::EpochClosed { .. }) => Code::EpochClosed,

@@ -362,6 +362,7 @@ fn node_settings(
     settings.replicas = config.replicas;
     config.timing.apply_to(&mut settings);
     settings.memory_budget = memory;
+    settings.reworking_inputs.clone_from(&job.reworking_inputs);
     // Some will be waiting for a worker's lock, so even one core gets several.
     settings.answers_at_once = threads.clamp(4, 8);
     // Each busy worker may hold up both steps of a look-up.

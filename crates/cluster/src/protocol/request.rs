@@ -76,6 +76,12 @@ pub enum Failure {
         .0.node, .0.needed >> 20, .0.budget >> 20, .0.enough() >> 20
     )]
     NoRoomToRework(super::Shortage),
+    /// This node cannot tell what the batch's rows would take.
+    #[error(
+        "these rows may need more memory than there is, and node {0} has no workers ready that could \
+         tell; send them to a node that has workers, or again once it has recovered"
+    )]
+    Unpriced(ledger::NodeId),
     /// The batch names the open epoch, which the disks can hold no more of.
     #[error(
         "the disks have no room for more of epoch {0}, and only its close can free any; close it \

@@ -121,7 +121,7 @@ fn a_row_whose_work_would_not_fit_is_told_of_a_budget_in_which_it_does() {
             job::counting_by(1)(scope);
             scope.reserve_memory(|it| Reserve {
                 own: it.offer.map_or(0, |_| 200 * MIB),
-                on_one_worker: 0,
+                ..Reserve::default()
             });
         };
         let mut world = World::running(Arc::new(job), 1, tune);
@@ -129,8 +129,8 @@ fn a_row_whose_work_would_not_fit_is_told_of_a_budget_in_which_it_does() {
         submit(&mut world, 0, job::ballast_of(1, 0))
     };
     let refusal = send_within(budget).unwrap_err().to_string();
-    assert!(refusal.ends_with("raise their --memory to 2775 MiB"), "{refusal}");
-    send_within(|config| config.memory_budget = 2775 * MIB).unwrap();
+    assert!(refusal.ends_with("raise their --memory to 2850 MiB"), "{refusal}");
+    send_within(|config| config.memory_budget = 2850 * MIB).unwrap();
 }
 
 #[test]
@@ -145,6 +145,43 @@ fn history_gives_way_to_a_batch_that_keeps_being_refused_but_not_to_one_refusal(
         assert!(second > 7 || world.node(0).horizons().last_resort.is_none());
     }
     assert!(world.node(0).horizons().last_resort.is_some());
+}
+
+/// Each batch of ballast reserves so much that only one fits.
+fn with_dear_ballast(nodes: u32) -> World {
+    let job = |scope: &Scope| {
+        job::counting_by(1)(scope);
+        scope.reserve_memory(|it| Reserve {
+            own: it.rows("ballast", Epoch(0)) * 4 * MIB,
+            ..Reserve::default()
+        });
+    };
+    let mut world = World::running(Arc::new(job), nodes, |config| {
+        budget(config);
+        (config.workers, config.reworking_inputs) =
+            (config.ledger.nodes.min(2), vec!["ballast".into()]);
+    });
+    (0..3).for_each(|_| _ = grow_to(&mut world, 100));
+    world
+}
+
+#[test]
+fn rows_that_are_pinned_ahead_are_reserved_for_together() {
+    let mut world = with_dear_ballast(1);
+    let ahead = |sequence| NewBatch { epoch: Some(Epoch(4)), ..job::ballast_of(1, sequence) };
+    submit(&mut world, 0, ahead(0)).unwrap();
+    submit(&mut world, 0, ahead(1)).unwrap_err();
+}
+
+#[test]
+fn a_node_without_workers_leaves_a_row_that_may_rework_the_state_to_one_that_has_some() {
+    let mut world = with_dear_ballast(3);
+    let spare = world.node(0).status().nodes.iter().find(|it| it.workers == 0).unwrap().node.0;
+    let (member, batch) = ((spare + 1) % 3, job::ballast_of(1, 0));
+    assert_eq!(submit(&mut world, spare, batch.clone()), Err(Failure::Unpriced(NodeId(spare))));
+    submit(&mut world, member, batch.clone()).unwrap();
+    world.run_for(seconds(1));
+    submit(&mut world, spare, batch).unwrap();
 }
 
 #[test]
@@ -636,4 +673,16 @@ fn small_batches_that_are_read_ahead_keep_only_so_many_large_blobs_in_memory() {
     // It reads 64 MiB ahead and holds 16, each with one more blob, and the cache has room for 4.
     let held = (BLOBS - world.node(0).status().unreadable_blobs as u64) * 3 / 2;
     assert!((64..=64 + 16 + 3 + 4).contains(&held), "{held} MiB are held");
+}
+
+/// The growth stands for undo logs, which a close would not multiply, and a checkpoint would free.
+#[test]
+#[should_panic(expected = "refused until the close")]
+fn known_bug_growth_that_a_close_would_not_multiply_can_refuse_the_rest_of_its_epoch() {
+    let mut world = World::new(1, budget);
+    grow_to(&mut world, 20);
+    (0..4).for_each(|sequence| insist(&mut world, 1024, sequence).unwrap());
+    world.worker_bytes = 40 * MIB;
+    world.run_for(seconds(60));
+    assert_eq!(shortage(&world, 0), None, "input is refused until the close");
 }

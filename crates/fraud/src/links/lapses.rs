@@ -18,8 +18,9 @@ const LONGEST_EPOCH: i64 = 7 * 24 * 3_600_000;
 /// About how many records are sampled for that.
 const SAMPLED: usize = 256;
 
-/// About how many sightings lapse in the busiest [`LONGEST_EPOCH`].
-pub fn most_at_once(records: &Keyed<Pair, Record>) -> u64 {
+/// About how many sightings lapse in the busiest [`LONGEST_EPOCH`], or by the end of the one that begins
+/// `today`. A replay of the past may go on to that at any close.
+pub fn most_at_once(records: &Keyed<Pair, Record>, today: Timestamp) -> u64 {
     let stride = 1 + records.len() / SegmentSet::COUNT / SAMPLED;
     let (mut parts, mut sample) = (0..SegmentSet::COUNT, Vec::new());
     while let Some(part) = parts.next().filter(|_| sample.len() < records.len().min(SAMPLED / 2)) {
@@ -29,7 +30,9 @@ pub fn most_at_once(records: &Keyed<Pair, Record>) -> u64 {
     times.sort_unstable();
     let within =
         |first: usize| times[first..].partition_point(|it| it - times[first] < LONGEST_EPOCH);
-    (0..times.len()).map(within).max().map_or(0, |most| most * records.len() / sample.len()) as u64
+    let overdue = times.partition_point(|&it| it < today.0 + LONGEST_EPOCH);
+    let most = (0..times.len()).map(within).fold(overdue, usize::max);
+    (most * records.len() / sample.len().max(1)) as u64
 }
 
 #[derive(Default)]

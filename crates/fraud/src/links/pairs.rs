@@ -84,7 +84,7 @@ impl Pairs {
     }
 
     pub fn most_lapsing(&self) -> u64 {
-        lapses::most_at_once(&self.records.now())
+        lapses::most_at_once(&self.records.now(), std::time::SystemTime::now().into())
     }
 
     pub fn start(&mut self, now: Timestamp, counting: Counting) {

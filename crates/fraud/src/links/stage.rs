@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use hashbrown::hash_map::IntoIter;
-use tidewater::{Epoch, Retention, Scope, Stream, Timestamp};
+use tidewater::{Epoch, Retention, Scope, Stream, Timestamp, Watch};
 use tidewater_rings::{BlockId, Present, Reading, Stage};
 
 use super::message::{Finding, Message};
@@ -12,7 +12,7 @@ use super::pairs::{Cause, Pairs, Reason, Sweep, Touched};
 use crate::dated::Dated;
 use crate::inputs::{Fact, HUB_LIMITS, HubLimit, Says};
 use crate::pair::{HELD_WHILE_CUT, Pair};
-use crate::reserve::{SharedExposure, Survey};
+use crate::reserve::{MOST_MARKS_READ, SharedExposure, Survey};
 
 /// How many pairs are handled with the locks taken once, and their records fetched together.
 const AT_A_TIME: usize = 64;
@@ -21,6 +21,8 @@ const AT_A_TIME: usize = 64;
 pub enum Row {
     Fact(Fact<u64>),
     Limit(Box<HubLimit>),
+    /// A copy of a row of `ignored`, only so that every worker can reserve for it.
+    Marked(u64, bool),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -84,7 +86,23 @@ impl Links {
         let own =
             facts.filter(|it| matches!(it.says, Says::Until(_) | Says::Unlink | Says::Ignore(_)));
         let own = own.exchange(|it| it.account.max(it.other.unwrap_or(0))).map(Row::Fact);
-        own.concat(&scope.input(HUB_LIMITS).broadcast().map(Row::Limit))
+        let mut copied = (Epoch(0), 0);
+        let marked = own.unary("marks", Watch::Nothing, move |input, output, _| {
+            for (capability, rows) in input {
+                copied = copied.max((capability.epoch(), 0));
+                let marks = rows.iter().filter_map(|row| match *row {
+                    Row::Fact(Fact { account, says: Says::Ignore(value), .. }) => {
+                        Some((account, value))
+                    }
+                    _ => None,
+                });
+                let marks = Vec::from_iter(marks.take(MOST_MARKS_READ as usize - copied.1));
+                copied.1 += marks.len();
+                output.send(&capability, marks);
+            }
+        });
+        let marked = marked.broadcast().map(|(account, value)| Row::Marked(account, value));
+        own.concat(&marked).concat(&scope.input(HUB_LIMITS).broadcast().map(Row::Limit))
     }
 
     /// Tells of the epoch's changes in a block, and if need be of all its links.
@@ -127,15 +145,22 @@ impl Stage for Links {
         let mut exposure = self.exposure.lock();
         exposure.checks_links = std::mem::take(&mut self.has_run) || ignores || !limits.is_empty();
         (exposure.epoch, exposure.limits, exposure.lapsing) = (graph.epoch(), limits, lapsing);
-        exposure.arrivals = (0, 0);
+        (exposure.is_surveyed, exposure.arrivals) = (true, (0, 0));
+        exposure.new_marks.retain(|it| it.0 >= graph.epoch());
         exposure.new_limits.retain(|it| it.0 >= graph.epoch());
         groups.into_iter().for_each(|groups| exposure.groups = groups);
     }
 
     fn hear(&mut self, epoch: Epoch, rows: &[Row]) {
         for row in rows {
-            if let Row::Limit(limit) = row {
-                self.exposure.lock().new_limits.push((epoch, HubLimit::clone(limit)));
+            match *row {
+                Row::Limit(ref limit) => {
+                    self.exposure.lock().new_limits.push((epoch, HubLimit::clone(limit)))
+                }
+                Row::Marked(account, value) => {
+                    self.exposure.lock().hear_mark(epoch, account, value)
+                }
+                Row::Fact(_) => {}
             }
         }
     }
@@ -159,7 +184,7 @@ impl Stage for Links {
                         _ => self.causes.push_front((pair, Cause::Unlinked)),
                     }
                 }
-                Row::Fact(_) => {}
+                Row::Fact(_) | Row::Marked(..) => {}
             }
         }
         self.counting = self.muting.apply(graph.epoch(), marks, limits);

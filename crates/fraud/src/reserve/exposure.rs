@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tidewater::{Awaited, Epoch, Ids, Reserve, Scope};
 use tidewater_rings::LINKS;
 
-use super::survey::{Class, Groups, HUB};
+use super::survey::{Class, Groups, HUB, SMALL_RING};
 use crate::code::first_choice;
 use crate::inputs::{
     FLAGS, HUB_LIMITS, HubLimit, IGNORED, Mark, SIGHTINGS, UNLINKS, limits_by_kind,
@@ -19,29 +19,34 @@ const CUT_LINK: u64 = 170;
 const KEPT_LINK: u64 = 100;
 const LAPSED_LINK: u64 = 80;
 /// For an account that is parted from its ring, or joined to one, and on top if that ring is flagged.
-const PARTED_ACCOUNT: u64 = 340;
+const PARTED_ACCOUNT: u64 = 400;
 const JOINED_ACCOUNT: u64 = 800;
-const WATCHED_ACCOUNT: u64 = 400;
+const WATCHED_ACCOUNT: u64 = 550;
 /// For a new account that is linked to an old one, and so is solved by itself. A worker's first so many
 /// take more, as the tables of its plans grow.
 const ATTACHED_ACCOUNT: u64 = 600;
-const PLANNED_ACCOUNT: u64 = 800;
+const PLANNED_ACCOUNT: u64 = 1500;
 const MOST_PLANNED: u64 = 1 << 17;
 /// For each account, when the first limit is set.
 const COUNTED_ACCOUNT: u64 = 40;
 /// For a row that a stage handles, beyond what it takes before the close.
 const ROW: u64 = 300;
 /// A longer batch of `ignored` is priced without reading it, as if it named the busiest accounts.
-const MOST_MARKS_READ: u64 = 256;
+pub const MOST_MARKS_READ: u64 = 256;
+/// So are the acknowledged rows beyond so many.
+const MOST_MARKS_KEPT: usize = 4096;
 
 /// What one worker knew when an epoch began.
 #[derive(Default)]
 pub struct Exposure {
+    pub is_surveyed: bool,
     pub epoch: Epoch,
     pub groups: Groups,
     pub limits: BTreeMap<String, u64>,
     /// The rows of `hub_limits` that have come for this epoch and later ones.
     pub new_limits: Vec<(Epoch, HubLimit)>,
+    /// The same for `ignored`, but only some.
+    pub new_marks: Vec<(Epoch, (u64, bool))>,
     /// Whether rows of `links` pass through the stage before solving.
     pub checks_links: bool,
     /// The most of its sightings that are expected to lapse in one epoch.
@@ -85,6 +90,12 @@ impl Rework {
 }
 
 impl Exposure {
+    pub fn hear_mark(&mut self, epoch: Epoch, account: u64, value: bool) {
+        if self.new_marks.len() < MOST_MARKS_KEPT {
+            self.new_marks.push((epoch, (account, value)));
+        }
+    }
+
     fn reserve(&self, awaited: &Awaited, ids: &Ids, workers: u64) -> Reserve {
         let [links, sightings, unlinks, flags, marks, limits] =
             [LINKS, SIGHTINGS, UNLINKS, FLAGS, IGNORED, HUB_LIMITS]
@@ -104,25 +115,37 @@ impl Exposure {
         let Rework { cut, released, busiest } = rework;
         let attached = self.attached(links / workers);
         let links = if self.checks_links || marks + limits > 0 { links } else { 0 };
-        let [parted, joined] =
-            [cut + 2 * (self.lapsing + unlinks / workers), released + 2 * sightings / workers];
+        // An awaited sighting may bring two accounts, and lapse with the most. A flag may be in any ring.
+        let sighted = sightings / workers;
+        let lapsing = self.lapsing + sighted;
+        let flagged = match flags {
+            0 => 0,
+            _ => {
+                self.groups.in_large_rings
+                    + released
+                    + 2 * sighted
+                    + flags * u64::from(SMALL_RING) / workers
+            }
+        };
+        let [parted, joined] = [cut + 2 * (lapsing + unlinks / workers), released + 2 * sighted];
         let joined = joined.min(self.groups.accounts);
-        let parted = parted.min(self.groups.accounts - joined);
+        let parted = parted.min(self.groups.accounts + 2 * sighted - joined);
         let counted = if limits > 0 && self.limits.is_empty() { self.groups.accounts } else { 0 };
         let hub = busiest.filter(|it| it.hub.is_some());
         let of_hub = hub.map_or(0, |hub| self.ends_of(hub.hub).map(|it| it.1).sum());
         let own = (links + sightings + unlinks + flags + marks) * ROW / workers
             + (cut + released) * CUT_LINK
-            + self.lapsing * LAPSED_LINK
+            + lapsing * LAPSED_LINK
             + parted * PARTED_ACCOUNT
             + joined * JOINED_ACCOUNT
-            + (parted + joined).min(self.watched) * WATCHED_ACCOUNT
+            + (parted + joined).min(self.watched + flagged) * WATCHED_ACCOUNT
             + attached * ATTACHED_ACCOUNT
             + attached.min(MOST_PLANNED) * PLANNED_ACCOUNT
             + counted * COUNTED_ACCOUNT;
         Reserve {
             own: own - of_hub.min(cut + released) * KEPT_LINK,
             on_one_worker: hub.map_or(0, |hub| hub.degree().min(u32::MAX.into()) * KEPT_LINK),
+            is_unknown: !self.is_surveyed,
         }
     }
 
@@ -162,9 +185,9 @@ impl Exposure {
     }
 
     /// Of so many rows of `ignored`, those that cannot be read are taken to name the busiest accounts.
-    fn mark(&self, mut rows: u64, awaited: &Awaited, ids: &Ids, rework: &mut Rework) {
-        if let Some(offer) = awaited.offer_to(IGNORED).filter(|it| it.rows <= MOST_MARKS_READ) {
-            rows -= offer.rows;
+    fn mark(&self, rows: u64, awaited: &Awaited, ids: &Ids, rework: &mut Rework) {
+        let mut read = Vec::from_iter(self.new_marks.iter().map(|it| it.1));
+        if awaited.offer_to(IGNORED).is_some_and(|it| it.rows <= MOST_MARKS_READ) {
             let code = |it: Mark<String>| {
                 Some(Mark {
                     account: first_choice(&it.account, ids.kinds()).ok()?,
@@ -175,14 +198,20 @@ impl Exposure {
                 true => awaited.offered(IGNORED).collect(),
                 false => awaited.offered(IGNORED).filter_map(code).collect(),
             };
-            let marks = BTreeMap::from_iter(marks.iter().map(|it| (it.account, it.value)));
-            for (class, ends) in self.classes() {
-                let value = class.hub.and_then(|hub| marks.get(&hub));
-                value.into_iter().for_each(|value| rework.add(class, ends, !value));
-            }
-            self.busiest(offer.rows, rework, |it| (it.degree() < HUB).then_some(it.is_cut));
+            read.extend(marks.iter().map(|it| (it.account, it.value)));
         }
-        self.busiest(rows, rework, |it| Some(it.is_cut));
+        read.sort_unstable();
+        for (class, ends) in self.classes() {
+            let has =
+                |value| class.hub.is_some_and(|hub| read.binary_search(&(hub, value)).is_ok());
+            [true, false]
+                .into_iter()
+                .filter(|&it| has(it))
+                .for_each(|it| rework.add(class, ends, !it));
+        }
+        let read = read.len() as u64;
+        self.busiest(read, rework, |it| (it.degree() < HUB).then_some(it.is_cut));
+        self.busiest(rows.saturating_sub(read), rework, |it| Some(it.is_cut));
     }
 
     /// Each link that comes or goes may take two accounts across their limit. One that is far from it needs

@@ -7,5 +7,5 @@
 mod exposure;
 mod survey;
 
-pub use exposure::SharedExposure;
+pub use exposure::{MOST_MARKS_READ, SharedExposure};
 pub use survey::Survey;

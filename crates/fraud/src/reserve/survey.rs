@@ -11,6 +11,8 @@ use crate::code::kind_of;
 
 /// An account with so many links has a group of its own.
 pub const HUB: u64 = 2048;
+/// A ring of up to so many accounts is small.
+pub const SMALL_RING: u32 = 64;
 /// A block is read again when its weight has changed by one part in so many, or after so many epochs.
 const CHANGED_ONE_IN: u64 = 16;
 const EVERY_EPOCHS: u64 = 64;
@@ -32,6 +34,8 @@ pub struct Groups {
     /// How many ends each class has on this worker.
     pub ends: BTreeMap<Class, u64>,
     pub accounts: u64,
+    /// No more of them are in rings that are not small.
+    pub in_large_rings: u64,
 }
 
 /// By block, its weight when it was read, and what it had.
@@ -75,6 +79,7 @@ impl Groups {
             let class = |degree| Class { degree: Reverse(degree), kind, hub: None, is_cut: false };
             groups.ends.extend((0..).map(class).zip(ends).filter(|it| it.1 > 0));
         }
+        groups.in_large_rings = graph.accounts_in_rings_over(block, SMALL_RING);
         groups
     }
 }
@@ -93,8 +98,9 @@ impl Survey {
         }
         has_read.then(|| {
             let mut all = Groups::default();
-            for (_, Groups { ends, accounts }) in self.0.values() {
+            for (_, Groups { ends, accounts, in_large_rings }) in self.0.values() {
                 all.accounts += accounts;
+                all.in_large_rings += in_large_rings;
                 ends.iter().for_each(|(&class, ends)| *all.ends.entry(class).or_default() += ends);
             }
             all

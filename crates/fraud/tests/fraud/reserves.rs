@@ -1,9 +1,9 @@
 //! The job reserves memory for the links that a row can reach, and not for the others.
 
 use tidewater::{
-    Awaited, Ids, Offer, Record, RowCounts, Scope, TestCluster, Timestamp, encode_batch,
+    Awaited, Epoch, Ids, Offer, Record, RowCounts, Scope, TestCluster, Timestamp, encode_batch,
 };
-use tidewater_fraud::{HUB_LIMITS, IGNORED, SIGHTINGS, dataflow};
+use tidewater_fraud::{FLAGS, HUB_LIMITS, IGNORED, SIGHTINGS, dataflow};
 use tidewater_rings::{LINKS, Limits};
 
 const LINKED: u64 = 40_000;
@@ -64,11 +64,38 @@ fn new_accounts_reserve_for_being_solved_only_if_they_are_linked_to_old_ones() {
 
 #[test]
 fn sightings_reserve_for_their_close_and_for_lapsing_together() {
-    for (days, is_much) in [(1, true), (365, false)] {
-        let until = |it: u64| Timestamp(DAY * (1 + it as i64 % days));
+    // Those of the past all lapse when a replay goes on to the present.
+    for (first, days, is_much) in [(50_000, 1, true), (50_000, 365, false), (1, 365, true)] {
+        let until = |it: u64| Timestamp(DAY * (first + it as i64 % days));
         let sightings = Vec::from_iter((1..=LINKED).map(|to| (0u64, to, until(to))));
         assert!(reserved(&after(|_| ()), SIGHTINGS, &sightings) > MUCH);
         let run = after(|run| run.feed(SIGHTINGS, &sightings));
         assert_eq!(reserved(&run, SIGHTINGS, &sightings[..0]) > MUCH, is_much);
+    }
+}
+
+#[test]
+fn sightings_and_flags_reserve_when_offered_for_what_they_add_to_a_lapse() {
+    let sightings = Vec::from_iter((1..=LINKED).map(|to| (0u64, to, Timestamp(DAY))));
+    let (mut run, flags) = (after(|_| ()), [(1u64, true)]);
+    let offered = reserved(&run, SIGHTINGS, &sightings);
+    run.feed(SIGHTINGS, &sightings);
+    (0..2).for_each(|_| _ = run.finish_epoch());
+    assert!(offered >= reserved(&run, FLAGS, &flags[..0]));
+
+    let offered = reserved(&run, FLAGS, &flags);
+    run.feed(FLAGS, &flags);
+    (0..3).for_each(|_| _ = run.finish_epoch());
+    assert!(offered >= reserved(&run, FLAGS, &flags[..0]));
+}
+
+#[test]
+fn an_acknowledged_mark_is_priced_by_the_account_that_it_names() {
+    for (account, is_much) in [(0u64, true), (1, false)] {
+        let mut run = after(|run| run.feed(LINKS, &star()));
+        run.feed(IGNORED, &[(account, true)]);
+        run.cut_off();
+        let acknowledged = &[(Epoch(2), [(IGNORED.to_owned(), 1)].into())].into();
+        assert_eq!(run.reserve(&Awaited { acknowledged, offer: None }).own > MUCH, is_much);
     }
 }
