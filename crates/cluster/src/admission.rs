@@ -16,6 +16,7 @@ use crate::checkpoint::{DiskSpace, UnsavedWork};
 use crate::context::Context;
 use crate::execution::Runtime;
 use crate::health::FailureDetector;
+use crate::memory::Activity;
 use crate::placement::fewest_members;
 use crate::protocol::{Backpressure, Failure, HeartbeatReply, Shortage, limit_of};
 use crate::timing::SHORTAGE_SHOWN;
@@ -40,7 +41,11 @@ pub enum Verdict {
 
 /// The last batch that did not fit in memory, unless one has fitted since.
 #[derive(Default)]
-pub(crate) struct LastShortage(Option<Unfit>);
+pub(crate) struct LastShortage {
+    unfit: Option<Unfit>,
+    /// When the present run of such batches began, and its latest. It ends once that one fits, or is given up.
+    run: Option<(Duration, Unfit)>,
+}
 
 #[derive(Clone, Copy)]
 struct Unfit {
@@ -85,9 +90,14 @@ impl LastShortage {
     /// Notes what became of the [reservation](reserve) for a batch of so many `bytes`.
     pub fn note(&mut self, cx: &Context, bytes: u64, reserved: &Result<(), Failure>) {
         match *reserved {
-            Ok(()) => self.0 = None,
-            Err(Failure::Backpressure(Backpressure::Memory(shortage))) => {
-                self.0 = Some(Unfit { shortage, bytes, at: cx.now });
+            Ok(()) => (self.unfit, self.run) = (None, self.run.filter(|it| it.1.bytes != bytes)),
+            Err(
+                Failure::Backpressure(Backpressure::Memory(shortage))
+                | Failure::NoRoomToRework(shortage),
+            ) => {
+                let unfit = *self.unfit.insert(Unfit { shortage, bytes, at: cx.now });
+                let run = self.run.filter(|it| it.1.is_recent(cx));
+                self.run = Some((run.map_or(cx.now, |it| it.0), unfit));
             }
             Err(_) => {}
         }
@@ -99,7 +109,19 @@ impl LastShortage {
     }
 
     fn recent(&self, cx: &Context) -> Option<Unfit> {
-        self.0.filter(|it| cx.now < it.at + SHORTAGE_SHOWN)
+        self.unfit.filter(|it| it.is_recent(cx))
+    }
+
+    /// Why a batch does not fit, if its sender has long been trying.
+    pub fn lasting(&self, cx: &Context) -> Option<Backpressure> {
+        let (since, latest) = self.run.filter(|it| it.1.is_recent(cx))?;
+        (latest.at >= since + SHORTAGE_SHOWN).then_some(Backpressure::Memory(latest.shortage))
+    }
+}
+
+impl Unfit {
+    fn is_recent(&self, cx: &Context) -> bool {
+        cx.now < self.at + SHORTAGE_SHOWN
     }
 }
 
@@ -185,6 +207,23 @@ fn too_far_behind(
     }
 }
 
+/// Refuses a batch that may rework the state, unless the job has just priced it by that state as it is now.
+pub(crate) fn check_priced(
+    cx: &Context,
+    runtime: Option<&Runtime>,
+    batch: &NewBatch,
+) -> Result<(), Failure> {
+    let holding = || runtime?.holding(cx, cx.state().unannounced());
+    let is_safe = batch.rows == 0
+        || !cx.config.reworking_inputs.contains(&batch.input)
+        || !cx.memory.reserve.is_unknown
+            && holding().is_some_and(|it| it.activity != Activity::Recovering)
+        || ledger_will_refuse(cx)
+        || cx.state().used_id(&batch.input, &batch.producer, batch.sequence).is_some()
+        || cx.memory.has_room_for_any_rework(cx.state(), cx.fewest_nodes());
+    if is_safe { Ok(()) } else { Err(Failure::Unpriced(cx.node())) }
+}
+
 /// Gives `batch` the room that it must fit in when it commits, unless it does not fit even now.
 /// `free_disk` is this node's.
 pub(crate) fn reserve(
@@ -199,7 +238,7 @@ pub(crate) fn reserve(
     let room = news.room.filter(|_| !cx.memory.knows()).or_else(|| cx.room(news));
     let room = room.unwrap_or_else(|| state.room(u64::MAX));
     let spare_disk =
-        free_disk.unwrap_or(u64::MAX).saturating_sub(ledger::checkpoint_reserve(state));
+        free_disk.map_or(u64::MAX, |free| free.saturating_sub(cx.ledger.kept_from_input(0)));
     let share = state.left_of(room).min(spare_disk) / AHEAD_ONE_IN;
     let share = share.min(unsaved.most_ahead(cx));
     batch.room = (batch.rows > 0).then(|| room.with_ahead_at_most(share));
@@ -213,7 +252,10 @@ pub(crate) fn reserve(
         _ if bytes > most => Failure::TooLarge { bytes, most },
         ledger::Failure::NoRoom if cx.memory.decides(news.room.is_some()) => {
             let shortage = Shortage { node, budget, needed: forecast.needed(bytes) };
-            Failure::Backpressure(Backpressure::Memory(shortage))
+            match bytes <= forecast.unreserved().room(budget) && !awaits_measurement(cx, news) {
+                true => Failure::NoRoomToRework(shortage),
+                false => Failure::Backpressure(Backpressure::Memory(shortage)),
+            }
         }
         _ => Failure::Ledger(refusal),
     })

@@ -32,9 +32,10 @@
 //! to itself, and drops it as soon as it hears from nodes that have measured their workers.
 //!
 //! It is a forecast and not a bound: a job that reserves nothing can make any amount of state out of one row.
+//! Such a job fails when its node [is running out](Memory::is_running_out), so that the node lives.
 
 use tidewater_dataflow::Reserve;
-use tidewater_ledger::{self as ledger, State};
+use tidewater_ledger::{self as ledger, Checkpoint, State};
 use tidewater_progress::Epoch;
 
 use crate::protocol::{MemoryStatus, limit_of, worker_memory_of};
@@ -76,12 +77,17 @@ const BORROWED_ONE_IN: u64 = 6;
 const MOST_BORROWED_BYTES: u64 = 64 << 20;
 /// What a job reserves is its peak, with a checkpoint being saved. So it may use this part of the budget
 /// beyond the limit, and a cluster that is nearly full still takes the rows that mend its state.
-const RESERVE_MARGIN_PERCENT: u64 = 15;
+const RESERVE_MARGIN_PERCENT: u64 = 10;
+/// A row that cannot be priced is taken to make the state so many times as large. In the main job, it is nine.
+const WORST_REWORK: u64 = 12;
 /// About what the ledger takes for a batch: until a checkpoint covers it, and while its id is remembered.
 const UNSAVED_BATCH_BYTES: u64 = 500;
 const BATCH_ID_BYTES: u64 = 200;
 /// A snapshot of the ledger takes up to as much again, and is over within so many measurements.
 const SNAPSHOT_MEASUREMENTS: usize = 20;
+/// A job is stopped before it has this part of the budget. That may take as long as so many measurements.
+const LAST_PERCENT: u64 = 95;
+const MEASUREMENTS_TO_STOP: u64 = 2;
 /// Room for more than a few terabytes is as good as any.
 const ROOM_BITS: u32 = 42;
 
@@ -216,6 +222,14 @@ impl Memory {
         self.ledger = (records + sudden.min(records)).min(used - self.empty());
     }
 
+    /// Whether the process is over its limit, and keeps growing at a pace that is about to use up its budget.
+    pub fn is_running_out(&self) -> bool {
+        let [latest, before, earlier, ..] = self.recent;
+        let pace = latest.saturating_sub(before).min(before.saturating_sub(earlier));
+        let soon = latest.saturating_add(MEASUREMENTS_TO_STOP * pace);
+        pace > 0 && latest > limit_of(self.budget) && soon > self.budget / 100 * LAST_PERCENT
+    }
+
     fn empty(&self) -> u64 {
         self.empty.unwrap_or(self.used)
     }
@@ -312,6 +326,18 @@ impl Memory {
         }
     }
 
+    /// Whether any row fits, even one that reworks all of the state.
+    pub fn has_room_for_any_rework(&self, state: &State, fewest_nodes: u32) -> bool {
+        let unsaved = state.retained_batch_bytes() * USUAL_EXPANSION as u64 / self.workers;
+        // A writer that had no workers has recorded no size.
+        let saved = |it: &Checkpoint| {
+            worker_memory_of(it).max(it.image_bytes() * LOW_EXPANSION / self.workers)
+        };
+        let worker = state.checkpoint().map_or(0, saved) + unsaved;
+        let most = self.workers.div_ceil(fewest_nodes.into()) * worker;
+        self.empty() + most * WORST_REWORK <= limit_of(self.smallest_budget)
+    }
+
     pub fn status(&self, forecast: Option<Forecast>) -> MemoryStatus {
         let needed = forecast.map_or(0, |forecast| forecast.needed(0));
         MemoryStatus { budget: self.budget, used: self.used, needed }
@@ -330,6 +356,11 @@ impl Forecast {
             reserved: 0,
             ..*self
         }
+    }
+
+    /// The same for a job that has reserved nothing.
+    pub fn unreserved(&self) -> Forecast {
+        Forecast { reserved: 0, ..*self }
     }
 
     /// What the node would need with so many `more` bytes of input.

@@ -5,5 +5,6 @@
 mod histories;
 mod model;
 mod paths;
+mod reserves;
 mod text_ids;
 mod trial;
