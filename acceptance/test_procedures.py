@@ -182,7 +182,11 @@ def test_without_the_checkpoint_epochs_say_loading_and_no_clearing_comes_before_
     stop_two_of_five(old)
     last = go_on(client)
     old.stop()
-    new, report = salvaged(sites, [old.folder / "data-0"], "--without-checkpoint", epoch_every="manual")
+    # Only the operator knows that the earlier input has no unlink of a later link.
+    _, report = salvaged(sites, [old.folder / "data-0"], "--without-checkpoint", epoch_every="manual")
+    assert [it["input"] for it in report["missing_batches"]] == ["links", "flags"] and not report["kept_batches"]
+    flags = ["--without-checkpoint", "--keep-out-of-order"]
+    new, report = salvaged(sites, [old.folder / "data-0"], *flags, epoch_every="manual")
     assert report["lost_checkpoint"] and [it["input"] for it in report["missing_batches"]] == ["flags"]
     load(new)
     client = new.client()

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 import tidewater
-from backup_sites import Site, refusal_of, time_of
+from backup_sites import Site, refusal_of, rows_of, time_of
 from cluster import PROGRAM
 from test_procedures import must, run, salvaged
 
@@ -54,8 +54,10 @@ def test_damaged_settings_are_refused_though_the_timer_is_given(sites: Sites, fo
     for record in [folder / last.cluster / "settings", note := old.folder / "data-0" / "tidewater-settings"]:
         record.write_bytes(record.read_bytes()[:-3])
     new = sites(nodes=1, empty=True)
-    assert "settings is damaged" in refusal_of(new.begin_restore(folder.as_uri()))
+    assert "settings is damaged; delete it" in refusal_of(new.begin_restore(folder.as_uri()))
     assert f"{note} is damaged" in run("salvage", new.folder, old.folder / "data-0").stderr
+    (folder / last.cluster / "settings").unlink()
+    new.restore(folder.as_uri(), last)
 
 
 @pytest.mark.parametrize(("first", "is_replaying"), [("2026-01-01T00:00:00Z", True), ("now", False)])
@@ -74,10 +76,7 @@ def test_a_restored_cluster_is_replaying_if_the_restored_epoch_was_replayed(
 
 
 def test_after_a_salvage_producers_and_loads_resume_from_before_the_missing_batch(sites: Sites, tmp_path: Path) -> None:
-    pick = random.Random(1).getrandbits
-    files = [tmp_path / f"{number}.csv" for number in range(5)]
-    for file in files:
-        file.write_text("from,to\n" + "".join(f"{pick(60)},{pick(60)}\n" for _ in range(2000)))
+    files = [file_of_pairs(tmp_path / f"{seed}.csv", seed, 2000) for seed in range(5)]
 
     def produce(site: Site) -> str | None:
         digest = None
@@ -119,3 +118,75 @@ def test_grow_refuses_the_folder_of_another_job_and_leaves_it_its_vote(sites: Si
     words = [Path(PROGRAM).with_name("hops"), "grow", old.folder, old.folder / "data-0", tmp_path / "new", "--nodes=3"]
     assert "another job than `hops`" in subprocess.run(words, capture_output=True, text=True, check=False).stderr
     old.start_all().pass_epochs(1)
+
+
+def test_an_archive_has_the_settings_that_were_changed_since_its_backup(sites: Sites, folder: Path) -> None:
+    (old := sites("--archive", folder.as_uri(), epoch_every="1s", nodes=1)).stop()
+    settings = old.folder / "cluster.toml"
+    settings.write_text(settings.read_text().replace('epoch_every = "1s"', 'epoch_every = "manual"\nkeep = "30d"'))
+    old.await_archive(*old.start_all().pass_epochs(1))
+    refusal = refusal_of(sites(epoch_every=None, nodes=1, empty=True).begin_restore(folder.as_uri()))
+    assert "`--epoch-every manual --keep 30days`" in refusal
+
+
+def test_the_configuration_alone_says_that_nobody_chose_its_timer(sites: Sites, folder: Path) -> None:
+    (old := sites(nodes=1)).pass_epochs(1)
+    old.back_up(folder.as_uri())
+
+    def keep_only_what_forms_it(site: Site) -> None:
+        for file in site.folder.iterdir():
+            if file.name not in ("cluster.toml", "form.permit"):
+                file.unlink()
+
+    new = sites(epoch_every=None, nodes=1, empty=True, prepare=keep_only_what_forms_it)
+    assert "`--epoch-every manual`" in refusal_of(new.begin_restore(folder.as_uri()))
+
+
+def file_of_pairs(path: Path, seed: int, count: int) -> Path:
+    pick = random.Random(seed).getrandbits
+    path.write_text("from,to\n" + "".join(f"{pick(60)},{pick(60)}\n" for _ in range(count)))
+    return path
+
+
+def test_with_manual_epochs_a_missing_batch_can_be_resent_to_its_epoch(sites: Sites) -> None:
+    history = (old := sites(nodes=1)).pass_epochs(3, rows=2000)
+    old.stop()
+    damage_a_batch(old)
+    new, report = salvaged(sites, [old.folder / "data-0"])
+    assert report["resend_from_epoch"] == 1
+    client = new.client()
+    for epoch in [1, 2]:
+        client.close(client.send(rows_of(epoch, 2000), batch_id=("steady", epoch), epoch=epoch))
+    assert [client.wait_for(it.epoch).digest for it in history] == [it.digest for it in history]
+
+
+def test_loads_that_are_run_again_after_a_salvage_put_each_slice_in_its_old_epoch(sites: Sites, tmp_path: Path) -> None:
+    links = [file_of_pairs(tmp_path / f"{seed}.csv", seed, count) for seed, count in enumerate([5, 5, 5000])]
+    unlinks = file_of_pairs(tmp_path / "unlinks.csv", 2, 10)
+
+    def load(site: Site, empty_epochs: int) -> tuple[int, str]:
+        must("load", *links, "--epoch-rows", "5", "--to", site.addresses[0])
+        for _ in range(empty_epochs):
+            site.client().close(site.status()["open_epoch"])
+        lines = must("load", unlinks, "--input", "unlinks", "--to", site.addresses[0], "--json").splitlines()
+        return (last := json.loads(lines[-1]))["epoch"], last["digest"]
+
+    for empty_epochs in [0, 4]:
+        expected = load(old := sites(nodes=1), empty_epochs)
+        old.stop()
+        damage_a_batch(old)
+        new, report = salvaged(sites, [old.folder / "data-0"])
+        assert (report["reopened_epoch"], load(new, 0)) == (2, expected)
+
+
+def test_a_load_refuses_to_put_a_lost_link_after_its_unlink(sites: Sites, tmp_path: Path) -> None:
+    small, large = (file_of_pairs(tmp_path / f"{seed}.csv", seed, count) for seed, count in enumerate([5, 5000]))
+    old = sites(nodes=1)
+    must("load", small, large, "--to", old.addresses[0])
+    must("load", file_of_pairs(tmp_path / "unlinks.csv", 1, 10), "--input", "unlinks", "--to", old.addresses[0])
+    old.stop()
+    damage_a_batch(old)
+    new, _ = salvaged(sites, [old.folder / "data-0"])
+    must("load", small, "--to", new.addresses[0])
+    for _ in range(2):
+        assert "has closed again without it" in run("load", large, "--to", new.addresses[0]).stderr

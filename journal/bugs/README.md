@@ -195,6 +195,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [load-takes-a-forgotten-id-for-applied](load-takes-a-forgotten-id-for-applied.md) | `load` confirmed rows that it had dropped, after another sender had used its ids |
 | [load-trusts-a-total-of-no-rows](load-trusts-a-total-of-no-rows.md) | `load` read no rows from a Parquet file whose footer had a total of 0 |
 | [load-wraps-sparks-far-times](load-wraps-sparks-far-times.md) | `load` read Spark's times after 2262 as times in the past |
+| [loads-after-a-salvage-closed-the-wrong-epochs](loads-after-a-salvage-closed-the-wrong-epochs.md) | Loads that were run again after a salvage closed the wrong epochs |
 | [long-checkpoint-holds-each-epoch](long-checkpoint-holds-each-epoch.md) | Late in a long checkpoint, each epoch was held back until its close |
 | [long-lookup-loses-its-epoch](long-lookup-loses-its-epoch.md) | A long look-up loses its epoch |
 | [look-up-of-latest-epoch-is-gone](look-up-of-latest-epoch-is-gone.md) | A look-up that names no epoch gets a final `410` |
@@ -281,8 +282,10 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [restart-gets-input-refused-for-memory](restart-gets-input-refused-for-memory.md) | One node's restart got all input refused for memory |
 | [restarted-node-says-to-run-form](restarted-node-says-to-run-form.md) | A node that was restarting told clients to run `form` |
 | [restore-forgot-the-replay](restore-forgot-the-replay.md) | A restore to a replayed epoch forgot the replay |
+| [restore-from-a-pod-got-the-default-timer](restore-from-a-pod-got-the-default-timer.md) | A restore from a pod got the default timer |
 | [restore-lost-a-new-history](restore-lost-a-new-history.md) | A restore lost a new history, and halted |
 | [restore-picked-another-cluster](restore-picked-another-cluster.md) | With two clusters at one URL, a restore picked the wrong one |
+| [restore-took-the-settings-of-the-last-backup](restore-took-the-settings-of-the-last-backup.md) | A restore took the settings of the last backup |
 | [restored-founder-forks-the-cluster](restored-founder-forks-the-cluster.md) | One machine, restored with its old `cluster.toml`, forks the cluster |
 | [restored-minority-halts-the-cluster](restored-minority-halts-the-cluster.md) | A forked minority halted the sound majority with "two digests differ" |
 | [resume-ends-the-last-copy](resume-ends-the-last-copy.md) | To call off a handover ended the workers that held the last copy |
@@ -304,6 +307,8 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [salvage-kept-a-bookmark-beyond-a-missing-batch](salvage-kept-a-bookmark-beyond-a-missing-batch.md) | A salvage kept a bookmark beyond a missing batch |
 | [salvage-lets-an-upgrade-pass-untried](salvage-lets-an-upgrade-pass-untried.md) | A salvage during an upgrade's trial could let the new build pass untried |
 | [salvage-names-too-late-an-epoch-to-resend](salvage-names-too-late-an-epoch-to-resend.md) | `salvage` names too late an epoch to resend from |
+| [salvage-put-a-link-before-its-earlier-unlink](salvage-put-a-link-before-its-earlier-unlink.md) | A salvage without the checkpoint put a link before an earlier unlink |
+| [salvage-refused-the-resending-of-the-manual](salvage-refused-the-resending-of-the-manual.md) | A salvaged cluster refused the resending that the manual asks for |
 | [salvage-without-checkpoint-announced-partial-epochs](salvage-without-checkpoint-announced-partial-epochs.md) | After a salvage without the checkpoint, partial epochs were announced as whole |
 | [salvage-without-checkpoint-doubles-batches](salvage-without-checkpoint-doubles-batches.md) | After `salvage --without-checkpoint`, resending doubles batches |
 | [salvaged-cluster-refuses-its-missing-batches](salvaged-cluster-refuses-its-missing-batches.md) | A salvaged cluster refuses its missing batches after five minutes |

@@ -56,7 +56,7 @@ impl Restore {
 
     /// Names the cluster that was backed up, so that `load` can rely on what that one acknowledged.
     pub fn descend_from(&mut self, old: &str) {
-        self.state.note_ancestor(old, self.state.open_epoch());
+        self.state.note_ancestor(old, self.state.open_epoch(), false);
     }
 
     /// The new cluster's id.

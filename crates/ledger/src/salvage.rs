@@ -54,7 +54,7 @@ pub enum SalvageError {
     #[error(
         "the checkpoint of epoch {} cannot be decoded, since too few fragments are left of {} of its \
          {} chunks, and with it goes everything up to that epoch; add any other folders that have \
-         survived, or pass --without-checkpoint to keep only the {readable_batches} later batches \
+         survived, or pass --without-checkpoint to keep at most the {readable_batches} later batches \
          that can be read",
         .checkpoint.epoch, .checkpoint.unreadable_chunks, .checkpoint.chunks
     )]
@@ -150,6 +150,8 @@ pub struct Salvage {
     ordered_inputs: BTreeSet<String>,
     keeps_votes: bool,
     keeps_bookmarks: bool,
+    keeps_out_of_order: bool,
+    has_manual_epochs: bool,
     missing_through: Option<Epoch>,
 }
 
@@ -215,6 +217,8 @@ impl Salvage {
             ordered_inputs: BTreeSet::new(),
             keeps_votes: false,
             keeps_bookmarks: false,
+            keeps_out_of_order: false,
+            has_manual_epochs: false,
             missing_through: None,
         })
     }
@@ -242,6 +246,16 @@ impl Salvage {
     /// Keeps the producers' bookmarks as they are, if the log cannot put them back to before a missing batch.
     pub fn keep_bookmarks(&mut self) {
         self.keeps_bookmarks = true;
+    }
+
+    /// Declares that no ordered row of a lost checkpoint would undo the later batches, if it came after them.
+    pub fn keep_out_of_order(&mut self) {
+        self.keeps_out_of_order = true;
+    }
+
+    /// Says that the new cluster has no timer. Producers then resend every batch to its old epoch.
+    pub fn use_manual_epochs(&mut self) {
+        self.has_manual_epochs = true;
     }
 
     /// Notes that a log which reached the `open` epoch was left out, since its checkpoint is unreadable.
@@ -323,14 +337,19 @@ impl Salvage {
         let ordered = batches().filter(|it| self.ordered_inputs.contains(&it.input));
         let ordered = BTreeSet::from_iter(ordered.map(|it| it.epoch));
         // Without the checkpoint, what is kept shares one epoch, and comes before all earlier input.
-        let disordered_from = lost_checkpoint.and(ordered.first());
+        // Nothing tells whether that had ordered rows.
+        let may_come_first = self.ordered_inputs.is_empty() || self.keeps_out_of_order;
+        let disordered_from =
+            lost_checkpoint.and(if may_come_first { ordered.first() } else { Some(&Epoch(0)) });
         let is_missing =
             |it: &Batch| is_lost(it) || disordered_from.is_some_and(|&first| it.epoch >= first);
         // A batch can go back to the epoch to which it was pinned, or in which it has its place among
         // ordered rows, only if that epoch is open.
         let has_a_place = |it: &Batch| ordered.last().is_some_and(|&last| it.epoch <= last);
         let holes = || batches().filter(|it| is_missing(it) && it.epoch < self.state.open_epoch());
-        let reopened = holes().find(|it| it.is_pinned || has_a_place(it)).map(|it| it.epoch);
+        let reopened = holes()
+            .find(|it| it.is_pinned || self.has_manual_epochs || has_a_place(it))
+            .map(|it| it.epoch);
         let must_stay_open = lost_checkpoint.is_none() && holes().any(has_a_place);
         let places = batches().filter(|it| is_missing(it)).map(|it| (it.epoch, it.index)).collect();
         let missing_batches = self.state.drop_batches(formation.cluster, is_missing);
@@ -358,7 +377,7 @@ impl Salvage {
             if lost_checkpoint.is_some() { 0 } else { self.put_bookmarks_back(&places)? };
         // A load's record follows its batches in the log, so only the listed ones can be missing.
         let whole_before = places.first().map_or(self.state.open_epoch().next(), |it| it.0);
-        self.state.note_ancestor(&self.best.cluster.to_string(), whole_before);
+        self.state.note_ancestor(&self.best.cluster.to_string(), whole_before, must_stay_open);
         let logs = self.successor.logs(&mut self.state, self.best.end(), &formation);
 
         let report = SalvageReport {

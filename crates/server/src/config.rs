@@ -35,8 +35,9 @@ use crate::rows::Ids;
 pub const CONFIG_FORMAT: u32 = 2;
 pub(crate) const MAX_NODES: usize = tidewater_ledger::MAX_NODES as usize;
 const MAX_WORKERS: u32 = 16_384;
-/// An empty file beside `cluster.toml`, which says that nobody has chosen its `epoch_every`.
-pub const DEFAULT_TIMER_NOTE: &str = "form.default-timer";
+/// A line of `cluster.toml`, and so of every copy. It is a comment, since earlier releases refuse a new key.
+pub const DEFAULT_TIMER_NOTE: &str =
+    "# The timer is a default, and gives way to the old cluster's in a restore or salvage.";
 
 /// The contents of `cluster.toml`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,6 +86,9 @@ pub struct Config {
     /// The folder that the file is in, beside its certificates.
     #[serde(skip)]
     pub dir: PathBuf,
+    /// Whether `init` was given no `--epoch-every`.
+    #[serde(skip)]
+    pub has_default_timer: bool,
 }
 
 /// Where one node is reached.
@@ -126,7 +130,8 @@ impl Config {
             format == CONFIG_FORMAT,
             "it has format {format} and this build reads {CONFIG_FORMAT}; run the build that wrote it"
         );
-        let config: Config = toml::from_str(text).map_err(one_line)?;
+        let mut config: Config = toml::from_str(text).map_err(one_line)?;
+        config.has_default_timer = text.contains(DEFAULT_TIMER_NOTE);
         config.check()?;
         Ok(config)
     }
@@ -169,7 +174,8 @@ impl Config {
     /// Writes `cluster.toml`, whole or not at all.
     pub fn save(&self) -> Result<()> {
         let head = "# Give every node this same file. Edit only addresses, tokens, timings and the archive.\n";
-        durable::write(&self.path(), &format!("{head}{}", toml::to_string(self)?))
+        let note = if self.has_default_timer { &format!("{DEFAULT_TIMER_NOTE}\n") } else { "" };
+        durable::write(&self.path(), &format!("{head}{note}{}", toml::to_string(self)?))
     }
 
     /// What a cluster that is made from this one inherits.
@@ -180,14 +186,13 @@ impl Config {
 
     /// This configuration, with the `old` cluster's settings in place of those that nobody has chosen.
     pub fn inheriting(&self, old: Inherited) -> Result<Config> {
-        let is_chosen =
-            self.epoch_every != EpochEvery::SECOND || !self.dir.join(DEFAULT_TIMER_NOTE).exists();
+        let is_chosen = self.epoch_every != EpochEvery::SECOND || !self.has_default_timer;
         let epoch_every = is_chosen.then_some(self.epoch_every).or(old.epoch_every).context(
             "the old cluster has left no record of when its epochs closed; make the new one again in a \
              new folder, with the old `--epoch-every` and any `--keep` and `--keep-bytes`",
         )?;
         let (keep, keep_bytes) = (self.keep.or(old.keep), self.keep_bytes.or(old.keep_bytes));
-        Ok(Config { epoch_every, keep, keep_bytes, ..self.clone() })
+        Ok(Config { epoch_every, keep, keep_bytes, has_default_timer: false, ..self.clone() })
     }
 
     /// Whether no node can be reached from another machine.

@@ -32,6 +32,8 @@ pub struct SalvageOptions {
     pub keeps_unconfirmed: bool,
     /// Whether to [keep bookmarks that cannot be put back](Salvage::keep_bookmarks).
     pub keeps_bookmarks: bool,
+    /// Whether to [keep batches that will come before the lost checkpoint's](Salvage::keep_out_of_order).
+    pub keeps_out_of_order: bool,
     /// Whether to fail unless the survivor is a whole cluster of one, from which nothing is missing.
     pub is_growth: bool,
 }
@@ -173,6 +175,12 @@ fn write(
     salvage.keep_order_of(ordered.map(|(name, _)| name.clone()).collect());
     if options.keeps_unconfirmed {
         salvage.keep_unconfirmed();
+    }
+    if options.keeps_out_of_order {
+        salvage.keep_out_of_order();
+    }
+    if heir.epoch_every.0.is_none() {
+        salvage.use_manual_epochs();
     }
     if options.keeps_bookmarks {
         salvage.keep_bookmarks();

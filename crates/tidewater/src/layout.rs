@@ -5,8 +5,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tidewater_server::{
-    Address, ArchiveSettings, CONFIG_FORMAT, Config, DEFAULT_TIMER_NOTE, EpochEvery, Ids, Keep,
-    NodeAddresses, Timing, durable, random_bytes,
+    Address, ArchiveSettings, CONFIG_FORMAT, Config, EpochEvery, Ids, Keep, NodeAddresses, Timing,
+    durable, random_bytes,
 };
 
 use crate::permit::Permit;
@@ -102,6 +102,7 @@ impl Layout {
         ensure!(is_text || self.kinds.is_empty(), "--kinds needs --ids text");
         let mut config = Config {
             format: CONFIG_FORMAT,
+            has_default_timer: self.epoch_every.is_none(),
             name: self.name.clone().unwrap_or_else(|| hex::encode(random_bytes::<8>())),
             workers: self.workers.unwrap_or(usual_workers),
             replicas,
@@ -129,10 +130,6 @@ impl Layout {
         Permit::issue(&config)?;
         if is_secure {
             tidewater_server::secure(&mut config)?;
-        }
-        match self.epoch_every {
-            None => durable::write(&dir.join(DEFAULT_TIMER_NOTE), "")?,
-            Some(_) => _ = fs::remove_file(dir.join(DEFAULT_TIMER_NOTE)),
         }
         config.save()?;
         Ok(config)

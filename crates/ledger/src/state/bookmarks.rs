@@ -21,7 +21,8 @@ const LOADING: &str = "loading-";
 const OF_COMMANDS: [&str; 3] = [LOAD, LOADING, "workload-"];
 const LOAD: &str = "load-";
 /// With the id of a cluster that this one was made from, the name of a bookmark for `load`. Its value is
-/// the first epoch of which this cluster may lack a batch that the other acknowledged.
+/// the first epoch of which this cluster may lack a batch that the other acknowledged. A second one,
+/// whose name goes on with `-ordered`, says that such a batch may go to no later epoch than it had.
 pub const ANCESTOR_BOOKMARK: &str = "load-ancestor-";
 const UNENDED: Epoch = Epoch(u64::MAX);
 
@@ -145,12 +146,16 @@ impl Bookmarks {
     }
 
     /// For a new cluster, which has every batch that the `old` one had in the epochs before `end`.
-    pub(super) fn note_ancestor(&mut self, old: &str, end: Epoch) {
+    pub(super) fn note_ancestor(&mut self, old: &str, end: Epoch, is_ordered: bool) {
         for Bookmark { name, version, value } in Vec::from_iter(self.list(ANCESTOR_BOOKMARK, "")) {
             self.by_name.insert(name, (version, value.parse().unwrap_or(0).min(end.0).to_string()));
         }
-        if self.list(LOAD, "").next().is_some() && self.count() < Bookmark::MAX_COUNT {
+        if self.list(LOAD, "").next().is_some() && self.count() + 2 <= Bookmark::MAX_COUNT {
             self.by_name.insert(format!("{ANCESTOR_BOOKMARK}{old}"), (1, end.0.to_string()));
+            self.by_name
+                .extend(is_ordered.then(|| {
+                    (format!("{ANCESTOR_BOOKMARK}{old}-ordered"), (1, end.0.to_string()))
+                }));
         }
     }
 

@@ -79,9 +79,10 @@ impl SalvagedState {
         self.0.bookmarks.put_producers_back(earlier)
     }
 
-    /// Tells `load` that the `old` cluster's acknowledgements still hold for the epochs before `end`.
-    pub fn note_ancestor(&mut self, old: &str, end: Epoch) {
-        self.0.bookmarks.note_ancestor(old, end);
+    /// Tells `load` that the `old` cluster's acknowledgements still hold for the epochs before `end`,
+    /// and whether what is missing `is_ordered` among what is kept.
+    pub fn note_ancestor(&mut self, old: &str, end: Epoch, is_ordered: bool) {
+        self.0.bookmarks.note_ancestor(old, end, is_ordered);
     }
 
     /// Takes back the closes of `epoch` and all later ones, none of which may be announced. A fence

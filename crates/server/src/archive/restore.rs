@@ -186,7 +186,11 @@ impl Restorer {
                 self.workers
             );
         }
-        let recorded: Option<String> = layout::read_if_present(&store, SETTINGS).await?;
+        let recorded = match layout::read_if_present(&store, SETTINGS).await {
+            // That is refused next, with advice, since no earlier backup would do better.
+            Err(error) if error.is::<super::store::Unsound>() => Some(String::new()),
+            recorded => recorded?,
+        };
         let settings =
             Inherited::of_old_cluster(recorded.as_deref(), store.url_of(SETTINGS), replay.state())?;
         let mut restore =

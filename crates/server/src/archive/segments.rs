@@ -11,7 +11,7 @@ use tracing::warn;
 
 use super::copier::{Copier, node_in_turn};
 use super::fork::write_once;
-use super::layout::{BackupName, LATEST, SegmentInput, SegmentLog, SegmentName};
+use super::layout::{self, BackupName, LATEST, SETTINGS, SegmentInput, SegmentLog, SegmentName};
 use super::store::Unsound;
 use crate::timings::{PASS_ON_COPYING_EVERY, RETRY_ARCHIVE_AFTER};
 
@@ -28,10 +28,11 @@ enum File {
 
 /// Does this node's part, for as long as the node runs.
 pub(super) async fn copy_segments(copier: Arc<Copier>) {
+    let mut has_written_settings = false;
     loop {
         let work = copier.next_work(own_work).await;
         let since = work.segment.since;
-        match write(&copier, work).await {
+        match write(&copier, work, &mut has_written_settings).await {
             Ok(Some(step)) => copier.report(step).await,
             Ok(None) => {}
             Err(error) => report_failure(&copier, since, &error).await,
@@ -81,7 +82,11 @@ fn own_work(ledger: &Ledger, node: NodeId) -> Option<Work> {
     Some(Work { url: archive.url.clone(), segment, file })
 }
 
-async fn write(copier: &Copier, Work { url, segment, file }: Work) -> Result<Option<BackupStep>> {
+async fn write(
+    copier: &Copier,
+    Work { url, segment, file }: Work,
+    has_written_settings: &mut bool,
+) -> Result<Option<BackupStep>> {
     let (store, of) = (&copier.store(&url).await?, Transfer::Segment(segment.first));
     match file {
         File::Input(share, blobs) => {
@@ -104,6 +109,11 @@ async fn write(copier: &Copier, Work { url, segment, file }: Work) -> Result<Opt
                 return Err(store.vanished(LATEST));
             }
             write_once(store, &segment.log(), &log).await?;
+            // They change only with a restart, and no later epoch may count as archived without them.
+            if !*has_written_settings {
+                layout::write(store, SETTINGS, &copier.settings.to_text()).await?;
+                *has_written_settings = true;
+            }
             Ok(Some(BackupStep::Finish(of)))
         }
     }

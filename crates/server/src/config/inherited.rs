@@ -49,13 +49,10 @@ impl Inherited {
     }
 
     fn from_text(text: &str) -> Option<Inherited> {
-        let settings: Inherited = toml::from_str(text).ok()?;
-        let is_sound = match text.strip_prefix("# ").and_then(|it| it.split_once('\n')) {
-            Some((sum, rest)) => sum == format!("{:08x}", crc32fast::hash(rest.as_bytes())),
-            // The first builds to record them wrote no checksum.
-            None => toml::to_string(&settings).is_ok_and(|it| it == text),
-        };
-        (is_sound && settings.epoch_every.is_some()).then_some(settings)
+        let (sum, text) = text.strip_prefix("# ")?.split_once('\n')?;
+        toml::from_str(text)
+            .ok()
+            .filter(|_| sum == format!("{:08x}", crc32fast::hash(text.as_bytes())))
     }
 
     /// The options of `init` that give these settings.
@@ -84,7 +81,6 @@ mod tests {
         };
         let text = settings.to_text();
         assert_eq!(Inherited::from_text(&text), Some(settings));
-        assert_eq!(Inherited::from_text(text.split_once('\n').unwrap().1), Some(settings));
         for at in 0..text.len() {
             assert_eq!(Inherited::from_text(&text[..at]), None);
             for bit in 0..7 {

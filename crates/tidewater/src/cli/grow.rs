@@ -60,6 +60,7 @@ impl Grow {
             committed: _,
             nodes: _,
             dir: _,
+            has_default_timer: _,
         } = old;
         ensure!(
             tokens.is_none() || !layout.hosts.is_empty() || layout.insecure,
@@ -87,6 +88,7 @@ impl Grow {
             may_lose_checkpoint: false,
             keeps_unconfirmed: true,
             keeps_bookmarks: true,
+            keeps_out_of_order: false,
         };
         // Before the new folders get their names, so that the two clusters never both take input.
         let report = salvage_into(job, &new, std::slice::from_ref(&self.data), options, |_| {

@@ -30,6 +30,10 @@ pub struct Salvage {
     /// If the checkpoint cannot be decoded, go on without it, and so without all that it covered
     #[arg(long)]
     without_checkpoint: bool,
+    /// Then keep later batches, though the earlier input will follow them. That is right only if none of
+    /// its rows would undo them, as an unlink would
+    #[arg(long, requires = "without_checkpoint")]
+    keep_out_of_order: bool,
     /// Keep the last batches that were pinned to an epoch, though the cluster may have refused them
     #[arg(long)]
     keep_unconfirmed: bool,
@@ -51,6 +55,7 @@ impl Salvage {
             may_lose_checkpoint: self.without_checkpoint,
             keeps_unconfirmed: self.keep_unconfirmed,
             keeps_bookmarks: self.keep_bookmarks,
+            keeps_out_of_order: self.keep_out_of_order,
             is_growth: false,
         };
         let report = salvage_into(job, &config, &self.survivors, options, record)?;
@@ -113,6 +118,13 @@ impl Salvage {
                 "{} of them were left out only because the old cluster may have refused them. If their \
                  producers cannot send them again, salvage anew with --keep-unconfirmed.",
                 report.unconfirmed_batches
+            )?;
+        }
+        if report.lost_checkpoint.is_some() && *kept_batches == 0 && !self.keep_out_of_order {
+            writeln!(
+                out,
+                "If no row of the earlier input would undo them, as an unlink would, salvage anew with \
+                 --keep-out-of-order to keep those that can be read."
             )?;
         }
         if report.bookmarks_put_back > 0 {

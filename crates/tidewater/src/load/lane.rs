@@ -7,7 +7,7 @@
 //!
 //! Nothing less does. Any sender may use the producer's name, and have its ids forgotten unapplied.
 
-use anyhow::{Context, Error, Result, anyhow};
+use anyhow::{Context, Error, Result, anyhow, bail};
 
 use crate::client::{self, Batch, Client, Producer, SendError};
 
@@ -32,23 +32,37 @@ pub struct Lane {
     producer: Producer,
     /// The first batch whose fate is unknown.
     doubt: Option<u64>,
+    /// Whether its batches belong in an epoch that has closed, so that none may be applied now.
+    is_too_late: bool,
 }
 
 impl Lane {
-    pub fn new(client: &Client, input: &str, file_id: &str, lane: usize) -> Self {
+    pub fn new(
+        client: &Client,
+        input: &str,
+        file_id: &str,
+        lane: usize,
+        is_too_late: bool,
+    ) -> Self {
         let producer = client.producer(input, &format!("load-{file_id}-{lane}")).shifted(lane);
-        Self { producer, doubt: None }
+        Self { producer, doubt: None, is_too_late }
     }
 
     /// The lane's previous batch must have been settled.
     pub async fn send(self, number: u64, batch: Batch) -> Result<Fate> {
-        let sent = self.producer.send(number, self.doubt.map(|_| CLOSED_EPOCH), &batch).await;
+        let epoch = (self.doubt.is_some() || self.is_too_late).then_some(CLOSED_EPOCH);
+        let sent = self.producer.send(number, epoch, &batch).await;
         if let Err(SendError::Unknown(error) | SendError::Refused(error)) = &sent
             && let client::Error::Rejected(problem) = error
         {
             match (problem.code.as_str(), problem.same_rows) {
                 ("gone", Some(true)) => return Ok(Fate::Applied),
                 ("gone", None) => return Ok(Fate::Unknown),
+                ("epoch-closed", _) if self.is_too_late => bail!(
+                    "a salvage lost batch {number}, whose epoch has closed again without it, so it would \
+                     now follow rows that came after it; salvage anew, and load the files of that epoch \
+                     with one command, or give `load --abandon` and send its rows yourself"
+                ),
                 ("gone" | "epoch-closed" | "batch-conflict", _) => {
                     return Err(ids_are_taken(self.doubt.unwrap_or(number)));
                 }

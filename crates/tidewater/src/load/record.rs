@@ -39,6 +39,13 @@ pub struct Record {
     pub batches: u64,
     /// None of those is in a later epoch than this.
     pub epoch: u64,
+    /// If the file starts again after a salvage, the last epoch that its batches had before.
+    #[serde(skip)]
+    pub old_epoch: Option<u64>,
+    /// Whether a missing batch would give wrong results in a later epoch than that. The old cluster's record
+    /// then stays until the file is whole, so that every attempt knows this.
+    #[serde(skip)]
+    pub is_ordered: bool,
 }
 
 /// What the cluster keeps of the files whose loads into one input have begun, by their keys.
@@ -82,10 +89,15 @@ impl Record {
         let record = client.bookmark(&format!("{RECORD}{}", file.key)).await?.json::<Self>()?;
         let (opening, cluster) =
             (file.opening.clone(), client.cluster().unwrap_or_default().to_owned());
-        if let Some(record) = record
-            && (record.cluster == cluster || record.is_inherited(client).await?)
-        {
-            return Ok(Self { cluster, ..record });
+        let (mut old_epoch, mut is_ordered) = (None, false);
+        if let Some(record) = record {
+            if record.cluster == cluster || record.is_inherited(client).await? {
+                return Ok(Self { cluster, ..record });
+            }
+            let name = format!("{}{}-ordered", tidewater_server::ANCESTOR_BOOKMARK, record.cluster);
+            old_epoch = Some(record.epoch);
+            is_ordered =
+                record.batches == file.batches() && client.bookmark(&name).await?.version > 0;
         }
         Ok(Self {
             opening,
@@ -94,6 +106,8 @@ impl Record {
             cluster,
             batches: 0,
             epoch: 0,
+            old_epoch,
+            is_ordered,
         })
     }
 
@@ -125,7 +139,9 @@ impl Earlier {
 
     /// Adds a file, before any of its rows is sent.
     pub async fn remember(client: &Client, file: &CheckedFile, record: &Record) -> Result<()> {
-        record.write(client, &file.key).await?;
+        if !record.is_ordered {
+            record.write(client, &file.key).await?;
+        }
         overwrite(client, &format!("{SKETCH}{}", file.key), &file.sketch.to_text()).await
     }
 

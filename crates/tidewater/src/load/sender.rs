@@ -55,7 +55,10 @@ impl Sender {
         let reading = spawn_blocking(move || {
             source.read(&columns, |batch, rows| Ok(give.blocking_send((batch, rows))?))
         });
-        let lane = |lane| Lane::new(&self.client, &self.columns.input_name, &file.id, lane);
+        let is_too_late =
+            record.is_ordered && Some(self.client.status().await?.open_epoch) > record.old_epoch;
+        let lane =
+            |lane| Lane::new(&self.client, &self.columns.input_name, &file.id, lane, is_too_late);
         let mut flight = Flight { lanes: (0..LANES).map(lane).collect(), batches: VecDeque::new() };
         for number in 0.. {
             let Some((batch, rows)) = batches.recv().await else { break };
@@ -65,7 +68,11 @@ impl Sender {
                     self.settle_oldest(&mut flight, file, record).await?;
                 }
                 if begins_slice {
-                    self.closer.try_close(self.client.status().await?.open_epoch).await?;
+                    // After a salvage, the open epoch may be the one that this slice belongs in.
+                    let open = self.client.status().await?.open_epoch;
+                    if record.old_epoch.is_none() || number > 0 && record.epoch == open {
+                        self.closer.try_close(open).await?;
+                    }
                 }
                 let sending =
                     flight.lanes[number as usize % LANES].clone().send(number, Batch::csv(batch));
@@ -94,11 +101,17 @@ impl Sender {
             // Only the ids of announced epochs are forgotten.
             _ => self.client.status().await?.announced_epoch.unwrap_or(0),
         };
+        // A batch that a salvage has kept may be ahead of the open epoch, and nothing later may overtake it.
+        if record.old_epoch.is_some() && self.slice_rows.is_some() && epoch > record.epoch {
+            for earlier in self.client.status().await?.open_epoch..epoch {
+                self.closer.see_closed(earlier).await?;
+            }
+        }
         let before = record.batches;
         record.epoch = record.epoch.max(epoch);
         record.batches = flight.lanes.iter().filter_map(Lane::doubt).min().unwrap_or(number + 1);
-        if record.batches / RECORD_EVERY > before / RECORD_EVERY || record.batches == file.batches()
-        {
+        let is_due = record.batches / RECORD_EVERY > before / RECORD_EVERY && !record.is_ordered;
+        if is_due || record.batches == file.batches() {
             record.write(&self.client, &file.key).await?;
         }
         Ok(())
