@@ -263,6 +263,7 @@ impl Config {
             Address { host: "127.0.0.1".into(), port: port.unwrap() }
         };
         Config {
+            has_default_timer: false,
             format: CONFIG_FORMAT,
             name: "test".into(),
             workers: 4,
