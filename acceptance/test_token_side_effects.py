@@ -9,7 +9,7 @@ import time
 
 import pytest
 import tidewater
-from cluster import eventually
+from cluster import Cluster, eventually
 from test_tokens import connect, reply
 
 
@@ -71,7 +71,8 @@ def test_one_inputs_senders_cannot_take_every_bookmark(node):
 
 def test_a_token_that_may_not_read_gets_no_digest_and_a_chain_that_only_resumes(node):
     admin = node.client("admin")
-    sender = node.client(token=admin.tokens.add("etl", send="links", close=True))
+    token = admin.tokens.add("etl", send="links", close=True)
+    sender = node.client(token=token)
     sender.close(sender.send([(1, 2, 1)]))
     sender.close(1)
     whole, told = admin.wait_for(0), sender.wait_for(0)
@@ -81,6 +82,18 @@ def test_a_token_that_may_not_read_gets_no_digest_and_a_chain_that_only_resumes(
         assert sender.status()["announced_chain"] == latest.chain != admin.wait_for(1).chain
     with pytest.raises(tidewater.HistoryChanged):
         next(sender.announcements(1, after=latest.chain))
+    refusal = reply(node, token, "GET", f"/v1/announcements?from=1&after={latest.chain}")
+    assert refusal.status == 409 and whole.chain not in refusal.read().decode()
+
+
+def test_a_rollout_of_format_16_gives_a_sender_the_chain_that_every_build_knows(node: Cluster) -> None:
+    admin = node.client("admin")
+    sender = node.client(token=admin.tokens.add("etl", send="links"))
+    admin.close(0)
+    rollout = json.dumps({"build": "1", "equal_answers": True, "rolling": True})
+    assert reply(node, node.token("admin"), "POST", "/v1/build", rollout).status == 200
+    eventually(lambda: admin.status()["rollout"])
+    assert admin.wait_for(0).chain == sender.wait_for(0).chain == sender.status()["announced_chain"]
 
 
 def test_a_producer_that_is_named_for_a_token_is_closed_to_other_senders(node):

@@ -379,14 +379,17 @@ impl Control {
     /// not yet the announcements that made it so, would take an old epoch for the latest.
     fn publish(&self, effects: &[Effect]) {
         let ledger = self.node.ledger();
+        let builds = ledger.state().builds();
         let health = Health {
             cluster: ledger.cluster(),
             membership: ledger.state().membership().version(),
-            history_since: ledger.state().builds().feed_since,
+            history_since: builds.feed_since,
             folder: ledger.folder(),
             secret: ledger.incarnation().map(|_| ledger.state().secret()),
             doubt: self.node.serving().err(),
             stands_aside: self.node.stands_aside(),
+            needs_plain_chains: ledger.state().format() <= 16
+                && (builds.rollout.is_some() || builds.is_on_trial()),
             unready: self.node.ready(self.now()).err(),
             verdict: self.node.verdict(),
             is_copying: ledger.state().backups().is_any_running(),

@@ -1,5 +1,7 @@
 //! Handovers of a job whose collections hold what its functions made of earlier rows.
 
+use serde_json::{Value, json};
+
 use crate::job::Version::*;
 use crate::job::{LARGE, POISON, digests};
 use crate::restores::{restore, store_of};
@@ -56,6 +58,14 @@ fn with_no_epoch_to_try_it_on_a_build_that_claims_the_same_results_is_compared_w
     wait_until("the failure is reported", || site.status()["job_failure"].is_object());
     let same_as = |old| format!("upgrade c --same-as {} --keep-open", site.program(old));
     site.expect_refusal(MendedTotal, "upgrade c --keep-open", "--same-as");
+    // The command answers this refusal by asking for a job change, so only a bare request shows it.
+    let running: Value = serde_json::from_str(&site.get(0, "/v1/build").1).unwrap();
+    let upgrade = json!({ "build": "ffff", "equal_answers": true, "same_as": running["build"] });
+    wait_until("the node refuses an empty trial", || {
+        let reply = site.send(0, reqwest::Method::POST, "/v1/build", &upgrade.to_string()).unwrap();
+        assert!(!reply.status().is_success());
+        reply.status() == 409 && reply.text().unwrap().contains("no digest to match")
+    });
     site.expect_refusal(DoubledTotal, &same_as(Total), "give different results");
     site.expect_refusal(DoubledTotal, &same_as(DoubledTotal), "this cluster runs build");
 
