@@ -12,14 +12,13 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | Entry | In short |
 |---|---|
 | [a-move-changes-the-digest-of-colliding-ids](a-move-changes-the-digest-of-colliding-ids.md) | `export` and `load` change the digest if two text ids collide |
+| [a-slow-clock-in-a-bare-majority-stops-time](a-slow-clock-in-a-bare-majority-stops-time.md) | A slow clock in a bare majority stops the closing times |
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
 | [four-of-seven-on-tight-disks-refuse-input](four-of-seven-on-tight-disks-refuse-input.md) | Four nodes of seven on tight disks went on refusing input |
 | [frozen-workers-stall-every-epoch](frozen-workers-stall-every-epoch.md) | Frozen workers, on a node that has under three, stall every epoch |
-| [input-waits-for-a-replay-and-then-a-save](input-waits-for-a-replay-and-then-a-save.md) | Input waits for a replay and then for a save |
 | [kafka-clocks-and-transactions-give-false-rings](kafka-clocks-and-transactions-give-false-rings.md) | Producers' clocks and split transactions give rings that never existed |
 | [links-too-slow-for-heartbeats](links-too-slow-for-heartbeats.md) | Links that are too slow for heartbeats cause elections and generations |
 | [one-link-waited-for-the-close](one-link-waited-for-the-close.md) | A flood of changes to one link waits for the close |
-| [quota-leaves-no-room-for-a-checkpoint](quota-leaves-no-room-for-a-checkpoint.md) | Under a quota, input takes the room for a checkpoint, and is then refused for good |
 | [recovery-is-late-on-a-busy-machine](recovery-is-late-on-a-busy-machine.md) | Recovery from restarts in every checkpoint is late on a busy machine |
 | [recovery-on-slow-and-full-disks-is-late](recovery-on-slow-and-full-disks-is-late.md) | On slow and full disks, recovery is late if a producer has run ahead |
 | [replay-with-a-straggler-is-late](replay-with-a-straggler-is-late.md) | A replay with a straggler is late |
@@ -34,6 +33,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
 | [congestion-passes-for-a-lossy-node](congestion-passes-for-a-lossy-node.md) | Congestion passes for a lossy node |
 | [greedy-choice-misses-the-sound-majority](greedy-choice-misses-the-sound-majority.md) | A greedy choice misses the sound majority, and leaves workers on lossy links |
+| [job-outgrows-its-forecast](job-outgrows-its-forecast.md) | A job that outgrows its forecast kills its nodes at every replay |
 | [lossy-links-cost-a-needless-election-or-generation](lossy-links-cost-a-needless-election-or-generation.md) | Lossy links cost a needless election or generation |
 | [node-cut-off-from-the-leader-serves-nothing](node-cut-off-from-the-leader-serves-nothing.md) | A node that was cut off from the leader alone served nothing |
 | [node-with-no-sound-detour-serves-nothing](node-with-no-sound-detour-serves-nothing.md) | A node with no sound detour to the leader serves nothing |
@@ -41,13 +41,14 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [one-node-without-the-store-failed-every-backup](one-node-without-the-store-failed-every-backup.md) | One node that could not reach the store failed every backup |
 | [one-replica-runs-though-all-nodes-are-ready](one-replica-runs-though-all-nodes-are-ready.md) | Only one replica runs, though every node is ready |
 | [open-epoch-outgrows-tight-disks](open-epoch-outgrows-tight-disks.md) | An open epoch that takes half of the disks, with the last checkpoint, never completes |
+| [quota-leaves-no-room-for-a-checkpoint](quota-leaves-no-room-for-a-checkpoint.md) | Under a quota, input takes the room for a checkpoint, and is then refused for good |
 | [resending-lost-the-order-of-rows](resending-lost-the-order-of-rows.md) | Resending undid unlinks and cleared flags |
+| [restore-reports-success-before-its-replay](restore-reports-success-before-its-replay.md) | A restore reports success before it has computed or saved anything |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
 | [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |
-| [slow-save-lets-input-pile-up](slow-save-lets-input-pile-up.md) | Input that goes on during a slow save piles up, and the next wait is for all of it |
 | [sound-node-is-unready-with-a-long-election-timeout](sound-node-is-unready-with-a-long-election-timeout.md) | With a long `election_timeout`, one node's crash makes a sound node unready |
 | [stack-overflow-kills-the-nodes-at-every-replay](stack-overflow-kills-the-nodes-at-every-replay.md) | A job that overflows its stack kills the nodes at every replay |
-| [state-outgrows-the-disks-unannounced](state-outgrows-the-disks-unannounced.md) | A state that grows faster than its input outgrows the disks, with no warning |
+| [stages-outgrow-the-forecast](stages-outgrow-the-forecast.md) | A limit, a mark, sightings or a lapse kill the nodes at every replay |
 | [tests-can-pass-without-testing](tests-can-pass-without-testing.md) | Three tests could pass without reaching their case |
 | [two-disks-of-five-were-not-enough](two-disks-of-five-were-not-enough.md) | Two whole disks of five could not be salvaged |
 | [two-resumed-nodes-elect-a-false-entry](two-resumed-nodes-elect-a-false-entry.md) | Two resumed nodes got a false entry elected |
@@ -65,6 +66,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-revoked-token-read-from-a-cut-off-node](a-revoked-token-read-from-a-cut-off-node.md) | A revoked token from `init` could read from a node that was cut off |
 | [a-search-never-ended](a-search-never-ended.md) | The rings solver could search for ever |
 | [a-second-header-is-a-link](a-second-header-is-a-link.md) | With text ids, a second CSV header was loaded as a link |
+| [a-start-synced-its-files-one-by-one](a-start-synced-its-files-one-by-one.md) | A start synced its files one by one |
 | [a-trimmed-log-passed-for-damaged](a-trimmed-log-passed-for-damaged.md) | A log that had just been trimmed passed for damaged |
 | [abandoned-reads-exhaust-memory](abandoned-reads-exhaust-memory.md) | Readers who hang up take a node past its memory budget |
 | [acknowledged-chain-kills-nodes-for-memory-at-every-replay](acknowledged-chain-kills-nodes-for-memory-at-every-replay.md) | A graph that is loaded until refused, in an epoch after 0, kills the nodes for memory at every replay |
@@ -89,11 +91,9 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [closing-a-load-refuses-input](closing-a-load-refuses-input.md) | Input was refused for memory from the close of a load until it had been computed |
 | [cluster-of-one-keeps-a-lost-checkpoint](cluster-of-one-keeps-a-lost-checkpoint.md) | A cluster of one never read the input of the checkpoint that it kept |
 | [cluster-put-back-overwrote-its-archive](cluster-put-back-overwrote-its-archive.md) | A cluster that was put back to a snapshot wrote over its archive |
-| [commands-obey-another-inputs-bookmarks](commands-obey-another-inputs-bookmarks.md) | `load` and `replay` obeyed the bookmarks of another input |
-| [configuration-is-never-synced](configuration-is-never-synced.md) | The configuration, keys and `salvage.json` are never synced |
-| [connections-with-a-token-stop-all-input](connections-with-a-token-stop-all-input.md) | Connections that once showed a token stop all input |
 | [commands-fail-late-on-unwritable-files](commands-fail-late-on-unwritable-files.md) | Two commands fail badly on files that cannot be written |
 | [commands-obey-another-inputs-bookmarks](commands-obey-another-inputs-bookmarks.md) | `load` and `replay` obeyed the bookmarks of another input |
+| [commas-become-part-of-text-ids](commas-become-part-of-text-ids.md) | Commas in a list of one column became part of its ids |
 | [configuration-is-never-synced](configuration-is-never-synced.md) | The configuration, keys and `salvage.json` are never synced |
 | [connections-with-a-token-stop-all-input](connections-with-a-token-stop-all-input.md) | Connections that once showed a token stop all input |
 | [console-answers-for-another-id](console-answers-for-another-id.md) | The console answers for another id |
@@ -106,6 +106,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [console-loses-alerts](console-loses-alerts.md) | The console loses alerts |
 | [copies-for-a-resize-are-counted-twice](copies-for-a-resize-are-counted-twice.md) | A resize on tight disks never ends, though all its copies would fit |
 | [copies-for-a-resize-fill-the-disks](copies-for-a-resize-fill-the-disks.md) | The copies for a change of nodes fill the disks, and then nothing can free them |
+| [correction-costs-its-pairs-sum](correction-costs-its-pairs-sum.md) | Unlinking or ignoring a busy pair kills a node at every replay |
 | [csv-text-swallows-rows-and-loses-spaces](csv-text-swallows-rows-and-loses-spaces.md) | Text in CSV swallowed later rows, and lost its spaces |
 | [cut-off-feed-passes-for-complete](cut-off-feed-passes-for-complete.md) | A feed that was cut off passed for complete |
 | [cut-off-hides-a-bulk-load](cut-off-hides-a-bulk-load.md) | A bulk load that the early cut-off divides is not compacted before it is solved |
@@ -120,6 +121,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [documented-alert-loop-stops-at-a-giant-ring](documented-alert-loop-stops-at-a-giant-ring.md) | The manual's loop for alerts stops at a giant ring |
 | [each-leader-restarted-the-epoch-timer](each-leader-restarted-the-epoch-timer.md) | Each new leader started the epoch timer again |
 | [each-leader-waits-for-a-checkpoint-that-cannot-fit](each-leader-waits-for-a-checkpoint-that-cannot-fit.md) | Each leader in turn waits for a checkpoint that cannot fit |
+| [each-output-spends-all-of-keep-bytes](each-output-spends-all-of-keep-bytes.md) | Each output spends all of `keep_bytes` |
 | [each-recovery-is-longer-than-the-last](each-recovery-is-longer-than-the-last.md) | Faults that land in checkpoints make each recovery longer than the last |
 | [each-replica-lacks-a-lost-batch](each-replica-lacks-a-lost-batch.md) | Each replica lacked a lost batch, and the later was not saved |
 | [early-start-had-no-time-of-close](early-start-had-no-time-of-close.md) | A replica that started on an epoch early gave the job no time of the close |
@@ -141,17 +143,18 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [frozen-node-looks-healthy-and-quick](frozen-node-looks-healthy-and-quick.md) | A frozen node looks healthy, and then quick |
 | [frozen-nodes-seem-to-return](frozen-nodes-seem-to-return.md) | Frozen nodes seem to return when the rest grow busy |
 | [giant-rings-alert-omits-its-new-fraudster](giant-rings-alert-omits-its-new-fraudster.md) | A giant ring's alert omits its new fraudster |
-| [grow-dropped-a-vote](grow-dropped-a-vote.md) | `grow` dropped a confirmed vote to close |
-| [grow-took-a-removed-nodes-folder](grow-took-a-removed-nodes-folder.md) | `grow` took a removed node's folder, and lost acknowledged batches |
+| [going-live-lapses-more-than-is-reserved](going-live-lapses-more-than-is-reserved.md) | Going live after a replay of sightings kills the nodes |
 | [grow-dropped-a-vote](grow-dropped-a-vote.md) | `grow` dropped a confirmed vote to close |
 | [grow-took-a-removed-nodes-folder](grow-took-a-removed-nodes-folder.md) | `grow` took a removed node's folder, and lost acknowledged batches |
 | [grow-took-another-jobs-folder](grow-took-another-jobs-folder.md) | `grow` took the folder of another job |
+| [guessing-in-a-replay-froze-a-node](guessing-in-a-replay-froze-a-node.md) | Guessing in a replay froze a node |
 | [halted-job-with-a-text-filter-could-not-be-mended](halted-job-with-a-text-filter-could-not-be-mended.md) | No command could mend a halted job that filters on a word |
 | [honest-force-contradicts-an-announcement](honest-force-contradicts-an-announcement.md) | `--force` contradicts an announcement, even when the operator's word is true |
 | [hubs-is-refused-after-removals](hubs-is-refused-after-removals.md) | `hubs` is refused after early removals |
 | [hung-checkpoint-writes-stop-checkpoints-unseen](hung-checkpoint-writes-stop-checkpoints-unseen.md) | Hung checkpoint writes stopped all checkpoints, unseen |
 | [idle-cluster-answers-no-look-up-after-a-job-change](idle-cluster-answers-no-look-up-after-a-job-change.md) | After a job change, an idle cluster answers no look-up of the latest epoch |
 | [idle-cluster-rewrites-its-checkpoint](idle-cluster-rewrites-its-checkpoint.md) | An idle cluster rewrites its checkpoint |
+| [input-waits-for-a-replay-and-then-a-save](input-waits-for-a-replay-and-then-a-save.md) | Input waits for a replay and then for a save |
 | [interrupted-grow-could-not-be-run-again](interrupted-grow-could-not-be-run-again.md) | An interrupted `grow` could not be run again |
 | [interrupted-handover-outlasts-resume](interrupted-handover-outlasts-resume.md) | An interrupted handover went on after `resume` |
 | [interrupted-resume-undoes-a-later-handover](interrupted-resume-undoes-a-later-handover.md) | An interrupted `resume` undid a later handover |
@@ -208,7 +211,9 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kafka-takes-rounded-floats-for-ids](kafka-takes-rounded-floats-for-ids.md) | The Kafka connector took rounded floats for text ids |
 | [kafka-waits-for-a-replaced-leader](kafka-waits-for-a-replaced-leader.md) | The Kafka connector waited for records at a broker that had been replaced |
 | [kafka-word-for-one-election-excuses-the-next](kafka-word-for-one-election-excuses-the-next.md) | An operator's word for one Kafka election excused the next |
+| [kept-alerts-fill-the-memory](kept-alerts-fill-the-memory.md) | Kept alerts fill the memory and stop all input |
 | [kept-checkpoint-is-dropped](kept-checkpoint-is-dropped.md) | A salvage, or a failing job, dropped the checkpoint that held the last copy |
+| [keyed-chains-in-a-rolling-upgrade](keyed-chains-in-a-rolling-upgrade.md) | A sender is told of another history during a rolling upgrade |
 | [kill-during-the-first-start-raises-an-alarm](kill-during-the-first-start-raises-an-alarm.md) | A kill during a node's very first start raised an alarm about a quarantined copy |
 | [large-batches-kill-the-nodes-at-every-replay](large-batches-kill-the-nodes-at-every-replay.md) | Three large batches, sent at once, kill the nodes for memory at every replay |
 | [large-feed-cannot-be-read](large-feed-cannot-be-read.md) | The feed of a large epoch could not be read on another node |
@@ -220,12 +225,16 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [leader-out-of-reach-of-the-sound-holders](leader-out-of-reach-of-the-sound-holders.md) | An epoch stalls for good under a leader that cannot reach the holders of a batch |
 | [leaked-key-cannot-be-replaced-after-resize](leaked-key-cannot-be-replaced-after-resize.md) | A leaked key cannot be replaced once a node has been added |
 | [leftover-fragment-makes-a-ready-node-unready](leftover-fragment-makes-a-ready-node-unready.md) | A fragment from before a restart made a ready node unready for a moment |
+| [load-adds-links-marked-with-a-minus](load-adds-links-marked-with-a-minus.md) | `load` added links that a column marked with `-` |
 | [load-advises-an-end-line-that-is-a-row](load-advises-an-end-line-that-is-a-row.md) | `load` advises a line `end` where that is a row |
+| [load-applies-a-cumulative-export-again](load-applies-a-cumulative-export-again.md) | `load` applied a cumulative export of repeated pairs again |
 | [load-applies-a-sorted-copy-again](load-applies-a-sorted-copy-again.md) | `load` applied a re-sorted, edited or respelled copy of a file again |
 | [load-closes-another-producers-epoch](load-closes-another-producers-epoch.md) | `load` closed an epoch that a `replay` was still filling |
 | [load-defaults-a-column-that-the-table-has](load-defaults-a-column-that-the-table-has.md) | `load` added the removals of a partitioned table, and flagged its cleared accounts |
 | [load-doubles-the-rows-of-a-cut-off-file](load-doubles-the-rows-of-a-cut-off-file.md) | `load` took cut-off input for the whole, and then applied its rows twice |
+| [load-flags-a-partition-of-innocents](load-flags-a-partition-of-innocents.md) | `load` flagged the accounts in a folder `is_fraud=0` |
 | [load-ignores-page-checksums](load-ignores-page-checksums.md) | `load` ignored Parquet's page checksums |
+| [load-misses-other-producers](load-misses-other-producers.md) | `load` still closed another producer's epoch, in three ways |
 | [load-names-an-epoch-without-its-rows](load-names-an-epoch-without-its-rows.md) | A repeated `load` named an epoch that had none of its rows |
 | [load-never-closes-a-refused-epoch](load-never-closes-a-refused-epoch.md) | `load` waited for ever for a close that only it would make |
 | [load-on-many-machines-is-not-saved](load-on-many-machines-is-not-saved.md) | A load on many machines is too small to be saved |
@@ -255,6 +264,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [much-lost-input-hides-lost-chunks](much-lost-input-hides-lost-chunks.md) | Much lost input hid the loss of a checkpoint's chunks, and their return |
 | [named-backup-gave-a-later-epoch](named-backup-gave-a-later-epoch.md) | A backup that was named came back as a later epoch |
 | [names-kept-nodes-apart](names-kept-nodes-apart.md) | A silent name server, or names with only IPv6 addresses, kept nodes apart |
+| [new-accounts-of-old-rings-outgrow-the-forecast](new-accounts-of-old-rings-outgrow-the-forecast.md) | Many new accounts that are linked to old ones take a node past its memory |
 | [new-cluster-lost-the-old-settings](new-cluster-lost-the-old-settings.md) | A restored, salvaged or grown cluster lost the old settings |
 | [new-leader-reads-before-an-entry-is-final](new-leader-reads-before-an-entry-is-final.md) | A new leader answered a read before an acknowledged entry was final there |
 | [new-node-crashes-on-another-nodes-fragments](new-node-crashes-on-another-nodes-fragments.md) | A new node crashed at every start on another node's fragments |
@@ -264,11 +274,14 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [no-warning-of-undecodable-messages](no-warning-of-undecodable-messages.md) | The status gave no warning when two builds could not decode each other |
 | [node-aborts-when-refused-a-thread](node-aborts-when-refused-a-thread.md) | A node aborted if the system refused it one more thread |
 | [node-of-old-cluster-makes-false-announcements](node-of-old-cluster-makes-false-announcements.md) | A surviving node of an old cluster made a new one announce the old one's epochs |
+| [node-without-workers-takes-a-row-unpriced](node-without-workers-takes-a-row-unpriced.md) | A spare or a restarted node takes a row that the others refuse |
+| [one-batch-after-a-load-leaves-it-unsaved](one-batch-after-a-load-leaves-it-unsaved.md) | One batch after a load leaves it unsaved |
 | [one-hung-read-stalls-the-cluster](one-hung-read-stalls-the-cluster.md) | One hung read on one disk stopped all announcements |
 | [one-large-journal-stops-checkpoints-and-expels-a-node](one-large-journal-stops-checkpoints-and-expels-a-node.md) | One large journal stopped checkpoints, and a sound node was expelled |
 | [one-look-up-of-a-hub-stalls-every-epoch](one-look-up-of-a-hub-stalls-every-epoch.md) | One look-up of an account's links stops every announcement, if the ids of its far ends were chosen |
 | [one-node-on-a-timer-closes-manual-epochs](one-node-on-a-timer-closes-manual-epochs.md) | One node on a timer closes a manual cluster's epochs |
 | [one-slow-clock-backdated-a-close](one-slow-clock-backdated-a-close.md) | One slow clock backdated a close after an election |
+| [one-small-mark-refuses-its-epoch](one-small-mark-refuses-its-epoch.md) | Ignoring one small account gets the rest of its epoch refused |
 | [padding-hides-a-right-from-the-audit-log](padding-hides-a-right-from-the-audit-log.md) | Padding hides a right from the audit log |
 | [paging-without-an-epoch-gives-a-partial-ring](paging-without-an-epoch-gives-a-partial-ring.md) | Paging without an epoch gives part of a ring as the whole |
 | [paused-leader-vouches-for-stale-status](paused-leader-vouches-for-stale-status.md) | A paused and replaced leader vouches for a stale status |
@@ -283,12 +296,14 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [python-errors-hang-a-pool-of-processes](python-errors-hang-a-pool-of-processes.md) | An `Unknown` or a `Rejected` hung a Python pool of processes |
 | [python-fails-on-a-large-page](python-fails-on-a-large-page.md) | Python failed on a page of more than a megabyte |
 | [python-leaves-a-pinned-table-half-applied](python-leaves-a-pinned-table-half-applied.md) | Python leaves a pinned table half applied |
+| [python-refuses-ordinary-rows](python-refuses-ordinary-rows.md) | Python's `send` refused rows that the last release took |
 | [python-repeated-a-revocation](python-repeated-a-revocation.md) | The Python client hung up on a revocation, and repeated it |
 | [python-resend-after-unknown-goes-wrong](python-resend-after-unknown-goes-wrong.md) | Sending a batch again after `Unknown` misreported its fate |
 | [python-resends-a-used-iterator-as-empty](python-resends-a-used-iterator-as-empty.md) | Python resends a used iterator as an empty batch |
 | [python-send-hangs-on-dead-connection](python-send-hangs-on-dead-connection.md) | `send` waited for hours on a dead connection, while its node was busy for others |
 | [python-sends-the-account-nan](python-sends-the-account-nan.md) | Python sends a missing id as the account `nan` |
 | [python-swallows-a-handlers-timeout](python-swallows-a-handlers-timeout.md) | Python swallows a signal handler's `TimeoutError` |
+| [python-takes-a-longer-table-under-a-used-id](python-takes-a-longer-table-under-a-used-id.md) | Python took a shorter or longer table under a used id |
 | [python-takes-forgotten-pieces-for-its-own](python-takes-forgotten-pieces-for-its-own.md) | Python takes another table's forgotten pieces for its own |
 | [queues-on-the-grid-outgrow-their-bound](queues-on-the-grid-outgrow-their-bound.md) | A machine's queues outgrow their bound |
 | [quota-defeats-the-ballast](quota-defeats-the-ballast.md) | A quota, or a lack of inodes, defeated the log's ballast |
@@ -344,6 +359,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [room-that-swings-restarts-the-workers](room-that-swings-restarts-the-workers.md) | Room that swings restarts the workers without end |
 | [rot-in-a-log-is-found-late](rot-in-a-log-is-found-late.md) | Rot in a log could go unseen for over 10 s |
 | [rot-in-one-log-and-a-disk-replacement-end-the-cluster](rot-in-one-log-and-a-disk-replacement-end-the-cluster.md) | Rot in one log, and a disk replaced by the runbook, ended the cluster |
+| [rows-pinned-ahead-are-not-reserved-for](rows-pinned-ahead-are-not-reserved-for.md) | Rows of `ignored` that are pinned ahead kill the nodes |
 | [rust-follow-resumes-on-another-history](rust-follow-resumes-on-another-history.md) | Rust's `follow` resumes on another history |
 | [salvage-drops-one-of-two-histories-unreported](salvage-drops-one-of-two-histories-unreported.md) | `salvage` picks one of two histories, and reports nothing missing |
 | [salvage-during-a-job-change-plans-a-false-checkpoint](salvage-during-a-job-change-plans-a-false-checkpoint.md) | A salvage during a job change could plan a checkpoint before epoch 0 |
@@ -360,6 +376,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [salvaged-cluster-shuts-out-a-late-session](salvaged-cluster-shuts-out-a-late-session.md) | A salvaged cluster shut out a session that began long after the surviving log ends |
 | [salvaged-folder-delivered-twice-votes](salvaged-folder-delivered-twice-votes.md) | A salvaged folder that was copied to its node a second time voted as an old disk |
 | [same-id-with-other-rows-is-acknowledged](same-id-with-other-rows-is-acknowledged.md) | The same id with other, crafted rows is acknowledged |
+| [save-after-a-long-replay-is-needlessly-large](save-after-a-long-replay-is-needlessly-large.md) | The save that input waits for after a long replay is needlessly large |
 | [saver-gives-another-replica-a-head-start](saver-gives-another-replica-a-head-start.md) | On full disks, the replica that is to make room first waits 20 s for another |
 | [seal-overtakes-the-last-copy](seal-overtakes-the-last-copy.md) | A seal overtook a slow replica that held the last copy of a later batch |
 | [second-local-client-stops-the-firsts-cluster](second-local-client-stops-the-firsts-cluster.md) | A folder's second local client stops the cluster of its first |
@@ -368,16 +385,22 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [shared-load-causes-an-election-or-a-generation](shared-load-causes-an-election-or-a-generation.md) | Shared load causes an election, or a new generation |
 | [short-path-is-too-far](short-path-is-too-far.md) | A path of four links is too far |
 | [shrink-to-two-leaves-a-batch-on-half-of-each-disk](shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) | After a shrink to two nodes, one lost disk lost an acknowledged batch |
+| [sightings-and-flags-raise-a-lapse-unpriced](sightings-and-flags-raise-a-lapse-unpriced.md) | A large epoch of sightings, or one flag, makes a later lapse kill the nodes |
 | [simulator-times-a-recovery-from-before-a-flawed-upgrade](simulator-times-a-recovery-from-before-a-flawed-upgrade.md) | The simulator timed a recovery from before a flawed upgrade took effect |
 | [slow-counters-leave-no-majority](slow-counters-leave-no-majority.md) | A cluster had no majority while the kernel's counters were slow to read |
 | [slow-disks-stop-input-with-a-long-election-timeout](slow-disks-stop-input-with-a-long-election-timeout.md) | With a long `election_timeout`, slow disks stop all input |
 | [slow-increment-brings-a-full-save](slow-increment-brings-a-full-save.md) | A slow increment is followed by a full save in the other replica |
 | [slow-replica-lost-its-closing-times](slow-replica-lost-its-closing-times.md) | A restarted replica lost its closing times, and halted the job |
+| [slow-save-lets-input-pile-up](slow-save-lets-input-pile-up.md) | Input that goes on during a slow save piles up, and the next wait is for all of it |
+| [slow-upload-shields-a-slow-node](slow-upload-shields-a-slow-node.md) | One slow upload keeps the workers on a slow node |
 | [small-batches-are-refused-for-memory](small-batches-are-refused-for-memory.md) | Small batches got all input refused for memory |
+| [small-batches-fill-the-disks-with-the-log](small-batches-fill-the-disks-with-the-log.md) | Many small batches fill the disks with the log, for good |
 | [small-node-refuses-input-that-fits](small-node-refuses-input-that-fits.md) | A small node refuses input that would fit, with `429` for ever |
 | [snapshot-defences-were-off](snapshot-defences-were-off.md) | Two defences against a resumed machine were off |
 | [split-votes-make-a-sound-node-unready](split-votes-make-a-sound-node-unready.md) | Split votes made a sound node unready |
+| [state-outgrows-the-disks-unannounced](state-outgrows-the-disks-unannounced.md) | A state that grows faster than its input outgrows the disks, with no warning |
 | [status-is-refused-while-proposals-pile-up](status-is-refused-while-proposals-pile-up.md) | `status` gets `503` while 4,096 requests wait for the log |
+| [status-is-silent-about-a-full-disk](status-is-silent-about-a-full-disk.md) | `status` is silent about a node with a full disk |
 | [status-named-epochs-that-could-not-be-restored](status-named-epochs-that-could-not-be-restored.md) | `status` named epochs that could not be restored |
 | [stranger-hides-a-resumed-node](stranger-hides-a-resumed-node.md) | A node that is no member could hide that another was resumed |
 | [stuck-saver-blocks-the-last-copy](stuck-saver-blocks-the-last-copy.md) | A saver that cannot replay keeps another replica from saving the last copy |
@@ -399,10 +422,12 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [timer-epochs-pile-up-during-a-stall](timer-epochs-pile-up-during-a-stall.md) | Timer epochs pile up without bound during a stall |
 | [tiny-node-acknowledges-more-than-it-can-close](tiny-node-acknowledges-more-than-it-can-close.md) | A node of under 256 MiB acknowledges a first batch that takes it over its budget |
 | [two-full-disks-of-five-stop-checkpoints](two-full-disks-of-five-stop-checkpoints.md) | Two full disks of five stopped all checkpoints |
+| [two-slow-disks-hold-up-a-save](two-slow-disks-hold-up-a-save.md) | Two slow disks of five hold up a save for minutes |
 | [uneven-closes-hold-back-batches](uneven-closes-hold-back-batches.md) | Batches are held back for a cut if closes come unevenly |
 | [unknown-cannot-be-settled-in-a-stall](unknown-cannot-be-settled-in-a-stall.md) | In a long stall, an unknown outcome can never be settled |
 | [unreadable-block-in-the-log-is-a-crash-loop](unreadable-block-in-the-log-is-a-crash-loop.md) | A bad sector in the log was a crash loop |
 | [unreadable-checkpoint-is-sealed](unreadable-checkpoint-is-sealed.md) | A checkpoint was sealed though its own chunks were unreadable |
+| [unsaved-work-has-no-limit](unsaved-work-has-no-limit.md) | Unsaved work had no limit if epochs were punctual, or a save was slow |
 | [up-forms-an-empty-cluster-after-a-killed-salvage](up-forms-an-empty-cluster-after-a-killed-salvage.md) | `up` forms an empty cluster after a salvage that was killed |
 | [up-takes-another-cluster-for-its-own](up-takes-another-cluster-for-its-own.md) | `up` takes another cluster on its ports for its own |
 | [upgrade-changes-a-look-up](upgrade-changes-a-look-up.md) | A false upgrade that gives the same digests changes the answer to a look-up |
