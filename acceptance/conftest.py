@@ -1,7 +1,7 @@
 import pytest
 from cluster import Cluster
 
-pytest_plugins = ["backup_sites", "browser", "connector"]
+pytest_plugins = ["backup_sites", "browser", "connector", "panics"]
 
 
 @pytest.fixture

@@ -41,6 +41,7 @@ class Story:
     def _publish(self, epoch: int, before: rings.Output, after: rings.Output) -> None:
         data = {"cluster": CLUSTER, "epoch": epoch, "digest": f"{rings.digest(after):016x}"}
         data |= {"batches": 1, "changes": len(rows_of(epoch)), "chain": f"{epoch:016x}"}
+        data |= {"closed_at": f"1970-01-01T00:00:{epoch:02}.000Z"}
         self.events.append(Announcement(0, 0, epoch + 0.4, f"{epoch}:{data['chain']}", data))
         moves = [
             ["move", str(account), str(after.get(account, account))] for account in before | after

@@ -27,6 +27,11 @@ class Verdicts(unittest.TestCase):
     def test_an_honest_cluster_passes(self) -> None:
         self.assertEqual(kinds(Story()), set())
 
+    def test_an_announcement_without_a_closing_time_fails(self) -> None:
+        story = Story()
+        story.announcement(0).data["closed_at"] = None
+        self.assert_finds(story, "no-closing-time")
+
     def test_a_lost_batch_fails(self) -> None:
         self.assert_finds(Story({2: []}), "lost-batch", "wrong-digest")
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Runs only when named.
 """The clocks of two nodes of three are a year ahead for two seconds, as after one bad answer of a shared time server.
 They are then right again, and all nodes are restarted.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Runs only when named.
 """A session sends links in every epoch, so it is far from its end. After 320 epochs it sends its first flag.
 Meanwhile another session has sent one batch, and has ended.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Runs only when named.
 """Once `load` has finished, epochs should no longer say `loading` (P116), whichever node was cut off (P52, P77).
 
 One follower of three is cut off just as `load` asks it to set its mark. A relay, which passes on every byte at once,

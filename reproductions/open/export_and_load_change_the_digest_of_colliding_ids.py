@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Runs only when named.
 """Two text ids have the same first choice of code, and arrive in two epochs. `export` and `load` bring both in one
 epoch, so they may swap codes. The rings are the same, but step 4 of "Change the number of workers" in docs/backups.md
 finds two digests, and the operator cannot tell that from lost data. Among 400 million ids of one kind, some pair

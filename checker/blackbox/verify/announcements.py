@@ -72,6 +72,8 @@ def announcements_are_right(history: History, program: Path) -> Iterator[Violati
         if complaint := load_share.check_digests(program, history.load, rest):
             yield Violation("wrong-digest", f"less our accounts' share, {complaint}")
     for epoch in epochs:
+        if not said[epoch].get("closed_at"):
+            yield Violation("no-closing-time", f"{said[epoch]} does not say when it closed")
         ours = history.contents[epoch]
         rows = sum(len(batch.rows) for batch in ours) + load_rows[epoch]
         if not history.load and rest[epoch]:

@@ -36,6 +36,7 @@ use tidewater_ledger::{
     BlobId, DiskError, DiskId, DiskRequest, DiskResult, Ledger, LogKey, Stored, Urgency, YIELDED,
 };
 
+pub(crate) use self::files::SETTINGS;
 use self::files::{RESERVE_BYTES, is_full};
 pub use self::folder::DISK_FORMAT;
 use self::folder::Folder;
@@ -44,7 +45,7 @@ use self::fragments::{Fragments, Tail};
 use self::log::Log;
 use self::log_scrub::{ScrubRequest, ScrubbedLog};
 pub use self::migration::{read_log, replace_log};
-pub(crate) use self::notes::{SETTINGS, discard_unused, note_run, note_unused, settings_of};
+pub(crate) use self::notes::{discard_unused, note_run, note_unused, settings_of};
 pub(crate) use self::offline::{NewFolder, OldFolder};
 pub(crate) use self::release::released_at;
 pub use self::release::{

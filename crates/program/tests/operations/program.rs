@@ -158,6 +158,8 @@ impl Running {
 impl Drop for Running {
     fn drop(&mut self) {
         self.child.kill().and_then(|()| self.child.wait()).ok();
+        let output = fs::read_to_string(&self.output).unwrap_or_default();
+        assert!(std::thread::panicking() || !output.contains("panicked at"), "{output}");
     }
 }
 

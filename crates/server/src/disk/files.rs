@@ -17,6 +17,12 @@ pub(super) const LOG_FILE: &str = "log";
 pub(super) const LOG_DRAFT: &str = "log.new";
 pub(super) const WITNESS: &str = "witness-";
 pub(super) const FRAGMENTS: &str = "tidewater-fragments";
+/// The settings with which a node last ran there, for a salvage to inherit.
+pub(crate) const SETTINGS: &str = "tidewater-settings";
+/// The ticket by which the folder got its vote, until a node runs there.
+pub(super) const VOUCHED: &str = "tidewater-vouched";
+/// A hash of the log as a salvage wrote it. A node changes that log, and so does giving its vote to a copy.
+pub(super) const UNUSED: &str = "tidewater-unused";
 
 /// The unit in which a device is read, and fails.
 pub(super) const BLOCK_BYTES: usize = 4096;

@@ -11,9 +11,9 @@ use tidewater_ledger::{NodeId, OLDEST_FORMAT, latest_format};
 
 use super::ballast::{BALLAST, Ballast};
 use super::files::{
-    FRAGMENTS, LOG, LOG_FILE, is_bad_block, names_in, read_patiently, side_by_side, sync_dir,
+    FRAGMENTS, LOG, LOG_FILE, SETTINGS, UNUSED, VOUCHED, is_bad_block, names_in, read_patiently,
+    side_by_side, sync_dir,
 };
-use super::notes::{SETTINGS, UNUSED, VOUCHED};
 use super::quarantine::{self, QUARANTINE};
 use crate::durable;
 use crate::durable::private::{self, GROUP, OTHERS};

@@ -6,16 +6,9 @@ use std::{fs, io};
 use anyhow::{Context, Result, ensure};
 use sha2::{Digest, Sha256};
 
-use super::files::{LOG, LOG_FILE};
+use super::files::{LOG, LOG_FILE, SETTINGS, UNUSED, VOUCHED};
 use super::offline::lock;
 use crate::durable;
-
-/// The settings with which a node last ran there, for a salvage to inherit.
-pub(crate) const SETTINGS: &str = "tidewater-settings";
-/// The ticket by which the folder got its vote, until a node runs there.
-pub(super) const VOUCHED: &str = "tidewater-vouched";
-/// A hash of the log as a salvage wrote it. A node changes that log, and so does giving its vote to a copy.
-pub(super) const UNUSED: &str = "tidewater-unused";
 
 /// Notes that a node runs on the folder. It must start even on a full disk, so a failure leaves no record.
 pub(crate) fn note_run(folder: &Path, settings: &str) {
