@@ -111,10 +111,12 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [log-file](log-file.md) | The log goes in one checksummed file with two slots, in place of an LSM tree and what watched over it. |
 | [many-producers](many-producers.md) | Forward small batches to the leader, so that any number of producers make 40 blobs a second. |
 | [memory-budget](memory-budget.md) | Refuse input by a forecast of what the fewest nodes would need, made from the size of the process. |
+| [memory-over-an-hour](memory-over-an-hour.md) | Memory levelled off in both runs, and neither had a lasting refusal. |
 | [node-memory](node-memory.md) | Stop the allocator rounding up and hoarding, and give memory back only when it is needed. |
 | [producer-names](producer-names.md) | Ration names that are kept for good, and let a session's name carry its age so that it can be dropped. |
 | [quick-machines](quick-machines.md) | Among hundreds of small machines, give the workers to the 72 with the shortest round trips. |
 | [replica-size](replica-size.md) | Size a large cluster's replicas by their workers, leave the other nodes idle, and send less where packets are costly. |
+| [reserving-for-the-stages](reserving-for-the-stages.md) | The job says what work it has yet to begin, and the forecast adds that. |
 | [security](security.md) | TLS between hosts by default, since it costs 1 to 4% of the CPU. |
 | [slow-clients](slow-clients.md) | When connections or buffers run out, evict a client that keeps the node waiting, but never from the older half. |
 | [slow-machines](slow-machines.md) | Move each role that an epoch waits for away from a machine that is short of CPU. |

@@ -45,9 +45,10 @@ there was one, so every node gives the same flag for an epoch, and no stored ann
 | 100 | no | 48 s | 3,548 MiB |
 
 The first guess was that later slices piled up while the first was computed. Waiting for each announcement saved
-nothing, so it is not done. The second was that epoch 0 keeps no history, but one later epoch is as cheap. A likely cause is
-[new accounts that are solved singly](bugs/new-accounts-of-old-rings-outgrow-the-forecast.md), and the history that they leave. With a budget of 4 GiB, the load in five epochs was refused for memory in its fourth, and the load in one
-succeeded. Slices stay the default, since one epoch of this size already takes over 30 s to repeat.
+nothing, so it is not done. The second was that epoch 0 keeps no history, but one later epoch is as cheap. A likely
+cause is [new accounts that are solved singly](bugs/new-accounts-of-old-rings-outgrow-the-forecast.md), and the history
+that they leave. With a budget of 4 GiB, the load in five epochs was refused for memory in its fourth, and the load in
+one succeeded. Slices stay the default, since one epoch of this size already takes over 30 s to repeat.
 
 ## One reader of CSV
 

@@ -21,8 +21,8 @@ the MiB that a million links then added to one node's peak, in one run each of t
 | Separate pairs | | | 424 | 614 |
 
 We had expected about 260 for the shared device. A heap profile showed 257 bytes of cached summary for each account that
-split off, so a block now caches at most 4,096 of those. What is left for a link is its record, that record's history and two
-logged ends, all of which are stored. A release costs most, since every account is solved as an open segment.
+split off, so a block now caches at most 4,096 of those. What is left for a link is its record, that record's history
+and two logged ends, all of which are stored. A release costs most, since every account is solved as an open segment.
 
 ## The options
 
@@ -35,8 +35,9 @@ logged ends, all of which are stored. A release costs most, since every account 
 | Ask all workers what a row would cost | Not built. It is exact, and works on a node without workers, but a batch would wait for a look-up. |
 | **Price rows by a survey of the node's own workers** | It needs no message and no new format. A hub's keys are hashed, so any block that has a part of it can estimate its degree. |
 
-A reserve is a peak, so it may take the forecast to 85% of the budget. At 90%, the script that fills small nodes had too little slack. Sightings reserve for the busiest week of their
-`until`s. To reserve for all of them would more than halve the capacity for small rings, against an outage that long.
+A reserve is a peak, so it may take the forecast to 85% of the budget. At 90%, the script that fills small nodes had too
+little slack. Sightings reserve for the busiest week of their `until`s. To reserve for all of them would more than halve
+the capacity for small rings, against an outage that long.
 
 ## What it costs
 
@@ -44,13 +45,18 @@ Nothing is reserved for a cluster that takes only `links`. With one `until` for 
 sightings where they had taken 2.25M, and one of 1 GiB 2.24M where it had taken all 2.9M. One epoch on the three took
 1.28M where it had taken 3.2M.
 
-Three nodes of 512 MiB refuse to ignore an account of 1.5M links, with a forecast of 199 MiB against a limit of 383. Unpriced, that
-row peaked at 457 MiB with all three up. They also refuse a limit that cuts all of 4M links, at a forecast of 305, and one node of
-1 GiB refuses to ignore 1.5M.
+Three nodes of 512 MiB refuse to ignore an account of 1.5M links, with a forecast of 199 MiB against a limit of 383.
+Unpriced, that row peaked at 457 MiB with all three up. They also refuse a limit that cuts all of 4M links, at a
+forecast of 305, and one node of 1 GiB refuses to ignore 1.5M.
 
-The first two refusals are of work that would not fit. With larger budgets and one node of the three dead, ignoring that account took a survivor from 316 to 728 MiB, and the limit took one from 472 to 900. About half of the first and most of the second stayed, as the records of cut links and as new rings. We tried a price of 190 for a parted account, and raised it to 400 after those runs. With 1 GiB and 1.5 GiB the rows are taken, and a refusal names a budget that would do. To take them in 512 MiB, a cut link would have to need no record, which changes what is stored.
+The first two refusals are of work that would not fit. With larger budgets and one node of the three dead, ignoring that
+account took a survivor from 316 to 728 MiB, and the limit took one from 472 to 900. About half of the first and most of
+the second stayed, as the records of cut links and as new rings. We tried a price of 190 for a parted account, and
+raised it to 400 after those runs. With 1 GiB and 1.5 GiB the rows are taken, and a refusal names a budget that would
+do. To take them in 512 MiB, a cut link would have to need no record, which changes what is stored.
 
 ## What it misses
 
-A node whose workers have no part of a hub takes its row unpriced, and so does a spare take a link that puts a hub over its limit. Rows that two nodes take at the same moment are each priced without the other. An epoch of over a week can
+A node whose workers have no part of a hub takes its row unpriced, and so does a spare take a link that puts a hub over
+its limit. Rows that two nodes take at the same moment are each priced without the other. An epoch of over a week can
 lapse more than is reserved.

@@ -59,4 +59,6 @@ input to be taken in both, would still fail.
 
 The second fix drops the last of those assumptions.
 
-**What is left is a limit of capacity, and is told beforehand.** While all nodes are up, `status` warns of each disk that has less room than its share at a bare majority, and says how much that is: `a_disk_is_warned_of_before_it_stops_input`.
+**What is left is a limit of capacity, and is told beforehand.** While all nodes are up, `status` warns of each disk
+that has less room than its share at a bare majority, and says how much that is:
+`a_disk_is_warned_of_before_it_stops_input`.

@@ -15,4 +15,6 @@ busy machine. Those nodes come close to their limit before each checkpoint. We s
 early counts as the open epoch's growth, and is multiplied for a close that then adds nothing. We did not confirm that.
 `experiments/rings/apply-a-flood-at-once.patch` has the code and its test.
 
-The forecast does multiply any growth of an open epoch, so a producer that closes only once its input is in can wait until somebody else does. Its `429` says to close. A checkpoint cannot end that, since it is cut at a close. `known_bug_growth_that_a_close_would_not_multiply_can_refuse_the_rest_of_its_epoch` shows it.
+The forecast does multiply any growth of an open epoch, so a producer that closes only once its input is in can wait
+until somebody else does. Its `429` says to close. A checkpoint cannot end that, since it is cut at a close.
+`known_bug_growth_that_a_close_would_not_multiply_can_refuse_the_rest_of_its_epoch` shows it.

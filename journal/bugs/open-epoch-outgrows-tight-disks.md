@@ -31,4 +31,5 @@ job may need every row until then, and no acknowledged row may be lost, some epo
 **Not tried.** That is no argument about the case above, where most of the room is kept for a second copy of a state
 that the epoch hardly changes. An incremental checkpoint would not need it.
 
-**Told beforehand.** `status` warns once a disk's room is under twice what it keeps, with both figures and what to do: `a_disk_is_warned_of_before_it_stops_input`.
+**Told beforehand.** `status` warns once a disk's room is under twice what it keeps, with both figures and what to do:
+`a_disk_is_warned_of_before_it_stops_input`.

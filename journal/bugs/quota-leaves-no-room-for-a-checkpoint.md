@@ -10,8 +10,12 @@ in plain view, the close made room. We have not tried a real quota.
 node learns of any other limit only when a write fails, and by then input has taken that room. Only a checkpoint can
 free input.
 
-**Fix.** The node asks the kernel for its user's and group's quotas, and counts no more as free than they leave. It does not ask under a filter of system calls, since systemd's would kill it. Our kernel has no quotas, so `a_node_sees_that_its_quota_is_used_up_and_the_status_of_another_says_so` imitates its answer.
+**Fix.** The node asks the kernel for its user's and group's quotas, and counts no more as free than they leave. It does
+not ask under a filter of system calls, since systemd's would kill it. Our kernel has no quotas, so
+`a_node_sees_that_its_quota_is_used_up_and_the_status_of_another_says_so` imitates its answer.
 
-**Not tried.** To hold the room in a file, as [for the log](quota-defeats-the-ballast.md), would cover every quota. But every node would then keep resizing a file as large as its checkpoint, on the path of its batches.
+**Not tried.** To hold the room in a file, as [for the log](quota-defeats-the-ballast.md), would cover every quota. But
+every node would then keep resizing a file as large as its checkpoint, on the path of its batches.
 
-**The test** of what is open is `known_bug_a_quota_leaves_no_room_for_the_checkpoint_that_would_free_it`, in the cluster's `space.rs`.
+**The test** of what is open is `known_bug_a_quota_leaves_no_room_for_the_checkpoint_that_would_free_it`, in the
+cluster's `space.rs`.

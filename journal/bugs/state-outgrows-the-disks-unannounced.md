@@ -35,13 +35,16 @@ start afresh 31 times in ten minutes, and look-ups wait for each replay. The tes
 `a_disk_is_rebuilt_though_no_checkpoint_fits_on_any`. For the second fix,
 `a_disk_is_rebuilt_while_no_checkpoint_fits_and_no_majority_is_whole`.
 
-**Cost.** The leader's news has a new reason to refuse input, and a heartbeat says whether its node is whole. A checkpoint that fails
-twice for a passing reason, while input waits and no epoch closes, is repeated after a minute, and not after 15 s. A new
-leader learns afresh, so it warns only after an attempt of its own.
+**Cost.** The leader's news has a new reason to refuse input, and a heartbeat says whether its node is whole. A
+checkpoint that fails twice for a passing reason, while input waits and no epoch closes, is repeated after a minute, and
+not after 15 s. A new leader learns afresh, so it warns only after an attempt of its own.
 
 **The limit** was half of the room, because the last checkpoint could be deleted only once the next was whole.
 With [increments on tight disks](../increments-on-tight-disks.md) it is over four fifths:
 `a_state_can_grow_to_four_fifths_of_the_disks_through_failures_and_is_then_told_why_it_cannot`. Nothing can remove it,
 since a job can make its state as large as it likes.
 
-**A second fix** is for the replaced disk that was not rebuilt while no other majority was whole. We had tried to have it follow the whole disks alone. A passing shortage on one of those then cost it its reserve, as in the first flaw above. Now such a repair takes the room of a checkpoint that has failed, but only if all of it fits. The small disk of that flaw can never finish, so it keeps its reserve.
+**A second fix** is for the replaced disk that was not rebuilt while no other majority was whole. We had tried to have
+it follow the whole disks alone. A passing shortage on one of those then cost it its reserve, as in the first flaw
+above. Now such a repair takes the room of a checkpoint that has failed, but only if all of it fits. The small disk of
+that flaw can never finish, so it keeps its reserve.

@@ -147,8 +147,9 @@ fn history_gives_way_to_a_batch_that_keeps_being_refused_but_not_to_one_refusal(
     assert!(world.node(0).horizons().last_resort.is_some());
 }
 
-/// Each batch of ballast reserves so much that only one fits.
-fn with_dear_ballast(nodes: u32) -> World {
+/// Each batch reserves so much that only one fits.
+#[test]
+fn rows_that_are_pinned_ahead_are_reserved_for_together() {
     let job = |scope: &Scope| {
         job::counting_by(1)(scope);
         scope.reserve_memory(|it| Reserve {
@@ -156,18 +157,11 @@ fn with_dear_ballast(nodes: u32) -> World {
             ..Reserve::default()
         });
     };
-    let mut world = World::running(Arc::new(job), nodes, |config| {
+    let mut world = World::running(Arc::new(job), 1, |config| {
         budget(config);
-        (config.workers, config.reworking_inputs) =
-            (config.ledger.nodes.min(2), vec!["ballast".into()]);
+        config.workers = 1;
     });
     (0..3).for_each(|_| _ = grow_to(&mut world, 100));
-    world
-}
-
-#[test]
-fn rows_that_are_pinned_ahead_are_reserved_for_together() {
-    let mut world = with_dear_ballast(1);
     let ahead = |sequence| NewBatch { epoch: Some(Epoch(4)), ..job::ballast_of(1, sequence) };
     submit(&mut world, 0, ahead(0)).unwrap();
     submit(&mut world, 0, ahead(1)).unwrap_err();
@@ -175,9 +169,16 @@ fn rows_that_are_pinned_ahead_are_reserved_for_together() {
 
 #[test]
 fn a_node_without_workers_leaves_a_row_that_may_rework_the_state_to_one_that_has_some() {
-    let mut world = with_dear_ballast(3);
+    let mut world = World::new(3, |config| {
+        budget(config);
+        (config.workers, config.reworking_inputs) = (1, vec!["ballast".into()]);
+    });
+    grow_to(&mut world, 10);
     let spare = world.node(0).status().nodes.iter().find(|it| it.workers == 0).unwrap().node.0;
     let (member, batch) = ((spare + 1) % 3, job::ballast_of(1, 0));
+    // While there is next to no state, any node takes any row.
+    submit(&mut world, spare, job::ballast_of(5 << 10, 1)).unwrap();
+    world.run_for(seconds(1));
     assert_eq!(submit(&mut world, spare, batch.clone()), Err(Failure::Unpriced(NodeId(spare))));
     submit(&mut world, member, batch.clone()).unwrap();
     world.run_for(seconds(1));

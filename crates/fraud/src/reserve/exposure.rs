@@ -55,6 +55,8 @@ pub struct Exposure {
     pub arrivals: (u64, u64),
     /// About how many of its accounts are in flagged rings.
     pub watched: u64,
+    /// Whether the stage after solving has run, as it does on every worker if any has a flag.
+    pub may_have_flags: bool,
 }
 
 #[derive(Clone, Default)]
@@ -118,15 +120,11 @@ impl Exposure {
         // An awaited sighting may bring two accounts, and lapse with the most. A flag may be in any ring.
         let sighted = sightings / workers;
         let lapsing = self.lapsing + sighted;
-        let flagged = match flags {
-            0 => 0,
-            _ => {
-                self.groups.in_large_rings
-                    + released
-                    + 2 * sighted
-                    + flags * u64::from(SMALL_RING) / workers
-            }
-        };
+        let flagged = self.groups.in_large_rings + flags * u64::from(SMALL_RING) / workers;
+        let joining = released + attached + 2 * sighted;
+        let watched = self.watched
+            + if flags > 0 { flagged } else { 0 }
+            + if flags > 0 || self.may_have_flags { joining } else { 0 };
         let [parted, joined] = [cut + 2 * (lapsing + unlinks / workers), released + 2 * sighted];
         let joined = joined.min(self.groups.accounts);
         let parted = parted.min(self.groups.accounts + 2 * sighted - joined);
@@ -138,7 +136,7 @@ impl Exposure {
             + lapsing * LAPSED_LINK
             + parted * PARTED_ACCOUNT
             + joined * JOINED_ACCOUNT
-            + (parted + joined).min(self.watched + flagged) * WATCHED_ACCOUNT
+            + (parted + joined + attached).min(watched) * WATCHED_ACCOUNT
             + attached * ATTACHED_ACCOUNT
             + attached.min(MOST_PLANNED) * PLANNED_ACCOUNT
             + counted * COUNTED_ACCOUNT;

@@ -96,6 +96,7 @@ impl Stage for Watch {
     }
 
     fn start(&mut self, rows: Vec<(u64, bool)>, graph: &mut Present, out: &mut Vec<Message>) {
+        self.exposure.lock().may_have_flags = true;
         self.changed = self.flagged.write(graph.epoch()).mark(rows);
         for &(account, _) in self.changed.iter().filter(|it| !it.1) {
             tell_holder(Flag { account, was: true, is: false }, graph, out);

@@ -99,3 +99,16 @@ fn an_acknowledged_mark_is_priced_by_the_account_that_it_names() {
         assert_eq!(run.reserve(&Awaited { acknowledged, offer: None }).own > MUCH, is_much);
     }
 }
+
+#[test]
+fn a_release_reserves_more_if_its_accounts_may_join_a_flagged_ring() {
+    let [plain, flagged] = [&[][..], &[(1u64, true)]].map(|flags| {
+        let run = after(|run| {
+            run.feed(LINKS, &star());
+            run.feed(HUB_LIMITS, &[("*".to_owned(), 100u64)]);
+            run.feed(FLAGS, flags);
+        });
+        reserved(&run, HUB_LIMITS, &[("*".to_owned(), 0u64)])
+    });
+    assert!(flagged > plain + MUCH);
+}
