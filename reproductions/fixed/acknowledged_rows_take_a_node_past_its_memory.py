@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Rows that rework the state, and sightings that lapse together, take a node past its memory at every replay.
 
-Three small nodes are filled in turn with a busy pair, with sightings, and with the links of one shared device. Each time
+Three small nodes are filled in turn with a busy pair, with sightings and with the links of one shared device. Each time
 one node is then killed, and the others are sent every change that reworks that state. No node may pass its budget, and
 every epoch must be announced. A change may be refused, except where the cluster has room to spare.
 """

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs a small, steady load for a long time, and prints the memory and the refusals once a minute.
 
-    PYTHONPATH=reproductions scripts/steady_memory.py sightings 90
-    PYTHONPATH=reproductions scripts/steady_memory.py epochs 90
+    reproductions/steady_memory.py sightings 90
+    reproductions/steady_memory.py epochs 90
 
 `sightings` gives one node 2,000 sightings a second, with ever new text ids, that lapse after 10 s. `epochs` gives three
 nodes epochs of 10 ms, with 20,000 live links that churn, so that the history reaches its 100,000 epochs.
