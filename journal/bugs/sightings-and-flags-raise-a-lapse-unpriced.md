@@ -16,3 +16,7 @@ every ring that may be large counts as flagged.
 **Cost.** An epoch holds fewer sightings. A cluster that is nearly full of sightings in large rings refuses a flag.
 
 **Test.** `sightings_and_flags_reserve_when_offered_for_what_they_add_to_a_lapse`.
+
+**A sibling** showed in our script that fills small nodes. Lifting a limit took one to 514 of 512 MiB, since the
+released accounts were in no flagged ring until then. Accounts that join a ring now count as watched if there may be any
+flag: `a_release_reserves_more_if_its_accounts_may_join_a_flagged_ring`.
