@@ -3,6 +3,7 @@
 import json
 from collections.abc import Callable
 
+import pytest
 from broker import Topic
 from cluster import Cluster, eventually
 from connector import Tally, leave_a_round_unsent, refusal, wait_for_round
@@ -34,6 +35,16 @@ def test_what_debezium_repeats_counts_once_across_restarts_and_a_second_snapshot
     topic.disconnect()
     topic.write([event("r", 600, 2)], partition=0)
     assert "snapshot" in refusal(topic, cluster)
+
+
+@pytest.mark.parametrize("input", ["links", "unlinks"])
+def test_an_incremental_snapshot_stops_though_it_has_no_position(
+    start_cluster: StartCluster, topic: Topic, input: str
+) -> None:
+    source = {"connector": "postgresql", "lsn": None, "snapshot": "incremental"}
+    again = json.dumps({"op": "r", "after": {"from": 1, "to": 2}, "source": source}).encode()
+    topic.write([event("c", 100, 2), again], partition=0)
+    assert "snapshot" in refusal(topic, start_cluster(), "--input", input)
 
 
 def test_a_flag_that_is_cleared_within_one_batch_or_one_epoch_ends_up_cleared(

@@ -136,6 +136,16 @@ def test_folders_are_judged_as_the_column_that_they_stand_for(node):
     assert (len(node.rows("flags")), len(node.rows("ignored"))) == (2, 3)
 
 
+def test_escaped_folders_and_markers_hide_no_verdict_and_the_first_hour_is_none(node):
+    table = pa.table({"from": [1, 1], "to": [2, 2], "action": ["+", "-"]})
+    pq.write_to_dataset(table, node.folder / "links", partition_cols=["action"])
+    (node.folder / "links/action=-_$folder$").touch()
+    node.refuse("`--ignore action`", *node.folder.glob("links/*/*"))
+    pq.write_to_dataset(pa.table({"account": [1], "hour": [0]}), node.folder / "flags", partition_cols=["hour"])
+    node.load(*node.folder.glob("flags/*/*"), "--input", "flags")
+    assert len(node.rows("flags")) == 1
+
+
 def test_signs_and_missing_values_do_not_hide_a_column_that_says_otherwise(node):
     node.refuse("`--ignore action`", node.write("a.csv", "from,to,action\n1,2,+\n1,2,-\n"))
     node.refuse("`--ignore active`", node.write("a.csv", "from,to,active\n1,2,true\n3,4,false\n"))

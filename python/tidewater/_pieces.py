@@ -63,7 +63,7 @@ class LargeTable:
             joined = self._send_pieces(epoch)
         except Rejected as error:
             # The id has this piece already, so this call has applied none.
-            if is_own_mark and error.code == "batch-conflict":
+            if is_own_mark and error.code in ("batch-conflict", "gone"):
                 self._mark(2, "")
             raise
         # An earlier call with this id may have set it.

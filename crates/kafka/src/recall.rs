@@ -18,8 +18,8 @@ pub struct Recall {
     /// The offsets up to which those are, and what was last known of them.
     ends: Vec<i64>,
     events: Events,
-    /// Whether some had expired before they could be read back, which the log does not yet say.
-    has_expired: bool,
+    /// By when those had committed that expired before they could be read back, if the log does not yet say.
+    expired_by: Option<i64>,
     /// The ends and the events of a round that may not come to count.
     proposed: Option<(Vec<i64>, Events, Seen)>,
 }
@@ -43,13 +43,14 @@ impl Recall {
         let mut events = round.events.clone().unwrap_or_else(unrecorded);
         self.seen.forget(&std::mem::replace(&mut self.events, events.clone()), &events);
 
-        let mut found = Vec::new();
+        let (mut found, mut cut_short) = (Vec::new(), Vec::new());
         for (partition, &end) in ends.iter().enumerate() {
             let mut next =
                 events.first_offset(partition).max(*self.ends.get(partition).unwrap_or(&0));
             while next < end {
                 let (offsets, records) = source.some_of(partition, next..end).await?;
-                self.has_expired |= offsets.start > next && round.events.is_some();
+                cut_short
+                    .extend((offsets.start > next && round.events.is_some()).then_some(partition));
                 found.extend(sieve.sift(Rules::new(mapping), records.into()).await?.events);
                 next = offsets.end;
             }
@@ -57,10 +58,17 @@ impl Recall {
         if round.events.is_none() {
             events.follow(&self.seen, &found, ends.clone(), true);
         }
+        // Events are written in the order of their commits, and the oldest expire first.
+        for partition in cut_short {
+            let first = found.iter().find(|it| it.0.partition == partition);
+            let first = first.or_else(|| found.iter().min_by_key(|it| it.1.reach.time()));
+            self.expired_by =
+                self.expired_by.max(Some(first.map_or(i64::MAX, |it| it.1.reach.time())));
+        }
         self.seen.extend(found.into_iter().collect());
         self.ends = ends;
-        if self.has_expired {
-            events.note_expiry();
+        if let Some(time) = self.expired_by {
+            events.note_expiry(time);
         }
         Ok((events, &self.seen))
     }
@@ -76,7 +84,7 @@ impl Recall {
             && (&ends, Some(&events)) == (&round.ends(), round.events.as_ref())
         {
             self.seen.extend(new);
-            (self.ends, self.has_expired) = (ends, false);
+            (self.ends, self.expired_by) = (ends, None);
         }
     }
 }

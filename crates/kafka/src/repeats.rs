@@ -77,13 +77,16 @@ impl Events {
         self.marks[0].offsets.get(partition).copied().unwrap_or(0)
     }
 
-    /// Some of the events so far can no longer be read back.
-    pub fn note_expiry(&mut self) {
-        self.marks.iter_mut().for_each(|it| it.reach = self.latest.reach);
+    /// Some of the events so far, which committed by that `time`, can no longer be read back.
+    pub fn note_expiry(&mut self, time: i64) {
+        let Some(expired) = self.latest.reach.map(|it| it.no_later_than(time)) else { return };
+        self.marks
+            .iter_mut()
+            .for_each(|it| it.reach = Some(it.reach.unwrap_or_default().with(expired)));
     }
 
     /// Goes on over the `events` of a round that has these `ends`. A snapshot does no harm to an input
-    /// that does not `sum` its rows.
+    /// whose rows each set a key, as opposed to one that `sums` their effects.
     pub fn follow(
         &mut self,
         seen: &Seen,

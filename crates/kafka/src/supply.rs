@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use crate::batch_size::BatchSize;
 use crate::encoding::Unreadable;
 use crate::input::Mapping;
+use crate::keys::KeyColumn;
 use crate::peers::Peers;
 use crate::recall::Recall;
 use crate::record::Records;
@@ -110,7 +111,7 @@ impl<'a> Supply<'a> {
         let Self { source, sieve, mapping, recall, .. } = self;
         let (mut events, seen) = recall.up_to(before, source, sieve, mapping).await?;
         let ends = Vec::from_iter(contents.spans.iter().map(|it| it.offsets.end));
-        let sums = sieve.input.columns().contains(&"delta");
+        let sums = KeyColumn::of(&mapping.input, sieve.input).is_none();
         let Findings { new, repeats, doubts } =
             events.follow(seen, &contents.sifted.events, ends.clone(), sums);
         for (found, why) in &doubts {

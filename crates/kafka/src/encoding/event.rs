@@ -15,7 +15,7 @@ const RISING: [&str; 5] = ["lsn", "pos", "scn", "change_lsn", "commit_lsn"];
 
 #[derive(Clone, Copy)]
 pub struct Event {
-    /// A hash of its place in the database's log, and of its rows.
+    /// A hash of its place in the database's log, its rows and its key.
     pub id: (u64, u64),
     pub reach: Reach,
     pub kind: Kind,
@@ -36,17 +36,26 @@ pub enum Kind {
 pub struct Reach(i64, (u64, u64));
 
 impl Reach {
+    pub fn time(self) -> i64 {
+        self.0
+    }
+
+    pub fn no_later_than(self, time: i64) -> Self {
+        Self(self.0.min(time), self.1)
+    }
+
     pub fn with(self, other: Self) -> Self {
         Self(self.0.max(other.0), self.1.max(other.1))
     }
 }
 
 impl Event {
-    /// `None` if its `source` gives no place in a log.
-    pub(super) fn of(event: &Object, source: &Object, has_key: bool) -> Option<Self> {
+    /// `None` if its `source` gives no place in a log. An incremental snapshot needs none.
+    pub(super) fn of(event: &Object, source: &Object, key: &[u8]) -> Option<Self> {
         let text = |name| source.text(name).ok().flatten();
         let time = |it: &Object| it.text("ts_ms").ok()??.parse::<i64>().ok();
-        let rising = RISING.into_iter().find_map(text)?;
+        let is_incremental = text("snapshot").is_some_and(|it| it == "incremental");
+        let rising = RISING.into_iter().find_map(text).or(is_incremental.then(Default::default))?;
         // Decimal numbers keep their order when they are read as hexadecimal.
         let number = |text: &str| {
             let digits = text.chars().filter_map(|it| it.to_digit(16));
@@ -58,7 +67,7 @@ impl Event {
         let mut hasher = SipHasher13::new();
         add(&mut hasher, source, PLACE);
         let kind = match (&*event.field("op").ok()?, text("snapshot").unwrap_or_default()) {
-            ("r", part) if part == "incremental" => Kind::IncrementalSnapshot,
+            ("r", _) if is_incremental => Kind::IncrementalSnapshot,
             ("r", part) => {
                 Kind::Snapshot { id: hasher.finish(), is_first: part.starts_with("first") }
             }
@@ -68,7 +77,9 @@ impl Event {
             }
         };
         add(&mut hasher, event, "op before after");
-        let read_at = time(event).filter(|_| !has_key);
+        // The rows may lack the table's key. A schema's id can change from one writing to the next.
+        hasher.write(key.strip_prefix(&[0]).and_then(|it| it.get(4..)).unwrap_or(key));
+        let read_at = time(event).filter(|_| key.is_empty());
         Some(Self { id: hasher.finish128().as_u64(), reach, kind, read_at })
     }
 }

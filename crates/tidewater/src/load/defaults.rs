@@ -4,16 +4,18 @@
 //! place. So the value is taken from a folder such as `delta=-1`, where a partitioned table keeps it,
 //! and a file is refused if an ignored column seems to *stand in* for the missing one.
 
-use std::ffi::OsStr;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Error, Result, anyhow, ensure};
+use percent_encoding::percent_decode_str;
 
 use crate::rows::{Header, Value, Wanted, WantedColumn};
 
 pub const DELTA: &str = "delta";
 /// What an export has in its place.
 pub const SUM: &str = "sum";
+/// The names of folders that are numbered from 0.
+const COUNTERS: &str = "hour hr hh minute min second part partition shard bucket batch";
 /// How tools write that a value is missing.
 const NULLS: &str = r"na n/a #n/a <na> nan null none \N __HIVE_DEFAULT_PARTITION__";
 
@@ -137,13 +139,21 @@ impl Partition {
         if !column.fits(Value::Text(self.value.as_bytes())) || !column.has_opposite {
             return false;
         }
-        // One character says little: `hour=0` is no verdict, as `hour=2` beside it shows.
+        // One character says little: `region=0` is no verdict, as `region=2` beside it shows.
+        let beside = self.parent.read_dir().into_iter().flatten().flatten();
+        let mut beside = beside.filter_map(|it| Partition::of(&it.path()));
         self.value.len() > 1
-            || self.parent.read_dir().into_iter().flatten().flatten().all(|beside| {
-                name_and_value(&beside.file_name()).is_none_or(|(name, value)| {
-                    name != self.name || column.fits(Value::Text(value.as_bytes()))
-                })
-            })
+            || !has_word(COUNTERS, self.name.as_bytes())
+                && beside
+                    .all(|it| it.name != self.name || column.fits(Value::Text(it.value.as_bytes())))
+    }
+
+    /// Writers escape a value as in a URL.
+    fn of(folder: &Path) -> Option<Self> {
+        let (name, value) = folder.file_name()?.to_str()?.split_once('=')?;
+        let [name, value] =
+            [name, value].map(|it| percent_decode_str(it).decode_utf8_lossy().into());
+        folder.is_dir().then_some(Self { name, value, parent: folder.parent()?.into() })
     }
 }
 
@@ -211,13 +221,5 @@ fn partitions(path: &Path) -> Vec<Partition> {
     let is_direct = !path.components().any(|it| it == Component::ParentDir);
     let paths = [std::path::absolute(path).ok().filter(|_| is_direct), path.canonicalize().ok()];
     let folders = paths.iter().flatten().flat_map(|it| it.ancestors().skip(1));
-    let partition = |folder: &Path| {
-        let (name, value) = name_and_value(folder.file_name()?)?;
-        Some(Partition { name: name.into(), value: value.into(), parent: folder.parent()?.into() })
-    };
-    folders.filter_map(partition).collect()
-}
-
-fn name_and_value(folder: &OsStr) -> Option<(&str, &str)> {
-    folder.to_str()?.split_once('=')
+    folders.filter_map(Partition::of).collect()
 }
