@@ -1,11 +1,13 @@
 """A restore gives what was asked for, and `status` tells the truth, whatever clocks, disks and stores do."""
 
 import subprocess
+from collections.abc import Callable
 
 import pytest
 import tidewater
-from backup_sites import refusal_of, time_of
+from backup_sites import Site, refusal_of, result_of, time_of
 from cluster import eventually
+from s3_server import S3Server
 
 CLOCK = """
 #include <sys/syscall.h>
@@ -163,3 +165,15 @@ def test_a_node_that_cannot_use_the_store_leaves_its_share_of_a_backup_to_the_ot
     old.ask("/readyz", node=2)
     old.back_up(s3.url)
     sites(nodes=1, empty=True).restore(s3.url, last)
+
+
+@pytest.mark.xfail(strict=True, reason="the node that is asked for a backup must reach the store")
+def test_known_bug_a_backup_fails_if_the_node_that_is_asked_cannot_use_the_store(
+    sites: Callable[..., Site], s3: S3Server, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (old := sites()).pass_epochs(1)
+    old.kill(2)
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "mistyped")
+    old.start(2)
+    old.ask("/readyz", node=2)
+    result_of(old.begin("backup", s3.url, "--to", old.addresses[2]))

@@ -337,6 +337,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [stuck-saver-blocks-the-last-copy](stuck-saver-blocks-the-last-copy.md) | A saver that cannot replay keeps another replica from saving the last copy |
 | [swap-interrupts-the-quicker-replica](swap-interrupts-the-quicker-replica.md) | A swap of members makes epochs late with no fault |
 | [tabs-become-part-of-text-ids](tabs-become-part-of-text-ids.md) | `load` read a tab-separated list as one column |
+| [test-cluster-excused-any-failed-rollback](test-cluster-excused-any-failed-rollback.md) | The test cluster excused any rollback that was out of reach |
 | [test-of-a-backlog-fails-on-slow-disks](test-of-a-backlog-fails-on-slow-disks.md) | The test of look-ups in a backlog fails on slow disks |
 | [test-of-a-kill-in-a-loop-is-flaky](test-of-a-kill-in-a-loop-is-flaky.md) | The test of a kill inside a loop could miss its case, or pass without it |
 | [test-of-a-stall-in-bench-is-flaky](test-of-a-stall-in-bench-is-flaky.md) | The test of how `bench` times a stall could stop the node too late |

@@ -1,6 +1,6 @@
 # A backup that a job's rewrite restored had an empty output
 
-**Fixed,** by reading only.
+**Fixed.**
 
 An independent test of jobs backed up a job of streams just after a checkpoint, and restored it with a rewrite that has
 collections. The restored epoch had no rows, with `200`.
@@ -12,4 +12,5 @@ the collections only at the first close.
 
 **Cost.** If the checkpoint is of the restored epoch, such a build answers from the next one on.
 
-**Tests.** None yet, and the finder's script has not been run again.
+**Tests.** `another_build_answers_from_restored_collections_only_once_it_has_computed_an_epoch`. The finder's script now
+gets `410`.

@@ -11,4 +11,6 @@ any. The salvage knew only the best log.
 **Fix.** It falls back on the next best log, and reports how far the old cluster had come. That works while the other
 survivors still have their fragments of the earlier checkpoint. A whole fix must code such chunks again after the crash.
 
-**Tests.** None yet. The fallback worked in one run on real processes. The finder's race has not been run again.
+**Tests.** `test_a_salvage_falls_back_on_the_checkpoint_of_nodes_that_stopped_earlier` has the fallback. The finder's
+race still failed, at its fourth try.
+`known_bug_two_disks_of_five_lack_a_checkpoint_that_was_saved_as_one_of_their_nodes_crashed` shows what is left.

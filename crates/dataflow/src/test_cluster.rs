@@ -105,6 +105,7 @@ impl TestCluster {
 
     /// Tells every node whether it [is short of memory](Scope::is_short_of_memory), until a restart.
     pub fn set_short_of_memory(&mut self, is_short: bool) {
+        self.checkpoints.may_lack_undo |= is_short;
         self.engines.iter().for_each(|engine| engine.set_short_of_memory(is_short));
     }
 

@@ -21,6 +21,8 @@ pub(super) struct Checkpoints {
     chain: Vec<(WorkerId, Bytes, SegmentSet)>,
     /// A cut that has been planned, and not saved.
     pending: Option<Images>,
+    /// Whether the engines have ever been short of memory, which is their only reason to drop undo logs.
+    pub may_lack_undo: bool,
 }
 
 /// A cut, and the state at it.
@@ -33,7 +35,13 @@ struct Images {
 impl Checkpoints {
     pub fn new(seed: u64) -> Self {
         let random = fastrand::Rng::with_seed(!seed);
-        Self { random, sealed: [None, None], chain: Vec::new(), pending: None }
+        Self {
+            random,
+            sealed: [None, None],
+            chain: Vec::new(),
+            pending: None,
+            may_lack_undo: false,
+        }
     }
 
     /// A random choice that leaves those of the schedule alone.
@@ -114,12 +122,14 @@ impl Checkpoints {
     pub fn roll_back(&mut self, engines: &[Engine]) -> (Epoch, Vec<Retired>) {
         (self.pending, self.sealed[1]) = (None, None);
         let sealed = self.sealed[0].as_ref();
-        sealed.map(|it| (it.cut.epoch.next(), it.roll_back(engines))).unwrap_or_default()
+        sealed
+            .map(|it| (it.cut.epoch.next(), it.roll_back(engines, self.may_lack_undo)))
+            .unwrap_or_default()
     }
 
     /// Ends the engines, and checks what they would have gone back to if the last cut had not been saved.
     pub fn check_rollback_through_last_cut(&mut self, engines: &[Engine]) {
-        self.sealed[1].take().map(|earlier| earlier.roll_back(engines));
+        self.sealed[1].take().map(|earlier| earlier.roll_back(engines, self.may_lack_undo));
     }
 
     /// Gives engines that have not started their `survivors`, and restores the other workers.
@@ -137,12 +147,13 @@ impl Checkpoints {
 
 impl Images {
     /// The workers that can be rolled back to this cut, each of which is compared with its image.
-    fn roll_back(&self, engines: &[Engine]) -> Vec<Retired> {
+    fn roll_back(&self, engines: &[Engine], may_lack_undo: bool) -> Vec<Retired> {
         let (epoch, mut survivors) = (self.cut.epoch, Vec::new());
         for (worker, engine) in placed(engines) {
             let state = match engine.retire(worker).expect("no step is running").roll_back(epoch) {
                 Ok(state) => survivors.push_mut(state),
-                Err(RollbackError::LostLog(_) | RollbackError::OutOfReach(_)) => continue,
+                Err(RollbackError::LostLog(_)) => continue,
+                Err(RollbackError::OutOfReach(_)) if may_lack_undo => continue,
                 Err(error) => panic!("state must survive a rollback: {error}"),
             };
             for (name, entries) in state.states.entries(|state| state.image()) {

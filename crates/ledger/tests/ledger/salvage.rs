@@ -874,3 +874,15 @@ fn a_bookmark_is_put_back_to_before_a_missing_batch_or_else_the_salvage_is_refus
         assert_eq!(found, if later_versions == 1 { Ok(1) } else { Err(refusal) });
     }
 }
+
+/// Its chunks were coded for two fragments before the crash was noticed, and are never coded again.
+#[test]
+#[should_panic(expected = "two whole disks")]
+fn known_bug_two_disks_of_five_lack_a_checkpoint_that_was_saved_as_one_of_their_nodes_crashed() {
+    let mut world = with_batches(5, 1);
+    let crashed = *world.leader_first().iter().rfind(|&&it| it != 0).unwrap();
+    world.kill(crashed);
+    let mut world = add_history(world);
+    world.run_for(seconds(10));
+    salvage(&disks_of(&mut world, [0, crashed]), 3, false).map(drop).expect("two whole disks");
+}

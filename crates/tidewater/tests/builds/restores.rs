@@ -1,6 +1,6 @@
 //! A backup of a job of one's own, restored by the same build and by others.
 
-use crate::job::Version::{self, Clocked, Doubled, First, Mended};
+use crate::job::Version::{self, Clocked, Doubled, First, Mended, MendedTotal, Total};
 use crate::job::{POISON, digests};
 use crate::site::{Running, Site, wait_until};
 
@@ -115,4 +115,26 @@ fn a_change_of_build_that_is_undone_before_its_backup_counts_a_gap_and_brings_a_
 
     let (new, _nodes) = restore(First, &store_of(&old));
     assert_eq!(new.digests_from(3, 1), digests(&[5, 7, 7, 1])[3..]);
+}
+
+/// A `predecessor` fills the collections only as the first epoch closes.
+#[test]
+fn another_build_answers_from_restored_collections_only_once_it_has_computed_an_epoch() {
+    let old = Site::new();
+    let (_nodes, store) = (old.form(Total), store_of(&old));
+    let is_cut = |&epoch: &u64| {
+        old.pay(epoch, 1);
+        old.digests_from(epoch, 1);
+        let status = old.status();
+        status["checkpointing"] == epoch || status["checkpoint"]["epoch"] == epoch
+    };
+    let last = (0..).find(is_cut).unwrap();
+    wait_until("it is saved", || old.status()["checkpoint"]["epoch"] == last);
+    old.run(Total, &format!("backup {store} --to 127.0.0.1:{}", old.port));
+
+    let program = old.dir().join(old.program(Total));
+    let (new, _nodes) = restore(MendedTotal, &format!("{store} --same-as {}", program.display()));
+    new.pay(last + 1, 1);
+    assert_eq!(new.digests_from(last + 1, 1), digests(&[last + 2]));
+    assert_eq!(new.status()["job_since"], last + 1);
 }
