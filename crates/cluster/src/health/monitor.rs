@@ -19,9 +19,9 @@ use crate::timing::SIGNALS_REMEMBERED;
 
 /// So much input that is waiting to be stored can fill a link's queue.
 const FLOOD_BYTES: usize = 64 << 10;
-/// Late uploads excuse long round trips for so long, and for a second more with each so many bytes.
+/// Late uploads excuse a node for so long, and for a second more with each so many bytes.
 const UPLOADS_EXCUSED: Duration = Duration::from_secs(8);
-const LEAST_FULL_LINK: usize = 1 << 20;
+const LEAST_FULL_LINK: usize = 256 << 10;
 
 #[derive(Default)]
 pub(crate) struct Monitor {
@@ -221,23 +221,18 @@ impl Monitor {
         self.is_receiving(cx.now) || (silence > cx.config.failure_timeout && is_flooded(cx))
     }
 
+    /// A trickle is no lasting excuse: a link that it fills is too thin for workers.
     fn is_receiving(&self, now: Duration) -> bool {
-        let (uploaded, _, last_at) = self.late_uploads;
-        uploaded >= FLOOD_BYTES && now < last_at + SIGNALS_REMEMBERED
+        let (uploaded, first_at, last_at) = self.late_uploads;
+        let earned = Duration::from_secs((uploaded / LEAST_FULL_LINK) as u64);
+        uploaded >= FLOOD_BYTES
+            && now < (last_at + SIGNALS_REMEMBERED).min(first_at + UPLOADS_EXCUSED + earned)
     }
 
-    /// While clients' uploads fill this node's link, its round trips say nothing of the link itself. But a
-    /// trickle is no lasting excuse: a link that it fills is too thin for workers.
+    /// While clients' uploads fill this node's link, its round trips say nothing of the link itself.
     fn signals(&self, now: Duration) -> Signals {
         let signals = self.meter.signals();
-        let (uploaded, first_at, _) = self.late_uploads;
-        let excused_for =
-            UPLOADS_EXCUSED + Duration::from_secs((uploaded / LEAST_FULL_LINK) as u64);
-        if self.is_receiving(now) && now < first_at + excused_for {
-            Signals { round_trip_micros: 0, ..signals }
-        } else {
-            signals
-        }
+        if self.is_receiving(now) { Signals { round_trip_micros: 0, ..signals } } else { signals }
     }
 
     /// Whether input is being refused because the disks have no room.
