@@ -15,13 +15,13 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
 | [four-of-seven-on-tight-disks-refuse-input](four-of-seven-on-tight-disks-refuse-input.md) | Four nodes of seven on tight disks went on refusing input |
 | [frozen-workers-stall-every-epoch](frozen-workers-stall-every-epoch.md) | Frozen workers, on a node that has under three, stall every epoch |
-| [input-waits-for-a-replay-and-then-a-save](input-waits-for-a-replay-and-then-a-save.md) | Input waits for a replay and then for a save |
 | [links-too-slow-for-heartbeats](links-too-slow-for-heartbeats.md) | Links that are too slow for heartbeats cause elections and generations |
 | [one-link-waited-for-the-close](one-link-waited-for-the-close.md) | A flood of changes to one link waits for the close |
 | [quota-leaves-no-room-for-a-checkpoint](quota-leaves-no-room-for-a-checkpoint.md) | Under a quota, input takes the room for a checkpoint, and is then refused for good |
 | [recovery-is-late-on-a-busy-machine](recovery-is-late-on-a-busy-machine.md) | Recovery from restarts in every checkpoint is late on a busy machine |
 | [recovery-on-slow-and-full-disks-is-late](recovery-on-slow-and-full-disks-is-late.md) | On slow and full disks, recovery is late if a producer has run ahead |
 | [replay-with-a-straggler-is-late](replay-with-a-straggler-is-late.md) | A replay with a straggler is late |
+| [sender-uses-up-another-tokens-batch-ids](sender-uses-up-another-tokens-batch-ids.md) | A sender uses up the batch ids of another token's producer |
 | [thin-link-holds-up-a-large-epoch](thin-link-holds-up-a-large-epoch.md) | A member on a thin link holds up a large epoch |
 | [two-nodes-had-no-majority-without-a-fault](two-nodes-had-no-majority-without-a-fault.md) | A new cluster of two nodes had no majority for two minutes, with no fault |
 
@@ -36,15 +36,19 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [node-cut-off-from-the-leader-serves-nothing](node-cut-off-from-the-leader-serves-nothing.md) | A node that was cut off from the leader alone served nothing |
 | [node-with-no-sound-detour-serves-nothing](node-with-no-sound-detour-serves-nothing.md) | A node with no sound detour to the leader serves nothing |
 | [old-disk-votes-while-leader-is-paused](old-disk-votes-while-leader-is-paused.md) | An old disk votes after 2 s, and an acknowledged batch is gone |
+| [one-node-without-the-store-failed-every-backup](one-node-without-the-store-failed-every-backup.md) | One node that could not reach the store failed every backup |
 | [one-replica-runs-though-all-nodes-are-ready](one-replica-runs-though-all-nodes-are-ready.md) | Only one replica runs, though every node is ready |
 | [open-epoch-outgrows-tight-disks](open-epoch-outgrows-tight-disks.md) | An open epoch that takes half of the disks, with the last checkpoint, never completes |
+| [resending-lost-the-order-of-rows](resending-lost-the-order-of-rows.md) | Resending undid unlinks and cleared flags |
+| [restore-reports-success-before-its-replay](restore-reports-success-before-its-replay.md) | A restore reports success before it has computed or saved anything |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
 | [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |
-| [slow-save-lets-input-pile-up](slow-save-lets-input-pile-up.md) | Input that goes on during a slow save piles up, and the next wait is for all of it |
+| [slow-upload-shields-a-slow-node](slow-upload-shields-a-slow-node.md) | One slow upload keeps the workers on a slow node |
 | [sound-node-is-unready-with-a-long-election-timeout](sound-node-is-unready-with-a-long-election-timeout.md) | With a long `election_timeout`, one node's crash makes a sound node unready |
 | [stack-overflow-kills-the-nodes-at-every-replay](stack-overflow-kills-the-nodes-at-every-replay.md) | A job that overflows its stack kills the nodes at every replay |
 | [state-outgrows-the-disks-unannounced](state-outgrows-the-disks-unannounced.md) | A state that grows faster than its input outgrows the disks, with no warning |
 | [tests-can-pass-without-testing](tests-can-pass-without-testing.md) | Three tests could pass without reaching their case |
+| [two-disks-of-five-were-not-enough](two-disks-of-five-were-not-enough.md) | Two whole disks of five could not be salvaged |
 | [two-resumed-nodes-elect-a-false-entry](two-resumed-nodes-elect-a-false-entry.md) | Two resumed nodes got a false entry elected |
 | [write-during-an-append-passes-for-our-own](write-during-an-append-passes-for-our-own.md) | Another program's write, during an append of fragments, passed for the node's own |
 
@@ -65,20 +69,28 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [acknowledged-chain-kills-nodes-for-memory-at-every-replay](acknowledged-chain-kills-nodes-for-memory-at-every-replay.md) | A graph that is loaded until refused, in an epoch after 0, kills the nodes for memory at every replay |
 | [add-node-drops-a-node-from-the-file](add-node-drops-a-node-from-the-file.md) | Two `add-node`s at once dropped a node from `cluster.toml` |
 | [add-node-picks-an-id-that-is-used-up](add-node-picks-an-id-that-is-used-up.md) | After an addition was cut short and called off, every `add-node` was refused |
+| [add-node-was-accepted-just-after-a-crash](add-node-was-accepted-just-after-a-crash.md) | `add-node` was accepted just after a member had crashed |
 | [adding-nodes-deletes-the-last-readable-copy](adding-nodes-deletes-the-last-readable-copy.md) | Adding nodes deleted the last readable copy |
+| [alerts-stop-silently-in-a-rolling-upgrade](alerts-stop-silently-in-a-rolling-upgrade.md) | The stream of alerts goes silent in a rolling upgrade |
+| [archive-filled-the-smallest-disk](archive-filled-the-smallest-disk.md) | An outage of the store filled the smallest disk |
 | [backfill-on-the-grid-is-refused-for-long](backfill-on-the-grid-is-refused-for-long.md) | On the grid, a bare majority refuses the end of a backfill for over 30 s |
 | [backfill-on-the-grid-sends-too-much](backfill-on-the-grid-sends-too-much.md) | On the grid, a backfill sends more than its budget |
 | [backlog-is-gone-one-epoch-early](backlog-is-gone-one-epoch-early.md) | A backlog's look-ups are gone one epoch early |
+| [backups-were-ordered-by-the-time-of-day](backups-were-ordered-by-the-time-of-day.md) | A corrected clock restored an older backup |
+| [bookmarks-name-flagged-accounts](bookmarks-name-flagged-accounts.md) | A token with no rights reads flagged accounts from bookmarks |
 | [callers-without-a-token-stop-all-input](callers-without-a-token-stop-all-input.md) | A caller with no token has the whole cluster refuse input |
 | [check-succeeds-on-a-wrong-digest-in-a-pipe](check-succeeds-on-a-wrong-digest-in-a-pipe.md) | `check --json FILE | head -1` succeeded on a wrong digest |
 | [checkpoint-is-given-up-before-its-input-is-read](checkpoint-is-given-up-before-its-input-is-read.md) | A job change gave up a checkpoint before it knew that its input could be read |
 | [checkpoint-that-input-waits-for-is-late](checkpoint-that-input-waits-for-is-late.md) | On full disks, the checkpoint that input waits for is itself kept waiting |
 | [client-sends-token-in-the-clear](client-sends-token-in-the-clear.md) | A token without `--ca` was sent in the clear |
+| [clock-jump-made-the-archive-delete-itself](clock-jump-made-the-archive-delete-itself.md) | A jump of the clock made the archive delete itself |
 | [close-after-an-outage-had-an-old-time](close-after-an-outage-had-an-old-time.md) | A close after an outage got the time from before it |
 | [closing-a-load-refuses-input](closing-a-load-refuses-input.md) | Input was refused for memory from the close of a load until it had been computed |
 | [cluster-of-one-keeps-a-lost-checkpoint](cluster-of-one-keeps-a-lost-checkpoint.md) | A cluster of one never read the input of the checkpoint that it kept |
+| [cluster-put-back-overwrote-its-archive](cluster-put-back-overwrote-its-archive.md) | A cluster that was put back to a snapshot wrote over its archive |
 | [commands-obey-another-inputs-bookmarks](commands-obey-another-inputs-bookmarks.md) | `load` and `replay` obeyed the bookmarks of another input |
 | [configuration-is-never-synced](configuration-is-never-synced.md) | The configuration, keys and `salvage.json` are never synced |
+| [connections-with-a-token-stop-all-input](connections-with-a-token-stop-all-input.md) | Connections that once showed a token stop all input |
 | [copies-for-a-resize-are-counted-twice](copies-for-a-resize-are-counted-twice.md) | A resize on tight disks never ends, though all its copies would fit |
 | [copies-for-a-resize-fill-the-disks](copies-for-a-resize-fill-the-disks.md) | The copies for a change of nodes fill the disks, and then nothing can free them |
 | [csv-text-swallows-rows-and-loses-spaces](csv-text-swallows-rows-and-loses-spaces.md) | Text in CSV swallowed later rows, and lost its spaces |
@@ -86,13 +98,17 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [cut-off-hides-a-bulk-load](cut-off-hides-a-bulk-load.md) | A bulk load that the early cut-off divides is not compacted before it is solved |
 | [data-files-are-readable-by-all](data-files-are-readable-by-all.md) | On a volume that root owns, every user can read a node's data |
 | [data-folders-are-readable-by-all-users](data-folders-are-readable-by-all-users.md) | Every user of a machine can read a node's data folder |
+| [dated-folder-was-taken-for-a-manifest](dated-folder-was-taken-for-a-manifest.md) | A backup in `backups/2027_01_08` could not be restored |
 | [device-that-drops-out-at-a-start-costs-its-log](device-that-drops-out-at-a-start-costs-its-log.md) | A device that dropped out for a moment at a start cost its node the log |
 | [differing-digests-contradict-an-announcement](differing-digests-contradict-an-announcement.md) | After two digests differ, the cluster contradicts itself |
+| [digests-tell-a-sender-of-rings](digests-tell-a-sender-of-rings.md) | A sender learns rings from the digests |
+| [documented-alert-loop-stops-at-a-giant-ring](documented-alert-loop-stops-at-a-giant-ring.md) | The manual's loop for alerts stops at a giant ring |
 | [each-leader-restarted-the-epoch-timer](each-leader-restarted-the-epoch-timer.md) | Each new leader started the epoch timer again |
 | [each-leader-waits-for-a-checkpoint-that-cannot-fit](each-leader-waits-for-a-checkpoint-that-cannot-fit.md) | Each leader in turn waits for a checkpoint that cannot fit |
 | [each-recovery-is-longer-than-the-last](each-recovery-is-longer-than-the-last.md) | Faults that land in checkpoints make each recovery longer than the last |
 | [each-replica-lacks-a-lost-batch](each-replica-lacks-a-lost-batch.md) | Each replica lacked a lost batch, and the later was not saved |
 | [early-start-had-no-time-of-close](early-start-had-no-time-of-close.md) | A replica that started on an epoch early gave the job no time of the close |
+| [empty-pinned-batches-starve-the-open-epoch](empty-pinned-batches-starve-the-open-epoch.md) | Empty batches that are pinned ahead starve the open epoch |
 | [epoch-never-ends-after-one-large-step](epoch-never-ends-after-one-large-step.md) | An epoch never ended after one large step |
 | [every-pod-can-read-every-key](every-pod-can-read-every-key.md) | On Kubernetes, every pod could read every node's key |
 | [failure-after-a-load-in-several-epochs](failure-after-a-load-in-several-epochs.md) | A load in several epochs is repeated by a much later failure |
@@ -107,11 +123,15 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [form-with-a-stale-file-makes-a-second-cluster](form-with-a-stale-file-makes-a-second-cluster.md) | `form` with a stale file made a second cluster, which acknowledged input |
 | [fragment-of-a-lost-cluster-is-read-as-wrong-bytes](fragment-of-a-lost-cluster-is-read-as-wrong-bytes.md) | After a salvage, a fragment of the lost cluster was read as wrong bytes |
 | [frozen-nodes-seem-to-return](frozen-nodes-seem-to-return.md) | Frozen nodes seem to return when the rest grow busy |
+| [grow-dropped-a-vote](grow-dropped-a-vote.md) | `grow` dropped a confirmed vote to close |
+| [grow-took-a-removed-nodes-folder](grow-took-a-removed-nodes-folder.md) | `grow` took a removed node's folder, and lost acknowledged batches |
 | [halted-job-with-a-text-filter-could-not-be-mended](halted-job-with-a-text-filter-could-not-be-mended.md) | No command could mend a halted job that filters on a word |
 | [honest-force-contradicts-an-announcement](honest-force-contradicts-an-announcement.md) | `--force` contradicts an announcement, even when the operator's word is true |
 | [hung-checkpoint-writes-stop-checkpoints-unseen](hung-checkpoint-writes-stop-checkpoints-unseen.md) | Hung checkpoint writes stopped all checkpoints, unseen |
 | [idle-cluster-answers-no-look-up-after-a-job-change](idle-cluster-answers-no-look-up-after-a-job-change.md) | After a job change, an idle cluster answers no look-up of the latest epoch |
 | [idle-cluster-rewrites-its-checkpoint](idle-cluster-rewrites-its-checkpoint.md) | An idle cluster rewrites its checkpoint |
+| [input-waits-for-a-replay-and-then-a-save](input-waits-for-a-replay-and-then-a-save.md) | Input waits for a replay and then for a save |
+| [interrupted-grow-could-not-be-run-again](interrupted-grow-could-not-be-run-again.md) | An interrupted `grow` could not be run again |
 | [interrupted-handover-outlasts-resume](interrupted-handover-outlasts-resume.md) | An interrupted handover went on after `resume` |
 | [interrupted-resume-undoes-a-later-handover](interrupted-resume-undoes-a-later-handover.md) | An interrupted `resume` undid a later handover |
 | [job-change-ends-the-last-copy](job-change-ends-the-last-copy.md) | A job change ended the workers that held the last copy |
@@ -158,6 +178,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [leftover-fragment-makes-a-ready-node-unready](leftover-fragment-makes-a-ready-node-unready.md) | A fragment from before a restart made a ready node unready for a moment |
 | [load-advises-an-end-line-that-is-a-row](load-advises-an-end-line-that-is-a-row.md) | `load` advises a line `end` where that is a row |
 | [load-applies-a-sorted-copy-again](load-applies-a-sorted-copy-again.md) | `load` applied a re-sorted, edited or respelled copy of a file again |
+| [load-closes-another-producers-epoch](load-closes-another-producers-epoch.md) | `load` closed an epoch that a `replay` was still filling |
 | [load-defaults-a-column-that-the-table-has](load-defaults-a-column-that-the-table-has.md) | `load` added the removals of a partitioned table, and flagged its cleared accounts |
 | [load-doubles-the-rows-of-a-cut-off-file](load-doubles-the-rows-of-a-cut-off-file.md) | `load` took cut-off input for the whole, and then applied its rows twice |
 | [load-ignores-page-checksums](load-ignores-page-checksums.md) | `load` ignored Parquet's page checksums |
@@ -173,6 +194,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [load-trusts-a-total-of-no-rows](load-trusts-a-total-of-no-rows.md) | `load` read no rows from a Parquet file whose footer had a total of 0 |
 | [load-wraps-sparks-far-times](load-wraps-sparks-far-times.md) | `load` read Spark's times after 2262 as times in the past |
 | [long-checkpoint-holds-each-epoch](long-checkpoint-holds-each-epoch.md) | Late in a long checkpoint, each epoch was held back until its close |
+| [long-lookup-loses-its-epoch](long-lookup-loses-its-epoch.md) | A long look-up loses its epoch |
 | [look-up-of-latest-epoch-is-gone](look-up-of-latest-epoch-is-gone.md) | A look-up that names no epoch gets a final `410` |
 | [look-ups-that-timed-out-keep-input-stalled](look-ups-that-timed-out-keep-input-stalled.md) | A burst of look-ups stops all input, long after the last has timed out |
 | [lossy-link-stalls-the-cluster](lossy-link-stalls-the-cluster.md) | One link that was lossy, or kept resetting, stalled the cluster |
@@ -185,7 +207,9 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [merged-replica-shrinks-during-its-restore](merged-replica-shrinks-during-its-restore.md) | A merged replica is halved in the middle of its restore |
 | [mislaid-disks-that-are-put-back-count-as-lost](mislaid-disks-that-are-put-back-count-as-lost.md) | A majority's disks that were only mislaid counted as lost once they were put back |
 | [much-lost-input-hides-lost-chunks](much-lost-input-hides-lost-chunks.md) | Much lost input hid the loss of a checkpoint's chunks, and their return |
+| [named-backup-gave-a-later-epoch](named-backup-gave-a-later-epoch.md) | A backup that was named came back as a later epoch |
 | [names-kept-nodes-apart](names-kept-nodes-apart.md) | A silent name server, or names with only IPv6 addresses, kept nodes apart |
+| [new-cluster-lost-the-old-settings](new-cluster-lost-the-old-settings.md) | A restored, salvaged or grown cluster lost the old settings |
 | [new-leader-reads-before-an-entry-is-final](new-leader-reads-before-an-entry-is-final.md) | A new leader answered a read before an acknowledged entry was final there |
 | [new-node-crashes-on-another-nodes-fragments](new-node-crashes-on-another-nodes-fragments.md) | A new node crashed at every start on another node's fragments |
 | [no-election-with-longer-timeout](no-election-with-longer-timeout.md) | With a longer `election_timeout`, a connected majority never elected a leader |
@@ -194,11 +218,13 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [no-warning-of-undecodable-messages](no-warning-of-undecodable-messages.md) | The status gave no warning when two builds could not decode each other |
 | [node-aborts-when-refused-a-thread](node-aborts-when-refused-a-thread.md) | A node aborted if the system refused it one more thread |
 | [node-of-old-cluster-makes-false-announcements](node-of-old-cluster-makes-false-announcements.md) | A surviving node of an old cluster made a new one announce the old one's epochs |
+| [one-batch-after-a-load-leaves-it-unsaved](one-batch-after-a-load-leaves-it-unsaved.md) | One batch after a load leaves it unsaved |
 | [one-hung-read-stalls-the-cluster](one-hung-read-stalls-the-cluster.md) | One hung read on one disk stopped all announcements |
 | [one-large-journal-stops-checkpoints-and-expels-a-node](one-large-journal-stops-checkpoints-and-expels-a-node.md) | One large journal stopped checkpoints, and a sound node was expelled |
 | [one-look-up-of-a-hub-stalls-every-epoch](one-look-up-of-a-hub-stalls-every-epoch.md) | One look-up of an account's links stops every announcement, if the ids of its far ends were chosen |
 | [one-node-on-a-timer-closes-manual-epochs](one-node-on-a-timer-closes-manual-epochs.md) | One node on a timer closes a manual cluster's epochs |
 | [one-slow-clock-backdated-a-close](one-slow-clock-backdated-a-close.md) | One slow clock backdated a close after an election |
+| [padding-hides-a-right-from-the-audit-log](padding-hides-a-right-from-the-audit-log.md) | Padding hides a right from the audit log |
 | [paging-without-an-epoch-gives-a-partial-ring](paging-without-an-epoch-gives-a-partial-ring.md) | Paging without an epoch gives part of a ring as the whole |
 | [paused-leader-vouches-for-stale-status](paused-leader-vouches-for-stale-status.md) | A paused and replaced leader vouches for a stale status |
 | [planned-restart-costs-as-much-as-a-failure](planned-restart-costs-as-much-as-a-failure.md) | A planned restart costs as much as a failure, and can stop both replicas |
@@ -211,9 +237,14 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [python-doubles-batch-after-410](python-doubles-batch-after-410.md) | Python sent a batch again under a new id after a `410`, and doubled it |
 | [python-errors-hang-a-pool-of-processes](python-errors-hang-a-pool-of-processes.md) | An `Unknown` or a `Rejected` hung a Python pool of processes |
 | [python-fails-on-a-large-page](python-fails-on-a-large-page.md) | Python failed on a page of more than a megabyte |
+| [python-leaves-a-pinned-table-half-applied](python-leaves-a-pinned-table-half-applied.md) | Python leaves a pinned table half applied |
 | [python-repeated-a-revocation](python-repeated-a-revocation.md) | The Python client hung up on a revocation, and repeated it |
 | [python-resend-after-unknown-goes-wrong](python-resend-after-unknown-goes-wrong.md) | Sending a batch again after `Unknown` misreported its fate |
+| [python-resends-a-used-iterator-as-empty](python-resends-a-used-iterator-as-empty.md) | Python resends a used iterator as an empty batch |
 | [python-send-hangs-on-dead-connection](python-send-hangs-on-dead-connection.md) | `send` waited for hours on a dead connection, while its node was busy for others |
+| [python-sends-the-account-nan](python-sends-the-account-nan.md) | Python sends a missing id as the account `nan` |
+| [python-swallows-a-handlers-timeout](python-swallows-a-handlers-timeout.md) | Python swallows a signal handler's `TimeoutError` |
+| [python-takes-forgotten-pieces-for-its-own](python-takes-forgotten-pieces-for-its-own.md) | Python takes another table's forgotten pieces for its own |
 | [queues-on-the-grid-outgrow-their-bound](queues-on-the-grid-outgrow-their-bound.md) | A machine's queues outgrow their bound |
 | [quota-defeats-the-ballast](quota-defeats-the-ballast.md) | A quota, or a lack of inodes, defeated the log's ballast |
 | [quota-stops-a-large-log](quota-stops-a-large-log.md) | At a quota, a large log could not take its next snapshot |
@@ -222,6 +253,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [read-ahead-keeps-whole-blobs](read-ahead-keeps-whole-blobs.md) | Small batches that were read ahead kept large blobs in memory |
 | [read-forgets-holders-in-an-election](read-forgets-holders-in-an-election.md) | A read forgot live holders during an election |
 | [read-tries-every-dead-node-first](read-tries-every-dead-node-first.md) | After one lost fragment, a read tried every dead node before it asked again |
+| [readers-take-a-node-past-its-memory](readers-take-a-node-past-its-memory.md) | Readers of pages and feeds take a node past its memory |
 | [records-with-a-time-never-end](records-with-a-time-never-end.md) | Each record of a commit had a time, and so needed another record |
 | [recovery-on-250-machines-takes-84-s](recovery-on-250-machines-takes-84-s.md) | Recovery on 250 small machines takes 84 s |
 | [refused-addition-leaves-a-key-that-is-believed](refused-addition-leaves-a-key-that-is-believed.md) | An `add-node` that was refused left a key which the cluster believed |
@@ -246,6 +278,8 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [resize-drops-or-ignores-the-last-copy](resize-drops-or-ignores-the-last-copy.md) | A resize could not use the last copy of some data, and calling it off deleted that |
 | [restart-gets-input-refused-for-memory](restart-gets-input-refused-for-memory.md) | One node's restart got all input refused for memory |
 | [restarted-node-says-to-run-form](restarted-node-says-to-run-form.md) | A node that was restarting told clients to run `form` |
+| [restore-lost-a-new-history](restore-lost-a-new-history.md) | A restore lost a new history, and halted |
+| [restore-picked-another-cluster](restore-picked-another-cluster.md) | With two clusters at one URL, a restore picked the wrong one |
 | [restored-founder-forks-the-cluster](restored-founder-forks-the-cluster.md) | One machine, restored with its old `cluster.toml`, forks the cluster |
 | [restored-minority-halts-the-cluster](restored-minority-halts-the-cluster.md) | A forked minority halted the sound majority with "two digests differ" |
 | [resume-ends-the-last-copy](resume-ends-the-last-copy.md) | To call off a handover ended the workers that held the last copy |
@@ -253,6 +287,8 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [resumed-node-takes-an-old-answer-from-a-relay](resumed-node-takes-an-old-answer-from-a-relay.md) | A resumed node took an old answer that had waited at a relay |
 | [returning-node-destroys-the-rescue-of-unreadable-data](returning-node-destroys-the-rescue-of-unreadable-data.md) | A returning node destroyed the last copy of unreadable data |
 | [returning-nodes-exhaust-the-leaders-memory](returning-nodes-exhaust-the-leaders-memory.md) | A returning minority exhausted the leader's memory |
+| [revoked-token-writes-through-a-paused-leader](revoked-token-writes-through-a-paused-leader.md) | A revoked token closes an epoch through a leader that was paused |
+| [rewritten-job-restored-an-empty-output](rewritten-job-restored-an-empty-output.md) | A backup that a job's rewrite restored had an empty output |
 | [rings-stops-at-its-limit-in-silence](rings-stops-at-its-limit-in-silence.md) | `rings` stopped at its limit with no word that there were more |
 | [rival-entries-that-were-both-fetched-leave-no-leader](rival-entries-that-were-both-fetched-leave-no-leader.md) | A true and a false entry that were both fetched left no leader |
 | [room-that-swings-restarts-the-workers](room-that-swings-restarts-the-workers.md) | Room that swings restarts the workers without end |
@@ -264,13 +300,16 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [salvage-keeps-an-unpinned-batch-that-was-refused](salvage-keeps-an-unpinned-batch-that-was-refused.md) | A salvage could keep an unpinned batch that the next leader refused |
 | [salvage-lets-an-upgrade-pass-untried](salvage-lets-an-upgrade-pass-untried.md) | A salvage during an upgrade's trial could let the new build pass untried |
 | [salvage-names-too-late-an-epoch-to-resend](salvage-names-too-late-an-epoch-to-resend.md) | `salvage` names too late an epoch to resend from |
+| [salvage-without-checkpoint-announced-partial-epochs](salvage-without-checkpoint-announced-partial-epochs.md) | After a salvage without the checkpoint, partial epochs were announced as whole |
 | [salvage-without-checkpoint-doubles-batches](salvage-without-checkpoint-doubles-batches.md) | After `salvage --without-checkpoint`, resending doubles batches |
 | [salvaged-cluster-refuses-its-missing-batches](salvaged-cluster-refuses-its-missing-batches.md) | A salvaged cluster refuses its missing batches after five minutes |
 | [salvaged-cluster-shuts-out-a-late-session](salvaged-cluster-shuts-out-a-late-session.md) | A salvaged cluster shut out a session that began long after the surviving log ends |
 | [salvaged-folder-delivered-twice-votes](salvaged-folder-delivered-twice-votes.md) | A salvaged folder that was copied to its node a second time voted as an old disk |
 | [same-id-with-other-rows-is-acknowledged](same-id-with-other-rows-is-acknowledged.md) | The same id with other, crafted rows is acknowledged |
+| [save-after-a-long-replay-is-needlessly-large](save-after-a-long-replay-is-needlessly-large.md) | The save that input waits for after a long replay is needlessly large |
 | [saver-gives-another-replica-a-head-start](saver-gives-another-replica-a-head-start.md) | On full disks, the replica that is to make room first waits 20 s for another |
 | [seal-overtakes-the-last-copy](seal-overtakes-the-last-copy.md) | A seal overtook a slow replica that held the last copy of a later batch |
+| [second-local-client-stops-the-firsts-cluster](second-local-client-stops-the-firsts-cluster.md) | A folder's second local client stops the cluster of its first |
 | [secret-follows-from-cluster-id](secret-follows-from-cluster-id.md) | The job's secret and the cluster's public id came from one seed |
 | [segment-that-cannot-be-opened-fails-every-start](segment-that-cannot-be-opened-fails-every-start.md) | A segment that could not be opened failed every start |
 | [shared-load-causes-an-election-or-a-generation](shared-load-causes-an-election-or-a-generation.md) | Shared load causes an election, or a new generation |
@@ -280,14 +319,17 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [slow-disks-stop-input-with-a-long-election-timeout](slow-disks-stop-input-with-a-long-election-timeout.md) | With a long `election_timeout`, slow disks stop all input |
 | [slow-increment-brings-a-full-save](slow-increment-brings-a-full-save.md) | A slow increment is followed by a full save in the other replica |
 | [slow-replica-lost-its-closing-times](slow-replica-lost-its-closing-times.md) | A restarted replica lost its closing times, and halted the job |
+| [slow-save-lets-input-pile-up](slow-save-lets-input-pile-up.md) | Input that goes on during a slow save piles up, and the next wait is for all of it |
 | [small-batches-are-refused-for-memory](small-batches-are-refused-for-memory.md) | Small batches got all input refused for memory |
 | [small-node-refuses-input-that-fits](small-node-refuses-input-that-fits.md) | A small node refuses input that would fit, with `429` for ever |
 | [snapshot-defences-were-off](snapshot-defences-were-off.md) | Two defences against a resumed machine were off |
 | [split-votes-make-a-sound-node-unready](split-votes-make-a-sound-node-unready.md) | Split votes made a sound node unready |
 | [status-is-refused-while-proposals-pile-up](status-is-refused-while-proposals-pile-up.md) | `status` gets `503` while 4,096 requests wait for the log |
+| [status-named-epochs-that-could-not-be-restored](status-named-epochs-that-could-not-be-restored.md) | `status` named epochs that could not be restored |
 | [stranger-hides-a-resumed-node](stranger-hides-a-resumed-node.md) | A node that is no member could hide that another was resumed |
 | [stuck-saver-blocks-the-last-copy](stuck-saver-blocks-the-last-copy.md) | A saver that cannot replay keeps another replica from saving the last copy |
 | [swap-interrupts-the-quicker-replica](swap-interrupts-the-quicker-replica.md) | A swap of members makes epochs late with no fault |
+| [tabs-become-part-of-text-ids](tabs-become-part-of-text-ids.md) | `load` read a tab-separated list as one column |
 | [test-of-a-backlog-fails-on-slow-disks](test-of-a-backlog-fails-on-slow-disks.md) | The test of look-ups in a backlog fails on slow disks |
 | [test-of-a-kill-in-a-loop-is-flaky](test-of-a-kill-in-a-loop-is-flaky.md) | The test of a kill inside a loop could miss its case, or pass without it |
 | [test-of-a-stall-in-bench-is-flaky](test-of-a-stall-in-bench-is-flaky.md) | The test of how `bench` times a stall could stop the node too late |
@@ -304,14 +346,18 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [timer-epochs-pile-up-during-a-stall](timer-epochs-pile-up-during-a-stall.md) | Timer epochs pile up without bound during a stall |
 | [tiny-node-acknowledges-more-than-it-can-close](tiny-node-acknowledges-more-than-it-can-close.md) | A node of under 256 MiB acknowledges a first batch that takes it over its budget |
 | [two-full-disks-of-five-stop-checkpoints](two-full-disks-of-five-stop-checkpoints.md) | Two full disks of five stopped all checkpoints |
+| [two-slow-disks-hold-up-a-save](two-slow-disks-hold-up-a-save.md) | Two slow disks of five hold up a save for minutes |
 | [uneven-closes-hold-back-batches](uneven-closes-hold-back-batches.md) | Batches are held back for a cut if closes come unevenly |
 | [unknown-cannot-be-settled-in-a-stall](unknown-cannot-be-settled-in-a-stall.md) | In a long stall, an unknown outcome can never be settled |
 | [unreadable-block-in-the-log-is-a-crash-loop](unreadable-block-in-the-log-is-a-crash-loop.md) | A bad sector in the log was a crash loop |
 | [unreadable-checkpoint-is-sealed](unreadable-checkpoint-is-sealed.md) | A checkpoint was sealed though its own chunks were unreadable |
+| [unsaved-work-has-no-limit](unsaved-work-has-no-limit.md) | Unsaved work had no limit if epochs were punctual, or a save was slow |
 | [up-forms-an-empty-cluster-after-a-killed-salvage](up-forms-an-empty-cluster-after-a-killed-salvage.md) | `up` forms an empty cluster after a salvage that was killed |
+| [up-takes-another-cluster-for-its-own](up-takes-another-cluster-for-its-own.md) | `up` takes another cluster on its ports for its own |
 | [upgrade-changes-a-look-up](upgrade-changes-a-look-up.md) | A false upgrade that gives the same digests changes the answer to a look-up |
 | [upgrade-kept-collections-that-meant-something-else](upgrade-kept-collections-that-meant-something-else.md) | An upgrade kept collections that meant something else to the new build |
 | [vouch-changes-a-folder-of-another-format](vouch-changes-a-folder-of-another-format.md) | `vouch` changed a data folder of another format |
+| [vouch-succeeded-for-no-copy](vouch-succeeded-for-no-copy.md) | `vouch` succeeded for a folder that was no copy |
 | [vouched-backups-announce-an-epoch-twice](vouched-backups-announce-an-epoch-twice.md) | Folders that are restored from a backup and vouched for announce an epoch twice |
 | [web-page-can-remove-nodes](web-page-can-remove-nodes.md) | A web page could read rings, close epochs and remove nodes |
 | [workers-return-to-a-lossy-minority](workers-return-to-a-lossy-minority.md) | Workers keep going back to a lossy minority, and recovery misses its 30 s |

@@ -3,9 +3,9 @@
 **Fixed.** [Unsaved work now has a limit](unsaved-work-has-no-limit.md). Below it the wait ends within 20 s, and at it
 empty epochs go on.
 
-**How it showed.** [On 16 machines at scale 0.25](../outside-check-on-machines.md), a partition came 9 s after seven nodes had
-returned, while input was waiting for a checkpoint. Input was refused for 34 s more. Later in that run, input went on
-during saves of over 15 s, and the next fault's replay then took 31 s.
+**How it showed.** [On 16 machines at scale 0.25](../outside-check-on-machines.md), a partition came 9 s after seven
+nodes had returned, while input was waiting for a checkpoint. Input was refused for 34 s more. Later in that run, input
+went on during saves of over 15 s, and the next fault's replay then took 31 s.
 
 **Cause.** The new generation took about 17 s to restore and replay. Only then did the 15 s begin for which input waits
 for a save, and nine nodes needed longer than that. The logs lack the end of the replay, so we inferred it from the 34
