@@ -15,6 +15,8 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
 | [four-of-seven-on-tight-disks-refuse-input](four-of-seven-on-tight-disks-refuse-input.md) | Four nodes of seven on tight disks went on refusing input |
 | [frozen-workers-stall-every-epoch](frozen-workers-stall-every-epoch.md) | Frozen workers, on a node that has under three, stall every epoch |
+| [input-waits-for-a-replay-and-then-a-save](input-waits-for-a-replay-and-then-a-save.md) | Input waits for a replay and then for a save |
+| [kafka-clocks-and-transactions-give-false-rings](kafka-clocks-and-transactions-give-false-rings.md) | Producers' clocks and split transactions give rings that never existed |
 | [links-too-slow-for-heartbeats](links-too-slow-for-heartbeats.md) | Links that are too slow for heartbeats cause elections and generations |
 | [one-link-waited-for-the-close](one-link-waited-for-the-close.md) | A flood of changes to one link waits for the close |
 | [quota-leaves-no-room-for-a-checkpoint](quota-leaves-no-room-for-a-checkpoint.md) | Under a quota, input takes the room for a checkpoint, and is then refused for good |
@@ -91,14 +93,28 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [commands-obey-another-inputs-bookmarks](commands-obey-another-inputs-bookmarks.md) | `load` and `replay` obeyed the bookmarks of another input |
 | [configuration-is-never-synced](configuration-is-never-synced.md) | The configuration, keys and `salvage.json` are never synced |
 | [connections-with-a-token-stop-all-input](connections-with-a-token-stop-all-input.md) | Connections that once showed a token stop all input |
+| [commands-fail-late-on-unwritable-files](commands-fail-late-on-unwritable-files.md) | Two commands fail badly on files that cannot be written |
+| [commands-obey-another-inputs-bookmarks](commands-obey-another-inputs-bookmarks.md) | `load` and `replay` obeyed the bookmarks of another input |
+| [configuration-is-never-synced](configuration-is-never-synced.md) | The configuration, keys and `salvage.json` are never synced |
+| [connections-with-a-token-stop-all-input](connections-with-a-token-stop-all-input.md) | Connections that once showed a token stop all input |
+| [console-answers-for-another-id](console-answers-for-another-id.md) | The console answers for another id |
+| [console-cannot-read-dots](console-cannot-read-dots.md) | The ids `.` and `..` cannot be read |
+| [console-csv-changes-ids](console-csv-changes-ids.md) | A spreadsheet changes the ids in the console's CSV |
+| [console-downloads-the-previous-ring](console-downloads-the-previous-ring.md) | The console downloads the previous ring's evidence |
+| [console-ends-slow-downloads](console-ends-slow-downloads.md) | The console ends a slow download |
+| [console-hides-the-sign-in-form](console-hides-the-sign-in-form.md) | An unsuitable token leaves the console without its form |
+| [console-leaves-out-links](console-leaves-out-links.md) | The console leaves out links and flags |
+| [console-loses-alerts](console-loses-alerts.md) | The console loses alerts |
 | [copies-for-a-resize-are-counted-twice](copies-for-a-resize-are-counted-twice.md) | A resize on tight disks never ends, though all its copies would fit |
 | [copies-for-a-resize-fill-the-disks](copies-for-a-resize-fill-the-disks.md) | The copies for a change of nodes fill the disks, and then nothing can free them |
 | [csv-text-swallows-rows-and-loses-spaces](csv-text-swallows-rows-and-loses-spaces.md) | Text in CSV swallowed later rows, and lost its spaces |
 | [cut-off-feed-passes-for-complete](cut-off-feed-passes-for-complete.md) | A feed that was cut off passed for complete |
 | [cut-off-hides-a-bulk-load](cut-off-hides-a-bulk-load.md) | A bulk load that the early cut-off divides is not compacted before it is solved |
+| [damaged-settings-passed-for-none](damaged-settings-passed-for-none.md) | A damaged record of the old settings passed for none |
 | [data-files-are-readable-by-all](data-files-are-readable-by-all.md) | On a volume that root owns, every user can read a node's data |
 | [data-folders-are-readable-by-all-users](data-folders-are-readable-by-all-users.md) | Every user of a machine can read a node's data folder |
 | [dated-folder-was-taken-for-a-manifest](dated-folder-was-taken-for-a-manifest.md) | A backup in `backups/2027_01_08` could not be restored |
+| [dated-loads-failed-after-a-restore](dated-loads-failed-after-a-restore.md) | Dated loads could not be run again after a restore |
 | [device-that-drops-out-at-a-start-costs-its-log](device-that-drops-out-at-a-start-costs-its-log.md) | A device that dropped out for a moment at a start cost its node the log |
 | [differing-digests-contradict-an-announcement](differing-digests-contradict-an-announcement.md) | After two digests differ, the cluster contradicts itself |
 | [digests-tell-a-sender-of-rings](digests-tell-a-sender-of-rings.md) | A sender learns rings from the digests |
@@ -111,6 +127,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [empty-pinned-batches-starve-the-open-epoch](empty-pinned-batches-starve-the-open-epoch.md) | Empty batches that are pinned ahead starve the open epoch |
 | [epoch-never-ends-after-one-large-step](epoch-never-ends-after-one-large-step.md) | An epoch never ended after one large step |
 | [every-pod-can-read-every-key](every-pod-can-read-every-key.md) | On Kubernetes, every pod could read every node's key |
+| [evidence-hides-an-unfinished-load](evidence-hides-an-unfinished-load.md) | Evidence hides an unfinished load |
 | [failure-after-a-load-in-several-epochs](failure-after-a-load-in-several-epochs.md) | A load in several epochs is repeated by a much later failure |
 | [fault-makes-a-checkpoint-wait-for-a-close-again](fault-makes-a-checkpoint-wait-for-a-close-again.md) | On full disks, a fault makes the checkpoint wait for a close all over again |
 | [fetched-false-entries-leave-no-leader](fetched-false-entries-leave-no-leader.md) | False entries that were fetched left no leader |
@@ -122,11 +139,19 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [forecast-stays-high-after-a-close](forecast-stays-high-after-a-close.md) | The forecast of memory stayed several times too high until a load was complete |
 | [form-with-a-stale-file-makes-a-second-cluster](form-with-a-stale-file-makes-a-second-cluster.md) | `form` with a stale file made a second cluster, which acknowledged input |
 | [fragment-of-a-lost-cluster-is-read-as-wrong-bytes](fragment-of-a-lost-cluster-is-read-as-wrong-bytes.md) | After a salvage, a fragment of the lost cluster was read as wrong bytes |
+| [frozen-node-looks-healthy-and-quick](frozen-node-looks-healthy-and-quick.md) | A frozen node looks healthy, and then quick |
 | [frozen-nodes-seem-to-return](frozen-nodes-seem-to-return.md) | Frozen nodes seem to return when the rest grow busy |
 | [grow-dropped-a-vote](grow-dropped-a-vote.md) | `grow` dropped a confirmed vote to close |
 | [grow-took-a-removed-nodes-folder](grow-took-a-removed-nodes-folder.md) | `grow` took a removed node's folder, and lost acknowledged batches |
+| [giant-rings-alert-omits-its-new-fraudster](giant-rings-alert-omits-its-new-fraudster.md) | A giant ring's alert omits its new fraudster |
+| [grow-dropped-a-vote](grow-dropped-a-vote.md) | `grow` dropped a confirmed vote to close |
+| [grow-took-a-removed-nodes-folder](grow-took-a-removed-nodes-folder.md) | `grow` took a removed node's folder, and lost acknowledged batches |
+| [grow-dropped-a-vote](grow-dropped-a-vote.md) | `grow` dropped a confirmed vote to close |
+| [grow-took-a-removed-nodes-folder](grow-took-a-removed-nodes-folder.md) | `grow` took a removed node's folder, and lost acknowledged batches |
+| [grow-took-another-jobs-folder](grow-took-another-jobs-folder.md) | `grow` took the folder of another job |
 | [halted-job-with-a-text-filter-could-not-be-mended](halted-job-with-a-text-filter-could-not-be-mended.md) | No command could mend a halted job that filters on a word |
 | [honest-force-contradicts-an-announcement](honest-force-contradicts-an-announcement.md) | `--force` contradicts an announcement, even when the operator's word is true |
+| [hubs-is-refused-after-removals](hubs-is-refused-after-removals.md) | `hubs` is refused after early removals |
 | [hung-checkpoint-writes-stop-checkpoints-unseen](hung-checkpoint-writes-stop-checkpoints-unseen.md) | Hung checkpoint writes stopped all checkpoints, unseen |
 | [idle-cluster-answers-no-look-up-after-a-job-change](idle-cluster-answers-no-look-up-after-a-job-change.md) | After a job change, an idle cluster answers no look-up of the latest epoch |
 | [idle-cluster-rewrites-its-checkpoint](idle-cluster-rewrites-its-checkpoint.md) | An idle cluster rewrites its checkpoint |
@@ -140,29 +165,52 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [job-change-waits-for-a-broken-replica](job-change-waits-for-a-broken-replica.md) | A job change waited for good for a broken replica |
 | [job-that-cannot-be-saved-restarts-for-ever](job-that-cannot-be-saved-restarts-for-ever.md) | A job that panics while being saved restarts for ever, and `status` says nothing |
 | [job-that-fails-in-a-replay-cannot-be-replaced](job-that-fails-in-a-replay-cannot-be-replaced.md) | A job that fails while replaying an announced epoch never halts, and cannot be replaced |
+| [kafka-adds-removals-if-the-named-delta-is-absent](kafka-adds-removals-if-the-named-delta-is-absent.md) | Removals were added if the field named for `delta` was absent |
 | [kafka-announces-rings-that-never-existed](kafka-announces-rings-that-never-existed.md) | The Kafka connector had rings announced that never existed |
+| [kafka-applies-a-delete-that-has-only-its-key](kafka-applies-a-delete-that-has-only-its-key.md) | A Debezium delete that had only its key left the link |
+| [kafka-backlog-keeps-a-cleared-flag](kafka-backlog-keeps-a-cleared-flag.md) | A backlog or a restore brought cleared flags back |
+| [kafka-batch-never-fits-small-nodes](kafka-batch-never-fits-small-nodes.md) | The Kafka connector's batch never fitted small nodes |
 | [kafka-cannot-tell-whose-forgotten-batch-it-is](kafka-cannot-tell-whose-forgotten-batch-it-is.md) | The Kafka connector could not tell whose rows a forgotten batch held |
+| [kafka-compares-chains-of-different-tokens](kafka-compares-chains-of-different-tokens.md) | After a restore, a token with other rights had every announcement published again |
 | [kafka-connectors-block-each-other](kafka-connectors-block-each-other.md) | Three Kafka connectors starved one another |
+| [kafka-counts-a-repeated-debezium-event-twice](kafka-counts-a-repeated-debezium-event-twice.md) | An event that Debezium wrote twice counted twice |
+| [kafka-counts-flattened-events-as-inserts](kafka-counts-flattened-events-as-inserts.md) | Flattened Debezium events counted as inserts |
 | [kafka-decompresses-a-whole-fetch](kafka-decompresses-a-whole-fetch.md) | A backlog that compressed well took the Kafka connector a thousand times its size in memory |
+| [kafka-doubles-a-topic-when-the-workers-change](kafka-doubles-a-topic-when-the-workers-change.md) | Changing the number of workers doubled a Kafka topic |
 | [kafka-doubles-records-after-salvage](kafka-doubles-records-after-salvage.md) | After a salvage, the Kafka connector's own advice doubled every record |
 | [kafka-drops-changes-in-common-encodings](kafka-drops-changes-in-common-encodings.md) | The Kafka connector set aside changes in common encodings |
 | [kafka-drops-records-from-new-brokers](kafka-drops-records-from-new-brokers.md) | The Kafka connector dropped records from new brokers that had the same topic name |
 | [kafka-hangs-on-silent-connection](kafka-hangs-on-silent-connection.md) | The Kafka connector waited for ever on a silent broker |
+| [kafka-links-and-unlinks-lose-their-order](kafka-links-and-unlinks-lose-their-order.md) | Links and unlinks from Kafka lost their order in an outage or a restore |
 | [kafka-loses-records-after-broker-power-loss](kafka-loses-records-after-broker-power-loss.md) | After a broker's power cut, the Kafka connector dropped new records in silence |
 | [kafka-malformed-records-hold-up-the-rest](kafka-malformed-records-hold-up-the-rest.md) | Malformed Kafka records held up the rest |
+| [kafka-merges-avro-numeric-ids](kafka-merges-avro-numeric-ids.md) | All values of an Avro `NUMERIC` column became one account |
 | [kafka-misses-restore-from-copy](kafka-misses-restore-from-copy.md) | The Kafka connector carried on over a cluster that was restored from a copy |
+| [kafka-never-commits-a-large-epochs-alerts](kafka-never-commits-a-large-epochs-alerts.md) | The alerts of a large epoch were never committed |
+| [kafka-progress-gets-too-few-replicas](kafka-progress-gets-too-few-replicas.md) | The Kafka connector's topics got too few replicas while a broker was down |
 | [kafka-progress-outgrows-the-topic](kafka-progress-outgrows-the-topic.md) | The Kafka connector's progress outgrew its input |
+| [kafka-quits-while-its-topic-has-no-leader](kafka-quits-while-its-topic-has-no-leader.md) | The Kafka connector quit while one of its topics had no leader |
+| [kafka-reads-a-topic-that-was-once-compacted](kafka-reads-a-topic-that-was-once-compacted.md) | A topic that was once compacted gave rings that never existed |
 | [kafka-refuses-a-backup-from-before-its-first-record](kafka-refuses-a-backup-from-before-its-first-record.md) | The Kafka connector refuses a cluster that was restored to before its first record |
+| [kafka-repeats-alerts-once-their-notes-expire](kafka-repeats-alerts-once-their-notes-expire.md) | Every alert was written again once `NAME.alerted` had expired |
+| [kafka-respells-avro-uuids](kafka-respells-avro-uuids.md) | An Avro `uuid` was respelled, and missed its flag |
+| [kafka-serves-a-cluster-and-its-restored-copy](kafka-serves-a-cluster-and-its-restored-copy.md) | A connector on a restored cluster silenced the live alerts, and made `offsets` wrong |
+| [kafka-sets-aside-valid-rows](kafka-sets-aside-valid-rows.md) | The Kafka connector set valid rows aside |
 | [kafka-skips-alerts-of-a-restored-cluster](kafka-skips-alerts-of-a-restored-cluster.md) | The Kafka connector skipped the alerts of a restored cluster |
 | [kafka-skips-announcements-after-an-absence](kafka-skips-announcements-after-an-absence.md) | The Kafka connector skipped announcements after an absence |
 | [kafka-skips-expired-records-of-new-partition](kafka-skips-expired-records-of-new-partition.md) | The Kafka connector skipped the expired records of a new partition |
 | [kafka-skips-records-of-recreated-topic](kafka-skips-records-of-recreated-topic.md) | The Kafka connector skipped the first records of a topic that was made again |
 | [kafka-skips-records-that-replace-lost-ones-and-expire](kafka-skips-records-that-replace-lost-ones-and-expire.md) | The Kafka connector skipped records that replaced lost ones and then expired |
+| [kafka-splits-one-timestamp-early](kafka-splits-one-timestamp-early.md) | Records with one timestamp were split between epochs within 200 ms |
 | [kafka-stops-at-a-long-topic-name](kafka-stops-at-a-long-topic-name.md) | A long topic name stopped the Kafka connector |
+| [kafka-stops-at-the-delete-of-a-row-with-a-null](kafka-stops-at-the-delete-of-a-row-with-a-null.md) | The delete of a row with a null stopped the Kafka connector |
 | [kafka-stops-at-two-snappy-streams](kafka-stops-at-two-snappy-streams.md) | A record batch of two Snappy streams stops the Kafka connector |
 | [kafka-stops-for-good-at-an-unusual-framing](kafka-stops-for-good-at-an-unusual-framing.md) | Valid gzip and Snappy records stopped the Kafka connector at every start |
 | [kafka-stops-for-good-at-null-header](kafka-stops-for-good-at-null-header.md) | One valid record with a null header stopped the Kafka connector at every start |
+| [kafka-stops-for-one-lagging-registry](kafka-stops-for-one-lagging-registry.md) | One lagging schema registry stopped the Kafka connector |
 | [kafka-takes-a-replaced-leader-for-lost-records](kafka-takes-a-replaced-leader-for-lost-records.md) | The Kafka connector took a replaced leader for a loss of records |
+| [kafka-takes-rounded-floats-for-ids](kafka-takes-rounded-floats-for-ids.md) | The Kafka connector took rounded floats for text ids |
+| [kafka-waits-for-a-replaced-leader](kafka-waits-for-a-replaced-leader.md) | The Kafka connector waited for records at a broker that had been replaced |
 | [kafka-word-for-one-election-excuses-the-next](kafka-word-for-one-election-excuses-the-next.md) | An operator's word for one Kafka election excused the next |
 | [kept-checkpoint-is-dropped](kept-checkpoint-is-dropped.md) | A salvage, or a failing job, dropped the checkpoint that held the last copy |
 | [kill-during-the-first-start-raises-an-alarm](kill-during-the-first-start-raises-an-alarm.md) | A kill during a node's very first start raised an alarm about a quarantined copy |
@@ -194,6 +242,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [load-trusts-a-total-of-no-rows](load-trusts-a-total-of-no-rows.md) | `load` read no rows from a Parquet file whose footer had a total of 0 |
 | [load-wraps-sparks-far-times](load-wraps-sparks-far-times.md) | `load` read Spark's times after 2262 as times in the past |
 | [long-checkpoint-holds-each-epoch](long-checkpoint-holds-each-epoch.md) | Late in a long checkpoint, each epoch was held back until its close |
+| [long-ids-hang-the-alert-stream](long-ids-hang-the-alert-stream.md) | Many long ids hang the stream of alerts |
 | [long-lookup-loses-its-epoch](long-lookup-loses-its-epoch.md) | A long look-up loses its epoch |
 | [look-up-of-latest-epoch-is-gone](look-up-of-latest-epoch-is-gone.md) | A look-up that names no epoch gets a final `410` |
 | [look-ups-that-timed-out-keep-input-stalled](look-ups-that-timed-out-keep-input-stalled.md) | A burst of look-ups stops all input, long after the last has timed out |
@@ -268,6 +317,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [removed-node-never-stops](removed-node-never-stops.md) | A removed node ran on for ever, saying that it had no majority |
 | [repair-fills-the-room-kept-for-a-checkpoint](repair-fills-the-room-kept-for-a-checkpoint.md) | Repair filled the room that was kept for a checkpoint |
 | [repair-never-ends-under-load](repair-never-ends-under-load.md) | A node's repair never ended under load |
+| [repeated-salvage-deleted-a-used-folder](repeated-salvage-deleted-a-used-folder.md) | A repeated salvage could delete a folder that had been used |
 | [replay-cannot-resend-a-batch-that-a-salvage-lost](replay-cannot-resend-a-batch-that-a-salvage-lost.md) | `replay` could not send again a batch that a salvage had lost |
 | [replay-cannot-restart-after-300-epochs](replay-cannot-restart-after-300-epochs.md) | A `replay --part` producer could not be restarted after epoch 300 |
 | [replay-closes-epochs-of-bad-input](replay-closes-epochs-of-bad-input.md) | `replay` closed epochs of input that was cut off or out of order |
@@ -277,7 +327,9 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [resize-and-checkpoint-stall-on-full-disks](resize-and-checkpoint-stall-on-full-disks.md) | A resize at a bare majority, on nearly full disks, holds up input |
 | [resize-drops-or-ignores-the-last-copy](resize-drops-or-ignores-the-last-copy.md) | A resize could not use the last copy of some data, and calling it off deleted that |
 | [restart-gets-input-refused-for-memory](restart-gets-input-refused-for-memory.md) | One node's restart got all input refused for memory |
+| [restart-loses-a-paged-reads-epoch](restart-loses-a-paged-reads-epoch.md) | A restart loses a paged read's epoch |
 | [restarted-node-says-to-run-form](restarted-node-says-to-run-form.md) | A node that was restarting told clients to run `form` |
+| [restore-forgot-the-replay](restore-forgot-the-replay.md) | A restore to a replayed epoch forgot the replay |
 | [restore-lost-a-new-history](restore-lost-a-new-history.md) | A restore lost a new history, and halted |
 | [restore-picked-another-cluster](restore-picked-another-cluster.md) | With two clusters at one URL, a restore picked the wrong one |
 | [restored-founder-forks-the-cluster](restored-founder-forks-the-cluster.md) | One machine, restored with its old `cluster.toml`, forks the cluster |
@@ -294,10 +346,12 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [room-that-swings-restarts-the-workers](room-that-swings-restarts-the-workers.md) | Room that swings restarts the workers without end |
 | [rot-in-a-log-is-found-late](rot-in-a-log-is-found-late.md) | Rot in a log could go unseen for over 10 s |
 | [rot-in-one-log-and-a-disk-replacement-end-the-cluster](rot-in-one-log-and-a-disk-replacement-end-the-cluster.md) | Rot in one log, and a disk replaced by the runbook, ended the cluster |
+| [rust-follow-resumes-on-another-history](rust-follow-resumes-on-another-history.md) | Rust's `follow` resumes on another history |
 | [salvage-drops-one-of-two-histories-unreported](salvage-drops-one-of-two-histories-unreported.md) | `salvage` picks one of two histories, and reports nothing missing |
 | [salvage-during-a-job-change-plans-a-false-checkpoint](salvage-during-a-job-change-plans-a-false-checkpoint.md) | A salvage during a job change could plan a checkpoint before epoch 0 |
 | [salvage-keeps-a-batch-that-was-refused](salvage-keeps-a-batch-that-was-refused.md) | A salvage kept a batch that was refused, so its rows could be in twice |
 | [salvage-keeps-an-unpinned-batch-that-was-refused](salvage-keeps-an-unpinned-batch-that-was-refused.md) | A salvage could keep an unpinned batch that the next leader refused |
+| [salvage-kept-a-bookmark-beyond-a-missing-batch](salvage-kept-a-bookmark-beyond-a-missing-batch.md) | A salvage kept a bookmark beyond a missing batch |
 | [salvage-lets-an-upgrade-pass-untried](salvage-lets-an-upgrade-pass-untried.md) | A salvage during an upgrade's trial could let the new build pass untried |
 | [salvage-names-too-late-an-epoch-to-resend](salvage-names-too-late-an-epoch-to-resend.md) | `salvage` names too late an epoch to resend from |
 | [salvage-without-checkpoint-announced-partial-epochs](salvage-without-checkpoint-announced-partial-epochs.md) | After a salvage without the checkpoint, partial epochs were announced as whole |
@@ -313,6 +367,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [secret-follows-from-cluster-id](secret-follows-from-cluster-id.md) | The job's secret and the cluster's public id came from one seed |
 | [segment-that-cannot-be-opened-fails-every-start](segment-that-cannot-be-opened-fails-every-start.md) | A segment that could not be opened failed every start |
 | [shared-load-causes-an-election-or-a-generation](shared-load-causes-an-election-or-a-generation.md) | Shared load causes an election, or a new generation |
+| [short-path-is-too-far](short-path-is-too-far.md) | A path of four links is too far |
 | [shrink-to-two-leaves-a-batch-on-half-of-each-disk](shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) | After a shrink to two nodes, one lost disk lost an acknowledged batch |
 | [simulator-times-a-recovery-from-before-a-flawed-upgrade](simulator-times-a-recovery-from-before-a-flawed-upgrade.md) | The simulator timed a recovery from before a flawed upgrade took effect |
 | [slow-counters-leave-no-majority](slow-counters-leave-no-majority.md) | A cluster had no majority while the kernel's counters were slow to read |

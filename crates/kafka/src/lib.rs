@@ -35,12 +35,15 @@
 //! |---|---|
 //! | `broker`, `record` | Ask Kafka, through librdkafka, which no other module knows. |
 //! | `source`, `reader`, `merge` | Read the partitions in step, and notice records that Kafka has lost. |
-//! | `encoding`, `registry`, `input`, `sieve`, `supply` | Turn records into a batch, and set aside the malformed. |
+//! | `encoding`, `registry`, `input`, `sieve`, `batch_size`, `supply` | Turn records into a batch, and set aside the malformed. |
+//! | `keys`, `last_epoch`, `repeats`, `recall` | Keep the order of rows with one key, and leave out what Debezium repeats. |
+//! | `pairs`, `peers` | Keep links and unlinks in order, across two connectors. |
 //! | `round`, `progress`, `batches`, `delivery`, `intake` | Apply each batch exactly once. |
 //! | `epochs`, `publisher`, `offsets`, `alerts` | Publish announcements, how far each has read, and alerts. |
 
 mod advice;
 mod alerts;
+mod batch_size;
 mod batches;
 mod broker;
 mod command;
@@ -49,15 +52,21 @@ mod encoding;
 mod epochs;
 mod input;
 mod intake;
+mod keys;
+mod last_epoch;
 mod merge;
 mod offsets;
 mod offsets_only;
 mod overrides;
+mod pairs;
+mod peers;
 mod progress;
 mod publisher;
 mod reader;
+mod recall;
 mod record;
 mod registry;
+mod repeats;
 mod round;
 mod sieve;
 mod source;

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use crate::progress::{Progress, Reached};
-use crate::round::{Applied, Link, Round};
+use crate::round::{Applied, Link};
 use crate::timings::{OFFSETS_TIMEOUT, POLL_EVERY};
 
 /// The last round that this process has proven to be applied.
@@ -23,6 +23,7 @@ pub struct Settled {
 }
 
 pub struct Offsets<'a> {
+    cluster: &'a str,
     /// Stays at the last round that the epoch last asked about can hold.
     progress: Progress<'a>,
     settled: watch::Receiver<Option<Settled>>,
@@ -31,8 +32,12 @@ pub struct Offsets<'a> {
 }
 
 impl<'a> Offsets<'a> {
-    pub fn new(progress: Progress<'a>, settled: watch::Receiver<Option<Settled>>) -> Self {
-        Self { progress, settled, overdue: None }
+    pub fn new(
+        cluster: &'a str,
+        progress: Progress<'a>,
+        settled: watch::Receiver<Option<Settled>>,
+    ) -> Self {
+        Self { cluster, progress, settled, overdue: None }
     }
 
     /// For each partition, the first offset that is not in the output of `epoch`, if that is known.
@@ -46,15 +51,17 @@ impl<'a> Offsets<'a> {
                 self.progress.catch_up().await?;
                 continue;
             }
-            let head = self.progress.head().filter(|it| it.round.applied.is_by(epoch));
+            // Another cluster's epochs say nothing of ours.
+            let head = self.progress.head().filter(|it| it.round.cluster == self.cluster);
+            let head = head.filter(|it| it.round.applied.is_by(epoch));
             let Some((round, link)) = head.map(|it| (&it.round, it.link)) else { return Ok(None) };
             match *self.settled.borrow_and_update() {
-                _ if reached == Reached::Round => return Ok(Some(starts(round))),
+                _ if reached == Reached::Round => return Ok(Some(round.starts())),
                 Some(it) if !round.has_batch() && it.batches <= round.sequence => {
-                    return Ok(Some(starts(round)));
+                    return Ok(Some(round.starts()));
                 }
                 Some(it) if it.link == link && is_later(it.applied) => {
-                    return Ok(Some(starts(round)));
+                    return Ok(Some(round.starts()));
                 }
                 Some(it) if it.link == link => {
                     return Ok(it.applied.is_by(epoch).then(|| round.ends()));
@@ -70,8 +77,4 @@ impl<'a> Offsets<'a> {
             timeout(POLL_EVERY, self.settled.changed()).await.ok();
         }
     }
-}
-
-fn starts(round: &Round) -> Vec<i64> {
-    round.spans.iter().map(|it| it.offsets.start).collect()
 }

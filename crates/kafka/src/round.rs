@@ -1,14 +1,18 @@
 //! A round, which is one record of the progress log, and how it is written.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use crate::input::Mapping;
 use crate::record::{self, Record};
+use crate::repeats::{Events, Latest, Repeats};
 
 /// Covers what a round holds, and how its records are read.
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;
+/// The first format whose reading refuses whatever may be misread.
+pub const STRICT_FORMAT: u32 = 4;
 /// The format of a round that names none.
 pub const FIRST_FORMAT: u32 = 1;
 /// A round is written whole if that repeats no more spans than this.
@@ -41,7 +45,18 @@ pub struct Round {
     pub applied: Applied,
     /// By partition.
     pub spans: Vec<Span>,
+    /// Absent until the topic has had a Debezium event.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub events: Option<Events>,
+    /// The events that the batch leaves out.
+    #[serde(default, skip_serializing_if = "Repeats::is_empty")]
+    pub repeats: Repeats,
+    #[serde(default, skip_serializing_if = "Follows::is_empty")]
+    pub follows: Follows,
 }
+
+/// How many batches of each [peer](crate::peers), by name, must be applied before a round's own.
+pub type Follows = BTreeMap<String, u64>;
 
 /// Which epoch took a batch.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -88,6 +103,7 @@ pub struct Entry {
 /// A round as the log holds it.
 #[derive(Serialize, Deserialize)]
 #[serde(untagged)]
+#[expect(clippy::large_enum_variant, reason = "few are held at once")]
 pub enum Written {
     Difference(Difference),
     Whole(Round),
@@ -100,6 +116,8 @@ pub struct Difference {
     sequence: u64,
     applied: Applied,
     changed: Vec<ChangedSpan>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    latest: Option<Latest>,
 }
 
 /// A partition, and its span's end, `last`, `seen_in`, `expired_in` and `gap`.
@@ -171,6 +189,11 @@ impl Round {
         self.spans.iter().any(|span| !span.offsets.is_empty())
     }
 
+    /// For each partition, the first offset that is not known to be applied.
+    pub fn starts(&self) -> Vec<i64> {
+        self.spans.iter().map(|it| it.offsets.start).collect()
+    }
+
     /// For each partition, the first offset that is not read.
     pub fn ends(&self) -> Vec<i64> {
         self.spans.iter().map(|it| it.offsets.end).collect()
@@ -207,6 +230,7 @@ impl Entry {
             applied,
             mapping: mapping.clone(),
             spans,
+            repeats: Repeats::default(),
             ..round.clone()
         }
     }
@@ -223,7 +247,8 @@ impl Written {
         ));
         let is_shorter = round.spans.len() - changed.len() > FEW_SPANS;
         let Round { sequence, applied, .. } = *round;
-        let difference = Difference { after: before.link, sequence, applied, changed };
+        let latest = round.events.as_ref().map(|it| it.latest.clone());
+        let difference = Difference { after: before.link, sequence, applied, changed, latest };
         (is_shorter && difference.apply(&before.round)? == *round)
             .then_some(Self::Difference(difference))
     }
@@ -253,6 +278,10 @@ impl Difference {
             *span = Span { offsets: span.offsets.start..end, last, gap, seen_in, expired_in };
         }
         let Self { after, sequence, applied, .. } = *self;
-        Some(Round { after: Some(after), sequence, applied, spans, ..before.clone() })
+        let mut round = Round { after: Some(after), sequence, applied, spans, ..before.clone() };
+        if let Some((events, latest)) = round.events.as_mut().zip(self.latest.clone()) {
+            events.latest = latest;
+        }
+        Some(round)
     }
 }

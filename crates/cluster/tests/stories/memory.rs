@@ -9,9 +9,10 @@ use tidewater_cluster::ledger::{self, Availability, Resize};
 use tidewater_cluster::{
     Ask, Backpressure, Config, Failure, NewBatch, NodeId, Reply, Shortage, Verdict,
 };
-use tidewater_dataflow::Scope;
+use tidewater_dataflow::{Reserve, Scope};
 use tidewater_progress::Epoch;
 
+use crate::half_working::STEP;
 use crate::unsaved_work::{begin_a_save_that_never_ends, let_only_some_offer_a_cut};
 use crate::world::World;
 use crate::{count_rows, job, look_up, seconds};
@@ -88,6 +89,99 @@ fn the_job_is_told_while_its_workers_are_over_the_limit() {
         let Ok(Reply::Answers { answers, .. }) = reply else { panic!("{reply:?}") };
         assert!(answers.iter().all(|answer| answer[..] == [u8::from(is_short)]));
     }
+}
+
+#[test]
+fn a_job_that_outgrows_its_forecast_halts_within_the_budget_and_can_be_resumed() {
+    let mut world = World::new(1, budget);
+    let earlier = grow_to(&mut world, 10);
+    let epoch = world.send_rows(0);
+    let (mut generations, mut mebibytes) = (world.generations.len(), 10);
+    while world.node(0).status().builds.failure.is_none() {
+        let is_afresh = std::mem::replace(&mut generations, world.generations.len()) < generations;
+        mebibytes = if is_afresh { 10 } else { mebibytes + 1 };
+        world.worker_bytes = mebibytes * MIB / 10;
+        world.run_for(STEP);
+        assert!(world.node(0).status().memory.used <= 1000 * MIB, "the node would be killed");
+    }
+    world.worker_bytes = 10 * MIB;
+    let failure = world.node(0).status().builds.failure.unwrap();
+    assert!(failure.message.contains("raise the nodes' --memory"), "{failure}");
+    look_up(&mut world, 0, earlier);
+
+    world.request(0, |node, now| node.change_build(None, now)).unwrap();
+    world.close(0, epoch);
+    look_up(&mut world, 0, epoch);
+}
+
+#[test]
+fn a_row_whose_work_would_not_fit_is_told_of_a_budget_in_which_it_does() {
+    let send_within = |tune: fn(&mut Config)| {
+        let job = |scope: &Scope| {
+            job::counting_by(1)(scope);
+            scope.reserve_memory(|it| Reserve {
+                own: it.offer.map_or(0, |_| 200 * MIB),
+                ..Reserve::default()
+            });
+        };
+        let mut world = World::running(Arc::new(job), 1, tune);
+        world.run_for(seconds(1));
+        submit(&mut world, 0, job::ballast_of(1, 0))
+    };
+    let refusal = send_within(budget).unwrap_err().to_string();
+    assert!(refusal.ends_with("raise their --memory to 2850 MiB"), "{refusal}");
+    send_within(|config| config.memory_budget = 2850 * MIB).unwrap();
+}
+
+#[test]
+fn history_gives_way_to_a_batch_that_keeps_being_refused_but_not_to_one_refusal() {
+    let mut world = World::new(1, budget);
+    grow_to(&mut world, 55);
+    for second in 0..20 {
+        let refusal = submit(&mut world, 0, job::ballast_of(4096, 0)).unwrap_err();
+        assert!(matches!(refusal, Failure::Backpressure(Backpressure::Memory(_))), "{refusal}");
+        world.finish_epochs(0, 1);
+        world.run_for(seconds(1));
+        assert!(second > 7 || world.node(0).horizons().last_resort.is_none());
+    }
+    assert!(world.node(0).horizons().last_resort.is_some());
+}
+
+/// Each batch of ballast reserves so much that only one fits.
+fn with_dear_ballast(nodes: u32) -> World {
+    let job = |scope: &Scope| {
+        job::counting_by(1)(scope);
+        scope.reserve_memory(|it| Reserve {
+            own: it.rows("ballast", Epoch(0)) * 4 * MIB,
+            ..Reserve::default()
+        });
+    };
+    let mut world = World::running(Arc::new(job), nodes, |config| {
+        budget(config);
+        (config.workers, config.reworking_inputs) =
+            (config.ledger.nodes.min(2), vec!["ballast".into()]);
+    });
+    (0..3).for_each(|_| _ = grow_to(&mut world, 100));
+    world
+}
+
+#[test]
+fn rows_that_are_pinned_ahead_are_reserved_for_together() {
+    let mut world = with_dear_ballast(1);
+    let ahead = |sequence| NewBatch { epoch: Some(Epoch(4)), ..job::ballast_of(1, sequence) };
+    submit(&mut world, 0, ahead(0)).unwrap();
+    submit(&mut world, 0, ahead(1)).unwrap_err();
+}
+
+#[test]
+fn a_node_without_workers_leaves_a_row_that_may_rework_the_state_to_one_that_has_some() {
+    let mut world = with_dear_ballast(3);
+    let spare = world.node(0).status().nodes.iter().find(|it| it.workers == 0).unwrap().node.0;
+    let (member, batch) = ((spare + 1) % 3, job::ballast_of(1, 0));
+    assert_eq!(submit(&mut world, spare, batch.clone()), Err(Failure::Unpriced(NodeId(spare))));
+    submit(&mut world, member, batch.clone()).unwrap();
+    world.run_for(seconds(1));
+    submit(&mut world, spare, batch).unwrap();
 }
 
 #[test]
@@ -579,4 +673,16 @@ fn small_batches_that_are_read_ahead_keep_only_so_many_large_blobs_in_memory() {
     // It reads 64 MiB ahead and holds 16, each with one more blob, and the cache has room for 4.
     let held = (BLOBS - world.node(0).status().unreadable_blobs as u64) * 3 / 2;
     assert!((64..=64 + 16 + 3 + 4).contains(&held), "{held} MiB are held");
+}
+
+/// The growth stands for undo logs, which a close would not multiply, and a checkpoint would free.
+#[test]
+#[should_panic(expected = "refused until the close")]
+fn known_bug_growth_that_a_close_would_not_multiply_can_refuse_the_rest_of_its_epoch() {
+    let mut world = World::new(1, budget);
+    grow_to(&mut world, 20);
+    (0..4).for_each(|sequence| insist(&mut world, 1024, sequence).unwrap());
+    world.worker_bytes = 40 * MIB;
+    world.run_for(seconds(60));
+    assert_eq!(shortage(&world, 0), None, "input is refused until the close");
 }

@@ -4,5 +4,7 @@
 
 mod histories;
 mod model;
+mod paths;
+mod reserves;
 mod text_ids;
 mod trial;

@@ -16,7 +16,7 @@ use rdkafka::error::RDKafkaErrorCode as Code;
 use rdkafka::{Offset, TopicPartitionList};
 use uuid::Uuid;
 
-use crate::record::Record;
+use crate::record::{LONGEST_KEY, Record};
 
 /// Values are copied into blocks of this size, so that a record costs no allocation of its own.
 const BLOCK_BYTES: usize = 64 << 10;
@@ -69,7 +69,11 @@ pub fn marks(
     list.set_all_offsets(which).map_err(|_| Code::InvalidArgument)?;
     // SAFETY: the client and the list outlive the call, and the list has `cnt` elements.
     unsafe {
-        check(rd_kafka_offsets_for_times(client.native_ptr(), list.ptr(), millis(patience)))?;
+        match check(rd_kafka_offsets_for_times(client.native_ptr(), list.ptr(), millis(patience))) {
+            // librdkafka says this too if none of the partitions has a leader. A survey finds a missing topic.
+            Err(Code::UnknownPartition) => Err(Code::LeaderNotAvailable),
+            asked => asked,
+        }?;
         let mark = |it: &rd_kafka_topic_partition_t| {
             check(it.err)?;
             let leader_epoch = rd_kafka_topic_partition_get_leader_epoch(it);
@@ -183,6 +187,62 @@ pub fn fetch(
     }
 }
 
+/// The first of these `offsets` that the `auditor` skips. It is given one message a call. The mark that ends
+/// a transaction is never delivered, but it takes a call, and moves the position.
+pub fn first_hole(
+    auditor: &Client<impl ClientContext>,
+    topic: &str,
+    partition: i32,
+    offsets: Range<i64>,
+    patience: Duration,
+) -> Result<Option<i64>, Code> {
+    type Delivered = Option<(Code, i64)>;
+    unsafe extern "C" fn note(message: *mut rd_kafka_message_t, delivered: *mut c_void) {
+        // SAFETY: it is called only below, on the same thread, with a message that is valid meanwhile.
+        unsafe { *delivered.cast::<Delivered>() = Some(((*message).err.into(), (*message).offset)) }
+    }
+    let (client, name, mut list) =
+        (auditor.native_ptr(), c_name(topic)?, TopicPartitionList::new());
+    list.add_partition(topic, partition);
+    // SAFETY: the topic, the list of one element and `delivered` outlive every call that is given them.
+    unsafe {
+        let topic = Owned(
+            rd_kafka_topic_new(client, name.as_ptr(), ptr::null_mut()),
+            rd_kafka_topic_destroy,
+        );
+        if topic.0.is_null() || rd_kafka_consume_start(topic.0, partition, offsets.start) < 0 {
+            return Err(rd_kafka_last_error().into());
+        }
+        let mut next = offsets.start;
+        let outcome = loop {
+            if next >= offsets.end {
+                break Ok(None);
+            }
+            let mut delivered: Delivered = None;
+            let (wait, to) = (millis(patience), (&raw mut delivered).cast());
+            if rd_kafka_consume_callback(topic.0, partition, wait, Some(note), to) <= 0 {
+                break Err(Code::OperationTimedOut);
+            }
+            let passed = match delivered {
+                Some((Code::NoError, offset)) => offset,
+                Some((Code::PartitionEOF, end)) if end > next => end,
+                Some((Code::AutoOffsetReset | Code::OffsetOutOfRange, _)) => break Ok(None),
+                Some((code, _)) => break Err(code),
+                None => {
+                    rd_kafka_position(client, list.ptr());
+                    (*(*list.ptr()).elems).offset - 1
+                }
+            };
+            if passed > next {
+                break Ok(Some(next));
+            }
+            next = next.max(passed + 1);
+        };
+        rd_kafka_consume_stop(topic.0, partition);
+        outcome
+    }
+}
+
 impl Harvest {
     /// # Safety
     /// `pointer` is to a message that librdkafka has just delivered.
@@ -198,9 +258,15 @@ impl Harvest {
                     self.outcome = Some(Ok(()));
                     return;
                 }
-                if self.block.capacity() < message.len {
-                    self.block = BytesMut::with_capacity(message.len.max(BLOCK_BYTES));
+                let key: &[u8] = unsafe { items(message.key.cast(), message.key_len) };
+                let key = if key.len() > LONGEST_KEY { &[0] } else { key };
+                if self.block.capacity() < key.len() + message.len {
+                    self.block = BytesMut::with_capacity(BLOCK_BYTES.max(key.len() + message.len));
                 }
+                let key = (!key.is_empty()).then(|| {
+                    self.block.extend_from_slice(key);
+                    self.block.split().freeze()
+                });
                 self.block.extend_from_slice(unsafe { items(message.payload.cast(), message.len) });
                 let mut clock = RD_KAFKA_TIMESTAMP_NOT_AVAILABLE;
                 let record = Record {
@@ -210,6 +276,7 @@ impl Harvest {
                     has_brokers_time: clock == RD_KAFKA_TIMESTAMP_LOG_APPEND_TIME,
                     is_gap: false,
                     bytes: 1 + message.key_len + message.len,
+                    key: key.unwrap_or_default(),
                     value: self.block.split().freeze(),
                 };
                 (self.next, self.bytes) = (record.offset + 1, self.bytes + record.bytes);

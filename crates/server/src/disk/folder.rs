@@ -10,8 +10,10 @@ use anyhow::{Context, Result, bail, ensure};
 use tidewater_ledger::{NodeId, OLDEST_FORMAT, latest_format};
 
 use super::ballast::{BALLAST, Ballast};
-use super::files::{FRAGMENTS, LOG, LOG_FILE, is_bad_block, names_in, read_patiently, sync_dir};
-use super::notes::{SETTINGS, VOUCHED};
+use super::files::{
+    FRAGMENTS, LOG, LOG_FILE, is_bad_block, names_in, read_patiently, side_by_side, sync_dir,
+};
+use super::notes::{SETTINGS, UNUSED, VOUCHED};
 use super::quarantine::{self, QUARANTINE};
 use crate::durable;
 use crate::durable::private::{self, GROUP, OTHERS};
@@ -98,7 +100,9 @@ impl Folder {
     fn shut_out(&self, users: u32) -> Result<()> {
         let is_closed = private::restrict(users, &self.path).is_ok();
         let outsiders = private::outsiders_of(&self.lock.0.metadata()?);
-        for name in ["owner", DISOWNED, BALLAST, LOG, FRAGMENTS, QUARANTINE, SETTINGS, VOUCHED] {
+        for name in
+            ["owner", DISOWNED, BALLAST, LOG, FRAGMENTS, QUARANTINE, SETTINGS, UNUSED, VOUCHED]
+        {
             let path = self.path.join(name);
             if let (Err(error), false) = (private::shut_out(outsiders, &path), is_closed) {
                 bail!(
@@ -140,17 +144,19 @@ impl Folder {
     /// Whatever copied the folder here may have synced nothing, and the node is about to count on all
     /// of it. The log sees to itself.
     fn sync_as_found(&self) -> io::Result<()> {
-        let sync = |path: &Path| File::open(path)?.sync_all();
-        // One that cannot be synced is damaged, which reading it back will show.
-        for name in names_in(&self.fragments()).unwrap_or_default() {
-            sync(&self.fragments().join(name)).ok();
-        }
-        sync(&self.fragments()).ok();
-        sync(&self.path.join("owner"))?;
-        sync_dir(&self.path)?;
+        let needed = [self.path.join("owner"), self.path.clone()];
+        // A segment that cannot be synced is damaged, which reading it back will show.
+        let names = names_in(&self.fragments()).unwrap_or_default();
+        let mut paths = Vec::from_iter(names.iter().map(|name| self.fragments().join(name)));
+        paths.push(self.fragments());
         // The folders above may be new too, or closed to this user.
-        self.path.canonicalize()?.ancestors().skip(1).for_each(|folder| _ = sync_dir(folder));
-        Ok(())
+        paths.extend(self.path.canonicalize()?.ancestors().skip(1).map(Path::to_owned));
+        paths.extend(needed.clone());
+        let sync = |path: &PathBuf| match File::open(path).and_then(|it| it.sync_all()) {
+            Err(error) if needed.contains(path) => Err(error),
+            _ => Ok(()),
+        };
+        side_by_side(&paths, sync).map(drop)
     }
 
     /// Without its own log, the node will sweep any fragments that the cluster's does not refer to.
@@ -206,6 +212,7 @@ impl Folder {
             let bytes = |blocks| space.f_frsize.saturating_mul(blocks);
             let for_root = bytes(space.f_bfree).saturating_sub(KEPT_FROM_ROOT_BYTES);
             let free = bytes(space.f_bavail).max(if privileged { for_root } else { 0 });
+            let free = free.min(crate::os::left_of_quota(&self.lock.0).unwrap_or(u64::MAX));
             free.saturating_add(self.ballast.gained_bytes())
         })
     }
@@ -254,6 +261,11 @@ pub(crate) fn check_ids_of(path: &Path, ids: &Ids) -> Result<()> {
         "its cluster had other ids; run `init` again, {advice}"
     );
     Ok(())
+}
+
+/// The fingerprint of the cluster that the folder at `path` says it belongs to.
+pub(crate) fn fingerprint_of(path: &Path) -> Option<u64> {
+    u64::from_str_radix(owner_of(path)?.lines().nth(2)?.strip_prefix("settings ")?, 16).ok()
 }
 
 /// What the folder's file `owner` says, unless that is missing or damaged.
