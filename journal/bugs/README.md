@@ -46,6 +46,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [restore-reports-success-before-its-replay](restore-reports-success-before-its-replay.md) | A restore reports success before it has computed or saved anything |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
 | [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |
+| [slow-upload-shields-a-slow-node](slow-upload-shields-a-slow-node.md) | One slow upload keeps the workers on a slow node |
 | [sound-node-is-unready-with-a-long-election-timeout](sound-node-is-unready-with-a-long-election-timeout.md) | With a long `election_timeout`, one node's crash makes a sound node unready |
 | [stack-overflow-kills-the-nodes-at-every-replay](stack-overflow-kills-the-nodes-at-every-replay.md) | A job that overflows its stack kills the nodes at every replay |
 | [stages-outgrow-the-forecast](stages-outgrow-the-forecast.md) | A limit, a mark, sightings or a lapse kill the nodes at every replay |
@@ -143,6 +144,8 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [fragment-of-a-lost-cluster-is-read-as-wrong-bytes](fragment-of-a-lost-cluster-is-read-as-wrong-bytes.md) | After a salvage, a fragment of the lost cluster was read as wrong bytes |
 | [frozen-node-looks-healthy-and-quick](frozen-node-looks-healthy-and-quick.md) | A frozen node looks healthy, and then quick |
 | [frozen-nodes-seem-to-return](frozen-nodes-seem-to-return.md) | Frozen nodes seem to return when the rest grow busy |
+| [grow-dropped-a-vote](grow-dropped-a-vote.md) | `grow` dropped a confirmed vote to close |
+| [grow-took-a-removed-nodes-folder](grow-took-a-removed-nodes-folder.md) | `grow` took a removed node's folder, and lost acknowledged batches |
 | [giant-rings-alert-omits-its-new-fraudster](giant-rings-alert-omits-its-new-fraudster.md) | A giant ring's alert omits its new fraudster |
 | [going-live-lapses-more-than-is-reserved](going-live-lapses-more-than-is-reserved.md) | Going live after a replay of sightings kills the nodes |
 | [grow-dropped-a-vote](grow-dropped-a-vote.md) | `grow` dropped a confirmed vote to close |
