@@ -5,8 +5,9 @@
 Independent tests had left two leads. One node under steady sightings had grown from 246 to 384 MiB in 31 minutes. And
 three nodes of 2 GiB had refused input from about epoch 92,000 on, once for 100 s.
 
-We imitated each load with `reproductions/steady_memory.py`, once, on one core of a busy machine. The build was c993eccb, in
-which [a worker's histories share one allowance](bugs/each-output-spends-all-of-keep-bytes.md). Each node had 2 GiB.
+We imitated each load with `reproductions/steady_memory.py`, once, on one core of a busy machine. The build was
+c993eccb, in which [a worker's histories share one allowance](bugs/each-output-spends-all-of-keep-bytes.md). Each node
+had 2 GiB.
 
 | Load | Minute | Epoch | Largest node, MiB | Forecast | Replies of `429` so far |
 |---|--:|--:|--:|--:|--:|

@@ -124,6 +124,10 @@ impl Muting {
         }
     }
 
+    pub fn accounts_with_cut_links(&self) -> u64 {
+        self.cut_links.now().len() as u64
+    }
+
     pub fn count_cut(&mut self, epoch: Epoch, account: u64, is_cut: bool) {
         let mut counts = self.cut_links.write(epoch);
         let before = counts.present.get(&account).copied().unwrap_or(0);

@@ -49,6 +49,8 @@ pub struct Exposure {
     pub new_marks: Vec<(Epoch, (u64, bool))>,
     /// Whether rows of `links` pass through the stage before solving.
     pub checks_links: bool,
+    /// How many of the accounts that it owns have a cut link.
+    pub with_cut_links: u64,
     /// The most of its sightings that are expected to lapse in one epoch.
     pub lapsing: u64,
     /// The new accounts that it has met since, and how many link ends they have at least.
@@ -104,14 +106,14 @@ impl Exposure {
                 .map(|input| awaited.rows(input, self.epoch));
         let mut rework = Rework::default();
         if limits > 0 {
-            self.change_limits(awaited, ids, &mut rework);
+            self.change_limits(awaited, (ids, workers), &mut rework);
         }
         if marks > 0 {
             self.mark(marks, awaited, ids, &mut rework);
         }
         if !self.limits.is_empty() {
             let fewer = links + unlinks + self.lapsing * workers;
-            self.cross_limits([links + sightings, fewer], ids, &mut rework);
+            self.cross_limits([links + sightings, fewer], (ids, workers), &mut rework);
         }
 
         let Rework { cut, released, busiest } = rework;
@@ -153,6 +155,11 @@ impl Exposure {
         accounts.min((2 * links).saturating_sub(ends))
     }
 
+    /// The neighbours of a hub are spread evenly, and each has a cut link if the hub is over its limit.
+    fn may_be_cut(&self, class: Class, workers: u64) -> bool {
+        class.degree() / workers < HUB || self.with_cut_links >= class.degree() / workers / 2
+    }
+
     fn ends_of(&self, hub: Option<u64>) -> impl Iterator<Item = (Class, u64)> {
         self.classes().take_while(|it| it.0.hub.is_some()).filter(move |it| it.0.hub == hub)
     }
@@ -162,7 +169,7 @@ impl Exposure {
     }
 
     /// A new limit reaches the accounts that lie between it and the old one.
-    fn change_limits(&self, awaited: &Awaited, ids: &Ids, rework: &mut Rework) {
+    fn change_limits(&self, awaited: &Awaited, (ids, workers): (&Ids, u64), rework: &mut Rework) {
         let mut limits = self.limits.clone();
         let old = limits_by_kind(ids.kinds(), |kind| limits.get(kind).copied());
         let (mut lowest, mut highest) = (old, old);
@@ -175,7 +182,8 @@ impl Exposure {
             }
         }
         for (class @ Class { kind, .. }, ends) in self.classes() {
-            let is_release = class.may_lie_in(old[kind], highest[kind]);
+            let is_release =
+                class.may_lie_in(old[kind], highest[kind]) && self.may_be_cut(class, workers);
             if is_release || class.may_lie_in(lowest[kind], old[kind]) {
                 rework.add(class, ends, is_release);
             }
@@ -214,16 +222,26 @@ impl Exposure {
 
     /// Each link that comes or goes may take two accounts across their limit. One that is far from it needs
     /// about as many rows as it has links, and those are priced as rows.
-    fn cross_limits(&self, [more, fewer]: [u64; 2], ids: &Ids, rework: &mut Rework) {
+    fn cross_limits(
+        &self,
+        [more, fewer]: [u64; 2],
+        (ids, workers): (&Ids, u64),
+        rework: &mut Rework,
+    ) {
         let limits = limits_by_kind(ids.kinds(), |kind| self.limits.get(kind).copied());
         let limit = |class: Class| Some(limits[class.kind]).filter(|&it| it < u64::MAX / 2);
         self.busiest(2 * more, rework, |it| {
             limit(it)
-                .filter(|&limit| it.may_lie_in(limit - limit.div_ceil(4), limit))
+                .filter(|&limit| it.may_lie_in(limit - limit.div_ceil(4).min(more), limit))
                 .map(|_| false)
         });
         self.busiest(2 * fewer, rework, |it| {
-            limit(it).filter(|&limit| it.may_lie_in(limit, limit + limit.div_ceil(4))).map(|_| true)
+            limit(it)
+                .filter(|&limit| {
+                    it.may_lie_in(limit, limit + limit.div_ceil(4).min(fewer))
+                        && self.may_be_cut(it, workers)
+                })
+                .map(|_| true)
         });
     }
 

@@ -16,6 +16,8 @@ pub const SMALL_RING: u32 = 64;
 /// A block is read again when its weight has changed by one part in so many, or after so many epochs.
 const CHANGED_ONE_IN: u64 = 16;
 const EVERY_EPOCHS: u64 = 64;
+/// A hub's degree is taken to lie within so many standard errors of its estimate.
+const STANDARD_ERRORS: f64 = 5.0;
 /// Accounts with fewer links are counted in a plain table, since they are nearly all.
 const FEW: usize = 32;
 
@@ -25,6 +27,8 @@ pub struct Class {
     degree: Reverse<u64>,
     pub kind: usize,
     pub hub: Option<u64>,
+    /// By how much the degree may be wrong.
+    error: u64,
     /// Whether their links seem to be cut.
     pub is_cut: bool,
 }
@@ -44,9 +48,11 @@ pub struct Survey(BTreeMap<BlockId, (u64, Groups)>);
 
 impl Class {
     fn of(Degree { account, in_all, is_negative, .. }: Degree) -> Self {
-        let dropped_bits = in_all.max(1).ilog2().saturating_sub(3);
+        let dropped_bits = if in_all < HUB { in_all.max(1).ilog2().saturating_sub(3) } else { 0 };
+        let degree = in_all >> dropped_bits << dropped_bits;
         Self {
-            degree: Reverse(in_all >> dropped_bits << dropped_bits),
+            degree: Reverse(degree),
+            error: degree / 4,
             kind: kind_of(account),
             hub: (in_all >= HUB).then_some(account),
             is_cut: is_negative,
@@ -60,7 +66,7 @@ impl Class {
 
     /// Whether some may have over `low` links and at most `high`, allowing for the errors in a degree.
     pub fn may_lie_in(self, low: u64, high: u64) -> bool {
-        let error = if self.degree() < FEW as u64 { 0 } else { self.degree() / 4 };
+        let error = self.error;
         low < high && self.degree().saturating_add(error) > low && self.degree() - error <= high
     }
 }
@@ -76,11 +82,36 @@ impl Groups {
             }
         });
         for (kind, ends) in few.into_iter().enumerate() {
-            let class = |degree| Class { degree: Reverse(degree), kind, hub: None, is_cut: false };
+            let class = |degree| Class {
+                degree: Reverse(degree),
+                kind,
+                hub: None,
+                error: 0,
+                is_cut: false,
+            };
             groups.ends.extend((0..).map(class).zip(ends).filter(|it| it.1 > 0));
         }
         groups.in_large_rings = graph.accounts_in_rings_over(block, SMALL_RING);
         groups
+    }
+
+    /// Each block has a sample of a hub's ends. Together they tell its degree more closely.
+    fn combine_hubs(&mut self) {
+        let parts = Vec::from_iter(self.ends.extract_if(.., |class, _| class.hub.is_some()));
+        let mut samples = BTreeMap::<_, (f64, f64)>::new();
+        for &(class, ends) in &parts {
+            let (all, share) = samples.entry(class.hub).or_default();
+            (*all, *share) = (*all + ends as f64, *share + ends as f64 / class.degree() as f64);
+        }
+        for (class, ends) in parts {
+            let (all, share) = samples[&class.hub];
+            let degree = all / share;
+            let error = (degree * (STANDARD_ERRORS / all.sqrt()).min(0.25)) as u64;
+            // A block may have changed by so much since it was read.
+            let error = error + degree as u64 / CHANGED_ONE_IN;
+            let class = Class { degree: Reverse((degree as u64).max(HUB)), error, ..class };
+            *self.ends.entry(class).or_default() += ends;
+        }
     }
 }
 
@@ -103,6 +134,7 @@ impl Survey {
                 all.in_large_rings += in_large_rings;
                 ends.iter().for_each(|(&class, ends)| *all.ends.entry(class).or_default() += ends);
             }
+            all.combine_hubs();
             all
         })
     }

@@ -42,12 +42,13 @@ fn a_mark_or_a_limit_reserves_for_the_links_that_it_cuts() {
 
 #[test]
 fn a_link_reserves_for_an_account_that_it_may_take_over_the_limit() {
-    for (limit, is_near) in [(LINKED, true), (4 * LINKED, false)] {
+    for (limit, is_near) in [(LINKED, true), (LINKED * 10 / 9, false), (4 * LINKED, false)] {
         let run = after(|run| {
             run.feed(LINKS, &star());
             run.feed(HUB_LIMITS, &[("*".to_owned(), limit)]);
         });
         assert_eq!(reserved(&run, LINKS, &[(0u64, LINKED + 1, 1i8)]) > MUCH, is_near);
+        assert!(reserved(&run, HUB_LIMITS, &[("*".to_owned(), 0u64)]) < MUCH, "nothing is cut");
     }
 }
 
