@@ -144,8 +144,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [fragment-of-a-lost-cluster-is-read-as-wrong-bytes](fragment-of-a-lost-cluster-is-read-as-wrong-bytes.md) | After a salvage, a fragment of the lost cluster was read as wrong bytes |
 | [frozen-node-looks-healthy-and-quick](frozen-node-looks-healthy-and-quick.md) | A frozen node looks healthy, and then quick |
 | [frozen-nodes-seem-to-return](frozen-nodes-seem-to-return.md) | Frozen nodes seem to return when the rest grow busy |
-| [grow-dropped-a-vote](grow-dropped-a-vote.md) | `grow` dropped a confirmed vote to close |
-| [grow-took-a-removed-nodes-folder](grow-took-a-removed-nodes-folder.md) | `grow` took a removed node's folder, and lost acknowledged batches |
 | [giant-rings-alert-omits-its-new-fraudster](giant-rings-alert-omits-its-new-fraudster.md) | A giant ring's alert omits its new fraudster |
 | [going-live-lapses-more-than-is-reserved](going-live-lapses-more-than-is-reserved.md) | Going live after a replay of sightings kills the nodes |
 | [grow-dropped-a-vote](grow-dropped-a-vote.md) | `grow` dropped a confirmed vote to close |
@@ -154,8 +152,8 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [guessing-in-a-replay-froze-a-node](guessing-in-a-replay-froze-a-node.md) | Guessing in a replay froze a node |
 | [halted-job-with-a-text-filter-could-not-be-mended](halted-job-with-a-text-filter-could-not-be-mended.md) | No command could mend a halted job that filters on a word |
 | [honest-force-contradicts-an-announcement](honest-force-contradicts-an-announcement.md) | `--force` contradicts an announcement, even when the operator's word is true |
-| [hubs-is-refused-after-removals](hubs-is-refused-after-removals.md) | `hubs` is refused after early removals |
 | [hub-near-its-limit-refuses-all-links](hub-near-its-limit-refuses-all-links.md) | A hub near its limit gets all links refused, and the row that would lift the limit |
+| [hubs-is-refused-after-removals](hubs-is-refused-after-removals.md) | `hubs` is refused after early removals |
 | [hung-checkpoint-writes-stop-checkpoints-unseen](hung-checkpoint-writes-stop-checkpoints-unseen.md) | Hung checkpoint writes stopped all checkpoints, unseen |
 | [idle-cluster-answers-no-look-up-after-a-job-change](idle-cluster-answers-no-look-up-after-a-job-change.md) | After a job change, an idle cluster answers no look-up of the latest epoch |
 | [idle-cluster-rewrites-its-checkpoint](idle-cluster-rewrites-its-checkpoint.md) | An idle cluster rewrites its checkpoint |
@@ -401,7 +399,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [slow-increment-brings-a-full-save](slow-increment-brings-a-full-save.md) | A slow increment is followed by a full save in the other replica |
 | [slow-replica-lost-its-closing-times](slow-replica-lost-its-closing-times.md) | A restarted replica lost its closing times, and halted the job |
 | [slow-save-lets-input-pile-up](slow-save-lets-input-pile-up.md) | Input that goes on during a slow save piles up, and the next wait is for all of it |
-| [slow-upload-shields-a-slow-node](slow-upload-shields-a-slow-node.md) | One slow upload keeps the workers on a slow node |
 | [small-batches-are-refused-for-memory](small-batches-are-refused-for-memory.md) | Small batches got all input refused for memory |
 | [small-batches-fill-the-disks-with-the-log](small-batches-fill-the-disks-with-the-log.md) | Many small batches fill the disks with the log, for good |
 | [small-node-refuses-input-that-fits](small-node-refuses-input-that-fits.md) | A small node refuses input that would fit, with `429` for ever |

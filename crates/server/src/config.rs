@@ -36,7 +36,7 @@ pub const CONFIG_FORMAT: u32 = 2;
 pub(crate) const MAX_NODES: usize = tidewater_ledger::MAX_NODES as usize;
 const MAX_WORKERS: u32 = 16_384;
 /// A line of `cluster.toml`, and so of every copy. It is a comment, since earlier releases refuse a new key.
-pub const DEFAULT_TIMER_NOTE: &str =
+const DEFAULT_TIMER_NOTE: &str =
     "# The timer is a default, and gives way to the old cluster's in a restore or salvage.";
 
 /// The contents of `cluster.toml`.

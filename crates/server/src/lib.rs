@@ -47,8 +47,8 @@ mod transport;
 
 pub use archive::{RestorePoint, RestoreProgress, RestoreRequest};
 pub use config::{
-    Address, ArchiveSettings, CONFIG_FORMAT, Committed, Config, DEFAULT_TIMER_NOTE, EpochEvery,
-    Inherited, Keep, NodeAddresses, StoreUrl, Time, Timing, TokenHashes,
+    Address, ArchiveSettings, CONFIG_FORMAT, Committed, Config, EpochEvery, Inherited, Keep,
+    NodeAddresses, StoreUrl, Time, Timing, TokenHashes,
 };
 pub use disk::{
     DISK_FORMAT, accept_vote, grant_vote, pass_off_as_original, read_log, release,
