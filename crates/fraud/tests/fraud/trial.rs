@@ -182,7 +182,8 @@ impl Trial {
     pub fn check_alerts(&mut self, epoch: usize) -> Result<(), Forgotten> {
         let before = epoch.checked_sub(1).map_or(&self.blank, |last| &self.models[last]);
         let job = TestSnapshot(&self.run, Epoch(epoch as u64));
-        for (max_size, most_ids) in [(u64::MAX, 1 << 21), (self.random.u64(..12), 20)] {
+        let small = self.random.u64(..12);
+        for (max_size, most_ids) in [(u64::MAX, 1 << 21), (small, 1 << 21), (small, 20)] {
             let right = self.models[epoch].alerts(before, max_size);
             let (limit, mut found, mut after) =
                 (1 + right.len() / self.random.usize(1..4), Vec::new(), None);
