@@ -1,10 +1,64 @@
-# What the fixes since cef0337 cost
+# What the fixes cost
 
 **Measuring and testing.** Add up what the fixes for lost data and stalls cost in latency, disk and formats.
 
 Each [bug's entry](bugs/README.md) has its own costs. These are the ones that every user meets.
 
-## Speed
+## Since b7f5093d
+
+Release b7f5093d and the fixed code, f5e91fc2, ran in turn on a quiet machine of 32 cores (virtual, AMD EPYC), three
+times each. Both were release builds, and the same script drove them:
+
+```sh
+scripts/epochs-and-load.py target/release/tidewater
+```
+
+**Ordinary epochs are no slower, and a bulk load takes a tenth longer.** Cells give every run, in order. A ratio is that
+of the medians.
+
+### Ordinary epochs on 16 nodes
+
+Sixteen node processes, with two workers and 4 GiB each, held one replica of `identity-skewed` at scale 0.05. They took
+64 epochs of one second, with about 100,000 changes in each. The traffic is uneven in that the hot account has 1% of the
+changes and at times 10%, and many chains arrive in an epoch's last rows. Closes are evenly spaced. With 64 epochs, p99
+is the worst epoch.
+
+| | b7f5093d | f5e91fc2 | Ratio |
+|---|--:|--:|--:|
+| From the reply to a close to the announcement, p50 in ms | 52.0, 54.6, 55.9 | 50.6, 58.8, 54.0 | 0.99 |
+| The same, at worst | 61.6, 66.1, 64.1 | 58.9, 65.7, 61.7 | 0.96 |
+| From when a close is due to the announcement, p50 in ms | 66.5, 70.0, 71.2 | 64.6, 74.1, 68.8 | 0.98 |
+| The same, p90 | 72.6, 76.3, 78.1 | 72.1, 80.2, 73.4 | 0.96 |
+| The same, at worst | 77.8, 86.2, 80.9 | 75.2, 84.5, 78.5 | 0.97 |
+| Requests refused during the epochs | 0, 0, 0 | 0, 0, 0 | |
+| Times that the checkpoint was seen to advance | 62, 60, 62 | 62, 61, 61 | |
+| The nodes' CPU during the epochs, s | 287, 309, 308 | 284, 322, 294 | 0.95 |
+| The sum of the nodes' peak memory, MiB | 6,828, 7,003, 6,947 | 7,033, 6,971, 7,033 | 1.01 |
+| The initial graph, sent by `bench`, s | 9.5, 9.3, 9.2 | 8.7, 9.3, 8.3 | 0.94 |
+| Replies of `429` during the initial graph | 5, 9, 4 | 10, 4, 4 | |
+
+The second run of f5e91fc2 had the slowest median. In it the machine's cores waited 13 s in all for their host, against
+0.6 to 3.8 s in the others. `tidewater check` found every digest right, and all six runs had the same 65 digests.
+
+### A bulk load on three nodes
+
+`tidewater load` sent one CSV file of 20,399,646 rows, which is `payments` at scale 0.02, in one epoch. Each node had
+eight workers and 8 GiB. No batch was refused, and every run announced the digest `6a86189760e58b98`.
+
+| | b7f5093d | f5e91fc2 | Ratio |
+|---|--:|--:|--:|
+| Time, s | 11.58, 12.87, 11.99 | 12.96, 13.60, 13.19 | **1.10** |
+| The nodes' CPU, s | 65.6, 69.4, 66.9 | 65.8, 72.4, 66.7 | 1.00 |
+| The largest node's peak memory, MiB | 799, 829, 801 | 832, 820, 786 | 1.02 |
+| The sum of the nodes' peak memory, MiB | 2,267, 2,255, 2,231 | 2,289, 2,307, 2,204 | 1.02 |
+
+### What these runs do not show
+
+Memory was ample, and saves kept up with the epochs. So these are the costs of keeping the reservations and the bound on
+unsaved work, and not of reaching either. We did not tell full saves from increments, or measure the memory of `load`
+itself. Real networks, several replicas and closes on a timer were not timed.
+
+## From cef0337: speed
 
 Three nodes on one machine of 32 cores, cef0337 and the fixed code in turn, three runs of each. Every digest was right.
 
@@ -94,7 +148,7 @@ So an epoch takes 8 to 13 ms longer than it did at cef0337. Part of that is the
 [commit of its announcement](bugs/honest-force-contradicts-an-announcement.md), but we did not time the fixes apart. A
 commit costs more on many machines, or on slower disks, and that has not been measured.
 
-## Formats
+## From cef0337: formats
 
 **Nothing that cef0337 wrote is read.** A node, and `salvage`, refuse its data folders with one line and leave them
 untouched. So does the Kafka connector its progress. Nodes of the two builds do not connect. There is no upgrade but to
@@ -112,7 +166,7 @@ The API has gained `?follows=` with `409 batch-ahead`, `same_rows` in a `410`, a
 `form`. A handover may answer `409 reading-back`, and the status has `next_node_id`. A handover may name the `resumes`
 that `GET /v1/build/resume` gave.
 
-## Availability
+## From cef0337: availability
 
 - Nothing is announced without a leader, even with two replicas.
 - Status, and whatever asks for "the latest epoch", waits for a round trip to a majority.
