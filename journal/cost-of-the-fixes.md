@@ -52,6 +52,18 @@ eight workers and 8 GiB. No batch was refused, and every run announced the diges
 | The largest node's peak memory, MiB | 799, 829, 801 | 832, 820, 786 | 1.02 |
 | The sum of the nodes' peak memory, MiB | 2,267, 2,255, 2,231 | 2,289, 2,307, 2,204 | 1.02 |
 
+We repeated the load alone, with `--scale 0`, on a fresh machine of the same kind, and also gave the new nodes the old
+`load` command. The digest was the same, no batch was refused, and the largest node peaked at 800 to 820 MiB.
+
+| Nodes | `load` | Time, s | Ratio |
+|---|---|--:|--:|
+| b7f5093d | b7f5093d | 12.93, 12.48, 15.09 | |
+| f5e91fc2 | b7f5093d | 12.82, 13.02, 16.43 | 1.01 |
+| f5e91fc2 | f5e91fc2 | 13.50, 15.64, 14.06 | 1.09 |
+
+That suggests that the extra second is spent in the command, and not in the nodes. It is no proof, since the host was
+busier in the later runs and the ranges overlap. We did not look for the commit.
+
 ### What these runs do not show
 
 Memory was ample, and saves kept up with the epochs. So these are the costs of keeping the reservations and the bound on
