@@ -6,13 +6,16 @@
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_dataflow::Limit;
+use tidewater_dataflow::{Limit, digest_of_change};
 
 use crate::change::Data;
 use crate::collection::{Collection, Variable};
+use crate::registry::Registry;
 
-/// How many iterations labels have to spread before those that are one bit longer set out.
+/// How many iterations labels have to spread before the next wave sets out.
 const HEAD_START: u32 = 256;
+/// In how many waves the labels of one length in bits set out.
+const WAVES: u32 = 16;
 
 /// The roots, and every node to which a path leads from one.
 pub fn reachable<N: Data>(edges: &Collection<(N, N)>, roots: &Collection<N>) -> Collection<N> {
@@ -117,8 +120,18 @@ fn smallest_upstream<N: Data + Copy + Into<u64>>(
     edges: &Collection<(N, N)>,
     candidates: &Collection<N>,
 ) -> Collection<(N, N)> {
-    let priority = |&(_, label): &(N, N)| HEAD_START * (u64::BITS - label.into().leading_zeros());
+    let has_waves = Registry::of(&candidates.scope()).revision("waves of labels");
+    let priority = move |&(_, label): &(N, N)| {
+        let length = u64::BITS - label.into().leading_zeros();
+        HEAD_START * if has_waves() { WAVES * length + wave_of(label.into()) } else { length }
+    };
     spread("labels", edges, &candidates.map(|it| (it, it)), priority, |&label, &to| (to, label))
+}
+
+/// Each wave is eight times the size of the one before. If the nodes of a path with rising labels set out
+/// together, each would hold every earlier one's label in turn. Saved states depend on this function.
+fn wave_of(label: u64) -> u32 {
+    (WAVES - 1).saturating_sub(digest_of_change(&label, 1).leading_zeros() / 3)
 }
 
 /// Each node's least label, where labels begin at `starts` and `follow` each edge to its far end.

@@ -3,15 +3,19 @@
 //! Keyed states are numbered in the order in which they are made. A build with other operators would
 //! find a state missing or meant for another operator, and give wrong answers. So the list of states
 //! is saved too, and the job fails if it is restored with another list.
+//!
+//! The list ends with the *revisions* under which the cluster began. A revision changes what states hold, but
+//! no result, so a cluster that began without one goes on without it.
 
 use std::any::Any;
-use std::cell::{OnceCell, RefCell};
+use std::cell::{LazyCell, OnceCell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use tidewater_dataflow::{
-    BuildError, Dataflow, Reads, Retention, Scope, Stream, TestCluster, Watch,
+    BuildError, Dataflow, Reads, Retention, Scope, State, Stream, TestCluster, Watch,
 };
 
 use crate::fingerprints::Fingerprints;
@@ -39,6 +43,8 @@ pub fn fingerprints(scope: &Scope) -> Fingerprints {
 pub(crate) struct Registry {
     pub fingerprints: Fingerprints,
     names: Arc<Mutex<Vec<String>>>,
+    revisions: Arc<Mutex<BTreeSet<String>>>,
+    saved: State<(), Vec<String>>,
     retention: OnceCell<Retention>,
     inherited: RefCell<Vec<Inherited>>,
 }
@@ -58,14 +64,16 @@ impl Registry {
         scope.shared(|| {
             // A trace does not say which epoch a change came in, so it must hold none from the future.
             scope.run_epochs_singly();
-            let names = Arc::default();
-            check_saved_names(scope, Arc::clone(&names));
-            Self {
+            let registry = Self {
                 fingerprints: Fingerprints::default(),
-                names,
+                names: Arc::default(),
+                revisions: Arc::default(),
+                saved: scope.local("collections"),
                 retention: OnceCell::new(),
                 inherited: RefCell::default(),
-            }
+            };
+            check_saved_names(scope, &registry);
+            registry
         })
     }
 
@@ -74,6 +82,16 @@ impl Registry {
         let mut names = self.names.lock().expect("nothing panics with this lock");
         let name = format!("{kind} {}", names.len() + 1);
         names.push_mut(name).clone()
+    }
+
+    /// Tells whether this cluster has the named revision. Ask only once rows flow, which is after any restore.
+    pub fn revision(&self, name: &'static str) -> impl Fn() -> bool + Send + use<> {
+        self.revisions.lock().expect("nothing panics with this lock").insert(name.into());
+        let saved = self.saved.clone();
+        let has_it = LazyCell::new(move || {
+            saved.lock().get(&()).is_none_or(|list| list.iter().any(|it| it == name))
+        });
+        move || *has_it
     }
 
     pub fn bequeath<T: 'static>(&self, end: End, name: &str, changes: &Stream<T>) {
@@ -108,18 +126,20 @@ impl Registry {
     }
 }
 
-fn check_saved_names(scope: &Scope, names: Arc<Mutex<Vec<String>>>) {
-    let (saved, closes) = (scope.local::<(), Vec<String>>("collections"), scope.epochs());
+fn check_saved_names(scope: &Scope, registry: &Registry) {
+    let (names, revisions) = (Arc::clone(&registry.names), Arc::clone(&registry.revisions));
+    let (saved, closes) = (registry.saved.clone(), scope.epochs());
     let mut operator = closes.scope().operator("collections");
     let mut closes = operator.input(&closes, Watch::Nothing);
     operator.build(move |_| {
         for _close in &mut closes {
             let names = names.lock().expect("nothing panics with this lock").clone();
+            let revisions = revisions.lock().expect("nothing panics with this lock").clone();
             let mut saved = saved.lock();
             match saved.get(&()) {
-                None => drop(saved.insert((), names)),
+                None => drop(saved.insert((), names.into_iter().chain(revisions).collect())),
                 Some(saved) => assert!(
-                    *saved == names,
+                    saved.iter().filter(|&it| !revisions.contains(it)).eq(&names),
                     "the checkpoint holds the collections {saved:?}, but this job has {names:?}: \
                      go back to the job that wrote it, and load the input into a new cluster for \
                      this one",

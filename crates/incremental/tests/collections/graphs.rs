@@ -1,5 +1,10 @@
 //! The graph library against plain algorithms, and keys with many values.
 
+use std::cmp;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_dataflow::{Epoch, Limit, Scope, TestCluster, ZSet};
 use tidewater_incremental::Collection;
 use tidewater_incremental::graph::{self, Payment};
@@ -176,4 +181,40 @@ fn a_node_that_is_reached_at_hundreds_of_iterations_is_saved_and_restored() {
     run.feed("0", &Vec::from_iter((0..200u8).map(|it| ((it, SHOP), -1i64))));
     run.finish_epoch();
     assert_eq!(run.changes::<u8>(Epoch(1)), [(SHOP, -1)]);
+}
+
+#[test]
+fn the_nodes_of_a_rising_chain_do_not_hold_every_earlier_label_in_turn() {
+    const LENGTH: u64 = 1000;
+    static COMPARISONS: AtomicU64 = AtomicU64::new(0);
+    /// Counts the work that is done on it.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+    struct Id(u64);
+    impl Ord for Id {
+        fn cmp(&self, other: &Id) -> cmp::Ordering {
+            COMPARISONS.fetch_add(1, Relaxed);
+            self.0.cmp(&other.0)
+        }
+    }
+    impl PartialOrd for Id {
+        fn partial_cmp(&self, other: &Id) -> Option<cmp::Ordering> {
+            Some(self.cmp(other))
+        }
+    }
+    impl From<Id> for u64 {
+        fn from(id: Id) -> u64 {
+            id.0
+        }
+    }
+    let job = |scope: &Scope| {
+        let [edges, _] = inputs::<(Id, Id)>(scope);
+        graph::components(&edges).map(|(_, label)| label.0).changes().output();
+    };
+    let mut run = TestCluster::new(job, 1, 2, 0).unwrap();
+    let chain = (1_100_000..1_100_000 + LENGTH).map(|it| ((Id(it), Id(it + 1)), 1i64));
+    run.feed("0", &Vec::from_iter(chain));
+    run.finish_epoch();
+    assert_eq!(run.changes::<u64>(Epoch(0)), [(1_100_000, LENGTH as i64 + 1)]);
+    let comparisons = COMPARISONS.load(Relaxed);
+    assert!(comparisons < 3000 * LENGTH, "{comparisons}");
 }
