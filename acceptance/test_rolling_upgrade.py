@@ -10,6 +10,7 @@ import os
 import shutil
 import subprocess
 import threading
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
 
@@ -130,3 +131,29 @@ def test_a_rolling_upgrade_to_another_format_loses_nothing_and_delays_no_epoch_p
         shutil.rmtree(cluster.folder / "data-0")
     start(cluster, 0, NEW)
     await_readiness(cluster)
+
+
+def refusal_of_a_rollout(cluster: Cluster) -> str:
+    ended = subprocess.run(
+        [*OLD, "upgrade", "--rolling", "--keep-open", cluster.folder], capture_output=True, text=True
+    )
+    assert ended.returncode == 1 and cluster.client().status()["rollout"] is None
+    return ended.stderr
+
+
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_a_rollout_is_refused_if_its_trial_needs_every_node(start_cluster: Callable[..., Cluster], nodes: int) -> None:
+    assert "leave out --rolling" in refusal_of_a_rollout(start_cluster(nodes=nodes))
+
+
+def test_a_rollout_is_refused_unless_half_of_a_majority_can_hold_the_state(
+    start_cluster: Callable[..., Cluster], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("TIDEWATER_MEMORY", "400MiB")
+    cluster = start_cluster()
+    client, accounts = cluster.client(), itertools.count()
+    while (memory := client.status()["memory"])["needed_bytes"] < 0.65 * memory["limit_bytes"]:
+        epoch = client.send([(next(accounts), next(accounts), 1) for _ in range(10_000)])
+        client.close(epoch)
+        client.wait_for(epoch)
+    assert "raise their --memory" in refusal_of_a_rollout(cluster)

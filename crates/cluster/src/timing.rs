@@ -258,6 +258,9 @@ pub(crate) const ARRIVAL_BELIEVED: Duration = seconds(2);
 pub(crate) const WAIT_FOR_TRIAL_EPOCHS: Duration = seconds(25);
 /// How long readers have, after a rollout's new build takes over, to finish the old one's last epochs.
 pub(crate) const READERS_MOVE_ON: Duration = seconds(5);
+/// For so many failure timeouts, the build that has taken over may have no generation. That outlasts a
+/// restart, and leaves the other build time to restore within the promised 30 s.
+pub(crate) const TIMEOUTS_UNTIL_RETREAT: u32 = 4;
 /// How long a node of the wrong build goes on voting. The others may be of its build too, and can
 /// only find that out while a majority is up.
 pub(crate) const WRONG_BUILD_STOPS_AFTER: Duration = seconds(5);

@@ -64,7 +64,7 @@ pub use samples::digests_of_sample;
 pub use security::{NodeKey, certify, forming_ticket, random_bytes, secure};
 pub use server::{Options, Server, Stopper};
 pub use tidewater_cluster::ledger::{Build, BuildObjection};
-pub use tidewater_cluster::usual_workers;
+pub use tidewater_cluster::{fewest_nodes, usual_workers};
 pub use tidewater_ledger::{LostCheckpoint, MissingBatch, SALVAGE_BOOKMARK, SalvageReport};
 pub use tidewater_ledger::{OLDEST_FORMAT, latest_format};
 pub use tidewater_pool::chore::ask_of_every_thread;

@@ -446,7 +446,7 @@ fn a_member_that_joins_after_its_bases_digest_has_aged_out_does_not_halt_the_job
 }
 
 #[test]
-fn a_rollout_back_to_a_build_that_the_format_has_passed_can_be_given_up() {
+fn a_rollout_back_to_a_build_that_the_format_has_passed_is_called_off() {
     let arguments = Arguments { rollouts: true, edition: Some(12), ..Arguments::default() };
     assert_eq!(run(arguments.scenario(1_202_668, None)).violation, None);
 }

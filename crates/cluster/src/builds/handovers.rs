@@ -3,6 +3,7 @@
 use tidewater_ledger::{BuildStep, NewBuild, Ticket};
 
 use super::read_back::ReadBack;
+use super::retreat::Retreat;
 use super::status::WrongBuildTimer;
 use super::takeover::Takeover;
 use super::upgrade_hold::UpgradeHold;
@@ -12,6 +13,7 @@ use crate::context::Context;
 pub(crate) struct Handovers {
     wrong_build: WrongBuildTimer,
     hold: UpgradeHold,
+    retreat: Retreat,
     pub takeover: Takeover,
     pub read_back: ReadBack,
 }
@@ -46,6 +48,7 @@ impl Handovers {
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.wrong_build.tick(cx);
+        self.retreat.tick(cx);
         for (client, step) in self.hold.tick(cx) {
             self.read_back.request(cx, client, step);
         }

@@ -4,6 +4,7 @@
 
 mod handovers;
 mod read_back;
+mod retreat;
 mod rollout;
 mod status;
 mod takeover;
@@ -14,4 +15,4 @@ pub(crate) use self::handovers::Handovers;
 pub use self::rollout::RolloutStatus;
 pub(crate) use self::rollout::{Arrival, mixed_builds};
 pub use self::status::BuildStatus;
-pub(crate) use self::trial::Trial;
+pub(crate) use self::trial::{Trial, is_seal_put_off};

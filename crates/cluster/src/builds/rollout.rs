@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_ledger::{Build, BuildStep, NodeId};
+use tidewater_ledger::{Availability, Build, BuildStep, NodeId};
 
 use crate::context::{Context, Waiter};
 use crate::placement::Mixed;
@@ -40,7 +40,8 @@ impl Arrival {
         }
         let is_awaited =
             builds.rollout.iter().any(|it| it.to == ours && !it.arrived.contains(&node));
-        if is_awaited && cx.now >= self.next_at {
+        // A request that was refused would be repeated only after this node had said that it is ready.
+        if is_awaited && cx.now >= self.next_at && cx.ledger.availability() == Availability::Ready {
             self.next_at = cx.now + REPEAT_EVERY;
             let step = BuildStep::Arrived(node, ours);
             cx.request(Waiter::Nobody, |ledger, now| ledger.take_build_step(step, now));
@@ -48,8 +49,10 @@ impl Arrival {
     }
 
     /// Whether this node's workers are on trial, or were so lately that readers may need the old build.
+    /// So is every node while the log is kept in a format that has no closing times.
     pub fn is_on_trial(&self, cx: &Context) -> bool {
-        cx.now < self.on_trial_until
+        let is_held = cx.state().format() < 16 && cx.state().builds().halting_failure().is_none();
+        is_held || cx.now < self.on_trial_until
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_ledger::{BuildStep, GenerationRecord};
+use tidewater_ledger::{BuildStep, Cut, GenerationRecord};
 use tidewater_progress::Epoch;
 
 use crate::context::Context;
@@ -11,6 +11,16 @@ use crate::timing::{REPEAT_EVERY, WAIT_FOR_CLOSE};
 
 /// How many epochs a new build is tried on, unless announcements pause first.
 pub(super) const TRIAL_EPOCHS: u64 = 20;
+
+/// Whether to seal the checkpoint at `cut` would leave a rollout's trial no epoch to match. Either build may
+/// need one at any moment, when the other has just lost the nodes to compute it.
+pub(crate) fn is_seal_put_off(cx: &Context, cut: Cut) -> bool {
+    let (state, builds) = (cx.state(), cx.state().builds());
+    builds.rollout.is_some()
+        && state.announcements().unrecorded() <= cut.epoch.next()
+        && builds.fence.is_none()
+        && state.unreadable_blobs() == 0
+}
 
 #[derive(Default)]
 pub(crate) struct Trial {

@@ -14,6 +14,7 @@ use tidewater_progress::WorkerId;
 use super::budget::{Budget, LEAST_BYTES};
 use super::cost::{self, SavePlan};
 use crate::announce::Announcer;
+use crate::builds::is_seal_put_off;
 use crate::context::{Context, Waiter};
 use crate::driver::{EngineHandle, Work};
 use crate::protocol::summary;
@@ -336,6 +337,9 @@ impl Saver {
     /// The root's last duty, without which the checkpoint cannot be sealed. The ledger's record must
     /// have confirmed the cut's epoch.
     pub fn summarize(&mut self, cx: &mut Context) {
+        if is_seal_put_off(cx, self.cut) && self.priority(cx.now) != Priority::Urgent {
+            return;
+        }
         if self.summary.is_none() && self.unsaved.is_empty() && cx.now >= self.not_before {
             let (cut, workers) = (self.cut, cx.config.workers);
             let summary = summary(cx.memory.of_one_worker());

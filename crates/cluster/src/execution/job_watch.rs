@@ -85,8 +85,11 @@ impl JobWatch {
                     return Some(BuildStep::NewHistory(handle.generation, digest));
                 }
                 (None, None) => {
-                    let has_passed =
-                        builds.is_on_trial() && builds.is_fenced(recorder?.unconfirmed());
+                    let has_passed = match builds.is_on_trial() {
+                        true => builds.is_fenced(recorder?.unconfirmed()),
+                        // Format 15 is kept until a generation has loaded the checkpoint.
+                        false => recorder.is_some() && cx.state().format() < 16,
+                    };
                     return has_passed.then_some(BuildStep::TookOver(handle.generation));
                 }
             };

@@ -7,6 +7,7 @@ use tidewater_progress::{Epoch, WorkerId};
 
 use super::seating::Seating;
 use super::situation::Situation;
+use crate::builds::is_seal_put_off;
 use crate::checkpoint::cost;
 use crate::placement::{Change, Survey};
 use crate::timing::{
@@ -112,7 +113,9 @@ impl PendingChange {
             return !survey.awaits_a_node() || waited >= cx.config.failure_timeout;
         }
         let is_saving = state.pending_checkpoint().is_some_and(|checkpoint| {
-            checkpoint.cut().epoch < state.open_epoch() && waited < 2 * WAIT_FOR_CHECKPOINT
+            let cut = checkpoint.cut();
+            let last_needed = if is_seal_put_off(cx, cut) { cut.epoch.next() } else { cut.epoch };
+            last_needed < state.open_epoch() && waited < 2 * WAIT_FOR_CHECKPOINT
         });
         // An operator waits for a removal, and the close that its checkpoint needs may never come.
         let is_forced = state.membership().stage() == Stage::Leaving

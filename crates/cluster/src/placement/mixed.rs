@@ -63,8 +63,10 @@ impl Mixed {
             self.fill(&mut layout, fit, false, self.fewest_that_fit);
         }
         if self.wants_trial && !is_tried {
-            let is_needed = layout.iter().all(BTreeSet::is_empty);
-            self.fill(&mut layout, if is_needed { fit } else { &steady }, true, self.fewest);
+            match layout.iter().all(BTreeSet::is_empty) {
+                true => self.fill(&mut layout, fit, true, self.fewest_that_fit),
+                false => self.fill(&mut layout, &steady, true, self.fewest),
+            };
         }
         while self.fill(&mut layout, &steady, false, self.fewest).is_some() {}
         layout
@@ -94,5 +96,32 @@ impl Mixed {
         layout[place] =
             free.iter().take(trusted.min(self.share).max(self.fewest)).map(|it| it.node).collect();
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn some_build_gets_workers_on_any_majority_if_half_of_it_can_hold_the_state() {
+        for majority in 2..8u32 {
+            let fit = |node| Fit { node, replica: None, is_trusted: true, may_stand_by: true };
+            let fit = Vec::from_iter((0..majority).map(NodeId).map(fit));
+            for upgraded in 0..=majority {
+                let mixed = Mixed {
+                    aside: (0..upgraded).map(NodeId).collect(),
+                    shadows: BTreeSet::new(),
+                    wants_trial: true,
+                    replicas: 1,
+                    share: 2 * fit.len() - 1,
+                    fewest: fit.len(),
+                    fewest_that_fit: fit.len().div_ceil(2),
+                };
+                let layout = mixed.layout(vec![BTreeSet::new(); 2], &fit);
+                let is_placed = layout.iter().any(|it| it.len() >= mixed.fewest_that_fit);
+                assert!(is_placed, "{upgraded} of {majority}");
+            }
+        }
     }
 }

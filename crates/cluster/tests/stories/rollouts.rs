@@ -94,6 +94,28 @@ impl Roll {
         look_up(&mut self.world, 0, announced_epoch.unwrap());
     }
 
+    /// Ends with the epoch of a checkpoint, and gives that time to be saved.
+    fn pass_a_checkpoint(&mut self) {
+        let is_next = |it: &Roll| {
+            let state = it.world.node(it.server()).ledger().state();
+            state.pending_checkpoint().is_some_and(|it| it.cut().epoch == state.open_epoch())
+        };
+        while !is_next(self) {
+            self.epoch();
+        }
+        self.epoch();
+        self.world.run_for(seconds(2));
+    }
+
+    /// Requires that build to announce an epoch within 30 s, with no help.
+    fn expect_recovery_by(&mut self, (build, ..): Release) {
+        let deadline = self.world.now + seconds(30);
+        self.world.run_for(seconds(20));
+        assert_eq!(self.status().builds.build, build);
+        self.epoch();
+        assert!(self.world.now < deadline);
+    }
+
     fn expect_no_delay(&self) {
         assert!(self.slowest_epoch < seconds(1), "an epoch took {:?}", self.slowest_epoch);
     }
@@ -181,4 +203,45 @@ fn a_node_that_is_away_holds_the_format_back_and_an_old_build_that_comes_later_s
         roll.start(4, NEW);
         roll.world.run_until(|world| world.node(4).ready(world.now).is_ok());
     }
+}
+
+#[test]
+fn the_old_build_announces_again_if_the_nodes_that_took_over_are_lost() {
+    for (nodes, lost) in [(3, 1), (5, 2)] {
+        let mut roll = Roll::begin(nodes, 2, NEW);
+        let first = roll.nodes_to_restart()[..lost].to_vec();
+        roll.restart(&first, NEW);
+        assert_eq!(roll.status().builds.build, NEW.0);
+        roll.pass_a_checkpoint();
+        first.iter().for_each(|&node| roll.world.kill(node));
+        roll.expect_recovery_by(OLD);
+
+        first.iter().for_each(|&node| roll.start(node, NEW));
+        roll.ask_for(NEW);
+        roll.world.run_for(seconds(10));
+        roll.restart(&roll.nodes_to_restart(), NEW);
+        roll.expect_only(NEW);
+    }
+}
+
+#[test]
+fn the_new_build_has_an_epoch_to_match_if_the_last_old_node_dies_just_after_a_checkpoint() {
+    let mut roll = Roll::begin(3, 1, NEW);
+    roll.restart(&[0], NEW);
+    roll.world.stop(1);
+    roll.pass_a_checkpoint();
+    roll.world.kill(2);
+    roll.start(1, NEW);
+    roll.expect_recovery_by(NEW);
+}
+
+#[test]
+#[cfg(feature = "planted-bugs")]
+fn a_late_request_to_go_back_is_called_off_once_the_format_has_risen() {
+    let mut roll = Roll::begin(3, 1, NEW);
+    roll.restart(&roll.nodes_to_restart(), NEW);
+    roll.expect_only(NEW);
+    roll.ask_for(OLD);
+    roll.world.run_for(seconds(3));
+    roll.expect_only(NEW);
 }

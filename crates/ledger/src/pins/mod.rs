@@ -137,9 +137,14 @@ fn a_leader_raises_the_format_only_once_its_build_has_passed_its_trial() {
         let config = Config { build: crate::Build(12), ..Config::new(crate::NodeId(0), 3) };
         let logged = fit_for_log(&state, vec![Command::Tick, raise.clone()], &config);
         match case {
-            (true, false) => assert_eq!(logged, [raise.clone(), Command::Tick, raise.clone()]),
+            (true, false) if state.checkpoint().is_none() => {
+                assert_eq!(logged, [raise.clone(), Command::Tick, raise.clone()])
+            }
             _ => assert_eq!(logged, [Command::Tick]),
         }
+        // It would get no time, even in the entry that raises the format.
+        let close = Command::CloseOpenEpoch;
+        assert!(!fit_for_log(&state, vec![close.clone()], &config).contains(&close));
         cases.insert(case);
     }
     assert_eq!(cases.len(), 4);

@@ -104,6 +104,12 @@ impl Builds {
         self.rollout.as_ref().map(|it| it.to).filter(|&to| to != self.current)
     }
 
+    /// The build that a rollout has taken over from, while nodes still run it. One that was called off is none.
+    pub fn succeeded(&self) -> Option<Build> {
+        let rollout = self.rollout.as_ref()?;
+        (rollout.to == self.current && rollout.from_since < self.job_since).then_some(rollout.from)
+    }
+
     /// Whether `generation` runs the build of a rollout that is not the current one.
     pub fn is_shadow(&self, generation: Generation) -> bool {
         self.rollout.iter().any(|it| it.shadows.contains(&generation))

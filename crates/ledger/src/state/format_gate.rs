@@ -8,7 +8,8 @@ use crate::config::{Config, planted};
 /// What a leader that has this `config` may log in place of these `commands`.
 ///
 /// It raises the format as soon as the cluster is that build's for good. Until then, it leaves out what
-/// the earlier build could not read, and the senders repeat that.
+/// the earlier build could not read, and the senders repeat that. So they do with a close, which would get
+/// no time in format 15.
 pub(crate) fn fit_for_log(
     state: &State,
     mut commands: Vec<Command>,
@@ -16,12 +17,34 @@ pub(crate) fn fit_for_log(
 ) -> Vec<Command> {
     let is_alone = state.builds.rollout.is_none() || planted!(config, EarlyFormat);
     let is_ours = state.builds.current == config.build && !state.builds.is_on_trial() && is_alone;
-    if state.format < config.format && is_ours {
+    if state.format < 16 && state.format < config.format {
+        commands.retain(|command| !is_close(command));
+    }
+    if state.format < config.format && is_ours && !may_yet_go_back(state, &commands) {
         commands.insert(0, Command::UseFormat(config.format));
     } else {
         commands.retain(|command| command.format() <= state.format || ends_trial(state, command));
     }
     commands
+}
+
+fn is_close(command: &Command) -> bool {
+    matches!(
+        command,
+        Command::CloseOpenEpoch
+            | Command::Request { action: Action::Close { .. } | Action::CloseAt { .. }, .. }
+    )
+}
+
+/// Whether a build of format 15 has handed over a checkpoint that no generation is known to have loaded.
+fn may_yet_go_back(state: &State, commands: &[Command]) -> bool {
+    let has_loaded = |command: &Command| {
+        use BuildStep::{Contradicted, NewHistory, TookOver};
+        matches!(command, Command::Request {
+            action: Action::Build(TookOver(by) | NewHistory(by, _) | Contradicted(by, _)), ..
+        } if state.generations.is_running(*by))
+    };
+    state.format < 16 && state.checkpoint().is_some() && !commands.iter().any(has_loaded)
 }
 
 /// Whether it says that the build on trial has passed, after which there is no going back.

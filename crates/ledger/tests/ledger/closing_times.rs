@@ -31,6 +31,19 @@ fn insist_on_close(world: &mut World, node: usize, seed: u64) {
 }
 
 #[test]
+fn the_first_close_of_a_new_cluster_has_a_time() {
+    for seed in 0..24 {
+        let nodes = [1, 3][seed as usize % 2];
+        let mut world = World::switched_off(nodes, seed);
+        world.config.epoch_every = None;
+        world.machines.iter_mut().for_each(|machine| machine.clock_ahead = Some(ORIGIN));
+        (0..nodes).for_each(|node| world.start(node));
+        world.form();
+        insist_on_close(&mut world, 0, seed);
+    }
+}
+
+#[test]
 fn a_close_after_an_outage_has_a_time_from_after_it() {
     for seed in 0..24 {
         let mut world = with_clocks(3, seed, None);

@@ -152,7 +152,9 @@ pub(super) async fn change(
             .map_err(|error| Problem::bad_request(format!("this is not a handover: {error}")))?;
     let status = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?.status;
     let format = Builds::from(&status).disk_format;
-    if job.is_some_and(|it| it != api.job.name) || disk_format.is_some_and(|it| it != format) {
+    if job.is_some_and(|it| it != api.job.name)
+        || disk_format.is_some_and(|it| it != format && it != status.format)
+    {
         return Err(Problem::conflict(format!(
             "only a build of the job `{}` with disk format {format} can open this cluster's \
              folders; any other needs a new cluster",

@@ -122,11 +122,14 @@ impl Refusals {
     }
 }
 
-/// Whether the ledger is held to a format that has neither tokens nor actions, by an upgrade's trial.
+/// Whether the ledger is held to a format that has neither tokens nor actions, so that the
+/// earlier release can still come back.
 pub(crate) async fn lacks_access(gateway: &Gateway) -> bool {
     let is_held = gateway.events.read(|node| {
         let state = node.ledger().state();
-        state.format() == OLDEST_FORMAT && state.builds().is_on_trial()
+        let has_gone_back =
+            matches!(node.serving(), Err(tidewater_cluster::NotServing::WrongBuild(_)));
+        state.format() == OLDEST_FORMAT && (state.builds().fence.is_some() || has_gone_back)
     });
     is_held.await == Some(true)
 }

@@ -167,6 +167,10 @@ impl Handover {
                 "this cluster's epochs are manual, and the new build answers no look-up until one is \
                  closed after it has taken over; add --keep-open, and have a producer close one"
             );
+            // One that is under way must be able to turn round.
+            if running.rollout.is_none() && running.build != ours {
+                crate::rollout_room::check(&config).await?;
+            }
             request["rolling"] = true.into();
             let Builds { rollout, .. } = ask(&client, "/v1/build", &request, drop).await?;
             let words = rollout

@@ -45,24 +45,15 @@ impl Rollouts {
         &self.all[build.0 as usize]
     }
 
-    /// Whether the build on trial refuses to start, because the format has risen past it.
-    fn is_outdated(&self) -> bool {
-        self.builds
-            .candidate()
-            .is_some_and(|it| self.format > FORMAT && !self.get(it).has_next_format)
-    }
-
-    /// To start machines with an outdated build is a fault, and so ends when the others do.
-    fn wanted(&self, world: &World) -> Build {
-        let is_tried = world.is_in_fault_phase || !self.is_outdated();
-        self.builds.candidate().filter(|_| is_tried).unwrap_or(self.builds.current)
+    fn wanted(&self) -> Build {
+        self.builds.candidate().unwrap_or(self.builds.current)
     }
 
     /// The build that a machine starts with, and its code.
     pub fn choose(&mut self, world: &World, node: NodeId) -> (Build, Option<Release>) {
         let build = match world.is_in_fault_phase && self.random.one_in(6) {
             true => Build(self.random.u64(..self.all.len() as u64)),
-            false => self.wanted(world),
+            false => self.wanted(),
         };
         if !world.is_running(node) {
             self.running[node.index()] = build;
@@ -73,9 +64,8 @@ impl Rollouts {
 
     /// Restarts a machine that has the wrong build, and returns the operator's next request, if any.
     pub fn next_request(&mut self, world: &mut World, unannounced: Epoch) -> Option<Request> {
-        let is_left = |&it: &NodeId| {
-            world.awake(it).is_some() && self.running[it.index()] != self.wanted(world)
-        };
+        let is_left =
+            |&it: &NodeId| world.awake(it).is_some() && self.running[it.index()] != self.wanted();
         let left = Vec::from_iter(world.scenario.nodes().filter(is_left));
         if !left.is_empty() && (!world.is_in_fault_phase || self.random.one_in(3)) {
             world.crash(self.random.pick(&left), world.now() + self.random.up_to(seconds(1)));
@@ -83,7 +73,7 @@ impl Rollouts {
         match &self.builds.rollout {
             _ if !world.is_in_fault_phase => {
                 let is_stuck = self.builds.candidate().is_some() && self.has_nothing_to_match;
-                ((is_stuck || self.is_outdated()) && left.is_empty()).then_some(Request::Resume)
+                (is_stuck && left.is_empty()).then_some(Request::Resume)
             }
             None => self
                 .random
@@ -152,6 +142,6 @@ impl Rollouts {
     pub fn is_settled(&self, world: &World, healed: &[NodeId]) -> bool {
         let mut members = healed.iter().filter(|it| world.members.voters().contains(it));
         self.builds.candidate().is_none()
-            && members.all(|it| self.running[it.index()] == self.wanted(world))
+            && members.all(|it| self.running[it.index()] == self.wanted())
     }
 }
