@@ -18,7 +18,7 @@ use crate::error::{Error, parse};
 use crate::export::{Exported, Format, export, path_of};
 use crate::failover::fetch;
 use crate::follower::Follower;
-use crate::history::{History, Position};
+use crate::history::{History, Position, subscribe_after};
 use crate::nodes::{Nodes, Options};
 use crate::producer::Producer;
 use crate::rings::{Alerts, Rings};
@@ -154,8 +154,20 @@ impl Client {
 
     /// Fails as closing the open epoch would, `at` that time or with none. It closes nothing.
     pub async fn check_close_at(&self, at: Option<&str>) -> Result<(), Error> {
+        self.would_override_vote(at).await.map(drop)
+    }
+
+    /// Whether that close would override a vote that waits for other votes, or for batches. It fails
+    /// as [`check_close_at`](Self::check_close_at) does.
+    pub async fn would_override_vote(&self, at: Option<&str>) -> Result<bool, Error> {
+        #[derive(Deserialize)]
+        struct Closable {
+            /// Release b7f5093d does not say.
+            #[serde(default)]
+            has_waiting_vote: bool,
+        }
         let path = self.with_query("/v1/closing", at.map(|at| ("at", at)).as_slice());
-        self.get(&path).await.map(drop)
+        self.get_json(&path).await.map(|it: Closable| it.has_waiting_vote)
     }
 
     /// The bookmark with this `name`. If there is none, its version is 0 and its value is empty.
@@ -211,6 +223,15 @@ impl Client {
     /// remembers. If that one is too old to compare, the error's code is `gone`.
     pub async fn check_history(&self) -> Result<(), Error> {
         self.history.check(&self.nodes).await
+    }
+
+    /// Whether the cluster's history holds `position`, which may have been heard with another token. If
+    /// it is too old to compare, the error's code is `gone`.
+    pub async fn has_in_history(&self, position: &Position) -> Result<bool, Error> {
+        match subscribe_after(&self.nodes, position).await {
+            Err(Error::HistoryChanged { .. }) => Ok(false),
+            compared => compared.map(|_| true),
+        }
     }
 
     /// The cluster's state.

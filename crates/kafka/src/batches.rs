@@ -12,9 +12,12 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use siphasher::sip::SipHasher13;
 use tidewater::rows::Input;
 use tidewater_client::{Batch, Client, Error, Producer, SendError};
+use tokio::time::{Instant, sleep};
 
+use crate::epochs::insist;
 use crate::input;
-use crate::round::Round;
+use crate::round::{Applied, Round};
+use crate::timings::{COMPLAIN_EVERY, POLL_EVERY};
 
 const QUESTIONS_AT_ONCE: usize = 32;
 /// The longest name that fits in a producer's 128 bytes, after `kafka-`.
@@ -81,12 +84,26 @@ impl Batches<'_> {
 
     /// No batch that is applied by now is in a later epoch than this.
     pub async fn open_epoch(&self) -> Result<u64> {
-        loop {
-            match self.client.status().await {
-                Err(error @ Error::Unavailable { .. }) => eprintln!("still trying: {error}"),
-                status => return Ok(status?.open_epoch),
+        Ok(insist(async || self.client.status().await).await?.open_epoch)
+    }
+
+    /// Waits until a batch that was `applied` is in a closed epoch, and returns that or a later one.
+    pub async fn wait_for_close(&self, applied: Applied) -> Result<u64> {
+        let epoch = match applied {
+            Applied::In(epoch) | Applied::By(epoch) => epoch,
+            Applied::Unknown => self.open_epoch().await?,
+        };
+        let mut complained = Instant::now();
+        while self.open_epoch().await? <= epoch {
+            if complained.elapsed() >= COMPLAIN_EVERY {
+                eprintln!(
+                    "waiting for epoch {epoch} to close, since the next rows must follow those in it"
+                );
+                complained = Instant::now();
             }
+            sleep(POLL_EVERY).await;
         }
+        Ok(epoch)
     }
 
     fn producer(&self, round: &Round, sequence: u64) -> Producer {
