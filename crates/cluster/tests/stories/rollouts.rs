@@ -245,3 +245,17 @@ fn a_late_request_to_go_back_is_called_off_once_the_format_has_risen() {
     roll.world.run_for(seconds(3));
     roll.expect_only(NEW);
 }
+
+#[test]
+#[should_panic(expected = "has no digest to match")]
+fn known_bug_a_rollout_that_begins_with_every_epoch_saved_stalls_if_the_old_build_is_lost_at_once()
+{
+    let mut roll = Roll::begin(3, 1, OLD);
+    roll.pass_a_checkpoint();
+    roll.ask_for(NEW);
+    (0..3).for_each(|node| roll.world.kill(node));
+    (0..2).for_each(|node| roll.start(node, NEW));
+    roll.world.run_for(seconds(30));
+    let Status { builds, rollout, .. } = roll.status();
+    assert_eq!(builds.build, NEW.0, "{rollout:?}");
+}

@@ -96,7 +96,9 @@ fn a_build_that_fails_its_trial_leaves_the_folders_to_the_released_one() {
 fn a_job_change_that_cannot_load_the_checkpoint_can_go_back_to_the_released_build() {
     let site = Site::new();
     unpack(&site, "./saved");
-    site.run("init c --nodes 3 --workers 6 --port PORT --epoch-every manual --secure");
+    let name = Config::load(&site.path("cluster.toml")).unwrap().name;
+    let hosts = "--hosts 127.0.0.1,127.0.0.1,127.0.0.1 --port PORT";
+    site.run(&format!("init c {hosts} --workers 6 --epoch-every manual --name {name}"));
     let token = site.read("c/admin.token").trim().to_owned();
     let job = without_state().with_build(Build(7));
     let has_halted = || {
