@@ -9,7 +9,8 @@ old program no longer started. With tokens, `resume` during the trial took effec
 format 15 cannot hold, was excused only during a trial, which `resume` had just ended.
 
 **Fix.** Format 15 is kept until a member of a generation has loaded its share of the checkpoint. Meanwhile a handover
-may name that format. The audit entry is excused in format 15 while the job is fenced or the node's build is not the
+may name that format, and collections are no obstacle, since none has been saved.
+The audit entry is excused in format 15 while the job is fenced or the node's build is not the
 cluster's.
 
 **Test.** `a_job_change_that_cannot_load_the_checkpoint_can_go_back_to_the_released_build`, on a cluster with tokens.

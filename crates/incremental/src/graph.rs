@@ -120,7 +120,7 @@ fn smallest_upstream<N: Data + Copy + Into<u64>>(
     edges: &Collection<(N, N)>,
     candidates: &Collection<N>,
 ) -> Collection<(N, N)> {
-    let has_waves = Registry::of(&candidates.scope()).revision("waves of labels");
+    let has_waves = Registry::of(candidates.scope()).revision("waves of labels");
     let priority = move |&(_, label): &(N, N)| {
         let length = u64::BITS - label.into().leading_zeros();
         HEAD_START * if has_waves() { WAVES * length + wave_of(label.into()) } else { length }

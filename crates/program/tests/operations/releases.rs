@@ -7,7 +7,7 @@ use std::process::Command;
 
 use reqwest::Method;
 use serde_json::{Value, json};
-use tidewater::{Build, Job};
+use tidewater::{Build, Collection, Job};
 use tidewater_server::{Config, DISK_FORMAT, Options, Server, pass_off_as_original};
 
 use crate::program::{Site, status, wait_until};
@@ -44,12 +44,6 @@ fn start_with(site: &Site, job: &Job, config: &str, upgrades: bool) -> [Server; 
     })
 }
 
-fn without_state() -> Job {
-    Job::new(tidewater_fraud::job().name(), |scope| {
-        scope.input::<tidewater_rings::Change>("links");
-    })
-}
-
 fn builds(site: &Site, token: &str) -> Value {
     let reply = site.request(0, Method::GET, "/v1/build").bearer_auth(token).send().unwrap();
     serde_json::from_reader(reply).unwrap()
@@ -82,7 +76,10 @@ fn a_build_that_gives_the_released_ones_digests_takes_over_and_raises_the_format
 fn a_build_that_fails_its_trial_leaves_the_folders_to_the_released_one() {
     let site = Site::new();
     let story = unpack(&site, "./handed-over");
-    let mut nodes = Vec::from(start(&site, without_state(), &story));
+    let without_state = Job::new(tidewater_fraud::job().name(), |scope| {
+        scope.input::<tidewater_rings::Change>("links");
+    });
+    let mut nodes = Vec::from(start(&site, without_state, &story));
     wait_until("a node stops", || nodes.iter_mut().any(|node| node.has_stopped()));
     let stopped = nodes.extract_if(.., |node| node.has_stopped()).next().unwrap();
     let why = stopped.wait().unwrap_err().to_string();
@@ -100,7 +97,11 @@ fn a_job_change_that_cannot_load_the_checkpoint_can_go_back_to_the_released_buil
     let hosts = "--hosts 127.0.0.1,127.0.0.1,127.0.0.1 --port PORT";
     site.run(&format!("init c {hosts} --workers 6 --epoch-every manual --name {name}"));
     let token = site.read("c/admin.token").trim().to_owned();
-    let job = without_state().with_build(Build(7));
+    // Its collections are no obstacle, since it has saved none.
+    let job = Job::new(tidewater_fraud::job().name(), |scope| {
+        Collection::input(scope, "links", |_: tidewater_rings::Change| (0u8, 1i8)).distinct();
+    });
+    let job = job.with_build(Build(7));
     let has_halted = || {
         let builds = builds(&site, &token);
         builds["job_failure"].is_object() && builds["fenced_epoch"].is_u64()

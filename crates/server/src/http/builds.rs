@@ -202,8 +202,8 @@ async fn refuse_stale_collections(api: &Api, new: Build) -> Result<(), Problem> 
     }
     api.gateway.request(Node::refresh).await?;
     let status = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?.status;
-    // To repeat a handover that has ended changes nothing.
-    if status.builds.build == new {
+    // To repeat a handover that has ended changes nothing. In format 15, no collection has been saved.
+    if status.builds.build == new || status.format < 16 {
         return Ok(());
     }
     Err(Problem::conflict(
