@@ -152,7 +152,9 @@ pub(super) async fn change(
             .map_err(|error| Problem::bad_request(format!("this is not a handover: {error}")))?;
     let status = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?.status;
     let format = Builds::from(&status).disk_format;
-    if job.is_some_and(|it| it != api.job.name) || disk_format.is_some_and(|it| it != format) {
+    if job.is_some_and(|it| it != api.job.name)
+        || disk_format.is_some_and(|it| it != format && it != status.format)
+    {
         return Err(Problem::conflict(format!(
             "only a build of the job `{}` with disk format {format} can open this cluster's \
              folders; any other needs a new cluster",
@@ -200,8 +202,8 @@ async fn refuse_stale_collections(api: &Api, new: Build) -> Result<(), Problem> 
     }
     api.gateway.request(Node::refresh).await?;
     let status = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?.status;
-    // To repeat a handover that has ended changes nothing.
-    if status.builds.build == new {
+    // To repeat a handover that has ended changes nothing. In format 15, no collection has been saved.
+    if status.builds.build == new || status.format < 16 {
         return Ok(());
     }
     Err(Problem::conflict(
