@@ -90,6 +90,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [client-sends-token-in-the-clear](client-sends-token-in-the-clear.md) | A token without `--ca` was sent in the clear |
 | [clock-jump-made-the-archive-delete-itself](clock-jump-made-the-archive-delete-itself.md) | A jump of the clock made the archive delete itself |
 | [close-after-an-outage-had-an-old-time](close-after-an-outage-had-an-old-time.md) | A close after an outage got the time from before it |
+| [close-in-format-15-has-no-time](close-in-format-15-has-no-time.md) | An epoch that closes in format 15 has no time |
 | [closing-a-load-refuses-input](closing-a-load-refuses-input.md) | Input was refused for memory from the close of a load until it had been computed |
 | [cluster-of-one-keeps-a-lost-checkpoint](cluster-of-one-keeps-a-lost-checkpoint.md) | A cluster of one never read the input of the checkpoint that it kept |
 | [cluster-put-back-overwrote-its-archive](cluster-put-back-overwrote-its-archive.md) | A cluster that was put back to a snapshot wrote over its archive |
@@ -109,6 +110,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [copies-for-a-resize-are-counted-twice](copies-for-a-resize-are-counted-twice.md) | A resize on tight disks never ends, though all its copies would fit |
 | [copies-for-a-resize-fill-the-disks](copies-for-a-resize-fill-the-disks.md) | The copies for a change of nodes fill the disks, and then nothing can free them |
 | [correction-costs-its-pairs-sum](correction-costs-its-pairs-sum.md) | Unlinking or ignoring a busy pair kills a node at every replay |
+| [crash-after-a-take-over-stalls](crash-after-a-take-over-stalls.md) | One crash after a take-over stalls beside a whole replica |
 | [csv-text-swallows-rows-and-loses-spaces](csv-text-swallows-rows-and-loses-spaces.md) | Text in CSV swallowed later rows, and lost its spaces |
 | [cut-off-feed-passes-for-complete](cut-off-feed-passes-for-complete.md) | A feed that was cut off passed for complete |
 | [cut-off-hides-a-bulk-load](cut-off-hides-a-bulk-load.md) | A bulk load that the early cut-off divides is not compacted before it is solved |
@@ -277,6 +279,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [no-forecast-after-a-batch-was-sent-twice](no-forecast-after-a-batch-was-sent-twice.md) | The leader did not forecast the close of an epoch in which a batch had been sent twice |
 | [no-leader-after-death-while-growing](no-leader-after-death-while-growing.md) | No leader was elected after one death while the cluster grew |
 | [no-warning-of-undecodable-messages](no-warning-of-undecodable-messages.md) | The status gave no warning when two builds could not decode each other |
+| [no-way-back-to-edfac79](no-way-back-to-edfac79.md) | The ways back to edfac79 hang or are refused |
 | [node-aborts-when-refused-a-thread](node-aborts-when-refused-a-thread.md) | A node aborted if the system refused it one more thread |
 | [node-of-old-cluster-makes-false-announcements](node-of-old-cluster-makes-false-announcements.md) | A surviving node of an old cluster made a new one announce the old one's epochs |
 | [node-without-workers-takes-a-row-unpriced](node-without-workers-takes-a-row-unpriced.md) | A spare or a restarted node takes a row that the others refuse |
@@ -361,7 +364,11 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [revoked-token-writes-through-a-paused-leader](revoked-token-writes-through-a-paused-leader.md) | A revoked token closes an epoch through a leader that was paused |
 | [rewritten-job-restored-an-empty-output](rewritten-job-restored-an-empty-output.md) | A backup that a job's rewrite restored had an empty output |
 | [rings-stops-at-its-limit-in-silence](rings-stops-at-its-limit-in-silence.md) | `rings` stopped at its limit with no word that there were more |
+| [rising-chain-takes-quadratic-time](rising-chain-takes-quadratic-time.md) | `cycles` takes minutes for a chain of 2,000 payments |
 | [rival-entries-that-were-both-fetched-leave-no-leader](rival-entries-that-were-both-fetched-leave-no-leader.md) | A true and a false entry that were both fetched left no leader |
+| [rollout-back-to-an-outdated-format](rollout-back-to-an-outdated-format.md) | A rollout back to an outdated build leaves nodes unable to start |
+| [rollout-has-no-epoch-to-match](rollout-has-no-epoch-to-match.md) | A rolling upgrade stalls with no epoch to match |
+| [rollout-has-no-room-for-either-build](rollout-has-no-room-for-either-build.md) | A majority does not recover during a rolling upgrade |
 | [room-that-swings-restarts-the-workers](room-that-swings-restarts-the-workers.md) | Room that swings restarts the workers without end |
 | [rot-in-a-log-is-found-late](rot-in-a-log-is-found-late.md) | Rot in a log could go unseen for over 10 s |
 | [rot-in-one-log-and-a-disk-replacement-end-the-cluster](rot-in-one-log-and-a-disk-replacement-end-the-cluster.md) | Rot in one log, and a disk replaced by the runbook, ended the cluster |
