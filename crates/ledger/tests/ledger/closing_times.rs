@@ -35,7 +35,8 @@ fn the_first_close_of_a_new_cluster_has_a_time() {
     for seed in 0..24 {
         let nodes = [1, 3][seed as usize % 2];
         let mut world = World::switched_off(nodes, seed);
-        world.config.epoch_every = None;
+        // The default build would be the cluster's, and so raise the format, before any node had started.
+        (world.config.epoch_every, world.config.build) = (None, Build(1));
         world.machines.iter_mut().for_each(|machine| machine.clock_ahead = Some(ORIGIN));
         (0..nodes).for_each(|node| world.start(node));
         world.form();
