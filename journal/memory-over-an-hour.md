@@ -13,14 +13,14 @@ had 2 GiB.
 |---|--:|--:|--:|--:|--:|
 | Sightings, with `keep = "30s"` | 4 | 4,800 | 188 | 217 | 0 |
 | | 36 | 42,753 | 192 | 222 | 3 |
-| | 68 | 80,548 | 192 | 220 | 5 |
+| | 85 | 100,941 | 194 | 225 | 5 |
 | Epochs of 10 ms | 8 | 27,532 | 244 | 461 | 5 |
 | | 24 | 84,779 | 488 | 1,012 | 10 |
 | | 32 | 112,510 | 628 | 1,209 | 13 |
 | | 48 | 166,028 | 590 | 1,296 | 18 |
-| | 64 | 222,213 | 614 | 1,305 | 21 |
+| | 85 | 289,983 | 600 | 1,310 | 32 |
 
-A refused batch was sent again every 0.1 s, so the refusals came to about 2 s in all. Their reasons were not kept.
+A refused batch was sent again every 0.1 s, so the refusals came to about 3 s in all. Their reasons were not kept.
 
 Neither lead repeated. We did not run the earlier build under these loads, so this does not show what cured them. In the
 second run, history and buffers alone took the forecast to 85% of its limit, so the earlier refusals were probably

@@ -35,7 +35,7 @@ and two logged ends, all of which are stored. A release costs most, since every 
 | Ask all workers what a row would cost | Not built. It is exact, and works on a node without workers, but a batch would wait for a look-up. |
 | **Price rows by a survey of the node's own workers** | It needs no message and no new format. A hub's keys are hashed, so any block that has a part of it can estimate its degree. |
 
-A reserve is a peak, so it may take the forecast to 85% of the budget. At 90%, the script that fills small nodes had too
+A reserve is a peak, so it may take the forecast to 80% of the budget. At 90%, the script that fills small nodes had too
 little slack. Sightings reserve for the busiest week of their `until`s. To reserve for all of them would more than halve
 the capacity for small rings, against an outage that long.
 

@@ -16,3 +16,6 @@ counts as cut only if the worker owns enough accounts with cut links. The survey
 it can be 64 epochs old.
 
 **Test.** `a_link_reserves_for_an_account_that_it_may_take_over_the_limit`.
+
+The same showed with 9,000 devices of 90 links and a limit of 100. So nothing counts as released on a worker that knows
+of no cut link, and small accounts that may cross a limit are taken to be spread over the workers.

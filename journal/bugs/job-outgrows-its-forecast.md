@@ -13,7 +13,7 @@ read.
 pace would have 95% of the budget after two more. As for a panic, the job is tried once more, and then halts before that
 epoch.
 
-A job that reserves its memory, as the rings job does, is left alone. Its reserves may use 85% of the budget by design,
+A job that reserves its memory, as the rings job does, is left alone. Its reserves may use 80% of the budget by design,
 and a halt that was not needed would wait for an operator.
 
 **Cost.** Where nothing enforces the budget, a job that used to pass it and finish now halts.

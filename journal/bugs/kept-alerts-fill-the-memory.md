@@ -9,7 +9,7 @@ grown from 287 to 881 MiB, and refused every batch until those alerts were an ho
 
 **Cause.** Each break-up stored all the ring's members again, and only age expired alerts.
 
-**Fix.** Once a worker keeps 128 pages of such members, about 8 MiB, it stores one whole page an epoch, and the rest as
+**Fix.** Once a worker keeps 8 MiB of such members, it stores one whole page an epoch, and the rest as
 differences from a list that the ring's epochs share. And after five epochs of nearly full memory, in which the other
 history has given way, a worker whose alerts are large drops the older half of those that are not promised, in each
 epoch.

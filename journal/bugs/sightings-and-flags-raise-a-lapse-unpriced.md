@@ -20,3 +20,7 @@ every ring that may be large counts as flagged.
 **A sibling** showed in our script that fills small nodes. Lifting a limit took one to 514 of 512 MiB, since the
 released accounts were in no flagged ring until then. Accounts that join a ring now count as watched if there may be any
 flag: `a_release_reserves_more_if_its_accounts_may_join_a_flagged_ring`.
+
+On a busy machine the script then still reached 500 to 516 MiB now and then. The same release added from 160 to 315 MiB
+in different runs. We raised the prices of released and watched accounts above the worst that we saw, and also price
+lifting a limit that is still awaited as a release: `lifting_a_limit_that_is_still_awaited_reserves_for_the_release`.

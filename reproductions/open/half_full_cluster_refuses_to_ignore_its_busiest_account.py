@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Three nodes of 512 MiB, at 60% of their limit, refuse to ignore an account that has all of their 1.5M links.
+"""Three nodes of 512 MiB, about half full, refuse to ignore an account that has all of their 1.2M links.
 
 To cut those would take a bare majority past its budget, so the refusal is safe, and it names a budget that would do.
 But an analyst cannot mend the false ring until then.
@@ -9,7 +9,7 @@ import polars
 from harness import Cluster, cannot_tell, verdict
 from recovery_harness import offer, random_pairs
 
-LINKS, ROWS, DEVICE = 1_500_000, 20_000, 10**9
+LINKS, ROWS, DEVICE = 1_200_000, 20_000, 10**9
 
 with Cluster(3, "--workers", 6, environment={"TIDEWATER_MEMORY": "512MiB"}) as cluster:
     for sent in range(0, LINKS, ROWS):

@@ -77,7 +77,7 @@ const BORROWED_ONE_IN: u64 = 6;
 const MOST_BORROWED_BYTES: u64 = 64 << 20;
 /// What a job reserves is its peak, with a checkpoint being saved. So it may use this part of the budget
 /// beyond the limit, and a cluster that is nearly full still takes the rows that mend its state.
-const RESERVE_MARGIN_PERCENT: u64 = 10;
+const RESERVE_MARGIN_PERCENT: u64 = 5;
 /// A row that cannot be priced is taken to make the state so many times as large. In the main job, it is nine.
 const WORST_REWORK: u64 = 12;
 /// About what the ledger takes for a batch: until a checkpoint covers it, and while its id is remembered.

@@ -129,8 +129,8 @@ fn a_row_whose_work_would_not_fit_is_told_of_a_budget_in_which_it_does() {
         submit(&mut world, 0, job::ballast_of(1, 0))
     };
     let refusal = send_within(budget).unwrap_err().to_string();
-    assert!(refusal.ends_with("raise their --memory to 2850 MiB"), "{refusal}");
-    send_within(|config| config.memory_budget = 2850 * MIB).unwrap();
+    assert!(refusal.ends_with("raise their --memory to 2925 MiB"), "{refusal}");
+    send_within(|config| config.memory_budget = 2925 * MIB).unwrap();
 }
 
 #[test]

@@ -14,9 +14,9 @@ use super::share::Body;
 pub const ALERTS: &str = FEED;
 /// A page ends once it holds so many numbers. Tests take few, so that they have many pages.
 const PAGE: usize = if cfg!(debug_assertions) { 64 } else { 8192 };
-/// Once so many pages of whole remains are kept, an epoch adds only one, and has the rest as differences. Until
+/// Once so many bytes of whole remains are kept, an epoch adds one page, and has the rest as differences. Until
 /// then nothing is stored that would bar the way back to a release without those.
-const MOST_WHOLE_PAGES: usize = if cfg!(debug_assertions) { 2 } else { 128 };
+const MOST_WHOLE_BYTES: usize = if cfg!(debug_assertions) { 512 } else { 8 << 20 };
 
 /// Some alerts: each body, with the rings that have it.
 pub type Groups = Vec<(Body, Vec<u64>)>;
@@ -102,7 +102,7 @@ impl Store {
         &self,
         epoch: Epoch,
         mut alerts: impl Iterator<Item = (u64, Body)>,
-        mut remains: impl Iterator<Item = (u64, Remains)>,
+        remains: impl Iterator<Item = (u64, Remains)>,
     ) {
         self.alerts.write(epoch, || {
             let (mut groups, mut weight, mut last) = (BTreeMap::<Body, Vec<u64>>::new(), 0, None);
@@ -116,9 +116,11 @@ impl Store {
             }
             Some((last?, Groups::from_iter(groups)))
         });
-        let mut whole = 0..MOST_WHOLE_PAGES.saturating_sub(self.remains.0.lock().len()).max(1);
+        let (mut remains, mut is_first) = (remains.peekable(), true);
         self.remains.write(epoch, || {
-            whole.next().and_then(|_| next_page(&mut remains, |it| 2 * it.accounts().len()))
+            remains.peek()?;
+            let is_whole = std::mem::take(&mut is_first) || self.remains.bytes() < MOST_WHOLE_BYTES;
+            is_whole.then(|| next_page(&mut remains, |it| 2 * it.accounts().len()))?
         });
         let mut rest = remains.map(|(ring, it)| (ring, self.bases.reduce(ring, epoch, &it)));
         self.differences.write(epoch, || next_page(&mut rest, |it| it.difference.weight()));

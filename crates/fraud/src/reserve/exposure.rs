@@ -21,9 +21,9 @@ const LAPSED_LINK: u64 = 80;
 /// For an account that is parted from its ring, or joined to one, and on top if that ring is flagged.
 const PARTED_ACCOUNT: u64 = 400;
 const JOINED_ACCOUNT: u64 = 800;
-const WATCHED_ACCOUNT: u64 = 550;
+const WATCHED_ACCOUNT: u64 = 900;
 /// For a new account that is linked to an old one, and so is solved by itself. A worker's first so many
-/// take more, as the tables of its plans grow.
+/// take more, as the tables of its plans grow, and so do released ones.
 const ATTACHED_ACCOUNT: u64 = 600;
 const PLANNED_ACCOUNT: u64 = 1500;
 const MOST_PLANNED: u64 = 1 << 17;
@@ -140,7 +140,7 @@ impl Exposure {
             + joined * JOINED_ACCOUNT
             + (parted + joined + attached).min(watched) * WATCHED_ACCOUNT
             + attached * ATTACHED_ACCOUNT
-            + attached.min(MOST_PLANNED) * PLANNED_ACCOUNT
+            + (attached + released.min(joined)).min(MOST_PLANNED) * PLANNED_ACCOUNT
             + counted * COUNTED_ACCOUNT;
         Reserve {
             own: own - of_hub.min(cut + released) * KEPT_LINK,
@@ -157,7 +157,8 @@ impl Exposure {
 
     /// The neighbours of a hub are spread evenly, and each has a cut link if the hub is over its limit.
     fn may_be_cut(&self, class: Class, workers: u64) -> bool {
-        class.degree() / workers < HUB || self.with_cut_links >= class.degree() / workers / 2
+        let share = class.degree() / workers;
+        self.with_cut_links > if share < HUB { 0 } else { share / 2 }
     }
 
     fn ends_of(&self, hub: Option<u64>) -> impl Iterator<Item = (Class, u64)> {
@@ -172,12 +173,13 @@ impl Exposure {
     fn change_limits(&self, awaited: &Awaited, (ids, workers): (&Ids, u64), rework: &mut Rework) {
         let mut limits = self.limits.clone();
         let old = limits_by_kind(ids.kinds(), |kind| limits.get(kind).copied());
-        let (mut lowest, mut highest) = (old, old);
+        let (mut lowest, mut highest, mut last) = (old, old, old);
         let heard = self.new_limits.iter().map(|it| it.1.clone());
         for HubLimit { kind, max_degree } in heard.chain(awaited.offered(HUB_LIMITS)) {
             limits.insert(kind, max_degree);
             let get = |kind: &String| limits.get(kind).copied().filter(|&limit| limit > 0);
-            for (kind, limit) in limits_by_kind(ids.kinds(), get).into_iter().enumerate() {
+            last = limits_by_kind(ids.kinds(), get);
+            for (kind, limit) in last.into_iter().enumerate() {
                 (lowest[kind], highest[kind]) = (limit.min(lowest[kind]), limit.max(highest[kind]));
             }
         }
@@ -186,6 +188,10 @@ impl Exposure {
                 class.may_lie_in(old[kind], highest[kind]) && self.may_be_cut(class, workers);
             if is_release || class.may_lie_in(lowest[kind], old[kind]) {
                 rework.add(class, ends, is_release);
+            }
+            // One awaited row may cut what a later one releases.
+            if class.may_lie_in(lowest[kind], old[kind].min(last[kind])) {
+                rework.add(class, ends, true);
             }
         }
     }
@@ -216,8 +222,8 @@ impl Exposure {
                 .for_each(|it| rework.add(class, ends, !it));
         }
         let read = read.len() as u64;
-        self.busiest(read, rework, |it| (it.degree() < HUB).then_some(it.is_cut));
-        self.busiest(rows.saturating_sub(read), rework, |it| Some(it.is_cut));
+        self.busiest((read, 1), rework, |it| (it.degree() < HUB).then_some(it.is_cut));
+        self.busiest((rows.saturating_sub(read), 1), rework, |it| Some(it.is_cut));
     }
 
     /// Each link that comes or goes may take two accounts across their limit. One that is far from it needs
@@ -230,12 +236,12 @@ impl Exposure {
     ) {
         let limits = limits_by_kind(ids.kinds(), |kind| self.limits.get(kind).copied());
         let limit = |class: Class| Some(limits[class.kind]).filter(|&it| it < u64::MAX / 2);
-        self.busiest(2 * more, rework, |it| {
+        self.busiest((2 * more, workers), rework, |it| {
             limit(it)
                 .filter(|&limit| it.may_lie_in(limit - limit.div_ceil(4).min(more), limit))
                 .map(|_| false)
         });
-        self.busiest(2 * fewer, rework, |it| {
+        self.busiest((2 * fewer, workers), rework, |it| {
             limit(it)
                 .filter(|&limit| {
                     it.may_lie_in(limit, limit + limit.div_ceil(4).min(fewer))
@@ -245,10 +251,11 @@ impl Exposure {
         });
     }
 
-    /// Adds the busiest `accounts` among those for which `is_release` has an answer.
+    /// Adds the busiest `accounts` among those for which `is_release` has an answer. All but
+    /// hubs are taken to be spread over so many `workers`.
     fn busiest(
         &self,
-        accounts: u64,
+        (accounts, workers): (u64, u64),
         rework: &mut Rework,
         is_release: impl Fn(Class) -> Option<bool>,
     ) {
@@ -259,8 +266,9 @@ impl Exposure {
             let is_counted = class.hub.is_some_and(|hub| hubs.contains(&hub));
             if left > 0 && !is_counted {
                 let each = if class.hub.is_some() { ends } else { class.degree() }.max(1);
-                let taken = left.min(ends.div_ceil(each));
-                left -= taken;
+                let spread = if class.hub.is_some() { 1 } else { workers };
+                let taken = left.div_ceil(spread).min(ends.div_ceil(each));
+                left = left.saturating_sub(taken * spread);
                 hubs.extend(class.hub);
                 rework.add(class, ends.min(taken * each), is_release);
             } else if is_counted {

@@ -102,6 +102,15 @@ fn an_acknowledged_mark_is_priced_by_the_account_that_it_names() {
 }
 
 #[test]
+fn lifting_a_limit_that_is_still_awaited_reserves_for_the_release() {
+    let mut run = after(|run| run.feed(LINKS, &star()));
+    run.feed(HUB_LIMITS, &[("*".to_owned(), 100u64)]);
+    run.cut_off();
+    let [kept, lifted] = [100u64, 0].map(|it| reserved(&run, HUB_LIMITS, &[("*".to_owned(), it)]));
+    assert!(lifted > kept + MUCH);
+}
+
+#[test]
 fn a_release_reserves_more_if_its_accounts_may_join_a_flagged_ring() {
     let [plain, flagged] = [&[][..], &[(1u64, true)]].map(|flags| {
         let run = after(|run| {
