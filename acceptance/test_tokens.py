@@ -74,7 +74,7 @@ def test_each_right_opens_its_own_routes_and_no_other(cluster):
         ("POST", "/v1/bookmarks?version=1&value=x&name=a@links"),
     }
     reads = {it for it in requests if it[0] == "GET" and it[1] not in ("/v1/tokens", "/v1/audit")}
-    assert allowed["reader"] == reads | {("POST", "/v1/lookup")}
+    assert allowed["reader"] == reads | {("POST", "/v1/lookup"), ("POST", "/v1/links")}
     twice = "/v1/bookmarks?version=1&value=x&name=b@links&name=b@flags"
     assert reply(cluster, tokens["links"], "POST", twice).status == 400
 
@@ -311,6 +311,16 @@ def test_a_workload_is_fed_with_the_rights_to_send_links_and_to_close(start_clus
     command(cluster, "admin", "token", "add", "feed", "--send", "links", "--close", "--read", "--out", "feed.token")
     command(cluster, "feed", "bench", "--shape=payments", "--scale=0.00001", "--epochs=2", "--epoch-every=100ms")
     assert cluster.client().wait_for(2, timeout=30).changes > 0
+
+
+def test_a_token_that_may_close_sees_that_a_replay_is_unfinished(cluster):
+    names = ["workload-part-0@links", "workload-unfinished-0@links"]
+    for name in names:
+        path = f"/v1/bookmarks?name={name}&version=1&value=x"
+        assert reply(cluster, cluster.token("write"), "POST", path).status == 200
+    for name, close, seen in ("closer", True, names[1:]), ("sender", False, []):
+        token = cluster.client("admin").tokens.add(name, send="flags", close=close)
+        assert [it["name"] for it in cluster.client(token=token).get("/v1/bookmarks")["bookmarks"]] == seen
 
 
 def test_a_sender_of_links_cannot_use_up_the_batch_ids_of_another_inputs_sender(cluster):

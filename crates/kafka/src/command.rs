@@ -1,5 +1,6 @@
 //! The command `kafka`: its flags, and how the connector's parts are put together.
 
+use std::cell::RefCell;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -7,13 +8,16 @@ use tidewater::{Job, Target};
 use tokio::sync::watch;
 
 use crate::alerts::Alerts;
+use crate::batch_size::BatchSize;
 use crate::batches::Batches;
 use crate::broker::{Brokers, Group, Partition, Properties};
 use crate::delivery::Delivery;
-use crate::epochs::Epochs;
+use crate::epochs::{Epochs, rule_out_live_cluster};
 use crate::input::Mapping;
 use crate::intake::Intake;
 use crate::overrides::Overrides;
+use crate::pairs::{CLEARED, UNLINKS};
+use crate::peers::{PeerFlags, Peers, Precedence, Roster};
 use crate::progress::Progress;
 use crate::publisher;
 use crate::registry::Registry;
@@ -47,6 +51,9 @@ pub struct Kafka {
     /// What the records call the input's columns, such as from=payer,to=payee
     #[arg(long, value_name = "COLUMN=FIELD,…", value_delimiter = ',')]
     columns: Vec<String>,
+    /// Your word that the database logs whole old rows for Debezium, and always has
+    #[arg(long)]
+    whole_old_rows: bool,
     /// Where Avro's schemas are [default: `schema.registry.url` in --properties]
     #[arg(long, value_name = "URL")]
     schema_registry: Option<String>,
@@ -62,6 +69,8 @@ pub struct Kafka {
     /// Leave out alerts that are only about rings of more accounts than this
     #[arg(long, value_name = "N", requires = "alerts")]
     max_size: Option<u64>,
+    #[command(flatten)]
+    peers: PeerFlags,
     #[command(flatten)]
     overrides: Overrides,
     #[command(flatten)]
@@ -93,27 +102,39 @@ impl Kafka {
         let status = client.status().await.context("cannot reach the Tidewater cluster")?;
         let job = job.for_ids(&tidewater::ids_of(client).await?)?;
         let mapping = Mapping::new(&job, self.input.as_deref(), &self.columns, registry.is_some())?;
+        let mapping = Mapping { whole_old_rows: self.whole_old_rows, ..mapping };
         let input = &job.inputs()[&mapping.input];
 
         let brokers = &Brokers::connect(properties, topic).await?;
-        let source = Source::open(brokers, topic, &overrides.nothing_lost_before).await?;
+        let source = Source::open(brokers, topic, overrides).await?;
         let own = async |suffix| Partition::own(brokers, &format!("{name}.{suffix}")).await;
         let progress = Progress::open(own("progress").await?).await?;
+        let announcements = own("announcements").await?;
+        let cluster = client.cluster().context("the cluster did not give its id")?;
+        if progress.head().is_some_and(|it| it.round.cluster != cluster) {
+            rule_out_live_cluster(cluster, &status, &announcements).await?;
+        }
         let group = self.group.clone().unwrap_or(format!("tidewater-{name}"));
         let delivery = Delivery {
-            cluster: client.cluster().context("the cluster did not give its id")?,
+            cluster,
             lineage: status.lineage,
             batches: Batches { client, input_name: &mapping.input, input, name },
             rejected: own("rejected").await?,
             settled: watch::Sender::new(None),
             group: Group::join(&brokers.properties(), group, topic.clone())?,
+            last_epoch: RefCell::default(),
+            precedence: Precedence::new(brokers, &job, &self.peers.independent_of),
         };
         let sieve = Sieve { input, topic, registry, set_aside_before: &overrides.set_aside_before };
-        let supply = Supply::new(source, sieve, mapping.clone());
+        let roster = Roster { client, name, input: &mapping.input, flags: &self.peers };
+        let is_ordered = roster.input == UNLINKS || CLEARED.contains(&roster.input);
+        let unlinks = job.inputs().get(UNLINKS).filter(|_| is_ordered);
+        let peers = unlinks.map(|it| Peers::new(brokers, roster, it));
+        let supply =
+            Supply::new(source, sieve, mapping.clone(), BatchSize::of(client).await?, peers);
         let mut intake =
             Intake::new(brokers, supply, progress, delivery, overrides.continue_from.as_deref());
 
-        let announcements = own("announcements").await?;
         // Before any record is sent: the cluster may have taken back what was published.
         let epochs = Epochs::resume(client, &announcements).await?;
         intake.claim_cluster().await?;

@@ -3,7 +3,9 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use crate::timings::RETRY_READS_EVERY;
@@ -15,6 +17,12 @@ pub(super) const LOG_FILE: &str = "log";
 pub(super) const LOG_DRAFT: &str = "log.new";
 pub(super) const WITNESS: &str = "witness-";
 pub(super) const FRAGMENTS: &str = "tidewater-fragments";
+/// The settings with which a node last ran there, for a salvage to inherit.
+pub(crate) const SETTINGS: &str = "tidewater-settings";
+/// The ticket by which the folder got its vote, until a node runs there.
+pub(super) const VOUCHED: &str = "tidewater-vouched";
+/// A hash of the log as a salvage wrote it. A node changes that log, and so does giving its vote to a copy.
+pub(super) const UNUSED: &str = "tidewater-unused";
 
 /// The unit in which a device is read, and fails.
 pub(super) const BLOCK_BYTES: usize = 4096;
@@ -87,6 +95,25 @@ pub(super) use self::read as read_past_cache;
 /// Makes the names in a folder durable.
 pub(super) fn sync_dir(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
+}
+
+/// Does `work` on many of `items` at once, so that their syncs take about as long as one.
+pub(super) fn side_by_side<T: Sync, R: Send>(
+    items: &[T],
+    work: impl Fn(&T) -> io::Result<R> + Sync,
+) -> io::Result<Vec<R>> {
+    const AT_ONCE: usize = 128;
+    let (work, mut results) = (&work, Vec::new());
+    for group in items.chunks(AT_ONCE) {
+        thread::scope(|scope| {
+            let start = |item| thread::Builder::new().spawn_scoped(scope, move || work(item));
+            for thread in group.iter().map(start).collect::<io::Result<Vec<_>>>()? {
+                results.push(thread.join().unwrap_or_else(|panic| resume_unwind(panic))?);
+            }
+            io::Result::Ok(())
+        })?;
+    }
+    Ok(results)
 }
 
 /// A folder that does not exist is an empty one.
