@@ -3,12 +3,15 @@
 import contextlib
 import os
 import time
+from collections.abc import Callable
+from pathlib import Path
 
 import kafka
 import pytest
+from backup_sites import Site, result_of
 from broker import Topic
 from cluster import eventually
-from connector import Tally, expire, feed_in_rounds, leave_a_round_unsent, refusal, star, wait_for_round
+from connector import Tally, expire, feed_in_rounds, leave_a_round_unsent, refusal, star, stops_before_it_has, wait_for_round
 
 
 @contextlib.contextmanager
@@ -55,6 +58,21 @@ def test_a_round_with_gaps_is_read_again_alike(start_cluster, topic):
     topic.connect(cluster)
     tally.reaches(6)
     assert [it for it in range(1, 13) if cluster.client().ring(it).id == 0] == [3, 4, 7, 8, 11, 12]
+
+
+def test_transactions_do_not_pass_for_compaction_after_a_restore(
+    sites: Callable[..., Site], folder: Path, topic: Topic
+) -> None:
+    tally = Tally(old := sites())
+    tally.count()
+    old.back_up(folder.as_uri())
+    topic.connect(old)
+    for account in range(1, 7):
+        transact(topic, star(account, 1), commits=True)
+        tally.reaches(account)
+    topic.disconnect()
+    result_of((new := sites(empty=True)).begin_restore(folder.as_uri()))
+    assert not stops_before_it_has(6, topic, Tally(new))
 
 
 def test_no_record_overtakes_one_that_waits_behind_an_open_transaction(start_cluster, topic):

@@ -230,7 +230,11 @@ pub fn first_hole(
                 Some((code, _)) => break Err(code),
                 None => {
                     rd_kafka_position(client, list.ptr());
-                    (*(*list.ptr()).elems).offset - 1
+                    // Marks that an earlier search left in the queue move it too, so none proves a hole.
+                    if (*(*list.ptr()).elems).offset != next + 1 {
+                        continue;
+                    }
+                    next
                 }
             };
             if passed > next {
