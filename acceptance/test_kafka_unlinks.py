@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+import kafka
 import pytest
 from backup_sites import Site, result_of
 from broker import Topic
@@ -74,6 +75,49 @@ def test_an_unlink_waits_for_earlier_links_and_holds_up_only_its_pair(
     unlinks.connect(site, "--input", "unlinks")
     tally.reaches(6)
     assert sums(site) == {1: 1, 3: 1}
+
+
+def test_pairs_that_are_linked_again_share_epochs(sites: Sites, topic: Topic, unlinks: Topic) -> None:
+    tally = Tally(site := sites())
+    topic.connect(site)
+    unlinks.connect(site, "--input", "unlinks")
+    unlinks.write([b"8,9"])
+    tally.reaches(1)
+    feed_in_rounds(topic, tally, [1])
+    for account in range(1, 21):
+        write_in_turn((unlinks, b"0,%d" % account), (topic, b"0,%d,1" % account))
+    for _ in range(10):
+        time.sleep(1)
+        if tally.count() == 42:
+            break
+    assert sums(site) == dict.fromkeys(range(1, 21), 1)
+
+
+def test_an_unlink_from_the_future_waits_for_no_link_that_is_written_later(
+    sites: Sites, topic: Topic, unlinks: Topic
+) -> None:
+    tally = Tally(site := sites())
+    topic.connect(site)
+    unlinks.connect(site, "--input", "unlinks")
+    unlinks.write([b"8,9"])
+    tally.reaches(1)
+    feed_in_rounds(topic, tally, [1])
+    writer = kafka.KafkaProducer(bootstrap_servers=topic.broker.address, transactional_id=topic.name)
+    other = kafka.KafkaProducer(bootstrap_servers=topic.broker.address, transactional_id=unlinks.name)
+    with contextlib.closing(writer), contextlib.closing(other):
+        for it in (writer, other):
+            it.init_transactions()
+            it.begin_transaction()
+        writer.send(topic.name, b"0,1,1", partition=0).get()
+        unlinks.write([b"0,1"], timestamp_ms=int(time.time() + 3600) * 1000)
+        time.sleep(4)
+        assert tally.count() == 2
+        other.send(topic.name, b"0,2,1", partition=0).get()
+        writer.commit_transaction()
+        tally.reaches(4)
+        other.commit_transaction()
+    tally.reaches(5)
+    assert sums(site) == {2: 1}
 
 
 def test_a_new_connector_whose_records_a_peer_has_passed_asks_first(sites: Sites, topic: Topic, unlinks: Topic) -> None:

@@ -129,7 +129,7 @@ impl Kafka {
         let roster = Roster { client, name, input: &mapping.input, flags: &self.peers };
         let is_ordered = roster.input == UNLINKS || CLEARED.contains(&roster.input);
         let unlinks = job.inputs().get(UNLINKS).filter(|_| is_ordered);
-        let peers = unlinks.map(|it| Peers::new(brokers, roster, it));
+        let peers = unlinks.map(|_| Peers::new(brokers, roster, &job));
         let supply =
             Supply::new(source, sieve, mapping.clone(), BatchSize::of(client).await?, peers);
         let mut intake =

@@ -3,14 +3,15 @@
 //!
 //! An epoch applies its unlinks first, so two rules give the order of the records' timestamps:
 //!
-//! - An unlink waits until every earlier record of a peer is in an epoch that has closed.
+//! - An unlink waits until every earlier link or sighting of its pair is in an epoch that has closed.
 //! - A link or a sighting waits until every unlink of its pair that is no later has been applied.
 //!
-//! The earliest record of all never waits for another, and unlinks of other pairs hold up no link. Each round
+//! The earliest record of all never waits for another, and no row waits for a peer's other pairs. Each round
 //! says how many of a peer's batches it [`Follows`], so a restored cluster gets them in the same order.
 
 mod backlog;
 mod log;
+mod pending;
 mod precedence;
 mod roster;
 
@@ -19,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use tidewater::rows::Input;
+use tidewater::Job;
 use tokio::time::{Instant, sleep};
 
 use self::backlog::Backlog;
@@ -36,7 +37,7 @@ use crate::timings::{COMPLAIN_EVERY, PEERS_NOTICE_WITHIN};
 pub struct Peers<'a> {
     brokers: &'a Brokers,
     pub roster: Roster<'a>,
-    unlinks: &'a Input,
+    job: &'a Job,
     backlogs: BTreeMap<String, Backlog<'a>>,
     /// When a record last went on, or that none can was last said.
     moved_at: Instant,
@@ -50,8 +51,8 @@ pub struct Allowance {
 }
 
 impl<'a> Peers<'a> {
-    pub fn new(brokers: &'a Brokers, roster: Roster<'a>, unlinks: &'a Input) -> Self {
-        Self { brokers, roster, unlinks, backlogs: BTreeMap::new(), moved_at: Instant::now() }
+    pub fn new(brokers: &'a Brokers, roster: Roster<'a>, job: &'a Job) -> Self {
+        Self { brokers, roster, job, backlogs: BTreeMap::new(), moved_at: Instant::now() }
     }
 
     /// Makes a new connector known, unless a peer has passed the records that follow its `first` round.
@@ -99,9 +100,10 @@ impl<'a> Peers<'a> {
             records.iter().filter_map(|it| Some(it.first()?.time)).min().unwrap_or(i64::MIN);
         let mut allowed = Allowance { until: i64::MAX, follows: Follows::new() };
         for name in self.roster.names(before.follows.keys()).await? {
-            let unlinks = self.unlinks;
-            let asked =
-                async { self.backlog(&name).await?.allows(records, sieve, mapping, unlinks).await };
+            let job = self.job;
+            let asked = async {
+                self.backlog(&name).await?.allows(before, records, sieve, mapping, job).await
+            };
             let (until, applied) = asked.await.with_context(|| cannot_follow(&name))?;
             if until < first && self.moved_at.elapsed() >= COMPLAIN_EVERY {
                 eprintln!("waiting for the connector `{name}`, whose records come first");

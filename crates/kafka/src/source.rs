@@ -19,7 +19,7 @@ use crate::round::{Applied, FORMAT, Follows, Round, Span};
 use crate::timings::POLL_EVERY;
 
 /// Each takes a thread.
-const FETCHES_AT_ONCE: usize = 16;
+pub const FETCHES_AT_ONCE: usize = 16;
 
 pub struct Source<'a> {
     brokers: &'a Brokers,

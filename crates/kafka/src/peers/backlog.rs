@@ -1,39 +1,91 @@
 //! The records of a peer's topic that it is not known to have applied, and which of ours they hold up.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use anyhow::Result;
-use tidewater::rows::Input;
+use anyhow::{Context, Result};
+use tidewater::Job;
+use tokio::time::Instant;
 
 use super::log::Log;
+use super::pending::{About, Pending};
 use crate::broker::Brokers;
 use crate::input::Mapping;
 use crate::overrides::NO_OVERRIDES;
 use crate::pairs::{Pair, UNLINKS, are_opposed};
-use crate::record::Records;
+use crate::record::{Found, Records};
 use crate::round::Round;
 use crate::sieve::Sieve;
 use crate::source::Source;
-
-/// About this many unlinks are read ahead. Any pair may be among the rest.
-const MOST_UNLINKS: usize = 200_000;
+use crate::timings::RECORDS_LAND_WITHIN;
 
 pub struct Backlog<'a> {
     brokers: &'a Brokers,
     log: Log<'a>,
     source: Option<Source<'a>>,
-    /// By partition, if the peer feeds `unlinks`.
-    unlinks: Vec<Unlinks>,
+    pending: Pending,
+    fence: Option<Fence>,
 }
 
-/// The records that have been read ahead in one partition.
-#[derive(Default)]
-struct Unlinks {
-    /// Each one's offset, timestamp and pair.
-    waiting: VecDeque<(i64, i64, Option<Pair>)>,
-    next: i64,
-    leader_epoch: i32,
+/// Records of ours that had to wait, and the peer's ends a while after those were fetched. They wait for
+/// nothing that was written later, so a timestamp in the future does not stop its partition.
+struct Fence {
+    ours: Vec<i64>,
+    since: Instant,
+    theirs: Option<Vec<i64>>,
+}
+
+/// A row's timestamp, and the latest in its partition up to it.
+#[derive(Clone, Copy)]
+struct Times {
+    own: i64,
+    latest: i64,
+}
+
+impl Times {
+    const NEVER: Self = Self { own: i64::MAX, latest: i64::MAX };
+
+    fn lower_to(&mut self, other: Self) {
+        *self = Self { own: self.own.min(other.own), latest: self.latest.min(other.latest) };
+    }
+
+    /// Rows pass in the order of `latest`, so a wait against that order might never end.
+    fn precede(self, other: Self, wins_ties: bool) -> bool {
+        let is_before = |one, other| one < other || wins_ties && one == other && one < i64::MAX;
+        is_before(self.own, other.own) && is_before(self.latest, other.latest)
+    }
+}
+
+/// The times of the peer's earliest rows.
+struct Earliest {
+    by_pair: HashMap<Pair, Times>,
+    of_any_pair: Times,
+}
+
+impl Earliest {
+    /// For the pairs of `ours`, among the rows below these `ends`.
+    fn of(pending: &Pending, ends: &[i64], ours: &[(Found, Pair)]) -> Self {
+        let mut by_pair: HashMap<_, _> = ours.iter().map(|it| (it.1, Times::NEVER)).collect();
+        let mut of_any_pair = Times::NEVER;
+        for (part, &end) in pending.partitions.iter().zip(ends) {
+            let mut latest = i64::MIN;
+            for row in part.rows.iter().take_while(|it| it.offset < end) {
+                latest = latest.max(row.time);
+                let earliest = match row.about {
+                    About::Pair(pair) => by_pair.get_mut(&pair),
+                    About::AnyPair => Some(&mut of_any_pair),
+                    About::NoPair => None,
+                };
+                if let Some(earliest) = earliest {
+                    earliest.lower_to(Times { own: row.time, latest });
+                }
+            }
+            if part.next < end.min(part.end) {
+                of_any_pair.lower_to(Times { own: latest, latest });
+            }
+        }
+        Self { by_pair, of_any_pair }
+    }
 }
 
 impl<'a> Backlog<'a> {
@@ -42,7 +94,8 @@ impl<'a> Backlog<'a> {
             brokers,
             log: Log::open(brokers, name).await?,
             source: None,
-            unlinks: Vec::new(),
+            pending: Pending::default(),
+            fence: None,
         })
     }
 
@@ -56,94 +109,74 @@ impl<'a> Backlog<'a> {
         }
     }
 
-    /// The latest timestamp that may go of `ours`, and how many batches the peer has applied.
+    /// The latest timestamp that may go of `ours`, which follow `before`, and how many batches the peer has
+    /// applied.
     pub async fn allows(
         &mut self,
+        before: &Round,
         ours: &Arc<Records>,
         sieve: &mut Sieve<'_>,
         mapping: &Mapping,
-        unlinks: &Input,
+        job: &Job,
     ) -> Result<(i64, Option<u64>)> {
         let Some(head) = self.log.head().await? else { return Ok((i64::MIN, None)) };
         if !are_opposed(&mapping.input, &head.mapping.input) {
             return Ok((i64::MAX, None));
         }
-        if mapping.input == UNLINKS {
-            let source = source_of(&mut self.source, self.brokers, &head).await?;
-            let first = source.first_time(&head.starts()).await?;
-            return Ok((first.unwrap_or(i64::MAX), Some(head.sequence)));
+        let input = job.inputs().get(&head.mapping.input).context("this job lacks its input")?;
+        let source = source_of(&mut self.source, self.brokers, &head).await?;
+        let latest = ours.iter().flatten().map(|it| it.time).max().unwrap_or(i64::MIN);
+        let asked = Instant::now();
+        self.pending.read(source, &head, latest, sieve, input).await?;
+        let passed = before.ends();
+        self.fence.take_if(|fence| {
+            fence.ours.iter().enumerate().all(|(index, end)| end <= passed.get(index).unwrap_or(&0))
+        });
+        if let Some(fence) =
+            self.fence.as_mut().filter(|it| asked >= it.since + RECORDS_LAND_WITHIN)
+        {
+            fence.theirs.get_or_insert_with(|| self.pending.ends());
         }
-        let mut held_from = self.read_ahead(&head, sieve, unlinks).await?;
-        let unlinked = self.unlinked();
-        if !unlinked.is_empty() {
-            let pairs = sieve.pairs(sieve.input, mapping, ours.clone()).await?;
-            let held = pairs
-                .iter()
-                .filter(|(found, pair)| unlinked.get(pair).is_some_and(|&it| it <= found.time));
-            held_from = held.map(|it| it.0.time).chain(held_from).min();
+        if self.pending.partitions.iter().all(|it| it.rows.is_empty() && it.next >= it.end) {
+            self.fence = None;
+            return Ok((i64::MAX, Some(head.sequence)));
         }
+        let pairs = sieve.pairs(sieve.input, mapping, ours.clone()).await?;
+        let held_from = self.held_from(ours, pairs, head.mapping.input == UNLINKS);
         Ok((held_from.map_or(i64::MAX, |it| it.saturating_sub(1)), Some(head.sequence)))
     }
 
-    /// Reads the unlinks from `head` on. Returns the earliest time that any which are left unread can have.
-    async fn read_ahead(
+    /// The time of the first of `ours` that must wait. They give these `pairs`.
+    fn held_from(
         &mut self,
-        head: &Round,
-        sieve: &mut Sieve<'_>,
-        input: &Input,
-    ) -> Result<Option<i64>> {
-        let source = source_of(&mut self.source, self.brokers, head).await?;
-        let starts = head.starts();
-        if head.mapping.registry && sieve.registry.is_none() {
-            self.unlinks.clear();
-            return source.first_time(&starts).await;
+        ours: &Records,
+        pairs: Vec<(Found, Pair)>,
+        peer_wins_ties: bool,
+    ) -> Option<i64> {
+        let ends = self.pending.ends();
+        let fenced_ends = self.fence.as_ref().map_or(&[][..], |it| &it.ours);
+        let (fenced, others): (Vec<_>, Vec<_>) = pairs.into_iter().partition(|(found, _)| {
+            fenced_ends.get(found.partition).is_some_and(|&end| found.offset < end)
+        });
+        let first_held = |pairs: &[(Found, Pair)], ends: &[i64]| {
+            let earliest = (!pairs.is_empty()).then(|| Earliest::of(&self.pending, ends, pairs))?;
+            let held = pairs.iter().filter(|(found, pair)| {
+                let records = &ours[found.partition];
+                let own = records[records.partition_point(|it| it.offset < found.offset)].time;
+                [earliest.by_pair[pair], earliest.of_any_pair]
+                    .iter()
+                    .any(|it| it.precede(Times { own, latest: found.time }, peer_wins_ties))
+            });
+            held.map(|it| it.0.time).min()
+        };
+        let theirs = self.fence.as_ref().and_then(|it| it.theirs.as_ref()).unwrap_or(&ends);
+        let held_from =
+            first_held(&fenced, theirs).into_iter().chain(first_held(&others, &ends)).min();
+        if held_from.is_some() && self.fence.is_none() {
+            let ours = ours.iter().map(|it| it.last().map_or(0, |it| it.offset + 1)).collect();
+            self.fence = Some(Fence { ours, since: Instant::now(), theirs: None });
         }
-        let (ends, mut unread) = (source.ends().await?, Vec::new());
-        self.unlinks.resize_with(ends.len(), Unlinks::default);
-        for (index, (known, end)) in self.unlinks.iter_mut().zip(&ends).enumerate() {
-            // An election may have given the offsets to other records.
-            if known.leader_epoch != end.leader_epoch {
-                *known = Unlinks { leader_epoch: end.leader_epoch, ..Unlinks::default() };
-            }
-            let start = starts.get(index).copied().unwrap_or(0);
-            known.waiting.drain(..known.waiting.partition_point(|it| it.0 < start));
-            known.next = known.next.max(start);
-            while known.next < end.offset && known.waiting.len() <= MOST_UNLINKS / ends.len() {
-                let (offsets, records) = source.some_of(index, known.next..end.offset).await?;
-                let records = Arc::new(records);
-                let pairs = sieve.pairs(input, &head.mapping, records.clone()).await?;
-                let pairs: HashMap<_, _> =
-                    pairs.into_iter().map(|it| (it.0.offset, it.1)).collect();
-                let read = records.iter().flatten();
-                known
-                    .waiting
-                    .extend(read.map(|it| (it.offset, it.time, pairs.get(&it.offset).copied())));
-                // The rest is behind an open transaction.
-                if std::mem::replace(&mut known.next, offsets.end.min(end.offset)) == known.next {
-                    break;
-                }
-            }
-            if known.next < end.offset {
-                unread.push(known.waiting.iter().map(|it| it.1).max().unwrap_or(i64::MIN));
-            }
-        }
-        Ok(unread.into_iter().min())
-    }
-
-    /// When each pair is first unlinked. A record counts as no earlier than those before it in its partition.
-    fn unlinked(&self) -> HashMap<Pair, i64> {
-        let mut unlinked = HashMap::new();
-        for partition in &self.unlinks {
-            let mut latest = i64::MIN;
-            for &(_, time, pair) in &partition.waiting {
-                latest = latest.max(time);
-                if let Some(pair) = pair {
-                    let first = unlinked.entry(pair).or_insert(latest);
-                    *first = latest.min(*first);
-                }
-            }
-        }
-        unlinked
+        held_from
     }
 }
 
