@@ -46,6 +46,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [restore-reports-success-before-its-replay](restore-reports-success-before-its-replay.md) | A restore reports success before it has computed or saved anything |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
 | [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |
+| [slow-upload-shields-a-slow-node](slow-upload-shields-a-slow-node.md) | One slow upload keeps the workers on a slow node |
 | [sound-node-is-unready-with-a-long-election-timeout](sound-node-is-unready-with-a-long-election-timeout.md) | With a long `election_timeout`, one node's crash makes a sound node unready |
 | [stack-overflow-kills-the-nodes-at-every-replay](stack-overflow-kills-the-nodes-at-every-replay.md) | A job that overflows its stack kills the nodes at every replay |
 | [stages-outgrow-the-forecast](stages-outgrow-the-forecast.md) | A limit, a mark, sightings or a lapse kill the nodes at every replay |
@@ -151,6 +152,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [guessing-in-a-replay-froze-a-node](guessing-in-a-replay-froze-a-node.md) | Guessing in a replay froze a node |
 | [halted-job-with-a-text-filter-could-not-be-mended](halted-job-with-a-text-filter-could-not-be-mended.md) | No command could mend a halted job that filters on a word |
 | [honest-force-contradicts-an-announcement](honest-force-contradicts-an-announcement.md) | `--force` contradicts an announcement, even when the operator's word is true |
+| [hub-near-its-limit-refuses-all-links](hub-near-its-limit-refuses-all-links.md) | A hub near its limit gets all links refused, and the row that would lift the limit |
 | [hubs-is-refused-after-removals](hubs-is-refused-after-removals.md) | `hubs` is refused after early removals |
 | [hung-checkpoint-writes-stop-checkpoints-unseen](hung-checkpoint-writes-stop-checkpoints-unseen.md) | Hung checkpoint writes stopped all checkpoints, unseen |
 | [idle-cluster-answers-no-look-up-after-a-job-change](idle-cluster-answers-no-look-up-after-a-job-change.md) | After a job change, an idle cluster answers no look-up of the latest epoch |
@@ -397,7 +399,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [slow-increment-brings-a-full-save](slow-increment-brings-a-full-save.md) | A slow increment is followed by a full save in the other replica |
 | [slow-replica-lost-its-closing-times](slow-replica-lost-its-closing-times.md) | A restarted replica lost its closing times, and halted the job |
 | [slow-save-lets-input-pile-up](slow-save-lets-input-pile-up.md) | Input that goes on during a slow save piles up, and the next wait is for all of it |
-| [slow-upload-shields-a-slow-node](slow-upload-shields-a-slow-node.md) | One slow upload keeps the workers on a slow node |
 | [small-batches-are-refused-for-memory](small-batches-are-refused-for-memory.md) | Small batches got all input refused for memory |
 | [small-batches-fill-the-disks-with-the-log](small-batches-fill-the-disks-with-the-log.md) | Many small batches fill the disks with the log, for good |
 | [small-node-refuses-input-that-fits](small-node-refuses-input-that-fits.md) | A small node refuses input that would fit, with `429` for ever |
