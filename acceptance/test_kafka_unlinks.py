@@ -129,3 +129,21 @@ def test_a_new_connector_whose_records_a_peer_has_passed_asks_first(sites: Sites
     feed_in_rounds(topic, tally, [2])
     unlinks.connect(site, "--input", "unlinks", "--independent-of", topic.name)
     tally.reaches(3)
+
+
+def test_a_connector_with_progress_and_no_bookmark_asks_if_a_peer_has_passed_it(
+    sites: Sites, topic: Topic, unlinks: Topic
+) -> None:
+    tally = Tally(site := sites())
+    unlinks.connect(site, "--input", "unlinks")
+    unlinks.write([b"8,9"])
+    tally.reaches(1)
+    unlinks.disconnect()
+    for it in site.client().get("/v1/bookmarks?prefix=kafka-peer-")["bookmarks"]:
+        site.ask(f"/v1/bookmarks?name={it['name']}&version={it['version'] + 1}&value=", {})
+    write_in_turn((unlinks, b"0,1"))
+    topic.connect(site)
+    feed_in_rounds(topic, tally, [1])
+    for account in (2, 3):
+        assert "has applied later records" in refusal(unlinks, site, "--input", "unlinks")
+        feed_in_rounds(topic, tally, [account])

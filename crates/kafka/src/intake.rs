@@ -72,8 +72,8 @@ impl<'a> Intake<'a> {
         while self.progress.head().is_none_or(|head| head.round.cluster != self.cluster) {
             self.step().await?;
         }
-        if let Some(peers) = &self.supply.peers {
-            peers.roster.enter().await?;
+        if let (Some(peers), Some(head)) = (&mut self.supply.peers, self.progress.head()) {
+            peers.resume(&head.round, &self.supply.source).await?;
         }
         Ok(())
     }

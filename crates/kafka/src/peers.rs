@@ -55,7 +55,17 @@ impl<'a> Peers<'a> {
         Self { brokers, roster, job, backlogs: BTreeMap::new(), moved_at: Instant::now() }
     }
 
-    /// Makes a new connector known, unless a peer has passed the records that follow its `first` round.
+    /// Makes a connector known that has progress, perhaps from a release which left no bookmark.
+    pub async fn resume(&mut self, head: &Round, source: &Source<'_>) -> Result<()> {
+        if self.roster.has_entered().await? {
+            return self.roster.enter().await;
+        }
+        // A peer that saw our bookmark would from then on seem to have waited for us.
+        self.rule_out_late_start(self.roster.names([]).await?, head, source).await?;
+        self.begin(head, source).await
+    }
+
+    /// Makes a connector known, unless a peer has passed the records that follow its `first` round.
     pub async fn begin(&mut self, first: &Round, source: &Source<'_>) -> Result<()> {
         self.roster.enter().await?;
         let names = self.roster.names([]).await?;
@@ -72,14 +82,18 @@ impl<'a> Peers<'a> {
 
     async fn rule_out_late_start(
         &mut self,
-        names: BTreeSet<String>,
+        mut names: BTreeSet<String>,
         first: &Round,
         source: &Source<'_>,
     ) -> Result<()> {
+        names.retain(|it| !first.follows.contains_key(it));
+        if names.is_empty() {
+            return Ok(());
+        }
         let Some(first) = source.first_time(&first.ends()).await? else { return Ok(()) };
         let Roster { input, name: ours, .. } = self.roster;
         for name in names {
-            let passed = async { self.backlog(&name).await?.latest_read(input).await };
+            let passed = async { self.backlog(&name).await?.latest_read(input, ours).await };
             ensure!(
                 passed.await.with_context(|| cannot_follow(&name))? < Some(first),
                 "the connector `{name}` has applied later records than this topic's first, and the order of links and unlinks matters; fill a new cluster, and give that connector `--beside {ours}` from its first start, or, to apply this topic's records late, give `--independent-of {name}` for one start"

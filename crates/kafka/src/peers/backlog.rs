@@ -99,9 +99,11 @@ impl<'a> Backlog<'a> {
         })
     }
 
-    /// The timestamp of the latest record that the peer has read, if its order with `input` matters.
-    pub async fn latest_read(&mut self, input: &str) -> Result<Option<i64>> {
-        match self.log.head().await?.filter(|it| are_opposed(input, &it.mapping.input)) {
+    /// The timestamp of the latest record that the peer has read, if its order with `input` matters, and it
+    /// has kept none with the connector of this `name`.
+    pub async fn latest_read(&mut self, input: &str, name: &str) -> Result<Option<i64>> {
+        let head = self.log.head().await?.filter(|it| !it.follows.contains_key(name));
+        match head.filter(|it| are_opposed(input, &it.mapping.input)) {
             Some(head) => {
                 source_of(&mut self.source, self.brokers, &head).await?.last_time(&head).await
             }

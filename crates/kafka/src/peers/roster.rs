@@ -37,6 +37,11 @@ impl Roster<'_> {
         self.set(&format!("{} {}", self.input, self.name)).await
     }
 
+    pub async fn has_entered(&self) -> Result<bool> {
+        let bookmarks = insist(async || self.client.bookmarks(PREFIX).await).await?;
+        Ok(bookmarks.iter().any(|it| it.value.split_once(' ') == Some((self.input, self.name))))
+    }
+
     pub async fn leave(&self) -> Result<()> {
         self.set("").await
     }
