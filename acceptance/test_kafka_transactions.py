@@ -11,7 +11,16 @@ import pytest
 from backup_sites import Site, result_of
 from broker import Topic
 from cluster import eventually
-from connector import Tally, expire, feed_in_rounds, leave_a_round_unsent, refusal, star, stops_before_it_has, wait_for_round
+from connector import (
+    Tally,
+    expire,
+    feed_in_rounds,
+    leave_a_round_unsent,
+    refusal,
+    star,
+    stops_before_it_has,
+    wait_for_round,
+)
 
 
 @contextlib.contextmanager

@@ -147,3 +147,14 @@ def test_a_connector_with_progress_and_no_bookmark_asks_if_a_peer_has_passed_it(
     for account in (2, 3):
         assert "has applied later records" in refusal(unlinks, site, "--input", "unlinks")
         feed_in_rounds(topic, tally, [account])
+
+
+def test_records_whose_order_contradicts_their_timestamps_do_not_wait_for_each_other_for_good(
+    sites: Sites, topic: Topic, unlinks: Topic
+) -> None:
+    now = int(time.time() * 1000)
+    for where, value, millis in [(topic, b"0,1,1", 20), (topic, b"0,1,1", 0), (unlinks, b"0,1", 10)]:
+        where.write([value], partition=0, timestamp_ms=now + millis)
+    topic.connect(site := sites(), "--beside", unlinks.name)
+    unlinks.connect(site, "--input", "unlinks", "--beside", topic.name)
+    Tally(site).reaches(3)

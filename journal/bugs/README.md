@@ -34,6 +34,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [congestion-passes-for-a-lossy-node](congestion-passes-for-a-lossy-node.md) | Congestion passes for a lossy node |
 | [greedy-choice-misses-the-sound-majority](greedy-choice-misses-the-sound-majority.md) | A greedy choice misses the sound majority, and leaves workers on lossy links |
 | [job-outgrows-its-forecast](job-outgrows-its-forecast.md) | A job that outgrows its forecast kills its nodes at every replay |
+| [kafka-second-producer-reverses-an-unlink](kafka-second-producer-reverses-an-unlink.md) | A second producer reverses a link and its unlink |
 | [lossy-links-cost-a-needless-election-or-generation](lossy-links-cost-a-needless-election-or-generation.md) | Lossy links cost a needless election or generation |
 | [node-cut-off-from-the-leader-serves-nothing](node-cut-off-from-the-leader-serves-nothing.md) | A node that was cut off from the leader alone served nothing |
 | [node-with-no-sound-detour-serves-nothing](node-with-no-sound-detour-serves-nothing.md) | A node with no sound detour to the leader serves nothing |
@@ -213,6 +214,9 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kafka-stops-for-one-lagging-registry](kafka-stops-for-one-lagging-registry.md) | One lagging schema registry stopped the Kafka connector |
 | [kafka-takes-a-replaced-leader-for-lost-records](kafka-takes-a-replaced-leader-for-lost-records.md) | The Kafka connector took a replaced leader for a loss of records |
 | [kafka-takes-rounded-floats-for-ids](kafka-takes-rounded-floats-for-ids.md) | The Kafka connector took rounded floats for text ids |
+| [kafka-takes-transactions-for-compaction](kafka-takes-transactions-for-compaction.md) | After a restore, the Kafka connector took transactions for compaction |
+| [kafka-unlinks-wait-for-other-pairs](kafka-unlinks-wait-for-other-pairs.md) | Unlinks from Kafka waited for links that had no bearing on them |
+| [kafka-upgrade-loses-the-order-of-unlinks](kafka-upgrade-loses-the-order-of-unlinks.md) | The first start after an upgrade lost the order of links and unlinks, in silence |
 | [kafka-waits-for-a-replaced-leader](kafka-waits-for-a-replaced-leader.md) | The Kafka connector waited for records at a broker that had been replaced |
 | [kafka-word-for-one-election-excuses-the-next](kafka-word-for-one-election-excuses-the-next.md) | An operator's word for one Kafka election excused the next |
 | [kept-alerts-fill-the-memory](kept-alerts-fill-the-memory.md) | Kept alerts fill the memory and stop all input |

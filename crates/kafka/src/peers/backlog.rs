@@ -49,10 +49,10 @@ impl Times {
         *self = Self { own: self.own.min(other.own), latest: self.latest.min(other.latest) };
     }
 
-    /// Rows pass in the order of `latest`, so a wait against that order might never end.
-    fn precede(self, other: Self, wins_ties: bool) -> bool {
+    /// Rows pass in the order of `latest`, so a wait against that order might never end, and needs `patience`.
+    fn precede(self, other: Self, wins_ties: bool, patience: bool) -> bool {
         let is_before = |one, other| one < other || wins_ties && one == other && one < i64::MAX;
-        is_before(self.own, other.own) && is_before(self.latest, other.latest)
+        is_before(self.own, other.own) && (patience || is_before(self.latest, other.latest))
     }
 }
 
@@ -129,7 +129,8 @@ impl<'a> Backlog<'a> {
         let source = source_of(&mut self.source, self.brokers, &head).await?;
         let latest = ours.iter().flatten().map(|it| it.time).max().unwrap_or(i64::MIN);
         let asked = Instant::now();
-        self.pending.read(source, &head, latest, sieve, input).await?;
+        let until = latest.saturating_add(RECORDS_LAND_WITHIN.as_millis() as i64);
+        self.pending.read(source, &head, until, sieve, input).await?;
         let passed = before.ends();
         self.fence.take_if(|fence| {
             fence.ours.iter().enumerate().all(|(index, end)| end <= passed.get(index).unwrap_or(&0))
@@ -160,14 +161,15 @@ impl<'a> Backlog<'a> {
         let (fenced, others): (Vec<_>, Vec<_>) = pairs.into_iter().partition(|(found, _)| {
             fenced_ends.get(found.partition).is_some_and(|&end| found.offset < end)
         });
+        let patience = self.fence.as_ref().is_none_or(|it| it.theirs.is_none());
         let first_held = |pairs: &[(Found, Pair)], ends: &[i64]| {
             let earliest = (!pairs.is_empty()).then(|| Earliest::of(&self.pending, ends, pairs))?;
             let held = pairs.iter().filter(|(found, pair)| {
                 let records = &ours[found.partition];
                 let own = records[records.partition_point(|it| it.offset < found.offset)].time;
-                [earliest.by_pair[pair], earliest.of_any_pair]
-                    .iter()
-                    .any(|it| it.precede(Times { own, latest: found.time }, peer_wins_ties))
+                [earliest.by_pair[pair], earliest.of_any_pair].iter().any(|it| {
+                    it.precede(Times { own, latest: found.time }, peer_wins_ties, patience)
+                })
             });
             held.map(|it| it.0.time).min()
         };
