@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+import kafka
 import pytest
 from backup_sites import Site, result_of
 from broker import Topic
@@ -76,6 +77,49 @@ def test_an_unlink_waits_for_earlier_links_and_holds_up_only_its_pair(
     assert sums(site) == {1: 1, 3: 1}
 
 
+def test_pairs_that_are_linked_again_share_epochs(sites: Sites, topic: Topic, unlinks: Topic) -> None:
+    tally = Tally(site := sites())
+    topic.connect(site)
+    unlinks.connect(site, "--input", "unlinks")
+    unlinks.write([b"8,9"])
+    tally.reaches(1)
+    feed_in_rounds(topic, tally, [1])
+    for account in range(1, 21):
+        write_in_turn((unlinks, b"0,%d" % account), (topic, b"0,%d,1" % account))
+    for _ in range(10):
+        time.sleep(1)
+        if tally.count() == 42:
+            break
+    assert sums(site) == dict.fromkeys(range(1, 21), 1)
+
+
+def test_an_unlink_from_the_future_waits_for_no_link_that_is_written_later(
+    sites: Sites, topic: Topic, unlinks: Topic
+) -> None:
+    tally = Tally(site := sites())
+    topic.connect(site)
+    unlinks.connect(site, "--input", "unlinks")
+    unlinks.write([b"8,9"])
+    tally.reaches(1)
+    feed_in_rounds(topic, tally, [1])
+    writer = kafka.KafkaProducer(bootstrap_servers=topic.broker.address, transactional_id=topic.name)
+    other = kafka.KafkaProducer(bootstrap_servers=topic.broker.address, transactional_id=unlinks.name)
+    with contextlib.closing(writer), contextlib.closing(other):
+        for it in (writer, other):
+            it.init_transactions()
+            it.begin_transaction()
+        writer.send(topic.name, b"0,1,1", partition=0).get()
+        unlinks.write([b"0,1"], timestamp_ms=int(time.time() + 3600) * 1000)
+        time.sleep(4)
+        assert tally.count() == 2
+        other.send(topic.name, b"0,2,1", partition=0).get()
+        writer.commit_transaction()
+        tally.reaches(4)
+        other.commit_transaction()
+    tally.reaches(5)
+    assert sums(site) == {2: 1}
+
+
 def test_a_new_connector_whose_records_a_peer_has_passed_asks_first(sites: Sites, topic: Topic, unlinks: Topic) -> None:
     write_in_turn((unlinks, b"0,1"))
     tally = Tally(site := sites())
@@ -85,3 +129,32 @@ def test_a_new_connector_whose_records_a_peer_has_passed_asks_first(sites: Sites
     feed_in_rounds(topic, tally, [2])
     unlinks.connect(site, "--input", "unlinks", "--independent-of", topic.name)
     tally.reaches(3)
+
+
+def test_a_connector_with_progress_and_no_bookmark_asks_if_a_peer_has_passed_it(
+    sites: Sites, topic: Topic, unlinks: Topic
+) -> None:
+    tally = Tally(site := sites())
+    unlinks.connect(site, "--input", "unlinks")
+    unlinks.write([b"8,9"])
+    tally.reaches(1)
+    unlinks.disconnect()
+    for it in site.client().get("/v1/bookmarks?prefix=kafka-peer-")["bookmarks"]:
+        site.ask(f"/v1/bookmarks?name={it['name']}&version={it['version'] + 1}&value=", {})
+    write_in_turn((unlinks, b"0,1"))
+    topic.connect(site)
+    feed_in_rounds(topic, tally, [1])
+    for account in (2, 3):
+        assert "has applied later records" in refusal(unlinks, site, "--input", "unlinks")
+        feed_in_rounds(topic, tally, [account])
+
+
+def test_records_whose_order_contradicts_their_timestamps_do_not_wait_for_each_other_for_good(
+    sites: Sites, topic: Topic, unlinks: Topic
+) -> None:
+    now = int(time.time() * 1000)
+    for where, value, millis in [(topic, b"0,1,1", 20), (topic, b"0,1,1", 0), (unlinks, b"0,1", 10)]:
+        where.write([value], partition=0, timestamp_ms=now + millis)
+    topic.connect(site := sites(), "--beside", unlinks.name)
+    unlinks.connect(site, "--input", "unlinks", "--beside", topic.name)
+    Tally(site).reaches(3)
