@@ -43,7 +43,10 @@ fn another_build_restores_a_backup_but_halts_if_it_gives_other_digests() {
     mended.pay(1, POISON);
     assert_eq!(mended.digests(2), digests(&[5, POISON]));
 
-    let (doubled, _nodes) = restore(Doubled, &store_of(&old));
+    let doubled = Site::new();
+    let _nodes = doubled.start(Doubled);
+    let form = format!("form c --from {}", store_of(&old));
+    doubled.expect_refusal(Doubled, &form, "two runs gave different digests");
     doubled.pay(1, 7);
     wait_until("the job halts", || !doubled.status()["job_failure"].is_null());
     assert_eq!(doubled.status()["announced_epoch"], 0);
