@@ -95,6 +95,8 @@ def test_a_rolling_upgrade_to_another_format_loses_nothing_and_delays_no_epoch_p
     await_readiness(cluster)
     client, done = cluster.client(), threading.Event()
     (old_format,) = formats(cluster)
+    # The new build then has a checkpoint to restore, and its trial begins after epoch 0.
+    eventually(lambda: client.status()["checkpoint"])
     with ThreadPoolExecutor() as pool:
         producers = [pool.submit(produce, cluster, done, first) for first in (10**9, 2 * 10**9)]
         delay, feed = pool.submit(time_announcements, cluster, done), pool.submit(read_feed, cluster, done)

@@ -22,6 +22,7 @@ import urllib.request
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 
 @contextlib.contextmanager
@@ -75,7 +76,8 @@ def time_epochs(options: argparse.Namespace) -> dict[str, object]:
     words += ["--to", ",".join(f"127.0.0.1:{options.port + index}" for index in range(options.nodes))]
     with tempfile.NamedTemporaryFile("w") as record:
         with cluster(options, options.nodes, 2, "4GiB") as pids:
-            epochs, samples, cpu = [], [], []
+            epochs: list[dict[str, Any]] = []
+            samples, cpu = [], []
             with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as bench:
                 for line in bench.stdout or []:
                     record.write(line)
