@@ -22,6 +22,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [recovery-is-late-on-a-busy-machine](recovery-is-late-on-a-busy-machine.md) | Recovery from restarts in every checkpoint is late on a busy machine |
 | [recovery-on-slow-and-full-disks-is-late](recovery-on-slow-and-full-disks-is-late.md) | On slow and full disks, recovery is late if a producer has run ahead |
 | [replay-with-a-straggler-is-late](replay-with-a-straggler-is-late.md) | A replay with a straggler is late |
+| [salvage-refused-the-resending-of-the-manual](salvage-refused-the-resending-of-the-manual.md) | A salvaged cluster refuses the resending that the manual asks for |
 | [sender-uses-up-another-tokens-batch-ids](sender-uses-up-another-tokens-batch-ids.md) | A sender uses up the batch ids of another token's producer |
 | [thin-link-holds-up-a-large-epoch](thin-link-holds-up-a-large-epoch.md) | A member on a thin link holds up a large epoch |
 | [two-nodes-had-no-majority-without-a-fault](two-nodes-had-no-majority-without-a-fault.md) | A new cluster of two nodes had no majority for two minutes, with no fault |
@@ -245,6 +246,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [load-flags-a-partition-of-innocents](load-flags-a-partition-of-innocents.md) | `load` flagged the accounts in a folder `is_fraud=0` |
 | [load-ignores-page-checksums](load-ignores-page-checksums.md) | `load` ignored Parquet's page checksums |
 | [load-misjudged-escaped-folders](load-misjudged-escaped-folders.md) | `load` misjudged escaped folders, and refused the first hour |
+| [load-misplaced-slices-after-a-salvage](load-misplaced-slices-after-a-salvage.md) | `load` misplaced its slices after a salvage |
 | [load-misses-other-producers](load-misses-other-producers.md) | `load` still closed another producer's epoch, in three ways |
 | [load-names-an-epoch-without-its-rows](load-names-an-epoch-without-its-rows.md) | A repeated `load` named an epoch that had none of its rows |
 | [load-never-closes-a-refused-epoch](load-never-closes-a-refused-epoch.md) | `load` waited for ever for a close that only it would make |
@@ -387,7 +389,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [salvage-lets-an-upgrade-pass-untried](salvage-lets-an-upgrade-pass-untried.md) | A salvage during an upgrade's trial could let the new build pass untried |
 | [salvage-names-too-late-an-epoch-to-resend](salvage-names-too-late-an-epoch-to-resend.md) | `salvage` names too late an epoch to resend from |
 | [salvage-put-a-link-before-its-earlier-unlink](salvage-put-a-link-before-its-earlier-unlink.md) | A salvage without the checkpoint put a link before an earlier unlink |
-| [salvage-refused-the-resending-of-the-manual](salvage-refused-the-resending-of-the-manual.md) | A salvaged cluster refused the resending that the manual asks for |
 | [salvage-without-checkpoint-announced-partial-epochs](salvage-without-checkpoint-announced-partial-epochs.md) | After a salvage without the checkpoint, partial epochs were announced as whole |
 | [salvage-without-checkpoint-doubles-batches](salvage-without-checkpoint-doubles-batches.md) | After `salvage --without-checkpoint`, resending doubles batches |
 | [salvaged-cluster-refuses-its-missing-batches](salvaged-cluster-refuses-its-missing-batches.md) | A salvaged cluster refuses its missing batches after five minutes |

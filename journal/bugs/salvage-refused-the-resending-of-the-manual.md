@@ -1,13 +1,14 @@
-# A salvaged cluster refused the resending that the manual asks for
+# A salvaged cluster refuses the resending that the manual asks for
 
-**Fixed.**
+**Open.**
 
-An independent test of operations resent a missing batch of links with its `?epoch`, and got `epoch-closed`.
+**How it showed.** An independent test of the operator's tools resent a missing batch of `links` with its old `?epoch`,
+and got `409 epoch-closed`.
 
-**Cause.** A salvage reopened an epoch only for a batch that was pinned, or that ordered rows followed.
+**Cause.** A salvage reopens an epoch only for a batch that was pinned, or whose order matters.
 
-**Fix.** With manual epochs it reopens the epoch of any missing batch.
+**A failed try.** With manual epochs, any missing batch reopened its epoch. An independent test of salvages then found
+that the Kafka connector published false offsets, since it does not expect kept batches ahead of the open epoch. That is
+worse than a refusal, so the change was undone.
 
-**Cost.** The later epochs must then be closed again.
-
-**Tests.** `test_with_manual_epochs_a_missing_batch_can_be_resent_to_its_epoch`.
+**Test.** `test_known_bug_a_missing_batch_cannot_always_be_resent_to_its_epoch`.

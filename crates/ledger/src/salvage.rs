@@ -151,7 +151,6 @@ pub struct Salvage {
     keeps_votes: bool,
     keeps_bookmarks: bool,
     keeps_out_of_order: bool,
-    has_manual_epochs: bool,
     missing_through: Option<Epoch>,
 }
 
@@ -218,7 +217,6 @@ impl Salvage {
             keeps_votes: false,
             keeps_bookmarks: false,
             keeps_out_of_order: false,
-            has_manual_epochs: false,
             missing_through: None,
         })
     }
@@ -251,11 +249,6 @@ impl Salvage {
     /// Declares that no ordered row of a lost checkpoint would undo the later batches, if it came after them.
     pub fn keep_out_of_order(&mut self) {
         self.keeps_out_of_order = true;
-    }
-
-    /// Says that the new cluster has no timer. Producers then resend every batch to its old epoch.
-    pub fn use_manual_epochs(&mut self) {
-        self.has_manual_epochs = true;
     }
 
     /// Notes that a log which reached the `open` epoch was left out, since its checkpoint is unreadable.
@@ -347,9 +340,7 @@ impl Salvage {
         // ordered rows, only if that epoch is open.
         let has_a_place = |it: &Batch| ordered.last().is_some_and(|&last| it.epoch <= last);
         let holes = || batches().filter(|it| is_missing(it) && it.epoch < self.state.open_epoch());
-        let reopened = holes()
-            .find(|it| it.is_pinned || self.has_manual_epochs || has_a_place(it))
-            .map(|it| it.epoch);
+        let reopened = holes().find(|it| it.is_pinned || has_a_place(it)).map(|it| it.epoch);
         let must_stay_open = lost_checkpoint.is_none() && holes().any(has_a_place);
         let places = batches().filter(|it| is_missing(it)).map(|it| (it.epoch, it.index)).collect();
         let missing_batches = self.state.drop_batches(formation.cluster, is_missing);

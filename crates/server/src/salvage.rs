@@ -179,9 +179,6 @@ fn write(
     if options.keeps_out_of_order {
         salvage.keep_out_of_order();
     }
-    if heir.epoch_every.0.is_none() {
-        salvage.use_manual_epochs();
-    }
     if options.keeps_bookmarks {
         salvage.keep_bookmarks();
     }

@@ -147,15 +147,16 @@ impl Bookmarks {
 
     /// For a new cluster, which has every batch that the `old` one had in the epochs before `end`.
     pub(super) fn note_ancestor(&mut self, old: &str, end: Epoch, is_ordered: bool) {
-        for Bookmark { name, version, value } in Vec::from_iter(self.list(ANCESTOR_BOOKMARK, "")) {
-            self.by_name.insert(name, (version, value.parse().unwrap_or(0).min(end.0).to_string()));
-        }
         if self.list(LOAD, "").next().is_some() && self.count() + 2 <= Bookmark::MAX_COUNT {
             self.by_name.insert(format!("{ANCESTOR_BOOKMARK}{old}"), (1, end.0.to_string()));
-            self.by_name
-                .extend(is_ordered.then(|| {
-                    (format!("{ANCESTOR_BOOKMARK}{old}-ordered"), (1, end.0.to_string()))
-                }));
+        }
+        for Bookmark { name, version, value } in Vec::from_iter(self.list(ANCESTOR_BOOKMARK, "")) {
+            let noted = (version, value.parse().unwrap_or(0).min(end.0).to_string());
+            // A record may still name any of the earlier clusters.
+            if is_ordered && !name.ends_with("-ordered") && self.count() < Bookmark::MAX_COUNT {
+                self.by_name.insert(format!("{name}-ordered"), noted.clone());
+            }
+            self.by_name.insert(name, noted);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Bookmarks, in which producers keep their progress for longer than batch ids are remembered.
 //!
 //! A bookmark can hold a hash of rows, so a token that may not read sees only those that it may set,
-//! and, if it may close epochs, those that warn against that.
+//! those that name earlier clusters, and, if it may close epochs, those that warn against that.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -87,6 +87,7 @@ pub(super) async fn list(
         api.gateway.events.read(move |node| {
             let is_shown = |name: &str| {
                 inputs.as_ref().is_none_or(|it| it.contains(input_of(name)))
+                    || name.starts_with(ledger::ANCESTOR_BOOKMARK)
                     || (may_close && name.starts_with(REPLAYING))
             };
             let found = node.ledger().state().bookmarks().list_where(&prefix, &after, is_shown);

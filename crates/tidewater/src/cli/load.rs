@@ -149,13 +149,14 @@ impl Load {
         };
         let first_slices =
             if is_empty && self.epoch_rows.is_none() { FIRST_SLICES_IF_EMPTY } else { 1 };
-        let sender = Sender {
+        let mut sender = Sender {
             client: client.clone(),
             columns,
             slice_rows,
             first_slices,
             closer: Closer { client: client.clone(), at: self.at.clone() },
             progress,
+            reached: None,
         };
         let (mut last_epoch, mut distinct) = (0, BTreeSet::new());
         for file in files {

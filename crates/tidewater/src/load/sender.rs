@@ -31,6 +31,8 @@ pub struct Sender {
     pub closer: Closer,
     /// Counts rows.
     pub progress: ProgressBar,
+    /// The latest epoch that has a batch of any of its files.
+    pub reached: Option<u64>,
 }
 
 /// The batches of one file that its record does not yet vouch for.
@@ -49,7 +51,7 @@ struct Admission {
 
 impl Sender {
     /// Sends the batches that `record` does not vouch for, and brings it up to date.
-    pub async fn send(&self, file: &Arc<CheckedFile>, record: &mut Record) -> Result<()> {
+    pub async fn send(&mut self, file: &Arc<CheckedFile>, record: &mut Record) -> Result<()> {
         let (give, mut batches) = mpsc::channel(LANES);
         let (source, columns) = (file.clone(), self.columns.clone());
         let reading = spawn_blocking(move || {
@@ -70,7 +72,8 @@ impl Sender {
                 if begins_slice {
                     // After a salvage, the open epoch may be the one that this slice belongs in.
                     let open = self.client.status().await?.open_epoch;
-                    if record.old_epoch.is_none() || number > 0 && record.epoch == open {
+                    let is_its_last = record.is_ordered && record.old_epoch <= Some(open);
+                    if record.old_epoch.is_none() || self.reached == Some(open) && !is_its_last {
                         self.closer.try_close(open).await?;
                     }
                 }
@@ -88,13 +91,13 @@ impl Sender {
     }
 
     async fn settle_oldest(
-        &self,
+        &mut self,
         flight: &mut Flight,
         file: &CheckedFile,
         record: &mut Record,
     ) -> Result<()> {
         let (number, sending) = flight.batches.pop_front().expect("a batch is on its way");
-        let fate = self.wait_for(sending).await?;
+        let fate = if record.is_ordered { sending.await?? } else { self.wait_for(sending).await? };
         flight.lanes[number as usize % LANES].settle(number, fate);
         let epoch = match fate {
             Fate::In(epoch) => epoch,
@@ -102,11 +105,12 @@ impl Sender {
             _ => self.client.status().await?.announced_epoch.unwrap_or(0),
         };
         // A batch that a salvage has kept may be ahead of the open epoch, and nothing later may overtake it.
-        if record.old_epoch.is_some() && self.slice_rows.is_some() && epoch > record.epoch {
+        if self.slice_rows.is_some() && epoch > record.epoch {
             for earlier in self.client.status().await?.open_epoch..epoch {
                 self.closer.see_closed(earlier).await?;
             }
         }
+        self.reached = self.reached.max(Some(epoch));
         let before = record.batches;
         record.epoch = record.epoch.max(epoch);
         record.batches = flight.lanes.iter().filter_map(Lane::doubt).min().unwrap_or(number + 1);
