@@ -10,6 +10,7 @@ use tidewater::{Epoch, Retention, Scope, SecretHasher, State};
 use crate::code::kind_of;
 use crate::dated::Dated;
 use crate::inputs::{HubLimit, limits_by_kind};
+use crate::reserve::Tally;
 use crate::tables::{CUT_LINKS, IGNORED_ACCOUNTS, LIMITS, MUTED};
 
 /// What an epoch does about the counts of links. It is the same on every worker.
@@ -35,6 +36,8 @@ pub struct Muting {
     degrees: State<u64, u64>,
     /// What has yet to be added to those.
     uncounted: Vec<(u64, i64)>,
+    /// Of `degrees`. It is not stored, but made when first asked for.
+    tally: Option<Tally>,
     /// In this epoch, by the place of a kind.
     limit_of_kind: [u64; 16],
     /// The accounts for which this epoch may change the answer, some more than once.
@@ -53,6 +56,7 @@ impl Muting {
             recounted: HashSet::with_hasher(scope.hasher()),
             degrees: scope.keyed("counts of links"),
             uncounted: Vec::new(),
+            tally: None,
             limit_of_kind: [u64::MAX; 16],
             candidates: Vec::new(),
             limits_changed: false,
@@ -115,6 +119,9 @@ impl Muting {
             let degree = degrees.get_or_insert_with(account, || 0);
             let (before, limit) = (*degree, self.limit_of_kind[kind_of(account)]);
             *degree = before.checked_add_signed(more).expect("only a link that was counted can go");
+            if let Some(tally) = &mut self.tally {
+                tally.shift(kind_of(account), before, *degree);
+            }
             if (before > limit) != (*degree > limit) {
                 self.candidates.push(account);
             }
@@ -122,6 +129,16 @@ impl Muting {
                 degrees.remove(&account);
             }
         }
+    }
+
+    pub fn tally(&mut self) -> &Tally {
+        self.tally.get_or_insert_with(|| {
+            let mut tally = Tally::default();
+            for (&account, &degree) in self.degrees.lock().iter() {
+                tally.shift(kind_of(account), 0, degree);
+            }
+            tally
+        })
     }
 
     pub fn accounts_with_cut_links(&self) -> u64 {
@@ -156,6 +173,7 @@ impl Muting {
             if self.limits.now().is_empty() {
                 let counted = Vec::from_iter(degrees.iter().map(|it| *it.0));
                 counted.iter().for_each(|account| _ = degrees.remove(account));
+                self.tally = None;
             }
         }
         accounts.retain(|&account| {

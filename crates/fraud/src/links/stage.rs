@@ -143,11 +143,12 @@ impl Stage for Links {
         let (groups, lapsing) = (self.survey.revise(graph), self.pairs.most_lapsing());
         let (limits, ignores) = (self.muting.limits(), !self.muting.ignored.now().is_empty());
         let with_cut_links = self.muting.accounts_with_cut_links();
+        let tally = self.muting.tally().clone();
         let mut exposure = self.exposure.lock();
         exposure.checks_links = std::mem::take(&mut self.has_run) || ignores || !limits.is_empty();
         (exposure.epoch, exposure.limits, exposure.lapsing) = (graph.epoch(), limits, lapsing);
         (exposure.is_surveyed, exposure.arrivals) = (true, (0, 0));
-        exposure.with_cut_links = with_cut_links;
+        (exposure.with_cut_links, exposure.tally) = (with_cut_links, tally);
         exposure.new_marks.retain(|it| it.0 >= graph.epoch());
         exposure.new_limits.retain(|it| it.0 >= graph.epoch());
         groups.into_iter().for_each(|groups| exposure.groups = groups);

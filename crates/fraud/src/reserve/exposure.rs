@@ -9,6 +9,7 @@ use tidewater::{Awaited, Epoch, Ids, Reserve, Scope};
 use tidewater_rings::LINKS;
 
 use super::survey::{Class, Groups, HUB, SMALL_RING};
+use super::tally::Tally;
 use crate::code::first_choice;
 use crate::inputs::{
     FLAGS, HUB_LIMITS, HubLimit, IGNORED, Mark, SIGHTINGS, UNLINKS, limits_by_kind,
@@ -42,6 +43,7 @@ pub struct Exposure {
     pub is_surveyed: bool,
     pub epoch: Epoch,
     pub groups: Groups,
+    pub tally: Tally,
     pub limits: BTreeMap<String, u64>,
     /// The rows of `hub_limits` that have come for this epoch and later ones.
     pub new_limits: Vec<(Epoch, HubLimit)>,
@@ -93,6 +95,16 @@ impl Rework {
     }
 }
 
+/// As many of a class's `ends` as the tally has `left`. It does not speak for hubs.
+fn draw(left: &mut u64, class: Class, ends: u64) -> u64 {
+    if class.hub.is_some() {
+        return ends;
+    }
+    let drawn = ends.min(*left);
+    *left -= drawn;
+    drawn
+}
+
 impl Exposure {
     pub fn hear_mark(&mut self, epoch: Epoch, account: u64, value: bool) {
         if self.new_marks.len() < MOST_MARKS_KEPT {
@@ -106,14 +118,22 @@ impl Exposure {
                 .map(|input| awaited.rows(input, self.epoch));
         let mut rework = Rework::default();
         if limits > 0 {
-            self.change_limits(awaited, (ids, workers), &mut rework);
+            self.change_limits((awaited, links + sightings), (ids, workers), &mut rework);
         }
         if marks > 0 {
             self.mark(marks, awaited, ids, &mut rework);
         }
         if !self.limits.is_empty() {
             let fewer = links + unlinks + self.lapsing * workers;
-            self.cross_limits([links + sightings, fewer], (ids, workers), &mut rework);
+            // An account crosses its limit once in an epoch, so only a later one can bring it back.
+            let last = awaited
+                .acknowledged
+                .keys()
+                .next_back()
+                .map_or(self.epoch, |&it| it.max(self.epoch));
+            let more = links + sightings;
+            let earlier = more - awaited.rows(LINKS, last) - awaited.rows(SIGHTINGS, last);
+            self.cross_limits([more, earlier, fewer], (ids, workers), &mut rework);
         }
 
         let Rework { cut, released, busiest } = rework;
@@ -169,8 +189,14 @@ impl Exposure {
         self.groups.ends.iter().map(|(&class, &ends)| (class, ends))
     }
 
-    /// A new limit reaches the accounts that lie between it and the old one.
-    fn change_limits(&self, awaited: &Awaited, (ids, workers): (&Ids, u64), rework: &mut Rework) {
+    /// A new limit reaches the accounts that lie between it and the old one. It can release only
+    /// what is cut, or what so many `more` links may cut first.
+    fn change_limits(
+        &self,
+        (awaited, more): (&Awaited, u64),
+        (ids, workers): (&Ids, u64),
+        rework: &mut Rework,
+    ) {
         let mut limits = self.limits.clone();
         let old = limits_by_kind(ids.kinds(), |kind| limits.get(kind).copied());
         let (mut lowest, mut highest, mut last) = (old, old, old);
@@ -183,11 +209,14 @@ impl Exposure {
                 (lowest[kind], highest[kind]) = (limit.min(lowest[kind]), limit.max(highest[kind]));
             }
         }
+        let mut cut = self.tally.cut(&old) + self.tally.most_cut(&old, more, workers);
         for (class @ Class { kind, .. }, ends) in self.classes() {
             let is_release =
                 class.may_lie_in(old[kind], highest[kind]) && self.may_be_cut(class, workers);
-            if is_release || class.may_lie_in(lowest[kind], old[kind]) {
-                rework.add(class, ends, is_release);
+            let released = if is_release { draw(&mut cut, class, ends) } else { 0 };
+            rework.add(class, released, true);
+            if class.may_lie_in(lowest[kind], old[kind]) {
+                rework.add(class, ends - released, false);
             }
             // One awaited row may cut what a later one releases.
             if class.may_lie_in(lowest[kind], old[kind].min(last[kind])) {
@@ -222,26 +251,28 @@ impl Exposure {
                 .for_each(|it| rework.add(class, ends, !it));
         }
         let read = read.len() as u64;
-        self.busiest((read, 1), rework, |it| (it.degree() < HUB).then_some(it.is_cut));
-        self.busiest((rows.saturating_sub(read), 1), rework, |it| Some(it.is_cut));
+        self.busiest((read, 1), u64::MAX, rework, |it| (it.degree() < HUB).then_some(it.is_cut));
+        self.busiest((rows.saturating_sub(read), 1), u64::MAX, rework, |it| Some(it.is_cut));
     }
 
     /// Each link that comes or goes may take two accounts across their limit. One that is far from it needs
     /// about as many rows as it has links, and those are priced as rows.
     fn cross_limits(
         &self,
-        [more, fewer]: [u64; 2],
+        [more, earlier, fewer]: [u64; 3],
         (ids, workers): (&Ids, u64),
         rework: &mut Rework,
     ) {
         let limits = limits_by_kind(ids.kinds(), |kind| self.limits.get(kind).copied());
         let limit = |class: Class| Some(limits[class.kind]).filter(|&it| it < u64::MAX / 2);
-        self.busiest((2 * more, workers), rework, |it| {
+        let cut = |rows| self.tally.most_cut(&limits, rows, workers);
+        let released = self.tally.most_released(&limits, fewer, workers) + cut(earlier);
+        self.busiest((2 * more, workers), cut(more), rework, |it| {
             limit(it)
                 .filter(|&limit| it.may_lie_in(limit - limit.div_ceil(4).min(more), limit))
                 .map(|_| false)
         });
-        self.busiest((2 * fewer, workers), rework, |it| {
+        self.busiest((2 * fewer, workers), released, rework, |it| {
             limit(it)
                 .filter(|&limit| {
                     it.may_lie_in(limit, limit + limit.div_ceil(4).min(fewer))
@@ -252,10 +283,11 @@ impl Exposure {
     }
 
     /// Adds the busiest `accounts` among those for which `is_release` has an answer. All but
-    /// hubs are taken to be spread over so many `workers`.
+    /// hubs are taken to be spread over so many `workers`, and have at most so many `links` here.
     fn busiest(
         &self,
         (accounts, workers): (u64, u64),
+        mut links: u64,
         rework: &mut Rework,
         is_release: impl Fn(Class) -> Option<bool>,
     ) {
@@ -270,7 +302,7 @@ impl Exposure {
                 let taken = left.div_ceil(spread).min(ends.div_ceil(each));
                 left = left.saturating_sub(taken * spread);
                 hubs.extend(class.hub);
-                rework.add(class, ends.min(taken * each), is_release);
+                rework.add(class, draw(&mut links, class, ends.min(taken * each)), is_release);
             } else if is_counted {
                 rework.add(class, ends, is_release);
             }

@@ -6,6 +6,8 @@
 
 mod exposure;
 mod survey;
+mod tally;
 
 pub use exposure::{MOST_MARKS_READ, SharedExposure};
 pub use survey::Survey;
+pub use tally::Tally;

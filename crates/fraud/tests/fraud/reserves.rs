@@ -52,6 +52,44 @@ fn a_link_reserves_for_an_account_that_it_may_take_over_the_limit() {
     }
 }
 
+/// Devices of so many links each, and one of 200, under a limit of 100.
+fn devices(links: u64) -> TestCluster {
+    after(|run| {
+        run.feed(LINKS, &star()[..200]);
+        run.feed(LINKS, &Vec::from_iter((1..LINKED).map(|it| (it, LINKED + it / links, 1i8))));
+        run.feed(HUB_LIMITS, &[("*".to_owned(), 100u64)]);
+    })
+}
+
+/// So many more links for each device of 90.
+fn more_for_each_device(links: u64) -> Vec<(u64, u64, i8)> {
+    (0..LINKED / 90 * links).map(|it| (2 * LINKED + it, LINKED + it / links, 1)).collect()
+}
+
+#[test]
+fn a_higher_limit_reserves_only_for_the_devices_that_are_cut() {
+    for (links, is_cut) in [(90, false), (100, false), (101, true)] {
+        let run = devices(links);
+        for limit in [110u64, 1000, 0] {
+            let bytes = reserved(&run, HUB_LIMITS, &[("*".to_owned(), limit)]);
+            assert_eq!(bytes > MUCH, is_cut, "{bytes} for {links} links and a limit of {limit}");
+        }
+    }
+}
+
+#[test]
+fn links_reserve_only_for_as_many_devices_as_they_can_take_across_the_limit() {
+    let few = &more_for_each_device(1)[..200];
+    for (links, is_near) in [(90, false), (100, true), (101, true)] {
+        assert_eq!(reserved(&devices(links), LINKS, few) > MUCH, is_near, "{links} links");
+    }
+    let mut run = devices(90);
+    assert!(reserved(&run, LINKS, &more_for_each_device(11)) > 5 * MUCH);
+    run.feed(LINKS, &more_for_each_device(10));
+    (0..2).for_each(|_| _ = run.finish_epoch());
+    assert!(reserved(&run, LINKS, few) > 5 * MUCH);
+}
+
 #[test]
 fn new_accounts_reserve_for_being_solved_only_if_they_are_linked_to_old_ones() {
     let customers = Vec::from_iter((1..=LINKED).map(|it| (it, LINKED + it, 1i8)));

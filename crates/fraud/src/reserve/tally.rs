@@ -1,0 +1,69 @@
+//! How many of one owner's accounts have each number of links, while some limit is set.
+//!
+//! Unlike the survey it is exact and never stale, but it leaves out the large hubs.
+
+use super::survey::HUB;
+
+/// The survey knows an account with so many links for a hub, whatever its error.
+const UNTALLIED: u64 = 2 * HUB;
+
+/// By the place of a kind, and then by degree.
+#[derive(Clone, Default)]
+pub struct Tally([Vec<u64>; 16]);
+
+impl Tally {
+    /// Notes that an account's degree has changed.
+    pub fn shift(&mut self, kind: usize, before: u64, after: u64) {
+        let accounts = &mut self.0[kind];
+        if (1..UNTALLIED).contains(&before) {
+            accounts[before as usize] -= 1;
+        }
+        if (1..UNTALLIED).contains(&after) {
+            accounts.resize(accounts.len().max(after as usize + 1), 0);
+            accounts[after as usize] += 1;
+        }
+    }
+
+    /// The most links that so many `rows` can cut, by taking accounts over their limits.
+    pub fn most_cut(&self, limits: &[u64; 16], rows: u64, workers: u64) -> u64 {
+        self.most_crossing(rows, workers, |kind, degree| {
+            limits[kind].checked_sub(degree)?.checked_add(1)
+        })
+    }
+
+    /// The most that they can release, by bringing accounts back.
+    pub fn most_released(&self, limits: &[u64; 16], rows: u64, workers: u64) -> u64 {
+        self.most_crossing(rows, workers, |kind, degree| degree.checked_sub(limits[kind]))
+    }
+
+    /// The links of all accounts that are over their limits.
+    pub fn cut(&self, limits: &[u64; 16]) -> u64 {
+        self.most_released(limits, u64::MAX, 1)
+    }
+
+    /// Spends this worker's share of the rows' ends where each reaches most links. An account takes as
+    /// many as its `gap`.
+    fn most_crossing(
+        &self,
+        rows: u64,
+        workers: u64,
+        gap: impl Fn(usize, u64) -> Option<u64>,
+    ) -> u64 {
+        let mut groups = Vec::new();
+        for (kind, accounts) in self.0.iter().enumerate() {
+            for (degree, &accounts) in (0..).zip(accounts).filter(|it| *it.1 > 0) {
+                let gap = gap(kind, degree).filter(|gap| (1..=rows).contains(gap));
+                groups.extend(gap.map(|gap| (gap, degree, accounts)));
+            }
+        }
+        groups
+            .sort_unstable_by_key(|&(gap, degree, _)| (u128::from(gap) << 32) / u128::from(degree));
+        let (mut ends, mut links) = (rows.saturating_mul(2).div_ceil(workers), 0);
+        for (gap, degree, accounts) in groups {
+            let crossing = accounts.min(ends.div_ceil(gap));
+            ends = ends.saturating_sub(crossing * gap);
+            links += crossing * degree;
+        }
+        links
+    }
+}
