@@ -26,3 +26,6 @@ already.
 
 **Tests.** `a_higher_limit_reserves_only_for_the_devices_that_are_cut` and
 `links_reserve_only_for_as_many_devices_as_they_can_take_across_the_limit`.
+
+`acknowledged_rows_take_a_node_past_its_memory` still holds. Its last case sometimes takes the first limit, and then
+peaks at 459 to 493 of 512 MiB. It did so in 4 of 13 runs before this fix, and in 1 of 7 beside them with it.
