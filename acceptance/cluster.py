@@ -15,7 +15,11 @@ import tidewater
 PROGRAM = os.environ["TIDEWATER_PROGRAM"]
 TOOLS = Path(os.environ["TIDEWATER_TOOLS"])
 PORTS_IN_BLOCK = 16
-CLAIMS = ExitStack()
+#: The sockets that claim blocks of ports, by their first port.
+CLAIMS: dict[int, socket.socket] = {}
+#: The ports of this process's latest clusters. No test has more, and there are too few blocks to keep all.
+CLUSTER_PORTS: list[int] = []
+MOST_CLUSTERS = 16
 
 
 def free_ports(count):
@@ -24,16 +28,25 @@ def free_ports(count):
     A UDP socket on the first port of their block keeps other tests off them until this process ends.
     """
     assert count <= PORTS_IN_BLOCK
-    while True:
-        first = random.SystemRandom().randrange(10_000, 16_384, PORTS_IN_BLOCK)
+    firsts = list(range(10_000, 16_384, PORTS_IN_BLOCK))
+    for first in random.SystemRandom().sample(firsts, len(firsts)):
         with ExitStack() as stack:
             try:
-                CLAIMS.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", first))
+                (claim := stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))).bind(("127.0.0.1", first))
                 for port in range(first, first + count):
                     stack.enter_context(socket.socket()).bind(("127.0.0.1", port))
+                CLAIMS[first] = claim.dup()
                 return first
             except OSError:
                 continue
+    raise OSError("every block of ports is claimed")
+
+
+def ports_for_a_cluster() -> int:
+    if len(CLUSTER_PORTS) == MOST_CLUSTERS:
+        CLAIMS.pop(CLUSTER_PORTS.pop(0)).close()
+    CLUSTER_PORTS.append(free_ports(12))
+    return CLUSTER_PORTS[-1]
 
 
 def eventually(condition, seconds=90):
@@ -49,7 +62,7 @@ class Cluster:
     """Three nodes, or so many. If `secure`, they use TLS and tokens."""
 
     def __init__(self, folder, epoch_every, secure=False, port=None, keep=None, nodes=3, more_flags=()):
-        self.folder, self.secure, self.port = folder, secure, port or free_ports(12)
+        self.folder, self.secure, self.port = folder, secure, port or ports_for_a_cluster()
         self.addresses = [f"127.0.0.1:{self.port + (2 if secure else 1) * node}" for node in range(nodes)]
         self.processes = {}
         where = ["--hosts", ",".join(["127.0.0.1"] * nodes)] if secure else ["--nodes", str(nodes)]

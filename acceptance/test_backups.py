@@ -1,5 +1,6 @@
 """Backups and the archive, in a folder and in a real S3 server, while nodes and the server are killed."""
 
+import glob
 import json
 import os
 import random
@@ -162,7 +163,7 @@ def test_a_backup_and_a_restore_both_outlast_the_killing_of_every_node(sites, s3
     s3.resume()
     # Again at each later stage: the first folder is begun, is whole, and has been taken up.
     for sign in ["tidewater-restoring", "tidewater-restoring/cluster", "tidewater-fragments/*.segment"]:
-        while not any(new.folder.glob(f"data-*/{sign}")) and restore.poll() is None:
+        while not glob.glob(f"data-*/{sign}", root_dir=new.folder) and restore.poll() is None:
             pass
         restore.kill()
         new.stop()

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A cluster on a timer loads a file of links within one epoch, and then unlinks the last of them. A salvage loses the
-file's last batch, and insists on manual epochs. The same loads are run again, in order. With manual epochs `load` closes
+file's last batch, and insists on manual epochs. The same loads are run again, in order. `load` then closes
 an epoch after each slice, so it closes the reopened epoch itself, and sends the lost links after their unlinks. Both
 loads exit with 0, and the unlinked accounts are in rings again. `--epoch-rows` only keeps the file small: the default
 slice has 500,000 rows for each worker.

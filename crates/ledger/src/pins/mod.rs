@@ -130,22 +130,26 @@ fn messages_are_pinned() {
 #[test]
 fn a_leader_raises_the_format_only_once_its_build_has_passed_its_trial() {
     let (raise, mut cases) = (Command::UseFormat(FORMAT), std::collections::BTreeSet::new());
+    let mut has_risen = false;
     for line in released(15, "history.txt").lines() {
         let state: State = borsh::from_slice(&unhex(line.split_once(' ').unwrap().1)).unwrap();
         let case = (state.builds().current == crate::Build(12), state.builds().is_on_trial());
         // The command that raises the format stands here for any that is new in it.
         let config = Config { build: crate::Build(12), ..Config::new(crate::NodeId(0), 3) };
         let logged = fit_for_log(&state, vec![Command::Tick, raise.clone()], &config);
-        match case {
-            (true, false) if state.checkpoint().is_none() => {
-                assert_eq!(logged, [raise.clone(), Command::Tick, raise.clone()])
-            }
-            _ => assert_eq!(logged, [Command::Tick]),
+        assert_eq!(logged, [Command::Tick], "no generation has loaded the checkpoint");
+        if let Some(record) = state.generation(0).filter(|it| !it.members.is_empty()) {
+            let action = crate::state::Action::Build(crate::BuildStep::TookOver(record.generation));
+            let loaded =
+                Command::Request { origin: record.members[0], serial: 0, floor: 0, action };
+            let rises = fit_for_log(&state, vec![loaded], &config).contains(&raise);
+            assert_eq!(rises, case == (true, false));
+            has_risen |= rises;
         }
         // It would get no time, even in the entry that raises the format.
         let close = Command::CloseOpenEpoch;
         assert!(!fit_for_log(&state, vec![close.clone()], &config).contains(&close));
         cases.insert(case);
     }
-    assert_eq!(cases.len(), 4);
+    assert_eq!((cases.len(), has_risen), (4, true));
 }
