@@ -64,6 +64,18 @@ We repeated the load alone, with `--scale 0`, on a fresh machine of the same kin
 That suggests that the extra second is spent in the command, and not in the nodes. It is no proof, since the host was
 busier in the later runs and the ranges overlap. We did not look for the commit.
 
+### A later commit
+
+The same script ran b2ca1db8 against b7f5093d, on a host that was busy: the cores waited 99 to 329 s in each run. The
+digests agreed, and nothing was refused during the epochs. The first run of b2ca1db8 had both the longest waits and the
+worst epochs, so these runs do not rule out a worse tail.
+
+| | b7f5093d | b2ca1db8 | Ratio |
+|---|--:|--:|--:|
+| From when a close is due to the announcement, p50 in ms | 88.7, 85.9, 76.3 | 115.9, 85.6, 66.2 | 1.00 |
+| The same, at worst | 120.4, 118.7, 101.3 | 304.2, 125.5, 96.7 | 1.06 |
+| The bulk load, s | 15.74, 17.88, 15.76 | 18.61, 16.85, 12.37 | 1.07 |
+
 ### What these runs do not show
 
 Memory was ample, and saves kept up with the epochs. So these are the costs of keeping the reservations and the bound on

@@ -14,3 +14,6 @@ marks.
 file has used, and any that a kept batch is ahead of. Every earlier cluster is marked, and every sender sees the marks.
 
 **Tests.** The scripts in `reproductions/fixed` whose names begin with `load_after_` and `a_senders_dated_loads`.
+
+A second test found that a resumed load forgot the epochs of the files that it skipped. Those now count too, as
+`load_that_resumes_after_a_salvage_joins_a_flag_and_its_clearing.py` shows.

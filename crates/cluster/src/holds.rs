@@ -15,6 +15,8 @@ use crate::timing::{HOLD, HOLD_RENEWAL};
 pub(crate) struct Holds {
     /// When this node last heard that each epoch is in use.
     renewed: BTreeMap<Epoch, Duration>,
+    /// The term whose leader has been told of them.
+    told_in: u64,
 }
 
 impl Holds {
@@ -26,6 +28,12 @@ impl Holds {
     /// Whether the nodes have not been told of a hold on `epoch` just now.
     pub fn is_due(&self, epoch: Epoch, now: Duration) -> bool {
         self.renewed.get(&epoch).is_none_or(|&at| now >= at + HOLD_RENEWAL)
+    }
+
+    /// The epochs to tell the leader of `term`, once. It may just have started, and know of none.
+    pub fn news_for(&mut self, term: u64, now: Duration) -> Vec<Epoch> {
+        let is_new = std::mem::replace(&mut self.told_in, term) != term;
+        self.span(now).filter(|_| is_new).into_iter().flat_map(<[_; 2]>::from).collect()
     }
 
     /// The oldest and the newest epoch that are held.

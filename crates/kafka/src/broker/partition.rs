@@ -95,6 +95,25 @@ impl<'a> Partition<'a> {
     /// may end with a [gap](Record::gap). There are none if there are none yet. `None` if the first offset
     /// has expired, or is beyond the partition's end.
     pub async fn fetch(&self, offsets: Range<i64>) -> Result<Option<Vec<Record>>> {
+        let fetched = self.fetch_once(offsets.clone()).await?;
+        if fetched.is_some() || offsets.start < self.mark(Offset::Beginning).await?.offset {
+            return Ok(fetched);
+        }
+        // A leader that does not know that it was replaced lacks the latest records.
+        self.brokers.forget_leaders();
+        self.fetch_once(offsets).await
+    }
+
+    /// Whether the partition goes on to `end`, by the word of a leader that has not been replaced.
+    async fn reaches(&self, end: i64) -> Result<bool> {
+        if self.end().await? >= end {
+            return Ok(true);
+        }
+        self.brokers.forget_leaders();
+        Ok(self.end().await? >= end)
+    }
+
+    async fn fetch_once(&self, offsets: Range<i64>) -> Result<Option<Vec<Record>>> {
         let wanted = Wanted { offsets, bytes: FETCHED_BYTES };
         let fetched = self.ask(self.reader, async |session, patience| {
             match session
@@ -136,7 +155,7 @@ impl<'a> Partition<'a> {
             match more.last() {
                 Some(last) => next = last.offset + 1,
                 // A new leader holds back its last records for a moment, but then gives no end.
-                None if self.end().await? >= offsets.end => self.pause().await?,
+                None if self.reaches(offsets.end).await? => self.pause().await?,
                 None => return Ok(None),
             }
             records.extend(more.into_iter().filter(|it| !it.is_gap && it.offset < offsets.end));

@@ -142,7 +142,9 @@ fn a_leader_raises_the_format_only_once_its_build_has_passed_its_trial() {
             let action = crate::state::Action::Build(crate::BuildStep::TookOver(record.generation));
             let loaded =
                 Command::Request { origin: record.members[0], serial: 0, floor: 0, action };
-            let rises = fit_for_log(&state, vec![loaded], &config).contains(&raise);
+            let logged = fit_for_log(&state, vec![loaded.clone(), raise.clone()], &config);
+            let rises = logged.contains(&raise);
+            assert!(!rises || logged == [raise.clone(), loaded, raise.clone()]);
             assert_eq!(rises, case == (true, false));
             has_risen |= rises;
         }

@@ -169,6 +169,7 @@ impl Load {
                     .await
                     .with_context(|| file.path.display().to_string())?,
             }
+            sender.reached = sender.reached.max((file.rows > 0).then_some(record.epoch));
             last_epoch = last_epoch.max(record.epoch);
             distinct.insert((&file.id, file.rows));
             sender.progress.suspend(|| self.report(file, was_loaded && file.rows > 0))?;
