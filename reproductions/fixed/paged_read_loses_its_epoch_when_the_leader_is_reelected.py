@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Racy: the restarted leader must win the election.
+# Runs only when named.
 """A paged read gets `410` for its second page if the leader is killed, restarts at once, and leads again.
 
 The epoch should stay readable for two minutes after a page. Only the leader tells a restarted node of holds, and this
