@@ -11,7 +11,7 @@ use tidewater_ledger::{NodeId, OLDEST_FORMAT, latest_format};
 
 use super::ballast::{BALLAST, Ballast};
 use super::files::{
-    FRAGMENTS, LOG, LOG_FILE, SETTINGS, UNUSED, VOUCHED, is_bad_block, names_in, read_patiently,
+    FRAGMENTS, LOG, LOG_FILE, SETTINGS, UNUSED, VOUCHED, is_bad_block, read_patiently,
     side_by_side, sync_dir,
 };
 use super::quarantine::{self, QUARANTINE};
@@ -142,15 +142,13 @@ impl Folder {
     }
 
     /// Whatever copied the folder here may have synced nothing, and the node is about to count on all
-    /// of it. The log sees to itself.
+    /// of it. A killed process may also have made the log's folder, and not yet synced its name. The log
+    /// and the fragments see to themselves.
     fn sync_as_found(&self) -> io::Result<()> {
         let needed = [self.path.join("owner"), self.path.clone()];
-        // A segment that cannot be synced is damaged, which reading it back will show.
-        let names = names_in(&self.fragments()).unwrap_or_default();
-        let mut paths = Vec::from_iter(names.iter().map(|name| self.fragments().join(name)));
-        paths.push(self.fragments());
         // The folders above may be new too, or closed to this user.
-        paths.extend(self.path.canonicalize()?.ancestors().skip(1).map(Path::to_owned));
+        let mut paths =
+            Vec::from_iter(self.path.canonicalize()?.ancestors().skip(1).map(Path::to_owned));
         paths.extend(needed.clone());
         let sync = |path: &PathBuf| match File::open(path).and_then(|it| it.sync_all()) {
             Err(error) if needed.contains(path) => Err(error),

@@ -97,11 +97,14 @@ impl Fragments {
                 found.push((number, fragments.watch(path)));
             }
         }
-        let headers = side_by_side(&found, |(_, segment)| segment.headers())?;
+        let to_sync = Vec::from_iter(found.iter().map(|(_, segment)| Some(segment)).chain([None]));
+        let headers = side_by_side(&to_sync, |segment| match segment {
+            Some(segment) => segment.headers(),
+            None => sync_dir(&fragments.dir).map(|()| Vec::new()),
+        })?;
         for ((number, segment), headers) in found.into_iter().zip(headers) {
             fragments.enter(number, segment, headers);
         }
-        sync_dir(&fragments.dir)?;
         Ok(fragments)
     }
 

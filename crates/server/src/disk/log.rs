@@ -37,6 +37,7 @@ impl Log {
         let path = folder.log().join(LOG_FILE);
         let create = || {
             private::create_dir(&folder.log())?;
+            sync_dir(&folder.path)?;
             let witness = Witness::create(&folder.log())?;
             Ok((LogFile::create(&path, witness, &Contents::new())?, Contents::new()))
         };
@@ -56,8 +57,6 @@ impl Log {
             other => other,
         };
         let (file, contents) = opened.with_context(|| format!("cannot open {}", path.display()))?;
-        // A killed process may have made the log's folder, and not yet synced its name.
-        sync_dir(&folder.path)?;
         folder.ballast.cover(file.len());
         let log = Log { file, contents: contents.clone(), folder };
         log.make_room(0);
