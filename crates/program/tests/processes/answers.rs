@@ -6,7 +6,6 @@ use proptest::prelude::*;
 use proptest::test_runner::{Config, TestRunner};
 use serde_json::{Value, json};
 use tidewater::client::Client;
-use tidewater::local::LocalCluster;
 use tidewater_workload::{Change, Part, Recipe, Shape, Workload};
 
 use crate::auditor::Auditor;
@@ -15,7 +14,7 @@ use crate::cluster::{self, block_on, csv};
 const SIZES: [u16; 4] = [1, 2, 3, 5];
 
 struct Run {
-    cluster: LocalCluster,
+    cluster: crate::cluster::Watched,
     client: Client,
     auditor: Auditor,
     open: u64,

@@ -74,7 +74,7 @@ fn a_bad_batch_is_refused_whole_and_told_where_it_is_wrong() {
 #[test]
 fn a_look_up_that_cannot_be_answered_says_why() {
     let plan = Plan { workers: Some(7), keep: Some(Duration::ZERO), ..Plan::nodes(1) };
-    let cluster = LocalCluster::processes(cluster::PROGRAM.as_ref(), &plan).unwrap();
+    let cluster = crate::cluster::Watched::start(cluster::PROGRAM.as_ref(), &plan);
     let client = tidewater::client::Client::new(cluster.addresses()).unwrap();
     let get = |path| http().get(format!("http://{}{path}", cluster.addresses()[0])).send().unwrap();
     assert_problem(get("/v1/accounts/1"), 404, &["announced"]);

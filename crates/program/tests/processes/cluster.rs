@@ -1,6 +1,7 @@
 //! Node processes, and a client of theirs that blocks.
 
 use std::fmt::Write;
+use std::ops::{Deref, DerefMut};
 use std::path::Path;
 use std::sync::LazyLock;
 
@@ -11,27 +12,60 @@ use tokio::runtime::Runtime;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 
+/// A cluster that fails its test if any of its nodes has logged a panic.
+pub struct Watched(LocalCluster);
+
+impl Watched {
+    pub fn start(program: &Path, plan: &Plan) -> Watched {
+        Watched(LocalCluster::processes(program, plan).unwrap())
+    }
+}
+
+impl Deref for Watched {
+    type Target = LocalCluster;
+
+    fn deref(&self) -> &LocalCluster {
+        &self.0
+    }
+}
+
+impl DerefMut for Watched {
+    fn deref_mut(&mut self) -> &mut LocalCluster {
+        &mut self.0
+    }
+}
+
+impl Drop for Watched {
+    fn drop(&mut self) {
+        for node in 0..self.addresses().len() as u16 {
+            let log = std::fs::read(self.data_dir(node).with_extension("log")).unwrap_or_default();
+            let log = String::from_utf8_lossy(&log);
+            assert!(std::thread::panicking() || !log.contains("panicked at"), "{log}");
+        }
+    }
+}
+
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
     RUNTIME.block_on(future)
 }
 
 /// Seven workers, which no size of cluster here but one shares evenly.
-pub fn start(nodes: u16) -> (LocalCluster, Client) {
+pub fn start(nodes: u16) -> (Watched, Client) {
     start_as(Plan::nodes(nodes))
 }
 
 /// Deletes a cluster, and starts a new one at the same addresses.
-pub fn replace(old: LocalCluster) -> (LocalCluster, Client) {
+pub fn replace(old: Watched) -> (Watched, Client) {
     let addresses = old.addresses();
     drop(old);
     let port = addresses[0].rsplit(':').next().unwrap().parse().unwrap();
     start_as(Plan { port: Some(port), ..Plan::nodes(addresses.len() as u16) })
 }
 
-fn start_as(plan: Plan) -> (LocalCluster, Client) {
+fn start_as(plan: Plan) -> (Watched, Client) {
     let plan = Plan { workers: Some(7), ..plan };
-    let cluster = LocalCluster::processes(Path::new(PROGRAM), &plan).unwrap();
+    let cluster = Watched::start(Path::new(PROGRAM), &plan);
     let client = Client::new(cluster.addresses()).unwrap();
     (cluster, client)
 }

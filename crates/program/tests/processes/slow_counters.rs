@@ -4,7 +4,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use tidewater::client::Client;
-use tidewater::local::{LocalCluster, Plan};
+use tidewater::local::Plan;
 use tidewater_workload::Change;
 
 use crate::auditor::Auditor;
@@ -30,7 +30,7 @@ fn announce_an_epoch_with_slow(paths: &str, micros: &str) {
     let arguments = ["-ec", BUILD, "sh", PROGRAM, paths, micros];
     assert!(Command::new("sh").args(arguments).current_dir(&dir).status().unwrap().success());
     let plan = Plan { workers: Some(3), ..Plan::nodes(3) };
-    let cluster = LocalCluster::processes(&dir.path().join("program"), &plan).unwrap();
+    let cluster = crate::cluster::Watched::start(&dir.path().join("program"), &plan);
     std::fs::write(dir.path().join("slow"), "").unwrap();
     // Every node has begun to measure by then.
     std::thread::sleep(Duration::from_secs(1));

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use tidewater::client::Client;
-use tidewater::local::{LocalCluster, Plan};
+use tidewater::local::Plan;
 use tidewater_workload::Change;
 
 use crate::auditor::Auditor;
@@ -34,7 +34,7 @@ fn epochs_are_announced_again_after_the_leader_restarts_on_slow_disks() {
     let arguments = ["-ec", BUILD, "sh", PROGRAM, &SYNC.as_micros().to_string()];
     assert!(Command::new("sh").args(arguments).current_dir(&dir).status().unwrap().success());
     let plan = Plan { workers: Some(7), ..Plan::nodes(3) };
-    let mut cluster = LocalCluster::processes(&dir.path().join("program"), &plan).unwrap();
+    let mut cluster = crate::cluster::Watched::start(&dir.path().join("program"), &plan);
     let client = Client::new(cluster.addresses()).unwrap();
     let mut auditor = Auditor::new(&client);
     let mut run_epoch = |epoch| {

@@ -254,11 +254,15 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
+        let output = fs::read_to_string(&self.output).unwrap_or_default();
         if std::thread::panicking() {
-            let output = fs::read_to_string(&self.output).unwrap_or_default();
             eprintln!("a command whose exit status is {:?} said:\n{output}", self.child.try_wait());
         }
         self.child.kill().and_then(|()| self.child.wait()).ok();
+        // The panics that these tests plant are all in their own files.
+        let mut places = output.split("panicked at ").skip(1);
+        let are_planted = places.all(|it| it.starts_with("crates/tidewater/tests/"));
+        assert!(std::thread::panicking() || are_planted, "{output}");
     }
 }
 
