@@ -56,7 +56,7 @@ def measure(broker: Broker, registry: Registry, encoding: str, options: argparse
         announcements, changes = cluster.client().announcements(0), 0
         next(announcements)
         flags = ["--schema-registry", registry.url] if encoding == "avro" else []
-        began, connector = time.monotonic(), topic.connect(cluster, *flags)
+        began, connector = time.monotonic(), topic.connect(cluster, "--split-transactions", *flags)
         while changes < options.records:
             assert connector.poll() is None
             changes += next(announcements).changes

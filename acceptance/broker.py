@@ -122,6 +122,7 @@ class Topic:
 
     def __init__(self, broker, name):
         self.broker, self.name, self.connectors, self.producer = broker, name, [], None
+        self.assurances = ["--clocks-agree"]
         self.open()
 
     def open(self):
@@ -187,7 +188,7 @@ class Topic:
     def connect(self, cluster, *flags, through=None, properties=None, **options):
         brokers, nodes = (through or self.broker).address, ",".join(cluster.addresses)
         source = ["--properties", properties] if properties else ["--brokers", brokers]
-        command = [PROGRAM, "kafka", *source, "--topic", self.name, "--to", nodes, *flags]
+        command = [PROGRAM, "kafka", *source, "--topic", self.name, "--to", nodes, *self.assurances, *flags]
         self.connectors.append(subprocess.Popen(command, **options))
         return self.connectors[-1]
 

@@ -134,6 +134,8 @@ def read_from_kafka(story: Story, unreadable: bytes = b'"5000","5999","1"') -> N
     broker.start()
     try:
         topic = Topic(broker, "links")
+        options = subprocess.check_output([PROGRAM, "kafka", "--help"], text=True)
+        topic.assurances = [it for it in topic.assurances if it in options]
         topic.connect(story.cluster)
         for partition in range(3):
             rows = [(5000, 5001 + 10 * partition + at, 1) for at in range(10)]

@@ -1,11 +1,14 @@
 """Partitions are read in step, so no epoch holds a record without those that were written before it."""
 
 import time
+from collections.abc import Callable
 
 import kafka
 import pytest
+from backup_sites import Site
+from broker import Topic
 from cluster import eventually
-from connector import Tally, feed_in_rounds, star
+from connector import Tally, feed_in_rounds, refusal, star, stops_before_it_has
 
 
 def ends(topic):
@@ -19,6 +22,8 @@ def test_a_record_waits_for_the_backlog_of_another_partition(start_cluster, topi
     with topic.broker.admin() as admin:
         admin.create_topics([kafka.admin.NewTopic(topic.name, 3, 1, topic_configs={"message.timestamp.type": clock})])
     topic.open()
+    if clock == "LogAppendTime":
+        topic.assurances.clear()
     topic.write([b"0,1,1", *[b"8,9,1"] * 400, b"0,1,-1"], key=bytes(200_000), partition=0)
     # With the broker's time, the producer's does not matter.
     topic.write([b"1,2,1"], partition=1, timestamp_ms=None if clock == "CreateTime" else 1000)
@@ -54,3 +59,17 @@ def test_a_timestamp_in_the_future_does_not_hold_up_its_partition(start_cluster,
         return tally.count() and cluster.client().ring(0).size == 3
 
     eventually(is_applied_while_others_arrive)
+
+
+def test_producers_clocks_order_partitions_only_on_the_operators_word(sites: Callable[..., Site], topic: Topic) -> None:
+    tally = Tally(site := sites(nodes=1))
+    topic.assurances.clear()
+    topic.connect(site)
+    feed_in_rounds(topic, tally, [1])
+    topic.disconnect()
+    topic.write([b"0,1,-1"], partition=0)
+    topic.write([b"2,1,1"], partition=1, timestamp_ms=int(time.time() - 60) * 1000)
+    assert stops_before_it_has(2, topic, tally) and tally.count() == 1
+    assert "give --clocks-agree" in refusal(topic, site)
+    topic.connect(site, "--clocks-agree")
+    tally.reaches(3)

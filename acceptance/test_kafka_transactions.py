@@ -23,6 +23,12 @@ from connector import (
 )
 
 
+@pytest.fixture
+def topic(topic: Topic) -> Topic:
+    topic.assurances.append("--split-transactions")
+    return topic
+
+
 @contextlib.contextmanager
 def transaction(topic, values, commits):
     """Keeps a transaction open that has written `values` to partition 0."""
@@ -42,6 +48,20 @@ def transaction(topic, values, commits):
 def transact(topic, values, commits):
     with transaction(topic, values, commits):
         pass
+
+
+@pytest.mark.parametrize("between", [0, 100])
+def test_no_part_of_a_transaction_is_applied_unless_it_may_be_split(
+    sites: Callable[..., Site], topic: Topic, between: int
+) -> None:
+    tally = Tally(site := sites(nodes=1))
+    transact(topic, [b"4,200,1", *[b"9,9,1" + b" " * 100_000] * between, b"3,200,-1"], commits=True)
+    topic.write([b"8,9,1"], partition=0)
+    topic.assurances.remove("--split-transactions")
+    assert stops_before_it_has(1, topic, tally) and tally.count() == 0
+    assert f"transactions, as offset {between + 2} of partition 0" in refusal(topic, site)
+    topic.connect(site, "--split-transactions")
+    tally.reaches(between + 3)
 
 
 @pytest.mark.parametrize("links", [10, 100_000])

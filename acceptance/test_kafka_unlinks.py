@@ -97,7 +97,7 @@ def test_an_unlink_from_the_future_waits_for_no_link_that_is_written_later(
     sites: Sites, topic: Topic, unlinks: Topic
 ) -> None:
     tally = Tally(site := sites())
-    topic.connect(site)
+    topic.connect(site, "--split-transactions")
     unlinks.connect(site, "--input", "unlinks")
     unlinks.write([b"8,9"])
     tally.reaches(1)

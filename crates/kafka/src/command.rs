@@ -8,6 +8,7 @@ use tidewater::{Job, Target};
 use tokio::sync::watch;
 
 use crate::alerts::Alerts;
+use crate::assurances::Assurances;
 use crate::batch_size::BatchSize;
 use crate::batches::Batches;
 use crate::broker::{Brokers, Group, Partition, Properties};
@@ -70,6 +71,8 @@ pub struct Kafka {
     #[arg(long, value_name = "N", requires = "alerts")]
     max_size: Option<u64>,
     #[command(flatten)]
+    assurances: Assurances,
+    #[command(flatten)]
     peers: PeerFlags,
     #[command(flatten)]
     overrides: Overrides,
@@ -130,8 +133,8 @@ impl Kafka {
         let is_ordered = roster.input == UNLINKS || CLEARED.contains(&roster.input);
         let unlinks = job.inputs().get(UNLINKS).filter(|_| is_ordered);
         let peers = unlinks.map(|_| Peers::new(brokers, roster, &job));
-        let supply =
-            Supply::new(source, sieve, mapping.clone(), BatchSize::of(client).await?, peers);
+        let largest = BatchSize::of(client).await?;
+        let supply = Supply::new(source, sieve, mapping.clone(), largest, self.assurances, peers);
         let mut intake =
             Intake::new(brokers, supply, progress, delivery, overrides.continue_from.as_deref());
 

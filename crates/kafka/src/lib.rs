@@ -35,6 +35,7 @@
 //! |---|---|
 //! | `broker`, `record` | Ask Kafka, through librdkafka, which no other module knows. |
 //! | `source`, `reader`, `merge` | Read the partitions in step, and notice records that Kafka has lost. |
+//! | `assurances`, `lookout` | Stop where a batch might end at a state that the topic was never in. |
 //! | `encoding`, `registry`, `input`, `sieve`, `batch_size`, `supply` | Turn records into a batch, and set aside the malformed. |
 //! | `keys`, `last_epoch`, `repeats`, `recall` | Keep the order of rows with one key, and leave out what Debezium repeats. |
 //! | `pairs`, `peers` | Keep links and unlinks in order, across two connectors. |
@@ -43,6 +44,7 @@
 
 mod advice;
 mod alerts;
+mod assurances;
 mod batch_size;
 mod batches;
 mod broker;
@@ -54,6 +56,7 @@ mod input;
 mod intake;
 mod keys;
 mod last_epoch;
+mod lookout;
 mod merge;
 mod offsets;
 mod offsets_only;

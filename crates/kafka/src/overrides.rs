@@ -28,6 +28,14 @@ pub static NO_OVERRIDES: Overrides = Overrides {
     continue_from: None,
 };
 
+impl Overrides {
+    /// The first offset of a `partition`, `from` this one, at which nothing may be passed over.
+    pub fn first_unexcused(&self, partition: usize, from: i64) -> i64 {
+        let excused = self.set_aside_before.iter().filter(|it| it.partition == partition);
+        excused.fold(from, |first, it| first.max(it.offset))
+    }
+}
+
 /// An offset of one partition.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Place {

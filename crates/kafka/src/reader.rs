@@ -12,6 +12,7 @@ use anyhow::{Result, anyhow, ensure};
 
 use crate::advice::START_AFRESH;
 use crate::broker::{Mark, Partition, Witness};
+use crate::lookout::Lookout;
 use crate::merge::Queue;
 use crate::overrides::{Election, Place};
 use crate::record::Record;
@@ -30,13 +31,14 @@ pub struct Reader<'a> {
     is_checked: bool,
     /// The latest span whose last record was found to have merely expired, and its witnesses then.
     expired: (Span, Vec<Witness>),
+    lookout: Lookout,
 }
 
 impl<'a> Reader<'a> {
     /// An operator says that the elections which are `vouched` for lost nothing that was read.
     pub fn new(partition: Partition<'a>, index: usize, vouched: &'a [Election]) -> Self {
-        let (queue, behind, fetched_in, is_checked, expired) = Default::default();
-        Self { partition, index, vouched, queue, behind, fetched_in, is_checked, expired }
+        let (queue, behind, fetched_in, is_checked, expired, lookout) = Default::default();
+        Self { partition, index, vouched, queue, behind, fetched_in, is_checked, expired, lookout }
     }
 
     pub fn queue(&mut self) -> &mut Queue {
@@ -129,6 +131,17 @@ impl<'a> Reader<'a> {
             expired_in: None,
         };
         (span, records)
+    }
+
+    /// The first offset without a record, `from` this one up to `end`. The queue follows what was `taken`.
+    pub async fn first_gap(
+        &mut self,
+        from: i64,
+        taken: &[Record],
+        end: Mark,
+    ) -> Result<Option<i64>> {
+        let fetched = taken.iter().chain(self.queue.records());
+        self.lookout.first_gap(&self.partition, from, fetched, end).await
     }
 
     /// Fails unless the span's last record is still the last before its end, or has merely expired.

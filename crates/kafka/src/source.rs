@@ -200,8 +200,7 @@ impl<'a> Source<'a> {
 
     /// The topic may have been compacted in the past.
     async fn rule_out_holes(&self, index: usize, span: &Span) -> Result<()> {
-        let excused = self.overrides.set_aside_before.iter().filter(|it| it.partition == index);
-        let first = excused.fold(span.offsets.start, |first, it| first.max(it.offset));
+        let first = self.overrides.first_unexcused(index, span.offsets.start);
         let partition = Partition::new(self.brokers, &self.topic, index);
         if first < span.offsets.end
             && let Some(hole) = partition.first_hole(first..span.offsets.end).await?
@@ -222,6 +221,36 @@ impl<'a> Source<'a> {
         ensure!(!is_compacted, "`{topic}` skips offsets, and compacted topics cannot be read");
         self.keeps_every_record.set(true);
         Ok(())
+    }
+
+    /// Fails if the producers' timestamps would order these `records` among other partitions'.
+    pub fn rule_out_producers_clocks(&self, records: &Records) -> Result<()> {
+        let used = self.ends.iter().filter(|it| it.offset > 0).count();
+        ensure!(
+            used < 2 || records.iter().flatten().all(|it| it.has_brokers_time),
+            "the partitions of `{}` are ordered only by their producers' timestamps, so a wrong clock could give results for a state that never existed; give --clocks-agree if those timestamps are right, or use a topic with message.timestamp.type=LogAppendTime",
+            self.topic
+        );
+        Ok(())
+    }
+
+    /// Fails if any of these `records`, which were just read, may belong to a transaction.
+    pub async fn rule_out_transactions(&mut self, spans: &[Span], records: &Records) -> Result<()> {
+        let (ends, overrides) = (&self.ends().await?, self.overrides);
+        let readers = self.readers.iter_mut().enumerate().filter(|it| !records[it.0].is_empty());
+        let searches = readers.map(async |(index, reader)| {
+            let from = overrides.first_unexcused(index, spans[index].offsets.start);
+            let gap = reader.first_gap(from, &records[index], ends[index]).await?;
+            anyhow::Ok(gap.map(|it| (index, it)))
+        });
+        let gaps: Vec<_> = stream::iter(searches).buffered(FETCHES_AT_ONCE).try_collect().await?;
+        let Some((index, gap)) = gaps.into_iter().flatten().next() else { return Ok(()) };
+        self.rule_out_compaction().await?;
+        self.rule_out_holes(index, &Span { offsets: gap..gap + 1, ..Span::default() }).await?;
+        bail!(
+            "`{}` is written with transactions, as offset {gap} of partition {index} shows, and an epoch may hold only a part of one; give --split-transactions if each record is true by itself, as when removals come before additions",
+            self.topic
+        )
     }
 
     /// Fetches more of what the last poll found, so that the next has less to wait for.

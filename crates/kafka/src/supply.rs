@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 
+use crate::assurances::Assurances;
 use crate::batch_size::BatchSize;
 use crate::encoding::Unreadable;
 use crate::input::Mapping;
@@ -21,6 +22,7 @@ pub struct Supply<'a> {
     sieve: Sieve<'a>,
     pub mapping: Mapping,
     largest: BatchSize,
+    assurances: Assurances,
     /// How many records are likely to fit in a batch, going by the last.
     room: usize,
     recall: Recall,
@@ -43,6 +45,7 @@ impl<'a> Supply<'a> {
         sieve: Sieve<'a>,
         mapping: Mapping,
         largest: BatchSize,
+        assurances: Assurances,
         peers: Option<Peers<'a>>,
     ) -> Self {
         Self {
@@ -50,6 +53,7 @@ impl<'a> Supply<'a> {
             sieve,
             mapping,
             largest,
+            assurances,
             room: largest.records,
             recall: Recall::default(),
             peers,
@@ -74,6 +78,12 @@ impl<'a> Supply<'a> {
         loop {
             let (spans, records) = self.source.read_after(round, self.room, until).await?;
             let count: usize = records.iter().map(Vec::len).sum();
+            if !self.assurances.clocks_agree {
+                self.source.rule_out_producers_clocks(&records)?;
+            }
+            if !self.assurances.split_transactions && count > 0 {
+                self.source.rule_out_transactions(&spans, &records).await?;
+            }
             let records = Arc::new(records);
             let mut follows = round.follows.clone();
             if let Some(peers) = self.peers.as_mut().filter(|_| count > 0) {

@@ -1,0 +1,16 @@
+//! What Kafka cannot show of a topic, so that only its operator can say it.
+//!
+//! An epoch can close after any batch, so each batch must end at a state that the topic was in. Where that
+//! rests on something unknown, the connector stops unless it has been told. It stops at the first such
+//! record, and not at the first backlog, so that a trial shows what production will need.
+
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct Assurances {
+    /// Your word that the producers' timestamps give the order of the records. Several partitions need this,
+    /// or `LogAppendTime`
+    #[arg(long)]
+    pub clocks_agree: bool,
+    /// An epoch may hold only some of a transaction's records. A topic with transactions needs this
+    #[arg(long)]
+    pub split_transactions: bool,
+}
