@@ -10,7 +10,7 @@ import pytest
 from backup_sites import Site, result_of
 from broker import Topic
 from cluster import eventually
-from connector import Tally, feed_in_rounds, refusal, wait_for_round
+from connector import Tally, feed_in_rounds, leave_a_round_unsent, refusal, wait_for_round
 
 Sites = Callable[..., Site]
 
@@ -157,4 +157,42 @@ def test_records_whose_order_contradicts_their_timestamps_do_not_wait_for_each_o
         where.write([value], partition=0, timestamp_ms=now + millis)
     topic.connect(site := sites(), "--beside", unlinks.name)
     unlinks.connect(site, "--input", "unlinks", "--beside", topic.name)
-    Tally(site).reaches(3)
+    Tally(site).reaches(2)
+    wait_for_round(topic, start=2, end=2)
+    assert (sums(site), [it["offset"] for it in topic.read(".rejected")]) == ({1: 1}, [1])
+
+
+def test_a_link_that_reaches_kafka_after_its_unlink_was_applied_is_left_out(
+    sites: Sites, topic: Topic, unlinks: Topic
+) -> None:
+    tally, now = Tally(site := sites("--ids", "text", nodes=1)), int(time.time() * 1000)
+    unlinks.connect(site, "--input", "unlinks", "--beside", topic.name)
+    topic.connect(site)
+    unlinks.write([b"0,1"], timestamp_ms=now + 10)
+    tally.reaches(1)
+    topic.disconnect()
+    topic.write([b"1,0,1", b"0,01,1"], partition=0, timestamp_ms=now)
+    topic.delete(".rejected")
+    leave_a_round_unsent(topic, site, [])
+    topic.connect(site)
+    tally.reaches(2)
+    assert [it["to"] for it in site.client().get("/v1/accounts/0/links")["links"]] == ["01"]
+
+
+def test_an_unlink_waits_for_a_stopped_connector_to_see_it_if_its_link_is_behind_a_later_one(
+    sites: Sites, topic: Topic, unlinks: Topic
+) -> None:
+    tally = Tally(site := sites(nodes=1))
+    topic.connect(site)
+    feed_in_rounds(topic, tally, [3])
+    topic.disconnect()
+    now = int(time.time() * 1000)
+    for where, value, millis in [(topic, b"0,2,1", 15), (topic, b"0,1,1", 0), (unlinks, b"0,1", 10)]:
+        where.write([value], partition=0, timestamp_ms=now + millis)
+    unlinks.create(".progress")
+    unlinks.connect(site, "--input", "unlinks")
+    eventually(lambda: any("seen" in it or it["sequence"] for it in unlinks.read(".progress")))
+    assert tally.count() == 1
+    topic.connect(site)
+    tally.reaches(3)
+    assert sums(site) == {2: 1, 3: 1}

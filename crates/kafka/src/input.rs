@@ -49,6 +49,8 @@ pub struct Rows<'a> {
     pub key: Option<String>,
     /// Those of the last rows, if they are wanted.
     pub pairs: Option<Vec<Pair>>,
+    /// The pairs whose rows are refused.
+    pub cleared: Vec<Pair>,
 }
 
 /// That of the formats whose rounds name none.
@@ -95,6 +97,7 @@ impl<'a> Rows<'a> {
             key_column: None,
             key: None,
             pairs: None,
+            cleared: Vec::new(),
         }
     }
 
@@ -134,8 +137,15 @@ impl<'a> Rows<'a> {
             SmallVec::<[_; 4]>::from_iter(fields.iter().map(|it| Value::Text(it.as_bytes())));
         self.input.check(&values)?;
         self.key = self.key_column.map(|it| it.key(fields));
-        if let Some(pairs) = &mut self.pairs {
-            pairs.push(Pair::of(fields));
+        if self.pairs.is_some() || !self.cleared.is_empty() {
+            let mut with_number = values.clone();
+            with_number[0] = Value::Integer(1);
+            let pair = Pair::of(fields, self.input.check(&with_number).is_ok());
+            ensure!(
+                !self.cleared.contains(&pair),
+                "an unlink with a later timestamp has overtaken it"
+            );
+            self.pairs.iter_mut().for_each(|it| it.push(pair));
         }
 
         self.numbers = self.numbers.take().and_then(|mut numbers| {

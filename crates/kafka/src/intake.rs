@@ -13,6 +13,7 @@ use crate::broker::{Brokers, Partition};
 use crate::delivery::Delivery;
 use crate::offsets::Offsets;
 use crate::offsets_only;
+use crate::peers::Order;
 use crate::progress::Progress;
 use crate::round::{Applied, Entry, Round};
 use crate::supply::{Contents, Supply};
@@ -171,14 +172,16 @@ impl<'a> Intake<'a> {
             self.supply.source.refresh().await?;
             (self.refreshed, self.ahead) = (Instant::now(), None);
         }
-        let Contents { spans, events, repeats, follows, sifted } = match self.ahead.take() {
+        let Contents { spans, events, repeats, order, sifted } = match self.ahead.take() {
             Some((before, contents)) if before == head.round => contents,
             _ => self.supply.after(&head.round).await?,
         };
         let Self { supply, progress, delivery, .. } = self;
         let round =
             head.successor(self.cluster, self.client.membership(), applied, &supply.mapping, spans);
-        let round = Round { lineage: delivery.lineage.clone(), events, repeats, follows, ..round };
+        let (Order { follows, seen, reached, cleared }, lineage) =
+            (order, delivery.lineage.clone());
+        let round = Round { lineage, events, repeats, follows, seen, reached, cleared, ..round };
         // An empty round records that the batch before it is applied, so a restart need not ask.
         if !is_due && !head.round.has_batch() && round == head.repeat() {
             return Ok(());

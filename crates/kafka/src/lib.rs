@@ -38,7 +38,7 @@
 //! | `assurances`, `lookout` | Stop where a batch might end at a state that the topic was never in. |
 //! | `encoding`, `registry`, `input`, `sieve`, `batch_size`, `supply` | Turn records into a batch, and set aside the malformed. |
 //! | `keys`, `last_epoch`, `repeats`, `recall` | Keep the order of rows with one key, and leave out what Debezium repeats. |
-//! | `pairs`, `peers` | Keep links and unlinks in order, across two connectors. |
+//! | `pairs`, `order`, `peers` | Keep links and unlinks in order, across two connectors. |
 //! | `round`, `progress`, `batches`, `delivery`, `intake` | Apply each batch exactly once. |
 //! | `epochs`, `publisher`, `offsets`, `alerts` | Publish announcements, how far each has read, and alerts. |
 
@@ -60,6 +60,7 @@ mod lookout;
 mod merge;
 mod offsets;
 mod offsets_only;
+mod order;
 mod overrides;
 mod pairs;
 mod peers;

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
 pub const UNLINKS: &str = "unlinks";
@@ -13,15 +14,16 @@ pub fn are_opposed(one: &str, other: &str) -> bool {
     one == UNLINKS && CLEARED.contains(&other) || other == UNLINKS && CLEARED.contains(&one)
 }
 
-/// The same for a pair in either direction and in any spelling. Two pairs may share one, which only makes
-/// a row wait.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+/// The same for a pair in either direction.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Pair(u64);
 
 impl Pair {
-    pub fn of(row: &[Cow<str>]) -> Self {
+    /// Ids that `are_numbers` have several spellings.
+    pub fn of(row: &[Cow<str>], are_numbers: bool) -> Self {
         let hash = |id: &Cow<str>| {
-            SipHasher13::new().hash(id.trim().trim_start_matches(['+', '-', '0']).as_bytes())
+            let id = if are_numbers { id.trim().trim_start_matches(['+', '-', '0']) } else { id };
+            SipHasher13::new().hash(id.as_bytes())
         };
         Self(row.iter().take(2).map(hash).fold(0, u64::wrapping_add))
     }

@@ -6,31 +6,34 @@
 //! - An unlink waits until every earlier link or sighting of its pair is in an epoch that has closed.
 //! - A link or a sighting waits until every unlink of its pair that is no later has been applied.
 //!
+//! A link may reach Kafka after its unlink has gone, or lie behind a later timestamp. It is then left out, since
+//! the unlink would have cleared it. So that the two connectors never judge one link differently, each writes in
+//! its rounds what it has [seen](crate::order::Seen) of the other's topic. A link with a later unlink goes only once the peer has
+//! seen it, and an unlink passes an earlier link only once the peer has seen the unlink.
+//!
 //! The earliest record of all never waits for another, and no row waits for a peer's other pairs. Each round
-//! says how many of a peer's batches it [`Follows`], so a restored cluster gets them in the same order.
+//! says how many of a peer's batches it [follows](crate::round::Follows), so a restored cluster gets them in the same order.
 
 mod backlog;
 mod log;
 mod pending;
 mod precedence;
 mod roster;
+mod rules;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tidewater::Job;
 use tokio::time::{Instant, sleep};
 
 use self::backlog::Backlog;
+pub use self::backlog::{Order, Ours};
 pub use self::precedence::Precedence;
 pub use self::roster::{PeerFlags, Roster};
 use crate::broker::Brokers;
-use crate::input::Mapping;
-use crate::record::Records;
-use crate::round::{Follows, Round};
-use crate::sieve::Sieve;
+use crate::round::Round;
 use crate::source::Source;
 use crate::timings::{COMPLAIN_EVERY, PEERS_NOTICE_WITHIN};
 
@@ -41,13 +44,6 @@ pub struct Peers<'a> {
     backlogs: BTreeMap<String, Backlog<'a>>,
     /// When a record last went on, or that none can was last said.
     moved_at: Instant,
-}
-
-/// What peers allow of a round.
-pub struct Allowance {
-    /// The latest timestamp that it may hold.
-    pub until: i64,
-    pub follows: Follows,
 }
 
 impl<'a> Peers<'a> {
@@ -102,31 +98,24 @@ impl<'a> Peers<'a> {
         Ok(())
     }
 
-    /// How much of `records` may follow the round `before`. They must have been fetched before this call.
-    pub async fn allow(
-        &mut self,
-        before: &Round,
-        records: &Arc<Records>,
-        sieve: &mut Sieve<'_>,
-        mapping: &Mapping,
-    ) -> Result<Allowance> {
-        let first =
-            records.iter().filter_map(|it| Some(it.first()?.time)).min().unwrap_or(i64::MIN);
-        let mut allowed = Allowance { until: i64::MAX, follows: Follows::new() };
-        for name in self.roster.names(before.follows.keys()).await? {
-            let job = self.job;
-            let asked = async {
-                self.backlog(&name).await?.allows(before, records, sieve, mapping, job).await
-            };
-            let (until, applied) = asked.await.with_context(|| cannot_follow(&name))?;
+    /// The latest timestamp that may go of `ours`. Adds to `order` what their round must then say.
+    pub async fn allow(&mut self, ours: &mut Ours<'_, '_>, order: &mut Order) -> Result<i64> {
+        let (first, mut allowed) = (ours.first_time(), i64::MAX);
+        let names = self.roster.names(ours.before.follows.keys()).await?;
+        order.follows.retain(|it, _| names.contains(it));
+        order.seen.retain(|it, _| names.contains(it));
+        for name in names {
+            let (job, our_name) = (self.job, self.roster.name);
+            let asked =
+                async { self.backlog(&name).await?.allows(our_name, ours, order, job).await };
+            let until = asked.await.with_context(|| cannot_follow(&name))?;
             if until < first && self.moved_at.elapsed() >= COMPLAIN_EVERY {
                 eprintln!("waiting for the connector `{name}`, whose records come first");
                 self.moved_at = Instant::now();
             }
-            allowed.until = allowed.until.min(until);
-            allowed.follows.extend(applied.map(|it| (name, it)));
+            allowed = allowed.min(until);
         }
-        if first <= allowed.until {
+        if first <= allowed {
             self.moved_at = Instant::now();
         }
         Ok(allowed)

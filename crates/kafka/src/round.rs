@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::input::Mapping;
+use crate::order::{Cleared, Seen};
 use crate::record::{self, Record};
 use crate::repeats::{Events, Latest, Repeats};
 
@@ -53,6 +54,13 @@ pub struct Round {
     pub repeats: Repeats,
     #[serde(default, skip_serializing_if = "Follows::is_empty")]
     pub follows: Follows,
+    #[serde(default, skip_serializing_if = "Seen::is_empty")]
+    pub seen: Seen,
+    /// The latest timestamp in any round up to this one, since the connector has had a peer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reached: Option<i64>,
+    #[serde(default, skip_serializing_if = "Cleared::is_empty")]
+    pub cleared: Cleared,
 }
 
 /// How many batches of each [peer](crate::peers), by name, must be applied before a round's own.
@@ -118,6 +126,8 @@ pub struct Difference {
     changed: Vec<ChangedSpan>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     latest: Option<Latest>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    reached: Option<i64>,
 }
 
 /// A partition, and its span's end, `last`, `seen_in`, `expired_in` and `gap`.
@@ -231,6 +241,7 @@ impl Entry {
             mapping: mapping.clone(),
             spans,
             repeats: Repeats::default(),
+            cleared: Cleared::default(),
             ..round.clone()
         }
     }
@@ -246,9 +257,10 @@ impl Written {
             },
         ));
         let is_shorter = round.spans.len() - changed.len() > FEW_SPANS;
-        let Round { sequence, applied, .. } = *round;
+        let Round { sequence, applied, reached, .. } = *round;
         let latest = round.events.as_ref().map(|it| it.latest.clone());
-        let difference = Difference { after: before.link, sequence, applied, changed, latest };
+        let difference =
+            Difference { after: before.link, sequence, applied, changed, latest, reached };
         (is_shorter && difference.apply(&before.round)? == *round)
             .then_some(Self::Difference(difference))
     }
@@ -277,8 +289,9 @@ impl Difference {
             let span = spans.get_mut(index)?;
             *span = Span { offsets: span.offsets.start..end, last, gap, seen_in, expired_in };
         }
-        let Self { after, sequence, applied, .. } = *self;
-        let mut round = Round { after: Some(after), sequence, applied, spans, ..before.clone() };
+        let Self { after, sequence, applied, reached, .. } = *self;
+        let mut round =
+            Round { after: Some(after), sequence, applied, spans, reached, ..before.clone() };
         if let Some((events, latest)) = round.events.as_mut().zip(self.latest.clone()) {
             events.latest = latest;
         }

@@ -15,6 +15,7 @@ use crate::broker::Partition;
 use crate::encoding::{Decoder, Dialect, Event, Schemas, Unreadable, first_format};
 use crate::input::{self, Mapping, Rows};
 use crate::keys::{self, KeyColumn, Keys};
+use crate::order::Cleared;
 use crate::overrides::Place;
 use crate::pairs::Pair;
 use crate::record::{Found, Record, Records};
@@ -41,6 +42,7 @@ pub struct Rules {
     pub format: u32,
     pub mapping: Mapping,
     pub repeats: Repeats,
+    pub cleared: Cleared,
 }
 
 pub struct Sifted {
@@ -72,7 +74,12 @@ struct Reject {
 impl Rules {
     /// Those of a new round, until repeats are found in it.
     pub fn new(mapping: &Mapping) -> Self {
-        Self { format: FORMAT, mapping: mapping.clone(), repeats: Repeats::default() }
+        Self {
+            format: FORMAT,
+            mapping: mapping.clone(),
+            repeats: Repeats::default(),
+            cleared: Cleared::default(),
+        }
     }
 
     fn is_strict(&self) -> bool {
@@ -111,6 +118,8 @@ impl Rules {
                 if skipped.contains(&(partition, offset)) {
                     continue;
                 }
+                decoder.rows.cleared.clear();
+                decoder.rows.cleared.extend(self.cleared.of(partition, offset));
                 let read = match self.format {
                     FIRST_FORMAT => first_format::read(value, &mut decoder.rows),
                     _ => decoder.read(key, value, self.repeats.contains(partition, offset)),

@@ -11,6 +11,7 @@ use crate::advice::START_AFRESH;
 use crate::broker::{Brokers, Mark, Partition};
 use crate::input::Mapping;
 use crate::merge;
+use crate::order::{Cleared, Seen};
 use crate::overrides::Overrides;
 use crate::reader::Reader;
 use crate::record::Records;
@@ -99,6 +100,9 @@ impl<'a> Source<'a> {
             events: None,
             repeats: Repeats::default(),
             follows: Follows::new(),
+            seen: Seen::new(),
+            reached: None,
+            cleared: Cleared::default(),
         })
     }
 
@@ -152,6 +156,11 @@ impl<'a> Source<'a> {
 
     pub async fn ends(&self) -> Result<Vec<Mark>> {
         self.brokers.ends(&self.topic, self.readers.len()).await
+    }
+
+    /// In each partition, the offset of the first record that is later than `time`, if one is.
+    pub async fn first_after(&self, time: i64) -> Result<Vec<Option<i64>>> {
+        self.brokers.first_after(&self.topic, self.readers.len(), time).await
     }
 
     /// The earliest timestamp among each partition's first record from these `starts`. One that is behind

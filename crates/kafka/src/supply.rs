@@ -9,13 +9,16 @@ use crate::batch_size::BatchSize;
 use crate::encoding::Unreadable;
 use crate::input::Mapping;
 use crate::keys::KeyColumn;
-use crate::peers::Peers;
+use crate::peers::{Order, Ours, Peers};
 use crate::recall::Recall;
 use crate::record::Records;
 use crate::repeats::{Events, Findings, Repeats};
-use crate::round::{Follows, Round, Span};
+use crate::round::{Round, Span};
 use crate::sieve::{Rules, Sieve, Sifted};
 use crate::source::Source;
+
+/// A round lists no more cleared rows than this, so that it fits in a record.
+const MOST_CLEARED: usize = 5000;
 
 pub struct Supply<'a> {
     pub source: Source<'a>,
@@ -35,7 +38,7 @@ pub struct Contents {
     pub spans: Vec<Span>,
     pub events: Option<Events>,
     pub repeats: Repeats,
-    pub follows: Follows,
+    pub order: Order,
     pub sifted: Sifted,
 }
 
@@ -74,7 +77,7 @@ impl<'a> Supply<'a> {
     pub async fn after(&mut self, round: &Round) -> Result<Contents> {
         self.recognize(round)?;
         self.recall.confirm(round);
-        let mut until = i64::MAX;
+        let (mut until, mut seen) = (i64::MAX, round.seen.clone());
         loop {
             let (spans, records) = self.source.read_after(round, self.room, until).await?;
             let count: usize = records.iter().map(Vec::len).sum();
@@ -85,23 +88,30 @@ impl<'a> Supply<'a> {
                 self.source.rule_out_transactions(&spans, &records).await?;
             }
             let records = Arc::new(records);
-            let mut follows = round.follows.clone();
+            let mut order = Order { seen: seen.clone(), ..Order::after(round) };
             if let Some(peers) = self.peers.as_mut().filter(|_| count > 0) {
-                let allowed = peers.allow(round, &records, &mut self.sieve, &self.mapping).await?;
-                if records.iter().flatten().any(|it| it.time > allowed.until) {
-                    until = allowed.until;
+                let (source, sieve, mapping) = (&self.source, &mut self.sieve, &self.mapping);
+                let mut ours = Ours { before: round, records: &records, source, sieve, mapping };
+                let allowed = peers.allow(&mut ours, &mut order).await?;
+                if records.iter().flatten().any(|it| it.time > allowed) {
+                    // The peer may be waiting to hear what was seen, even if nothing can go.
+                    (until, seen) = (allowed, order.seen);
                     continue;
                 }
-                follows = allowed.follows;
+                if order.cleared.len() > MOST_CLEARED {
+                    self.room = count * MOST_CLEARED / order.cleared.len();
+                    continue;
+                }
             }
-            let sift = self.sieve.sift(Rules::new(&self.mapping), records.clone());
+            let rules = Rules { cleared: order.cleared.clone(), ..Rules::new(&self.mapping) };
+            let sift = self.sieve.sift(rules, records.clone());
             let sifted = tokio::join!(sift, self.source.fetch_ahead(self.room)).0?;
             if let Some(fitting) = (count * self.largest.bytes).checked_div(sifted.bytes) {
                 self.room = (fitting * 15 / 16).clamp(1, self.largest.records);
             }
             if sifted.bytes <= self.largest.bytes || count == 1 {
                 let (events, repeats) = (round.events.clone(), Repeats::default());
-                let mut contents = Contents { spans, events, repeats, follows, sifted };
+                let mut contents = Contents { spans, events, repeats, order, sifted };
                 self.leave_out_repeats(round, &mut contents, &records).await?;
                 rayon::spawn(|| drop(records));
                 return self.sieve.refuse_unreadable(&contents.sifted, |_| true).map(|()| contents);
@@ -128,7 +138,11 @@ impl<'a> Supply<'a> {
             sieve.refuse(found.partition, found.offset, why)?;
         }
         if !repeats.is_empty() {
-            let rules = Rules { repeats: repeats.clone(), ..Rules::new(mapping) };
+            let rules = Rules {
+                repeats: repeats.clone(),
+                cleared: contents.order.cleared.clone(),
+                ..Rules::new(mapping)
+            };
             contents.sifted = sieve.sift(rules, records.clone()).await?;
         }
         recall.propose(ends, events.clone(), new);
@@ -139,8 +153,9 @@ impl<'a> Supply<'a> {
     /// The batch that `round` was written for.
     pub async fn again(&mut self, round: &Round) -> Result<Sifted> {
         let records = self.source.reread(round).await?;
-        let Round { format, mapping, repeats, .. } = round.clone();
-        let sifted = self.sieve.sift(Rules { format, mapping, repeats }, records.into()).await?;
+        let Round { format, mapping, repeats, cleared, .. } = round.clone();
+        let sifted =
+            self.sieve.sift(Rules { format, mapping, repeats, cleared }, records.into()).await?;
         if round.mapping.registry {
             // This may be another registry, which lacks a schema that the round was read with.
             self.sieve.refuse_unreadable(&sifted, Unreadable::is_due_to_registry)?;

@@ -48,8 +48,6 @@ pub const SHORTEST_WATCH: Duration = Duration::from_secs(2);
 pub const LONGEST_WATCH: Duration = Duration::from_secs(12);
 /// A round that a peer cut before a new connector made itself known is written within this time.
 pub const PEERS_NOTICE_WITHIN: Duration = Duration::from_secs(1);
-/// A link or an unlink waits for no record that reached Kafka this long after it was fetched.
-pub const RECORDS_LAND_WITHIN: Duration = Duration::from_millis(500);
 /// Debezium saves its position every minute by default, and after a crash repeats what it wrote since.
 pub const EVENTS_REMEMBERED_FOR: Duration = Duration::from_secs(600);
 /// Equal events without a key that Debezium read closer together than this are different rows.

@@ -92,6 +92,24 @@ impl Brokers {
         self.persist(attempt).await.with_context(|| format!("cannot read the topic `{topic}`"))
     }
 
+    /// In each of so many `partitions`, the offset of the first record that is later than `time`, if one is.
+    pub async fn first_after(
+        &self,
+        topic: &str,
+        partitions: usize,
+        time: i64,
+    ) -> Result<Vec<Option<i64>>> {
+        let attempt = async |session: &Arc<Session>, patience| {
+            session.survey(Role::Control, topic, patience).await?;
+            let found = session.call(Role::Control, topic, move |client, topic| {
+                let time = Offset::Offset(time.saturating_add(1).max(0));
+                native::marks(client, topic, 0..partitions as i32, time, patience)
+            });
+            Ok(found.await?.iter().map(|it| (it.offset >= 0).then_some(it.offset)).collect())
+        };
+        self.persist(attempt).await.with_context(|| format!("cannot read the topic `{topic}`"))
+    }
+
     /// Whether Kafka may remove a record of `topic` because a later one has its key.
     pub async fn is_compacted(&self, topic: &str) -> Result<bool> {
         let admin = self.admin()?;

@@ -56,7 +56,8 @@ impl<T> Drop for Owned<T> {
     }
 }
 
-/// The beginning or the end of each of these partitions.
+/// The beginning or the end of each of these partitions. Given a time, it finds the first offset that has
+/// reached that, or else a negative one.
 pub fn marks(
     client: &Client<impl ClientContext>,
     topic: &str,
@@ -78,7 +79,12 @@ pub fn marks(
             check(it.err)?;
             let leader_epoch = rd_kafka_topic_partition_get_leader_epoch(it);
             let mark = Mark { offset: it.offset, leader_epoch };
-            (it.offset >= 0).then_some(mark).ok_or(Code::LeaderNotAvailable)
+            // A partition that was not asked keeps what it was given.
+            let is_answered = match which {
+                Offset::Offset(time) => it.offset != time || leader_epoch >= 0,
+                _ => it.offset >= 0,
+            };
+            is_answered.then_some(mark).ok_or(Code::LeaderNotAvailable)
         };
         items((*list.ptr()).elems, list.count()).iter().map(mark).collect()
     }

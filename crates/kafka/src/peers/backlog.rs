@@ -1,90 +1,82 @@
 //! The records of a peer's topic that it is not known to have applied, and which of ours they hold up.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tidewater::Job;
-use tokio::time::Instant;
 
 use super::log::Log;
-use super::pending::{About, Pending};
+use super::pending::{Extent, Pending};
+use super::rules::{self, Candidate, Times};
 use crate::broker::Brokers;
 use crate::input::Mapping;
+use crate::order::{Cleared, Seen};
 use crate::overrides::NO_OVERRIDES;
-use crate::pairs::{Pair, UNLINKS, are_opposed};
+use crate::pairs::{UNLINKS, are_opposed};
 use crate::record::{Found, Records};
-use crate::round::Round;
+use crate::round::{Follows, Round, Span};
 use crate::sieve::Sieve;
 use crate::source::Source;
-use crate::timings::RECORDS_LAND_WITHIN;
 
 pub struct Backlog<'a> {
     brokers: &'a Brokers,
+    name: String,
     log: Log<'a>,
     source: Option<Source<'a>>,
     pending: Pending,
+    /// Our own topic, which is read ahead only to tell whether the peer is waiting for us.
+    own: Pending,
     fence: Option<Fence>,
 }
 
-/// Records of ours that had to wait, and the peer's ends a while after those were fetched. They wait for
-/// nothing that was written later, so a timestamp in the future does not stop its partition.
+/// Unlinks of ours that had to wait, and the peer's ends at that time. They wait for no transaction that began
+/// later, so a timestamp in the future does not stop its partition.
 struct Fence {
     ours: Vec<i64>,
-    since: Instant,
-    theirs: Option<Vec<i64>>,
+    theirs: Vec<i64>,
 }
 
-/// A row's timestamp, and the latest in its partition up to it.
-#[derive(Clone, Copy)]
-struct Times {
-    own: i64,
-    latest: i64,
+/// Records that may follow the round `before`. They were fetched before any peer is asked about them.
+pub struct Ours<'r, 'a> {
+    pub before: &'r Round,
+    pub records: &'r Arc<Records>,
+    pub source: &'r Source<'a>,
+    pub sieve: &'r mut Sieve<'a>,
+    pub mapping: &'r Mapping,
 }
 
-impl Times {
-    const NEVER: Self = Self { own: i64::MAX, latest: i64::MAX };
+/// The parts of a [`Round`] that concern peers.
+pub struct Order {
+    pub follows: Follows,
+    pub seen: Seen,
+    pub reached: Option<i64>,
+    pub cleared: Cleared,
+}
 
-    fn lower_to(&mut self, other: Self) {
-        *self = Self { own: self.own.min(other.own), latest: self.latest.min(other.latest) };
+impl Order {
+    /// That of an empty round.
+    pub fn after(round: &Round) -> Self {
+        let (follows, seen) = (round.follows.clone(), round.seen.clone());
+        Self { follows, seen, reached: round.reached, cleared: Cleared::default() }
+    }
+}
+
+impl Ours<'_, '_> {
+    /// The time of the first to go.
+    pub fn first_time(&self) -> i64 {
+        self.records.iter().filter_map(|it| Some(it.first()?.time)).min().unwrap_or(i64::MIN)
     }
 
-    /// Rows pass in the order of `latest`, so a wait against that order might never end, and needs `patience`.
-    fn precede(self, other: Self, wins_ties: bool, patience: bool) -> bool {
-        let is_before = |one, other| one < other || wins_ties && one == other && one < i64::MAX;
-        is_before(self.own, other.own) && (patience || is_before(self.latest, other.latest))
-    }
-}
-
-/// The times of the peer's earliest rows.
-struct Earliest {
-    by_pair: HashMap<Pair, Times>,
-    of_any_pair: Times,
-}
-
-impl Earliest {
-    /// For the pairs of `ours`, among the rows below these `ends`.
-    fn of(pending: &Pending, ends: &[i64], ours: &[(Found, Pair)]) -> Self {
-        let mut by_pair: HashMap<_, _> = ours.iter().map(|it| (it.1, Times::NEVER)).collect();
-        let mut of_any_pair = Times::NEVER;
-        for (part, &end) in pending.partitions.iter().zip(ends) {
-            let mut latest = i64::MIN;
-            for row in part.rows.iter().take_while(|it| it.offset < end) {
-                latest = latest.max(row.time);
-                let earliest = match row.about {
-                    About::Pair(pair) => by_pair.get_mut(&pair),
-                    About::AnyPair => Some(&mut of_any_pair),
-                    About::NoPair => None,
-                };
-                if let Some(earliest) = earliest {
-                    earliest.lower_to(Times { own: row.time, latest });
-                }
-            }
-            if part.next < end.min(part.end) {
-                of_any_pair.lower_to(Times { own: latest, latest });
-            }
-        }
-        Self { by_pair, of_any_pair }
+    /// Their rows, of which the peer has `seen` those before these offsets.
+    async fn candidates(&mut self, seen: &[i64]) -> Result<Vec<Candidate>> {
+        let pairs = self.sieve.pairs(self.sieve.input, self.mapping, self.records.clone()).await?;
+        let candidate = |(Found { partition, offset, time }, pair)| {
+            let records = &self.records[partition];
+            let own = records[records.partition_point(|it| it.offset < offset)].time;
+            let is_seen = seen.get(partition).is_some_and(|&end| offset < end);
+            Candidate { partition, offset, pair, times: Times { own, latest: time }, is_seen }
+        };
+        Ok(pairs.into_iter().map(candidate).collect())
     }
 }
 
@@ -92,9 +84,11 @@ impl<'a> Backlog<'a> {
     pub async fn open(brokers: &'a Brokers, name: &str) -> Result<Self> {
         Ok(Self {
             brokers,
+            name: name.to_owned(),
             log: Log::open(brokers, name).await?,
             source: None,
             pending: Pending::default(),
+            own: Pending::default(),
             fence: None,
         })
     }
@@ -111,76 +105,104 @@ impl<'a> Backlog<'a> {
         }
     }
 
-    /// The latest timestamp that may go of `ours`, which follow `before`, and how many batches the peer has
-    /// applied.
+    /// The latest timestamp that may go of `ours`. Adds to `order` what their round must say of this peer.
     pub async fn allows(
         &mut self,
-        before: &Round,
-        ours: &Arc<Records>,
-        sieve: &mut Sieve<'_>,
-        mapping: &Mapping,
+        our_name: &str,
+        ours: &mut Ours<'_, '_>,
+        order: &mut Order,
         job: &Job,
-    ) -> Result<(i64, Option<u64>)> {
-        let Some(head) = self.log.head().await? else { return Ok((i64::MIN, None)) };
-        if !are_opposed(&mapping.input, &head.mapping.input) {
-            return Ok((i64::MAX, None));
+    ) -> Result<i64> {
+        let Some(head) = self.log.head().await? else { return Ok(i64::MIN) };
+        if !are_opposed(&ours.mapping.input, &head.mapping.input) {
+            return Ok(i64::MAX);
         }
         let input = job.inputs().get(&head.mapping.input).context("this job lacks its input")?;
         let source = source_of(&mut self.source, self.brokers, &head).await?;
-        let latest = ours.iter().flatten().map(|it| it.time).max().unwrap_or(i64::MIN);
-        let asked = Instant::now();
-        let until = latest.saturating_add(RECORDS_LAND_WITHIN.as_millis() as i64);
-        self.pending.read(source, &head, until, sieve, input).await?;
-        let passed = before.ends();
+        let times = || ours.records.iter().flatten().map(|it| it.time);
+        let (are_unlinks, latest) = (ours.mapping.input == UNLINKS, times().max());
+        let seen = ours.before.seen.get(&self.name).cloned().unwrap_or_default();
+        let extent = match are_unlinks {
+            true => Extent { until: latest, ..Extent::default() },
+            false => Extent { seen: seen.clone(), until: None, applied_after: times().min() },
+        };
+        self.pending.read(source, &head, &extent, ours.sieve, input).await?;
+        let passed = ours.before.ends();
         self.fence.take_if(|fence| {
             fence.ours.iter().enumerate().all(|(index, end)| end <= passed.get(index).unwrap_or(&0))
         });
-        if let Some(fence) =
-            self.fence.as_mut().filter(|it| asked >= it.since + RECORDS_LAND_WITHIN)
-        {
-            fence.theirs.get_or_insert_with(|| self.pending.ends());
+        let heeded = self.heeded(&seen, are_unlinks);
+        let mut held_from = None;
+        if !self.pending.is_empty() {
+            let rows = ours.candidates(head.seen.get(our_name).map_or(&[], |it| it)).await?;
+            held_from = match are_unlinks {
+                true => self.hold_unlinks(ours.records, rows, &heeded),
+                false => self.hold_links(ours, &rows, &mut order.cleared).await?,
+            };
         }
-        if self.pending.partitions.iter().all(|it| it.rows.is_empty() && it.next >= it.end) {
-            self.fence = None;
-            return Ok((i64::MAX, Some(head.sequence)));
-        }
-        let pairs = sieve.pairs(sieve.input, mapping, ours.clone()).await?;
-        let held_from = self.held_from(ours, pairs, head.mapping.input == UNLINKS);
-        Ok((held_from.map_or(i64::MAX, |it| it.saturating_sub(1)), Some(head.sequence)))
+        order.follows.insert(self.name.clone(), head.sequence);
+        order.seen.insert(self.name.clone(), heeded);
+        order.reached = order.reached.max(latest);
+        Ok(held_from.map_or(i64::MAX, |it| it.saturating_sub(1)))
     }
 
-    /// The time of the first of `ours` that must wait. They give these `pairs`.
-    fn held_from(
+    /// The offsets before which every later round will heed the peer's records. Earlier ones had `seen` those.
+    fn heeded(&self, seen: &[i64], are_unlinks: bool) -> Vec<i64> {
+        let parts = self.pending.partitions.iter().enumerate();
+        let heeded = parts.map(|(index, part)| match &self.fence {
+            Some(fence) => {
+                *fence.theirs.get(index).max(seen.get(index)).unwrap_or(&0).max(&part.next)
+            }
+            None if are_unlinks => part.end,
+            None => part.next,
+        });
+        heeded.collect()
+    }
+
+    /// The time of the first of these `rows` that must wait.
+    fn hold_unlinks(
         &mut self,
         ours: &Records,
-        pairs: Vec<(Found, Pair)>,
-        peer_wins_ties: bool,
+        rows: Vec<Candidate>,
+        heeded: &[i64],
     ) -> Option<i64> {
         let ends = self.pending.ends();
         let fenced_ends = self.fence.as_ref().map_or(&[][..], |it| &it.ours);
-        let (fenced, others): (Vec<_>, Vec<_>) = pairs.into_iter().partition(|(found, _)| {
-            fenced_ends.get(found.partition).is_some_and(|&end| found.offset < end)
-        });
-        let patience = self.fence.as_ref().is_none_or(|it| it.theirs.is_none());
-        let first_held = |pairs: &[(Found, Pair)], ends: &[i64]| {
-            let earliest = (!pairs.is_empty()).then(|| Earliest::of(&self.pending, ends, pairs))?;
-            let held = pairs.iter().filter(|(found, pair)| {
-                let records = &ours[found.partition];
-                let own = records[records.partition_point(|it| it.offset < found.offset)].time;
-                [earliest.by_pair[pair], earliest.of_any_pair].iter().any(|it| {
-                    it.precede(Times { own, latest: found.time }, peer_wins_ties, patience)
-                })
-            });
-            held.map(|it| it.0.time).min()
-        };
-        let theirs = self.fence.as_ref().and_then(|it| it.theirs.as_ref()).unwrap_or(&ends);
+        let (fenced, others): (Vec<_>, Vec<_>) = rows
+            .into_iter()
+            .partition(|it| fenced_ends.get(it.partition).is_some_and(|&end| it.offset < end));
+        let held = [(fenced, heeded), (others, &ends)].into_iter();
         let held_from =
-            first_held(&fenced, theirs).into_iter().chain(first_held(&others, &ends)).min();
+            held.filter_map(|(rows, ends)| rules::for_unlinks(&rows, &self.pending, ends)).min();
         if held_from.is_some() && self.fence.is_none() {
             let ours = ours.iter().map(|it| it.last().map_or(0, |it| it.offset + 1)).collect();
-            self.fence = Some(Fence { ours, since: Instant::now(), theirs: None });
+            self.fence = Some(Fence { ours, theirs: ends });
         }
         held_from
+    }
+
+    /// The same for links or sightings. Adds to `cleared` those that are to be left out.
+    async fn hold_links(
+        &mut self,
+        ours: &mut Ours<'_, '_>,
+        rows: &[Candidate],
+        cleared: &mut Cleared,
+    ) -> Result<Option<i64>> {
+        let (first, reached) = (ours.first_time(), ours.before.reached.unwrap_or(i64::MIN));
+        let judge = |stuck_at| rules::for_links(rows, &self.pending, reached, stuck_at);
+        let frees_first = |stuck_at| judge(stuck_at).held_from != Some(first);
+        let ruling = judge(None);
+        cleared.extend(ruling.cleared);
+        if ruling.held_from != Some(first) || !frees_first(Some(i64::MIN)) {
+            return Ok(ruling.held_from);
+        }
+        // The first waits for an unlink behind a later one, which may in turn be waiting for us.
+        let spans = ours.before.spans.iter().map(Span::emptied).collect();
+        let round = Round { spans, mapping: ours.mapping.clone(), ..ours.before.clone() };
+        let extent = Extent { until: self.pending.latest_time(), ..Extent::default() };
+        self.own.read(ours.source, &round, &extent, ours.sieve, ours.sieve.input).await?;
+        let is_cycle = frees_first(rules::stuck_at(&self.pending, &self.own));
+        Ok(first.checked_add(is_cycle.into()))
     }
 }
 

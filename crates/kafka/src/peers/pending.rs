@@ -1,4 +1,4 @@
-//! The records of a peer's topic that it is not known to have applied, as far as they have been read ahead.
+//! The records of a peer's topic that may concern ours, as far as they have been read ahead.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -25,10 +25,26 @@ pub struct Pending {
 #[derive(Default)]
 pub struct Part {
     pub rows: VecDeque<Row>,
+    /// The offset from which those were read.
+    first: i64,
+    /// The records before these offsets are known to be applied, and are in a round.
+    pub applied: i64,
+    pub taken: i64,
     /// The offsets from `next` to `end` are unread.
     pub next: i64,
     pub end: i64,
     leader_epoch: i32,
+}
+
+/// What to read, besides the peer's last round.
+#[derive(Default)]
+pub struct Extent {
+    /// All before these offsets.
+    pub seen: Vec<i64>,
+    /// More, until each partition has passed this time, or else to the end.
+    pub until: Option<i64>,
+    /// The records that are later than this, even if they are applied.
+    pub applied_after: Option<i64>,
 }
 
 pub struct Row {
@@ -45,44 +61,72 @@ pub enum About {
 }
 
 impl Part {
-    /// An unread record counts as no earlier than this.
-    pub fn latest_time(&self) -> i64 {
-        self.rows.iter().map(|it| it.time).max().unwrap_or(i64::MIN)
+    /// The rows that are in no round.
+    pub fn untaken(&self) -> impl ExactSizeIterator<Item = &Row> {
+        self.rows.range(self.rows.partition_point(|it| it.offset < self.taken)..)
+    }
+
+    /// An unread record passes no earlier than this.
+    fn latest_time(&self) -> i64 {
+        self.untaken().map(|it| it.time).max().unwrap_or(i64::MIN)
     }
 }
 
 impl Pending {
+    pub fn is_empty(&self) -> bool {
+        self.partitions.iter().all(|it| it.rows.is_empty() && it.next >= it.end)
+    }
+
     pub fn ends(&self) -> Vec<i64> {
         self.partitions.iter().map(|it| it.end).collect()
     }
 
-    /// Reads from the peer's `head` on, until each partition has passed the time `until`.
+    pub fn latest_time(&self) -> Option<i64> {
+        self.partitions.iter().map(Part::latest_time).max()
+    }
+
+    /// The earliest that a record can pass which is unread, and before these `ends`.
+    pub fn unread_from(&self, ends: &[i64]) -> Option<i64> {
+        let parts = self.partitions.iter().zip(ends);
+        parts.filter(|&(it, &end)| it.next < end.min(it.end)).map(|it| it.0.latest_time()).min()
+    }
+
+    /// Reads on from the peer's `head`.
     pub async fn read(
         &mut self,
         source: &Source<'_>,
         head: &Round,
-        until: i64,
+        extent: &Extent,
         sieve: &mut Sieve<'_>,
         input: &Input,
     ) -> Result<()> {
-        let (starts, ends) = (head.starts(), source.ends().await?);
+        let later = match extent.applied_after {
+            Some(time) => source.first_after(time).await?,
+            None => Vec::new(),
+        };
+        let ends = source.ends().await?;
         self.partitions.resize_with(ends.len(), Part::default);
         for (index, (part, end)) in self.partitions.iter_mut().zip(&ends).enumerate() {
+            let round = head.spans.get(index).map_or(0..0, |it| it.offsets.clone());
+            let first = later.get(index).copied().flatten().unwrap_or(i64::MAX).min(round.start);
             // An election may have given the offsets to other records.
-            if part.leader_epoch != end.leader_epoch {
+            if part.leader_epoch != end.leader_epoch || first < part.first {
                 *part = Part { leader_epoch: end.leader_epoch, ..Part::default() };
             }
-            let start = starts.get(index).copied().unwrap_or(0);
-            part.rows.drain(..part.rows.partition_point(|it| it.offset < start));
-            (part.next, part.end) = (part.next.max(start), end.offset);
+            part.rows.drain(..part.rows.partition_point(|it| it.offset < first));
+            (part.first, part.applied, part.taken) = (first, round.start, round.end);
+            (part.next, part.end) = (part.next.max(first), end.offset);
         }
         let mut open = Vec::from_iter(0..ends.len());
         loop {
             open.retain(|&index| {
                 let part = &self.partitions[index];
-                part.next < part.end
-                    && part.rows.len() <= MOST_ROWS / ends.len()
-                    && part.latest_time() <= until
+                let is_needed = part.next < part.taken.max(*extent.seen.get(index).unwrap_or(&0));
+                let is_wanted = || {
+                    part.untaken().len() <= MOST_ROWS / ends.len()
+                        && extent.until.is_none_or(|it| part.latest_time() <= it)
+                };
+                part.next < part.end && (is_needed || is_wanted())
             });
             if open.is_empty() {
                 return Ok(());
