@@ -196,3 +196,16 @@ def test_an_unlink_waits_for_a_stopped_connector_to_see_it_if_its_link_is_behind
     topic.connect(site)
     tally.reaches(3)
     assert sums(site) == {2: 1, 3: 1}
+
+
+def test_a_backlog_that_spans_an_election_is_applied_in_order(sites: Sites, topic: Topic, unlinks: Topic) -> None:
+    write_in_turn((topic, b"0,1,1"))
+    topic.broker.kill()
+    topic.broker.start()
+    topic.open()
+    unlinks.open()
+    write_in_turn((topic, b"0,2,1"), (unlinks, b"0,1"), (topic, b"0,1,1"), (topic, b"0,3,1"))
+    topic.connect(site := sites(nodes=1), "--beside", unlinks.name)
+    unlinks.connect(site, "--input", "unlinks", "--beside", topic.name)
+    Tally(site).reaches(5)
+    assert sums(site) == {1: 1, 2: 1, 3: 1}

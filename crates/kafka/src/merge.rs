@@ -137,6 +137,15 @@ impl Queue {
         (taken, self.first)
     }
 
+    /// Undoes the [`take`](Self::take) that gave these `records`, from the offset `first` on.
+    pub fn put_back(&mut self, first: i64, records: Vec<Record>, poll: u64) {
+        let (rest, end) = (std::mem::take(&mut self.waiting), self.first);
+        self.restart_at(first);
+        self.extend(records, poll);
+        let gap = (self.next < end).then(|| Record::gap(end));
+        self.extend(gap.into_iter().chain(rest.into_iter().map(|it| it.0)).collect(), poll);
+    }
+
     fn latest_time(&self) -> i64 {
         self.waiting.back().map_or(i64::MIN, |it| it.1.time)
     }

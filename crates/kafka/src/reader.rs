@@ -133,6 +133,12 @@ impl<'a> Reader<'a> {
         (span, records)
     }
 
+    /// Undoes the [`take`](Self::take) of the `records` that follow the span that was `read`.
+    pub fn put_back(&mut self, read: &Span, records: Vec<Record>, poll: u64) {
+        self.queue.put_back(read.offsets.end, records, poll);
+        self.behind = read.last;
+    }
+
     /// The first offset without a record, `from` this one up to `end`. The queue follows what was `taken`.
     pub async fn first_gap(
         &mut self,

@@ -271,6 +271,18 @@ impl<'a> Source<'a> {
         stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE).count().await;
     }
 
+    /// Takes back the `records` that were just read after `round`. If they were fetched again, the first
+    /// fetch might end too soon for any to be taken.
+    pub fn put_back(&mut self, round: &Round, records: Records) {
+        for (index, (reader, records)) in self.readers.iter_mut().zip(records).enumerate() {
+            reader.put_back(
+                &round.spans.get(index).cloned().unwrap_or_default(),
+                records,
+                self.polls,
+            );
+        }
+    }
+
     /// Polls the topic, and gives up to `most` records that may follow `round`, and their spans. None has
     /// a timestamp after `until`.
     pub async fn read_after(

@@ -78,7 +78,11 @@ impl<'a> Supply<'a> {
         self.recognize(round)?;
         self.recall.confirm(round);
         let (mut until, mut seen) = (i64::MAX, round.seen.clone());
+        let mut too_many = None;
         loop {
+            if let Some(records) = too_many.take() {
+                self.source.put_back(round, Arc::unwrap_or_clone(records));
+            }
             let (spans, records) = self.source.read_after(round, self.room, until).await?;
             let count: usize = records.iter().map(Vec::len).sum();
             if !self.assurances.clocks_agree {
@@ -95,11 +99,12 @@ impl<'a> Supply<'a> {
                 let allowed = peers.allow(&mut ours, &mut order).await?;
                 if records.iter().flatten().any(|it| it.time > allowed) {
                     // The peer may be waiting to hear what was seen, even if nothing can go.
-                    (until, seen) = (allowed, order.seen);
+                    (until, seen, too_many) = (allowed, order.seen, Some(records));
                     continue;
                 }
                 if order.cleared.len() > MOST_CLEARED {
                     self.room = count * MOST_CLEARED / order.cleared.len();
+                    too_many = Some(records);
                     continue;
                 }
             }
@@ -116,6 +121,7 @@ impl<'a> Supply<'a> {
                 rayon::spawn(|| drop(records));
                 return self.sieve.refuse_unreadable(&contents.sifted, |_| true).map(|()| contents);
             }
+            too_many = Some(records);
         }
     }
 
