@@ -9,14 +9,16 @@
 **The cause.** A lone vote is one of one, as that of `load` is, so the later replaced the earlier. The token was shown
 no bookmark of `links`. And `--abandon` had been given a second job.
 
-**The fix.** `GET /v1/closing` says whether a vote waits, and `load` asks before each close. A token that may close
+**The fix.** `load` closes with `unless_voted`, a command of format 17 that the ledger refuses beside any vote. A token that may close
 sees the marks of replays. Only `load --abandon-replay` clears them.
 
-**Its cost.** One more read for each close by `load`. A lone vote that commits between that read and the close is still
-overridden, and a node of release b7f5093d reports no vote.
+**Its cost.** A new ledger format. Until an upgrade has raised it, the node only looks for a vote before it closes, and a
+node of release b7f5093d does not even look.
 
-**Not chosen.** A close that the ledger refuses beside any vote would leave no gap, but needs a new ledger format.
+**Tried first.** `load` asked `GET /v1/closing` before each close. A lone vote that committed between the two was still
+overridden.
 
-**Tests.** `test_a_load_overrides_no_vote_that_waits_for_its_batches`,
+**Tests.** `a_close_that_yields_to_votes_yields_to_one_that_commits_just_before_it`,
+`test_a_load_overrides_no_vote_that_waits_for_its_batches`,
 `test_a_token_that_may_close_sees_that_a_replay_is_unfinished` and
 `test_a_load_closes_no_epoch_that_another_producer_is_filling`.

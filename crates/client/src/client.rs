@@ -152,22 +152,26 @@ impl Client {
         fetch(&self.nodes, Call { path, kind: Kind::Commit }).await.map(drop)
     }
 
-    /// Fails as closing the open epoch would, `at` that time or with none. It closes nothing.
-    pub async fn check_close_at(&self, at: Option<&str>) -> Result<(), Error> {
-        self.would_override_vote(at).await.map(drop)
+    /// Closes `epoch`, `at` that time or with none, unless a producer's vote waits for other votes or for
+    /// batches. The error's code is then `conflict`.
+    pub async fn close_unless_voted(&self, epoch: u64, at: Option<&str>) -> Result<(), Error> {
+        let close = |condition| {
+            let query = Vec::from_iter(at.map(|at| ("at", at)).into_iter().chain([condition]));
+            let path = self.with_query(&format!("/v1/epochs/{epoch}/close"), &query);
+            fetch(&self.nodes, Call { path, kind: Kind::Commit })
+        };
+        match close(("unless_voted", "true")).await {
+            // Release b7f5093d lacks that. It refuses one vote of one beside those of several parts.
+            Err(error) if error.code() == Some("bad-request") => close(("part", "0/1")).await,
+            closed => closed,
+        }
+        .map(drop)
     }
 
-    /// Whether that close would override a vote that waits for other votes, or for batches. It fails
-    /// as [`check_close_at`](Self::check_close_at) does.
-    pub async fn would_override_vote(&self, at: Option<&str>) -> Result<bool, Error> {
-        #[derive(Deserialize)]
-        struct Closable {
-            /// Release b7f5093d does not say.
-            #[serde(default)]
-            has_waiting_vote: bool,
-        }
+    /// Fails as closing the open epoch would, `at` that time or with none. It closes nothing.
+    pub async fn check_close_at(&self, at: Option<&str>) -> Result<(), Error> {
         let path = self.with_query("/v1/closing", at.map(|at| ("at", at)).as_slice());
-        self.get_json(&path).await.map(|it: Closable| it.has_waiting_vote)
+        self.get_json(&path).await.map(|_: serde::de::IgnoredAny| ())
     }
 
     /// The bookmark with this `name`. If there is none, its version is 0 and its value is empty.

@@ -235,6 +235,9 @@ pub enum Failure {
         /// The count that holds.
         of: u32,
     },
+    /// The close would override a vote.
+    #[error("a producer's vote to close this epoch waits for other votes or for batches")]
+    VoteWaits,
     /// The epoch will not close at that time.
     #[error(transparent)]
     Time(#[from] crate::TimeObjection),

@@ -243,6 +243,7 @@ impl From<Failure> for Problem {
             Failure::Ledger(Ledger::DifferentContents) => Code::BatchConflict,
             Failure::Ledger(
                 Ledger::PartsDisagree { .. }
+                | Ledger::VoteWaits
                 | Ledger::BookmarkMoved { .. }
                 | Ledger::Token(_)
                 | Ledger::Resize(_)

@@ -130,9 +130,8 @@ impl Leader {
 
     /// Takes a command for the log.
     pub fn enqueue(&mut self, command: Command, config: &Config, now: Duration) {
-        use Action::{Batches, Close, CloseAt};
         if let Command::Request { origin, action, .. } = &command
-            && matches!(action, Batches { .. } | Close { .. } | CloseAt { .. })
+            && (matches!(action, Action::Batches { .. }) || action.is_close())
         {
             self.takers.insert(origin.node);
         }

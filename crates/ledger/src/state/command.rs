@@ -176,6 +176,11 @@ pub(crate) enum Action {
         part: Option<Part>,
         at: CloseAt,
     } = 30,
+    /// A close that is refused while any vote waits.
+    CloseUnvoted {
+        epoch: Epoch,
+        at: Option<CloseAt>,
+    } = 31,
     Backup(BackupStep) = 40,
     /// Starts a generation of the build that a rollout is to try.
     StartShadow(NewGeneration) = 45,
@@ -183,6 +188,11 @@ pub(crate) enum Action {
 }
 
 impl Action {
+    /// Whether it asks for an epoch to close.
+    pub fn is_close(&self) -> bool {
+        matches!(self, Self::Close { .. } | Self::CloseAt { .. } | Self::CloseUnvoted { .. })
+    }
+
     /// The first format that has it. A new variant of a type inside an action needs an arm here too.
     fn format(&self) -> u32 {
         match self {
@@ -201,6 +211,7 @@ impl Action {
             | Self::Trim(_) => 16,
             Self::CloseAt { .. } | Self::Backup(_) => 16,
             Self::StartShadow(_) => 16,
+            Self::CloseUnvoted { .. } => 17,
             Self::Nothing
             | Self::Batches { .. }
             | Self::Close { .. }

@@ -88,6 +88,7 @@ impl<'a> Draft<'a> {
                 }
                 &Action::Close { epoch, part } => self.vote(epoch, part?, None),
                 &Action::CloseAt { epoch, part, at } => self.vote(epoch, part?, Some(at)),
+                Action::CloseUnvoted { .. } => None,
                 // These can make the state refuse a descriptor, or stop the workers.
                 Action::Build(_) | Action::Resize(_) | Action::Revoke { .. } => None,
                 _ => Some(()),

@@ -29,11 +29,10 @@ pub(crate) fn fit_for_log(
 }
 
 fn is_close(command: &Command) -> bool {
-    matches!(
-        command,
-        Command::CloseOpenEpoch
-            | Command::Request { action: Action::Close { .. } | Action::CloseAt { .. }, .. }
-    )
+    match command {
+        Command::Request { action, .. } => action.is_close(),
+        other => *other == Command::CloseOpenEpoch,
+    }
 }
 
 /// Whether a build of format 15 has handed over a checkpoint that no generation is known to have loaded.

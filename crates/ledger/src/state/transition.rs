@@ -144,6 +144,12 @@ impl Transition<'_> {
             }
             Action::Close { epoch, part } => self.close(epoch, part, None),
             Action::CloseAt { epoch, part, at } => self.close(epoch, part, Some(at)),
+            Action::CloseUnvoted { epoch, .. }
+                if epoch == self.state.open_epoch() && self.state.has_waiting_vote() =>
+            {
+                Err(Failure::VoteWaits)
+            }
+            Action::CloseUnvoted { epoch, at } => self.close(epoch, None, at),
             Action::Access(step) => self.state.access.take_step(step).map_err(Failure::Token),
             Action::SetBookmark(bookmark) => {
                 let oldest = self.state.announcements.oldest().map_or(Epoch(0), |it| it.epoch);

@@ -361,3 +361,24 @@ fn the_busiest_nodes_packets_grow_with_the_square_root_of_the_cluster() {
     let (small, large) = (busiest(65), busiest(260));
     assert!(large <= small * 5 / 2, "{small} packets grew to {large}");
 }
+
+#[test]
+fn a_close_that_yields_to_votes_yields_to_one_that_commits_just_before_it() {
+    for format in [16, FORMAT] {
+        let mut world = World::with(3, 0, |it| (it.epoch_every, it.format) = (None, format));
+        let last = batch(0, Some(0));
+        let vote = Vote::After(After::new(&last.input, &last.producer, 1));
+        let part = Some(Part { index: 0, of: 1, vote });
+        let voted = world.ask(0, |ledger, now| ledger.close(Epoch(0), part, now));
+        if format == 16 {
+            world.await_answer(voted).unwrap();
+        }
+        let close = |world: &mut World, epoch| {
+            world.call(0, |ledger, now| ledger.close_unvoted(Epoch(epoch), None, now))
+        };
+        assert_eq!(close(&mut world, 0), Err(Failure::VoteWaits));
+        assert_eq!(world.submit(0, last), acknowledged(0));
+        assert_eq!([0, 1, 1].map(|epoch| close(&mut world, epoch).is_ok()), [true; 3]);
+        assert_eq!(world.ledger(0).state().open_epoch(), Epoch(2));
+    }
+}

@@ -9,7 +9,7 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidewater_cluster::ledger::{self, After, CloseAt};
+use tidewater_cluster::ledger::{self, After, CloseAt, Ledger};
 use tidewater_cluster::{Node, Part, Reply};
 use tidewater_dataflow::Reads;
 use tidewater_progress::Epoch;
@@ -40,6 +40,9 @@ pub(super) struct Vote {
     /// The epoch's `closed_at`, in RFC 3339, to replay history. From then on every close needs `at`,
     /// until one says `now`.
     at: Option<String>,
+    /// Gives `409` if a producer's vote waits, which the close would otherwise override.
+    #[serde(default)]
+    unless_voted: bool,
 }
 
 /// The close, or the vote for it, is saved.
@@ -64,7 +67,7 @@ pub(super) struct Closing {
 pub(super) async fn close(
     State(api): State<Arc<Api>>,
     Path(epoch): Path<u64>,
-    Query(Vote { part, after, at }): Query<Vote>,
+    Query(Vote { part, after, at, unless_voted }): Query<Vote>,
 ) -> Result<Json<Closing>, Problem> {
     let part = part.as_deref().map(parse_part).transpose()?;
     let vote = after.as_deref().map(parse_after).transpose()?.map(ledger::Vote::After);
@@ -73,6 +76,18 @@ pub(super) async fn close(
         Some(vote) => Some(Part { vote, ..part.unwrap_or(Part { index: 0, of: 1, vote }) }),
     };
     let at = at.map(|text| parse_at(&text, &api)).transpose()?;
+    if unless_voted {
+        if part.is_some() {
+            return Err(Problem::bad_request(
+                "`unless_voted` goes with neither `part` nor `after`",
+            ));
+        }
+        // Before format 17, this node's own state must show the vote.
+        api.gateway.refresh().await?;
+        let close = move |ledger: &mut Ledger, now| ledger.close_unvoted(Epoch(epoch), at, now);
+        api.gateway.request(move |node, now| node.ask_ledger(close, now)).await?;
+        return Ok(Json(Closing { epoch, closed: true }));
+    }
     let close = move |node: &mut Node, now| match at {
         Some(at) => node.close_at(Epoch(epoch), part, at, now),
         None => node.close(Epoch(epoch), part, now),
@@ -95,8 +110,6 @@ pub(super) struct Time {
 #[derive(Serialize, ToSchema)]
 pub(super) struct Closable {
     epoch: u64,
-    /// Whether it has a vote that waits for other votes, or for the batches named by `after`.
-    has_waiting_vote: bool,
 }
 
 /// Ask whether the open epoch could close at a time
@@ -117,8 +130,7 @@ pub(super) async fn ask(
     api.gateway.refresh().await?;
     let answer = api.gateway.events.read(move |node| {
         let state = node.ledger().state();
-        let (epoch, has_waiting_vote) = (state.open_epoch().0, state.has_waiting_vote());
-        state.check_close_at(at).map(|()| Closable { epoch, has_waiting_vote })
+        state.check_close_at(at).map(|()| Closable { epoch: state.open_epoch().0 })
     });
     let closable =
         answer.await.ok_or_else(Problem::stopping)?.map_err(tidewater_cluster::Failure::Ledger)?;

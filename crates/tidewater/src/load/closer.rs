@@ -22,16 +22,7 @@ impl Closer {
                 "a `replay` is unfinished; finish it, or end it with `load --abandon-replay`",
             ));
         }
-        let asked = self.client.would_override_vote(self.at.as_deref()).await;
-        if asked.with_context(|| format!("cannot close epoch {epoch}"))? {
-            return Ok(Some(VOTE_WAITS));
-        }
-        // A vote may have come since. One vote of one is refused beside those of several parts.
-        let closed = match &self.at {
-            Some(at) => self.client.close_at(epoch, Some((0, 1)), at).await,
-            None => self.client.close_part(epoch, 0, 1).await,
-        };
-        let outcome = match closed {
+        let outcome = match self.client.close_unless_voted(epoch, self.at.as_deref()).await {
             Err(error) if error.code() == Some("conflict") => {
                 let checked = self.client.check_close_at(self.at.as_deref()).await;
                 checked.map(|()| Some(VOTE_WAITS))
