@@ -56,7 +56,7 @@ class LargeTable:
         If `epoch` closes without the first piece, none is sent, and this returns None. If it closes later,
         it says `loading`, and the rest join later epochs, since the first cannot be taken back.
         """
-        is_own_mark = epoch is not None and not self._is_marked()
+        is_own_mark = epoch is not None and not self._read_mark()["bookmarks"]
         if epoch is not None:
             self._mark(1, f"a table from Python, with the id {self._id[0]}/{self._id[1]}")
         try:
@@ -108,8 +108,11 @@ class LargeTable:
     def _mark(self, version: int, value: str) -> None:
         """While this bookmark has a value, the epochs that close say `loading`."""
         query = urlencode({"name": self._mark_name, "version": version, "value": value})
+        # A node that this call gives up on may yet apply its copy, after the mark has ended.
+        if (deletions := self._read_mark().get("deletions")) is not None:
+            query += f"&deletions={deletions}"
         self._nodes.request("POST", f"/v1/bookmarks?{query}")
 
-    def _is_marked(self) -> bool:
+    def _read_mark(self) -> dict[str, object]:
         query = urlencode({"prefix": self._mark_name})
-        return bool(self._nodes.request("GET", f"/v1/bookmarks?{query}").json()["bookmarks"])
+        return dict(self._nodes.request("GET", f"/v1/bookmarks?{query}").json())

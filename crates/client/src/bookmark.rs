@@ -20,6 +20,7 @@ pub struct Bookmark {
 pub(crate) struct Page {
     pub bookmarks: Vec<Bookmark>,
     pub next: Option<String>,
+    pub deletions: Option<u64>,
 }
 
 impl Bookmark {

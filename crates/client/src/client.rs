@@ -185,7 +185,7 @@ impl Client {
         let (mut found, mut after) = (Vec::new(), String::new());
         loop {
             let path = self.with_query("/v1/bookmarks", &[("prefix", prefix), ("after", &after)]);
-            let Page { bookmarks, next } = self.get_json(&path).await?;
+            let Page { bookmarks, next, .. } = self.get_json(&path).await?;
             found.extend(bookmarks);
             let Some(next) = next else { return Ok(found) };
             after = next;
@@ -196,11 +196,14 @@ impl Client {
     /// first, the error's code is `conflict`.
     pub async fn set_bookmark(&self, bookmark: &Bookmark) -> Result<(), Error> {
         let Bookmark { name, version, value } = bookmark;
-        let version = version.to_string();
-        let path = self.with_query(
-            "/v1/bookmarks",
-            &[("name", name), ("version", &version), ("value", value)],
-        );
+        let query = [("name", &**name), ("version", &version.to_string()), ("value", value)];
+        let mut path = self.with_query("/v1/bookmarks", &query);
+        // A node that this call gives up on may yet apply its copy, after the name has been used again.
+        if *version == 1 || value.is_empty() {
+            let read = self.with_query("/v1/bookmarks", &[("prefix", name)]);
+            let Page { deletions, .. } = self.get_json(&read).await?;
+            path.extend(deletions.map(|it| format!("&deletions={it}")));
+        }
         fetch(&self.nodes, Call { path, kind: Kind::Commit }).await.map(drop)
     }
 

@@ -247,6 +247,11 @@ pub enum Failure {
         /// 0 if there is no such bookmark.
         latest: u64,
     },
+    /// The request may be a late copy of one that was meant for a bookmark that is gone.
+    #[error(
+        "this bookmark has been deleted since the request was made; ask again if it is still wanted"
+    )]
+    BookmarkDeleted,
     /// There is no room for another bookmark.
     #[error("the cluster has as many bookmarks as it keeps; delete some that are no longer needed")]
     TooManyBookmarks,

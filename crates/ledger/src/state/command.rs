@@ -170,6 +170,11 @@ pub(crate) enum Action {
     } = 24,
     /// Trims the saved epochs before this one, and the checkpoints that they followed.
     Trim(Epoch) = 25,
+    /// Is refused if the bookmark has been deleted since there had been so many `deletions`.
+    SetBookmarkSince {
+        bookmark: Bookmark,
+        deletions: u64,
+    } = 26,
     /// A close, or a vote for one, that gives the epoch's time.
     CloseAt {
         epoch: Epoch,
@@ -211,7 +216,7 @@ impl Action {
             | Self::Trim(_) => 16,
             Self::CloseAt { .. } | Self::Backup(_) => 16,
             Self::StartShadow(_) => 16,
-            Self::CloseUnvoted { .. } => 17,
+            Self::CloseUnvoted { .. } | Self::SetBookmarkSince { .. } => 17,
             Self::Nothing
             | Self::Batches { .. }
             | Self::Close { .. }

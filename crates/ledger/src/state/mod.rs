@@ -16,6 +16,7 @@ mod catalog;
 mod changes;
 mod checkpoints;
 mod command;
+mod deletions;
 mod earlier_bookmarks;
 mod epochs;
 mod forecast;
@@ -39,7 +40,6 @@ mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use borsh::BorshSerialize;
 use tidewater_progress::Epoch;
 
 pub use self::access::{
@@ -60,6 +60,7 @@ pub use self::checkpoints::CheckpointsView;
 pub(crate) use self::command::{
     Action, BatchHeader, ClusterSettings, Command, Descriptor, SavedChunk,
 };
+use self::deletions::Deletions;
 use self::earlier_bookmarks::EarlierBookmarks;
 use self::epochs::Epochs;
 pub use self::epochs::{EpochRecord, MissingBatch};
@@ -81,16 +82,15 @@ use self::times::Times;
 pub(crate) use self::transition::apply;
 pub use self::votes::{After, Part, Vote};
 use crate::code::Coding;
-use crate::format::{OLDEST_FORMAT, write_header};
+use crate::format::OLDEST_FORMAT;
 use crate::membership::Membership;
 use crate::position::Position;
 use crate::time::Timestamp;
 use crate::{BlobId, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member, NewBatch, NodeId, Room};
 
 /// All that the cluster has agreed on, as far as one node has applied it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct State {
-    #[borsh(serialize_with = "write_header")]
     format: u32,
     /// The index of the last entry applied.
     applied: u64,
@@ -112,11 +112,10 @@ pub struct State {
     times: Times,
     earlier_bookmarks: EarlierBookmarks,
     backups: Backups,
+    deletions: Deletions,
     #[cfg(feature = "planted-bugs")]
-    #[borsh(serialize_with = "crate::rehearsal::write_count")]
     rehearsals: Option<u64>,
     /// Set only by a restore, which will go back to the checkpoint before this epoch.
-    #[borsh(skip)]
     restores_from: Option<Epoch>,
 }
 
@@ -143,6 +142,7 @@ impl State {
             times: Times::default(),
             earlier_bookmarks: EarlierBookmarks::default(),
             backups: Backups::default(),
+            deletions: Deletions::default(),
             #[cfg(feature = "planted-bugs")]
             rehearsals: None,
             restores_from: None,
@@ -218,6 +218,11 @@ impl State {
     /// What producers have recorded of their progress.
     pub fn bookmarks(&self) -> &Bookmarks {
         &self.bookmarks
+    }
+
+    /// How many times a bookmark has been deleted. Formats before 17 do not count that.
+    pub fn bookmark_deletions(&self) -> Option<u64> {
+        (self.format >= 17).then(|| self.deletions.count())
     }
 
     /// What is being copied to an object store.

@@ -1,13 +1,30 @@
-//! Reads the state from a snapshot of any format since the oldest.
+//! Writes the state as a snapshot of the cluster's format, and reads one of any format since the oldest.
 
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::checkpoints::Checkpoints15;
 use super::times::Times;
 use super::{Access, Backups, Bookmarks, Builds, State};
-use crate::format::{read, read_header};
+use crate::format::{read, read_header, write_header};
+
+impl BorshSerialize for State {
+    fn serialize<W: Write>(&self, to: &mut W) -> io::Result<()> {
+        write_header(&self.format, to)?;
+        (self.applied, &self.terms, self.clock, self.settings, &self.members).serialize(to)?;
+        (&self.runs, &self.epochs, &self.announcements, &self.builds).serialize(to)?;
+        (&self.generations, &self.checkpoints, &self.catalog, &self.read_back).serialize(to)?;
+        (&self.lifetimes, &self.access, &self.bookmarks, &self.times).serialize(to)?;
+        (&self.earlier_bookmarks, &self.backups).serialize(to)?;
+        if self.format >= 17 {
+            self.deletions.serialize(to)?;
+        }
+        #[cfg(feature = "planted-bugs")]
+        crate::rehearsal::write_count(&self.rehearsals, to)?;
+        Ok(())
+    }
+}
 
 /// A part that a later format adds or changes is read as
 /// `if format >= 16 { read(from)? } else { Default::default() }`, or converted from its earlier type.
@@ -39,6 +56,7 @@ impl BorshDeserialize for State {
             times: if format >= 16 { read(from)? } else { Times::default() },
             earlier_bookmarks: if format >= 16 { read(from)? } else { Default::default() },
             backups: if format >= 16 { read(from)? } else { Backups::default() },
+            deletions: if format >= 17 { read(from)? } else { Default::default() },
             #[cfg(feature = "planted-bugs")]
             rehearsals: (format > crate::FORMAT).then(|| read(from)).transpose()?,
             restores_from: None,

@@ -9,7 +9,9 @@ use super::backups::Pins;
 use super::checkpoints::{self, Checkpoints};
 use super::command::{Action, BatchHeader, ClusterSettings, Command, Descriptor, SavedChunk};
 use super::resizing::may_advance;
-use super::{BackupStep, Changes, Checkpoint, Outcome, Part, Resize, Start, State, StateEvent};
+use super::{
+    BackupStep, Bookmark, Changes, Checkpoint, Outcome, Part, Resize, Start, State, StateEvent,
+};
 use crate::membership::Stage;
 use crate::node_set::NodeSet;
 use crate::placement::is_readable_by;
@@ -152,12 +154,10 @@ impl Transition<'_> {
             Action::CloseUnvoted { epoch, at } => self.close(epoch, None, at),
             Action::Access(step) => self.state.access.take_step(step).map_err(Failure::Token),
             Action::SetBookmark(bookmark) => {
-                let oldest = self.state.announcements.oldest().map_or(Epoch(0), |it| it.epoch);
-                let name = bookmark.name.clone();
-                let before =
-                    self.state.bookmarks.list(&name, "").next().filter(|it| it.name == name);
-                let result = self.state.bookmarks.set(bookmark, oldest, self.state.open_epoch());
-                result.map(|()| self.state.earlier_bookmarks.note(name, before, &self.state.epochs))
+                self.set_bookmark(bookmark, self.state.deletions.count())
+            }
+            Action::SetBookmarkSince { bookmark, deletions } => {
+                self.set_bookmark(bookmark, deletions)
             }
             // Half way through a handover, it is not settled which build the checkpoint is for.
             Action::Backup(BackupStep::Begin { .. }) if self.state.builds.handover.is_some() => {
@@ -270,6 +270,22 @@ impl Transition<'_> {
             }
         };
         Outcome::All(result.map(|()| Reply::Done))
+    }
+
+    fn set_bookmark(&mut self, bookmark: Bookmark, deletions: u64) -> Result<(), Failure> {
+        let (state, name, deletes) =
+            (&mut *self.state, bookmark.name.clone(), bookmark.value.is_empty());
+        let oldest = state.announcements.oldest().map_or(Epoch(0), |it| it.epoch);
+        let before = state.bookmarks.list(&name, "").next().filter(|it| it.name == name);
+        if (before.is_some() || !deletes) && state.deletions.may_include(&name, deletions) {
+            return Err(Failure::BookmarkDeleted);
+        }
+        state.bookmarks.set(bookmark, oldest, state.open_epoch())?;
+        if deletes && before.is_some() && state.format >= 17 {
+            state.deletions.note(&name);
+        }
+        state.earlier_bookmarks.note(name, before, &state.epochs);
+        Ok(())
     }
 
     fn add_batches(

@@ -138,3 +138,25 @@ fn the_small_batches_of_many_producers_share_a_few_blobs() {
     assert!(blobs_for_one_batch_each(0) >= 12, "no node knew yet that there would be many");
     assert!(blobs_for_one_batch_each(1) <= 3);
 }
+
+#[test]
+fn a_late_copy_neither_brings_a_deleted_bookmark_back_nor_deletes_its_successor() {
+    let mut world = World::new(3);
+    let mark =
+        |version, value: &str| Bookmark { name: "mark".into(), version, value: value.into() };
+    let [leader, _, cut_off] = world.leader_first()[..] else { unreachable!() };
+    let set = |world: &mut World, bookmark, deletions| {
+        world.call(leader, |ledger, now| ledger.set_bookmark_since(bookmark, deletions, now))
+    };
+    world.isolate(&[cut_off]);
+    let late = world.ask(cut_off, |ledger, now| ledger.set_bookmark(mark(1, "first"), now));
+    for bookmark in [mark(1, "first"), mark(2, ""), mark(2, "")] {
+        set(&mut world, bookmark, Some(0)).unwrap();
+    }
+    world.cuts.clear();
+    assert_eq!(world.await_answer(late), Err(Failure::BookmarkDeleted));
+
+    set(&mut world, mark(1, "second"), None).unwrap();
+    assert_eq!(set(&mut world, mark(2, ""), Some(0)), Err(Failure::BookmarkDeleted));
+    assert_eq!(set(&mut world, mark(2, ""), Some(1)), Ok(Reply::Done));
+}

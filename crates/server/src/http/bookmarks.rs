@@ -9,7 +9,8 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
-use tidewater_cluster::ledger;
+use tidewater_cluster::Failure;
+use tidewater_cluster::ledger::{self, Ledger};
 use utoipa::{IntoParams, ToSchema};
 
 use super::api::Api;
@@ -58,6 +59,16 @@ pub(super) struct Bookmarks {
     bookmarks: Vec<Bookmark>,
     /// Null on the last page.
     next: Option<String>,
+    /// How many times any bookmark has been deleted. Null until an upgrade from format 16 has finished.
+    deletions: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Since {
+    /// The `deletions` of a read. Gives `409` if this bookmark has been deleted since, so that a late copy
+    /// of the request cannot bring it back, or delete a later one of that name.
+    deletions: Option<u64>,
 }
 
 /// Read bookmarks
@@ -76,11 +87,13 @@ pub(super) async fn list(
     Query(Selection { prefix, after }): Query<Selection>,
 ) -> Result<Json<Bookmarks>, Problem> {
     api.gateway.refresh().await?;
+    let deletions = api.gateway.events.read(|node| node.ledger().state().bookmark_deletions());
+    let deletions = deletions.await.ok_or_else(Problem::stopping)?;
     let inputs = only_inputs(&api, caller.as_deref()).filter(|_| !may_read(caller.as_deref()));
     let may_close =
         caller.as_deref().is_none_or(|it| Need::Close.is_met_by(&it.identity.rights, &api.job));
     if !may_close && inputs.as_ref().is_some_and(BTreeSet::is_empty) {
-        return Ok(Json(Bookmarks { bookmarks: Vec::new(), next: None }));
+        return Ok(Json(Bookmarks { bookmarks: Vec::new(), next: None, deletions }));
     }
     let first = |count| {
         let (prefix, after, inputs) = (prefix.clone(), after.clone(), inputs.clone());
@@ -103,14 +116,14 @@ pub(super) async fn list(
     }
     let next = (bookmarks.len() > PAGE).then(|| bookmarks[PAGE - 1].name.clone());
     bookmarks.truncate(PAGE);
-    Ok(Json(Bookmarks { bookmarks, next }))
+    Ok(Json(Bookmarks { bookmarks, next, deletions }))
 }
 
 /// Set a bookmark
 ///
 /// Gives `409` if another writer has saved this version first. Safe to repeat.
 #[utoipa::path(
-    post, path = "/v1/bookmarks", operation_id = "set_bookmark", params(Bookmark),
+    post, path = "/v1/bookmarks", operation_id = "set_bookmark", params(Bookmark, Since),
     responses(
         (status = 200, body = Bookmark),
         (status = "default", body = Problem, content_type = "application/problem+json"),
@@ -120,6 +133,7 @@ pub(super) async fn set(
     State(api): State<Arc<Api>>,
     caller: Option<Extension<Arc<Caller>>>,
     Query(bookmark): Query<Bookmark>,
+    Query(Since { deletions }): Query<Since>,
 ) -> Result<Json<Bookmark>, Problem> {
     let Bookmark { name, version, value } = bookmark.clone();
     let (longest_name, longest_value) =
@@ -137,8 +151,15 @@ pub(super) async fn set(
         check_share(&api, name.clone(), input.to_owned()).await?;
     }
     let next = ledger::Bookmark { name, version, value };
-    api.gateway.request(move |node, now| node.set_bookmark(next, now)).await?;
-    Ok(Json(bookmark))
+    let set = move |ledger: &mut Ledger, now| ledger.set_bookmark_since(next, deletions, now);
+    let answer = api.gateway.events.request(move |node, now| node.ask_ledger(set, now)).await;
+    match answer.ok_or_else(Problem::stopping)? {
+        // Without `deletions`, this node may only have been behind, so the client is to ask again.
+        Err(Failure::Ledger(why @ ledger::Failure::BookmarkDeleted)) if deletions.is_some() => {
+            Err(Problem::conflict(why.to_string()))
+        }
+        answer => Ok(answer.map(|_| Json(bookmark))?),
+    }
 }
 
 /// The inputs to which a caller may send, unless it may send to all.
