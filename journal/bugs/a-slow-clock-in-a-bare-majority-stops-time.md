@@ -1,14 +1,25 @@
-# A slow clock in a bare majority stops the closing times
+# A slow clock in a bare majority stopped the closing times
 
-**Open.**
+**Fixed,** where anything shows that the clock is slow.
 
 **How it showed.** An independent test of the core set one clock of three back, and killed another node. Closing times
 stood still, so a lapsed sighting linked, and an alert named its account.
 
 **Cause.** The leader logs the latest time that a majority's clocks have reached. With a bare majority, that is the
-slowest clock. Two nodes of three are then faulty, and the leader cannot tell which of the two clocks is right.
+slowest clock.
 
-**Not tried.** Holding closes while those clocks disagree would give no wrong answer, but would stop a cluster that has
-no sightings too. Running on from the last agreed time would help only until the next election.
+**Fix.** Each node runs the log's time on by its monotonic clock. If the agreed time is over 10 s behind that, and no
+majority's clocks show it, the leader logs it as doubted, in format 17. No epoch closes until a majority's clocks agree.
+The doubt is in the state, so it outlasts elections and restarts, and `status` names it.
 
-**Test.** `reproductions/open/one_slow_clock_and_one_crash_stop_sightings_lapsing.py`.
+**Not chosen.** To follow the other clock would keep the cluster going, but one late reply could then let a fast clock
+make every sighting lapse for good. To hold closes whenever the clocks differ would also stop a cluster with one fast
+clock, whose answers are right.
+
+**Cost.** A slow clock and a lost node together stop all closes, even without sightings.
+
+**What is left.** If all nodes are down for longer than the clock is slow, and only a bare majority comes back, nothing
+tells its slow clock from a fast one on the other node.
+
+**Tests.** `a_slow_clock_in_a_bare_majority_holds_closes_until_it_is_set_or_outvoted` and
+`a_fast_clock_in_a_bare_majority_holds_nothing`.

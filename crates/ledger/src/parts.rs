@@ -339,6 +339,10 @@ impl Parts {
                 changes = state::apply(&mut self.state, at, &data, commands);
             }
         }
+        if self.state.format() >= 17 {
+            let is_caught_up = self.incarnation().is_some();
+            self.consensus.clock_watch.observe(&self.state, is_caught_up, self.now);
+        }
         // Either is the work of this very run, so its machine has gone back in time.
         let synced = self.state.synced_by(self.config.node);
         if has_forgotten || self.rejoin.has_forgotten_syncing(synced, &self.consensus) {

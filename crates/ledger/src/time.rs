@@ -49,6 +49,28 @@ pub enum TimeObjection {
     /// No leader has logged a time yet.
     #[error("the nodes have yet to compare their clocks; send it again")]
     NoClock,
+    /// The time that they give may be wrong.
+    #[error(transparent)]
+    Doubted(ClockDoubt),
+}
+
+/// Why the leader doubts the time that a majority's clocks give. No epoch closes by that time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub enum ClockDoubt {
+    /// It is well beyond this, which it would be if the clocks had run steadily.
+    #[error(
+        "no epoch closes, since most nodes' clocks have leapt ahead of {0}; set them back, or, if they \
+         are right, wait or close the open epoch with `at=now`"
+    )]
+    Leapt(Timestamp) = 0,
+    /// It is well before this, and the clocks differ.
+    #[error(
+        "no epoch closes, since a clock that the majority needs is slow, and the time is at least \
+         {0}; set the nodes' clocks, or bring back a node that is down"
+    )]
+    Behind(Timestamp) = 1,
 }
 
 impl Timestamp {

@@ -216,6 +216,15 @@ pub(crate) const CLOCK_RUNS_ON_FOR: Duration = Duration::from_millis(500);
 /// Readings that differ by less count as the same time. It is more than a reply is usually delayed.
 pub(crate) const CLOCKS_AGREE_WITHIN: Duration = Duration::from_secs(1);
 
+/// The agreed time is doubted if it is further than this from what was expected. No reply is so late.
+pub(crate) const CLOCKS_DOUBTED_BEYOND: Duration = Duration::from_secs(10);
+
+/// For how long a `leap` of most clocks must last before epochs close by them. The larger it is, the more a
+/// false one would cost. Machines that were frozen for some hours are still back within 30 s.
+pub(crate) fn leap_must_last(leap: Duration) -> Duration {
+    Duration::from_secs(15).max(leap / 1000)
+}
+
 /// Within so many heartbeats every node that is there has been sent one, and has had time to reply.
 pub(crate) const HEARTBEATS_TO_HEAR_ALL_CLOCKS: u32 = HEARTBEATS_TO_THE_GONE as u32 + 2;
 

@@ -239,7 +239,8 @@ impl From<Failure> for Problem {
             Failure::Ledger(Ledger::Time(Time::BeforeLast(_) | Time::AheadOfClocks(_))) => {
                 Code::BadRequest
             }
-            Failure::Ledger(Ledger::Time(why)) if *why != Time::NoClock => Code::Conflict,
+            Failure::Ledger(Ledger::Time(Time::NoClock | Time::Doubted(_))) => Code::Unavailable,
+            Failure::Ledger(Ledger::Time(_)) => Code::Conflict,
             Failure::Ledger(Ledger::DifferentContents) => Code::BatchConflict,
             Failure::Ledger(
                 Ledger::PartsDisagree { .. }

@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use crate::node_set::NodeSet;
 use crate::time::Timestamp;
-use crate::timing::{CLOCK_RUNS_ON_FOR, CLOCKS_AGREE_WITHIN, HEARTBEATS_TO_HEAR_ALL_CLOCKS};
+use crate::timing::{
+    CLOCK_RUNS_ON_FOR, CLOCKS_AGREE_WITHIN, CLOCKS_DOUBTED_BEYOND, HEARTBEATS_TO_HEAR_ALL_CLOCKS,
+};
 use crate::{Config, Membership, NodeId};
 
 /// What a clock said, and when that was on this node's monotonic clock.
@@ -34,6 +36,7 @@ struct Agreement {
     /// The fewest milliseconds by which it has been behind the leader's own clock.
     least_lag: i64,
     usable_from: Duration,
+    is_shared: bool,
 }
 
 impl Reading {
@@ -69,6 +72,7 @@ impl Clocks {
             reading: Reading { time, taken: now },
             least_lag: earlier.map_or(i64::MAX, |it| it.least_lag).min(lag(time)),
             usable_from: if is_disputed { usable_from } else { now },
+            is_shared: membership.is_quorum(&self.nodes_near(time, now)),
         };
         match has_fallen_behind(&agreement) {
             true => self.readings.clear(),
@@ -84,6 +88,16 @@ impl Clocks {
             reached.insert(node);
             membership.is_quorum(&reached).then_some(time)
         })
+    }
+
+    fn nodes_near(&self, time: Timestamp, now: Duration) -> NodeSet {
+        let is_near = |it: Timestamp| it.min(time) + CLOCKS_DOUBTED_BEYOND / 2 >= it.max(time);
+        self.readings.iter().filter(|(_, it)| is_near(it.at(now))).map(|(&node, _)| node).collect()
+    }
+
+    /// Whether a majority's clocks show about that time. If not, some that have reached it are well beyond.
+    pub fn is_shared(&self) -> bool {
+        self.agreed.is_some_and(|it| it.is_shared)
     }
 
     /// There is none until a majority has been heard from, or while it may be too early.

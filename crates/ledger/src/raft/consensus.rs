@@ -6,6 +6,7 @@ use rand::rngs::StdRng;
 
 use super::backoff::Backoff;
 use super::candidacy::Candidacy;
+use super::clock_watch::ClockWatch;
 use super::clocks::Reading;
 use super::compaction::Compaction;
 use super::driver::RaftDriver;
@@ -57,6 +58,8 @@ pub(crate) struct Consensus {
     pub clock: Option<Reading>,
     /// Whether the log's format lets entries have a time.
     pub logs_time: bool,
+    /// It observes nothing, and so doubts nothing, before format 17.
+    pub clock_watch: ClockWatch,
     pub epoch_start: EpochStart,
     /// By this run. After a restart, an entry may have committed with no record of that on the disk.
     last_term_led: Option<u64>,
@@ -94,6 +97,7 @@ impl Consensus {
             holds_epoch_timer: false,
             clock: None,
             logs_time: false,
+            clock_watch: ClockWatch::default(),
             epoch_start: EpochStart::Unknown,
             last_term_led: None,
             following: Following::default(),
@@ -738,6 +742,8 @@ impl Consensus {
                 .for_each(|own| leader.clocks.agree(own, &self.membership, &self.config, now));
             let time = leader.clocks.time(now);
             leader.lacks_time = own.is_some() && time.is_none();
+            let is_shared = leader.clocks.is_shared();
+            leader.doubt = time.and_then(|time| self.clock_watch.doubt(time, is_shared, now));
             // A cluster that has closed no epoch is about to log the time, if it does not yet.
             let is_new = self.clock.is_some()
                 && !self.logs_time

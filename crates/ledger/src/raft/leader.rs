@@ -29,7 +29,7 @@ use crate::timing::{
     HEARTBEATS_AMONG_ENTRIES, HEARTBEATS_TO_THE_GONE, RESEND_ENTRIES_TIMEOUTS, RESEND_LOG_TIMEOUTS,
     TICK,
 };
-use crate::{Config, Membership, NodeId, State, StateEvent};
+use crate::{ClockDoubt, Config, Membership, NodeId, State, StateEvent};
 
 /// Entries that come to no more than this, for all followers together, cost little to send twice.
 const CHEAP_RESEND_BYTES: usize = 256 << 10;
@@ -82,6 +82,7 @@ pub(super) struct Leader {
     /// Whether it has no time for its entries yet. It then logs no command, since any batch or vote might
     /// close an epoch, which would get the time of an earlier entry.
     pub lacks_time: bool,
+    pub doubt: Option<ClockDoubt>,
 }
 
 impl Leader {
@@ -125,6 +126,7 @@ impl Leader {
             prober: Prober::default(),
             clocks: Clocks::default(),
             lacks_time: false,
+            doubt: None,
         }
     }
 
@@ -142,7 +144,7 @@ impl Leader {
     /// Tells every node how the open epoch will close, if that is now known. `log` has the state that the
     /// log leads to, and its end.
     pub fn forecast(&mut self, log: (&State, HashedPosition), now: Duration, out: &mut Outbox) {
-        if self.lacks_time {
+        if self.lacks_time || self.doubt.is_some() || log.0.clock_doubt().is_some() {
             return self.waiting.drop_hold();
         }
         let time = self.clocks.time(now);
@@ -289,7 +291,7 @@ impl Leader {
     ) {
         let Some(timer) = self.epoch_timer.as_mut().filter(|_| !self.lacks_time) else { return };
         age.into_iter().for_each(|age| timer.count_age(age, now));
-        if timer.fires(is_held, now) {
+        if timer.fires(is_held || self.doubt.is_some(), now) {
             self.waiting.add(Command::CloseOpenEpoch, config, now);
         }
     }
@@ -334,7 +336,11 @@ impl Leader {
             let through = if lags { earlier } else { driver.commit() };
             self.recorded = through.index;
             let keep_seconds = config.keep.as_secs().try_into().unwrap_or(u32::MAX);
-            commands.splice(..0, time.map(|now| Command::Clock { now, keep_seconds }));
+            let clock = time.map(|now| match self.doubt {
+                Some(doubt) => Command::DoubtedClock { now, keep_seconds, doubt },
+                None => Command::Clock { now, keep_seconds },
+            });
+            commands.splice(..0, clock);
             commands.push(synced_record(through, driver));
             driver.propose(encode(&commands), &self.responsive);
             (self.record_due, self.waiting.gap_ends) = (None, now + gap);

@@ -16,7 +16,7 @@ use super::votes::Part;
 use crate::code::Coding;
 use crate::node_set::NodeSet;
 use crate::position::Position;
-use crate::time::{CloseAt, Timestamp};
+use crate::time::{ClockDoubt, CloseAt, Timestamp};
 use crate::{
     BlobId, Build, BuildStep, Computed, Cut, Incarnation, Member, NewGeneration, NodeId, Room,
 };
@@ -44,6 +44,8 @@ pub(crate) enum Command {
     /// A time that a majority's clocks have reached, and how long history is to be kept. The leader begins
     /// each entry with one.
     Clock { now: Timestamp, keep_seconds: u32 } = 7,
+    /// In place of `Clock`. Until the next of those, only an epoch whose close gives `at` closes.
+    DoubtedClock { now: Timestamp, keep_seconds: u32, doubt: ClockDoubt } = 8,
     /// The [rehearsed](crate::rehearsal) format's new command.
     #[cfg(feature = "planted-bugs")]
     Rehearsal = 255,
@@ -65,6 +67,7 @@ impl Command {
             | Self::Synced { .. } => 15,
             Self::Request { action, .. } => action.format(),
             Self::Clock { .. } => 16,
+            Self::DoubtedClock { .. } => 17,
             &Self::UseFormat(format) => format.max(16),
             #[cfg(feature = "planted-bugs")]
             Self::Rehearsal => crate::FORMAT + 1,

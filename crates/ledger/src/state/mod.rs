@@ -85,7 +85,8 @@ use crate::code::Coding;
 use crate::format::OLDEST_FORMAT;
 use crate::membership::Membership;
 use crate::position::Position;
-use crate::time::Timestamp;
+use crate::time::{ClockDoubt, Timestamp};
+use crate::timing::{MOST_AHEAD_OF_CLOCKS, TICK};
 use crate::{BlobId, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member, NewBatch, NodeId, Room};
 
 /// All that the cluster has agreed on, as far as one node has applied it.
@@ -113,6 +114,8 @@ pub struct State {
     earlier_bookmarks: EarlierBookmarks,
     backups: Backups,
     deletions: Deletions,
+    /// With the tick of `clock` since which the time has been in doubt.
+    doubt: Option<(ClockDoubt, u64)>,
     #[cfg(feature = "planted-bugs")]
     rehearsals: Option<u64>,
     /// Set only by a restore, which will go back to the checkpoint before this epoch.
@@ -143,6 +146,7 @@ impl State {
             earlier_bookmarks: EarlierBookmarks::default(),
             backups: Backups::default(),
             deletions: Deletions::default(),
+            doubt: None,
             #[cfg(feature = "planted-bugs")]
             rehearsals: None,
             restores_from: None,
@@ -268,6 +272,29 @@ impl State {
     /// The latest time of day that a leader has logged.
     pub fn time(&self) -> Option<Timestamp> {
         self.times.clock()
+    }
+
+    /// Why no epoch closes by that time, and for how long that has been so.
+    pub fn clock_doubt(&self) -> Option<(ClockDoubt, std::time::Duration)> {
+        self.doubt.map(|(why, since)| (why, TICK * (self.clock - since) as u32))
+    }
+
+    /// What is wrong with the time, for an operator.
+    pub fn clock_warning(&self) -> Option<String> {
+        self.doubt.map(|(why, _)| why.to_string()).or_else(|| {
+            let (last, now) = (self.last_closed_at()?, self.time()?);
+            (last > now + 2 * MOST_AHEAD_OF_CLOCKS).then(|| {
+                format!(
+                    "epochs close at {last}, though the clocks read {now}; set the clocks, or, if \
+                     they are right, see \"Wrong clocks\" in the runbook"
+                )
+            })
+        })
+    }
+
+    /// When the last epoch closed. None will close earlier.
+    pub fn last_closed_at(&self) -> Option<Timestamp> {
+        self.closed_at(Epoch(self.open_epoch().0.checked_sub(1)?))
     }
 
     /// When an epoch closed, if that is retained. One that closed in format 15 has no time.
@@ -455,7 +482,7 @@ impl State {
     }
 
     pub(crate) fn earliest_next_close(&self) -> Option<Timestamp> {
-        self.times.earliest_next_close()
+        self.times.earliest_next_close().filter(|_| self.doubt.is_none())
     }
 
     /// Whether the last epoch closed at a time that a client gave.

@@ -18,7 +18,7 @@ impl BorshSerialize for State {
         (&self.lifetimes, &self.access, &self.bookmarks, &self.times).serialize(to)?;
         (&self.earlier_bookmarks, &self.backups).serialize(to)?;
         if self.format >= 17 {
-            self.deletions.serialize(to)?;
+            (&self.deletions, self.doubt).serialize(to)?;
         }
         #[cfg(feature = "planted-bugs")]
         crate::rehearsal::write_count(&self.rehearsals, to)?;
@@ -57,6 +57,7 @@ impl BorshDeserialize for State {
             earlier_bookmarks: if format >= 16 { read(from)? } else { Default::default() },
             backups: if format >= 16 { read(from)? } else { Backups::default() },
             deletions: if format >= 17 { read(from)? } else { Default::default() },
+            doubt: if format >= 17 { read(from)? } else { None },
             #[cfg(feature = "planted-bugs")]
             rehearsals: (format > crate::FORMAT).then(|| read(from)).transpose()?,
             restores_from: None,

@@ -76,12 +76,17 @@ impl Times {
         self.asked = self.clock.map(|_| (open, at.unwrap_or(CloseAt::Now)));
     }
 
-    pub fn close(&mut self, epoch: Epoch) {
-        let given = match self.asked.take() {
-            Some((asked, CloseAt::Time(at))) if asked == epoch => Some(at),
+    /// The time that a client has given the `open` epoch.
+    pub fn given_for(&self, open: Epoch) -> Option<Timestamp> {
+        match self.asked {
+            Some((asked, CloseAt::Time(at))) if asked == open => Some(at),
             _ => None,
-        };
-        self.is_replaying = given.is_some();
+        }
+    }
+
+    pub fn close(&mut self, epoch: Epoch) {
+        let given = self.given_for(epoch);
+        (self.asked, self.is_replaying) = (None, given.is_some());
         let at = given.or(self.clock).max(self.last_before(epoch));
         self.closed.extend(at.map(|at| (epoch, at)));
     }

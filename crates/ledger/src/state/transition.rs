@@ -16,7 +16,7 @@ use crate::membership::Stage;
 use crate::node_set::NodeSet;
 use crate::placement::is_readable_by;
 use crate::position::Position;
-use crate::time::CloseAt;
+use crate::time::{ClockDoubt, CloseAt, TimeObjection};
 use crate::{
     BlobId, BuildStep, Computed, Cut, Failure, Incarnation, Member, NewGeneration, NodeId, Reply,
 };
@@ -84,7 +84,18 @@ impl Transition<'_> {
                 *self.state.rehearsals.as_mut().expect("the format has risen") += 1
             }
             Command::UseFormat(format) => self.state.format = self.state.format.max(format),
-            Command::Clock { now, keep_seconds } => self.state.times.set_clock(now, keep_seconds),
+            Command::Clock { now, keep_seconds } => {
+                self.state.times.set_clock(now, keep_seconds);
+                if self.state.doubt.take().is_some() {
+                    self.close_if_voted();
+                }
+            }
+            Command::DoubtedClock { now, keep_seconds, doubt } => {
+                self.state.times.set_clock(now, keep_seconds);
+                let since = self.state.doubt.map_or(self.state.clock, |(_, since)| since);
+                self.state.doubt = Some((doubt, since));
+            }
+            Command::CloseOpenEpoch if self.state.doubt.is_some() => {}
             Command::CloseOpenEpoch => self.close_open_epoch(),
             Command::AdvanceMembership { version } => self.advance_membership(version),
             Command::Start { node, nonce, replaces, settings } => {
@@ -312,10 +323,16 @@ impl Transition<'_> {
             Ok(epoch)
         };
         let results = headers.into_iter().map(|it| add(it).map(Reply::Acknowledged)).collect();
-        if self.state.epochs.is_voted_closed() {
+        self.close_if_voted();
+        results
+    }
+
+    fn close_if_voted(&mut self) {
+        let State { epochs, times, doubt, .. } = &self.state;
+        if epochs.is_voted_closed() && (doubt.is_none() || times.given_for(epochs.open()).is_some())
+        {
             self.close_open_epoch();
         }
-        results
     }
 
     /// Whether any majority of `set` can read a blob.
@@ -350,6 +367,12 @@ impl Transition<'_> {
         at: Option<CloseAt>,
     ) -> Result<(), Failure> {
         self.state.times.check(epoch, at, self.state.open_epoch())?;
+        match (self.state.doubt.filter(|_| epoch == self.state.open_epoch()), at) {
+            (None, _) | (_, Some(CloseAt::Time(_))) => {}
+            // This is how an operator says that the leap is right.
+            (Some((ClockDoubt::Leapt(_), _)), Some(CloseAt::Now)) if part.is_none() => {}
+            (Some((doubt, _)), _) => return Err(TimeObjection::Doubted(doubt).into()),
+        }
         let closes = self.state.epochs.ask_to_close(epoch, part)?;
         if epoch == self.state.open_epoch() {
             self.state.times.ask(epoch, at);

@@ -96,3 +96,93 @@ fn changes_of_leader_neither_lengthen_nor_shorten_a_timed_epoch() {
         "{times:?}"
     );
 }
+
+const YEAR: Duration = Duration::from_secs(365 * 86_400);
+
+fn set_clocks(world: &mut World, nodes: &[usize], ahead: Duration) {
+    nodes.iter().for_each(|&node| world.machines[node].clock_ahead = Some(ahead));
+    world.run_for(seconds(3));
+}
+
+fn doubt_of_close(world: &mut World, node: usize) -> ClockDoubt {
+    match world.close(node, world.ledger(node).state().open_epoch().0) {
+        Err(Failure::Time(TimeObjection::Doubted(doubt))) => doubt,
+        other => panic!("the close got {other:?}"),
+    }
+}
+
+fn assert_last_close_is_recent(world: &World, node: usize) {
+    let closed_at = world.ledger(node).state().last_closed_at().unwrap();
+    let now = Timestamp(0) + (ORIGIN + world.now);
+    assert!(closed_at <= now && now < closed_at + seconds(4), "{closed_at}, at {now}");
+}
+
+#[test]
+fn a_brief_leap_of_most_clocks_closes_no_epoch_even_under_a_new_leader() {
+    for seed in 0..6 {
+        let mut world = with_clocks(3, seed, Some(millis(500)));
+        let nodes = world.leader_first();
+        let wrong = [&nodes[..], &nodes[1..], &nodes[..2]][seed as usize % 3];
+        set_clocks(&mut world, wrong, ORIGIN + YEAR);
+        assert!(matches!(doubt_of_close(&mut world, nodes[1]), ClockDoubt::Leapt(_)));
+        nodes[..[1, 3][seed as usize % 2]].iter().for_each(|&node| world.start(node));
+        world.run_for(seconds(30));
+        set_clocks(&mut world, wrong, ORIGIN);
+        assert_last_close_is_recent(&world, 0);
+    }
+}
+
+#[test]
+fn a_leap_is_believed_once_it_has_lasted_or_a_close_has_confirmed_it() {
+    let mut world = with_clocks(1, 0, None);
+    set_clocks(&mut world, &[0], ORIGIN + seconds(3600));
+    doubt_of_close(&mut world, 0);
+    world.run_for(seconds(17));
+    world.close(0, 0).unwrap();
+    set_clocks(&mut world, &[0], ORIGIN + YEAR);
+    doubt_of_close(&mut world, 0);
+    world.call(0, |ledger, now| ledger.close_at(Epoch(1), None, CloseAt::Now, now)).unwrap();
+    world.close(0, 2).unwrap();
+}
+
+#[test]
+fn a_slow_clock_in_a_bare_majority_holds_closes_until_it_is_set_or_outvoted() {
+    for seed in 0..12 {
+        let mut world = with_clocks(3, seed, None);
+        let mut nodes = world.leader_first();
+        nodes.rotate_left(seed as usize % 3);
+        let [slow, sound, dead] = nodes[..] else { unreachable!() };
+        let last = batch(0, Some(0));
+        let vote = Vote::After(After::new(&last.input, &last.producer, 1));
+        let part = Some(Part { index: 0, of: 1, vote });
+        world.call(sound, |ledger, now| ledger.close(Epoch(0), part, now)).unwrap();
+        set_clocks(&mut world, &[slow], ORIGIN - seconds(30));
+        world.kill(dead);
+        world.run_for(seconds(40));
+        if seed >= 6 {
+            [slow, sound].into_iter().for_each(|node| world.kill(node));
+            world.run_for(seconds(60));
+            [slow, sound].into_iter().for_each(|node| world.start(node));
+            world.run_for(seconds(20));
+        }
+        assert_eq!(world.submit(sound, last), acknowledged(0));
+        assert!(matches!(doubt_of_close(&mut world, sound), ClockDoubt::Behind(_)));
+        assert_eq!(world.ledger(sound).state().open_epoch(), Epoch(0));
+        match seed % 2 {
+            0 => world.start(dead),
+            _ => world.machines[slow].clock_ahead = Some(ORIGIN),
+        }
+        world.run_until("the close", |it| it.ledger(sound).state().open_epoch() == Epoch(1));
+        assert_last_close_is_recent(&world, sound);
+    }
+}
+
+#[test]
+fn a_fast_clock_in_a_bare_majority_holds_nothing() {
+    let mut world = with_clocks(3, 0, Some(millis(500)));
+    let nodes = world.leader_first();
+    set_clocks(&mut world, &nodes[1..2], ORIGIN + YEAR);
+    world.kill(nodes[0]);
+    world.run_for(seconds(10));
+    assert_last_close_is_recent(&world, nodes[1]);
+}

@@ -209,10 +209,12 @@ async fn read_status(api: &Api, may_read: bool) -> Result<Status, Problem> {
             status.oldest_epoch = Some(oldest.0.max(status.builds.job_since));
         }
         status.archive = archive_report(api).await;
+        let of_clocks = api.gateway.events.read(|node| node.ledger().state().clock_warning()).await;
         let warnings = status
             .warning
             .take()
             .into_iter()
+            .chain(of_clocks.flatten())
             .chain(disk_warning(api.node, room_bytes, &ledger))
             .chain(status.archive.as_ref().and_then(ArchiveReport::warning));
         status.warning = warnings.reduce(|first, second| format!("{first}. Also, {second}"));

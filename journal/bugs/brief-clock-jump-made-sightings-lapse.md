@@ -1,0 +1,22 @@
+# A brief jump of most clocks made every later sighting lapse
+
+**Fixed,** for a jump that is brief, and that a running node sees.
+
+**How it showed.** An independent test of an ageing cluster put two clocks of three a year ahead for 2.5 s. Epochs
+closed a year ahead from then on, so no sighting linked, and nothing said why.
+
+**Cause.** Any step forward was taken at once, and closing times never decrease.
+
+**Fix.** The rule for [a slow clock](a-slow-clock-in-a-bare-majority-stops-time.md) also doubts a time that is over 10 s
+beyond the expected one. It is believed after a thousandth of the leap, and at least 15 s, or when a close says
+`at=now`. `status` warns if epochs close ahead of the clocks.
+
+**Not chosen.** To close by the expected time meanwhile would keep lapsed sightings after a true leap, as when machines
+were frozen. To let times go back would not bring back what has lapsed.
+
+**Cost.** Closes wait 15 s after a suspend of up to four hours, and 86 s for each day of a longer one.
+
+**What is left.** A false leap that lasts, or that comes while every node is down, cannot be told from a true one.
+
+**Tests.** `a_brief_leap_of_most_clocks_closes_no_epoch_even_under_a_new_leader`,
+`a_leap_is_believed_once_it_has_lasted_or_a_close_has_confirmed_it`, and the end of `acceptance/test_clocks.py`.
