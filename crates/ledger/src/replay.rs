@@ -146,7 +146,7 @@ impl Replay {
         let Origin { backup, closed, replaying } =
             self.origin.expect("it was not begun only to check");
         let then = replaying.range(..=epoch.next()).next_back();
-        let was_replaying = then.map_or(backup.is_replaying(), |(_, &it)| it);
+        let was_replaying = then.map_or(backup.was_replaying_in(epoch.next()), |(_, &it)| it);
         state.rewind_to((epoch, was_replaying), cluster, (SalvagedState::new(backup), closed));
         Ok(state)
     }

@@ -78,7 +78,7 @@ impl Survivor {
 
     /// Whether history was being replayed while `epoch` was open, or as soon after that as the log begins.
     pub fn was_replaying_in(&self, epoch: Epoch) -> bool {
-        let mut was_replaying = self.snapshot.is_replaying();
+        let mut was_replaying = self.snapshot.was_replaying_in(epoch);
         self.replay(|state, _| {
             if state.open_epoch() <= epoch {
                 was_replaying = state.is_replaying();

@@ -490,6 +490,11 @@ impl State {
         self.times.is_replaying()
     }
 
+    /// The same, as of when `epoch` was open. Formats before 17 know only of the open one.
+    pub(crate) fn was_replaying_in(&self, epoch: Epoch) -> bool {
+        self.times.was_replaying_in(epoch)
+    }
+
     pub(crate) fn draft(&self) -> Draft<'_> {
         Draft::of(&self.epochs, &self.times)
     }

@@ -90,7 +90,7 @@ impl SalvagedState {
     /// was open before.
     pub fn reopen(&mut self, epoch: Epoch, was_replaying: bool) {
         let state = &mut self.0;
-        state.times.set_replaying(was_replaying);
+        state.times.reopen(epoch, was_replaying);
         state.builds.fence = state.builds.fence.map(|fence| fence.min(epoch));
         state.epochs.reopen(epoch);
         state.announcements.age_from(epoch);

@@ -18,7 +18,7 @@ impl BorshSerialize for State {
         (&self.lifetimes, &self.access, &self.bookmarks, &self.times).serialize(to)?;
         (&self.earlier_bookmarks, &self.backups).serialize(to)?;
         if self.format >= 17 {
-            (&self.deletions, self.doubt).serialize(to)?;
+            (&self.deletions, self.doubt, &self.times.switches).serialize(to)?;
         }
         #[cfg(feature = "planted-bugs")]
         crate::rehearsal::write_count(&self.rehearsals, to)?;
@@ -26,12 +26,11 @@ impl BorshSerialize for State {
     }
 }
 
-/// A part that a later format adds or changes is read as
-/// `if format >= 16 { read(from)? } else { Default::default() }`, or converted from its earlier type.
+/// A part that the snapshot's format lacks is left at its default, or converted from its earlier type.
 impl BorshDeserialize for State {
     fn deserialize_reader<R: Read>(from: &mut R) -> io::Result<Self> {
         let (format, applied) = read_header(from)?;
-        Ok(Self {
+        let mut state = Self {
             format,
             applied,
             terms: read(from)?,
@@ -56,11 +55,19 @@ impl BorshDeserialize for State {
             times: if format >= 16 { read(from)? } else { Times::default() },
             earlier_bookmarks: if format >= 16 { read(from)? } else { Default::default() },
             backups: if format >= 16 { read(from)? } else { Backups::default() },
-            deletions: if format >= 17 { read(from)? } else { Default::default() },
-            doubt: if format >= 17 { read(from)? } else { None },
+            deletions: Default::default(),
+            doubt: None,
             #[cfg(feature = "planted-bugs")]
-            rehearsals: (format > crate::FORMAT).then(|| read(from)).transpose()?,
+            rehearsals: None,
             restores_from: None,
-        })
+        };
+        if format >= 17 {
+            (state.deletions, state.doubt, state.times.switches) = read(from)?;
+        }
+        #[cfg(feature = "planted-bugs")]
+        if format > crate::FORMAT {
+            state.rehearsals = Some(read(from)?);
+        }
+        Ok(state)
     }
 }

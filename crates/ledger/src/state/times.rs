@@ -4,7 +4,7 @@
 //! that time. A client that replays history gives the times itself. The cluster is then *replaying*, and
 //! refuses a close without a time, which would jump to the present by mistake.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -28,6 +28,9 @@ pub(super) struct Times {
     asked: Option<(Epoch, CloseAt)>,
     /// After a salvage it may have epochs that are open again. Those count for nothing.
     closed: BTreeMap<Epoch, Timestamp>,
+    /// The epochs whose closes began or ended a replay. Snapshots have them at their end, from format 17 on.
+    #[borsh(skip)]
+    pub switches: BTreeSet<Epoch>,
 }
 
 impl Times {
@@ -38,7 +41,7 @@ impl Times {
     /// A copy with only what decides when the `open` epoch closes.
     pub fn latest_only(&self, open: Epoch) -> Times {
         let last = self.closed.range(..open).next_back().map(|(&epoch, &at)| (epoch, at));
-        Times { closed: last.into_iter().collect(), ..*self }
+        Times { closed: last.into_iter().collect(), switches: BTreeSet::new(), ..*self }
     }
 
     pub fn of(&self, closed: Epoch) -> Option<Timestamp> {
@@ -114,8 +117,14 @@ impl Times {
         self.is_replaying
     }
 
-    /// For a salvage or a restore that takes closes back: says how the last that stays was made.
-    pub fn set_replaying(&mut self, is_replaying: bool) {
+    /// Whether history was being replayed while `epoch` was open, as far as that is recorded.
+    pub fn was_replaying_in(&self, epoch: Epoch) -> bool {
+        self.switches.range(epoch..).fold(self.is_replaying, |later, _| !later)
+    }
+
+    /// For a salvage or a restore that opens `epoch` again: says how the close before it was made.
+    pub fn reopen(&mut self, epoch: Epoch, is_replaying: bool) {
+        self.switches.retain(|&it| it < epoch);
         self.is_replaying = is_replaying;
     }
 
@@ -135,6 +144,7 @@ impl Times {
 
     pub fn forget_before(&mut self, oldest: Epoch) {
         self.closed.extract_if(..oldest, |_, _| true).for_each(drop);
+        self.switches.extract_if(..oldest, |_| true).for_each(drop);
     }
 
     fn last_before(&self, epoch: Epoch) -> Option<Timestamp> {

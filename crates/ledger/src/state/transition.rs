@@ -385,7 +385,11 @@ impl Transition<'_> {
 
     fn close_open_epoch(&mut self) {
         let saved_bytes = self.state.checkpoint().map_or(0, Checkpoint::bytes);
-        self.state.times.close(self.state.open_epoch());
+        let (epoch, was_replaying) = (self.state.open_epoch(), self.state.is_replaying());
+        self.state.times.close(epoch);
+        if self.state.is_replaying() != was_replaying && self.state.format >= 17 {
+            self.state.times.switches.insert(epoch);
+        }
         self.state.epochs.close(
             &self.state.settings,
             self.state.membership().voter_count(),

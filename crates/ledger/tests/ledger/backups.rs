@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use tidewater_ledger::*;
+use tidewater_progress::Epoch;
 
-use crate::checkpoints::{almost_checkpoint, save, start_generation};
+use crate::checkpoints::{almost_checkpoint, announce, save, start_generation};
 use crate::resizing::with_batches;
 use crate::world::*;
 
@@ -76,4 +77,22 @@ fn the_entries_of_another_history_are_not_replayed_as_this_ones() {
     let refusal = replay.apply(&theirs[earlier.len()]).unwrap_err();
     assert!(refusal.to_string().contains("another history"), "{refusal}");
     replay.apply(last).unwrap();
+}
+
+#[test]
+fn a_backup_that_begins_as_a_replay_ends_is_restored_as_replaying() {
+    let mut world = World::new(3);
+    world.machines.iter_mut().for_each(|machine| machine.clock_ahead = Some(seconds(1000)));
+    world.run_for(seconds(3));
+    start_generation(&mut world, None).unwrap();
+    let close = |world: &mut World, epoch, at| {
+        world.call(0, |ledger, now| ledger.close_at(Epoch(epoch), None, at, now)).unwrap()
+    };
+    close(&mut world, 0, CloseAt::Time(Timestamp(5)));
+    announce(&mut world).unwrap();
+    close(&mut world, 1, CloseAt::Now);
+    let replay = Replay::of(&begin(&mut world, false), None).unwrap();
+    let restore = Restore::begin(replay, Config::new(NodeId(0), 3), b"seed").unwrap();
+    assert_eq!(restore.state().open_epoch(), Epoch(1));
+    assert_eq!(restore.state().check_close_at(None), Err(TimeObjection::Replaying.into()));
 }
