@@ -25,6 +25,10 @@ pub struct NewBatch {
     /// The records, which the ledger does not look into.
     pub payload: Bytes,
     /// What it must still fit in when it commits. The node that takes it fills this in.
+    #[borsh(
+        serialize_with = "crate::room::write_for_batch",
+        deserialize_with = "crate::room::read_for_batch"
+    )]
     pub room: Option<Room>,
 }
 

@@ -220,6 +220,11 @@ impl Action {
             Self::CloseAt { .. } | Self::Backup(_) => 16,
             Self::StartShadow(_) => 16,
             Self::CloseUnvoted { .. } | Self::SetBookmarkSince { .. } => 17,
+            Self::Batches { batches, .. }
+                if batches.iter().any(|it| it.room.is_some_and(|room| room.turn.is_some())) =>
+            {
+                17
+            }
             Self::Nothing
             | Self::Batches { .. }
             | Self::Close { .. }
@@ -265,6 +270,10 @@ pub(crate) struct BatchHeader {
     pub rows: u64,
     pub len: u64,
     pub content_hash: u64,
+    #[borsh(
+        serialize_with = "crate::room::write_for_batch",
+        deserialize_with = "crate::room::read_for_batch"
+    )]
     pub room: Option<Room>,
 }
 

@@ -77,6 +77,9 @@ pub(super) struct Epochs {
     unsaved_bulk_load: Option<Epoch>,
     /// The bytes of the largest epoch so far, fading with its age, but never to nothing.
     peak_bytes: u64,
+    /// How many batches have taken a turn. Snapshots have it at their end, from format 17 on.
+    #[borsh(skip)]
+    pub turns: u64,
 }
 
 impl Epochs {
@@ -91,6 +94,7 @@ impl Epochs {
             ids: BatchIds::default(),
             unsaved_bulk_load: None,
             peak_bytes: 0,
+            turns: 0,
         }
     }
 
@@ -159,6 +163,7 @@ impl Epochs {
         record.bytes += len;
         record.batches_hash = record.batches_hash.wrapping_add(batch_hash(id, content_hash));
         self.bytes += len;
+        self.turns += u64::from(room.is_some_and(|it| it.turn.is_some()));
         changes.events.push(StateEvent::Batch(batch));
         Ok(epoch)
     }
@@ -177,6 +182,9 @@ impl Epochs {
 
     /// Whether so many bytes for `epoch` fit in what is left of `room`.
     pub fn check_room(&self, room: Room, epoch: Epoch, len: u64) -> Result<(), Failure> {
+        if room.turn.is_some_and(|taken| taken != self.turns) {
+            return Err(Failure::NoRoom);
+        }
         let (open, left) = (self.open, self.left_of(room));
         if epoch <= open {
             return if len <= left { Ok(()) } else { Err(Failure::NoRoom) };

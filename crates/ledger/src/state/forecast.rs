@@ -121,6 +121,9 @@ impl<'a> Draft<'a> {
             {
                 continue;
             }
+            if room.is_some_and(|it| it.turn.is_some()) {
+                return None;
+            }
             let bytes = self.batches.iter().try_fold(len, |sum, it| sum.checked_add(it.0.len))?;
             room.map_or(Ok(()), |room| self.epochs.check_room(room, open, bytes)).ok()?;
             self.votes.iter_mut().for_each(|votes| votes.count_batch(id));

@@ -396,7 +396,12 @@ impl State {
     /// Room for so many `bytes` of input beyond what this state has.
     pub fn room(&self, bytes: u64) -> Room {
         let open = self.open_epoch();
-        Room { since: (open, self.computable_bytes_from(open)), bytes, ahead: bytes }
+        Room { since: (open, self.computable_bytes_from(open)), bytes, ahead: bytes, turn: None }
+    }
+
+    /// How many batches have been added [in turn](Room::in_turn).
+    pub fn turns_taken(&self) -> u64 {
+        self.epochs.turns
     }
 
     /// How many bytes the open epoch may still take of a room that an earlier state had.

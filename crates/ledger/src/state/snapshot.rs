@@ -19,6 +19,7 @@ impl BorshSerialize for State {
         (&self.earlier_bookmarks, &self.backups).serialize(to)?;
         if self.format >= 17 {
             (&self.deletions, self.doubt, &self.times.switches).serialize(to)?;
+            self.epochs.turns.serialize(to)?;
         }
         #[cfg(feature = "planted-bugs")]
         crate::rehearsal::write_count(&self.rehearsals, to)?;
@@ -63,6 +64,7 @@ impl BorshDeserialize for State {
         };
         if format >= 17 {
             (state.deletions, state.doubt, state.times.switches) = read(from)?;
+            state.epochs.turns = read(from)?;
         }
         #[cfg(feature = "planted-bugs")]
         if format > crate::FORMAT {

@@ -382,3 +382,15 @@ fn a_close_that_yields_to_votes_yields_to_one_that_commits_just_before_it() {
         assert_eq!(world.ledger(0).state().open_epoch(), Epoch(2));
     }
 }
+
+#[test]
+fn of_two_batches_with_one_turn_only_the_first_is_taken_once_the_format_allows() {
+    for (format, second) in [(16, acknowledged(0)), (FORMAT, Err(Failure::NoRoom))] {
+        let mut world = World::with(3, 0, |it| (it.epoch_every, it.format) = (None, format));
+        let state = world.ledger(0).state();
+        let room = Some(state.room(u64::MAX).in_turn(state.turns_taken()));
+        let mut send =
+            |node: usize| world.submit(node, NewBatch { room, ..batch(node as u64, None) });
+        assert_eq!([send(0), send(1), send(0)], [acknowledged(0), second, acknowledged(0)]);
+    }
+}
