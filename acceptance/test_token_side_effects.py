@@ -104,13 +104,15 @@ def test_a_producer_that_is_named_for_a_token_is_closed_to_other_senders(node):
     assert [it.send(**batch) for it in (feed, successor, node.client("write"))] == [0] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=tidewater.Refused)
-def test_known_bug_a_sender_uses_up_the_ids_of_another_tokens_producer(node):
+def test_a_producer_belongs_to_its_first_token_and_its_successors_until_they_are_revoked(node):
     admin = node.client("admin")
     feed, other = node.client(token=admin.tokens.add("feed", send="links")), admin.tokens.add("x", send="links")
     feed.send([(1, 2, 1)], batch_id=("nightly", 0))
-    reply(node, other, "PUT", "/v1/inputs/links/batches/nightly/1", "from,to,delta\n")
-    feed.send([(3, 4, 1)], batch_id=("nightly", 1))
+    assert reply(node, other, "PUT", "/v1/inputs/links/batches/nightly/1", "from,to,delta\n").status == 403
+    node.client(token=admin.tokens.add("feed-2", send="links")).send([(3, 4, 1)], batch_id=("nightly", 1))
+    node.client(token=other).send([], batch_id=("weekly", 0))
+    admin.tokens.revoke("x")
+    feed.send([(5, 6, 1)], batch_id=("weekly", 1))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

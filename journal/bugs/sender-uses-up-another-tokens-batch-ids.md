@@ -1,15 +1,21 @@
-# A sender uses up the batch ids of another token's producer
+# A sender used up the batch ids of another token's producer
 
-**Open.**
+**Fixed,** between named tokens.
 
 An independent test of tokens and limits silenced a producer for good with one empty batch.
 
-**Cause.** A producer's name belongs to no token.
+**Cause.** A producer's name belonged to no token.
 
-**Fix.** Only a producer that is named for a token is protected. The rest needs an owner in the ledger, and so a new
-format. Separate names for each token were rejected, since a resend with a new token would apply twice. So was binding a
-name to its first token, which would stop a producer whose token is being replaced.
+**Fix.** From format 17, a named token claims a producer in the ledger before its first batch. The claim holds while
+that token, or one whose name differs only by a number at its end, may send to the input. So a token can be replaced
+without stopping its producers.
 
-**Test.** `test_known_bug_a_sender_uses_up_the_ids_of_another_tokens_producer`.
+**Not chosen.** Separate names for each token would apply a resend with a new token twice. Claims by `write.token` would
+stop the move from it to named tokens. Protecting only producers that are named for a token was the first fix, and left
+the default unsafe.
 
-**Cost.** A token that replaces `NAME` must be called `NAME-…`.
+**Cost.** One more commit before a producer's first batch. Unrelated tokens can no longer share a producer, nor can one
+finish another's `load`.
+
+**Tests.** `test_a_producer_belongs_to_its_first_token_and_its_successors_until_they_are_revoked` and
+`the_first_of_two_claims_holds_and_a_flood_of_claims_drops_only_its_own`.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::owners::{Claim, Owners};
 use crate::request::TokenObjection;
 use crate::{NodeId, Timestamp};
 
@@ -76,6 +77,8 @@ pub enum AccessStep {
     Revoke(Vec<TokenHash>, Attribution) = 1,
     /// Records what an administrator has done.
     Audit(AuditEntry) = 2,
+    /// Gives a producer to a token. It needs format 17.
+    Claim(Claim) = 3,
 }
 
 /// Every named token, and every revocation.
@@ -84,6 +87,9 @@ pub struct Tokens {
     version: u64,
     named: BTreeMap<TokenHash, Token>,
     revoked: BTreeMap<TokenHash, Attribution>,
+    /// Snapshots have them at their end, from format 17 on.
+    #[borsh(skip)]
+    pub(super) owners: Option<Owners>,
 }
 
 impl Tokens {
@@ -98,6 +104,17 @@ impl Tokens {
     /// The named tokens, in force or not.
     pub fn named(&self) -> &BTreeMap<TokenHash, Token> {
         &self.named
+    }
+
+    /// Whose the producers are. Formats before 17 keep no such record.
+    pub fn owners(&self) -> Option<&Owners> {
+        self.owners.as_ref()
+    }
+
+    /// Begins that record, as the format rises.
+    pub(super) fn keep_owners(&mut self) {
+        self.owners = Some(Owners::default());
+        self.version += 1;
     }
 
     /// Who revoked a token, if anyone has.
@@ -139,7 +156,7 @@ impl Tokens {
 /// The tokens, and the administrators' latest actions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Access {
-    tokens: Tokens,
+    pub(super) tokens: Tokens,
     actions: VecDeque<AuditEntry>,
 }
 
@@ -163,6 +180,12 @@ impl Access {
             AccessStep::Add(hash, token) => self.tokens.add(hash, token)?,
             AccessStep::Revoke(hashes, attribution) => {
                 hashes.into_iter().for_each(|hash| self.tokens.revoke(hash, &attribution))
+            }
+            AccessStep::Claim(claim) => {
+                let Tokens { version, named, owners, .. } = &mut self.tokens;
+                let owners = owners.as_mut().expect("the format has risen");
+                owners.grant(claim, named.values().map(|it| &*it.name));
+                *version += 1;
             }
             AccessStep::Audit(entry) if self.actions.contains(&entry) => {}
             AccessStep::Audit(entry) => {

@@ -219,6 +219,7 @@ impl Action {
             | Self::Trim(_) => 16,
             Self::CloseAt { .. } | Self::Backup(_) => 16,
             Self::StartShadow(_) => 16,
+            Self::Access(AccessStep::Claim(_)) => 17,
             Self::CloseUnvoted { .. } | Self::SetBookmarkSince { .. } => 17,
             Self::Batches { batches, .. }
                 if batches.iter().any(|it| it.room.is_some_and(|room| room.turn.is_some())) =>

@@ -142,7 +142,8 @@ impl SalvagedState {
     /// A state with nothing but this one's batches, all in the open epoch 0. Without the checkpoint
     /// their epochs would mean nothing, and the ids of the batches behind it must not count as applied.
     pub fn into_one_epoch(self) -> Self {
-        let State { applied, clock, settings, epochs, access, .. } = self.0;
+        let State { applied, clock, settings, epochs, mut access, .. } = self.0;
+        access.tokens.owners = None;
         let settings = ClusterSettings { secret: settings.secret, ..Default::default() };
         let epochs = epochs.into_one_epoch();
         let mut bookmarks = Bookmarks::default();

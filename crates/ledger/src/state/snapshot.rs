@@ -20,6 +20,7 @@ impl BorshSerialize for State {
         if self.format >= 17 {
             (&self.deletions, self.doubt, &self.times.switches).serialize(to)?;
             self.epochs.turns.serialize(to)?;
+            self.access.tokens.owners().expect("the format has risen").serialize(to)?;
         }
         #[cfg(feature = "planted-bugs")]
         crate::rehearsal::write_count(&self.rehearsals, to)?;
@@ -65,6 +66,7 @@ impl BorshDeserialize for State {
         if format >= 17 {
             (state.deletions, state.doubt, state.times.switches) = read(from)?;
             state.epochs.turns = read(from)?;
+            state.access.tokens.owners = Some(read(from)?);
         }
         #[cfg(feature = "planted-bugs")]
         if format > crate::FORMAT {

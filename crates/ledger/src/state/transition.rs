@@ -76,14 +76,10 @@ impl Transition<'_> {
             }
             Command::Synced { through, nodes } => self.state.runs.note_synced(through, &nodes),
             #[cfg(feature = "planted-bugs")]
-            Command::UseFormat(format) if format > self.state.format.max(crate::FORMAT) => {
-                (self.state.format, self.state.rehearsals) = (format, Some(0))
-            }
-            #[cfg(feature = "planted-bugs")]
             Command::Rehearsal => {
                 *self.state.rehearsals.as_mut().expect("the format has risen") += 1
             }
-            Command::UseFormat(format) => self.state.format = self.state.format.max(format),
+            Command::UseFormat(format) => self.use_format(format),
             Command::Clock { now, keep_seconds } => {
                 self.state.times.set_clock(now, keep_seconds);
                 if self.state.doubt.take().is_some() {
@@ -121,6 +117,17 @@ impl Transition<'_> {
                 }
             }
         }
+    }
+
+    fn use_format(&mut self, format: u32) {
+        if self.state.format < 17 && format >= 17 {
+            self.state.access.tokens.keep_owners();
+        }
+        #[cfg(feature = "planted-bugs")]
+        if format > self.state.format.max(crate::FORMAT) {
+            self.state.rehearsals = Some(0);
+        }
+        self.state.format = self.state.format.max(format);
     }
 
     fn start(&mut self, node: NodeId, nonce: u64, settings: ClusterSettings) {

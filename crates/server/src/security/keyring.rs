@@ -11,9 +11,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use tidewater_cluster::Node;
-use tidewater_ledger::{Rights, Token, TokenHash, Tokens};
+use tidewater_ledger::{AccessStep, Claim, Owners, Rights, Token, TokenHash, Tokens};
 use tokio::time::{Instant, sleep_until};
 
+use super::audit::take_step;
 use crate::config::TokenHashes;
 use crate::gateway::Gateway;
 use crate::problem::{Code, Problem};
@@ -108,30 +109,49 @@ impl Keyring {
         Ok(())
     }
 
-    /// A producer that has the name of a token for its `input` is that token's own, since any other
-    /// sender could use up its ids. Operators may use it too, and so may `NAME-2`, which replaces `NAME`.
-    pub(crate) fn check_producer(
+    /// Succeeds if `sender` may use this producer, whose ids it could use up. A named token may use only its
+    /// own: those that are named for it, and those to which it sent first. Nobody can guess a session.
+    pub(crate) async fn check_producer(
         &self,
         sender: &Identity,
         input: &str,
         producer: &str,
     ) -> Result<(), Problem> {
+        if !sender.is_named || sender.rights.admin || producer.starts_with("session~") {
+            return Ok(());
+        }
+        while let Some(claim) = self.missing_claim(&sender.name, input, producer)? {
+            take_step(&self.gateway, AccessStep::Claim(claim)).await?;
+        }
+        Ok(())
+    }
+
+    /// What the token `sender` needs before it uses a producer. Fails if that is another token's.
+    fn missing_claim(
+        &self,
+        sender: &str,
+        input: &str,
+        producer: &str,
+    ) -> Result<Option<Claim>, Problem> {
         let is_namesake = |token: &str| {
             token.strip_prefix(producer).is_some_and(|it| it.is_empty() || it.starts_with('-'))
         };
-        if !sender.is_named || sender.rights.admin || is_namesake(&sender.name) {
-            return Ok(());
-        }
         let tokens = &self.gateway.view.borrow().tokens;
-        let owner = self.named(tokens).find(|(hash, it)| {
-            is_namesake(&it.name)
-                && it.rights.send.contains(input)
-                && tokens.revocation(hash).is_none()
+        let owner = tokens.owners().and_then(|it| it.of(input, producer));
+        let owns = |token: &str| is_namesake(token) || Some(Owners::behind(token)) == owner;
+        if owns(sender) {
+            return Ok(None);
+        }
+        let other = self.named(tokens).find(|(hash, it)| {
+            owns(&it.name) && it.rights.send.contains(input) && tokens.revocation(hash).is_none()
         });
-        let Some((_, Token { name, .. })) = owner else { return Ok(()) };
+        let Some((_, Token { name, .. })) = other else {
+            return Ok(tokens.owners().map(|it| it.claim(input, producer, sender)));
+        };
         let why = format!(
-            "the producer `{producer}` belongs to the token `{name}`; use another producer's name, or a \
-             token whose name begins with `{producer}-`"
+            "the producer `{producer}` belongs to the token `{name}`; use another producer's name or a \
+             token with a name such as `{}-2`, or revoke that token",
+            Owners::behind(name)
         );
         Err(Problem::new(Code::Forbidden, why))
     }
