@@ -259,7 +259,7 @@ pub enum Failure {
     /// There is no room for another bookmark.
     #[error("the cluster has as many bookmarks as it keeps; delete some that are no longer needed")]
     TooManyBookmarks,
-    /// The token will not be added.
+    /// The token will not be added or revoked.
     #[error(transparent)]
     Token(TokenObjection),
     /// The generation or checkpoint is not the current one.
@@ -286,7 +286,7 @@ impl Failure {
     }
 }
 
-/// Why a token will not be added.
+/// Why a token will not be added or revoked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TokenObjection {
     /// Another token that is in force has its name.
@@ -298,6 +298,9 @@ pub enum TokenObjection {
     /// There is no room for it.
     #[error("the cluster has as many tokens as it keeps; revoke some that are no longer needed")]
     TooMany,
+    /// The token that asked was revoked first.
+    #[error("your own token was revoked before this took effect, so nothing was changed")]
+    AskerRevoked,
 }
 
 /// Why the cluster will not be resized.

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_progress::{Epoch, Generation, SegmentSet, WorkerId};
 
-use super::access::AccessStep;
+use super::access::{AccessStep, TokenHash};
 use super::backup_step::BackupStep;
 use super::batch_ids::BatchId;
 use super::bookmarks::Bookmark;
@@ -193,6 +193,8 @@ pub(crate) enum Action {
     /// Starts a generation of the build that a rollout is to try.
     StartShadow(NewGeneration) = 45,
     Access(AccessStep) = 70,
+    /// A step that is refused if the token that asked for it has been revoked by then.
+    AccessBy(TokenHash, AccessStep) = 71,
 }
 
 impl Action {
@@ -219,7 +221,7 @@ impl Action {
             | Self::Trim(_) => 16,
             Self::CloseAt { .. } | Self::Backup(_) => 16,
             Self::StartShadow(_) => 16,
-            Self::Access(AccessStep::Claim(_)) => 17,
+            Self::Access(AccessStep::Claim(_)) | Self::AccessBy(..) => 17,
             Self::CloseUnvoted { .. } | Self::SetBookmarkSince { .. } => 17,
             Self::Batches { batches, .. }
                 if batches.iter().any(|it| it.room.is_some_and(|room| room.turn.is_some())) =>

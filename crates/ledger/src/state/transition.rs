@@ -16,6 +16,7 @@ use crate::membership::Stage;
 use crate::node_set::NodeSet;
 use crate::placement::is_readable_by;
 use crate::position::Position;
+use crate::request::TokenObjection;
 use crate::time::{ClockDoubt, CloseAt, TimeObjection};
 use crate::{
     BlobId, BuildStep, Computed, Cut, Failure, Incarnation, Member, NewGeneration, NodeId, Reply,
@@ -170,7 +171,12 @@ impl Transition<'_> {
                 Err(Failure::VoteWaits)
             }
             Action::CloseUnvoted { epoch, at } => self.close(epoch, None, at),
-            Action::Access(step) => self.state.access.take_step(step).map_err(Failure::Token),
+            Action::AccessBy(by, _) if self.state.access.tokens().revocation(&by).is_some() => {
+                Err(Failure::Token(TokenObjection::AskerRevoked))
+            }
+            Action::Access(step) | Action::AccessBy(_, step) => {
+                self.state.access.take_step(step).map_err(Failure::Token)
+            }
             Action::SetBookmark(bookmark) => {
                 self.set_bookmark(bookmark, self.state.deletions.count())
             }

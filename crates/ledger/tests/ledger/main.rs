@@ -28,5 +28,6 @@ mod slow_disks;
 mod slow_links;
 mod strangers;
 mod timed_closes;
+mod tokens;
 mod whole;
 mod world;

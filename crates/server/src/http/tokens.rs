@@ -8,16 +8,14 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_ledger::{self as ledger, AccessStep, Attribution, Rights, TokenHash};
+use tidewater_ledger::{self as ledger, AccessStep, Attribution, Ledger, Rights, TokenHash};
 use utoipa::ToSchema;
 
 use super::api::Api;
 use super::caller::Caller;
 use super::extract::Path;
 use crate::problem::Problem;
-use crate::security::{
-    Keyring, NAMED_PREFIX, SECRET_BYTES, hash_of, lacks_access, random_bytes, take_step,
-};
+use crate::security::{Keyring, NAMED_PREFIX, SECRET_BYTES, hash_of, lacks_access, random_bytes};
 
 const LONGEST_NAME: usize = 32;
 
@@ -119,9 +117,9 @@ pub(super) async fn add(
             "this job has no input `{input}`, only `{known}`"
         )));
     }
-    let (rights, added) = (Rights { read, send, close, admin }, attribution(caller));
+    let (rights, (by, added)) = (Rights { read, send, close, admin }, attribution(caller));
     let token = ledger::Token { name: name.clone(), rights, authority, added };
-    change(&api, AccessStep::Add(hash_of(&secret), token)).await?;
+    change(&api, by, AccessStep::Add(hash_of(&secret), token)).await?;
     Ok(Json(AddedToken { name, secret }))
 }
 
@@ -141,7 +139,7 @@ pub(super) async fn revoke(
     caller: Option<Extension<Arc<Caller>>>,
     Path(name): Path<String>,
 ) -> Result<Json<Tokens>, Problem> {
-    let (keyring, revoked) = (api.keyring()?, attribution(caller));
+    let (keyring, (by, revoked)) = (api.keyring()?, attribution(caller));
     if revoked.by == name {
         return Err(Problem::conflict(
             "a token cannot revoke itself, which could leave no administrator; use another",
@@ -152,7 +150,7 @@ pub(super) async fn revoke(
     let in_force = so_named().filter(|it| it.revoked_at.is_none());
     let in_force = Vec::from_iter(in_force.map(|it| it.hash));
     if !in_force.is_empty() {
-        change(&api, AccessStep::Revoke(in_force, revoked)).await?;
+        change(&api, by, AccessStep::Revoke(in_force, revoked)).await?;
     } else if so_named().next().is_none() {
         return Err(Problem::not_found("no token has this name; `token list` shows them all"));
     }
@@ -160,13 +158,14 @@ pub(super) async fn revoke(
     Ok(Json(Tokens { tokens: so_named().collect() }))
 }
 
-async fn change(api: &Api, step: AccessStep) -> Result<(), Problem> {
+async fn change(api: &Api, by: TokenHash, step: AccessStep) -> Result<(), Problem> {
     if lacks_access(&api.gateway).await {
         return Err(Problem::conflict(
             "tokens can be changed once the upgrade has passed its trial",
         ));
     }
-    take_step(&api.gateway, step).await
+    let take = move |ledger: &mut Ledger, now| ledger.take_access_step_as(by, step, now);
+    api.gateway.request(move |node, now| node.ask_ledger(take, now)).await.map(drop)
 }
 
 fn known_tokens(api: &Api, keyring: &Keyring) -> Vec<Token> {
@@ -186,9 +185,10 @@ fn known_tokens(api: &Api, keyring: &Keyring) -> Vec<Token> {
 }
 
 /// Every request has a caller on a cluster that has a keyring.
-fn attribution(caller: Option<Extension<Arc<Caller>>>) -> Attribution {
-    let by = caller.map(|it| it.identity.name.clone()).unwrap_or_default();
-    Attribution { by, at: SystemTime::now().into() }
+fn attribution(caller: Option<Extension<Arc<Caller>>>) -> (TokenHash, Attribution) {
+    let (hash, by) =
+        caller.map(|it| (it.identity.hash, it.identity.name.clone())).unwrap_or_default();
+    (hash, Attribution { by, at: SystemTime::now().into() })
 }
 
 /// Such a name is plain text in a log, a terminal, a URL and a spreadsheet.
