@@ -5,9 +5,9 @@
 //!
 //! - An ordinary name says nothing of its age, so only its record tells it from a new one. That is
 //!   kept for good, and so [new names are rationed](NameAllowance).
-//! - A *session's* name holds the epoch in which the session began. When its last id is forgotten,
-//!   the session ends and its record is dropped. One number then stands for all ended sessions:
-//!   none of them began in that epoch or later.
+//! - A *session's* name holds the epoch in which the session began. When the last id of its
+//!   [cohort](super::cohorts) is forgotten, the session ends and its record is dropped. One number then
+//!   stands for all ended sessions: none of them began in that epoch or later.
 //!
 //! A salvaged cluster never forgets an id that it inherits, be its batch kept or missing. Producers
 //! send those again whenever their operators get to it, and a highest forgotten sequence would not
@@ -20,33 +20,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::Epoch;
 
+use super::cohorts::Cohorts;
 use super::name_allowance::NameAllowance;
+use super::session::{Mark, Session};
 use crate::strong_hash::strong_hash;
 use crate::{ClusterId, Failure};
-
-/// What the name `session~E~CLUSTER~…` says.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Session {
-    pub began: Epoch,
-    cluster: Mark,
-}
-
-/// A short hash of a cluster's id, or of whatever a session's name has in its place.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-struct Mark(u32);
-
-impl Mark {
-    fn of(cluster: &str) -> Self {
-        Self(strong_hash(&cluster) as u32)
-    }
-}
-
-impl Session {
-    fn named(producer: &str) -> Option<Self> {
-        let mut parts = producer.strip_prefix("session~")?.split('~');
-        Some(Self { began: Epoch(parts.next()?.parse().ok()?), cluster: Mark::of(parts.next()?) })
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BatchId {
@@ -125,6 +103,9 @@ pub(super) struct BatchIds {
     /// The same for the sessions of each cluster that a salvage has made. The last is this cluster.
     salvaged: Vec<(Mark, Epoch)>,
     names: NameAllowance,
+    /// Only from format 17 on. Snapshots have them at their end.
+    #[borsh(skip)]
+    pub cohorts: Option<Cohorts>,
 }
 
 impl BatchIds {
@@ -172,14 +153,17 @@ impl BatchIds {
             return Err(Failure::Overloaded);
         }
         let key = (id.producer, id.session);
-        match id.session {
-            _ if self.producers.contains_key(&key) => {}
-            // When it ended, it would shut out the sessions that truly began before its epoch.
-            Some(Session { began, .. }) if began > open => {
-                return Err(Failure::SessionAhead { began, open });
+        let is_busy = self.producers.get(&key).map(|it| !it.remembered.is_empty());
+        if is_busy.is_none() {
+            self.check_beginning(id, open)?;
+            if self.is_lasting(id) {
+                self.names.take(limit, clock)?;
             }
-            _ if !self.is_lasting(id) => {}
-            _ => self.names.take(limit, clock)?,
+        }
+        if let Some(session) = id.session.filter(|_| is_busy != Some(true) && !self.is_lasting(id))
+        {
+            let is_whole = !self.may_have_ended(session);
+            self.cohorts.iter_mut().for_each(|it| it.wake(session, id.producer, is_whole));
         }
         let records = &mut self.producers.entry(key).or_default().remembered;
         let was_missing = records.contains_key(&id.sequence);
@@ -192,6 +176,25 @@ impl BatchIds {
             self.forget_oldest_before(unannounced);
         }
         Ok(())
+    }
+
+    /// Refuses a session that says that it began after the `open` epoch. When it ended, it would shut out
+    /// those that truly began before then. One of an earlier cluster never ends, so format 17 takes it.
+    pub fn check_beginning(&self, id: BatchId, open: Epoch) -> Result<(), Failure> {
+        match id.session {
+            _ if self.cohorts.is_some() && self.is_lasting(id) => Ok(()),
+            Some(Session { began, .. }) if began > open => {
+                Err(Failure::SessionAhead { began, open })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Begins to keep the cohorts that have no record yet, as the format rises.
+    pub fn keep_cohorts(&mut self) {
+        let sessions = self.producers.keys().filter_map(|&(_, session)| session);
+        let first = sessions.filter(|&it| !self.is_foreign(it)).map(|it| it.began.next()).max();
+        self.cohorts = Some(Cohorts::starting_with(first.unwrap_or_default()));
     }
 
     /// How many producers sent the latest `batches` of the epochs up to `open`.
@@ -218,17 +221,23 @@ impl BatchIds {
 
     /// Whether the name of this id's producer is kept for good.
     pub fn is_lasting(&self, id: BatchId) -> bool {
-        id.session.is_none_or(|it| self.salvaged.last().is_some_and(|&(own, _)| own != it.cluster))
+        id.session.is_none_or(|it| self.is_foreign(it))
+    }
+
+    fn is_foreign(&self, session: Session) -> bool {
+        self.salvaged.last().is_some_and(|&(own, _)| own != session.cluster)
     }
 
     fn may_have_ended(&self, session: Session) -> bool {
         let its_own = self.salvaged.iter().find(|(cluster, _)| *cluster == session.cluster);
         session.began < its_own.map_or(self.earliest_new_session, |&(_, earliest)| earliest)
+            && !self.cohorts.as_ref().is_some_and(|it| it.is_kept(session))
     }
 
     /// For a salvage that makes `cluster`: keeps every id that is remembered now for good.
     pub fn inherit(&mut self, cluster: ClusterId) {
         self.salvaged.push((Mark::of(&cluster.to_string()), Epoch(0)));
+        self.cohorts.iter_mut().for_each(|it| *it = Cohorts::starting_with(Epoch(0)));
         let recent = self.records_mut().filter(|it| it.standing == Standing::Recent);
         recent.for_each(|record| record.standing = Standing::Inherited);
     }
@@ -264,7 +273,7 @@ impl BatchIds {
         self.producers.retain(|(_, session), it| session.is_none() || !it.remembered.is_empty());
         self.salvaged.iter_mut().for_each(|(_, earliest)| *earliest = Epoch(0));
         let (remembered, by_epoch) = (kept.len() as u64, [(Epoch(0), kept)].into());
-        Self { by_epoch, remembered, earliest_new_session: Epoch(0), ..self }
+        Self { by_epoch, remembered, earliest_new_session: Epoch(0), cohorts: None, ..self }
     }
 
     fn records_mut(&mut self) -> impl Iterator<Item = &mut Record> {
@@ -303,16 +312,20 @@ impl BatchIds {
             producer.highest_forgotten = Some(id.sequence);
             producer.forgotten_hash = record.map(|it| it.content_hash);
         }
-        match ending_session {
-            _ if !producer.remembered.is_empty() => {}
-            Some(Session { began, .. }) => {
-                self.producers.remove(&key);
-                let own = self.salvaged.last_mut().map(|(_, earliest)| earliest);
-                let earliest = own.unwrap_or(&mut self.earliest_new_session);
-                *earliest = began.next().max(*earliest);
-            }
+        if producer.remembered.is_empty() {
             // An emptied map keeps its last node, which is several times the size of the record.
-            None => producer.remembered = BTreeMap::new(),
+            producer.remembered = BTreeMap::new();
+            ending_session.into_iter().for_each(|it| self.end_unless_kept(it, id.producer));
+        }
+    }
+
+    fn end_unless_kept(&mut self, session: Session, producer: u128) {
+        let ended = self.cohorts.as_mut().map(|it| it.rest(session, producer));
+        for producer in ended.unwrap_or_else(|| vec![producer]) {
+            self.producers.remove(&(producer, Some(session)));
+            let own = self.salvaged.last_mut().map(|(_, earliest)| earliest);
+            let earliest = own.unwrap_or(&mut self.earliest_new_session);
+            *earliest = session.began.next().max(*earliest);
         }
     }
 }

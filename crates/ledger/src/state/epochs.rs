@@ -118,6 +118,10 @@ impl Epochs {
         &self.ids
     }
 
+    pub fn ids_mut(&mut self) -> &mut BatchIds {
+        &mut self.ids
+    }
+
     pub fn unsaved_bulk_load(&self) -> Option<Epoch> {
         self.unsaved_bulk_load
     }

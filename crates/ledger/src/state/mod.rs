@@ -15,6 +15,7 @@ mod builds;
 mod catalog;
 mod changes;
 mod checkpoints;
+mod cohorts;
 mod command;
 mod deletions;
 mod earlier_bookmarks;
@@ -32,6 +33,7 @@ pub(crate) mod resizing;
 mod rollout;
 mod runs;
 pub(crate) mod salvaged;
+mod session;
 mod snapshot;
 mod terms;
 mod times;
@@ -436,7 +438,7 @@ impl State {
     pub(crate) fn is_ready_for(&self, batch: &NewBatch) -> bool {
         let (id, open) = (BatchId::new(&batch.input, &batch.producer, 0), self.open_epoch());
         batch.epoch.is_none_or(|epoch| epoch.0 <= open.0 + MAX_EPOCHS_AHEAD)
-            && id.session.is_none_or(|it| it.began <= open)
+            && self.epochs.ids().check_beginning(id, open).is_ok()
             && (!self.epochs.ids().is_lasting(id)
                 || self.producer_names() < self.settings.max_remembered_batches)
     }

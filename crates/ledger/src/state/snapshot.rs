@@ -21,6 +21,7 @@ impl BorshSerialize for State {
             (&self.deletions, self.doubt, &self.times.switches).serialize(to)?;
             self.epochs.turns.serialize(to)?;
             self.access.tokens.owners().expect("the format has risen").serialize(to)?;
+            self.epochs.ids().cohorts.as_ref().expect("the format has risen").serialize(to)?;
         }
         #[cfg(feature = "planted-bugs")]
         crate::rehearsal::write_count(&self.rehearsals, to)?;
@@ -67,6 +68,7 @@ impl BorshDeserialize for State {
             (state.deletions, state.doubt, state.times.switches) = read(from)?;
             state.epochs.turns = read(from)?;
             state.access.tokens.owners = Some(read(from)?);
+            state.epochs.ids_mut().cohorts = Some(read(from)?);
         }
         #[cfg(feature = "planted-bugs")]
         if format > crate::FORMAT {

@@ -123,6 +123,7 @@ impl Transition<'_> {
     fn use_format(&mut self, format: u32) {
         if self.state.format < 17 && format >= 17 {
             self.state.access.tokens.keep_owners();
+            self.state.epochs.ids_mut().keep_cohorts();
         }
         #[cfg(feature = "planted-bugs")]
         if format > self.state.format.max(crate::FORMAT) {

@@ -160,3 +160,25 @@ fn a_late_copy_neither_brings_a_deleted_bookmark_back_nor_deletes_its_successor(
     assert_eq!(set(&mut world, mark(2, ""), Some(0)), Err(Failure::BookmarkDeleted));
     assert_eq!(set(&mut world, mark(2, ""), Some(1)), Ok(Reply::Done));
 }
+
+#[test]
+fn a_session_lives_for_every_input_while_it_sends_to_any() {
+    let mut world = world_remembering(100);
+    let flag = |world: &mut World, sequence| {
+        let (input, producer) = ("flags".into(), "session~0~id~steady".into());
+        world.submit(0, NewBatch { input, producer, sequence, ..batch(0, None) })
+    };
+    send(&mut world, "session~0~id~brief", 0).unwrap();
+    for epoch in 0..12 {
+        send(&mut world, "session~0~id~steady", epoch).unwrap();
+        if epoch % 6 == 5 {
+            assert_eq!(flag(&mut world, epoch), acknowledged(epoch));
+        }
+        close(&mut world);
+    }
+    assert_eq!(flag(&mut world, 5), Err(Failure::Forgotten));
+    assert_eq!(send(&mut world, "session~0~id~brief", 0), Err(Failure::Forgotten));
+    (0..5).for_each(|_| close(&mut world));
+    assert_eq!(flag(&mut world, 20), Err(Failure::Forgotten));
+    assert_eq!(send(&mut world, "session~0~id~brief", 1), Err(Failure::Forgotten));
+}

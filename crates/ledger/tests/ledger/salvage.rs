@@ -743,6 +743,17 @@ fn the_sessions_of_each_salvaged_cluster_end_and_shut_out_only_its_own() {
 
 /// It may as well be one of the old cluster's, which can resend at any time.
 #[test]
+fn a_new_cluster_takes_a_session_that_began_in_a_later_epoch_of_the_old_one() {
+    let mut old = with_short_memory(3, 5);
+    let old_id = old.ledger(0).cluster().unwrap();
+    let (mut world, _) = salvage(&disks_of(&mut old, [1]), 3, false).unwrap();
+    let [theirs, ours] = [old_id, world.ledger(0).cluster().unwrap()].map(|cluster| {
+        world.submit(0, NewBatch { producer: format!("session~900~{cluster}~a"), ..batch(9, None) })
+    });
+    assert!(theirs.is_ok() && matches!(ours, Err(Failure::SessionAhead { .. })), "{theirs:?}");
+}
+
+#[test]
 #[should_panic(expected = "the session is kept")]
 fn known_bug_in_a_salvaged_cluster_a_session_without_its_id_never_ends() {
     let (mut world, _) = salvage(&disks_of(&mut with_short_memory(3, 5), [1]), 3, false).unwrap();
