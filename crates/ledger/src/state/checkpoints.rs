@@ -27,6 +27,7 @@ use crate::{BlobId, Build, Cut, Failure};
 
 /// What the rules need of the rest of the state.
 pub(super) struct Context<'a> {
+    pub format: u32,
     pub epochs: &'a mut Epochs,
     pub catalog: &'a mut Catalog,
     pub generations: &'a Generations,
@@ -143,6 +144,36 @@ impl Checkpoints {
         }
     }
 
+    /// Has a new generation cut its state at each of these `epochs`, and save one after another.
+    pub fn plan_for_replay(
+        &mut self,
+        generation: Generation,
+        epochs: &[Epoch],
+        context: &mut Context,
+    ) {
+        let unsaved = self.view(context).first_unsaved()..context.epochs.open();
+        if self.can_plan(generation, context)
+            && context.epochs.unsaved_bulk_load().is_none()
+            && context.builds.fence.is_none()
+        {
+            for &epoch in epochs.iter().filter(|&it| unsaved.contains(it)) {
+                context.epochs.set_cut(epoch, Some(generation));
+            }
+            self.plan_next_cut(generation, context);
+        }
+    }
+
+    /// Plans the first unsaved epoch that `generation` is to cut at. Only a replay has more than one.
+    fn plan_next_cut(&mut self, generation: Generation, context: &mut Context) {
+        let next = context.epochs.records().iter().find(|(_, it)| it.cut_for == Some(generation));
+        if let Some((&epoch, _)) = next
+            && self.can_plan(generation, context)
+            && context.builds.fence.is_none()
+        {
+            self.plan(Cut { generation, epoch }, context);
+        }
+    }
+
     /// The oldest generation is likely to be furthest on, so it is the one to save a bulk load.
     pub fn plan_for_bulk_load(&mut self, context: &mut Context) {
         let is_computable = |&epoch: &Epoch| !context.builds.is_fenced(epoch);
@@ -242,6 +273,9 @@ impl Checkpoints {
         epochs.release_bulk_load(cut.epoch);
         changes.events.push(StateEvent::CheckpointSealed(cut));
         self.trim_unneeded(context);
+        if context.format >= 17 {
+            self.plan_next_cut(cut.generation, context);
+        }
     }
 
     /// Trims what came before every running generation began, but for the one that has saved it. A seal of

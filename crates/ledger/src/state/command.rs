@@ -192,6 +192,8 @@ pub(crate) enum Action {
     Backup(BackupStep) = 40,
     /// Starts a generation of the build that a rollout is to try.
     StartShadow(NewGeneration) = 45,
+    /// Starts a generation that saves at each of these closed epochs in turn, as it replays them.
+    StartWithCuts(NewGeneration, Vec<Epoch>) = 46,
     Access(AccessStep) = 70,
     /// A step that is refused if the token that asked for it has been revoked by then.
     AccessBy(TokenHash, AccessStep) = 71,
@@ -221,6 +223,7 @@ impl Action {
             | Self::Trim(_) => 16,
             Self::CloseAt { .. } | Self::Backup(_) => 16,
             Self::StartShadow(_) => 16,
+            Self::StartWithCuts(..) => 17,
             Self::Access(AccessStep::Claim(_)) | Self::AccessBy(..) => 17,
             Self::CloseUnvoted { .. } | Self::SetBookmarkSince { .. } => 17,
             Self::Batches { batches, .. }

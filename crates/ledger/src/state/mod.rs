@@ -569,7 +569,14 @@ impl State {
         let Self { checkpoints, epochs, catalog, generations, builds, .. } = self;
         change(
             checkpoints,
-            &mut checkpoints::Context { epochs, catalog, generations, builds, changes },
+            &mut checkpoints::Context {
+                format: self.format,
+                epochs,
+                catalog,
+                generations,
+                builds,
+                changes,
+            },
         )
     }
 

@@ -208,6 +208,9 @@ impl Transition<'_> {
                 self.change_checkpoints(|it, cx| it.plan_at_open_epoch(generation, cx))
             }
             Action::StartSaver(new) => self.start_saver(new),
+            Action::StartWithCuts(new, cuts) => self.start_generation(new).map(|generation| {
+                self.change_checkpoints(|it, cx| it.plan_for_replay(generation, &cuts, cx))
+            }),
             Action::CutEarlier(new) => self.cut_earlier(new),
             Action::CutLate(cut) => self.change_checkpoints(|it, cx| it.cut_late(cut, cx)),
             Action::PlanIncrement { generation, segments } => {
