@@ -187,7 +187,7 @@ def test_a_stopped_cluster_is_upgraded_with_all_that_it_held(unpack, moment, wri
     cluster.stop()
     for node in range(3):
         cluster.start(node)
-    eventually(lambda: min(cluster.formats()) > 15)
+    eventually(lambda: min(cluster.formats()) > 16)
     check_sums(cluster)
     check_history(cluster)
 

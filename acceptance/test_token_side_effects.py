@@ -86,14 +86,14 @@ def test_a_token_that_may_not_read_gets_no_digest_and_a_chain_that_only_resumes(
     assert refusal.status == 409 and whole.chain not in refusal.read().decode()
 
 
-def test_a_rollout_of_format_16_gives_a_sender_the_chain_that_every_build_knows(node: Cluster) -> None:
+def test_a_rollout_shows_a_sender_no_plain_chain(node: Cluster) -> None:
     admin = node.client("admin")
     sender = node.client(token=admin.tokens.add("etl", send="links"))
     admin.close(0)
     rollout = json.dumps({"build": "1", "equal_answers": True, "rolling": True})
     assert reply(node, node.token("admin"), "POST", "/v1/build", rollout).status == 200
     eventually(lambda: admin.status()["rollout"])
-    assert admin.wait_for(0).chain == sender.wait_for(0).chain == sender.status()["announced_chain"]
+    assert admin.wait_for(0).chain != sender.wait_for(0).chain == sender.status()["announced_chain"]
 
 
 def test_a_producer_that_is_named_for_a_token_is_closed_to_other_senders(node):
