@@ -1,7 +1,7 @@
 """A rolling upgrade under load, between two programs whose disk and wire formats differ.
 
 The old one is the program as it ships. The new one is the tests' own build, which alone has the made-up next
-format of `crates/ledger/src/rehearsal.rs`.
+format of `crates/ledger/src/rehearsal.rs`. If `TIDEWATER_RELEASED` names the last release, that is upgraded instead.
 """
 
 import itertools
@@ -20,6 +20,8 @@ from cluster import PROGRAM, Cluster, eventually
 
 OLD = [os.environ.get("TIDEWATER_SHIPPED", "target/release/tidewater")]
 NEW = ["env", "TIDEWATER_NEXT_FORMAT=1", PROGRAM]
+if "TIDEWATER_RELEASED" in os.environ:
+    OLD, NEW = [os.environ["TIDEWATER_RELEASED"]], [PROGRAM]
 NODES = 4
 #: Each batch makes one ring of so many accounts, whose first is flagged.
 RING = 500

@@ -11,9 +11,8 @@ plain ones, were serving. The text of the `409` also gave the plain chain to any
 **Fix.** A cluster of format 16 gives plain chains during a rollout or a trial. The `409` no longer names the node's
 chain.
 
-**Tests.** `test_a_rollout_of_format_16_gives_a_sender_the_chain_that_every_build_knows` and
+**Tests.** `test_a_rollout_shows_a_sender_no_plain_chain` and
 `test_a_token_that_may_not_read_gets_no_digest_and_a_chain_that_only_resumes`.
 
-**Cost.** A build is known only by its hash, so a rollout between two builds that both key their chains reveals plain
-ones too. That ends with the next format. An empty chain was no way out, since released clients hand it back and old
+**Cost.** Plain chains are shown until the upgrade from b7f5093d has finished, as that release shows them anyway. A cluster of format 17 never shows them. An empty chain was no way out, since released clients hand it back and old
 nodes answer `400`.

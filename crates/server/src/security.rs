@@ -21,7 +21,7 @@ use std::path::Path;
 use anyhow::Result;
 use sha2::{Digest, Sha256};
 
-pub(crate) use self::audit::{AuditLog, fit_for_log, lacks_access, take_step};
+pub(crate) use self::audit::{AuditLog, fit_for_log, lacks_access};
 pub use self::authority::{NodeKey, certify};
 pub(crate) use self::keyring::{Identity, Keyring, NAMED_PREFIX, hash_of};
 pub(crate) use self::tls::{Stream, Tls};
