@@ -25,6 +25,10 @@ pub struct NewBatch {
     /// The records, which the ledger does not look into.
     pub payload: Bytes,
     /// What it must still fit in when it commits. The node that takes it fills this in.
+    #[borsh(
+        serialize_with = "crate::room::write_for_batch",
+        deserialize_with = "crate::room::read_for_batch"
+    )]
     pub room: Option<Room>,
 }
 
@@ -235,6 +239,9 @@ pub enum Failure {
         /// The count that holds.
         of: u32,
     },
+    /// The close would override a vote.
+    #[error("a producer's vote to close this epoch waits for other votes or for batches")]
+    VoteWaits,
     /// The epoch will not close at that time.
     #[error(transparent)]
     Time(#[from] crate::TimeObjection),
@@ -244,10 +251,15 @@ pub enum Failure {
         /// 0 if there is no such bookmark.
         latest: u64,
     },
+    /// The request may be a late copy of one that was meant for a bookmark that is gone.
+    #[error(
+        "this bookmark has been deleted since the request was made; ask again if it is still wanted"
+    )]
+    BookmarkDeleted,
     /// There is no room for another bookmark.
     #[error("the cluster has as many bookmarks as it keeps; delete some that are no longer needed")]
     TooManyBookmarks,
-    /// The token will not be added.
+    /// The token will not be added or revoked.
     #[error(transparent)]
     Token(TokenObjection),
     /// The generation or checkpoint is not the current one.
@@ -274,7 +286,7 @@ impl Failure {
     }
 }
 
-/// Why a token will not be added.
+/// Why a token will not be added or revoked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TokenObjection {
     /// Another token that is in force has its name.
@@ -286,6 +298,9 @@ pub enum TokenObjection {
     /// There is no room for it.
     #[error("the cluster has as many tokens as it keeps; revoke some that are no longer needed")]
     TooMany,
+    /// The token that asked was revoked first.
+    #[error("your own token was revoked before this took effect, so nothing was changed")]
+    AskerRevoked,
 }
 
 /// Why the cluster will not be resized.

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_progress::{Epoch, Generation, SegmentSet, WorkerId};
 
-use super::access::AccessStep;
+use super::access::{AccessStep, TokenHash};
 use super::backup_step::BackupStep;
 use super::batch_ids::BatchId;
 use super::bookmarks::Bookmark;
@@ -16,7 +16,7 @@ use super::votes::Part;
 use crate::code::Coding;
 use crate::node_set::NodeSet;
 use crate::position::Position;
-use crate::time::{CloseAt, Timestamp};
+use crate::time::{ClockDoubt, CloseAt, Timestamp};
 use crate::{
     BlobId, Build, BuildStep, Computed, Cut, Incarnation, Member, NewGeneration, NodeId, Room,
 };
@@ -44,6 +44,8 @@ pub(crate) enum Command {
     /// A time that a majority's clocks have reached, and how long history is to be kept. The leader begins
     /// each entry with one.
     Clock { now: Timestamp, keep_seconds: u32 } = 7,
+    /// In place of `Clock`. Until the next of those, only an epoch whose close gives `at` closes.
+    DoubtedClock { now: Timestamp, keep_seconds: u32, doubt: ClockDoubt } = 8,
     /// The [rehearsed](crate::rehearsal) format's new command.
     #[cfg(feature = "planted-bugs")]
     Rehearsal = 255,
@@ -65,6 +67,7 @@ impl Command {
             | Self::Synced { .. } => 15,
             Self::Request { action, .. } => action.format(),
             Self::Clock { .. } => 16,
+            Self::DoubtedClock { .. } => 17,
             &Self::UseFormat(format) => format.max(16),
             #[cfg(feature = "planted-bugs")]
             Self::Rehearsal => crate::FORMAT + 1,
@@ -170,19 +173,38 @@ pub(crate) enum Action {
     } = 24,
     /// Trims the saved epochs before this one, and the checkpoints that they followed.
     Trim(Epoch) = 25,
+    /// Is refused if the bookmark has been deleted since there had been so many `deletions`.
+    SetBookmarkSince {
+        bookmark: Bookmark,
+        deletions: u64,
+    } = 26,
     /// A close, or a vote for one, that gives the epoch's time.
     CloseAt {
         epoch: Epoch,
         part: Option<Part>,
         at: CloseAt,
     } = 30,
+    /// A close that is refused while any vote waits.
+    CloseUnvoted {
+        epoch: Epoch,
+        at: Option<CloseAt>,
+    } = 31,
     Backup(BackupStep) = 40,
     /// Starts a generation of the build that a rollout is to try.
     StartShadow(NewGeneration) = 45,
+    /// Starts a generation that saves at each of these closed epochs in turn, as it replays them.
+    StartWithCuts(NewGeneration, Vec<Epoch>) = 46,
     Access(AccessStep) = 70,
+    /// A step that is refused if the token that asked for it has been revoked by then.
+    AccessBy(TokenHash, AccessStep) = 71,
 }
 
 impl Action {
+    /// Whether it asks for an epoch to close.
+    pub fn is_close(&self) -> bool {
+        matches!(self, Self::Close { .. } | Self::CloseAt { .. } | Self::CloseUnvoted { .. })
+    }
+
     /// The first format that has it. A new variant of a type inside an action needs an arm here too.
     fn format(&self) -> u32 {
         match self {
@@ -201,6 +223,14 @@ impl Action {
             | Self::Trim(_) => 16,
             Self::CloseAt { .. } | Self::Backup(_) => 16,
             Self::StartShadow(_) => 16,
+            Self::StartWithCuts(..) => 17,
+            Self::Access(AccessStep::Claim(_)) | Self::AccessBy(..) => 17,
+            Self::CloseUnvoted { .. } | Self::SetBookmarkSince { .. } => 17,
+            Self::Batches { batches, .. }
+                if batches.iter().any(|it| it.room.is_some_and(|room| room.turn.is_some())) =>
+            {
+                17
+            }
             Self::Nothing
             | Self::Batches { .. }
             | Self::Close { .. }
@@ -246,6 +276,10 @@ pub(crate) struct BatchHeader {
     pub rows: u64,
     pub len: u64,
     pub content_hash: u64,
+    #[borsh(
+        serialize_with = "crate::room::write_for_batch",
+        deserialize_with = "crate::room::read_for_batch"
+    )]
     pub room: Option<Room>,
 }
 

@@ -361,3 +361,36 @@ fn the_busiest_nodes_packets_grow_with_the_square_root_of_the_cluster() {
     let (small, large) = (busiest(65), busiest(260));
     assert!(large <= small * 5 / 2, "{small} packets grew to {large}");
 }
+
+#[test]
+fn a_close_that_yields_to_votes_yields_to_one_that_commits_just_before_it() {
+    for format in [16, FORMAT] {
+        let mut world = World::with(3, 0, |it| (it.epoch_every, it.format) = (None, format));
+        let last = batch(0, Some(0));
+        let vote = Vote::After(After::new(&last.input, &last.producer, 1));
+        let part = Some(Part { index: 0, of: 1, vote });
+        let voted = world.ask(0, |ledger, now| ledger.close(Epoch(0), part, now));
+        if format == 16 {
+            world.await_answer(voted).unwrap();
+        }
+        let close = |world: &mut World, epoch| {
+            world.call(0, |ledger, now| ledger.close_unvoted(Epoch(epoch), None, now))
+        };
+        assert_eq!(close(&mut world, 0), Err(Failure::VoteWaits));
+        assert_eq!(world.submit(0, last), acknowledged(0));
+        assert_eq!([0, 1, 1].map(|epoch| close(&mut world, epoch).is_ok()), [true; 3]);
+        assert_eq!(world.ledger(0).state().open_epoch(), Epoch(2));
+    }
+}
+
+#[test]
+fn of_two_batches_with_one_turn_only_the_first_is_taken_once_the_format_allows() {
+    for (format, second) in [(16, acknowledged(0)), (FORMAT, Err(Failure::NoRoom))] {
+        let mut world = World::with(3, 0, |it| (it.epoch_every, it.format) = (None, format));
+        let state = world.ledger(0).state();
+        let room = Some(state.room(u64::MAX).in_turn(state.turns_taken()));
+        let mut send =
+            |node: usize| world.submit(node, NewBatch { room, ..batch(node as u64, None) });
+        assert_eq!([send(0), send(1), send(0)], [acknowledged(0), second, acknowledged(0)]);
+    }
+}
