@@ -90,7 +90,7 @@ impl SalvagedState {
     /// was open before.
     pub fn reopen(&mut self, epoch: Epoch, was_replaying: bool) {
         let state = &mut self.0;
-        state.times.set_replaying(was_replaying);
+        state.times.reopen(epoch, was_replaying);
         state.builds.fence = state.builds.fence.map(|fence| fence.min(epoch));
         state.epochs.reopen(epoch);
         state.announcements.age_from(epoch);
@@ -142,7 +142,8 @@ impl SalvagedState {
     /// A state with nothing but this one's batches, all in the open epoch 0. Without the checkpoint
     /// their epochs would mean nothing, and the ids of the batches behind it must not count as applied.
     pub fn into_one_epoch(self) -> Self {
-        let State { applied, clock, settings, epochs, access, .. } = self.0;
+        let State { applied, clock, settings, epochs, mut access, .. } = self.0;
+        access.tokens.owners = None;
         let settings = ClusterSettings { secret: settings.secret, ..Default::default() };
         let epochs = epochs.into_one_epoch();
         let mut bookmarks = Bookmarks::default();
@@ -162,7 +163,7 @@ impl SalvagedState {
         // The edits may leave a handover nothing to wait for, and no request expects to find one so.
         self.follow_builds();
         (self.0.members, self.0.runs) = (Members::initial(nodes), Runs::default());
-        self.0.backups = Default::default();
+        (self.0.backups, self.0.doubt) = Default::default();
         self.0.access.forget_named_tokens();
         self.0.catalog = Catalog::of(self.references_to_recover().map(|it| (it, codings[&it])));
     }

@@ -1,20 +1,39 @@
-//! Reads the state from a snapshot of any format since the oldest.
+//! Writes the state as a snapshot of the cluster's format, and reads one of any format since the oldest.
 
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::checkpoints::Checkpoints15;
 use super::times::Times;
 use super::{Access, Backups, Bookmarks, Builds, State};
-use crate::format::{read, read_header};
+use crate::format::{read, read_header, write_header};
 
-/// A part that a later format adds or changes is read as
-/// `if format >= 16 { read(from)? } else { Default::default() }`, or converted from its earlier type.
+impl BorshSerialize for State {
+    fn serialize<W: Write>(&self, to: &mut W) -> io::Result<()> {
+        write_header(&self.format, to)?;
+        (self.applied, &self.terms, self.clock, self.settings, &self.members).serialize(to)?;
+        (&self.runs, &self.epochs, &self.announcements, &self.builds).serialize(to)?;
+        (&self.generations, &self.checkpoints, &self.catalog, &self.read_back).serialize(to)?;
+        (&self.lifetimes, &self.access, &self.bookmarks, &self.times).serialize(to)?;
+        (&self.earlier_bookmarks, &self.backups).serialize(to)?;
+        if self.format >= 17 {
+            (&self.deletions, self.doubt, &self.times.switches).serialize(to)?;
+            self.epochs.turns.serialize(to)?;
+            self.access.tokens.owners().expect("the format has risen").serialize(to)?;
+            self.epochs.ids().cohorts.as_ref().expect("the format has risen").serialize(to)?;
+        }
+        #[cfg(feature = "planted-bugs")]
+        crate::rehearsal::write_count(&self.rehearsals, to)?;
+        Ok(())
+    }
+}
+
+/// A part that the snapshot's format lacks is left at its default, or converted from its earlier type.
 impl BorshDeserialize for State {
     fn deserialize_reader<R: Read>(from: &mut R) -> io::Result<Self> {
         let (format, applied) = read_header(from)?;
-        Ok(Self {
+        let mut state = Self {
             format,
             applied,
             terms: read(from)?,
@@ -39,9 +58,22 @@ impl BorshDeserialize for State {
             times: if format >= 16 { read(from)? } else { Times::default() },
             earlier_bookmarks: if format >= 16 { read(from)? } else { Default::default() },
             backups: if format >= 16 { read(from)? } else { Backups::default() },
+            deletions: Default::default(),
+            doubt: None,
             #[cfg(feature = "planted-bugs")]
-            rehearsals: (format > crate::FORMAT).then(|| read(from)).transpose()?,
+            rehearsals: None,
             restores_from: None,
-        })
+        };
+        if format >= 17 {
+            (state.deletions, state.doubt, state.times.switches) = read(from)?;
+            state.epochs.turns = read(from)?;
+            state.access.tokens.owners = Some(read(from)?);
+            state.epochs.ids_mut().cohorts = Some(read(from)?);
+        }
+        #[cfg(feature = "planted-bugs")]
+        if format > crate::FORMAT {
+            state.rehearsals = Some(read(from)?);
+        }
+        Ok(state)
     }
 }
