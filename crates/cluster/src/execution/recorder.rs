@@ -75,6 +75,12 @@ impl Recorder {
         self.difference.as_ref()
     }
 
+    /// Whether every epoch that has been both completed here and recorded has been found to agree.
+    pub fn agrees(&self, cx: &Context) -> bool {
+        let unrecorded = cx.state().announcements().unrecorded();
+        self.difference.is_none() && self.waiting.front().is_none_or(|it| it.0.epoch >= unrecorded)
+    }
+
     /// Takes the next epoch, which held those batches and has changed the digest by so much.
     pub fn completed(
         &mut self,

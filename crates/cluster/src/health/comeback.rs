@@ -11,8 +11,9 @@ use tidewater_ledger::GenerationRecord;
 
 use crate::announce::Announcer;
 use crate::context::Context;
+use crate::execution::Runtime;
 use crate::placement::Plan;
-use crate::protocol::{HeartbeatReply, MemberStatus};
+use crate::protocol::HeartbeatReply;
 use crate::timing::WAIT_FOR_WORKERS;
 
 #[derive(Default)]
@@ -23,13 +24,12 @@ pub(crate) struct Comeback {
 }
 
 impl Comeback {
-    /// `member` gives this node's status in its generation, if it has one.
     pub fn follow(
         &mut self,
         cx: &Context,
         announcer: &Announcer,
         news: &HeartbeatReply,
-        member: impl FnOnce() -> Option<MemberStatus>,
+        runtime: Option<&Runtime>,
     ) {
         if self.is_over(cx) {
             (self.is_over, self.has_computed_the_announced) = (true, true);
@@ -42,14 +42,18 @@ impl Comeback {
         };
         let run = cx.ledger.incarnation();
         let is_left_out = run.is_some_and(|run| news.left_out.contains(&(cx.node(), run)));
-        let member = member();
+        let member = runtime.map(|it| it.status(cx));
+        let agrees = runtime.is_some_and(|it| it.agrees_with_the_record(cx));
         let mut members = cx.generations().flat_map(|it| &it.members).peekable();
         let is_left_to_others = members.peek().is_some() && members.all(|it| it.node != cx.node());
-        self.has_computed_the_announced |= announcer.uncomputed() >= cx.state().unannounced()
-            || cx.state().builds().fence.is_some()
+        self.has_computed_the_announced |= cx.state().builds().fence.is_some()
             || match &member {
-                Some(it) => !it.is_recovering,
-                None => is_left_to_others || cx.now > began_at + WAIT_FOR_WORKERS,
+                Some(it) => !it.is_recovering && agrees,
+                None => {
+                    announcer.uncomputed() >= cx.state().unannounced()
+                        || is_left_to_others
+                        || cx.now > began_at + WAIT_FOR_WORKERS
+                }
             };
         self.is_over |= cx.state().builds().fence.is_some()
             || match member {

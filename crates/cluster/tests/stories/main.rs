@@ -20,6 +20,7 @@ mod placement;
 mod planned;
 mod poor_links;
 mod readers;
+mod readiness;
 mod rollouts;
 mod saving;
 mod space;

@@ -44,8 +44,8 @@ struct Checkpoint {
 }
 
 impl Status {
-    fn has_computed(&self) -> bool {
-        self.not_ready.is_none() && self.generations.iter().any(|it| it.nodes.contains(&self.node))
+    fn is_member(&self) -> bool {
+        self.generations.iter().any(|it| it.nodes.contains(&self.node))
     }
 
     fn has_saved(&self, epoch: u64) -> bool {
@@ -141,11 +141,14 @@ impl Form {
                 bail!("the cluster has been restored, but its job has halted: {}", failure.message);
             }
             let is_long = began.elapsed() > REPLAY_WORTH_SAVING;
-            let step = match statuses.iter().find(|it| it.has_computed()) {
+            // A node that was left out at first is ready, and stays so when it is given workers.
+            let members = Vec::from_iter(statuses.iter().filter(|it| it.is_member()));
+            let step = match !members.is_empty() && members.iter().all(|it| it.not_ready.is_none())
+            {
                 _ if statuses.iter().any(|it| it.has_saved(epoch)) => return Ok(()),
-                Some(_) if !is_long => return Ok(()),
-                Some(_) => "saving",
-                None => "computing",
+                true if !is_long => return Ok(()),
+                true => "saving",
+                false => "computing",
             };
             let is_at_work = |it: &Status| {
                 step == "computing" || it.checkpointing.is_some_and(|cut| cut < it.open_epoch)
