@@ -19,3 +19,8 @@ and now it is.
 The price is that a cluster with tokens no longer answers look-ups of announced epochs from a minority.
 
 **Test.** `test_a_node_that_loses_its_majority_confirms_no_unlogged_action_and_shows_accounts_to_no_token`.
+
+**What is left.** Such a node still serves its metrics and traces to a revoked token from `init`, as
+`test_known_bug_a_node_that_missed_a_revocation_serves_its_metrics_to_that_token` shows. It cannot know of the
+revocation, so no ledger format helps, and a separate token for diagnosis would have the same gap. The only fix is to
+serve no metrics without a majority, which would blind the operator in every such outage.

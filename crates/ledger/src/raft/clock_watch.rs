@@ -25,7 +25,7 @@ impl ClockWatch {
     /// Takes what has been applied. It `is_caught_up` if it has an entry that is newer than this run.
     pub fn observe(&mut self, state: &State, is_caught_up: bool, now: Duration) {
         self.logged = state.clock_doubt();
-        self.is_fresh |= is_caught_up || self.logged.is_some();
+        self.is_fresh |= is_caught_up;
         let reached = match self.logged {
             Some((ClockDoubt::Leapt(time) | ClockDoubt::Behind(time), _)) => {
                 state.last_closed_at().max(Some(time))
@@ -47,7 +47,8 @@ impl ClockWatch {
         }
         let leap = Duration::from_millis(agreed.max(expected).0.abs_diff(expected.0));
         let lasted = self.logged.map_or(Duration::ZERO, |(_, lasted)| lasted);
-        (self.is_fresh && leap > CLOCKS_DOUBTED_BEYOND && lasted < leap_must_last(leap))
+        let is_seen = self.is_fresh || self.logged.is_some();
+        (is_seen && leap > CLOCKS_DOUBTED_BEYOND && lasted < leap_must_last(leap))
             .then_some(ClockDoubt::Leapt(expected))
     }
 

@@ -186,3 +186,27 @@ fn a_fast_clock_in_a_bare_majority_holds_nothing() {
     world.run_for(seconds(10));
     assert_last_close_is_recent(&world, nodes[1]);
 }
+
+/// Restarts every node with clocks that are so far `ahead`.
+fn restart_with_clocks(world: &mut World, ahead: Duration) {
+    (0..3).for_each(|node| world.kill(node));
+    set_clocks(world, &[0, 1, 2], ahead);
+    (0..3).for_each(|node| world.start(node));
+    world.settle();
+}
+
+#[test]
+fn a_long_outage_is_no_leap_even_if_the_log_has_an_old_doubt() {
+    let mut world = with_clocks(3, 0, None);
+    [ORIGIN + YEAR, ORIGIN].into_iter().for_each(|it| set_clocks(&mut world, &[0, 1, 2], it));
+    restart_with_clocks(&mut world, ORIGIN + seconds(86_400));
+    world.close(0, 0).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "it closed")]
+fn known_bug_a_leap_while_every_node_is_down_is_believed() {
+    let mut world = with_clocks(3, 0, None);
+    restart_with_clocks(&mut world, ORIGIN + YEAR);
+    assert!(world.close(0, 0).is_err(), "it closed");
+}
