@@ -90,13 +90,14 @@ def test_a_node_does_not_time_the_epochs_that_it_slept_through(start_cluster: St
     eventually(lambda: sleeper.wait_for(finish(client)).epoch in [it["epoch"] for it in sleeper.get("/v1/timings")])
 
 
-@pytest.mark.xfail(strict=True, raises=Rejected)
-def test_known_bug_a_paged_read_loses_its_epoch_when_all_nodes_restart(start_cluster: Start) -> None:
+@pytest.mark.parametrize("age", [1, 450])
+def test_a_paged_read_keeps_its_epoch_when_all_nodes_restart(start_cluster: Start, age: int) -> None:
     cluster = start_cluster(nodes=1, keep="0s")
     client = cluster.client()
     client.send([(1, 2, 1)])
     path = f"/v1/rings/1/members?epoch={finish(client)}&limit=1"
     path += f"&after={client.get(path)['next']}"
+    finish(client, age)
     cluster.kill(0)
     cluster.start(0)
     finish(client, 80)

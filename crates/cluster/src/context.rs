@@ -101,8 +101,9 @@ impl Context {
         let mut horizons = Horizons::new(|it| state.announcements().horizon(it.promised_epochs()));
         horizons.wanted =
             state.kept_from().map(|oldest| (oldest, self.history.of(bytes) / workers));
-        horizons.held =
-            self.holds.span(self.now).map(|it| (it, bytes.saturating_add(tenth) / workers));
+        let spans = self.holds.span(self.now).into_iter().chain(state.held());
+        let held = spans.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
+        horizons.held = held.map(|it| (it, bytes.saturating_add(tenth) / workers));
         horizons.last_resort = self.history.last_resort(tenth / workers);
         horizons
     }

@@ -38,7 +38,7 @@ pub(crate) struct Parts {
     pub rejoin: Rejoin,
     pub gate: PeerGate,
     pub consensus: Consensus,
-    proposals: Proposals,
+    pub proposals: Proposals,
     pub forwarder: Forwarder,
     collector: Collector,
     pub blobs: Blobs,

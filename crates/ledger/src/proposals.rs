@@ -47,6 +47,10 @@ impl Proposals {
         self.pending.len() >= MAX_PENDING
     }
 
+    pub fn has(&self, action: &Action) -> bool {
+        self.pending.values().any(|it| it.action == *action)
+    }
+
     /// Queues an action that answers `tickets`.
     pub fn push(&mut self, action: Action, tickets: Vec<Ticket>, deadline: Duration) {
         if action == Action::Nothing

@@ -233,3 +233,9 @@ pub(crate) const MOST_AHEAD_OF_CLOCKS: Duration = Duration::from_secs(60);
 
 /// A backup lapses if the node that began it has said nothing for so many ticks. That outlasts an election.
 pub(crate) const BACKUP_LEASE_TICKS: u64 = 15;
+
+/// A long read keeps its epoch for two minutes after its last part.
+pub(crate) const HOLD_TICKS: u64 = 120;
+
+/// How often such a read is logged. Each time costs a commit.
+pub(crate) const HOLD_RENEWAL_TICKS: u64 = 20;

@@ -165,7 +165,10 @@ impl Control {
                     Event::Patrol(reply) => self.patrol(Some(reply)),
                     Event::LateUpload(bytes) => self.node.upload_is_late(bytes, now),
                     Event::Task(done) => self.node.task_done(done, now),
-                    Event::Hold(epoch) => self.node.hold(epoch, now),
+                    Event::Hold(epoch) => {
+                        self.node.hold(epoch, now);
+                        self.node.ask_ledger(|ledger, now| ledger.hold(epoch, now), now);
+                    }
                     Event::Completed => {}
                     Event::Request(request, reply) => {
                         self.waiting.insert(request(&mut self.node, now), reply);

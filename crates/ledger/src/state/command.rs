@@ -178,6 +178,8 @@ pub(crate) enum Action {
         bookmark: Bookmark,
         deletions: u64,
     } = 26,
+    /// A long read is using this epoch.
+    Hold(Epoch) = 27,
     /// A close, or a vote for one, that gives the epoch's time.
     CloseAt {
         epoch: Epoch,
@@ -223,7 +225,7 @@ impl Action {
             | Self::Trim(_) => 16,
             Self::CloseAt { .. } | Self::Backup(_) => 16,
             Self::StartShadow(_) => 16,
-            Self::StartWithCuts(..) => 17,
+            Self::StartWithCuts(..) | Self::Hold(_) => 17,
             Self::Access(AccessStep::Claim(_)) | Self::AccessBy(..) => 17,
             Self::CloseUnvoted { .. } | Self::SetBookmarkSince { .. } => 17,
             Self::Batches { batches, .. }

@@ -23,6 +23,7 @@ mod epochs;
 mod forecast;
 mod format_gate;
 mod generations;
+mod holds;
 mod lifetimes;
 mod manifest;
 mod members;
@@ -71,6 +72,7 @@ use self::forecast::Draft;
 pub(crate) use self::forecast::{Forecast, Storing};
 pub(crate) use self::format_gate::fit_for_log;
 use self::generations::Generations;
+use self::holds::Holds;
 pub(crate) use self::lifetimes::LIFETIME_TICKS;
 use self::lifetimes::Lifetimes;
 pub use self::manifest::{Checkpoint, Chunk};
@@ -120,6 +122,7 @@ pub struct State {
     deletions: Deletions,
     /// With the tick of `clock` since which the time has been in doubt.
     doubt: Option<(ClockDoubt, u64)>,
+    holds: Holds,
     #[cfg(feature = "planted-bugs")]
     rehearsals: Option<u64>,
     /// Set only by a restore, which will go back to the checkpoint before this epoch.
@@ -151,6 +154,7 @@ impl State {
             backups: Backups::default(),
             deletions: Deletions::default(),
             doubt: None,
+            holds: Holds::default(),
             #[cfg(feature = "planted-bugs")]
             rehearsals: None,
             restores_from: None,
@@ -314,6 +318,15 @@ impl State {
     /// The [`Config::keep`](crate::Config::keep) of the latest leader. Logs of format 15 have none.
     pub fn keep(&self) -> Option<std::time::Duration> {
         self.times.keep()
+    }
+
+    /// The oldest and the newest epoch that long reads may still be using.
+    pub fn held(&self) -> Option<(Epoch, Epoch)> {
+        self.holds.span()
+    }
+
+    pub(crate) fn is_hold_due(&self, epoch: Epoch) -> bool {
+        self.format >= 17 && self.holds.is_due(epoch, self.clock)
     }
 
     /// The first epoch that has not been announced.

@@ -14,7 +14,7 @@ use crate::time::{CloseAt, TimeObjection, Timestamp};
 use crate::timing::MOST_AHEAD_OF_CLOCKS;
 
 /// The most epochs that are kept for their times, however quickly they close. Each is in every snapshot.
-const MOST_KEPT: u64 = 100_000;
+pub(super) const MOST_KEPT: u64 = 100_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Times {

@@ -9,6 +9,7 @@ use super::backups::Pins;
 use super::checkpoints::{self, Checkpoints};
 use super::command::{Action, BatchHeader, ClusterSettings, Command, Descriptor, SavedChunk};
 use super::resizing::may_advance;
+use super::times::MOST_KEPT;
 use super::{
     BackupStep, Bookmark, Changes, Checkpoint, Outcome, Part, Resize, Start, State, StateEvent,
 };
@@ -74,6 +75,7 @@ impl Transition<'_> {
             Command::Tick => {
                 self.state.clock += 1;
                 self.state.lifetimes.forget_expired(self.state.clock);
+                self.state.holds.forget_lapsed(self.state.clock);
             }
             Command::Synced { through, nodes } => self.state.runs.note_synced(through, &nodes),
             #[cfg(feature = "planted-bugs")]
@@ -236,6 +238,10 @@ impl Transition<'_> {
             Action::Conclude { cut, workers, summary } => {
                 let summary = (workers, summary, Some(self.state.builds.current));
                 self.state.checkpoints.summarize(cut, summary, self.state.open_epoch())
+            }
+            Action::Hold(epoch) => {
+                self.state.holds.renew(epoch, self.state.clock);
+                Ok(())
             }
             Action::Trim(end) => {
                 self.change_checkpoints(|it, cx| it.trim_before(end, cx));
@@ -558,7 +564,9 @@ pub(super) fn announce(state: &mut State, changes: &mut Changes) {
     let retained = state.settings.retained_epochs;
     state.announcements.latest().into_iter().for_each(|it| state.times.age(it.epoch));
     let first = state.restores_from.unwrap_or(state.first_epoch());
-    state.announcements.trim(first, retained, state.kept_from());
+    let limit = Epoch(open.0.saturating_sub(MOST_KEPT));
+    let held = state.holds.span().map(|(oldest, _)| oldest.max(limit));
+    state.announcements.trim(first, retained, state.kept_from().into_iter().chain(held).min());
     state.announcements.oldest().into_iter().for_each(|it| state.times.forget_before(it.epoch));
     // The latest epoch is one of those whose ids are retained.
     let horizon = state.announcements.horizon(retained.saturating_sub(1));
