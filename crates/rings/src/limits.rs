@@ -30,7 +30,7 @@ pub struct Limits {
     pub hookable: usize,
     /// The parts of giant rings with few links out are hooked if the others have so many times more.
     pub dense: u64,
-    /// The most probes that a worker sends while an epoch's changes are still being applied.
+    /// The most probes that a worker sends, and plans that it keeps, while an epoch's changes are still being applied.
     pub ahead: usize,
     /// How often a worker tells the coordinator of a set's growth before it waits for the end of the round.
     pub reported: usize,

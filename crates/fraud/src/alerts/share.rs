@@ -1,7 +1,5 @@
 //! An alert while it is added up from its holders' shares, and as it is then stored.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::varint;
 use tidewater_rings::Ring;
@@ -21,8 +19,9 @@ pub struct Share {
     pub flagged: u64,
     flagged_members: Vec<Flagged>,
     has_changed_flag: bool,
-    /// By flagged ring of the last epoch: its size, and how many of these accounts were in it.
-    was: BTreeMap<u64, (u64, u64)>,
+    /// By flagged ring of the last epoch: its size, and how many of these accounts were in it. A ring may
+    /// be listed more than once. Every account can have an alert of its own, and a map would take ten times the room.
+    was: Vec<(u64, (u64, u64))>,
     pub joined: Vec<u64>,
 }
 
@@ -64,7 +63,23 @@ impl Share {
 
     /// Notes that so many `accounts` were in an `old` ring that had a flagged member.
     pub fn add_from(&mut self, old: Ring, accounts: u64) {
-        self.was.entry(old.id).or_insert((old.size, 0)).1 += accounts;
+        if let Some((_, (_, so_far))) = self.was.last_mut().filter(|it| it.0 == old.id) {
+            return *so_far += accounts;
+        }
+        if self.was.len() == self.was.capacity() {
+            self.combine_old_rings();
+            self.was.reserve_exact(self.was.len() + 1);
+        }
+        self.was.push((old.id, (old.size, accounts)));
+    }
+
+    /// Leaves each old ring once, in ascending order.
+    fn combine_old_rings(&mut self) {
+        self.was.sort_unstable();
+        self.was.dedup_by(|(id, (_, accounts)), (kept_id, (_, all))| {
+            *all += if id == kept_id { *accounts } else { 0 };
+            id == kept_id
+        });
     }
 
     pub fn add(&mut self, other: Self) {
@@ -78,15 +93,17 @@ impl Share {
     }
 
     /// Call it once every holder's share has been added.
-    pub fn finish(self, kinds: Box<[u32]>) -> Body {
+    pub fn finish(mut self, kinds: Box<[u32]>) -> Body {
+        self.combine_old_rings();
         let Self { size, flagged, mut flagged_members, has_changed_flag, was, mut joined } = self;
         keep_smallest(&mut flagged_members);
         let mut flagged_members = Vec::from_iter(flagged_members.iter().map(|it| it.1));
         [&mut flagged_members, &mut joined].into_iter().for_each(keep_smallest);
-        let stayed: u64 = was.values().map(|it| it.1).sum();
-        let left = was.values().map(|it| it.0).sum::<u64>() - stayed;
+        let sizes = || was.iter().map(|(_, (size, _))| *size);
+        let stayed: u64 = was.iter().map(|(_, (_, accounts))| accounts).sum();
+        let left = sizes().sum::<u64>() - stayed;
         let lengths = [flagged, was.len() as u64, size - stayed, left];
-        let least_max_size = match was.values().map(|it| it.0).min().filter(|_| !has_changed_flag) {
+        let least_max_size = match sizes().min().filter(|_| !has_changed_flag) {
             Some(smallest) if flagged > 0 => smallest.min(size),
             smallest => smallest.unwrap_or(0),
         };
@@ -97,8 +114,8 @@ impl Share {
             kinds,
             flagged_members,
             joined,
-            broken: broken.map(|(&id, &(size, _))| (id, size)).collect(),
-            was: was.into_keys().take(LISTED).collect(),
+            broken: broken.map(|&(id, (size, _))| (id, size)).collect(),
+            was: was.iter().map(|it| it.0).take(LISTED).collect(),
             truncated: lengths.iter().any(|&length| length > LISTED as u64),
             least_max_size,
         }
@@ -114,5 +131,23 @@ impl Body {
     /// About how many numbers it holds.
     pub fn weight(&self) -> usize {
         16 + self.ids().count() + 2 * self.broken.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_share_takes_room_for_its_old_rings_and_not_for_its_segments() {
+        let mut share = Share::new(3000, Vec::new(), false);
+        share.add_from(Ring { id: 2, size: 1001 }, 1);
+        assert_eq!(share.was.capacity(), 1);
+        for id in (0..2999).map(|it| it % 3) {
+            share.add_from(Ring { id, size: 1000 + id / 2 }, 1);
+        }
+        assert!(share.was.capacity() < 10);
+        let body = share.finish(Box::default());
+        assert_eq!((body.was, body.broken), (vec![0, 1, 2], vec![(2, 1001)]));
     }
 }

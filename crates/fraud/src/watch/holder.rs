@@ -26,6 +26,8 @@ pub struct Holder {
     flagged_old_rings: BTreeSet<u64>,
     /// The flags in segments that were not solved, being the very rings that they were.
     quiet: Vec<(SegmentId, Flag)>,
+    /// The rings that are all on this worker, and whose alerts have yet to be sent.
+    unsent: Vec<u64>,
     /// At most so many of this worker's accounts are in flagged rings.
     pub watched_accounts: u64,
 }
@@ -52,6 +54,7 @@ impl Holder {
             watched,
             flagged_old_rings,
             quiet,
+            unsent: Vec::new(),
             watched_accounts: 0,
         }
     }
@@ -128,14 +131,20 @@ impl Holder {
         match message {
             ToHolder::WasFlagged => {
                 self.flagged_old_rings.insert(id);
-                self.parts_of_old(id).iter().for_each(|it| _ = self.watch(it.ring.id, false, out));
+                for place in self.places_of_old(id) {
+                    self.watch(self.segments[place].ring.id, false, out);
+                }
             }
             ToHolder::SendShare => out.push(self.share(id, graph)),
             ToHolder::SendRemains(bound) => {
                 let mut remains = Remains::default();
-                for parts in self.parts_of_old(id).chunk_by(|a, b| a.ring == b.ring) {
-                    let most = if parts[0].stays { bound } else { u64::MAX };
-                    remains.add(parts[0].ring.id, &graph.smallest(parts, LISTED, most));
+                let segments = &self.segments;
+                let same_ring = |&a: &usize, &b: &usize| segments[a].ring == segments[b].ring;
+                for places in self.places_of_old(id).chunk_by(same_ring) {
+                    let Settled { ring, stays, .. } = segments[places[0]];
+                    let most = if stays { bound } else { u64::MAX };
+                    let parts = places.iter().map(|&place| &segments[place]);
+                    remains.add(ring.id, &graph.smallest(parts, LISTED, most));
                 }
                 out.push(Message::ToKeeper(id, ToKeeper::Remains(remains.trimmed())));
             }
@@ -148,12 +157,16 @@ impl Holder {
         self.watched.iter().any(has_alert) || self.quiet.iter().any(|(_, it)| it.was != it.is)
     }
 
-    /// Sends the alerts of the rings that are all on this worker.
+    /// Sends one more of the alerts that [`Self::send_whole_rings`] has left, if there is one.
+    pub fn send_next(&mut self, graph: &mut Present, out: &mut Vec<Message>) -> Option<()> {
+        self.unsent.pop().map(|id| out.push(self.share(id, graph)))
+    }
+
+    /// Begins to send the alerts of the rings that are all on this worker. Those of the rings that were solved
+    /// can be one for each account, so they go a step at a time.
     pub fn send_whole_rings(&mut self, graph: &mut Present, out: &mut Vec<Message>) {
         let own = self.watched.iter().filter(|&(&id, watched)| self.has_own_alert(id, watched));
-        for id in Vec::from_iter(own.map(|it| *it.0)) {
-            out.push(self.share(id, graph));
-        }
+        self.unsent = own.map(|it| *it.0).collect();
         let mut quiet = std::mem::take(&mut self.quiet);
         let changed = quiet.iter().filter(|(_, flag)| flag.was != flag.is);
         let changed = BTreeSet::from_iter(changed.map(|it| it.0));
@@ -191,12 +204,12 @@ impl Holder {
         for part in parts {
             match part.old.filter(|old| self.flagged_old_rings.contains(&old.id)) {
                 Some(old) => share.add_from(old, part.accounts),
-                None => others.push(*part),
+                None => others.push(part),
             }
         }
         were_alone.sort_unstable();
         were_alone.iter().for_each(|&id| share.add_from(Ring { id, size: 1 }, 1));
-        share.joined = graph.smallest(&others, LISTED + were_alone.len(), u64::MAX);
+        share.joined = graph.smallest(others, LISTED + were_alone.len(), u64::MAX);
         share.joined.retain(|account| were_alone.binary_search(account).is_err());
         share.joined.truncate(LISTED);
         Message::ToKeeper(id, ToKeeper::Share(share.into()))
@@ -208,10 +221,10 @@ impl Holder {
     }
 
     /// They are in the order of their new rings.
-    fn parts_of_old(&self, id: u64) -> Vec<Settled> {
+    fn places_of_old(&self, id: u64) -> Vec<usize> {
         let start = self.by_old_ring.partition_point(|it| it.0 < id);
         let places = self.by_old_ring[start..].iter().take_while(|it| it.0 == id);
-        places.map(|it| self.segments[it.1 as usize]).collect()
+        places.map(|it| it.1 as usize).collect()
     }
 }
 

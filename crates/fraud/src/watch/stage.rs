@@ -136,6 +136,14 @@ impl Stage for Watch {
         Some(accounts.len())
     }
 
+    fn work_between_messages(
+        &mut self,
+        graph: &mut Present,
+        out: &mut Vec<Message>,
+    ) -> Option<usize> {
+        self.holder.send_next(graph, out).map(|()| 1)
+    }
+
     fn reads(message: &Message) -> Option<Reading> {
         match *message {
             Message::Flag(block, Flag { account, .. })

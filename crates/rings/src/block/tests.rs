@@ -35,6 +35,22 @@ fn a_hub_that_loses_its_links_leaves_nothing_behind() {
     assert_eq!((block.vertices(), block.weight()), (0, 0));
 }
 
+#[test]
+fn lone_accounts_that_all_gain_a_link_are_not_all_cached() {
+    let settings = Settings { cached: 128, ..block_with_a_hub().settings };
+    let (mut block, accounts) = (Block::new(settings, Epoch(0)), 1..20_000);
+    accounts.clone().for_each(|account| block.add_account(account));
+    for label in block.unsolved() {
+        let members = block.summary(label).members;
+        let ring = Ring { id: members.least, size: 1 };
+        block.settle((label, members), Answer { ring, continues: None, is_anchor: true }, |_| true);
+    }
+    block.begin_epoch(Epoch(1));
+    accounts.for_each(|account| _ = block.apply((account, 0), 1, Default::default()));
+    assert!(block.unsolved().into_iter().all(|label| block.summary(label).boundary != 0));
+    assert!(block.cache.entries().len() < 5000);
+}
+
 const ACCOUNTS: u64 = 12;
 
 fn new_block(random: &mut Rng) -> Block {

@@ -171,7 +171,7 @@ impl Phase for Ahead {
                 self.planner.withdraw(id, send);
                 cx.blocks[id.block].verify();
                 self.blocks.push(id.block);
-            } else if is_ready && self.planner.sent() < cx.limits.ahead {
+            } else if is_ready && self.planner.load() < cx.limits.ahead {
                 self.planner.plan_ahead(id, cx, send);
             } else {
                 self.planner.withdraw(id, send);

@@ -10,6 +10,7 @@
 //! The invariant is that each segment's totals are in exactly one place: at a root, in a message, or
 //! with the coordinator. So totals whose boundary is zero are a whole ring's, whatever is still on its way.
 
+use hashbrown::hash_map::Entry;
 use smallvec::SmallVec;
 
 use super::children::Children;
@@ -57,18 +58,28 @@ struct Node {
     name: Name,
     kind: Kind,
     members: Members,
-    weight: u64,
+    weight: u32,
     role: Role,
     /// Whether a heavy segment's probe has ended here, and has yet to find that segment a neighbour.
     owes_an_edge: bool,
+    /// The place of its [`Holding`].
+    holding: u32,
+}
+
+/// The larger part of a node. A hub's neighbours can be all the accounts that there are, and need none.
+struct Holding {
     /// At a root, those of its whole set, less what it has reported to the coordinator.
     totals: Totals,
     children: Children,
 }
 
+/// The place of a holding that stays empty.
+const NO_HOLDING: u32 = 0;
+
 #[derive(Default)]
 pub struct Forest {
     nodes: Map<SegmentId, Node>,
+    holdings: Vec<Holding>,
     heavy: u64,
     salt: u64,
     /// How many nodes have [`Role::Root`].
@@ -83,11 +94,19 @@ pub struct Forest {
 }
 
 impl Forest {
-    /// Makes room for so many open segments.
-    pub fn begin_epoch(&mut self, open: usize, heavy: u32, salt: u64) {
+    /// Forgets every segment, and keeps room for no more than a `usual` number.
+    pub fn clear(&mut self, usual: usize) {
+        let room = usual.min(2 * self.nodes.len());
         self.nodes.clear();
-        self.nodes.shrink_to(2 * open);
+        self.nodes.shrink_to(room);
+        self.holdings.clear();
+        self.holdings.shrink_to(room);
+    }
+
+    /// Makes room in a clear forest for so many open segments.
+    pub fn begin_epoch(&mut self, open: usize, heavy: u32, salt: u64) {
         self.nodes.reserve(open);
+        self.holdings.push(Holding { totals: Totals::NONE, children: Children::default() });
         (self.heavy, self.salt) = (heavy.into(), salt);
     }
 
@@ -106,13 +125,22 @@ impl Forest {
             self.roots += 1;
             Role::Root
         };
-        self.nodes.insert(name.id, Node::new(name, kind, role, totals));
+        self.add_node(name, kind, role, totals);
     }
 
     /// Returns whether the proxy is new.
     pub fn add_proxy(&mut self, id: SegmentId) -> bool {
-        let node = Node::new(Name::promoted(id), Kind::ProbesSome, Role::Coordinated, Totals::NONE);
-        self.nodes.try_insert(id, node).is_ok()
+        self.add_node(Name::promoted(id), Kind::ProbesSome, Role::Coordinated, Totals::NONE)
+    }
+
+    /// Returns whether it is new. One that is not is left as it is.
+    fn add_node(&mut self, name: Name, kind: Kind, role: Role, totals: Totals) -> bool {
+        let Entry::Vacant(place) = self.nodes.entry(name.id) else { return false };
+        let (members, weight, holding) =
+            (totals.members, totals.weight as u32, self.holdings.len() as u32);
+        place.insert(Node { name, kind, members, weight, role, owes_an_edge: false, holding });
+        self.holdings.push(Holding { totals, children: Children::default() });
+        true
     }
 
     /// A message has come for the local set `id`. If that is a component's proxy, it may be new.
@@ -120,8 +148,7 @@ impl Forest {
     pub fn expect(&mut self, id: SegmentId) -> &mut Self {
         if proxy::is_of_component(id) {
             let name = Name { id, class: Name::COMPONENT };
-            let new = || Node::new(name, Kind::ProbesSome, Role::Empty, Totals::NONE);
-            self.nodes.entry(id).or_insert_with(new);
+            self.add_node(name, Kind::ProbesSome, Role::Empty, Totals::NONE);
         }
         self
     }
@@ -140,7 +167,7 @@ impl Forest {
     pub fn find(&self, id: SegmentId) -> Found {
         let Some(node) = self.nodes.get(&id) else { return Found::Solved };
         match node.role {
-            Role::Sent(far) if node.kind == Kind::Leaf => Found::Leaf(node.totals, far),
+            Role::Sent(far) if node.kind == Kind::Leaf => Found::Leaf(self.holdings[node.holding as usize].totals, far),
             Role::Sent(far) => Found::Hooked(far),
             Role::Whole | Role::Settled => Found::Solved,
             Role::Empty | Role::Root | Role::Coordinated | Role::Child(_) => Found::Set,
@@ -219,17 +246,21 @@ impl Forest {
                 }
             }
         } else if is_local {
-            let node = self.give_role(low.id, Role::Child(high));
-            if node.totals.weight == 0 {
+            let Node { weight, holding: place, .. } = *self.give_role(low.id, Role::Child(high));
+            let holding = &mut self.holdings[place as usize];
+            let totals = holding.totals;
+            if totals.weight == 0 {
                 return;
             }
-            let hands_over = !high.is_coordinated() && node.children.ids.len() <= MOST_HANDED_OVER;
-            let mut children = Children::one(low.id, node.totals.weight);
-            if hands_over {
-                children = Children::one(low.id, node.weight);
-                children.add(std::mem::take(&mut node.children));
+            let mut children = Children::one(low.id, totals.weight);
+            if !high.is_coordinated() && holding.children.ids.len() <= MOST_HANDED_OVER {
+                children = Children::one(low.id, weight.into());
+                children.add(std::mem::take(&mut holding.children));
             }
-            let totals = node.totals;
+            if holding.children.ids.is_empty() && place as usize + 1 == self.holdings.len() {
+                self.holdings.pop();
+                self.node(low.id).holding = NO_HOLDING;
+            }
             self.join(high.id, children, &totals, out);
         } else {
             out.push(Message::Unite(low, high));
@@ -248,12 +279,13 @@ impl Forest {
         let Some(root) = self.nodes.get_mut(&into) else {
             return out.push(Message::Join { into, children, totals: *totals });
         };
-        let (role, had_none) = (root.role, root.totals.weight == 0);
-        root.totals.add(totals);
-        root.children.add(children);
+        let holding = &mut self.holdings[root.holding as usize];
+        let (role, had_none) = (root.role, holding.totals.weight == 0);
+        holding.totals.add(totals);
+        holding.children.add(children);
         let has_news =
-            if role == Role::Coordinated { had_none } else { root.totals.weight >= self.heavy };
-        if root.totals.boundary == 0 {
+            if role == Role::Coordinated { had_none } else { holding.totals.weight >= self.heavy };
+        if holding.totals.boundary == 0 {
             self.give_role(into, Role::Whole);
             self.whole.push(into);
         } else if has_news {
@@ -283,7 +315,7 @@ impl Forest {
     /// The root and the boundary of each such set.
     pub fn open_sets(&self) -> Vec<(SegmentId, u128)> {
         let roots = self.nodes.iter().filter(|(_, node)| node.role == Role::Root);
-        roots.map(|(&id, node)| (id, node.totals.boundary)).take(self.roots).collect()
+        roots.map(|(&id, node)| (id, self.holdings[node.holding as usize].totals.boundary)).take(self.roots).collect()
     }
 
     /// The name under which a search's collector probes.
@@ -292,27 +324,27 @@ impl Forest {
     }
 
     pub fn children(&self, id: SegmentId) -> Children {
-        self.nodes[&id].children.clone()
+        self.holdings[self.nodes[&id].holding as usize].children.clone()
     }
 
     /// Notes that a segment has its ring. Messages that still reach it are dropped.
     pub fn settle(&mut self, id: SegmentId) -> (Members, Children) {
-        let node = self.give_role(id, Role::Settled);
-        (node.members, std::mem::take(&mut node.children))
+        let Node { members, holding, .. } = *self.give_role(id, Role::Settled);
+        (members, std::mem::take(&mut self.holdings[holding as usize].children))
     }
 
     /// A root that has come to have the totals of a whole ring.
     pub fn take_ring(&mut self) -> Option<(SegmentId, Totals)> {
         let id = self.whole.pop()?;
-        Some((id, self.node(id).totals.take()))
+        Some((id, self.take_totals(id)))
     }
 
     /// Tells the totals that the coordinator has yet to hear of, each with its set. Returns the new edges.
     pub fn take_news(&mut self, mut each: impl FnMut(SegmentId, Totals)) -> Vec<[SegmentId; 2]> {
         while let Some(id) = self.grown.pop() {
-            let node = self.node(id);
-            if node.totals.weight > 0 {
-                each(id, node.totals.take());
+            let totals = self.take_totals(id);
+            if totals.weight > 0 {
+                each(id, totals);
             }
         }
         std::mem::take(&mut self.edges)
@@ -320,6 +352,10 @@ impl Forest {
 
     fn node(&mut self, id: SegmentId) -> &mut Node {
         self.nodes.get_mut(&id).expect("it is local")
+    }
+
+    fn take_totals(&mut self, id: SegmentId) -> Totals {
+        self.holdings[self.nodes[&id].holding as usize].totals.take()
     }
 
     fn give_role(&mut self, id: SegmentId, role: Role) -> &mut Node {
@@ -350,9 +386,32 @@ impl Forest {
     }
 }
 
-impl Node {
-    fn new(name: Name, kind: Kind, role: Role, totals: Totals) -> Self {
-        let (Totals { members, weight, .. }, children) = (totals, Children::default());
-        Self { name, kind, members, weight, role, owes_an_edge: false, totals, children }
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::block::Summary;
+    use crate::ids::BlockId;
+
+    #[test]
+    fn a_hubs_neighbours_take_little_room_and_none_once_they_are_solved() {
+        const NEIGHBOURS: u32 = 100_000;
+        let bytes = |it: &Forest| {
+            it.nodes.allocation_size() + it.holdings.capacity() * size_of::<Holding>()
+        };
+        let (mut forest, hub) = (Forest::default(), proxy::of_hub(BlockId(0), 0));
+        forest.begin_epoch(NEIGHBOURS as usize, 1 << 14, 0);
+        forest.add_proxy(hub);
+        for label in 0..NEIGHBOURS {
+            let name = Name { id: SegmentId { block: BlockId(0), label }, class: 1 };
+            let boundary = name.rank(1 << 60).1.into();
+            let summary = Summary { members: Members::one(label.into()), boundary };
+            forest.add_node(name, Kind::ProbesSome, Role::Root, Totals::of(summary, 2, None));
+            forest.roots += 1;
+            forest.attach(name.id, hub, &mut Vec::new());
+        }
+        assert_eq!(forest.take_totals(hub).members.count, u64::from(NEIGHBOURS));
+        assert!(bytes(&forest) < 120 * NEIGHBOURS as usize, "{} bytes", bytes(&forest));
+        forest.clear(100);
+        assert!(bytes(&forest) < 50_000, "{} bytes", bytes(&forest));
     }
 }

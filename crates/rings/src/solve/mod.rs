@@ -89,6 +89,13 @@ pub struct Solve {
 }
 
 impl Solve {
+    /// Frees what the last epoch was solved with, since the node would take that for state.
+    pub fn begin_epoch(&mut self, cx: &Context) {
+        self.ahead.begin_epoch(cx);
+        self.forest.clear(cx.limits.ahead);
+        self.start = Start::default();
+    }
+
     fn is_uniting(&self) -> bool {
         self.round.is_multiple_of(2)
     }

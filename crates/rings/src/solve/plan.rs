@@ -151,8 +151,9 @@ impl Planner {
         &self.hubs
     }
 
-    pub fn sent(&self) -> usize {
-        self.sent
+    /// How many probes have left, or plans are kept if those are more. A plan for a hub's neighbour sends none.
+    pub fn load(&self) -> usize {
+        self.sent.max(self.plans.len())
     }
 
     /// Queues a block's open segments that have no plan, and tells of its other unsolved ones.
@@ -217,6 +218,7 @@ impl Planner {
         });
         self.numbering = numbering;
         self.plans.insert(id, plan);
+        debug_assert!(self.plans.len() <= cx.limits.ahead, "the plans that wait are bounded");
     }
 
     /// Drops a segment's plan, if it has one.

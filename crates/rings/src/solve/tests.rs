@@ -47,6 +47,18 @@ fn pairs_whose_probes_were_sent_ahead_are_solved_with_no_message() {
     }
 }
 
+/// The planner asserts the bound. These plans send no probes, so a bound on those does not hold them.
+#[test]
+fn only_so_many_of_a_hubs_new_neighbours_are_planned_ahead() {
+    let digests = [64, 10_000].map(|ahead| {
+        let mut run = cluster_of((1, 2), Limits { ahead, ..Limits::default() }, 0);
+        messages(&mut run, [(0, 1)]);
+        run.feed(LINKS, &Vec::from_iter((2..2000).map(|to| Change { from: 0, to, delta: 1 })));
+        run.finish_epoch().digest
+    });
+    assert_eq!(digests[0], digests[1]);
+}
+
 #[test]
 fn a_link_that_took_a_search_to_find_is_not_searched_for_again() {
     let limits = Limits { heavy: 256, block: 2048, ..Limits::default() };
