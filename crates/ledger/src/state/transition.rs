@@ -9,12 +9,15 @@ use super::backups::Pins;
 use super::checkpoints::{self, Checkpoints};
 use super::command::{Action, BatchHeader, ClusterSettings, Command, Descriptor, SavedChunk};
 use super::resizing::may_advance;
-use super::{BackupStep, Changes, Checkpoint, Outcome, Part, Resize, Start, State, StateEvent};
+use super::{
+    BackupStep, Bookmark, Changes, Checkpoint, Outcome, Part, Resize, Start, State, StateEvent,
+};
 use crate::membership::Stage;
 use crate::node_set::NodeSet;
 use crate::placement::is_readable_by;
 use crate::position::Position;
-use crate::time::CloseAt;
+use crate::request::TokenObjection;
+use crate::time::{ClockDoubt, CloseAt, TimeObjection};
 use crate::{
     BlobId, BuildStep, Computed, Cut, Failure, Incarnation, Member, NewGeneration, NodeId, Reply,
 };
@@ -74,15 +77,22 @@ impl Transition<'_> {
             }
             Command::Synced { through, nodes } => self.state.runs.note_synced(through, &nodes),
             #[cfg(feature = "planted-bugs")]
-            Command::UseFormat(format) if format > self.state.format.max(crate::FORMAT) => {
-                (self.state.format, self.state.rehearsals) = (format, Some(0))
-            }
-            #[cfg(feature = "planted-bugs")]
             Command::Rehearsal => {
                 *self.state.rehearsals.as_mut().expect("the format has risen") += 1
             }
-            Command::UseFormat(format) => self.state.format = self.state.format.max(format),
-            Command::Clock { now, keep_seconds } => self.state.times.set_clock(now, keep_seconds),
+            Command::UseFormat(format) => self.use_format(format),
+            Command::Clock { now, keep_seconds } => {
+                self.state.times.set_clock(now, keep_seconds);
+                if self.state.doubt.take().is_some() {
+                    self.close_if_voted();
+                }
+            }
+            Command::DoubtedClock { now, keep_seconds, doubt } => {
+                self.state.times.set_clock(now, keep_seconds);
+                let since = self.state.doubt.map_or(self.state.clock, |(_, since)| since);
+                self.state.doubt = Some((doubt, since));
+            }
+            Command::CloseOpenEpoch if self.state.doubt.is_some() => {}
             Command::CloseOpenEpoch => self.close_open_epoch(),
             Command::AdvanceMembership { version } => self.advance_membership(version),
             Command::Start { node, nonce, replaces, settings } => {
@@ -108,6 +118,18 @@ impl Transition<'_> {
                 }
             }
         }
+    }
+
+    fn use_format(&mut self, format: u32) {
+        if self.state.format < 17 && format >= 17 {
+            self.state.access.tokens.keep_owners();
+            self.state.epochs.ids_mut().keep_cohorts();
+        }
+        #[cfg(feature = "planted-bugs")]
+        if format > self.state.format.max(crate::FORMAT) {
+            self.state.rehearsals = Some(0);
+        }
+        self.state.format = self.state.format.max(format);
     }
 
     fn start(&mut self, node: NodeId, nonce: u64, settings: ClusterSettings) {
@@ -144,14 +166,23 @@ impl Transition<'_> {
             }
             Action::Close { epoch, part } => self.close(epoch, part, None),
             Action::CloseAt { epoch, part, at } => self.close(epoch, part, Some(at)),
-            Action::Access(step) => self.state.access.take_step(step).map_err(Failure::Token),
+            Action::CloseUnvoted { epoch, .. }
+                if epoch == self.state.open_epoch() && self.state.has_waiting_vote() =>
+            {
+                Err(Failure::VoteWaits)
+            }
+            Action::CloseUnvoted { epoch, at } => self.close(epoch, None, at),
+            Action::AccessBy(by, _) if self.state.access.tokens().revocation(&by).is_some() => {
+                Err(Failure::Token(TokenObjection::AskerRevoked))
+            }
+            Action::Access(step) | Action::AccessBy(_, step) => {
+                self.state.access.take_step(step).map_err(Failure::Token)
+            }
             Action::SetBookmark(bookmark) => {
-                let oldest = self.state.announcements.oldest().map_or(Epoch(0), |it| it.epoch);
-                let name = bookmark.name.clone();
-                let before =
-                    self.state.bookmarks.list(&name, "").next().filter(|it| it.name == name);
-                let result = self.state.bookmarks.set(bookmark, oldest, self.state.open_epoch());
-                result.map(|()| self.state.earlier_bookmarks.note(name, before, &self.state.epochs))
+                self.set_bookmark(bookmark, self.state.deletions.count())
+            }
+            Action::SetBookmarkSince { bookmark, deletions } => {
+                self.set_bookmark(bookmark, deletions)
             }
             // Half way through a handover, it is not settled which build the checkpoint is for.
             Action::Backup(BackupStep::Begin { .. }) if self.state.builds.handover.is_some() => {
@@ -177,6 +208,9 @@ impl Transition<'_> {
                 self.change_checkpoints(|it, cx| it.plan_at_open_epoch(generation, cx))
             }
             Action::StartSaver(new) => self.start_saver(new),
+            Action::StartWithCuts(new, cuts) => self.start_generation(new).map(|generation| {
+                self.change_checkpoints(|it, cx| it.plan_for_replay(generation, &cuts, cx))
+            }),
             Action::CutEarlier(new) => self.cut_earlier(new),
             Action::CutLate(cut) => self.change_checkpoints(|it, cx| it.cut_late(cut, cx)),
             Action::PlanIncrement { generation, segments } => {
@@ -266,6 +300,22 @@ impl Transition<'_> {
         Outcome::All(result.map(|()| Reply::Done))
     }
 
+    fn set_bookmark(&mut self, bookmark: Bookmark, deletions: u64) -> Result<(), Failure> {
+        let (state, name, deletes) =
+            (&mut *self.state, bookmark.name.clone(), bookmark.value.is_empty());
+        let oldest = state.announcements.oldest().map_or(Epoch(0), |it| it.epoch);
+        let before = state.bookmarks.list(&name, "").next().filter(|it| it.name == name);
+        if (before.is_some() || !deletes) && state.deletions.may_include(&name, deletions) {
+            return Err(Failure::BookmarkDeleted);
+        }
+        state.bookmarks.set(bookmark, oldest, state.open_epoch())?;
+        if deletes && before.is_some() && state.format >= 17 {
+            state.deletions.note(&name);
+        }
+        state.earlier_bookmarks.note(name, before, &state.epochs);
+        Ok(())
+    }
+
     fn add_batches(
         &mut self,
         descriptor: &Descriptor,
@@ -290,10 +340,16 @@ impl Transition<'_> {
             Ok(epoch)
         };
         let results = headers.into_iter().map(|it| add(it).map(Reply::Acknowledged)).collect();
-        if self.state.epochs.is_voted_closed() {
+        self.close_if_voted();
+        results
+    }
+
+    fn close_if_voted(&mut self) {
+        let State { epochs, times, doubt, .. } = &self.state;
+        if epochs.is_voted_closed() && (doubt.is_none() || times.given_for(epochs.open()).is_some())
+        {
             self.close_open_epoch();
         }
-        results
     }
 
     /// Whether any majority of `set` can read a blob.
@@ -328,6 +384,12 @@ impl Transition<'_> {
         at: Option<CloseAt>,
     ) -> Result<(), Failure> {
         self.state.times.check(epoch, at, self.state.open_epoch())?;
+        match (self.state.doubt.filter(|_| epoch == self.state.open_epoch()), at) {
+            (None, _) | (_, Some(CloseAt::Time(_))) => {}
+            // This is how an operator says that the leap is right.
+            (Some((ClockDoubt::Leapt(_), _)), Some(CloseAt::Now)) if part.is_none() => {}
+            (Some((doubt, _)), _) => return Err(TimeObjection::Doubted(doubt).into()),
+        }
         let closes = self.state.epochs.ask_to_close(epoch, part)?;
         if epoch == self.state.open_epoch() {
             self.state.times.ask(epoch, at);
@@ -340,7 +402,11 @@ impl Transition<'_> {
 
     fn close_open_epoch(&mut self) {
         let saved_bytes = self.state.checkpoint().map_or(0, Checkpoint::bytes);
-        self.state.times.close(self.state.open_epoch());
+        let (epoch, was_replaying) = (self.state.open_epoch(), self.state.is_replaying());
+        self.state.times.close(epoch);
+        if self.state.is_replaying() != was_replaying && self.state.format >= 17 {
+            self.state.times.switches.insert(epoch);
+        }
         self.state.epochs.close(
             &self.state.settings,
             self.state.membership().voter_count(),
