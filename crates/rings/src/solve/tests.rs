@@ -54,7 +54,7 @@ fn only_so_many_of_a_hubs_new_neighbours_are_planned_ahead() {
         let mut run = cluster_of((1, 2), Limits { ahead, ..Limits::default() }, 0);
         messages(&mut run, [(0, 1)]);
         run.feed(LINKS, &Vec::from_iter((2..2000).map(|to| Change { from: 0, to, delta: 1 })));
-        run.finish_epoch().digest
+        run.finish_epoch().digest_change
     });
     assert_eq!(digests[0], digests[1]);
 }
