@@ -166,7 +166,10 @@ fn must_save_first(
     // A checkpoint that needs no close must not give way to one that does, while input waits.
     let saver = cx.state().checkpoints().closed_cut().and_then(|cut| cx.generation(cut.generation));
     let interrupts = saver.is_some_and(|it| it.replica == replica);
-    is_overdue || (interrupts && situation.input_waits_for_room(news))
+    // But a full save that no longer fits would fail, and leave its generation unable to save an increment.
+    let would_be_too_large = scheduler.only_increments_fit()
+        && !cx.state().pending_checkpoint().is_some_and(|it| it.is_increment());
+    is_overdue || (interrupts && situation.input_waits_for_room(news) && !would_be_too_large)
 }
 
 /// `evidence` is against the straggler, if there is one.

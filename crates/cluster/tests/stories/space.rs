@@ -732,8 +732,7 @@ fn workers_that_replace_those_saving_to_make_room_go_on_saving_without_waiting_f
 }
 
 #[test]
-#[should_panic(expected = "the new saver saves in full")]
-fn known_bug_four_nodes_of_seven_on_tight_disks_can_go_on_refusing_input() {
+fn four_nodes_of_seven_do_not_take_over_a_full_save_that_no_longer_fits() {
     let mut world = World::running(job::keeping_cargo(), 7, crate::frequent_checkpoints);
     (0..4).for_each(|sequence| insist_with(&mut world, &job::cargo(sequence)));
     world.finish_epochs(0, 5);
@@ -756,10 +755,14 @@ fn known_bug_four_nodes_of_seven_on_tight_disks_can_go_on_refusing_input() {
     assert_eq!(pending(&world), Some((epoch, false)));
 
     (4..7).for_each(|node| world.kill(node));
-    world.run_until(|world| world.members(0).len() == 4);
-    assert_eq!(pending(&world), Some((epoch, true)), "the new saver saves in full");
-    world.run_until(|world| world.node(0).status().checkpoint.is_some_and(|it| it.epoch == epoch));
-    assert_eq!(world.generations.len(), 2);
+    let began = world.now;
+    while world.node(0).status().checkpoint.is_none_or(|it| it.epoch < epoch) {
+        let is_full = pending(&world).is_some_and(|(_, is_increment)| !is_increment);
+        assert!(world.members(0).len() != 4 || !is_full, "the new saver saves in full");
+        assert!(world.now < began + seconds(10), "nothing is saved");
+        world.run_for(Duration::from_millis(10));
+    }
+    assert_eq!(world.generations.len(), 3, "one for the failure, and one to cut without a close");
 }
 
 #[test]
