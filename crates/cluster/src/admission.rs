@@ -241,6 +241,10 @@ pub(crate) fn reserve(
         free_disk.map_or(u64::MAX, |free| free.saturating_sub(cx.ledger.kept_from_input(0)));
     let share = state.left_of(room).min(spare_disk) / AHEAD_ONE_IN;
     let share = share.min(unsaved.most_ahead(cx));
+    // Its price holds only if no other such batch commits first.
+    let needs_a_turn = cx.config.reworking_inputs.contains(&batch.input)
+        && !cx.memory.has_room_for_any_rework(state, cx.fewest_nodes());
+    let room = if needs_a_turn { room.in_turn(state.turns_taken()) } else { room };
     batch.room = (batch.rows > 0).then(|| room.with_ahead_at_most(share));
     if ledger_will_refuse(cx) || ahead.is_none_or(|ahead| ahead > MAX_EPOCHS_AHEAD) {
         return Ok(());

@@ -1,24 +1,58 @@
 //! Counts the rows that the job must [reserve](tidewater_dataflow::Scope::reserve_memory) memory for.
 //!
 //! They are needed for every batch that is offered, so each batch in the ledger is counted only once.
+//!
+//! A job sees only how many rows have been acknowledged, so it must assume the worst of them. Where that does not
+//! fit, it may [vet](Awaited::is_vetted) each offer instead. The invariant is that **once the worst has fitted,
+//! room is kept for it until those epochs are computed,** since any node may have taken the rows that cause it.
 
 use std::collections::BTreeMap;
 
-use tidewater_dataflow::RowCounts;
+use tidewater_dataflow::{Awaited, Offer, Reserve, RowCounts};
 use tidewater_ledger::State;
 use tidewater_progress::Epoch;
+
+use crate::context::Context;
 
 #[derive(Default)]
 pub(crate) struct AwaitedRows {
     counts: RowCounts,
     /// How many of each epoch's batches have been counted.
     counted: BTreeMap<Epoch, usize>,
+    /// The last epoch that may have rows which were not vetted.
+    unvetted: Option<Epoch>,
 }
 
 impl AwaitedRows {
-    /// The rows from the epoch before `unfinished` on. A worker may not yet have looked
+    /// Puts in the forecast what the job reserves, if one should `ask`, for the acknowledged rows and any `offer`.
+    pub fn reserve(
+        &mut self,
+        cx: &mut Context,
+        (unfinished, offer): (Epoch, Option<Offer>),
+        ask: impl Fn(&Awaited) -> Reserve,
+    ) {
+        self.count(unfinished, cx.state());
+        let (open, bytes) = (cx.state().open_epoch(), offer.map(|it| it.payload.len() as u64));
+        let awaited = Awaited { acknowledged: &self.counts, offer, open, is_vetted: false };
+        let last = self.counts.keys().next_back().copied().max(offer.map(|_| open));
+        let worst = ask(&awaited);
+        cx.memory.set_reserve(worst, bytes);
+        if !cx.memory.knows() {
+            self.unvetted = self.unvetted.max(last);
+        }
+        if worst == Reserve::default() || self.unvetted >= last.max(Some(unfinished)) {
+            return;
+        }
+        if cx.forecast().room(cx.memory.smallest_budget) >= bytes.unwrap_or(1) {
+            self.unvetted = self.unvetted.max(last);
+        } else if self.unvetted < Some(unfinished) {
+            cx.memory.set_reserve(ask(&Awaited { is_vetted: true, ..awaited }), bytes);
+        }
+    }
+
+    /// Counts the rows from the epoch before `unfinished` on. A worker may not yet have looked
     /// at what the first of those has made.
-    pub fn since(&mut self, unfinished: Epoch, state: &State) -> &RowCounts {
+    fn count(&mut self, unfinished: Epoch, state: &State) {
         let first = Epoch(unfinished.0.saturating_sub(1));
         self.counts.retain(|&epoch, _| epoch >= first);
         self.counted.retain(|&epoch, _| epoch >= first);
@@ -30,6 +64,5 @@ impl AwaitedRows {
                 *rows = rows.saturating_add(batch.rows);
             }
         }
-        &self.counts
     }
 }

@@ -128,6 +128,9 @@ pub(crate) struct Memory {
     defers: bool,
     /// What the job has reserved.
     pub reserve: Reserve,
+    /// What it last reserved for one worker with no batch on offer, and the bytes of any that is on offer now.
+    unoffered: u64,
+    offered: Option<u64>,
     /// That of any node, as far as this one has heard.
     pub smallest_budget: u64,
 }
@@ -148,6 +151,9 @@ pub(crate) struct Forecast {
     /// What the job has reserved for `most_workers`, and how much of that may lie beyond the limit.
     reserved: u64,
     reserve_margin: u64,
+    /// The bytes of the batch on offer, and what each adds to that. Others like it may be on their way.
+    offered: u64,
+    reserved_per_byte: f64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -208,6 +214,8 @@ impl Memory {
             basis: None,
             defers: false,
             reserve: Reserve::default(),
+            unoffered: 0,
+            offered: None,
             smallest_budget: budget,
         }
     }
@@ -220,6 +228,12 @@ impl Memory {
         let sudden = used - self.recent.into_iter().fold(used, u64::min);
         let records = ledger_bytes(state, config);
         self.ledger = (records + sudden.min(records)).min(used - self.empty());
+    }
+
+    /// Takes what the job reserves, while a batch of so many bytes is `offered`.
+    pub fn set_reserve(&mut self, reserve: Reserve, offered: Option<u64>) {
+        self.unoffered = if offered.is_none() { reserve.own } else { self.unoffered };
+        (self.reserve, self.offered) = (reserve, offered);
     }
 
     /// Whether the process is over its limit, and keeps growing at a pace that is about to use up its budget.
@@ -312,7 +326,12 @@ impl Memory {
         let input = state.computable_bytes_from(basis.unfinished);
         let closed = input.saturating_sub(state.computable_bytes_from(state.open_epoch()));
         let most_workers = self.workers.div_ceil(fewest_nodes.into());
+        // What a few bytes reserve beyond the dearest rows is not likely to be repeated by every few bytes.
+        let added = (self.reserve.own.saturating_sub(self.unoffered) * self.workers) as f64;
+        let per_byte = self.offered.map_or(0.0, |it| MAX_EXPANSION.min(added / it.max(1) as f64));
         Forecast {
+            offered: self.offered.unwrap_or(0),
+            reserved_per_byte: per_byte * most_workers as f64 / self.workers as f64,
             reserved: most_workers * self.reserve.own + self.reserve.on_one_worker,
             reserve_margin: self.smallest_budget / 100 * RESERVE_MARGIN_PERCENT,
             empty: self.empty(),
@@ -353,14 +372,13 @@ impl Forecast {
             input: 0,
             closed: 0,
             later: 0,
-            reserved: 0,
-            ..*self
+            ..self.unreserved()
         }
     }
 
     /// The same for a job that has reserved nothing.
     pub fn unreserved(&self) -> Forecast {
-        Forecast { reserved: 0, ..*self }
+        Forecast { reserved: 0, reserved_per_byte: 0.0, ..*self }
     }
 
     /// What the node would need with so many `more` bytes of input.
@@ -368,6 +386,7 @@ impl Forecast {
         let Basis { settled, size, buffers, growth, computed, expansion, .. } = self.basis;
         let uncomputed = self.input.saturating_sub(computed) as f64;
         let so_far = self.basis.likely_growth(self.input);
+        let for_others = (more.saturating_sub(self.offered) as f64 * self.reserved_per_byte) as u64;
         // To read a large batch makes the process grow, which is no measure of what its rows cost.
         let more = more.div_ceil(self.workers) as f64;
         let like_the_last = more.min(computed as f64 + GUESS_WEIGHT_BYTES) * expansion;
@@ -380,7 +399,7 @@ impl Forecast {
         let dearest = (unseen * MAX_EXPANSION).min(unseen * USUAL_EXPANSION + rework);
         let growth = likely.max(growth as f64 + dearest) as u64;
         let most = self.most_workers;
-        let reserved = self.reserved.saturating_sub(self.reserve_margin);
+        let reserved = (self.reserved + for_others).saturating_sub(self.reserve_margin);
         let at_peak = peak(most * (settled + buffers), most * growth) + reserved;
         self.empty + self.ledger + at_peak.max(most * size)
     }

@@ -18,6 +18,11 @@ pub struct Awaited<'a> {
     pub acknowledged: &'a RowCounts,
     /// A batch that will be acknowledged too, if there is room.
     pub offer: Option<Offer<'a>>,
+    /// The open epoch. Rows of later ones may not reach the workers until it has closed.
+    pub open: Epoch,
+    /// If set, the job may reserve for less than the worst that so many rows can do, provided that it reads the
+    /// offer and finds it harmless. Every acknowledged row that needed it has passed that test.
+    pub is_vetted: bool,
 }
 
 /// A batch that has yet to be taken.
@@ -38,7 +43,7 @@ pub struct Reserve {
     pub own: u64,
     /// What some one worker will need besides.
     pub on_one_worker: u64,
-    /// The worker cannot tell yet, since it has not looked at its state.
+    /// The worker cannot tell yet, since it has not looked at its state, or at rows that it must read.
     pub is_unknown: bool,
 }
 

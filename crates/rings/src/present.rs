@@ -154,7 +154,12 @@ impl<'a, 'c> Present<'a, 'c> {
     }
 
     /// After solving: the smallest `count` accounts in some segments, up to `most`, in ascending order.
-    pub fn smallest<'s>(&mut self, segments: impl IntoIterator<Item = &'s Settled>, count: usize, mut most: u64) -> Vec<u64> {
+    pub fn smallest<'s>(
+        &mut self,
+        segments: impl IntoIterator<Item = &'s Settled>,
+        count: usize,
+        mut most: u64,
+    ) -> Vec<u64> {
         let mut segments = Vec::from_iter(segments.into_iter().filter(|it| it.least <= most));
         segments.sort_unstable_by_key(|it| it.least);
         let mut found = Vec::new();

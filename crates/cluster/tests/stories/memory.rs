@@ -9,7 +9,7 @@ use tidewater_cluster::ledger::{self, Availability, Resize};
 use tidewater_cluster::{
     Ask, Backpressure, Config, Failure, NewBatch, NodeId, Reply, Shortage, Verdict,
 };
-use tidewater_dataflow::{Reserve, Scope};
+use tidewater_dataflow::{Awaited, Reserve, Scope};
 use tidewater_progress::Epoch;
 
 use crate::half_working::STEP;
@@ -165,6 +165,74 @@ fn rows_that_are_pinned_ahead_are_reserved_for_together() {
     let ahead = |sequence| NewBatch { epoch: Some(Epoch(4)), ..job::ballast_of(1, sequence) };
     submit(&mut world, 0, ahead(0)).unwrap();
     submit(&mut world, 0, ahead(1)).unwrap_err();
+}
+
+/// Three nodes with some state, whose job reserves so many `mebibytes` for each worker. About 140 fit.
+fn reserving(mebibytes: fn(&Awaited) -> u64, tune: fn(&mut Config)) -> World {
+    let job = move |scope: &Scope| {
+        job::counting_by(1)(scope);
+        scope.reserve_memory(move |it| Reserve { own: mebibytes(it) * MIB, ..Reserve::default() });
+    };
+    let mut world = World::running(Arc::new(job), 3, tune);
+    (0..4).for_each(|_| _ = grow_to(&mut world, 15));
+    world
+}
+
+fn taken_at_once(world: &mut World, nodes: [u32; 3], kibibytes: u64) -> usize {
+    let offers = nodes.into_iter().zip((0..).map(|it| job::ballast_of(kibibytes, it)));
+    world.submit_at_once(offers.collect()).iter().flatten().count()
+}
+
+#[test]
+fn reworking_rows_that_fit_only_one_at_a_time_are_not_taken_at_once() {
+    for nodes in [[0, 1, 2], [0, 0, 0]] {
+        let mut world = reserving(
+            |it| it.rows("ballast", Epoch(0)) * 3 / 4,
+            |config| {
+                budget(config);
+                config.reworking_inputs = vec!["ballast".into()];
+            },
+        );
+        assert_eq!(taken_at_once(&mut world, nodes, 1), 1);
+    }
+}
+
+/// Each reserves sixty times its size, as sightings do.
+#[test]
+fn no_more_batches_that_reserve_are_taken_at_once_than_in_turn() {
+    let [mut at_once, mut in_turn] =
+        [(); 2].map(|()| reserving(|it| it.rows("ballast", Epoch(0)) * 48 / MIB, budget));
+    (0..3).for_each(|node| in_turn.slow_down(node, u64::MAX, 1));
+    let fit = (0..3).filter(|&it| submit(&mut in_turn, 0, job::ballast_of(3400, it)).is_ok());
+    assert_eq!((fit.count(), taken_at_once(&mut at_once, [0, 1, 2], 3400)), (1, 1));
+}
+
+/// Whether a job must fear the worst. Only the batch with sequence 0 is harmful.
+fn may_be_harmful(it: &Awaited) -> bool {
+    it.rows("ballast", Epoch(0)) > 0
+        && (!it.is_vetted || it.offered("ballast").any(|row: u64| row == 0))
+}
+
+#[test]
+fn where_the_worst_does_not_fit_only_the_rows_that_could_cause_it_are_refused() {
+    let mut world = reserving(|it| 200 * u64::from(may_be_harmful(it)), budget);
+    for node in 0..3 {
+        submit(&mut world, node, job::ballast_of(1, 1 + u64::from(node))).unwrap();
+        let refusal = submit(&mut world, node, job::ballast_of(1, 0));
+        assert!(matches!(refusal, Err(Failure::NoRoomToRework(_))), "{refusal:?}");
+        world.run_for(seconds(1));
+    }
+}
+
+#[test]
+fn room_for_the_worst_is_kept_by_every_node_until_the_rows_that_may_cause_it_are_computed() {
+    let mut world = reserving(|it| 130 * u64::from(may_be_harmful(it)), budget);
+    submit(&mut world, 0, job::ballast_of(1, 0)).unwrap();
+    world.run_for(seconds(1));
+    (0..3).for_each(|node| _ = submit(&mut world, node, job::ballast_of(2048, 1)).unwrap_err());
+    world.finish_epochs(0, 2);
+    world.run_for(seconds(1));
+    submit(&mut world, 0, job::ballast_of(2048, 1)).unwrap();
 }
 
 #[test]

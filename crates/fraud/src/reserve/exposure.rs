@@ -2,12 +2,14 @@
 //!
 //! The prices are peaks of the whole process. `journal/reserving-for-the-stages.md` has the measurements.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidewater::{Awaited, Epoch, Ids, Reserve, Scope};
 use tidewater_rings::LINKS;
 
+use super::offer::linked_accounts;
 use super::survey::{Class, Groups, HUB, SMALL_RING};
 use super::tally::Tally;
 use crate::code::first_choice;
@@ -15,18 +17,19 @@ use crate::inputs::{
     FLAGS, HUB_LIMITS, HubLimit, IGNORED, Mark, SIGHTINGS, UNLINKS, limits_by_kind,
 };
 
-/// Bytes for a link that is cut or released. Its keeper has [`KEPT_LINK`] of them.
+/// Bytes for a link that is cut, and for one that is released. Its keeper has [`KEPT_LINK`] of them.
 const CUT_LINK: u64 = 170;
+const RELEASED_LINK: u64 = 300;
 const KEPT_LINK: u64 = 100;
 const LAPSED_LINK: u64 = 80;
 /// For an account that is parted from its ring, or joined to one, and on top if that ring is flagged.
-const PARTED_ACCOUNT: u64 = 400;
-const JOINED_ACCOUNT: u64 = 800;
-const WATCHED_ACCOUNT: u64 = 900;
+const PARTED_ACCOUNT: u64 = 350;
+const JOINED_ACCOUNT: u64 = 700;
+const WATCHED_ACCOUNT: u64 = 600;
 /// For a new account that is linked to an old one, and so is solved by itself. A worker's first so many
 /// take more, as the tables of its plans grow, and so do released ones.
 const ATTACHED_ACCOUNT: u64 = 600;
-const PLANNED_ACCOUNT: u64 = 1500;
+const PLANNED_ACCOUNT: u64 = 700;
 const MOST_PLANNED: u64 = 1 << 17;
 /// For each account, when the first limit is set.
 const COUNTED_ACCOUNT: u64 = 40;
@@ -133,7 +136,9 @@ impl Exposure {
                 .map_or(self.epoch, |&it| it.max(self.epoch));
             let more = links + sightings;
             let earlier = more - awaited.rows(LINKS, last) - awaited.rows(SIGHTINGS, last);
-            self.cross_limits([more, earlier, fewer], (ids, workers), &mut rework);
+            let named = LazyCell::new(|| linked_accounts(awaited, ids));
+            let is_spared = |hub| awaited.is_vetted && named.binary_search(&hub).is_err();
+            self.cross_limits([more, earlier, fewer], is_spared, (ids, workers), &mut rework);
         }
 
         let Rework { cut, released, busiest } = rework;
@@ -154,7 +159,8 @@ impl Exposure {
         let hub = busiest.filter(|it| it.hub.is_some());
         let of_hub = hub.map_or(0, |hub| self.ends_of(hub.hub).map(|it| it.1).sum());
         let own = (links + sightings + unlinks + flags + marks) * ROW / workers
-            + (cut + released) * CUT_LINK
+            + cut * CUT_LINK
+            + released * RELEASED_LINK
             + lapsing * LAPSED_LINK
             + parted * PARTED_ACCOUNT
             + joined * JOINED_ACCOUNT
@@ -165,8 +171,15 @@ impl Exposure {
         Reserve {
             own: own - of_hub.min(cut + released) * KEPT_LINK,
             on_one_worker: hub.map_or(0, |hub| hub.degree().min(u32::MAX.into()) * KEPT_LINK),
-            is_unknown: !self.is_surveyed,
+            is_unknown: !self.is_surveyed || limits > 0 && self.lacks_a_limit(awaited),
         }
+    }
+
+    /// Whether an acknowledged row of `hub_limits` is still on its way here.
+    fn lacks_a_limit(&self, awaited: &Awaited) -> bool {
+        let due = awaited.acknowledged.range(self.epoch..).take_while(|it| *it.0 <= awaited.open);
+        let heard = self.new_limits.iter().filter(|it| it.0 <= awaited.open).count();
+        due.filter_map(|it| it.1.get(HUB_LIMITS)).sum::<u64>() > heard as u64
     }
 
     /// How many of its new accounts may be linked to old ones, if each worker has so many `links` to apply.
@@ -256,10 +269,11 @@ impl Exposure {
     }
 
     /// Each link that comes or goes may take two accounts across their limit. One that is far from it needs
-    /// about as many rows as it has links, and those are priced as rows.
+    /// about as many rows as it has links, and those are priced as rows. No row names a hub that `is_spared`.
     fn cross_limits(
         &self,
         [more, earlier, fewer]: [u64; 3],
+        is_spared: impl Fn(u64) -> bool,
         (ids, workers): (&Ids, u64),
         rework: &mut Rework,
     ) {
@@ -270,13 +284,17 @@ impl Exposure {
         self.busiest((2 * more, workers), cut(more), rework, |it| {
             limit(it)
                 .filter(|&limit| it.may_lie_in(limit - limit.div_ceil(4).min(more), limit))
+                .filter(|_| !it.hub.is_some_and(&is_spared))
                 .map(|_| false)
         });
         self.busiest((2 * fewer, workers), released, rework, |it| {
             limit(it)
                 .filter(|&limit| {
-                    it.may_lie_in(limit, limit + limit.div_ceil(4).min(fewer))
+                    let is_within =
+                        |rows| it.may_lie_in(limit, limit + limit.div_ceil(4).min(rows));
+                    is_within(fewer)
                         && self.may_be_cut(it, workers)
+                        && (is_within(self.lapsing * workers) || !it.hub.is_some_and(&is_spared))
                 })
                 .map(|_| true)
         });

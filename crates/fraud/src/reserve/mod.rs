@@ -5,6 +5,7 @@
 //! by it. No output depends on either.
 
 mod exposure;
+mod offer;
 mod survey;
 mod tally;
 

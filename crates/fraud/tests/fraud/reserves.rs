@@ -3,7 +3,7 @@
 use tidewater::{
     Awaited, Epoch, Ids, Offer, Record, RowCounts, Scope, TestCluster, Timestamp, encode_batch,
 };
-use tidewater_fraud::{FLAGS, HUB_LIMITS, IGNORED, SIGHTINGS, dataflow};
+use tidewater_fraud::{FLAGS, HUB_LIMITS, IGNORED, SIGHTINGS, UNLINKS, dataflow};
 use tidewater_rings::{LINKS, Limits};
 
 const LINKED: u64 = 40_000;
@@ -23,10 +23,18 @@ fn star() -> Vec<(u64, u64, i8)> {
     (1..=LINKED).map(|to| (0, to, 1)).collect()
 }
 
+fn awaited(acknowledged: &RowCounts) -> Awaited<'_> {
+    Awaited { acknowledged, offer: None, open: Epoch(2), is_vetted: false }
+}
+
 fn reserved<T: Record>(run: &TestCluster, input: &str, rows: &[T]) -> u64 {
+    reserved_if(false, run, input, rows)
+}
+
+fn reserved_if<T: Record>(is_vetted: bool, run: &TestCluster, input: &str, rows: &[T]) -> u64 {
     let payload = &encode_batch(rows)[..];
     let offer = Some(Offer { input, rows: rows.len() as u64, payload });
-    let reserve = run.reserve(&Awaited { acknowledged: &RowCounts::new(), offer });
+    let reserve = run.reserve(&Awaited { offer, is_vetted, ..awaited(&RowCounts::new()) });
     reserve.own + reserve.on_one_worker
 }
 
@@ -50,6 +58,35 @@ fn a_link_reserves_for_an_account_that_it_may_take_over_the_limit() {
         assert_eq!(reserved(&run, LINKS, &[(0u64, LINKED + 1, 1i8)]) > MUCH, is_near);
         assert!(reserved(&run, HUB_LIMITS, &[("*".to_owned(), 0u64)]) < MUCH, "nothing is cut");
     }
+}
+
+#[test]
+fn vetted_rows_reserve_for_a_hub_at_its_limit_only_if_they_name_it() {
+    for limit in [LINKED, LINKED - 1] {
+        let run = after(|run| {
+            run.feed(LINKS, &star());
+            run.feed(HUB_LIMITS, &[("*".to_owned(), limit)]);
+        });
+        for (to, is_much) in [(0u64, true), (2, false)] {
+            assert_eq!(reserved_if(true, &run, LINKS, &[(1u64, to, -1i8)]) > MUCH, is_much);
+            let bytes = match limit {
+                LINKED => reserved_if(true, &run, SIGHTINGS, &[(1u64, to, Timestamp(DAY))]),
+                _ => reserved_if(true, &run, UNLINKS, &[(1u64, to)]),
+            };
+            assert_eq!(bytes > MUCH, is_much);
+        }
+    }
+}
+
+#[test]
+fn the_price_is_unknown_while_an_acknowledged_limit_is_on_its_way() {
+    let mut run = after(|run| run.feed(LINKS, &star()));
+    let [open, ahead] = [2, 3].map(|it| [(Epoch(it), [(HUB_LIMITS.to_owned(), 1)].into())].into());
+    assert!(run.reserve(&awaited(&open)).is_unknown);
+    assert!(!run.reserve(&awaited(&ahead)).is_unknown, "that may come only after a close");
+    run.feed(HUB_LIMITS, &[("*".to_owned(), 100u64)]);
+    run.cut_off();
+    assert!(!run.reserve(&awaited(&open)).is_unknown);
 }
 
 /// Devices of so many links each, and one of 200, under a limit of 100.
@@ -135,7 +172,7 @@ fn an_acknowledged_mark_is_priced_by_the_account_that_it_names() {
         run.feed(IGNORED, &[(account, true)]);
         run.cut_off();
         let acknowledged = &[(Epoch(2), [(IGNORED.to_owned(), 1)].into())].into();
-        assert_eq!(run.reserve(&Awaited { acknowledged, offer: None }).own > MUCH, is_much);
+        assert_eq!(run.reserve(&awaited(acknowledged)).own > MUCH, is_much);
     }
 }
 

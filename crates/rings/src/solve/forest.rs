@@ -167,7 +167,9 @@ impl Forest {
     pub fn find(&self, id: SegmentId) -> Found {
         let Some(node) = self.nodes.get(&id) else { return Found::Solved };
         match node.role {
-            Role::Sent(far) if node.kind == Kind::Leaf => Found::Leaf(self.holdings[node.holding as usize].totals, far),
+            Role::Sent(far) if node.kind == Kind::Leaf => {
+                Found::Leaf(self.holdings[node.holding as usize].totals, far)
+            }
             Role::Sent(far) => Found::Hooked(far),
             Role::Whole | Role::Settled => Found::Solved,
             Role::Empty | Role::Root | Role::Coordinated | Role::Child(_) => Found::Set,
@@ -315,7 +317,10 @@ impl Forest {
     /// The root and the boundary of each such set.
     pub fn open_sets(&self) -> Vec<(SegmentId, u128)> {
         let roots = self.nodes.iter().filter(|(_, node)| node.role == Role::Root);
-        roots.map(|(&id, node)| (id, self.holdings[node.holding as usize].totals.boundary)).take(self.roots).collect()
+        roots
+            .map(|(&id, node)| (id, self.holdings[node.holding as usize].totals.boundary))
+            .take(self.roots)
+            .collect()
     }
 
     /// The name under which a search's collector probes.
