@@ -1,4 +1,4 @@
-//! The oldest epoch that can be looked up, for the status.
+//! The oldest epoch that can be looked up.
 //!
 //! Each worker keeps as many epochs as fit in its share of the bytes, so the workers are asked. The status
 //! must be quick, cheap, and given in a fault too. So they are asked seldom, and are not waited for long.
@@ -14,6 +14,11 @@ use crate::timings::{OLDEST_EPOCH_BELIEVED, OLDEST_EPOCH_TIMEOUT};
 /// An answer is believed once over for so many nodes, so asking costs the same in a cluster of any size.
 const NODES_AT_A_TIME: usize = 8;
 
+/// `None` unless every worker answers.
+pub(super) async fn oldest_on_all_workers(snapshot: &Snapshot) -> Option<Epoch> {
+    snapshot.ask_all::<(), Epoch>(Retention::OLDEST, &()).await.ok()?.into_iter().max()
+}
+
 /// Without an answer from every worker, it is the oldest epoch that is promised whatever its size.
 pub(super) async fn oldest_epoch(api: &Api, latest: Epoch) -> Epoch {
     let horizons = api.gateway.view.borrow().horizons;
@@ -27,7 +32,7 @@ pub(super) async fn oldest_epoch(api: &Api, latest: Epoch) -> Epoch {
     if heard.is_none_or(|(at, ..)| at.elapsed() >= believed) {
         let ask = async {
             let snapshot = Snapshot::new(&api.gateway, Some(latest), Reads::LookUps).await.ok()?;
-            snapshot.ask_all::<(), Epoch>(Retention::OLDEST, &()).await.ok()?.into_iter().max()
+            oldest_on_all_workers(&snapshot).await
         };
         let oldest = timeout(OLDEST_EPOCH_TIMEOUT, ask).await.ok().flatten();
         *heard = Some((Instant::now(), latest, oldest));

@@ -18,6 +18,7 @@ use super::downloads::download;
 use super::epochs::send_feed;
 use super::extract::{Path, Query};
 use super::framing::streamed;
+use super::oldest_epoch::oldest_on_all_workers;
 use super::panics::catch_in_feed;
 use crate::job::Snapshot;
 use crate::problem::Problem;
@@ -78,6 +79,12 @@ pub(super) async fn export(
         let mut pieces = catch_in_feed(|| (output.export)(snapshot.clone(), format))?;
         // The first rows show whether the epoch can be read, while a status can still say so.
         let first = [pieces.try_next().await?, pieces.try_next().await?];
+        // They come from one worker, and a busier one keeps fewer of the epochs that are not promised.
+        let (epoch, promised) =
+            (snapshot.epoch(), api.gateway.view.borrow().horizons.of(Reads::LookUps));
+        if epoch < promised && Some(epoch) < oldest_on_all_workers(&snapshot).await {
+            return Err(snapshot.forgotten());
+        }
         let pieces = stream::iter(first.into_iter().flatten().map(Ok)).chain(pieces).boxed();
         (snapshot, streamed(pieces, lease).into_response())
     };
