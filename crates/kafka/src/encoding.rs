@@ -15,11 +15,11 @@ mod object;
 mod old_row;
 mod row;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod unreadable;
 
 pub use self::avro::Avro;
 pub use self::decoder::{Decoder, Schema, Schemas, schema_id};
-pub use self::event::{Event, Kind, Reach};
+pub use self::event::{Event, Kind, Reach, Writing};
 pub use self::row::Dialect;
 pub use self::unreadable::Unreadable;

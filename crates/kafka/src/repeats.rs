@@ -10,7 +10,7 @@ use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{Event, Kind, Reach, Unreadable};
+use crate::encoding::{Event, Kind, Reach, Unreadable, Writing};
 use crate::record::Found;
 use crate::timings::{EVENTS_REMEMBERED_FOR, QUICKEST_DEBEZIUM_RESTART};
 
@@ -22,14 +22,17 @@ const SECOND_SNAPSHOT: Unreadable = Unreadable(
 );
 const TOO_OLD: Unreadable =
     Unreadable("a Debezium event that may repeat one which has expired or is long past");
+const UNPLACED: Unreadable = Unreadable(
+    "a Debezium event from a database whose repeats cannot be recognized (give --never-repeats if each event is written exactly once)",
+);
 
 /// What a round says of the events up to its end.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Events {
     /// Where the two generations begin.
     marks: [Mark; 2],
-    /// The snapshot whose rows may still come.
-    snapshot: Option<u64>,
+    /// The snapshot whose rows may still come, and whether its first has. That may be in a slow partition.
+    snapshot: Option<(u64, bool)>,
     pub latest: Latest,
 }
 
@@ -55,7 +58,7 @@ pub struct Repeats(Vec<(usize, i64, i64)>);
 
 /// The remembered events.
 #[derive(Default)]
-pub struct Seen(HashMap<(u64, u64), (Found, Option<i64>)>);
+pub struct Seen(HashMap<(u64, u64), (Found, Writing)>);
 
 /// What is found of a round's events.
 #[derive(Default)]
@@ -97,19 +100,12 @@ impl Events {
         let (mut findings, mut verdicts) = (Findings::default(), Vec::new());
         let mut newest = None;
         for (found, event) in in_order(events) {
-            if event.kind != Kind::Change && !sums {
+            if !matches!(event.kind, Kind::Change | Kind::Unplaced) && !sums {
                 verdicts.push((found, false));
                 continue;
             }
             let twin = findings.new.0.get(&event.id).or(seen.0.get(&event.id));
-            // Equal rows that one statement adds to a table without a key can be equal events.
-            let mut is_left_out = twin.is_some_and(|&(_, read_at)| {
-                let apart = read_at.zip(event.read_at).map(|(one, other)| one.abs_diff(other));
-                apart.is_none_or(|it| {
-                    event.kind == Kind::Change
-                        && u128::from(it) >= QUICKEST_DEBEZIUM_RESTART.as_millis()
-                })
-            });
+            let mut is_left_out = twin.is_some_and(|&(_, twin)| self.is_repeat(&event, twin));
             if !is_left_out && let Some(doubt) = self.doubt(&event) {
                 findings.doubts.push((found, doubt));
                 is_left_out = true;
@@ -117,7 +113,7 @@ impl Events {
             verdicts.push((found, is_left_out));
             if !is_left_out {
                 self.add(&event, found.time);
-                findings.new.0.insert(event.id, (found, event.read_at));
+                findings.new.0.insert(event.id, (found, event.writing));
                 newest = Some(found.time);
             }
         }
@@ -127,13 +123,29 @@ impl Events {
         Findings { repeats: Repeats::among(verdicts), ..findings }
     }
 
+    /// The rows that one statement adds can share an id, if they share their key or have none. Debezium reads
+    /// them together, and before any later transaction.
+    fn is_repeat(&self, event: &Event, twin: Writing) -> bool {
+        let Writing { rows, read_at } = event.writing;
+        let apart = twin.read_at.zip(read_at).map(|(one, other)| u128::from(one.abs_diff(other)));
+        let is_read_anew = apart >= Some(QUICKEST_DEBEZIUM_RESTART.as_millis());
+        let is_overtaken = self.latest.reach.is_some_and(|it| it.time() > event.reach.time());
+        match event.kind {
+            Kind::Unplaced => false,
+            Kind::Change if is_read_anew => rows == twin.rows || event.has_key || is_overtaken,
+            _ => rows == twin.rows && (event.has_key || apart.is_none()),
+        }
+    }
+
     fn doubt(&self, event: &Event) -> Option<Unreadable> {
         match event.kind {
             Kind::Change => {
                 self.marks[0].reach.is_some_and(|it| it.with(event.reach) == it).then_some(TOO_OLD)
             }
             Kind::Snapshot { .. } if self.latest.reach.is_none() => None,
-            Kind::Snapshot { id, is_first: false } if self.snapshot == Some(id) => None,
+            Kind::Snapshot { id, .. } if self.snapshot == Some((id, false)) => None,
+            Kind::Snapshot { id, is_first: false } if self.snapshot == Some((id, true)) => None,
+            Kind::Unplaced => Some(UNPLACED),
             _ => Some(SECOND_SNAPSHOT),
         }
     }
@@ -142,8 +154,8 @@ impl Events {
         if self.latest.reach.is_none() {
             self.marks[1].time = time;
         }
-        if let Kind::Snapshot { id, .. } = event.kind {
-            self.snapshot = Some(id);
+        if let Kind::Snapshot { id, is_first } = event.kind {
+            self.snapshot = Some((id, is_first || self.snapshot == Some((id, true))));
         }
         // A change that was made before the snapshot, and committed after it, is new.
         let reach = if event.kind == Kind::Change { event.reach } else { Reach::default() };
@@ -212,6 +224,9 @@ impl Seen {
 
 impl FromIterator<(Found, Event)> for Seen {
     fn from_iter<T: IntoIterator<Item = (Found, Event)>>(events: T) -> Self {
-        Self(events.into_iter().map(|(found, it)| (it.id, (found, it.read_at))).collect())
+        Self(events.into_iter().map(|(found, it)| (it.id, (found, it.writing))).collect())
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 
 use crate::assurances::Assurances;
 use crate::batch_size::BatchSize;
-use crate::encoding::Unreadable;
+use crate::encoding::{Kind, Unreadable};
 use crate::input::Mapping;
 use crate::keys::KeyColumn;
 use crate::peers::{Order, Ours, Peers};
@@ -131,6 +131,9 @@ impl<'a> Supply<'a> {
         contents: &mut Contents,
         records: &Arc<Records>,
     ) -> Result<()> {
+        if self.assurances.never_repeats {
+            contents.sifted.events.retain(|(_, it)| it.kind != Kind::Unplaced);
+        }
         if contents.sifted.events.is_empty() {
             return Ok(());
         }

@@ -158,7 +158,7 @@ impl<'a> Decoder<'a> {
             .ok()
             .flatten()
             .and_then(|it| serde_json::from_str::<Object>(it).ok());
-        self.event = source.as_ref().and_then(|it| Event::of(object, it, key));
+        self.event = source.as_ref().and_then(|it| Event::of(object, it, &reader.columns));
         ensure!(
             !(outer.is_repeat && self.event.is_some()),
             "it repeats what Debezium has written before"

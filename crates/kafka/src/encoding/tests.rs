@@ -58,6 +58,14 @@ fn read_as(
     (String::from_utf8(decoder.rows.lines).unwrap(), result)
 }
 
+pub fn event_of(key: &str, value: &serde_json::Value) -> super::Event {
+    let (names, schemas) = (["from", "to", "delta"].map(String::from), Schemas::default());
+    let dialect = Dialect { is_strict: true, whole_old_rows: false };
+    let mut decoder = Decoder::new(Rows::new(input("links")), &names, &schemas, dialect);
+    decoder.read(key.as_bytes(), value.to_string().as_bytes(), false).unwrap();
+    decoder.event.unwrap()
+}
+
 fn outcome(value: &[u8]) -> (Vec<(i64, i64, i64)>, Result<()>) {
     let (lines, result) = read("links", None, value);
     let link = |line: &str| {
