@@ -48,4 +48,6 @@ pub enum BackupStep {
     Trouble(String) = 5,
     /// Ends the archive that began at this index. With a reason, that is a fault, and leaves a gap.
     EndArchive(u64, Option<String>) = 6,
+    /// Epochs have passed that no backup covers. Raises the count of gaps to this. It needs format 17.
+    CountGap(u64) = 7,
 }

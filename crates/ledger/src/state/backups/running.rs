@@ -139,6 +139,7 @@ impl Backups {
         pins: &mut Pins,
     ) -> Result<(), Failure> {
         match step {
+            BackupStep::CountGap(gaps) => self.gaps = self.gaps.max(gaps),
             BackupStep::Begin { url, by, is_periodic } => {
                 let alike = self.running.values().filter(|it| it.is_periodic == is_periodic);
                 let is_elsewhere = self.archive().is_some_and(|it| it.url != url);
