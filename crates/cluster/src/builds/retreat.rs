@@ -14,9 +14,6 @@ pub(super) struct Retreat {
     next_at: Duration,
     /// Since when the build that has succeeded this node's has had no generation.
     unserved_since: Option<Duration>,
-    /// Whether this node has seen the present rollout go to its own build. If it now leaves that again, an
-    /// operator or a failed trial has decided so.
-    was_wanted: bool,
     /// The last build that announced and that a rollout was leaving, and the cluster's format meanwhile.
     left: Option<(Build, u32)>,
 }
@@ -39,9 +36,10 @@ impl Retreat {
     /// This node's build, if too few nodes are left of the one that took over from it.
     fn for_want_of_nodes(&mut self, cx: &Context) -> Option<Build> {
         let (ours, builds) = (cx.config.ledger.build, cx.state().builds());
-        self.was_wanted = builds.rollout.iter().any(|it| self.was_wanted || it.to == ours);
+        // A rollout leaves its newcomer only for a reason, such as an operator's doubt of its answers.
+        let is_proven = cx.state().newcomer().is_some_and(|it| it != ours);
         let is_succeeded = builds.succeeded() == Some(ours);
-        let is_unserved = is_succeeded && !self.was_wanted && cx.generations().count() == 0;
+        let is_unserved = is_succeeded && is_proven && cx.generations().count() == 0;
         self.unserved_since = is_unserved.then(|| self.unserved_since.unwrap_or(cx.now));
         let patience = TIMEOUTS_UNTIL_RETREAT * cx.config.failure_timeout;
         (cx.now >= self.unserved_since? + patience).then_some(ours)

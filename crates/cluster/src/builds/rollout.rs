@@ -91,7 +91,11 @@ impl RolloutStatus {
             let home = cx.generations().find(|it| it.members.iter().any(|it| it.node == node));
             home.map(|it| (it.members.len(), Reverse(it.replica)))
         });
-        let step = if builds.current == to {
+        let step = if builds.current == to && cx.generations().count() == 0 {
+            format!(
+                "build {to} is to announce, and has no workers yet; if that lasts, start more nodes with it"
+            )
+        } else if builds.current == to {
             format!(
                 "build {to} announces, and the nodes of build {from} are to be restarted with it"
             )

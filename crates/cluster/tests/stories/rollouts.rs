@@ -225,6 +225,34 @@ fn the_old_build_announces_again_if_the_nodes_that_took_over_are_lost() {
 }
 
 #[test]
+fn a_rollout_turns_round_each_time_that_its_new_nodes_are_lost() {
+    let mut roll = Roll::begin(3, 2, NEW);
+    let first = roll.nodes_to_restart()[0];
+    roll.restart(&[first], NEW);
+    for _ in 0..2 {
+        assert_eq!(roll.status().builds.build, NEW.0);
+        roll.epoch();
+        roll.world.kill(first);
+        roll.expect_recovery_by(OLD);
+        roll.start(first, NEW);
+        roll.ask_for(NEW);
+        roll.world.run_for(seconds(20));
+    }
+}
+
+#[test]
+#[should_panic(expected = "start more nodes with it")]
+fn known_bug_a_rollout_that_was_called_off_stalls_if_the_old_builds_last_node_is_lost() {
+    let mut roll = Roll::begin(3, 1, WRONG);
+    roll.restart(&[0, 1], WRONG);
+    roll.world.run_for(seconds(10));
+    roll.world.kill(2);
+    roll.world.run_for(seconds(30));
+    let Status { generations, rollout, .. } = roll.status();
+    assert!(!generations.is_empty(), "{rollout:?}");
+}
+
+#[test]
 fn the_new_build_has_an_epoch_to_match_if_the_last_old_node_dies_just_after_a_checkpoint() {
     let mut roll = Roll::begin(3, 1, NEW);
     roll.restart(&[0], NEW);

@@ -123,6 +123,7 @@ pub struct State {
     /// With the tick of `clock` since which the time has been in doubt.
     doubt: Option<(ClockDoubt, u64)>,
     holds: Holds,
+    newcomer: Option<crate::Build>,
     #[cfg(feature = "planted-bugs")]
     rehearsals: Option<u64>,
     /// Set only by a restore, which will go back to the checkpoint before this epoch.
@@ -155,6 +156,7 @@ impl State {
             deletions: Deletions::default(),
             doubt: None,
             holds: Holds::default(),
+            newcomer: None,
             #[cfg(feature = "planted-bugs")]
             rehearsals: None,
             restores_from: None,
@@ -357,6 +359,12 @@ impl State {
     /// Which build may run, and what is stopping it or replacing it.
     pub fn builds(&self) -> &Builds {
         &self.builds
+    }
+
+    /// The build that the present rollout first went to, however often it has turned round since. Formats
+    /// before 17 do not record that.
+    pub fn newcomer(&self) -> Option<crate::Build> {
+        self.newcomer
     }
 
     /// A replica's current generation.

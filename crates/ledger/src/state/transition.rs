@@ -114,6 +114,9 @@ impl Transition<'_> {
                     let has_saver = self.has_saver();
                     let (builds, mut context) = self.state.builds_mut();
                     builds.follow(has_saver, &mut context);
+                    let aim =
+                        builds.rollout.as_ref().map(|it| it.to).filter(|_| self.state.format >= 17);
+                    self.state.newcomer = aim.map(|to| self.state.newcomer.unwrap_or(to));
                     self.change_checkpoints(Checkpoints::drop_if_orphaned);
                     self.change_checkpoints(Checkpoints::trim_unneeded);
                     self.changes.outcomes.push((origin, serial, outcome));
