@@ -161,3 +161,11 @@ def test_a_rollout_is_refused_unless_half_of_a_majority_can_hold_the_state(
         client.close(epoch)
         client.wait_for(epoch)
     assert "raise their --memory" in refusal_of_a_rollout(cluster)
+
+
+def test_the_current_builds_plain_upgrade_is_refused_during_a_rollout(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(nodes=1)
+    rollout = {"build": "1", "equal_answers": True, "rolling": True}
+    eventually(lambda: urllib3.request("POST", f"http://{cluster.addresses[0]}/v1/build", json=rollout).status == 200)
+    ended = subprocess.run([PROGRAM, "upgrade", "--keep-open", cluster.folder], capture_output=True, text=True)
+    assert ended.returncode == 1 and "`resume`" in ended.stderr

@@ -183,6 +183,11 @@ impl Handover {
             );
             return Ok(());
         }
+        // The cluster would grant it as a repeat, and the rollout would go on.
+        ensure!(
+            running.build != ours || running.rollout.is_none_or(|it| it.to == ours),
+            "a rolling upgrade away from this build is under way; call it off with `resume`"
+        );
         ensure!(
             self.close || self.keep_open || config.epoch_every.0.is_some(),
             "this cluster's epochs are manual, and the new build answers no look-up until one is \
