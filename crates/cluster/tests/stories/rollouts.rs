@@ -228,15 +228,16 @@ fn the_old_build_announces_again_if_the_nodes_that_took_over_are_lost() {
 fn a_rollout_turns_round_each_time_that_its_new_nodes_are_lost() {
     let mut roll = Roll::begin(3, 2, NEW);
     let first = roll.nodes_to_restart()[0];
-    roll.restart(&[first], NEW);
     for _ in 0..2 {
-        assert_eq!(roll.status().builds.build, NEW.0);
+        roll.restart(&[first], NEW);
+        (0..30).for_each(|_| roll.epoch());
+        assert_eq!(roll.status().builds.build, NEW.0, "{:?}", roll.status().rollout);
         roll.epoch();
         roll.world.kill(first);
         roll.expect_recovery_by(OLD);
         roll.start(first, NEW);
-        roll.ask_for(NEW);
         roll.world.run_for(seconds(20));
+        roll.ask_for(NEW);
     }
 }
 
