@@ -16,7 +16,8 @@ were frozen. To let times go back would not bring back what has lapsed.
 
 **Cost.** Closes wait 15 s after a suspend of up to four hours, and 86 s for each day of a longer one.
 
-**What is left.** A false leap that lasts, or that comes while every node is down, cannot be told from a true one. `known_bug_a_leap_while_every_node_is_down_is_believed` shows that.
+**What is left.** A false leap that lasts, or that comes while every node is down, cannot be told from a true one.
+`known_bug_a_leap_while_every_node_is_down_is_believed` shows that.
 
 **Tests.** `a_brief_leap_of_most_clocks_closes_no_epoch_even_under_a_new_leader`,
 `a_leap_is_believed_once_it_has_lasted_or_a_close_has_confirmed_it`, and the end of `acceptance/test_clocks.py`.

@@ -14,5 +14,6 @@ chain.
 **Tests.** `test_a_rollout_shows_a_sender_no_plain_chain` and
 `test_a_token_that_may_not_read_gets_no_digest_and_a_chain_that_only_resumes`.
 
-**Cost.** Plain chains are shown until the upgrade from b7f5093d has finished, as that release shows them anyway. A cluster of format 17 never shows them. An empty chain was no way out, since released clients hand it back and old
-nodes answer `400`.
+**Cost.** Plain chains are shown until the upgrade from b7f5093d has finished, as that release shows them anyway. A
+cluster of format 17 never shows them. An empty chain was no way out, since released clients hand it back and old nodes
+answer `400`.

@@ -9,10 +9,14 @@ An independent record of clusters under faults got `410` for a second page, afte
 **Fix.** The leader tells each node that starts or comes back, before it gives it workers. A node that lacks the
 announcement of a held epoch sends the client to another.
 
-That missed a restart of all nodes. An independent test of the core also got `410` from a node that had yet to hear from the leader. So from format 17 holds are logged too, and keep their announcements.
+That missed a restart of all nodes. An independent test of the core also got `410` from a node that had yet to hear from
+the leader. So from format 17 holds are logged too, and keep their announcements.
 
-**Tests.** `test_a_paged_read_keeps_its_epoch_when_a_node_restarts` and `test_a_paged_read_keeps_its_epoch_when_all_nodes_restart`.
+**Tests.** `test_a_paged_read_keeps_its_epoch_when_a_node_restarts` and
+`test_a_paged_read_keeps_its_epoch_when_all_nodes_restart`.
 
-**Cost.** A restart or an election can prolong a hold by two minutes. Each held epoch costs a command every 20 s, and is kept up to 15 s longer.
+**Cost.** A restart or an election can prolong a hold by two minutes. Each held epoch costs a command every 20 s, and is
+kept up to 15 s longer.
 
-**Not chosen.** A page does not wait for that command, which would put a disk's sync into reads. So a read still gets `410` if every node dies within a commit's time of its first page.
+**Not chosen.** A page does not wait for that command, which would put a disk's sync into reads. So a read still gets
+`410` if every node dies within a commit's time of its first page.

@@ -18,5 +18,6 @@ never finds a moment at which the checkpoint covers the latest epoch.
 
 **What is left.** An urgent checkpoint is not put off, nor is one that b7f5093d saves or that was sealed before the
 rollout began. A lasting loss of the old build's nodes before the next epoch then stalls as before. To end that, the
-ledger must pin an earlier checkpoint, which takes a new format.
+ledger would have to keep an earlier checkpoint and its input at all times, since a rollout may begin at any. That can
+double the disk that a cluster needs, and was not built.
 `known_bug_a_rollout_that_begins_with_every_epoch_saved_stalls_if_the_old_build_is_lost_at_once` shows it.
