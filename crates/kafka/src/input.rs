@@ -35,6 +35,9 @@ pub struct Mapping {
     /// Whether an operator has said that the database logs whole old rows.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub whole_old_rows: bool,
+    /// Whether an operator has said that no record is a flattened Debezium event.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub plain_rows: bool,
 }
 
 /// Rows that the job has checked.
@@ -57,7 +60,13 @@ pub struct Rows<'a> {
 impl Default for Mapping {
     fn default() -> Self {
         let fields = ["from", "to", "delta"].map(String::from).into();
-        Self { input: USUAL_INPUT.into(), fields, registry: false, whole_old_rows: false }
+        Self {
+            input: USUAL_INPUT.into(),
+            fields,
+            registry: false,
+            whole_old_rows: false,
+            plain_rows: false,
+        }
     }
 }
 
@@ -84,7 +93,7 @@ impl Mapping {
         for (place, field) in fields.iter().enumerate() {
             ensure!(!fields[..place].contains(field), "`--columns` would read `{field}` twice");
         }
-        Ok(Self { input: input.into(), fields, registry, whole_old_rows: false })
+        Ok(Self { input: input.into(), fields, registry, ..Self::default() })
     }
 }
 

@@ -4,6 +4,7 @@
 //! An input without that column cannot take a row back. It is given the new row of an update.
 
 use anyhow::{Context, Result, bail, ensure};
+use serde_json::{Map, Value};
 
 use super::object::Object;
 use super::old_row::Columns;
@@ -19,6 +20,17 @@ const DOUBTFUL_OLD_ROW: Unreadable = Unreadable(
 pub const FLATTENED: Unreadable =
     Unreadable("a flattened Debezium event (remove ExtractNewRecordState)");
 
+pub const MAY_BE_FLATTENED: Unreadable = Unreadable(
+    "keyed like a table's row, and may be a flattened update or delete (remove ExtractNewRecordState, or give --plain-rows if every record is a new change)",
+);
+
+/// Whether a record's `key` is a struct of some of its `row`'s fields, as Debezium writes a primary key.
+pub fn is_keyed_like_a_table(key: &[u8], row: &Object) -> bool {
+    let is_part = |key: Map<String, Value>| !key.is_empty() && key.keys().all(|it| row.has(it));
+    key.starts_with(b"Struct{")
+        || key.starts_with(b"{") && serde_json::from_slice(key).is_ok_and(is_part)
+}
+
 pub fn is_event(object: &Object) -> bool {
     object.has("op") && ["before", "after", "source"].into_iter().any(|it| object.has(it))
 }
@@ -26,7 +38,7 @@ pub fn is_event(object: &Object) -> bool {
 /// Adds the rows of an `event` that Debezium's `connector` wrote.
 pub fn read(event: &Object, connector: Option<&str>, reader: &mut RowReader) -> Result<()> {
     let Columns { names, delta, .. } = reader.columns;
-    let Dialect { is_strict, whole_old_rows } = reader.dialect;
+    let Dialect { is_strict, whole_old_rows, .. } = reader.dialect;
     let (before, after) = (event.text("before")?, event.text("after")?);
     let [before, after] =
         [&before, &after].map(|it| it.as_deref().map(serde_json::from_str::<Object>));

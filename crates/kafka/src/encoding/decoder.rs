@@ -150,6 +150,15 @@ impl<'a> Decoder<'a> {
                 !(self.dialect.is_strict && (types.is_flattened || hides_updates)),
                 debezium::FLATTENED
             );
+            let Dialect { is_strict, plain_rows, .. } = self.dialect;
+            ensure!(
+                !is_strict
+                    || plain_rows
+                    || delta.is_none()
+                    || object.has("__op")
+                    || !debezium::is_keyed_like_a_table(key, object),
+                debezium::MAY_BE_FLATTENED
+            );
             let fields = reader.fields(object, false)?;
             return self.rows.push(&fields);
         }

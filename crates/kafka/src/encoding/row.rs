@@ -16,6 +16,7 @@ pub struct Dialect {
     /// False for the formats before [`STRICT_FORMAT`](crate::round::STRICT_FORMAT).
     pub is_strict: bool,
     pub whole_old_rows: bool,
+    pub plain_rows: bool,
 }
 
 pub struct RowReader<'a, 'r> {

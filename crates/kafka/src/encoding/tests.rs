@@ -52,7 +52,7 @@ fn read_as(
         Rows::new(input(name)),
         &names,
         &schemas,
-        Dialect { is_strict, whole_old_rows: false },
+        Dialect { is_strict, whole_old_rows: false, plain_rows: false },
     );
     let result = decoder.read(br#"{"id":1}"#, value, false);
     (String::from_utf8(decoder.rows.lines).unwrap(), result)
@@ -241,8 +241,28 @@ fn ids_keep_their_spelling_but_an_old_round_keeps_its_rows() {
 #[test]
 fn a_delta_that_was_named_has_no_default() {
     let (names, schemas) = (["from", "to", "change"].map(String::from), Schemas::new());
-    let dialect = Dialect { is_strict: true, whole_old_rows: false };
+    let dialect = Dialect { is_strict: true, whole_old_rows: false, plain_rows: false };
     let mut decoder = Decoder::new(Rows::new(input("links")), &names, &schemas, dialect);
     let read = decoder.read(b"", br#"{"op":"c","after":{"from":7,"to":9,"chnage":-1}}"#, false);
     assert!(read.unwrap_err().is::<Unreadable>() && decoder.rows.lines.is_empty());
+}
+
+#[test]
+fn a_row_with_a_tables_key_may_be_a_flattened_update_unless_rows_are_said_to_be_plain() {
+    let (names, schemas) = (["from", "to", "delta"].map(String::from), Schemas::new());
+    for (key, is_tables) in
+        [(r#"{"id":1}"#, true), ("Struct{id=1}", true), ("1", false), (r#"{"shard":1}"#, false)]
+    {
+        for plain_rows in [false, true] {
+            let dialect = Dialect { is_strict: true, whole_old_rows: false, plain_rows };
+            let mut decoder = Decoder::new(Rows::new(input("links")), &names, &schemas, dialect);
+            let read =
+                decoder.read(key.as_bytes(), br#"{"id":1,"from":7,"to":9,"delta":1}"#, false);
+            assert_eq!(
+                read.is_err_and(|it| it.is::<Unreadable>()),
+                is_tables && !plain_rows,
+                "{key}"
+            );
+        }
+    }
 }
