@@ -79,3 +79,8 @@ a new node of 4 workers, which shared 4 cores of a busy machine with the client.
 **The rings job needs about three times the memory for a graph that is loaded in several epochs.** That happens with a
 timer, or beyond 4M rows for each worker. If memory is tight, use manual epochs and an `--epoch-rows` above the number
 of rows. A node's failure then has the whole load computed again.
+
+**That memory is history.** We profiled one of two nodes after 3M random links in 15 epochs. Of 425 MiB that were live,
+204 were blocks' journals, and 43 the directory's log of departures. Until the giant ring has formed, most accounts move
+in every epoch, and each move logs all of the account's ends. Look-ups of the last 20 epochs are promised, so none of it
+can give way sooner. The cure would be to log a move without its ends, which changes what is stored. We did not try it.

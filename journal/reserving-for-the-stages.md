@@ -55,8 +55,27 @@ the second stayed, as the records of cut links and as new rings. We tried a pric
 raised it to 400 after those runs. With 1 GiB and 1.5 GiB the rows are taken, and a refusal names a budget that would
 do. To take them in 512 MiB, a cut link would have to need no record, which changes what is stored.
 
+## Bounding more of the work
+
+[Four more tables](bugs/hubs-neighbours-take-a-kilobyte-each.md) have since been bounded. These are the bytes for each
+link by which the larger of two survivors grew, if both had grown so, in one run each. The price follows in brackets.
+
+| Graph | Cut | Released | Lapsed |
+|---|--:|--:|--:|
+| Ten links for each customer | 185 (210) | 352 (440) | |
+| One shared device | 400 (570) | 620 (1,700) | |
+| The same, flagged | 700 (1,170) | 855 (2,300) | |
+| Devices of three links | 460 (570) | 930 (1,700) | |
+| Separate pairs | | | 210 (480) |
+
+The prices of a release, a lapse and a flagged account fell by a third to a half. That of a cut did not, so a half-full
+cluster still refuses to cut all its links. Of the 128 MiB that cutting 640,000 links added on their keeper, 89 were
+still there afterwards: records, counts of cut links, their history and the new rings. To cut in pieces would save only
+the rest. Cutting 1.2M took a survivor to 577 MiB.
+
 ## What it misses
 
 A node whose workers have no part of a hub takes its row unpriced, and so does a spare take a link that puts a hub over
-its limit. Rows that two nodes take at the same moment are each priced without the other. An epoch of over a week can
-lapse more than is reserved.
+its limit. Rows of `ignored` and `hub_limits` [take turns](bugs/costly-rows-are-taken-at-once.md), but a flag or a link
+that is taken at the same moment as one of them is priced without it. An account that is ignored is priced by the
+survey, which may not have seen its latest links. An epoch of over a week can lapse more than is reserved.

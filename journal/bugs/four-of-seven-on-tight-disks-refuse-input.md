@@ -1,6 +1,6 @@
 # Four nodes of seven on tight disks went on refusing input
 
-**Open.** In `cargo xtask sim cluster --tight-disks --seed 940172`, the four nodes that remained announced every epoch.
+**Found by** the simulator. In `cargo xtask sim cluster --tight-disks --seed 940172`, the four nodes that remained announced every epoch.
 But they sealed no checkpoint after epoch 7, and still refused input for want of disk 30 s after the faults. Nothing was
 lost. It was one seed in about 9,800.
 
@@ -12,4 +12,11 @@ that course.
 story then passes. But `links_that_all_slow_down_at_once_cause_no_election` then failed for one seed of eight, for a
 reason that we did not find, so it is not merged.
 
-**Test.** `known_bug_four_nodes_of_seven_on_tight_disks_can_go_on_refusing_input`
+**Fix.** Where only an increment fits, the next generation does not take over a full save. The leader then plans an
+increment as it always does, and has that cut earlier if no close comes.
+
+**Cost.** That takes one more generation, and so one more replay. In the story the epoch is saved 5.5 s after the
+failure.
+
+**Test.** `four_nodes_of_seven_do_not_take_over_a_full_save_that_no_longer_fits`. Its disks have under the mebibyte that
+any input needs, so it shows the save and not the input that follows.

@@ -28,6 +28,9 @@ const AHEAD_ONE_IN: u64 = 8;
 /// Free memory is given back once less than this part of the limit is left.
 const NEAR_THE_LIMIT_ONE_IN: u64 = 16;
 
+/// By default, history that is not promised takes under this part of the budget of one of the fewest nodes.
+const USUAL_HISTORY_ONE_IN: u64 = 5;
+
 /// What a driver is to do with a batch, which it can know before reading it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -44,6 +47,7 @@ pub enum Verdict {
 pub(crate) struct LastShortage {
     unfit: Option<Unfit>,
     /// When the present run of such batches began, and its latest. It ends once that one fits, or is given up.
+    /// It leaves out rows whose work would not fit even without history.
     run: Option<(Duration, Unfit)>,
 }
 
@@ -96,8 +100,11 @@ impl LastShortage {
                 | Failure::NoRoomToRework(shortage),
             ) => {
                 let unfit = *self.unfit.insert(Unfit { shortage, bytes, at: cx.now });
-                let run = self.run.filter(|it| it.1.is_recent(cx));
-                self.run = Some((run.map_or(cx.now, |it| it.0), unfit));
+                let is_rework = matches!(reserved, Err(Failure::NoRoomToRework(_)));
+                if !is_rework || shortage.needed <= limit_of(shortage.budget) + most_history(cx) {
+                    let run = self.run.filter(|it| it.1.is_recent(cx));
+                    self.run = Some((run.map_or(cx.now, |it| it.0), unfit));
+                }
             }
             Err(_) => {}
         }
@@ -123,6 +130,12 @@ impl Unfit {
     fn is_recent(&self, cx: &Context) -> bool {
         cx.now < self.at + SHORTAGE_SHOWN
     }
+}
+
+/// A generous guess at what a node would gain if history gave way.
+fn most_history(cx: &Context) -> u64 {
+    let chosen = cx.config.keep_bytes.unwrap_or(0) / u64::from(cx.fewest_nodes());
+    chosen.clamp(cx.memory.budget() / USUAL_HISTORY_ONE_IN, cx.memory.budget())
 }
 
 fn awaits_measurement(cx: &Context, news: &HeartbeatReply) -> bool {

@@ -3,12 +3,12 @@
 //! They are needed for every batch that is offered, so each batch in the ledger is counted only once.
 //!
 //! A job sees only how many rows have been acknowledged, so it must assume the worst of them. Where that does not
-//! fit, it may [vet](Awaited::is_vetted) each offer instead. The invariant is that **once the worst has fitted,
+//! fit, it may [vet](Awaited::vetting) each offer instead. The invariant is that **once the worst has fitted,
 //! room is kept for it until those epochs are computed,** since any node may have taken the rows that cause it.
 
 use std::collections::BTreeMap;
 
-use tidewater_dataflow::{Awaited, Offer, Reserve, RowCounts};
+use tidewater_dataflow::{Awaited, Offer, Reserve, RowCounts, Vetting};
 use tidewater_ledger::State;
 use tidewater_progress::Epoch;
 
@@ -19,8 +19,8 @@ pub(crate) struct AwaitedRows {
     counts: RowCounts,
     /// How many of each epoch's batches have been counted.
     counted: BTreeMap<Epoch, usize>,
-    /// The last epoch that may have rows which were not vetted.
-    unvetted: Option<Epoch>,
+    /// The last epoch that may have rows which passed no stricter test than this.
+    last_taken: BTreeMap<Vetting, Option<Epoch>>,
 }
 
 impl AwaitedRows {
@@ -33,20 +33,19 @@ impl AwaitedRows {
     ) {
         self.count(unfinished, cx.state());
         let (open, bytes) = (cx.state().open_epoch(), offer.map(|it| it.payload.len() as u64));
-        let awaited = Awaited { acknowledged: &self.counts, offer, open, is_vetted: false };
         let last = self.counts.keys().next_back().copied().max(offer.map(|_| open));
-        let worst = ask(&awaited);
-        cx.memory.set_reserve(worst, bytes);
-        if !cx.memory.knows() {
-            self.unvetted = self.unvetted.max(last);
-        }
-        if worst == Reserve::default() || self.unvetted >= last.max(Some(unfinished)) {
-            return;
-        }
-        if cx.forecast().room(cx.memory.smallest_budget) >= bytes.unwrap_or(1) {
-            self.unvetted = self.unvetted.max(last);
-        } else if self.unvetted < Some(unfinished) {
-            cx.memory.set_reserve(ask(&Awaited { is_vetted: true, ..awaited }), bytes);
+        for vetting in [Vetting::None, Vetting::Lenient, Vetting::Strict] {
+            let reserve = ask(&Awaited { acknowledged: &self.counts, offer, open, vetting });
+            cx.memory.set_reserve(reserve, bytes);
+            let last_taken = self.last_taken.entry(vetting).or_default();
+            let fits = || cx.forecast().room(cx.memory.smallest_budget) >= bytes.unwrap_or(1);
+            if reserve == Reserve::default() || *last_taken >= last.max(Some(unfinished)) {
+                return;
+            } else if !cx.memory.knows() || fits() {
+                return *last_taken = last.max(*last_taken);
+            } else if *last_taken >= Some(unfinished) {
+                return;
+            }
         }
     }
 

@@ -20,9 +20,21 @@ pub struct Awaited<'a> {
     pub offer: Option<Offer<'a>>,
     /// The open epoch. Rows of later ones may not reach the workers until it has closed.
     pub open: Epoch,
-    /// If set, the job may reserve for less than the worst that so many rows can do, provided that it reads the
-    /// offer and finds it harmless. Every acknowledged row that needed it has passed that test.
-    pub is_vetted: bool,
+    /// The test that the acknowledged rows have passed. If the offer passes it too, the job need not reserve for
+    /// what it rules out. Otherwise the job must reserve as for a test that the offer does pass.
+    pub vetting: Vetting,
+}
+
+/// How strictly offers are tested, where there is no room for the worst that so many rows can do. Each job has
+/// its own tests, or none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Vetting {
+    /// Any row passes.
+    None,
+    /// Nearly all rows do.
+    Lenient,
+    /// Some of those do.
+    Strict,
 }
 
 /// A batch that has yet to be taken.

@@ -61,6 +61,12 @@ impl<'a, 'c> Present<'a, 'c> {
         self.cx.blocks[block].weight()
     }
 
+    /// As an epoch begins: about how many link ends the last one changed in a block, or moved, at most.
+    pub fn last_changes(&self, id: BlockId) -> u64 {
+        let (archive, last) = (self.archive.lock(), Epoch(self.cx.epoch.0.saturating_sub(1)));
+        archive.logs(id, &self.cx.blocks[id], last).map(|it| it.links.about_len() as u64).sum()
+    }
+
     /// The most accounts that a segment of its weight can have.
     pub fn most_accounts(&self, id: SegmentId) -> u64 {
         self.cx.blocks[id.block].segment(id.label).weight.div_ceil(3).into()

@@ -9,7 +9,7 @@ use tidewater_cluster::ledger::{self, Availability, Resize};
 use tidewater_cluster::{
     Ask, Backpressure, Config, Failure, NewBatch, NodeId, Reply, Shortage, Verdict,
 };
-use tidewater_dataflow::{Awaited, Reserve, Scope};
+use tidewater_dataflow::{Awaited, Reserve, Scope, Vetting};
 use tidewater_progress::Epoch;
 
 use crate::half_working::STEP;
@@ -178,6 +178,20 @@ fn reserving(mebibytes: fn(&Awaited) -> u64, tune: fn(&mut Config)) -> World {
     world
 }
 
+#[test]
+fn history_gives_way_to_a_reworking_row_only_if_that_could_make_it_fit() {
+    for (kibibytes, gives_way) in [(5, true), (20, false)] {
+        let mut world = reserving(|it| it.rows("ballast", Epoch(0)) / 4, budget);
+        for _ in 0..20 {
+            let refusal = submit(&mut world, 0, job::ballast_of(kibibytes, 0));
+            assert!(matches!(refusal, Err(Failure::NoRoomToRework(_))), "{refusal:?}");
+            world.finish_epochs(0, 1);
+            world.run_for(seconds(1));
+        }
+        assert_eq!(world.node(0).horizons().last_resort.is_some(), gives_way);
+    }
+}
+
 fn taken_at_once(world: &mut World, nodes: [u32; 3], kibibytes: u64) -> usize {
     let offers = nodes.into_iter().zip((0..).map(|it| job::ballast_of(kibibytes, it)));
     world.submit_at_once(offers.collect()).iter().flatten().count()
@@ -210,7 +224,7 @@ fn no_more_batches_that_reserve_are_taken_at_once_than_in_turn() {
 /// Whether a job must fear the worst. Only the batch with sequence 0 is harmful.
 fn may_be_harmful(it: &Awaited) -> bool {
     it.rows("ballast", Epoch(0)) > 0
-        && (!it.is_vetted || it.offered("ballast").any(|row: u64| row == 0))
+        && (it.vetting == Vetting::None || it.offered("ballast").any(|row: u64| row == 0))
 }
 
 #[test]

@@ -149,6 +149,7 @@ impl Stage for Links {
         (exposure.epoch, exposure.limits, exposure.lapsing) = (graph.epoch(), limits, lapsing);
         (exposure.is_surveyed, exposure.arrivals) = (true, (0, 0));
         (exposure.with_cut_links, exposure.tally) = (with_cut_links, tally);
+        exposure.unseen = self.survey.unseen();
         exposure.new_marks.retain(|it| it.0 >= graph.epoch());
         exposure.new_limits.retain(|it| it.0 >= graph.epoch());
         groups.into_iter().for_each(|groups| exposure.groups = groups);

@@ -6,12 +6,12 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use tidewater::{Awaited, Epoch, Ids, Reserve, Scope};
+use tidewater::{Awaited, Epoch, Ids, Reserve, Scope, Vetting};
 use tidewater_rings::LINKS;
 
-use super::offer::linked_accounts;
+use super::offer::{linked_accounts, removes_a_link};
 use super::survey::{Class, Groups, HUB, SMALL_RING};
-use super::tally::Tally;
+use super::tally::{Tally, most_reached};
 use crate::code::first_choice;
 use crate::inputs::{
     FLAGS, HUB_LIMITS, HubLimit, IGNORED, Mark, SIGHTINGS, UNLINKS, limits_by_kind,
@@ -23,7 +23,7 @@ const RELEASED_LINK: u64 = 300;
 const KEPT_LINK: u64 = 100;
 const LAPSED_LINK: u64 = 80;
 /// For an account that is parted from its ring, or joined to one, and on top if that ring is flagged.
-const PARTED_ACCOUNT: u64 = 350;
+const PARTED_ACCOUNT: u64 = 400;
 const JOINED_ACCOUNT: u64 = 700;
 const WATCHED_ACCOUNT: u64 = 600;
 /// For a new account that is linked to an old one, and so is solved by itself. A worker's first so many
@@ -46,6 +46,8 @@ pub struct Exposure {
     pub is_surveyed: bool,
     pub epoch: Epoch,
     pub groups: Groups,
+    /// How many link ends may have come or gone without showing in those.
+    pub unseen: u64,
     pub tally: Tally,
     pub limits: BTreeMap<String, u64>,
     /// The rows of `hub_limits` that have come for this epoch and later ones.
@@ -76,6 +78,33 @@ struct Rework {
     released: u64,
     /// The busiest account concerned. If it has the larger id, one worker keeps all its pairs.
     busiest: Option<Class>,
+}
+
+/// The hubs that are over a quarter of their limit away from it. Some rows can take only so many of them across.
+struct FarHubs {
+    rows: u64,
+    /// The rows' ends that are left, and the last hub that took some.
+    ends: u64,
+    last: Option<u64>,
+}
+
+impl FarHubs {
+    fn within(rows: u64) -> Self {
+        Self { rows, ends: 2 * rows, last: None }
+    }
+
+    /// Whether the rows may take a class across its `limit`, given whether it `is_within` so many links of that.
+    fn reaches(&mut self, class: Class, limit: u64, is_within: impl Fn(u64) -> bool) -> bool {
+        if !is_within(self.rows) {
+            return false;
+        }
+        if class.hub.is_none() || class.hub == self.last || is_within(limit.div_ceil(4)) {
+            return true;
+        }
+        let Some(left) = self.ends.checked_sub(class.degree().max(limit) / 5) else { return false };
+        (self.ends, self.last) = (left, class.hub);
+        true
+    }
 }
 
 impl SharedExposure {
@@ -120,25 +149,25 @@ impl Exposure {
             [LINKS, SIGHTINGS, UNLINKS, FLAGS, IGNORED, HUB_LIMITS]
                 .map(|input| awaited.rows(input, self.epoch));
         let mut rework = Rework::default();
+        let (more, fewer) = (links + sightings, links + unlinks + self.lapsing * workers);
         if limits > 0 {
-            self.change_limits((awaited, links + sightings), (ids, workers), &mut rework);
+            self.change_limits((awaited, [more, fewer]), (ids, workers), &mut rework);
         }
         if marks > 0 {
             self.mark(marks, awaited, ids, &mut rework);
         }
         if !self.limits.is_empty() {
-            let fewer = links + unlinks + self.lapsing * workers;
             // An account crosses its limit once in an epoch, so only a later one can bring it back.
             let last = awaited
                 .acknowledged
                 .keys()
                 .next_back()
                 .map_or(self.epoch, |&it| it.max(self.epoch));
-            let more = links + sightings;
             let earlier = more - awaited.rows(LINKS, last) - awaited.rows(SIGHTINGS, last);
-            let named = LazyCell::new(|| linked_accounts(awaited, ids));
-            let is_spared = |hub| awaited.is_vetted && named.binary_search(&hub).is_err();
-            self.cross_limits([more, earlier, fewer], is_spared, (ids, workers), &mut rework);
+            let vetting = self.test_passed(awaited, [more, fewer], ids);
+            let fewer = if vetting == Vetting::Strict { fewer - links } else { fewer };
+            let spares_hubs = vetting >= Vetting::Lenient;
+            self.cross_limits([more, earlier, fewer], spares_hubs, (ids, workers), &mut rework);
         }
 
         let Rework { cut, released, busiest } = rework;
@@ -152,7 +181,9 @@ impl Exposure {
         let watched = self.watched
             + if flags > 0 { flagged } else { 0 }
             + if flags > 0 || self.may_have_flags { joining } else { 0 };
-        let [parted, joined] = [cut + 2 * (lapsing + unlinks / workers), released + 2 * sighted];
+        // A link that goes makes one more ring at most, but may give both an alert.
+        let gone = lapsing + unlinks / workers;
+        let [parted, joined] = [cut + gone, released + 2 * sighted];
         let joined = joined.min(self.groups.accounts);
         let parted = parted.min(self.groups.accounts + 2 * sighted - joined);
         let counted = if limits > 0 && self.limits.is_empty() { self.groups.accounts } else { 0 };
@@ -164,7 +195,7 @@ impl Exposure {
             + lapsing * LAPSED_LINK
             + parted * PARTED_ACCOUNT
             + joined * JOINED_ACCOUNT
-            + (parted + joined + attached).min(watched) * WATCHED_ACCOUNT
+            + (parted + gone.min(parted) + joined + attached).min(watched) * WATCHED_ACCOUNT
             + attached * ATTACHED_ACCOUNT
             + (attached + released.min(joined)).min(MOST_PLANNED) * PLANNED_ACCOUNT
             + counted * COUNTED_ACCOUNT;
@@ -172,6 +203,28 @@ impl Exposure {
             own: own - of_hub.min(cut + released) * KEPT_LINK,
             on_one_worker: hub.map_or(0, |hub| hub.degree().min(u32::MAX.into()) * KEPT_LINK),
             is_unknown: !self.is_surveyed || limits > 0 && self.lacks_a_limit(awaited),
+        }
+    }
+
+    /// The strictest test that all awaited rows pass. The lenient one is to name no hub that so many `more` or
+    /// `fewer` links could take across its limit. The strict one is also to remove no link.
+    fn test_passed(&self, awaited: &Awaited, [more, fewer]: [u64; 2], ids: &Ids) -> Vetting {
+        if awaited.vetting == Vetting::None {
+            return Vetting::None;
+        }
+        let limits = limits_by_kind(ids.kinds(), |kind| self.limits.get(kind).copied());
+        let named = LazyCell::new(|| linked_accounts(awaited, ids));
+        let is_endangered = |(class, _): (Class, u64)| {
+            let limit = limits[class.kind];
+            class.may_lie_in(limit.saturating_sub(more), limit.saturating_add(fewer))
+                && class.hub.is_some_and(|hub| named.binary_search(&hub).is_ok())
+        };
+        if self.classes().any(is_endangered) {
+            Vetting::None
+        } else if awaited.vetting == Vetting::Strict && removes_a_link(awaited, ids) {
+            Vetting::Lenient
+        } else {
+            awaited.vetting
         }
     }
 
@@ -202,11 +255,11 @@ impl Exposure {
         self.groups.ends.iter().map(|(&class, &ends)| (class, ends))
     }
 
-    /// A new limit reaches the accounts that lie between it and the old one. It can release only
-    /// what is cut, or what so many `more` links may cut first.
+    /// A new limit reaches the accounts that lie between it and the old one, or come to with so many `more` or
+    /// `fewer` links. It can release only what is cut, or what those may cut first.
     fn change_limits(
         &self,
-        (awaited, more): (&Awaited, u64),
+        (awaited, [more, fewer]): (&Awaited, [u64; 2]),
         (ids, workers): (&Ids, u64),
         rework: &mut Rework,
     ) {
@@ -236,6 +289,24 @@ impl Exposure {
                 rework.add(class, ends, true);
             }
         }
+        rework.cut += self.most_brought_between([&lowest, &old], more, workers);
+        rework.released += self.most_brought_between([&old, &highest], fewer, workers).min(cut);
+    }
+
+    /// The most links of accounts that the survey has outside these limits, but which so many `rows`, or the changes
+    /// that it has not seen, may bring between them.
+    fn most_brought_between(&self, [low, high]: [&[u64; 16]; 2], rows: u64, workers: u64) -> u64 {
+        let group = |(class, ends): (Class, u64)| {
+            let (low, high) = (low[class.kind], high[class.kind]);
+            let gap = class.gap_to(low, high);
+            let is_in_reach = (1..=rows + self.unseen * workers).contains(&gap);
+            (low < high && ends > 0 && is_in_reach).then(|| match class.hub {
+                Some(_) => (gap.div_ceil(workers), ends, 1),
+                None => (gap, class.degree().max(1), ends.div_ceil(class.degree().max(1))),
+            })
+        };
+        let ends = (2 * rows).div_ceil(workers) + self.unseen;
+        most_reached(self.classes().filter_map(group).collect(), ends)
     }
 
     /// Of so many rows of `ignored`, those that cannot be read are taken to name the busiest accounts.
@@ -268,12 +339,11 @@ impl Exposure {
         self.busiest((rows.saturating_sub(read), 1), u64::MAX, rework, |it| Some(it.is_cut));
     }
 
-    /// Each link that comes or goes may take two accounts across their limit. One that is far from it needs
-    /// about as many rows as it has links, and those are priced as rows. No row names a hub that `is_spared`.
+    /// Each link that comes or goes may take two accounts across their limit. If it `spares_hubs`, only lapses reach those.
     fn cross_limits(
         &self,
         [more, earlier, fewer]: [u64; 3],
-        is_spared: impl Fn(u64) -> bool,
+        spares_hubs: bool,
         (ids, workers): (&Ids, u64),
         rework: &mut Rework,
     ) {
@@ -281,22 +351,19 @@ impl Exposure {
         let limit = |class: Class| Some(limits[class.kind]).filter(|&it| it < u64::MAX / 2);
         let cut = |rows| self.tally.most_cut(&limits, rows, workers);
         let released = self.tally.most_released(&limits, fewer, workers) + cut(earlier);
+        let mut far = FarHubs::within(more);
         self.busiest((2 * more, workers), cut(more), rework, |it| {
-            limit(it)
-                .filter(|&limit| it.may_lie_in(limit - limit.div_ceil(4).min(more), limit))
-                .filter(|_| !it.hub.is_some_and(&is_spared))
-                .map(|_| false)
+            let limit = limit(it)?;
+            let is_within = |rows| it.may_lie_in(limit.saturating_sub(rows), limit);
+            let is_spared = spares_hubs && it.hub.is_some();
+            (!is_spared && far.reaches(it, limit, is_within)).then_some(false)
         });
+        let mut far = FarHubs::within(fewer);
         self.busiest((2 * fewer, workers), released, rework, |it| {
-            limit(it)
-                .filter(|&limit| {
-                    let is_within =
-                        |rows| it.may_lie_in(limit, limit + limit.div_ceil(4).min(rows));
-                    is_within(fewer)
-                        && self.may_be_cut(it, workers)
-                        && (is_within(self.lapsing * workers) || !it.hub.is_some_and(&is_spared))
-                })
-                .map(|_| true)
+            let limit = limit(it).filter(|_| self.may_be_cut(it, workers))?;
+            let is_within = |rows| it.may_lie_in(limit, limit + rows);
+            let is_spared = spares_hubs && it.hub.is_some() && !is_within(self.lapsing * workers);
+            (!is_spared && far.reaches(it, limit, is_within)).then_some(true)
         });
     }
 
@@ -307,7 +374,7 @@ impl Exposure {
         (accounts, workers): (u64, u64),
         mut links: u64,
         rework: &mut Rework,
-        is_release: impl Fn(Class) -> Option<bool>,
+        mut is_release: impl FnMut(Class) -> Option<bool>,
     ) {
         // A hub counts once, in however many classes its parts are.
         let (mut left, mut hubs) = (accounts, std::collections::BTreeSet::new());

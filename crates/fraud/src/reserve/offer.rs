@@ -1,10 +1,10 @@
-//! Reads which accounts a batch on offer names.
+//! Reads what a batch on offer does to links.
 
 use tidewater::{Awaited, Ids, Record};
-use tidewater_rings::LINKS;
+use tidewater_rings::{Change, LINKS};
 
 use crate::code::first_choice;
-use crate::inputs::{SIGHTINGS, Sighting, UNLINKS, Unlink};
+use crate::inputs::{SIGHTINGS, Sighting, TextChange, UNLINKS, Unlink};
 
 /// The accounts that it may give a link, or take one from, in ascending order.
 pub fn linked_accounts(awaited: &Awaited, ids: &Ids) -> Vec<u64> {
@@ -15,6 +15,14 @@ pub fn linked_accounts(awaited: &Awaited, ids: &Ids) -> Vec<u64> {
     };
     accounts.sort_unstable();
     accounts
+}
+
+/// Whether it has a row of `links` with a negative delta.
+pub fn removes_a_link(awaited: &Awaited, ids: &Ids) -> bool {
+    match ids.are_numbers() {
+        true => awaited.offered(LINKS).any(|it: Change| it.delta < 0),
+        false => awaited.offered(LINKS).any(|it: TextChange| it.delta < 0),
+    }
 }
 
 fn ends<A: Record>(awaited: &Awaited) -> impl Iterator<Item = A> {

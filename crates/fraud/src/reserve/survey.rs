@@ -1,6 +1,6 @@
 //! One worker's link ends, grouped by how many links their accounts have.
 //!
-//! A block is read again once its weight has changed much, and otherwise only now and then.
+//! A block is read again once it has changed much, and otherwise only now and then.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ use crate::code::kind_of;
 pub const HUB: u64 = 2048;
 /// A ring of up to so many accounts is small.
 pub const SMALL_RING: u32 = 64;
-/// A block is read again when its weight has changed by one part in so many, or after so many epochs.
+/// A block is read again when one part in so many of it has changed, or after so many epochs.
 const CHANGED_ONE_IN: u64 = 16;
 const EVERY_EPOCHS: u64 = 64;
 /// A hub's degree is taken to lie within so many standard errors of its estimate.
@@ -42,9 +42,16 @@ pub struct Groups {
     pub in_large_rings: u64,
 }
 
-/// By block, its weight when it was read, and what it had.
 #[derive(Default)]
-pub struct Survey(BTreeMap<BlockId, (u64, Groups)>);
+pub struct Survey(BTreeMap<BlockId, Reading>);
+
+/// A block as it was last read.
+struct Reading {
+    weight: u64,
+    groups: Groups,
+    /// How many of its ends may have changed since.
+    changed: u64,
+}
 
 impl Class {
     fn of(Degree { account, in_all, is_negative, .. }: Degree) -> Self {
@@ -64,10 +71,15 @@ impl Class {
         self.degree.0
     }
 
+    /// How many links one must gain or lose at least, to have over `low` and at most `high`.
+    pub fn gap_to(self, low: u64, high: u64) -> u64 {
+        let short = low.saturating_add(1).saturating_sub(self.degree().saturating_add(self.error));
+        short.max((self.degree() - self.error).saturating_sub(high))
+    }
+
     /// Whether some may have over `low` links and at most `high`, allowing for the errors in a degree.
     pub fn may_lie_in(self, low: u64, high: u64) -> bool {
-        let error = self.error;
-        low < high && self.degree().saturating_add(error) > low && self.degree() - error <= high
+        low < high && self.gap_to(low, high) == 0
     }
 }
 
@@ -116,20 +128,32 @@ impl Groups {
 }
 
 impl Survey {
+    /// How many link ends may have come or gone without showing in the groups.
+    pub fn unseen(&self) -> u64 {
+        self.0.values().map(|it| it.changed).sum()
+    }
+
     /// Returns the whole worker's groups, if any block had to be read.
     pub fn revise(&mut self, graph: &Present) -> Option<Groups> {
         let mut has_read = false;
         for (turn, block) in (graph.epoch().0..).zip(graph.blocks()) {
             let weight = graph.weight(block);
-            let is_near = |old: &(u64, _)| old.0.abs_diff(weight) <= old.0 / CHANGED_ONE_IN;
-            if turn.is_multiple_of(EVERY_EPOCHS) || !self.0.get(&block).is_some_and(is_near) {
-                self.0.insert(block, (weight, Groups::of(block, graph)));
+            let is_near = self.0.get_mut(&block).is_some_and(|old| {
+                old.changed =
+                    old.weight.abs_diff(weight).max(old.changed + graph.last_changes(block));
+                old.changed <= old.weight / CHANGED_ONE_IN
+            });
+            if turn.is_multiple_of(EVERY_EPOCHS) || !is_near {
+                self.0.insert(
+                    block,
+                    Reading { weight, groups: Groups::of(block, graph), changed: 0 },
+                );
                 has_read = true;
             }
         }
         has_read.then(|| {
             let mut all = Groups::default();
-            for (_, Groups { ends, accounts, in_large_rings }) in self.0.values() {
+            for Groups { ends, accounts, in_large_rings } in self.0.values().map(|it| &it.groups) {
                 all.accounts += accounts;
                 all.in_large_rings += in_large_rings;
                 ends.iter().for_each(|(&class, ends)| *all.ends.entry(class).or_default() += ends);

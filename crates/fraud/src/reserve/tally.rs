@@ -41,8 +41,7 @@ impl Tally {
         self.most_released(limits, u64::MAX, 1)
     }
 
-    /// Spends this worker's share of the rows' ends where each reaches most links. An account takes as
-    /// many as its `gap`.
+    /// What this worker's share of the rows' ends can reach. An account takes as many as its `gap`.
     fn most_crossing(
         &self,
         rows: u64,
@@ -56,14 +55,19 @@ impl Tally {
                 groups.extend(gap.map(|gap| (gap, degree, accounts)));
             }
         }
-        groups
-            .sort_unstable_by_key(|&(gap, degree, _)| (u128::from(gap) << 32) / u128::from(degree));
-        let (mut ends, mut links) = (rows.saturating_mul(2).div_ceil(workers), 0);
-        for (gap, degree, accounts) in groups {
-            let crossing = accounts.min(ends.div_ceil(gap));
-            ends = ends.saturating_sub(crossing * gap);
-            links += crossing * degree;
-        }
-        links
+        most_reached(groups, rows.saturating_mul(2).div_ceil(workers))
     }
+}
+
+/// Spends so many `ends` where each reaches most links, and returns those. A group is the ends that one of its
+/// accounts takes, that account's links, and how many accounts there are.
+pub fn most_reached(mut groups: Vec<(u64, u64, u64)>, mut ends: u64) -> u64 {
+    groups.sort_unstable_by_key(|&(gap, degree, _)| (u128::from(gap) << 32) / u128::from(degree));
+    let mut links = 0;
+    for (gap, degree, accounts) in groups {
+        let crossing = accounts.min(ends.div_ceil(gap));
+        ends = ends.saturating_sub(crossing * gap);
+        links += crossing * degree;
+    }
+    links
 }

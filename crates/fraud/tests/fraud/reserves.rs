@@ -1,7 +1,8 @@
 //! The job reserves memory for the links that a row can reach, and not for the others.
 
 use tidewater::{
-    Awaited, Epoch, Ids, Offer, Record, RowCounts, Scope, TestCluster, Timestamp, encode_batch,
+    Awaited, Epoch, Ids, Offer, Record, RowCounts, Scope, TestCluster, Timestamp, Vetting,
+    encode_batch,
 };
 use tidewater_fraud::{FLAGS, HUB_LIMITS, IGNORED, SIGHTINGS, UNLINKS, dataflow};
 use tidewater_rings::{LINKS, Limits};
@@ -24,17 +25,17 @@ fn star() -> Vec<(u64, u64, i8)> {
 }
 
 fn awaited(acknowledged: &RowCounts) -> Awaited<'_> {
-    Awaited { acknowledged, offer: None, open: Epoch(2), is_vetted: false }
+    Awaited { acknowledged, offer: None, open: Epoch(2), vetting: Vetting::None }
 }
 
 fn reserved<T: Record>(run: &TestCluster, input: &str, rows: &[T]) -> u64 {
-    reserved_if(false, run, input, rows)
+    reserved_if(Vetting::None, run, input, rows)
 }
 
-fn reserved_if<T: Record>(is_vetted: bool, run: &TestCluster, input: &str, rows: &[T]) -> u64 {
+fn reserved_if<T: Record>(vetting: Vetting, run: &TestCluster, input: &str, rows: &[T]) -> u64 {
     let payload = &encode_batch(rows)[..];
     let offer = Some(Offer { input, rows: rows.len() as u64, payload });
-    let reserve = run.reserve(&Awaited { offer, is_vetted, ..awaited(&RowCounts::new()) });
+    let reserve = run.reserve(&Awaited { offer, vetting, ..awaited(&RowCounts::new()) });
     reserve.own + reserve.on_one_worker
 }
 
@@ -68,13 +69,27 @@ fn vetted_rows_reserve_for_a_hub_at_its_limit_only_if_they_name_it() {
             run.feed(HUB_LIMITS, &[("*".to_owned(), limit)]);
         });
         for (to, is_much) in [(0u64, true), (2, false)] {
-            assert_eq!(reserved_if(true, &run, LINKS, &[(1u64, to, -1i8)]) > MUCH, is_much);
+            assert_eq!(
+                reserved_if(Vetting::Lenient, &run, LINKS, &[(1u64, to, -1i8)]) > MUCH,
+                is_much
+            );
             let bytes = match limit {
-                LINKED => reserved_if(true, &run, SIGHTINGS, &[(1u64, to, Timestamp(DAY))]),
-                _ => reserved_if(true, &run, UNLINKS, &[(1u64, to)]),
+                LINKED => {
+                    reserved_if(Vetting::Lenient, &run, SIGHTINGS, &[(1u64, to, Timestamp(DAY))])
+                }
+                _ => reserved_if(Vetting::Lenient, &run, UNLINKS, &[(1u64, to)]),
             };
             assert_eq!(bytes > MUCH, is_much);
         }
+    }
+}
+
+#[test]
+fn strictly_vetted_links_reserve_for_a_release_only_if_they_remove_some() {
+    let run = devices(101);
+    for (delta, is_much) in [(-1i8, true), (1, false)] {
+        let bytes = reserved_if(Vetting::Strict, &run, LINKS, &[(1u64, 2u64, delta); 200]);
+        assert_eq!(bytes > MUCH, is_much);
     }
 }
 
@@ -125,6 +140,37 @@ fn links_reserve_only_for_as_many_devices_as_they_can_take_across_the_limit() {
     run.feed(LINKS, &more_for_each_device(10));
     (0..2).for_each(|_| _ = run.finish_epoch());
     assert!(reserved(&run, LINKS, few) > 5 * MUCH);
+}
+
+#[test]
+fn links_reserve_for_devices_that_they_can_take_across_the_limit_from_far_away() {
+    for (links, gap) in [(50, 51), (200, 100)] {
+        let rows = vec![(1u64, 2u64, 1i8); (LINKED / links * gap / 2) as usize];
+        let as_rows = reserved(&devices(1), LINKS, &rows);
+        assert!(reserved(&devices(links), LINKS, &rows) > as_rows + 3 * MUCH, "{links} links");
+    }
+    for limit in [LINKED / 2, 2 * LINKED] {
+        let run = after(|run| {
+            run.feed(LINKS, &star());
+            run.feed(HUB_LIMITS, &[("*".to_owned(), limit)]);
+        });
+        assert!(reserved(&run, LINKS, &star()) > 6 * MUCH, "a hub, and a limit of {limit}");
+    }
+}
+
+#[test]
+fn a_new_limit_reserves_for_devices_that_recent_links_take_over_it() {
+    let limit = encode_batch(&[("*".to_owned(), 20u64)]);
+    let offer = Some(Offer { input: HUB_LIMITS, rows: 1, payload: &limit });
+    let links = Vec::from_iter((0..LINKED).map(|it| (it, LINKED + it / 20, 1i8)));
+    let one_more = Vec::from_iter((1..LINKED / 20).map(|it| (it, LINKED + it, 1i8)));
+    let acknowledged = [(Epoch(2), [(LINKS.to_owned(), one_more.len() as u64)].into())].into();
+    let mut run = after(|run| run.feed(LINKS, &links));
+    assert!(run.reserve(&Awaited { offer, ..awaited(&RowCounts::new()) }).own < MUCH);
+    assert!(run.reserve(&Awaited { offer, ..awaited(&acknowledged) }).own > 3 * MUCH);
+    run.feed(LINKS, &one_more);
+    (0..2).for_each(|_| _ = run.finish_epoch());
+    assert!(run.reserve(&Awaited { offer, ..awaited(&RowCounts::new()) }).own > 3 * MUCH);
 }
 
 #[test]
