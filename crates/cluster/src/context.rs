@@ -65,6 +65,8 @@ pub(crate) struct Context {
     pub loopback: VecDeque<Body>,
     /// Whether the ledger has been given something since it was last polled.
     pub ledger_is_due: bool,
+    /// Whether this node got stuck in a save, and has not stored all of its share of one since.
+    pub has_failed_to_save: bool,
 }
 
 impl Context {
@@ -85,6 +87,7 @@ impl Context {
             waiters: BTreeMap::new(),
             loopback: VecDeque::new(),
             ledger_is_due: false,
+            has_failed_to_save: false,
         }
     }
 

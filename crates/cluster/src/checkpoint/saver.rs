@@ -43,7 +43,11 @@ const MAX_STORING: usize = 16;
 /// it cannot save. The ledger fails a chunk after six, which may end the checkpoint and this saver.
 const TIMEOUTS_UNTIL_STUCK: u32 = 4;
 /// The same while input waits for the checkpoint, and so has only 30 s for this and the recovery.
-const TIMEOUTS_UNTIL_STUCK_ON_FULL_DISKS: u32 = 2;
+/// A member that failed in its last save has no longer.
+const TIMEOUTS_UNTIL_STUCK_IN_HASTE: u32 = 2;
+/// How long such a member's idle workers have to give a chunk. It must lose them again before so much
+/// is unsaved that input would wait.
+const CHUNK_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Priority {
@@ -102,6 +106,8 @@ pub(crate) struct Saver {
     /// For how long it has been, with no busy worker to wait for, and when that was counted.
     taking_for: Duration,
     advanced_at: Duration,
+    /// Whether this member got stuck in its last save.
+    follows_failure: bool,
     /// Small chunks that wait for others to share their blob, and the size at which they stop waiting.
     gathered: Vec<NewChunk>,
     blob_bytes: usize,
@@ -149,6 +155,7 @@ impl Saver {
             is_taking: false,
             taking_for: Duration::ZERO,
             advanced_at: cx.now,
+            follows_failure: cx.has_failed_to_save,
             gathered: Vec::new(),
             blob_bytes: 0,
             storing: BTreeMap::new(),
@@ -212,9 +219,14 @@ impl Saver {
     /// Whether its chunks have got nowhere for so long that another node should have its workers.
     pub fn is_stuck(&self, cx: &Context) -> bool {
         let timeout = cx.config.ledger.request_timeout + cx.ledger.backoff();
-        let timeouts =
-            if self.frees_room { TIMEOUTS_UNTIL_STUCK_ON_FULL_DISKS } else { TIMEOUTS_UNTIL_STUCK };
-        let cannot_take = self.is_hurried && self.taking_for > SAVE_DEADLINE;
+        let timeouts = match self.frees_room || self.follows_failure {
+            true => TIMEOUTS_UNTIL_STUCK_IN_HASTE,
+            false => TIMEOUTS_UNTIL_STUCK,
+        };
+        let cannot_take = match self.follows_failure {
+            true => self.taking_for > CHUNK_AFTER_FAILURE,
+            false => self.is_hurried && self.taking_for > SAVE_DEADLINE,
+        };
         cannot_take || (!self.is_idle() && cx.now > self.progressed_at + timeouts * timeout)
     }
 
@@ -243,6 +255,7 @@ impl Saver {
         if self.is_taking && handle.engine.busy_workers() == 0 {
             self.taking_for += elapsed.min(PAUSE);
         }
+        cx.has_failed_to_save |= self.is_stuck(cx);
         self.is_giving_up |= self.timeout.is_some_and(|it| cx.now > self.progressed_at + it);
         let idle =
             |avoids_early_part| announcer.idle.time_left(cx.now, &cx.timings, avoids_early_part);
@@ -327,10 +340,13 @@ impl Saver {
     }
 
     /// The ledger has answered a request.
-    pub fn answered(&mut self, cx: &Context, ticket: Ticket, failure: Option<Failure>) {
+    pub fn answered(&mut self, cx: &mut Context, ticket: Ticket, failure: Option<Failure>) {
         let chunks = self.storing.remove(&ticket);
         let stored = chunks.as_deref().filter(|_| failure.is_none()).map(bytes_of);
         self.budget.finish(ticket, stored, cx.now);
+        if stored.is_some() && self.unsaved.is_empty() && self.is_idle() {
+            cx.has_failed_to_save = false;
+        }
         let Some(failure) = failure else { return self.progressed_at = cx.now };
         if chunks.is_some() || self.summary.take_if(|sent| *sent == ticket).is_some() {
             self.is_giving_up |= failure == Failure::NotStored { disks_full: true };

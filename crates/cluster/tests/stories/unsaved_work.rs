@@ -23,6 +23,10 @@ fn backlog(world: &World) -> u64 {
     open(world) - world.node(0).ledger().state().unannounced().0
 }
 
+fn has_announced(world: &World, epoch: Epoch) -> bool {
+    world.node(0).ledger().state().unannounced() > epoch
+}
+
 fn stall(world: &mut World, is_stalled: bool) {
     (0..3).for_each(|node| world.slow_down(node, if is_stalled { u64::MAX } else { 1 }, 1));
 }
@@ -82,6 +86,9 @@ const MOST_UNSAVED: u64 = 54;
 struct Producer {
     offered: u64,
     refused: u64,
+    /// The refusals since the last chore that was taken, and the most that there have been.
+    refused_in_a_row: u64,
+    most_in_a_row: u64,
 }
 
 impl Producer {
@@ -89,7 +96,10 @@ impl Producer {
     fn run(&mut self, world: &mut World, limit: u64, is_done: impl Fn(&World) -> bool) -> bool {
         for _ in 0..2 * limit {
             self.offered += 1;
-            self.refused += u64::from(world.node(0).admission().is_err());
+            let is_refused = world.node(0).admission().is_err();
+            self.refused += u64::from(is_refused);
+            self.refused_in_a_row = if is_refused { self.refused_in_a_row + 1 } else { 0 };
+            self.most_in_a_row = self.most_in_a_row.max(self.refused_in_a_row);
             world.act(0, |node, now| node.submit(job::chore(self.offered), now));
             let end = world.now + seconds(1) / 2;
             world.run_until(|world| world.now >= end || is_done(world));
@@ -98,6 +108,13 @@ impl Producer {
             }
         }
         false
+    }
+
+    #[track_caller]
+    fn expect_no_refusal(&mut self, world: &mut World, seconds: u64) {
+        let before = self.refused;
+        self.run(world, seconds, |_| false);
+        assert_eq!(self.refused, before, "input is refused");
     }
 }
 
@@ -136,12 +153,24 @@ fn a_slow_replay_and_a_slow_save_do_not_add_up_to_30_s_without_a_new_epoch() {
     stall(&mut world, true);
     world.run_for(seconds(8));
     stall(&mut world, false);
-    producer.run(&mut world, 30, |world| world.node(0).ledger().state().unannounced() > epoch);
+    producer.run(&mut world, 30, |world| has_announced(world, epoch));
     assert!(
         world.now < failed_at + seconds(30),
         "the recovery is late: {:?}",
         world.now - failed_at
     );
+    let before = unsaved(&world);
+    assert!(producer.run(&mut world, 30, |world| unsaved(world) > before));
+    let first_with_input = Epoch(open(&world));
+    producer.run(&mut world, 30, |world| has_announced(world, first_with_input));
+    assert!(world.now < failed_at + seconds(30), "new input is late: {:?}", world.now - failed_at);
+
+    // The save still hangs, so input may wait again, until that member has lost its workers.
+    producer.most_in_a_row = 0;
+    assert!(producer.run(&mut world, 60, |world| unsaved(world) < 10));
+    assert!(producer.most_in_a_row < 2 * 30, "refused {} times in a row", producer.most_in_a_row);
+    producer.run(&mut world, 1, |_| false);
+    producer.expect_no_refusal(&mut world, 20);
 }
 
 fn with_slow_saves(config: &mut Config) {
@@ -593,14 +622,18 @@ fn steady_input_is_computed_before_its_close_however_long_a_save_takes() {
     let arrived = Arc::<AtomicUsize>::default();
     let mut world = World::running(job::doing_chores_and_counting(arrived.clone()), 3, each_second);
     (0..3).for_each(|node| world.slow_saves(node, seconds(15)));
-    let mut most_unsaved = 0;
-    for sequence in 0..80 {
+    let (mut most_unsaved, mut sequence, mut refused) = (0, 0, 0);
+    while sequence < 80 {
         let epoch = open(&world) + 1;
         world.run_until(|world| open(world) == epoch);
         if world.node(0).admission() == Err(Backpressure::Unsaved) {
             assert!(unsaved(&world) / 2 >= 45, "input is refused with under 15 s unsaved");
+            refused += 1;
+            // The first save frees little, so input may wait for the rest of it and for the next.
+            assert!(refused <= 2 * 60 - 45, "input has not resumed after two saves");
             continue;
         }
+        sequence += 1;
         let counted = NewBatch { input: "counted".into(), ..job::chore(sequence) };
         let rows = counted.rows as usize;
         world.submit_at_once(vec![(0, job::chore(sequence)), (0, counted)]);
@@ -653,10 +686,21 @@ fn a_member_that_never_saves_loses_its_workers_and_input_goes_on() {
     assert!(producer.run(&mut world, 45, |world| world.node(0).status().has_too_much_unsaved));
     producer.refused = 0;
     assert!(producer.run(&mut world, 45, |world| world.node(0).status().checkpoint.is_some()));
-    assert!(producer.refused < 2 * 30, "input was refused for over 30 s");
     assert!(!world.members(0).contains(&0));
     producer.run(&mut world, 1, |_| false);
     assert_eq!(world.node(0).admission(), Ok(()));
+    assert!(producer.run(&mut world, 15, |world| unsaved(world) < 10));
+    producer.run(&mut world, 1, |_| false);
+    assert!(producer.refused < 2 * 15, "input was refused for over 15 s in all");
+
+    producer.refused = 0;
+    assert!(
+        producer.run(&mut world, 60, |world| world.members(0).contains(&0)),
+        "it is taken back"
+    );
+    assert!(producer.run(&mut world, 30, |world| !world.members(0).contains(&0)));
+    producer.run(&mut world, 60, |_| false);
+    assert_eq!(producer.refused, 0);
 }
 
 #[test]
