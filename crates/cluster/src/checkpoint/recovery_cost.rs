@@ -2,18 +2,24 @@
 //!
 //! An epoch is timed in two ways, and each misses something. The time after its close leaves out what was
 //! computed as its batches came. The time for which workers were busy leaves out their waits for each other.
+//!
+//! Every node keeps this estimate, since any may lead next. The leader hears how busy all workers are, and a
+//! member goes by its own. Epochs that a node saw in neither role count by their size.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_ledger::GenerationRecord;
 use tidewater_progress::Epoch;
 
 use super::cost::restore_time;
+use super::speed::{untimed_speed, weight_with_input};
 use crate::context::Context;
+use crate::protocol::MemberStatus;
 use crate::timing::{LONGEST_RESTORE, LONGEST_UNSAVED, RESTORE_AND_REPLAY};
 
-/// What the members of a generation tell the leader.
+/// How hard the members of a generation are working.
 #[derive(Clone, Copy)]
 pub(crate) struct Pace {
     /// The share of their workers that are busy.
@@ -22,11 +28,28 @@ pub(crate) struct Pace {
     pub bytes_per_second: Option<u64>,
 }
 
+impl Pace {
+    /// As a `member` judges it, by its own workers. They stand for those of another replica too, unless
+    /// they are at work on older epochs.
+    pub fn of(
+        record: &GenerationRecord,
+        member: &MemberStatus,
+        (busy, workers): (usize, usize),
+    ) -> Option<Pace> {
+        let is_alike = member.generation == record.generation || !member.is_recovering;
+        (is_alike && workers > 0).then(|| Pace {
+            load: busy as f64 / workers as f64,
+            bytes_per_second: member.bytes_per_second,
+        })
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 pub(super) struct Took {
     pub after_close: Duration,
-    /// Only the leader knows this.
+    /// For how long the workers were seen to be busy, and the weight of the input that this accounts for.
     pub busy: Duration,
+    pub seen_weight: u64,
 }
 
 #[derive(Default)]
@@ -34,24 +57,49 @@ pub(super) struct RecoveryCost {
     /// Every computed epoch since the checkpoint, and their sum.
     epochs: BTreeMap<Epoch, Took>,
     total: Took,
+    /// The busy time of those that have been seen with input.
+    busy_with_input: Duration,
+    /// The epochs that are computed and unsaved, and their weight, whether they were seen or not.
+    computed: (Range<Epoch>, u64),
     pub bytes_per_second: Option<u64>,
 }
 
 impl RecoveryCost {
-    pub fn computed(&mut self, epoch: Epoch, took: Took) {
+    pub fn add(&mut self, epoch: Epoch, took: Took) {
         self.epochs.insert(epoch, took);
         self.total.after_close += took.after_close;
         self.total.busy += took.busy;
+        self.total.seen_weight += took.seen_weight;
+        if took.seen_weight > 0 {
+            self.busy_with_input += took.busy.max(took.after_close);
+        }
     }
 
     pub fn retain(&mut self, keeps: impl Fn(Epoch) -> bool) {
-        self.total = Took::default();
+        (self.total, self.busy_with_input) = Default::default();
         let kept = std::mem::take(&mut self.epochs).into_iter().filter(|it| keeps(it.0));
-        kept.for_each(|(epoch, took)| self.computed(epoch, took));
+        kept.for_each(|(epoch, took)| self.add(epoch, took));
     }
 
-    pub fn busy(&self) -> Duration {
-        self.total.busy
+    /// Notes that the epochs before `end` are computed.
+    pub fn follow(&mut self, cx: &Context, end: Epoch) {
+        let epochs = cx.state().first_epoch()..end;
+        if self.computed.0 != epochs {
+            self.computed = (epochs.clone(), weight_with_input(cx, epochs));
+        }
+    }
+
+    /// For how long the workers have been busy. What the leader has not seen took as long as the rest, for
+    /// its size. Other nodes leave that guess to the leader.
+    pub fn busy(&self, cx: &Context) -> Duration {
+        let is_leader = cx.ledger.leader() == Some(cx.node());
+        let Took { busy, seen_weight, .. } = self.total;
+        let unseen =
+            if is_leader { self.computed.1.saturating_sub(seen_weight) as f64 } else { 0.0 };
+        busy + match seen_weight {
+            0 => Duration::from_secs_f64(unseen / untimed_speed(cx)),
+            seen => self.busy_with_input.mul_f64(unseen / seen as f64),
+        }
     }
 
     /// How long the same members would take to repeat the computed epochs.
@@ -62,7 +110,7 @@ impl RecoveryCost {
         let is_full = cx.state().pending_checkpoint().is_some_and(|it| !it.is_increment());
         match is_full && cx.generations().count() > 1 {
             true => self.total.after_close,
-            false => self.total.after_close.max(self.total.busy),
+            false => self.total.after_close.max(self.busy(cx)),
         }
     }
 

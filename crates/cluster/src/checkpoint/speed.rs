@@ -48,11 +48,21 @@ impl Speed {
     }
 }
 
-fn untimed_speed(cx: &Context) -> f64 {
+pub(super) fn untimed_speed(cx: &Context) -> f64 {
     UNTIMED_BYTES_PER_SECOND * f64::from(cx.voters())
 }
 
 fn weight(cx: &Context, epochs: Range<Epoch>) -> u64 {
+    weight_of_those(cx, epochs, |_| true)
+}
+
+/// The weight of those of `epochs` that have any input.
+pub(super) fn weight_with_input(cx: &Context, epochs: Range<Epoch>) -> u64 {
+    weight_of_those(cx, epochs, |&bytes| bytes > 0)
+}
+
+fn weight_of_those(cx: &Context, epochs: Range<Epoch>, counts: impl Fn(&u64) -> bool) -> u64 {
     let records = cx.state().epochs_from(epochs.start).take_while(|(it, _)| *it < epochs.end);
-    records.map(|(_, record)| record.bytes + EMPTY_EPOCH_BYTES * u64::from(cx.voters())).sum()
+    let sizes = records.map(|(_, record)| record.bytes).filter(counts);
+    sizes.map(|bytes| bytes + EMPTY_EPOCH_BYTES * u64::from(cx.voters())).sum()
 }

@@ -17,7 +17,7 @@ use tidewater_progress::{Epoch, Generation};
 
 use super::cost::is_haste_futile;
 use super::recovery_cost::{Pace, RecoveryCost, Took};
-use super::speed::Speed;
+use super::speed::{Speed, weight_with_input};
 use crate::announce::Announcer;
 use crate::context::Context;
 use crate::placement::{Plan, first_epoch};
@@ -43,7 +43,8 @@ pub(crate) struct UnsavedWork {
     /// The unsaved work as a share of its limit, while there is a checkpoint that needs no close.
     share_of_limit: f64,
     followed_at: Duration,
-    paced_at: Duration,
+    /// The last tick, and whether this node could then see how busy the workers were.
+    paced: (Duration, bool),
     wait: Wait,
     /// The last time that a closed epoch was being computed or saved.
     busy_at: Duration,
@@ -59,8 +60,8 @@ struct Front {
     arrival: Arrival,
     /// Whether its time includes a restore, and so says nothing of the epoch.
     follows_restore: bool,
-    /// For how long the workers have been busy with it.
-    busy: Duration,
+    /// For how long the workers have been busy with it, if this node has seen all of that.
+    busy: Option<Duration>,
 }
 
 /// How the front came to its epoch.
@@ -123,6 +124,7 @@ impl UnsavedWork {
         }
         self.leave_out_stalls(cx);
         self.follow_front(cx, announcer);
+        self.cost.follow(cx, self.front.as_ref().map_or(first, |front| front.epoch));
         self.follow_save(cx);
         let is_computed = self.front.as_ref().is_some_and(|front| front.epoch >= open);
         if !is_computed || cx.state().checkpoints().closed_cut().is_some() {
@@ -139,14 +141,18 @@ impl UnsavedWork {
         self.share_of_limit = self.find_share_of_limit(cx, announcer).unwrap_or(0.0);
     }
 
-    /// Takes what the leader hears of a generation, at each of its ticks.
-    pub fn follow_pace(&mut self, cx: &Context, pace_of: impl Fn(&GenerationRecord) -> Pace) {
-        let elapsed = (cx.now - std::mem::replace(&mut self.paced_at, cx.now)).min(PAUSE);
-        if let Some(front) = &mut self.front
-            && let Some(pace) = cx.generation(front.generation).map(pace_of)
-        {
-            front.busy += elapsed.mul_f64(pace.load);
-            self.cost.bytes_per_second = pace.bytes_per_second;
+    /// Takes what this node knows of a generation's pace, at each tick.
+    pub fn follow_pace(
+        &mut self,
+        cx: &Context,
+        pace_of: impl Fn(&GenerationRecord) -> Option<Pace>,
+    ) {
+        let elapsed = (cx.now - self.paced.0).min(PAUSE);
+        let pace = self.front.as_ref().and_then(|it| pace_of(cx.generation(it.generation)?));
+        self.paced = (cx.now, pace.is_some());
+        self.cost.bytes_per_second = pace.and_then(|it| it.bytes_per_second);
+        if let Some(front) = &mut self.front {
+            front.busy = front.busy.zip(pace).map(|(busy, it)| busy + elapsed.mul_f64(it.load));
         }
     }
 
@@ -201,7 +207,7 @@ impl UnsavedWork {
                 since,
                 arrival,
                 follows_restore,
-                busy: Duration::ZERO,
+                busy: Some(Duration::ZERO),
             });
             return;
         };
@@ -220,7 +226,7 @@ impl UnsavedWork {
                 since: None,
                 arrival,
                 follows_restore: false,
-                busy: Duration::ZERO,
+                busy: self.paced.1.then_some(Duration::ZERO),
             };
         }
         front.since = front.since.or((front.epoch < open).then_some(cx.now));
@@ -233,6 +239,7 @@ impl UnsavedWork {
         if epochs.is_empty() || front.arrival == Arrival::Unknown {
             return;
         }
+        let seen_weight = front.busy.map_or(0, |_| weight_with_input(cx, epochs.clone()));
         let time = match front.since.filter(|_| !front.follows_restore) {
             Some(since) => {
                 self.speed.measured(cx, epochs, cx.now - since);
@@ -243,7 +250,8 @@ impl UnsavedWork {
         // Short epochs that overlap leave no gaps, however light they are. A replay waits for no close.
         let is_paced_by_closes = front.arrival == Arrival::Overlapping && time <= USUAL_PERIOD / 2;
         let after_close = if is_paced_by_closes { time / 2 } else { time };
-        self.cost.computed(Epoch(end.0 - 1), Took { after_close, busy: front.busy });
+        let busy = front.busy.unwrap_or_default();
+        self.cost.add(Epoch(end.0 - 1), Took { after_close, busy, seen_weight });
         if front.arrival != Arrival::InTime || time > USUAL_PERIOD {
             let was_behind = front.arrival == Arrival::Behind;
             self.slow.insert(Epoch(end.0 - 1), Slow { time, was_behind });
@@ -310,7 +318,7 @@ impl UnsavedWork {
 
     /// Whether the workers have done so much that a save should begin now, to end well below the limit.
     pub fn has_kept_workers_busy(&self, cx: &Context) -> bool {
-        self.cost.busy() > cx.config.checkpoints.replay_budget.max(LONGEST_UNSAVED / 2)
+        self.cost.busy(cx) > cx.config.checkpoints.replay_budget.max(LONGEST_UNSAVED / 2)
     }
 
     /// Whether the unsaved epochs have taken too long, and nothing has happened since that would save them.
