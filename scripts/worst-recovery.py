@@ -92,8 +92,8 @@ def announced(status):
 
 
 @contextmanager
-def fed_cluster(scale):
-    with Cluster(NODES) as cluster:
+def fed_cluster(scale, nodes=NODES):
+    with Cluster(nodes) as cluster:
         run, recipe = Run(cluster), ["--scale", scale, "--epochs", "1000"]
         command = [cluster.binary, "bench", "--to", cluster.addresses, "--json", "--no-check", *recipe]
         with open(run.record, "w") as record:
