@@ -1,6 +1,6 @@
 # A greedy choice misses the sound majority, and leaves workers on lossy links
 
-**Partly fixed.**
+**Fixed,** for every pattern that we have tried.
 
 **How it showed.** In a story, seven links of three nodes in seven lost a fifth of their packets. The other four nodes
 were a sound majority, but all seven still had workers after 200 s, and light epochs took up to 6 s. With the ids
@@ -23,6 +23,4 @@ heartbeats. They now keep count, and the whole plan takes 5 ms.
 
 **Cost.** A search that finds nothing took up to 11 ms, and is repeated while the links stay as they are.
 
-**Still open.** Among 1,001 nodes it gave up on one pattern of 28:
-`known_bug_the_search_for_a_sound_majority_among_hundreds_of_nodes_can_be_given_up`. The smallest vertex cover is
-NP-hard, so more work would only move the limit.
+**Among 1,001 nodes the search gave up** on one pattern of 28, since it spent all its effort below an early mistake. A local search now takes over from there. It keeps nodes in a fixed random order, each in exchange for at most one other. Together they missed none of 6,400 patterns among 129 to 1,001 nodes. The test is `a_sound_majority_is_found_among_hundreds_of_lossy_nodes`. The second search has the same bound on its tries as the first, and runs only if that one gives up. The smallest vertex cover is NP-hard, so some pattern must defeat both.

@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tidewater_ledger::NodeId;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// How many times one search may look at a node. That takes a few milliseconds.
 const SEARCH_EFFORT: usize = 500_000;
@@ -50,7 +51,8 @@ impl BadLinks {
         Partial::of(self).finish(|node, it| Reverse((guilt(node, it), node)), Partial::keep)
     }
 
-    /// A cover of at most so many nodes, unless there is none or the search is given up.
+    /// A cover of at most so many nodes, unless there is none or it is not found. The search is exhaustive
+    /// as far as its effort goes, and a local one takes over from there.
     pub fn cover_within<Guilt: Ord>(
         &self,
         most: usize,
@@ -76,6 +78,33 @@ impl BadLinks {
                 partial.take(worst);
             }
             untried.push(partial);
+        }
+        self.cover_by_swaps(most)
+    }
+
+    /// Keeps one node after another at random, if that puts out at most one that is kept. So no fewer are
+    /// ever kept, and the swaps make room for more. Unlike a search by branches, it can undo an early mistake.
+    fn cover_by_swaps(&self, most: usize) -> Option<BTreeSet<NodeId>> {
+        let nodes = self.0.len();
+        let (mut is_kept, mut kept_far_ends) = (vec![false; nodes], vec![0_u32; nodes]);
+        let mut taken = nodes;
+        for turn in 0..SEARCH_EFFORT as u64 {
+            let node = (xxh3_64(&turn.to_le_bytes()) % nodes as u64) as usize;
+            if is_kept[node] || kept_far_ends[node] > 1 {
+                continue;
+            }
+            for far in self.0[node].iter().map(|it| it.index()) {
+                kept_far_ends[far] += 1;
+                if std::mem::take(&mut is_kept[far]) {
+                    self.0[far].iter().for_each(|it| kept_far_ends[it.index()] -= 1);
+                    taken += 1;
+                }
+            }
+            (is_kept[node], taken) = (true, taken - 1);
+            if taken <= most {
+                let all = (0..nodes as u32).map(NodeId);
+                return Some(all.filter(|it| !is_kept[it.index()]).collect());
+            }
         }
         None
     }

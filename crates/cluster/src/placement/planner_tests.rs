@@ -184,8 +184,7 @@ fn the_choice_among_a_thousand_nodes_takes_less_than_a_tick_of_the_leader() {
 
 /// See `journal/bugs/greedy-choice-misses-the-sound-majority.md`.
 #[test]
-#[should_panic(expected = "workers stay on poor links")]
-fn known_bug_the_search_for_a_sound_majority_among_hundreds_of_nodes_can_be_given_up() {
+fn a_sound_majority_is_found_among_hundreds_of_lossy_nodes() {
     for seed in 0..4 {
         let survey = with_a_lossy_minority(1001, 12, seed);
         assert!(finds_the_sound_majority(&survey), "workers stay on poor links");
