@@ -23,4 +23,8 @@ heartbeats. They now keep count, and the whole plan takes 5 ms.
 
 **Cost.** A search that finds nothing took up to 11 ms, and is repeated while the links stay as they are.
 
-**Among 1,001 nodes the search gave up** on one pattern of 28, since it spent all its effort below an early mistake. A local search now takes over from there. It keeps nodes in a fixed random order, each in exchange for at most one other. Together they missed none of 6,400 patterns among 129 to 1,001 nodes. The test is `a_sound_majority_is_found_among_hundreds_of_lossy_nodes`. The second search has the same bound on its tries as the first, and runs only if that one gives up. The smallest vertex cover is NP-hard, so some pattern must defeat both.
+**Among 1,001 nodes the search gave up** on one pattern of 28, since it spent all its effort below an early mistake. A
+local search now takes over from there. It keeps nodes in a fixed random order, each in exchange for at most one other.
+Together they missed none of 6,400 patterns among 129 to 1,001 nodes. The test is
+`a_sound_majority_is_found_among_hundreds_of_lossy_nodes`. The second search has the same bound on its tries as the
+first, and runs only if that one gives up. The smallest vertex cover is NP-hard, so some pattern must defeat both.

@@ -1,6 +1,6 @@
 # Only one replica runs, though every node is ready
 
-**Partly fixed.** What is left takes a node that was slow or badly connected, or too few that are not damped.
+**Partly fixed.** What is left takes a fault that keeps coming back, or too few nodes that are not damped.
 
 **How it showed,** on six real nodes with two replicas, in a check from outside. A node that had failed before was
 paused, which stopped its replica. Nine seconds after it was ready again, a follower of the other replica was killed,
@@ -39,6 +39,9 @@ are counted first. The test is `however_many_replicas_are_regrouped_each_is_star
 **What is left.** If too few nodes are steady to make up one replica, a single one runs until a wait is over. To take
 the others back would stall announcements whenever they failed together again.
 
-A node that was dropped for being slow, for lossy links or for reaching too few disks also waits as before. Those faults
-show only while it has workers, so it would be taken back while it still had them. We have not tried that. The test is
-`known_bug_soon_after_a_lossy_node_is_mended_only_one_replica_runs`.
+**A node that was dropped for being slow,** for lossy links or for reaching too few disks still waited 40 s, and then
+five minutes. It may now make up a second replica once it has been sound for 5 s. Those faults show only while it has
+workers, so it can be taken back while it still has them, and each try costs that replica a restore. The wait therefore
+doubles, up to 40 s. Nothing keeps such a replica from being chosen to save, but one that falls behind is not chosen.
+The tests are `soon_after_a_lossy_node_is_mended_both_replicas_run` and
+`a_standby_whose_fault_lasts_delays_no_epoch_and_no_checkpoint`.

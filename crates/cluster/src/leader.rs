@@ -27,7 +27,7 @@ use self::tenure::Tenure;
 use crate::announce::Announcer;
 use crate::checkpoint::{Pace, Scheduler, Trimming, UnsavedWork};
 use crate::context::{Context, Waiter};
-use crate::health::{FailureDetector, FlapDamping, Monitor, Stragglers};
+use crate::health::{FailureDetector, Monitor, Stragglers};
 use crate::overlay::Neighbourhood;
 use crate::placement::next_change;
 use crate::protocol::{Body, Heartbeat, HeartbeatReply};
@@ -92,8 +92,9 @@ impl Leader {
         cx: &mut Context,
         announcer: &Announcer,
         unsaved: &UnsavedWork,
-        damping: &FlapDamping,
+        monitor: &Monitor,
     ) {
+        let (damping, failed) = (&monitor.damping, monitor.checkups.failed());
         self.detector.tick(cx);
         cx.ledger.set_damaged_nodes(self.detector.damaged());
         self.stragglers.tick(cx, announcer, &self.detector);
@@ -106,7 +107,13 @@ impl Leader {
         self.trimming.follow(cx, announcer, situation.laggards(), input_waits);
 
         let straggler = self.stragglers.find(cx, announcer, detector, damping);
-        let survey = detector.survey(cx, announcer, damping, straggler.as_ref().map(|it| it.node));
+        let survey = detector.survey(
+            cx,
+            announcer,
+            damping,
+            straggler.as_ref().map(|it| it.node),
+            failed.keys().copied().collect(),
+        );
         let poorly_linked = survey.poorly_linked();
         self.detector.note_unsound(&poorly_linked, cx.now);
         let situation = Situation { cx, announcer, unsaved, detector: &self.detector, space };
@@ -134,7 +141,8 @@ impl Leader {
         self.news.moves = self.pending.as_ref().map(PendingChange::moves).unwrap_or_default();
         self.scheduler.note_wait_for_close(cx, situation.awaits_close_in_vain(&self.news));
         let change = change.zip(self.pending.as_ref());
-        let evidence = straggler.map(|it| it.evidence);
+        let finding = change.as_ref().and_then(|(it, _)| failed.get(&it.blamed.first()?.0));
+        let evidence = finding.map(ToString::to_string).or(straggler.map(|it| it.evidence));
         let proposal =
             proposal::next(situation, &survey, change, evidence, &self.scheduler, &self.news)
                 .or(self.trimming.due_before().map(Proposal::Trim));

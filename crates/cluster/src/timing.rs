@@ -169,6 +169,17 @@ pub(crate) const LASTING_LOSS: Duration = seconds(10);
 pub(crate) const WAIT_AFTER_LOSS: Duration = seconds(40);
 /// How long a node that has started stays unready while it waits for a place in a replica.
 pub(crate) const WAIT_FOR_WORKERS: Duration = seconds(20);
+/// A closed epoch that has waited this long is worth testing every node for. An election is over by then.
+pub(crate) const EPOCH_OVERDUE: Duration = seconds(3);
+/// The least time for which a node must stand out in those checkups. A hiccup is over sooner.
+pub(crate) const CHECKUP_PATIENCE: Duration = seconds(5);
+/// How often such a node is tested. Sound ones are tested ever more seldom, since a backlog may never end.
+pub(crate) const CHECKUP_EVERY: Duration = seconds(1);
+pub(crate) const LONGEST_BETWEEN_CHECKUPS: Duration = seconds(10);
+/// How long the next checkup waits for the last to be answered. It doubles while none is.
+pub(crate) const CHECKUP_AWAITED: Duration = millis(250);
+/// A busy machine can take this long over a checkup, however quick its link.
+pub(crate) const SLOW_CHECKUP: Duration = millis(50);
 /// A node that has taken no step for this long is itself the one that failed.
 pub(crate) const PAUSE: Duration = seconds(1);
 

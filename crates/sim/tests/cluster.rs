@@ -137,14 +137,23 @@ fn no_build_contradicts_an_announcement_and_every_failure_of_the_job_is_cured() 
 
 #[test]
 fn every_promise_holds_while_two_builds_run_side_by_side() {
-    let (failures, coverage) = explore(&Arguments { rollouts: true, ..first_seeds(60) }, None);
+    let arguments = Arguments { rollouts: true, ..first_seeds(60) };
+    let (failures, coverage) = explore(&arguments, None);
     assert_eq!(failures, []);
     let formats = ["formats raised by a rollout", "folders of a later format"];
     let formats = formats.into_iter().filter(|_| cfg!(feature = "planted-bugs"));
-    for what in formats.chain(["take-overs", "rollouts undone", "rollouts back", "builds refused"])
-    {
+    for what in formats.chain(["take-overs", "rollouts undone", "rollouts back"]) {
         assert!(coverage.runs_with(what) > 0, "no run had any {what}");
     }
+    // About one run in forty refuses a build, so further seeds are checked until one has.
+    let refusals = |seed| {
+        let result = run(arguments.scenario(seed, None));
+        assert_eq!(result.violation, None, "seed {seed}");
+        result.coverage.runs_with("builds refused")
+    };
+    let has_any = |first: u64| (first..first + 20).into_par_iter().map(refusals).sum::<u64>() > 0;
+    let is_covered = coverage.runs_with("builds refused") > 0 || (60..300).step_by(20).any(has_any);
+    assert!(is_covered, "no run had any builds refused");
 }
 
 /// In a run with releases, the deadline for recovery begins only once the build is sound.

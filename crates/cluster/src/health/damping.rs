@@ -1,7 +1,7 @@
 //! Flap damping: a node that keeps costing the cluster generations waits twice as long each time
 //! before it gets workers again, and reliefs that do not help come ever further apart.
 //!
-//! Beside a replica that runs without it, a node that fails outright stalls no announcement. So it does
+//! Beside a replica that runs without it, a node that fails again stalls no announcement. So it does
 //! not wait long for a place in one that is a *standby*, and could not run otherwise.
 //!
 //! Every node keeps this, from the generations that it sees committed, so a new leader knows too.
@@ -14,10 +14,13 @@ use tidewater_ledger::NodeId;
 use crate::placement::Cause;
 use crate::timing::{FORGIVEN_AFTER, LONGEST_BACKOFF, RELIEF_BACKOFF};
 
+/// With the default failure timeout, a node then waits at most 40 s for a place in a standby.
+const MOST_STANDBY_DOUBLINGS: u32 = 4;
+
 #[derive(Default)]
 pub(crate) struct FlapDamping {
     nodes: BTreeMap<NodeId, Penalty>,
-    /// The part of that which is for faults that only show while the node has workers.
+    /// How many of those faults were *hidden* ones, which only show while the node has workers.
     hidden: BTreeMap<NodeId, Penalty>,
     reliefs: Penalty,
 }
@@ -48,7 +51,7 @@ impl FlapDamping {
     pub fn blame(&mut self, node: NodeId, cause: Cause, now: Duration) {
         // Without workers such a machine looks well, so only trying it again can tell. Wait longer.
         let by = if matches!(cause, Cause::Slow | Cause::TooFewDisks | Cause::PoorLinks) {
-            self.hidden.entry(node).or_default().raise(5, now);
+            self.hidden.entry(node).or_default().raise(1, now);
             5
         } else {
             1
@@ -68,9 +71,10 @@ impl FlapDamping {
         self.nodes.get(&node).map_or(Duration::ZERO, |penalty| penalty.backoff(first, now))
     }
 
-    /// The same for a place in a standby replica.
+    /// The same for a place in a standby replica. Each try of a hidden fault costs that replica a restore.
     pub fn suppression_as_standby(&self, node: NodeId, first: Duration, now: Duration) -> Duration {
-        self.hidden.get(&node).map_or(first, |penalty| penalty.backoff(first, now).max(first))
+        let tries = self.hidden.get(&node).map_or(0, |penalty| penalty.count(now));
+        first * (1 << tries.min(MOST_STANDBY_DOUBLINGS))
     }
 
     /// Whether a straggler may be relieved, if the job was last seen to be well at `well_at`. Either

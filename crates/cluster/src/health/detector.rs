@@ -328,6 +328,7 @@ impl FailureDetector {
         announcer: &Announcer,
         damping: &FlapDamping,
         straggler: Option<NodeId>,
+        failed_checkups: BTreeSet<NodeId>,
     ) -> Survey {
         let members = cx.generations_and_shadows().flat_map(|it| &it.members).map(|it| it.node);
         // Those of a replica that has just been stopped may still have theirs.
@@ -349,9 +350,8 @@ impl FailureDetector {
             is_suppressed: cx.now < entry.waits_until
                 || cx.now - entry.present_since.max(entry.sound_since)
                     < damping.suppression(node, cx.config.failure_timeout, cx.now),
-            may_stand_by: cx.now >= entry.waits_until
-                && cx.now - entry.present_since.max(entry.sound_since)
-                    >= damping.suppression_as_standby(node, cx.config.failure_timeout, cx.now),
+            may_stand_by: cx.now - entry.present_since.max(entry.sound_since)
+                >= damping.suppression_as_standby(node, cx.config.failure_timeout, cx.now),
         };
         let running = |replica| {
             cx.state().generation(replica).map_or_else(Running::default, |record| Running {
@@ -373,6 +373,7 @@ impl FailureDetector {
             broken_links: self.broken_links(cx),
             poor_links: self.reports(cx).map(|it| it.poor_links()).unwrap_or_default(),
             straggler,
+            failed_checkups,
             has_unreadable: may_have_lost || cx.state().unreadable_blobs() > 0,
             replicas: (0..places).map(running).collect(),
             mixed,

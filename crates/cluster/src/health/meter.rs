@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidewater_ledger::NodeId;
+use tidewater_progress::Generation;
 
 use crate::context::Context;
 use crate::overlay::Neighbourhood;
@@ -29,6 +30,9 @@ pub(super) struct Meter {
     turn: usize,
     load: f64,
     workers: usize,
+    /// The last count of steps, when that was taken, and for how long it has been the same.
+    steps: (Option<(Generation, u64)>, Duration),
+    stalled: Duration,
     pub stolen_percent: u8,
 }
 
@@ -79,6 +83,20 @@ impl Meter {
         self.workers = workers;
     }
 
+    /// `steps` counts those that this node's workers have finished, unless they have nothing to do.
+    pub fn sample_steps(&mut self, cx: &Context, steps: Option<(Generation, u64)>) {
+        let (before, at) = std::mem::replace(&mut self.steps, (steps, cx.now));
+        // The time in which the whole node was held up is not the workers' fault.
+        let elapsed = (cx.now - at).min(cx.config.heartbeat_interval);
+        let is_stalled = steps.is_some() && steps == before;
+        self.stalled = if is_stalled { self.stalled + elapsed } else { Duration::ZERO };
+    }
+
+    /// For how long the workers have had work, and finished no step.
+    pub fn stalled(&self) -> Duration {
+        self.stalled
+    }
+
     pub fn signals(&self) -> Signals {
         Signals {
             round_trip_micros: self.typical().as_micros() as u64,
@@ -90,7 +108,7 @@ impl Meter {
     }
 
     /// Just under the median, since in a cluster of three a slow peer is half the samples.
-    fn typical(&self) -> Duration {
+    pub fn typical(&self) -> Duration {
         self.ranked(ROUND_TRIPS_KEPT / 2 - 1)
     }
 

@@ -7,6 +7,7 @@
 //!           ── links: who misses pings ─┴─────▶ Stragglers: who is worth a generation to be rid of
 //!                                  heartbeats   shares: who gets fewer workers in the next one
 //!                                               Burdens: who is better left as a spare
+//!                                               Checkups: whom an overdue epoch is waiting for
 //! ```
 //!
 //! Nothing here is needed for safety: a wrong verdict costs a generation, and never a right answer.
@@ -18,10 +19,12 @@
 
 mod burdens;
 mod chance;
+mod checkup;
 mod comeback;
 mod damping;
 mod detector;
 mod farewell;
+mod intake;
 mod links;
 mod losses;
 mod meter;

@@ -6,28 +6,29 @@ use std::time::Duration;
 use tidewater_ledger::NodeId;
 
 use super::FlapDamping;
+use super::checkup::{Checkups, Finding};
 use super::farewell::Farewell;
+use super::intake::Intake;
 use super::links::LinkProber;
 use super::losses::Losses;
 use super::meter::Meter;
-use crate::context::{Context, Waiter};
+use crate::announce::Announcer;
+use crate::context::Context;
 use crate::execution::Runtime;
 use crate::overlay::Aggregator;
 use crate::placement::{Cause, Plan};
 use crate::protocol::{Body, Heartbeat, HeartbeatReply, Resource, Signals};
-use crate::timing::SIGNALS_REMEMBERED;
-
-/// So much input that is waiting to be stored can fill a link's queue.
-const FLOOD_BYTES: usize = 64 << 10;
-/// Late uploads excuse a node for so long, and for a second more with each so many bytes.
-const UPLOADS_EXCUSED: Duration = Duration::from_secs(8);
-const LEAST_FULL_LINK: usize = 256 << 10;
+use crate::timing::{SIGNALS_REMEMBERED, SLOW_CHECKUP};
 
 #[derive(Default)]
 pub(crate) struct Monitor {
     meter: Meter,
     prober: LinkProber,
     pub losses: Losses,
+    pub checkups: Checkups,
+    /// Whether this node has had one since the last tick.
+    has_had_checkup: bool,
+    pub intake: Intake,
     aggregator: Aggregator,
     next_heartbeat: Duration,
     last_leader: Option<NodeId>,
@@ -38,8 +39,6 @@ pub(crate) struct Monitor {
     failing_until: Duration,
     /// Whether that was for want of room.
     found_disks_full: bool,
-    /// The bytes of late uploads that have come without a break, and when the first and the last did.
-    late_uploads: (usize, Duration, Duration),
     /// Until when producers' batches count as filling this node's link.
     link_full_until: Duration,
     /// Both are kept in case this node comes to lead. `refusals` says when each node last refused a
@@ -68,14 +67,6 @@ impl Monitor {
         self.meter.stolen_percent = percent;
     }
 
-    pub fn upload_is_late(&mut self, bytes: usize, now: Duration) {
-        let (before, first_at, last_at) = self.late_uploads;
-        self.late_uploads = match now < last_at + SIGNALS_REMEMBERED {
-            true => (before + bytes, first_at, now),
-            false => (bytes, now, now),
-        };
-    }
-
     pub fn link_is_backed_up(&mut self, cx: &Context, node: NodeId) {
         self.prober.link_is_backed_up(cx, node);
         self.losses.link_is_backed_up(node);
@@ -95,6 +86,9 @@ impl Monitor {
 
     /// A generation has been committed with this plan.
     pub fn note_plan(&mut self, plan: Plan, now: Duration) {
+        if plan.blamed.iter().any(|&(_, cause)| cause == Cause::Slow) {
+            self.checkups.note_move(plan.live_from, now);
+        }
         for (node, cause) in plan.blamed {
             self.damping.blame(node, cause, now);
             self.prober.must_sweep |= cause == Cause::Partitioned;
@@ -114,6 +108,15 @@ impl Monitor {
             Body::Pong { sent_micros: Some(sent), .. } => self.meter.answered(cx, from, sent),
             Body::Probe { sent_micros, .. } => cx.send(from, Body::ProbeReply { sent_micros }),
             Body::ProbeReply { sent_micros } => self.losses.answered(from, sent_micros, cx.now),
+            Body::Checkup { sent_micros, ballast } => {
+                self.has_had_checkup = true;
+                let stalled_micros = self.meter.stalled().as_micros() as u64;
+                cx.send(from, Body::CheckupReply { sent_micros, stalled_micros, ballast });
+            }
+            Body::CheckupReply { sent_micros, stalled_micros, .. } => {
+                let [sent_at, stalled] = [sent_micros, stalled_micros].map(Duration::from_micros);
+                self.checkups.answered(from, sent_at, stalled, cx.now);
+            }
             // A node that has not caught up takes no part in anything else.
             other if cx.ledger.incarnation().is_none() => return Some(other),
             Body::HeartbeatToRelay(heartbeat) => self.aggregator.gather(from, *heartbeat),
@@ -167,11 +170,15 @@ impl Monitor {
                 backed_up: self.prober.backed_up(cx.now),
                 losses: self.losses.report(),
                 usual_loss: self.losses.usual(),
-                wants_another_leader: self.doubts_the_leader(cx)
-                    && self.prober.hears_more_than_the_leader,
+                wants_another_leader: (self.doubts_the_leader(cx)
+                    && self.prober.hears_more_than_the_leader)
+                    || matches!(
+                        self.checkups.failed().get(&leader),
+                        Some(Finding::SlowLink { .. })
+                    ),
                 signals: self.signals(cx.now),
                 // Uploads that are late only for a slow client hold up no other bytes.
-                is_flooded: is_flooded(cx)
+                is_flooded: self.intake.is_flooded(cx)
                     || (is_link_full && self.prober.is_any_backed_up(cx.now)),
                 is_link_full,
                 finds_queues: self.meter.finds_queues(cx.now),
@@ -207,6 +214,16 @@ impl Monitor {
         self.losses.tick(cx);
         let (busy_workers, workers) = runtime.map_or((0, 0), Runtime::load);
         self.meter.sample_load(busy_workers, workers);
+        let handle = runtime.map(|it| &it.handle);
+        // Frozen workers that happen to be idle would otherwise cost a generation of their own.
+        if std::mem::take(&mut self.has_had_checkup) {
+            handle.into_iter().for_each(|it| it.engine.nudge());
+        }
+        let steps = handle.and_then(|it| Some((it.generation, it.engine.steps_while_busy()?)));
+        self.meter.sample_steps(cx, steps);
+        let has_long_queues =
+            self.meter.typical() > SLOW_CHECKUP || self.prober.is_any_backed_up(cx.now);
+        self.intake.tick(cx, has_long_queues);
         if self.is_link_full(cx) {
             self.link_full_until = cx.now + SIGNALS_REMEMBERED;
         }
@@ -215,24 +232,31 @@ impl Monitor {
         }
     }
 
+    /// `bytes_per_second` is how fast members restore, if this node leads and so knows.
+    pub fn give_checkups(
+        &mut self,
+        cx: &mut Context,
+        announcer: &Announcer,
+        bytes_per_second: Option<u64>,
+    ) {
+        self.checkups.tick(cx, announcer, self.meter.typical(), bytes_per_second);
+    }
+
     /// Slow disks make a flood too, but do not lengthen round trips.
     fn is_link_full(&self, cx: &Context) -> bool {
         let silence = self.meter.signals().innocent_silence();
-        self.is_receiving(cx.now) || (silence > cx.config.failure_timeout && is_flooded(cx))
-    }
-
-    /// A trickle is no lasting excuse: a link that it fills is too thin for workers.
-    fn is_receiving(&self, now: Duration) -> bool {
-        let (uploaded, first_at, last_at) = self.late_uploads;
-        let earned = Duration::from_secs((uploaded / LEAST_FULL_LINK) as u64);
-        uploaded >= FLOOD_BYTES
-            && now < (last_at + SIGNALS_REMEMBERED).min(first_at + UPLOADS_EXCUSED + earned)
+        self.intake.is_receiving(cx.now)
+            || (silence > cx.config.failure_timeout && self.intake.is_flooded(cx))
     }
 
     /// While clients' uploads fill this node's link, its round trips say nothing of the link itself.
     fn signals(&self, now: Duration) -> Signals {
         let signals = self.meter.signals();
-        if self.is_receiving(now) { Signals { round_trip_micros: 0, ..signals } } else { signals }
+        if self.intake.is_receiving(now) {
+            Signals { round_trip_micros: 0, ..signals }
+        } else {
+            signals
+        }
     }
 
     /// Whether input is being refused because the disks have no room.
@@ -249,14 +273,4 @@ impl Monitor {
     fn cannot_store(&self, now: Duration) -> bool {
         self.news.has_full_disks() || now < self.failing_until
     }
-}
-
-/// Whether producers are offering this node more than the disks can take in good time, so that older
-/// batches than the latency target have yet to be stored. Waiting for a slow leader does not count.
-fn is_flooded(cx: &Context) -> bool {
-    let recent = cx.waiters.values().map(|waiter| match *waiter {
-        Waiter::Submit { bytes, at, .. } if cx.now <= at + cx.config.latency_target => bytes,
-        _ => 0,
-    });
-    cx.ledger.pending_bytes() >= recent.sum::<usize>() + FLOOD_BYTES
 }

@@ -78,6 +78,8 @@ pub(crate) struct Survey {
     pub poor_links: BTreeSet<(NodeId, NodeId)>,
     /// A member that has made its replica late by more than moving its workers would.
     pub straggler: Option<NodeId>,
+    /// The nodes that an overdue epoch should do without, since they fail a test that a majority passes.
+    pub failed_checkups: BTreeSet<NodeId>,
     /// Whether some saved data cannot be read, or no majority is free of damage. A generation that
     /// works may then hold the last copy, and no successor could be started, so it is not ended for
     /// any gain in speed or balance.
@@ -300,10 +302,28 @@ impl Survey {
         self.is_there(node) && !partitioned.contains(&node)
     }
 
+    /// The nodes that are too slow for workers, if a majority is left without them.
+    fn relieved(&self, partitioned: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let is_sound = |node: &NodeId| {
+            self.is_fit(*node, partitioned)
+                && !self.health(*node).lacks_disks
+                && !self.failed_checkups.contains(node)
+        };
+        if self.has_unreadable {
+            BTreeSet::new()
+        } else if !self.failed_checkups.is_empty()
+            && self.ids().filter(is_sound).count() > self.voters() / 2
+        {
+            self.failed_checkups.clone()
+        } else {
+            self.spared_straggler(partitioned).into_iter().collect()
+        }
+    }
+
     /// The straggler, if it can be spared. When several nodes seem slow in turn, the fault is not
     /// theirs, so only about one in eight may be out.
-    fn relieved(&self, partitioned: &BTreeSet<NodeId>) -> Option<NodeId> {
-        let straggler = self.straggler.filter(|_| !self.has_unreadable)?;
+    fn spared_straggler(&self, partitioned: &BTreeSet<NodeId>) -> Option<NodeId> {
+        let straggler = self.straggler?;
         let fit = self.ids().filter(|&node| self.is_fit(node, partitioned));
         // In a large cluster, a spare is as good as a member.
         let (members, out): (Vec<_>, Vec<_>) = fit.partition(|&node| {
@@ -336,7 +356,7 @@ impl Survey {
         for end in self.poor_links.iter().flat_map(|&(one, other)| [one, other]) {
             has_poor_link[end.index()] = true;
         }
-        let mut stopped = None;
+        let (mut stopped, relieved) = (None, self.relieved(partitioned));
         for &member in &running.members {
             let node = member.node;
             if self.health(node).stopped == Some(member.incarnation) {
@@ -350,7 +370,7 @@ impl Survey {
             } else if partitioned.contains(&node) || self.is_leaving_and_cut_off(node, running) {
                 let is_poor = has_poor_link[node.index()];
                 blamed.push((node, if is_poor { Cause::PoorLinks } else { Cause::Partitioned }));
-            } else if self.relieved(partitioned) == Some(node) {
+            } else if relieved.contains(&node) {
                 blamed.push((node, Cause::Slow));
             }
         }
@@ -383,7 +403,7 @@ impl Survey {
         let relieved = self.relieved(partitioned);
         let is_fit = |&node: &NodeId| {
             self.is_fit(node, partitioned)
-                && Some(node) != relieved
+                && !relieved.contains(&node)
                 && !self.is_cut_off_from_disks(node)
         };
         let (mut trusted, mut suppressed): (Vec<_>, Vec<_>) = (self.ids().filter(is_fit))

@@ -30,6 +30,7 @@ fn settled_on(nodes: usize, replicas: usize, most_members: usize) -> Survey {
         broken_links: BTreeSet::new(),
         poor_links: BTreeSet::new(),
         straggler: None,
+        failed_checkups: BTreeSet::new(),
         has_unreadable: false,
         most_members,
         mixed: None,

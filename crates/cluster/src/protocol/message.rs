@@ -82,6 +82,17 @@ pub(crate) enum Body {
     Detour(Detour) = 14,
     /// A long read is still using this epoch.
     Hold(Epoch) = 20,
+    /// The same small test for every node, while an epoch is overdue. From format 17 on.
+    Checkup {
+        sent_micros: u64,
+        ballast: Vec<u8>,
+    } = 30,
+    /// Echoes both, and says for how long the sender's workers have had work and finished no step.
+    CheckupReply {
+        sent_micros: u64,
+        stalled_micros: u64,
+        ballast: Vec<u8>,
+    } = 31,
 }
 
 /// How two nodes agree to talk through a third.
@@ -253,6 +264,7 @@ impl Content {
             Content::Node(_, body) => match **body {
                 Body::Ping { .. } | Body::Pong { .. } => ("ping", 0),
                 Body::Probe { .. } | Body::ProbeReply { .. } => ("link probe", 0),
+                Body::Checkup { .. } | Body::CheckupReply { .. } => ("checkup", 0),
                 Body::Question(_) | Body::Answer(_) | Body::Notice(_) => ("look-up", 0),
                 Body::Completed(_) => ("completed", 0),
                 _ => ("health", 0),
@@ -265,6 +277,7 @@ impl Content {
         use Body::{Detour, Ping, Pong, Probe, ProbeReply};
         let Content::Node(_, body) = self else { return false };
         matches!(**body, Ping { .. } | Pong { .. } | Probe { .. } | ProbeReply { .. } | Detour(_))
+            || matches!(**body, Body::Checkup { .. } | Body::CheckupReply { .. })
     }
 
     pub(crate) fn confirms_bulk(&self) -> bool {
@@ -303,7 +316,8 @@ impl Body {
     pub(crate) fn size(&self) -> usize {
         match self {
             Body::Ping { .. } | Body::Pong { .. } | Body::BypassRelay => 10,
-            Body::Probe { ballast, .. } => 13 + ballast.len(),
+            Body::Probe { ballast, .. } | Body::Checkup { ballast, .. } => 13 + ballast.len(),
+            Body::CheckupReply { ballast, .. } => 21 + ballast.len(),
             Body::ProbeReply { .. } | Body::ReadBack { .. } => 9,
             Body::ReadBackReply { lacking, .. } => 14 + lacking.as_deref().map_or(0, size_of_val),
             Body::HeartbeatToRelay(_) | Body::HeartbeatReply { .. } => 80,

@@ -3,6 +3,7 @@
 
 mod bulk_load;
 mod busy;
+mod checkups;
 mod closing_times;
 mod detours;
 mod growth;

@@ -447,8 +447,7 @@ fn a_dead_node_is_not_the_lossy_one_that_rules_out_queues() {
 
 /// See `journal/bugs/one-replica-runs-though-all-nodes-are-ready.md`.
 #[test]
-#[should_panic(expected = "the loss of one follower stalled an epoch")]
-fn known_bug_soon_after_a_lossy_node_is_mended_only_one_replica_runs() {
+fn soon_after_a_lossy_node_is_mended_both_replicas_run() {
     let mut world = start(6, 2);
     let nodes = from_the_leader(&world, 6);
     spoil_all_links(&mut world, &nodes[1..2], &nodes, Flaw::Loses(15));
@@ -461,4 +460,32 @@ fn known_bug_soon_after_a_lossy_node_is_mended_only_one_replica_runs() {
     world.close(nodes[0], epoch);
     world.run_until(|world| world.node(nodes[0]).announcements().get(epoch).is_some());
     assert!(world.now - began < seconds(1), "the loss of one follower stalled an epoch");
+}
+
+/// Slight loss passes for none while the node has no workers, and slow workers show only while it has some.
+#[test]
+fn a_standby_whose_fault_lasts_delays_no_epoch_and_no_checkpoint() {
+    for is_lossy in [true, false] {
+        let mut world = World::new(6, |config| {
+            (config.replicas, config.checkpoints.every_epochs) = (2, 10);
+        });
+        let nodes = from_the_leader(&world, 6);
+        match is_lossy {
+            true => spoil_all_links(&mut world, &nodes[1..2], &nodes, Flaw::Loses(12)),
+            false => world.slow_down(nodes[1], 300, 1),
+        }
+        let (mut worst, mut oldest) = (Duration::ZERO, 0);
+        for epoch in 0..150 {
+            let began = world.now;
+            world.finish_epochs(nodes[0], 1);
+            worst = worst.max(world.now - began);
+            oldest = oldest.max(epoch + 1 - world.node(nodes[0]).ledger().state().first_epoch().0);
+            world.run_for(seconds(1));
+        }
+        let generations = world.generations.len();
+        assert!(
+            worst < seconds(1) && oldest < 40 && generations < 24,
+            "{worst:?} {oldest} {generations}"
+        );
+    }
 }

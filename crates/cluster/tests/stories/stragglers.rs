@@ -71,6 +71,22 @@ fn a_slow_client_does_not_shield_the_straggler_that_it_sends_to() {
 }
 
 #[test]
+fn nor_does_a_little_input_that_the_straggler_is_slow_to_store() {
+    let mut world = World::new(5, |_| {});
+    let leader = world.leader(0);
+    let slow = (leader + 1) % 5;
+    for second in 0..25 {
+        if second == 5 {
+            world.slow_down(slow, 1, 397);
+        }
+        world.act(slow, |node, now| node.submit(job::ballast_of(100, second), now));
+        world.send_epoch(leader);
+        world.run_for(seconds(1));
+    }
+    assert!(!world.members(leader).contains(&slow));
+}
+
+#[test]
 fn heavy_input_that_is_steady_and_a_slow_client_shield_no_straggler() {
     for is_leader in [false, true] {
         let mut world = World::new(9, |_| {});
@@ -136,8 +152,7 @@ fn stragglers_that_are_not_relieved_make_epochs_late_and_nothing_worse() {
 
 /// Five nodes share ten workers. `journal/bugs/frozen-workers-stall-every-epoch.md` has the reasons.
 #[test]
-#[should_panic(expected = "one node's frozen workers stalled the epoch")]
-fn known_bug_frozen_workers_on_a_node_that_has_under_three_stall_every_epoch() {
+fn frozen_workers_are_moved_though_their_node_has_under_three() {
     let mut world = World::new(5, |_| {});
     let leader = world.leader(0);
     world.finish_epochs(leader, 2);

@@ -54,8 +54,7 @@ fn a_large_epoch_is_quick_if_the_slowest_member_receives_a_gigabit_a_second() {
 }
 
 #[test]
-#[should_panic(expected = "a sound majority waited")]
-fn known_bug_a_member_on_a_thin_link_holds_up_a_large_epoch() {
+fn a_member_on_a_thin_link_does_not_hold_up_a_large_epoch() {
     expect_no_late_epoch(Some(SECOND[0]), &FIRST);
 }
 

@@ -512,6 +512,20 @@ impl Engine {
         self.core.schedule.lock().busy()
     }
 
+    /// Has an idle rank take an empty step, which shows whether its threads still run.
+    pub fn nudge(&self) {
+        self.act_on(Delivered::default(), |schedule| {
+            let is_idle = schedule.has_started() && schedule.is_idle();
+            schedule.wake((0..self.slots.len()).take(is_idle.into()))
+        });
+    }
+
+    /// How many steps the workers have finished, if another is due. So the count should soon rise.
+    pub fn steps_while_busy(&self) -> Option<u64> {
+        let steps = self.core.schedule.lock().steps_while_busy();
+        steps.filter(|_| self.failure().is_none())
+    }
+
     /// Each watched frontier, as this rank knows it.
     pub fn frontiers(&self) -> Vec<(Location, Antichain)> {
         let schedule = self.core.schedule.lock();

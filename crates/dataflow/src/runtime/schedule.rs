@@ -29,6 +29,7 @@ pub(super) struct Schedule {
     /// The workers whose long work waits for room in the exchange.
     paused: Vec<usize>,
     running: usize,
+    finished_steps: u64,
     view: Arc<View>,
     sum: Report,
 }
@@ -44,6 +45,7 @@ impl Schedule {
             queue: VecDeque::new(),
             paused: Vec::new(),
             running: 0,
+            finished_steps: 0,
             view: Arc::new(View { frontiers, admitted: first }),
             sum: Report::default(),
         }
@@ -83,6 +85,7 @@ impl Schedule {
         self.sum.merge(outcome.report);
         self.interests[slot] = outcome.interest;
         self.running -= 1;
+        self.finished_steps += 1;
         if outcome.wants_room && !self.paused.contains(&slot) {
             self.paused.push(slot);
         }
@@ -138,6 +141,10 @@ impl Schedule {
     /// How many workers are queued or running.
     pub fn busy(&self) -> usize {
         self.queue.len() + self.running
+    }
+
+    pub fn steps_while_busy(&self) -> Option<u64> {
+        (self.started && !self.is_idle()).then_some(self.finished_steps)
     }
 
     pub fn is_idle(&self) -> bool {

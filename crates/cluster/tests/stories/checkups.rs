@@ -1,0 +1,104 @@
+//! While an epoch is overdue, a minority that fails a checkup loses its workers, and nobody else does.
+
+use std::time::Duration;
+
+use tidewater_progress::Epoch;
+
+use crate::world::World;
+use crate::{job, seconds};
+
+/// Five nodes that pass their input on as records, from the leader on.
+fn carrying_freight() -> (World, [u32; 5]) {
+    let mut world = World::running(job::passing_freight(), 5, |config| {
+        config.checkpoints.chunk_bytes = 4 << 20
+    });
+    world.run_for(seconds(5));
+    let nodes = [0, 1, 2, 3, 4].map(|it| (world.leader(0) + it) % 5);
+    (world, nodes)
+}
+
+fn time_to_announce(world: &mut World, node: u32, epoch: Epoch) -> Duration {
+    let began = world.now;
+    while world.node(node).announcements().get(epoch).is_none() {
+        assert!(world.now < began + seconds(120), "{:#?}", world.node(node).status());
+        world.run_for(Duration::from_millis(100));
+    }
+    world.now - began
+}
+
+/// How long after its close an epoch of 40 MB is announced, if the `thin` nodes receive only 2 Mbit/s
+/// once it is stored.
+fn large_epoch(world: &mut World, taker: u32, thin: &[u32]) -> Duration {
+    (0..5).for_each(|node| world.slow_down(node, u64::MAX, 1));
+    for batch in (0..4).map(|sequence| job::freight(10, sequence)) {
+        world.request(taker, |node, now| node.submit(batch, now)).unwrap();
+    }
+    (0..5).for_each(|node| world.slow_down(node, 1, 1));
+    thin.iter().for_each(|&node| world.cap_downlink(node, 2));
+    world.close_empty_epochs(taker, 1);
+    time_to_announce(world, taker, Epoch(0))
+}
+
+#[test]
+fn two_nodes_of_five_on_thin_links_lose_their_workers_even_if_one_leads() {
+    for places in [[1, 2], [0, 1], [0, 3]] {
+        let (mut world, nodes) = carrying_freight();
+        let thin = places.map(|it| nodes[it]);
+        let took = large_epoch(&mut world, nodes[4], &thin);
+        assert!(took < seconds(30), "a sound majority waited for {thin:?}, for {took:?}");
+        assert!(world.members(nodes[4]).iter().all(|node| !thin.contains(node)));
+    }
+}
+
+#[test]
+fn thin_links_that_a_majority_shares_cost_no_generation_and_no_election() {
+    for first_thin in [0, 2] {
+        let (mut world, nodes) = carrying_freight();
+        assert!(large_epoch(&mut world, nodes[1], &nodes[first_thin..]) > seconds(15));
+        assert_eq!((world.generations.len(), world.leader(nodes[1])), (1, nodes[0]));
+    }
+}
+
+#[test]
+fn the_frozen_workers_of_a_whole_minority_are_moved_at_once() {
+    for (count, places) in [(5, &[0, 3][..]), (9, &[1, 2, 5, 8])] {
+        let mut world = World::new(count, |_| {});
+        let leader = world.leader(0);
+        world.finish_epochs(leader, 2);
+        places.iter().for_each(|it| world.slow_down((leader + it) % count, u64::MAX, 1));
+        let epoch = world.send_epoch(leader);
+        assert!(time_to_announce(&mut world, leader, epoch) < seconds(10));
+        let reason = &world.node(leader).status().generations[0].reason;
+        assert!(reason.contains("its workers have finished no step"), "{reason}");
+    }
+}
+
+/// Sends an epoch in which worker 0 takes one step of 14 s, wherever it is. Returns the generations that this cost.
+fn epoch_with_a_long_step(world: &mut World, leader: u32) -> usize {
+    let holder = |world: &World| (0..5).find(|&it| world.workers_of(it).contains(&0));
+    let (before, mut epoch) = (world.generations.len(), None);
+    loop {
+        // All are held for a moment, since it is not yet known where a new generation puts that worker.
+        (0..5).for_each(|node| world.slow_down(node, u64::MAX, 1));
+        world.run_for(Duration::from_millis(300));
+        let (busy, generations) = (holder(world), world.generations.len());
+        (0..5).filter(|&it| Some(it) != busy).for_each(|node| world.slow_down(node, 1, 1));
+        let epoch = *epoch.get_or_insert_with(|| world.send_epoch(leader));
+        let end = world.now + seconds(14);
+        world.run_until(|world| world.now >= end || world.generations.len() > generations);
+        if world.now >= end {
+            world.slow_down(busy.unwrap(), 1, 1);
+            assert!(time_to_announce(world, leader, epoch) < seconds(1));
+            return world.generations.len() - before;
+        }
+        assert!(generations < before + 3, "the step is begun again and again");
+    }
+}
+
+#[test]
+fn a_job_whose_steps_are_long_is_moved_only_once() {
+    let mut world = World::new(5, |_| {});
+    let leader = world.leader(0);
+    world.finish_epochs(leader, 2);
+    assert_eq!([(); 2].map(|()| epoch_with_a_long_step(&mut world, leader)), [1, 0]);
+}
