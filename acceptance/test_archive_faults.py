@@ -1,7 +1,9 @@
 """A restore gives what was asked for, and `status` tells the truth, whatever clocks, disks and stores do."""
 
+import json
 import subprocess
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 import tidewater
@@ -167,13 +169,73 @@ def test_a_node_that_cannot_use_the_store_leaves_its_share_of_a_backup_to_the_ot
     sites(nodes=1, empty=True).restore(s3.url, last)
 
 
-@pytest.mark.xfail(strict=True, reason="the node that is asked for a backup must reach the store")
-def test_known_bug_a_backup_fails_if_the_node_that_is_asked_cannot_use_the_store(
+def test_a_backup_goes_through_another_node_if_the_node_that_is_asked_cannot_use_the_store(
     sites: Callable[..., Site], s3: S3Server, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    (old := sites()).pass_epochs(1)
+    [last] = (old := sites()).pass_epochs(1)
     old.kill(2)
-    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "mistyped")
-    old.start(2)
+    with monkeypatch.context() as patch:
+        patch.setenv("AWS_SECRET_ACCESS_KEY", "mistyped")
+        old.start(2)
     old.ask("/readyz", node=2)
     result_of(old.begin("backup", s3.url, "--to", old.addresses[2]))
+    sites(nodes=1, empty=True).restore(s3.url, last)
+
+
+# Each node finds its own working folder at this path, which stands in for a mount point.
+MOUNTED = "file:///proc/self/cwd/rings"
+Mount = Callable[[Site, int, str], None]
+
+
+@pytest.fixture
+def restart_with_mount(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Mount:
+    """Nodes see the shared `volume`, unless they are restarted with the `bare` or the `broken` mount point."""
+    for name in ["volume", "bare", "broken"]:
+        (tmp_path / name).mkdir()
+    (tmp_path / "broken" / "rings").touch()
+    monkeypatch.chdir(tmp_path / "volume")
+
+    def restart(site: Site, node: int, name: str) -> None:
+        site.kill(node)
+        with monkeypatch.context() as patch:
+            patch.chdir(tmp_path / name)
+            site.start(node)
+        site.ask("/readyz", node=node)
+
+    return restart
+
+
+def test_a_node_that_has_not_mounted_the_store_finishes_no_backup(
+    restart_with_mount: Mount, sites: Callable[..., Site]
+) -> None:
+    client = (old := sites()).client()
+    # With no input, no other node has a share of the backup to copy.
+    client.close(0)
+    client.wait_for(0)
+    restart_with_mount(old, 0, "bare")
+    path = f"/v1/backups/{json.loads(old.ask('/v1/backups', {'url': MOUNTED}))['id']}"
+    eventually(lambda: client.get(path)["state"] != "running")
+    assert "check that it is mounted" in str(client.get(path)["reason"])
+
+
+def test_a_node_that_has_not_mounted_the_store_leaves_no_gap(
+    restart_with_mount: Mount, sites: Callable[..., Site]
+) -> None:
+    old = sites("--archive", MOUNTED)
+    restart_with_mount(old, 0, "bare")
+    [during] = old.pass_epochs(1)
+    eventually(lambda: old.status()["archive"]["trouble"])
+    restart_with_mount(old, 0, "volume")
+    old.await_archive(old.pass_epochs(1)[0])
+    assert old.status()["archive"]["gaps"] == 0
+    sites(nodes=1, empty=True).restore(MOUNTED, during, time_of(during))
+
+
+def test_periodic_backups_go_on_while_the_keeper_cannot_use_the_store(
+    restart_with_mount: Mount, sites: Callable[..., Site], tmp_path: Path
+) -> None:
+    old = sites("--archive", MOUNTED, "--backup-every", "1s")
+    # The keeper is the first node that does not lead.
+    eventually(lambda: restart_with_mount(old, 0, "broken") or old.status()["leader"])
+    before = len(days_of_backups(tmp_path / "volume" / "rings"))
+    eventually(lambda: len(days_of_backups(tmp_path / "volume" / "rings")) >= before + 2)

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `store`, `layout` | The files in a store: how they are checked, and their names and contents. |
 //! | `copier` | What the tasks below share, and how they speak to the ledger. |
+//! | `attendance` | Tells a shared folder from one that only this node sees. |
 //! | `backup` | Begins a backup, copies this node's shares of any, and writes the manifest. |
 //! | `segments` | Copies this node's part of the archive's log and input. |
 //! | `keeper`, `expiry` | One node's duties: periodic backups, room on the disks, deleting old files. |
@@ -15,6 +16,7 @@
 //! | `search`, `restore` | Finds an epoch in a store, and makes this node's folder from it. |
 //! | `sharing` | Divides a restore's reading between the nodes. |
 
+mod attendance;
 mod audit;
 mod backup;
 mod copier;

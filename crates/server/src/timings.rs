@@ -175,6 +175,10 @@ pub(crate) const RETRY_ARCHIVE_AFTER: Duration = Duration::from_secs(3);
 pub(crate) const AUDIT_ARCHIVE_EVERY: Duration = Duration::from_secs(1);
 /// A share of copying passes to another node this often, since only one node may be cut off from the store.
 pub(crate) const PASS_ON_COPYING_EVERY: Duration = Duration::from_secs(10);
+/// How often a node signs a store's folder again, in case that has been mounted or emptied.
+pub(crate) const SIGN_STORE_EVERY: Duration = Duration::from_secs(1);
+/// While a periodic backup is due and has not begun, one more node tries it this often.
+pub(crate) const STAND_IN_FOR_KEEPER_EVERY: Duration = Duration::from_secs(1);
 /// An archive that is this far behind is reported as failing, and is ended if the disks run short.
 pub(crate) const LATE_ARCHIVE: Duration = Duration::from_secs(10);
 

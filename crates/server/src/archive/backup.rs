@@ -84,7 +84,7 @@ impl OwnBackup {
             if uncopied_shares(&self.copier, id).await.is_none() {
                 return Ok(false);
             }
-            self.write_manifest().await.map(|()| true)
+            self.copier.confirmed(url, self.write_manifest()).await.map(|()| true)
         };
         let step = match copied.await {
             Ok(false) => return,
@@ -148,7 +148,7 @@ pub(super) async fn copy_shares(copier: Arc<Copier>) {
         let share = copier.next_work(own_share).await;
         // A store that hangs must not keep this node from a later backup to another.
         let copied = tokio::select! {
-            copied = copy(&copier, &share) => copied,
+            copied = copier.confirmed(&share.url, copy(&copier, &share)) => copied,
             () = until_no_share_is_left(&copier, share.backup) => Ok(None),
         };
         let step = match copied {

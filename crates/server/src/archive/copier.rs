@@ -13,7 +13,8 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::store::Store;
+use super::attendance::{ensure_shared, signature};
+use super::store::{Store, Unsound};
 use crate::config::Inherited;
 use crate::events::Events;
 use crate::gateway::{View, give_way};
@@ -35,12 +36,31 @@ pub(crate) struct Copier {
 
 /// Once the node has stopped, none of these returns. The tasks are about to be dropped.
 impl Copier {
-    /// This cluster's folder of the store at `url`.
+    /// This cluster's folder of the store at `url`, if most nodes see the same.
     pub(super) async fn store(&self, url: &str) -> Result<Store> {
+        let store = self.signed_store(url).await?;
+        ensure_shared(self, &store).await.map(|()| store)
+    }
+
+    /// What `work` wrote or found in the store at `url` counts only if that is still mounted afterwards.
+    pub(super) async fn confirmed<T>(
+        &self,
+        url: &str,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let outcome = work.await;
+        if outcome.as_ref().err().is_none_or(|it| it.is::<Unsound>()) {
+            self.store(url).await?;
+        }
+        outcome
+    }
+
+    /// Whatever this node has at `url`, with its own signature in it.
+    pub(super) async fn signed_store(&self, url: &str) -> Result<Store> {
         let cluster = self.view.borrow().health.cluster.context("this node has no cluster")?;
         let known = self.stores.lock().get(url).cloned();
         let store = known.map_or_else(|| Store::open(&format!("{url}/{cluster}")), Ok)?;
-        store.create().await?;
+        store.create(signature(self.node)).await?;
         let mut stores = self.stores.lock();
         if stores.len() >= MOST_OPEN_STORES {
             stores.clear();

@@ -1,31 +1,38 @@
 //! The duties of the *keeper*, which is one reachable node: it begins the archive and its periodic
-//! backups. Any node gives up copying that would fill its own disk.
+//! backups. If it cannot, the others stand in, one after another. Any node gives up copying that would fill its own disk.
 
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tidewater_cluster::Backpressure;
 use tidewater_ledger::{Availability, BackupStep, Ledger, NodeId, OLDEST_SPOKEN_FORMAT};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
 use super::copier::Copier;
 use super::fork::ensure_one_history;
-use super::layout::LATEST;
+use super::layout::{self, LATEST, SETTINGS};
 use super::segments::report_trouble;
 use super::{backup, expiry};
 use crate::config::ArchiveSettings;
 use crate::metrics::Readings;
 use crate::timings::{
     LATE_ARCHIVE, LOOK_FOR_COPIES_EVERY, MEASURE_MACHINE_EVERY, RETRY_ARCHIVE_AFTER,
+    STAND_IN_FOR_KEEPER_EVERY,
 };
 
 const NO_ROOM: &str = "the disks have too little room to keep what the store has yet to take";
 
-/// It is not the leader if there is another, since to begin a backup it must encode the whole state.
 pub(super) fn is_keeper(ledger: &Ledger, node: NodeId) -> bool {
-    let keeper = ledger.reachable().into_iter().min_by_key(|&it| Some(it) == ledger.leader());
-    ledger.availability() == Availability::Ready && keeper == Some(node)
+    place_in_line(ledger, node) == Some(0)
+}
+
+/// The keeper is first. The leader is last, since to begin a backup a node must encode the whole state.
+fn place_in_line(ledger: &Ledger, node: NodeId) -> Option<u32> {
+    let mut line = ledger.reachable();
+    line.sort_by_key(|&it| Some(it) == ledger.leader());
+    let place = line.iter().position(|&it| it == node)?;
+    (ledger.availability() == Availability::Ready).then_some(place as u32)
 }
 
 /// Keeps an archive going as `settings` say, and ends any other.
@@ -43,16 +50,23 @@ pub(super) async fn keep_archive(copier: Arc<Copier>, settings: Option<ArchiveSe
             copier.report(BackupStep::EndArchive(copier.next_work(unwanted).await, None)).await;
         }
     };
-    let (node, url) = (copier.node, url.to_string());
+    let (url, every, mut due_since) = (url.to_string(), backup_every.0.as_secs(), Instant::now());
     loop {
         sleep(LOOK_FOR_COPIES_EVERY).await;
-        let (wanted, every) = (url.clone(), backup_every.0.as_secs());
-        match copier.read(move |it| is_keeper(it, node).then(|| due(it, &wanted, every))?).await {
+        let due = find_due(&copier, &url, every).await;
+        if !matches!(due, Some(Due::Backup { .. })) {
+            due_since = Instant::now();
+        }
+        match due {
             Some(Due::End(since)) => copier.report(BackupStep::EndArchive(since, None)).await,
-            Some(Due::Backup) => match back_up(&copier, &url).await {
+            Some(Due::Backup { place })
+                if due_since.elapsed() < STAND_IN_FOR_KEEPER_EVERY * place => {}
+            Some(Due::Backup { place }) => match back_up(&copier, &url, every).await {
                 Ok(true) => expiry::delete_expired(&copier, &url, keep.0).await,
                 Ok(false) => sleep(RETRY_ARCHIVE_AFTER).await,
-                Err(error) => report_trouble(&copier, &error).await,
+                Err(error) if place == 0 => report_trouble(&copier, &error).await,
+                // Reports from every node would fill the log during an outage.
+                Err(_) => sleep(RETRY_ARCHIVE_AFTER).await,
             },
             None => {}
         }
@@ -60,28 +74,43 @@ pub(super) async fn keep_archive(copier: Arc<Copier>, settings: Option<ArchiveSe
 }
 
 enum Due {
-    Backup,
+    /// With the number of nodes that are to try it before this one.
+    Backup { place: u32 },
     /// The archive that began at this index goes to another store than the configuration names.
     End(u64),
 }
 
-fn due(ledger: &Ledger, url: &str, every_seconds: u64) -> Option<Due> {
+async fn find_due(copier: &Copier, url: &str, every_seconds: u64) -> Option<Due> {
+    let (node, url) = (copier.node, url.to_owned());
+    copier.read(move |it| due(it, place_in_line(it, node)?, &url, every_seconds)).await
+}
+
+/// Only the keeper's settings say whether there is an archive, and where. Those of others may differ.
+fn due(ledger: &Ledger, place: u32, url: &str, every_seconds: u64) -> Option<Due> {
     let (state, backups) = (ledger.state(), ledger.state().backups());
     if let Some(other) = backups.archive().filter(|it| it.url != url) {
-        return Some(Due::End(other.since));
+        return (place == 0).then_some(Due::End(other.since));
     }
-    let is_due = state.periodic_backup_age().is_none_or(|age| age >= every_seconds)
+    let is_wanted = place == 0 || backups.archive().is_some() || backups.trouble().is_some();
+    let is_due = is_wanted
+        && state.periodic_backup_age().is_none_or(|age| age >= every_seconds)
         && !backups.running().values().any(|it| it.is_periodic);
     (is_due && state.format() >= OLDEST_SPOKEN_FORMAT && state.builds().handover.is_none())
-        .then_some(Due::Backup)
+        .then_some(Due::Backup { place })
 }
 
 /// Returns whether it finished. The store is tried first, so that an outage pins nothing.
-async fn back_up(copier: &Arc<Copier>, url: &str) -> Result<bool> {
+async fn back_up(copier: &Arc<Copier>, url: &str, every_seconds: u64) -> Result<bool> {
     let answer =
-        timeout(LATE_ARCHIVE, async { copier.store(url).await?.len_of(LATEST).await }).await;
+        timeout(LATE_ARCHIVE, async { copier.signed_store(url).await?.len_of(LATEST).await }).await;
     answer.ok().with_context(|| format!("{url} does not answer"))??;
-    ensure_one_history(copier, &copier.store(url).await?).await?;
+    let store = copier.store(url).await?;
+    ensure_one_history(copier, &store).await?;
+    // A node that can only read must not keep the others from their turns.
+    layout::write(&store, SETTINGS, &copier.settings.to_text()).await?;
+    if find_due(copier, url, every_seconds).await.is_none() {
+        return Ok(false);
+    }
     let Ok((id, task)) = backup::begin(copier.clone(), url.to_owned(), true).await else {
         return Ok(false);
     };

@@ -8,6 +8,7 @@
 //! CLUSTER/history/SINCE/FIRST.N.input   the blobs of one share of that segment
 //! CLUSTER/settings                      what a restored cluster inherits; it may be absent
 //! CLUSTER/forked                        empty, and there once the cluster has been put back in time
+//! CLUSTER/seen-by-NODE/                 an empty folder that each node makes, unless the store is a bucket
 //! ```
 //!
 //! Only `latest` and `settings` are ever written again with other contents.
@@ -26,6 +27,7 @@ pub(super) const BACKUPS: &str = "backups";
 pub(super) const LATEST: &str = "latest";
 pub(super) const SETTINGS: &str = "settings";
 pub(super) const FORKED: &str = "forked";
+pub(super) const SEEN_BY: &str = "seen-by-";
 pub(super) const BLOBS: &str = "blobs";
 pub(super) const HISTORY: &str = "history";
 

@@ -31,8 +31,8 @@ pub(super) async fn copy_segments(copier: Arc<Copier>) {
     let mut has_written_settings = false;
     loop {
         let work = copier.next_work(own_work).await;
-        let since = work.segment.since;
-        match write(&copier, work, &mut has_written_settings).await {
+        let (since, url) = (work.segment.since, work.url.clone());
+        match copier.confirmed(&url, write(&copier, work, &mut has_written_settings)).await {
             Ok(Some(step)) => copier.report(step).await,
             Ok(None) => {}
             Err(error) => report_failure(&copier, since, &error).await,

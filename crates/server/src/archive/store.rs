@@ -64,10 +64,12 @@ impl Store {
         Ok(Store { url, files })
     }
 
-    /// If it is a folder that does not exist, makes it so that other users cannot read it.
-    pub(super) async fn create(&self) -> Result<()> {
+    /// If it is a folder, makes it and an `inner` one, unless they exist, so that other users cannot read them.
+    pub(super) async fn create(&self, inner: String) -> Result<()> {
         let Some(folder) = self.url.folder() else { return Ok(()) };
-        let created = self.in_time(on_spare_thread(move || create_private(&folder))).await?;
+        let create =
+            move || create_private(&folder).and_then(|()| private::create_dir(&folder.join(inner)));
+        let created = self.in_time(on_spare_thread(create)).await?;
         created.flatten().with_context(|| format!("cannot create {}", self.url))
     }
 

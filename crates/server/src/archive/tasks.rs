@@ -10,7 +10,7 @@ use tokio::sync::watch;
 
 use super::copier::Copier;
 use super::restore::Restorer;
-use super::{audit, backup, keeper, segments};
+use super::{attendance, audit, backup, keeper, segments};
 use crate::config::Config;
 use crate::events::Events;
 use crate::gateway::View;
@@ -38,6 +38,8 @@ impl ArchiveTasks {
         let settings = config.inherited();
         let copier =
             Arc::new(Copier { node, job, settings, events, view, runtime: handle, stores });
+        let configured = config.archive.as_ref().map(|it| it.url.to_string());
+        runtime.spawn(attendance::sign_stores(copier.clone(), configured));
         runtime.spawn(backup::copy_shares(copier.clone()));
         runtime.spawn(segments::copy_segments(copier.clone()));
         runtime.spawn(keeper::keep_archive(copier.clone(), config.archive.clone()));
