@@ -81,3 +81,34 @@ tests:
           - {labels: '{alertname="TidewaterRebuildStuck"}', value: 1}
           - {labels: '{alertname="TidewaterDiskShort"}', value: 1}
           - {labels: '{alertname="TidewaterFlapping"}', value: 1}
+
+  - name: five nodes that restart in turn are not flapping
+    interval: 15s
+    input_series:
+      - {series: 'tidewater_generations_total{job="tidewater", instance="a"}', values: 1x80 1+1x10 11x30}
+      - series: 'tidewater_peer_sent_messages_total{job="tidewater", instance="b"}'
+        values: 0+9x80 0+9x40
+      - series: 'tidewater_peer_sent_messages_total{job="tidewater", instance="c"}'
+        values: 0+9x82 0+9x40
+      - series: 'tidewater_peer_sent_messages_total{job="tidewater", instance="d"}'
+        values: 0+9x84 0+9x40
+      - series: 'tidewater_peer_sent_messages_total{job="tidewater", instance="e"}'
+        values: 0+9x86 0+9x40
+      - series: 'tidewater_peer_sent_messages_total{job="tidewater", instance="f"}'
+        values: 0+9x88 0+9x40
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []
+
+  - name: one node that restarts five times is flapping
+    interval: 15s
+    input_series:
+      - {series: 'tidewater_generations_total{job="tidewater", instance="a"}', values: 1x80 1+1x10 11x30}
+      - series: 'tidewater_peer_sent_messages_total{job="tidewater", instance="b"}'
+        values: 0+9x80 0 9 0 9 0 9 0 9 0+9x40
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="TidewaterFlapping"}', value: 1}

@@ -130,7 +130,11 @@ groups:
           runbook: docs/runbook.md#a-full-disk
 
       - alert: TidewaterFlapping
-        expr: max by (job) (increase(tidewater_generations_total[10m])) > 6
+        # Each node may restart once, as in a rolling restart. That takes two generations.
+        expr: >-
+          max by (job) (increase(tidewater_generations_total[10m]))
+          > 6 + 2 * sum by (job) (max by (job, instance) (
+          resets(tidewater_peer_sent_messages_total[15m]) > bool 0 or 0 * up))
         labels: {severity: ticket}
         annotations:
           summary: Workers keep being moved between nodes.
