@@ -13,6 +13,7 @@
 //! Once two nodes are silent, nearly half may be. Waiting for each in turn would take seconds, so
 //! the next is whichever of several first answers a probe.
 
+use std::collections::BTreeSet;
 use std::future::pending;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -28,6 +29,9 @@ use crate::nodes::{Nodes, Probed, SLOW_HEADER};
 use crate::timings::{
     FIRST_BACKOFF, LEAST_PATIENCE, LONGEST_BACKOFF, LONGEST_PROBE_PAUSE, LONGEST_WAIT, UNTIMED_WAIT,
 };
+
+/// How TLS says that a certificate is the cluster's, but lacks the name by which its node was addressed.
+const WRONG_NAME: &str = "certificate not valid for name";
 
 /// A good answer. Its body has been read, unless the call was a subscription.
 pub(crate) struct Answer {
@@ -56,6 +60,8 @@ struct Attempts {
     /// How many attempts have been started, and are not known to be harmless.
     in_doubt: usize,
     last_failure: Option<String>,
+    /// The nodes whose certificates lack the names that this client has for them.
+    misnamed: BTreeSet<usize>,
     /// The last sign that an attempt is advancing.
     advanced_at: Option<Instant>,
     /// The time that went on attempts that then failed, and so was no progress after all.
@@ -227,7 +233,17 @@ impl Failover<'_> {
         let mut attempts = self.attempts();
         attempts.waiting_on.retain(|&other| other != node);
         attempts.in_doubt -= usize::from(miss.harmless);
-        attempts.last_failure = Some(why?);
+        let why = why?;
+        // Names that have worked before are right, and someone may yet mend the certificates.
+        if why.contains(WRONG_NAME) && self.nodes.cluster().is_none() {
+            attempts.misnamed.insert(node);
+            if attempts.misnamed.len() == self.nodes.count() {
+                return Err(Error::BadOptions(format!(
+                    "{why}; give the nodes' names as they are in cluster.toml"
+                )));
+            }
+        }
+        attempts.last_failure = Some(why);
         Ok(pause)
     }
 

@@ -49,6 +49,15 @@ fn a_client_gets_only_what_its_token_allows() {
 }
 
 #[test]
+fn a_name_that_no_certificate_has_is_reported_without_waiting() {
+    let site = Site::new();
+    site.run(&format!("init c {}", INIT.replace("127.0.0.1", "localhost")));
+    let _node = site.node(0);
+    let ask = "ring 1 --to 127.0.0.1:PORT --ca c/ca.pem --token-file c/read.token";
+    site.refuse(ask, "give the nodes' names as they are in cluster.toml");
+}
+
+#[test]
 fn a_node_with_another_authoritys_certificate_cannot_join() {
     let site = Site::new();
     site.run(&format!("init c {INIT} --name same"));
