@@ -1,6 +1,6 @@
 //! Starting and stopping.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 
 use reqwest::Method;
@@ -36,6 +36,39 @@ fn status_waits_for_a_cluster_that_takes_seconds_to_form() {
     std::thread::sleep(std::time::Duration::from_secs(4));
     site.run("form c");
     assert!(asking.wait().success(), "{}", asking.output());
+}
+
+#[test]
+fn status_asks_a_new_cluster_again_until_its_nodes_are_ready() {
+    let (site, _node) = Site::with_one_node(2);
+    let ready = site.run("status --json --to 127.0.0.1:PORT");
+    let unready = ready.replace(r#""not_ready":null"#, r#""not_ready":"on trial""#);
+    assert_ne!(ready, unready);
+    let stand_in = TcpListener::bind("127.0.0.1:0").unwrap();
+    let command = format!("status --to {}", stand_in.local_addr().unwrap());
+    std::thread::spawn(move || {
+        // The first request is for `/healthz`.
+        let replies = [&unready; 3].into_iter().chain(std::iter::repeat(&ready));
+        for (mut stream, body) in stand_in.incoming().flatten().zip(replies) {
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            let headers = format!("connection: close\r\ncontent-length: {}", body.len());
+            write!(stream, "HTTP/1.1 200 OK\r\n{headers}\r\n\r\n{body}").ok();
+        }
+    });
+    let said = site.run(&command);
+    assert!(said.contains("1 of 1 nodes up") && !said.contains("not ready"), "{said}");
+}
+
+#[test]
+fn status_names_a_load_that_is_unfinished() {
+    let (site, _node) = Site::with_one_node(2);
+    for (version, path, is_named) in [(1, "links.csv", true), (2, "", false)] {
+        let mark =
+            format!("/v1/bookmarks?name=loading-killed@links&version={version}&value={path}");
+        assert_eq!(status(site.request(0, Method::POST, &mark)), 200);
+        let said = site.run("status --to 127.0.0.1:PORT");
+        assert_eq!(said.contains("A load is unfinished (links.csv)"), is_named, "{said}");
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -9,9 +10,12 @@ use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 
 use crate::Target;
+use crate::client::Client;
+use crate::load::Mark;
 use crate::timing::{FIRST_CONTACT_TIMEOUT, WAIT_FOR_MAJORITY};
 
 const NODES_AT_ONCE: usize = 64;
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Status {
@@ -87,11 +91,25 @@ impl Status {
         let client = self.target.client()?;
         client.clone().with_stall_timeout(FIRST_CONTACT_TIMEOUT).get("/healthz").await?;
         let client = client.with_stall_timeout(WAIT_FOR_MAJORITY);
-        let reply: serde_json::Value = client.get_json("/v1/status").await?;
         if self.json {
+            let reply: serde_json::Value = client.get_json("/v1/status").await?;
             return Ok(writeln!(io::stdout(), "{reply}")?);
         }
-        let summary = Summary::deserialize(reply)?;
+        let (mut summary, mut others) = self.ask_all(&client).await?;
+        let began = Instant::now();
+        while summary.is_starting(&others) && began.elapsed() < WAIT_FOR_MAJORITY {
+            tokio::time::sleep(ASK_AGAIN_AFTER).await;
+            (summary, others) = self.ask_all(&client).await?;
+        }
+        // A token may be allowed the status and no bookmarks.
+        let loads =
+            Mark::all(&client.with_stall_timeout(FIRST_CONTACT_TIMEOUT)).await.unwrap_or_default();
+        Ok(summary.print(&others, &loads, &mut io::stdout().lock())?)
+    }
+
+    /// What one node says, and what the others do.
+    async fn ask_all(&self, client: &Client) -> Result<(Summary, Vec<Summary>)> {
+        let summary: Summary = client.get_json("/v1/status").await?;
         let others = summary.nodes.iter().filter(|it| it.state == "up" && it.id != summary.node);
         let others =
             stream::iter(Vec::from_iter(others.map(|it| self.ask(&it.address, &summary.cluster))));
@@ -100,7 +118,7 @@ impl Status {
         let mut others: Vec<Summary> =
             others.take_until(tokio::time::sleep(FIRST_CONTACT_TIMEOUT)).collect().await;
         others.sort_by_key(|it| it.node);
-        Ok(summary.print(&others, &mut io::stdout().lock())?)
+        Ok((summary, others))
     }
 
     async fn ask(&self, address: &str, cluster: &str) -> Option<Summary> {
@@ -110,7 +128,19 @@ impl Status {
 }
 
 impl Summary {
-    fn print(&self, others: &[Summary], out: &mut impl Write) -> io::Result<()> {
+    /// Whether the cluster is new, and has a node that is not ready yet.
+    fn is_starting(&self, others: &[Summary]) -> bool {
+        self.open_epoch == 0
+            && (self.nodes.iter().any(|node| node.state != "up")
+                || others.iter().chain([self]).any(|it| it.unreadiness().is_some()))
+    }
+
+    /// Why this node is not ready, unless that is only that input is refused.
+    fn unreadiness(&self) -> Option<&String> {
+        self.not_ready.as_ref().filter(|_| self.not_ready != self.refusing_input)
+    }
+
+    fn print(&self, others: &[Summary], loads: &[Mark], out: &mut impl Write) -> io::Result<()> {
         let Summary { cluster, job, open_epoch, nodes, .. } = self;
         let up = nodes.iter().filter(|node| node.state == "up").count();
         writeln!(out, "Cluster {cluster} runs `{job}`, with {up} of {} nodes up.", nodes.len())?;
@@ -127,6 +157,13 @@ impl Summary {
                 writeln!(out, "Epoch {epoch} is not final: {reason}")?
             }
             None => writeln!(out, "Nothing is held back.")?,
+        }
+        for Mark { path, .. } in loads {
+            writeln!(
+                out,
+                "A load is unfinished ({path}), so epochs are announced as loading. If it has \
+                 stopped, run it again, or run `load --abandon`."
+            )?;
         }
         self.print_build(out)?;
         if let Some(why) = &self.refusing_input {
@@ -152,8 +189,8 @@ impl Summary {
 
     fn print_warnings(&self, others: &[Summary], out: &mut impl Write) -> io::Result<()> {
         let all = || std::iter::once(self).chain(others);
-        for Summary { node, not_ready, refusing_input, .. } in all() {
-            if let Some(why) = not_ready.as_ref().filter(|_| not_ready != refusing_input) {
+        for summary @ Summary { node, .. } in all() {
+            if let Some(why) = summary.unreadiness() {
                 writeln!(out, "Node {node} is not ready: {why}.")?;
             }
         }
