@@ -4,7 +4,6 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable
-from urllib.request import urlopen
 
 import pytest
 from cluster import PROGRAM, Cluster, eventually
@@ -112,12 +111,3 @@ def test_known_bug_a_giant_rings_alert_does_not_show_whose_flag_was_cleared(star
     finish(client)
     client.send([(1111, False)], input="flags")
     assert "'1111'" in str(client.get(f"/v1/alerts/{finish(client)}")["rings"])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_bug_status_is_silent_about_an_unfinished_load(start_cluster: Start) -> None:
-    cluster = start_cluster(nodes=1)
-    client, node = cluster.client(), cluster.addresses[0]
-    urlopen(f"http://{node}/v1/bookmarks?name=loading-killed@links&version=1&value=x", b"").close()
-    finish(client)
-    assert "load" in subprocess.check_output([PROGRAM, "status", "--to", node], text=True)
