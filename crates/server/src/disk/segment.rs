@@ -86,8 +86,8 @@ impl Segment {
     /// Each whole fragment's header, and where that begins. A damaged header costs only its own.
     pub(super) fn headers(&self) -> io::Result<Vec<(u64, Header)>> {
         let mut headers = Vec::new();
-        // A killed process may have left writes that only the page cache holds.
-        let synced = File::open(&self.path).and_then(|file| file.sync_data());
+        // A killed process, or a copy, may have left writes that only the page cache holds.
+        let synced = File::open(&self.path).and_then(|file| file.sync_all());
         match synced.and_then(|()| self.read_headers(&mut headers)) {
             Err(error) if files::is_fault_of_process(&error) => return Err(error),
             Err(error) => {
