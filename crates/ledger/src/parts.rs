@@ -340,8 +340,8 @@ impl Parts {
             }
         }
         if self.state.format() >= 17 {
-            let is_caught_up = self.incarnation().is_some();
-            self.consensus.clock_watch.observe(&self.state, is_caught_up, self.now);
+            let (is_caught_up, own) = (self.incarnation().is_some(), self.consensus.clock);
+            self.consensus.clock_watch.observe(&self.state, is_caught_up, own, self.now);
         }
         // Either is the work of this very run, so its machine has gone back in time.
         let synced = self.state.synced_by(self.config.node);

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use super::clocks::Reading;
 use crate::State;
 use crate::time::{ClockDoubt, Timestamp};
 use crate::timing::{CLOCKS_DOUBTED_BEYOND, leap_must_last};
@@ -23,18 +24,28 @@ pub(crate) struct ClockWatch {
 
 impl ClockWatch {
     /// Takes what has been applied. It `is_caught_up` if it has an entry that is newer than this run.
-    pub fn observe(&mut self, state: &State, is_caught_up: bool, now: Duration) {
+    pub fn observe(
+        &mut self,
+        state: &State,
+        is_caught_up: bool,
+        own: Option<Reading>,
+        now: Duration,
+    ) {
         self.logged = state.clock_doubt();
-        self.is_fresh |= is_caught_up;
-        let reached = match self.logged {
-            Some((ClockDoubt::Leapt(time) | ClockDoubt::Behind(time), _)) => {
-                state.last_closed_at().max(Some(time))
-            }
+        let trusted = match self.logged {
+            Some((ClockDoubt::Leapt(time) | ClockDoubt::Behind(time), _)) => Some(time),
             None => state.time(),
         };
-        if reached > self.expected(now) {
+        let reached = trusted.max(state.last_closed_at().filter(|_| !state.is_replaying()));
+        // An early time may only have been applied late. If this node's clock shows it too, most were set back.
+        let own = own.map(|it| it.time + now.saturating_sub(it.taken));
+        let is_present = own.zip(trusted).is_some_and(|(own, time)| {
+            Duration::from_millis(own.0.abs_diff(time.0)) < CLOCKS_DOUBTED_BEYOND / 2
+        });
+        if reached > self.expected(now) || (is_present && self.is_fresh && self.logged.is_none()) {
             self.reached = reached.map(|time| (time, now));
         }
+        self.is_fresh |= is_caught_up;
     }
 
     /// Judges the `agreed` time. It `is_shared` if a majority's clocks show it, and have not just reached it.

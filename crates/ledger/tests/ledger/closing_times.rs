@@ -204,6 +204,31 @@ fn a_long_outage_is_no_leap_even_if_the_log_has_an_old_doubt() {
 }
 
 #[test]
+fn a_leap_that_was_believed_and_set_back_is_doubted_again() {
+    let mut world = with_clocks(3, 0, None);
+    for _ in 0..2 {
+        set_clocks(&mut world, &[0, 1, 2], ORIGIN + seconds(3600));
+        doubt_of_close(&mut world, 0);
+        world.run_for(seconds(20));
+        set_clocks(&mut world, &[0, 1, 2], ORIGIN);
+    }
+}
+
+#[test]
+fn a_clock_that_was_slow_before_an_upgrade_is_shown_up_by_the_last_close() {
+    let mut world = World::with(3, 0, |it| (it.epoch_every, it.format) = (None, 16));
+    set_clocks(&mut world, &[0, 1, 2], ORIGIN);
+    world.close(0, 0).unwrap();
+    world.kill(2);
+    set_clocks(&mut world, &[0], ORIGIN - seconds(3600));
+    world.run_for(seconds(10));
+    world.config.format = FORMAT;
+    (0..2).for_each(|node| world.start(node));
+    world.run_for(seconds(20));
+    assert!(matches!(doubt_of_close(&mut world, 1), ClockDoubt::Behind(_)));
+}
+
+#[test]
 #[should_panic(expected = "it closed")]
 fn known_bug_a_leap_while_every_node_is_down_is_believed() {
     let mut world = with_clocks(3, 0, None);
