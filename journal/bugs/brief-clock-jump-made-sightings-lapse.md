@@ -1,6 +1,6 @@
 # A brief jump of most clocks made every later sighting lapse
 
-**Fixed,** for a jump that is brief, and that a running node sees.
+**Fixed,** for a jump that is brief, and that the leader sees.
 
 **How it showed.** An independent test of an ageing cluster put two clocks of three a year ahead for 2.5 s. Epochs
 closed a year ahead from then on, so no sighting linked, and nothing said why.
@@ -21,7 +21,7 @@ were frozen. To let times go back would not bring back what has lapsed.
 **What is left.** A false leap that lasts, or that comes while every node is down, cannot be told from a true one.
 `known_bug_a_leap_while_every_node_is_down_is_believed` shows that.
 
-Only the leader judges, so a majority that restarts with leapt clocks is believed even if another node ran throughout. A step back by most clocks is taken for a correction, and closing times stand still until it ends.
+Only the leader judges, so a majority that restarts with leapt clocks is believed even if another node ran throughout. A step back by most clocks is taken for a correction, and closing times stand still until it ends. `restarted_majority_believes_a_brief_leap.py` and `clocks_that_step_back_keep_lapsed_sightings.py`, in `reproductions/open`, show those. The first needs the followers' expected times in their replies. No fix of either was tried.
 
 **Tests.** `a_brief_leap_of_most_clocks_closes_no_epoch_even_under_a_new_leader`,
 `a_leap_is_believed_once_it_has_lasted_or_a_close_has_confirmed_it`, and the end of `acceptance/test_clocks.py`.

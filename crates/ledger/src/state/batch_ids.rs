@@ -237,7 +237,7 @@ impl BatchIds {
     /// For a salvage that makes `cluster`: keeps every id that is remembered now for good.
     pub fn inherit(&mut self, cluster: ClusterId) {
         self.salvaged.push((Mark::of(&cluster.to_string()), Epoch(0)));
-        self.cohorts.iter_mut().for_each(|it| *it = Cohorts::starting_with(Epoch(0)));
+        self.cohorts.iter_mut().for_each(Cohorts::inherit);
         let recent = self.records_mut().filter(|it| it.standing == Standing::Recent);
         recent.for_each(|record| record.standing = Standing::Inherited);
     }

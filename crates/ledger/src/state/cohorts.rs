@@ -32,6 +32,12 @@ impl Cohorts {
         Self { first, busy: BTreeMap::new(), idle: BTreeSet::new() }
     }
 
+    /// For a new cluster, which drops no record of the old one's sessions. So their cohorts stay whole.
+    pub fn inherit(&mut self) {
+        self.first = Epoch(0);
+        self.idle.clear();
+    }
+
     pub fn is_kept(&self, cohort: Session) -> bool {
         self.busy.contains_key(&cohort)
     }

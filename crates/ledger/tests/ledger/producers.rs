@@ -182,3 +182,17 @@ fn a_session_lives_for_every_input_while_it_sends_to_any() {
     assert_eq!(flag(&mut world, 20), Err(Failure::Forgotten));
     assert_eq!(send(&mut world, "session~0~id~brief", 1), Err(Failure::Forgotten));
 }
+
+#[test]
+fn a_live_session_of_the_old_cluster_can_begin_another_input_in_the_new() {
+    let mut old = world_remembering(100);
+    send(&mut old, "session~0~id~brief", 0).unwrap();
+    for epoch in 0..6 {
+        send(&mut old, "session~0~id~steady", epoch).unwrap();
+        close(&mut old);
+    }
+    old.run_for(seconds(3));
+    let (mut world, _) = crate::salvage::salvage(&[old.machines.remove(0).disk], 3, false).unwrap();
+    let (input, producer) = ("flags".into(), "session~0~id~steady".into());
+    world.submit(0, NewBatch { input, producer, ..batch(6, None) }).unwrap();
+}
