@@ -148,8 +148,7 @@ def file_of_pairs(path: Path, seed: int, count: int) -> Path:
     return path
 
 
-@pytest.mark.xfail(strict=True, reason="a salvage does not reopen the epoch of an unpinned batch of links")
-def test_known_bug_a_missing_batch_cannot_always_be_resent_to_its_epoch(sites: Sites) -> None:
+def test_a_missing_batch_can_be_resent_to_its_epoch(sites: Sites) -> None:
     history = (old := sites(nodes=1)).pass_epochs(3, rows=2000)
     old.stop()
     damage_a_batch(old)
@@ -188,6 +187,38 @@ def test_a_load_refuses_to_put_a_lost_link_after_its_unlink(sites: Sites, tmp_pa
     old.stop()
     damage_a_batch(old)
     new, _ = salvaged(sites, [old.folder / "data-0"])
-    must("load", small, "--to", new.addresses[0])
+    assert "still lacks 1 of the batches" in run("load", small, "--to", new.addresses[0]).stderr
+    new.ask("/v1/epochs/0/close?without_missing=true", {})
     for _ in range(2):
         assert "has closed again without it" in run("load", large, "--to", new.addresses[0]).stderr
+
+
+def test_a_salvaged_cluster_keeps_the_order_of_a_producer_that_does_not(sites: Sites) -> None:
+    history = (old := sites(nodes=1)).pass_epochs(3, rows=2000)
+    old.client().close(old.client().send([(7, True)], input="flags", batch_id=("desk", 0)))
+    old.stop()
+    damage_a_batch(old)
+    client = salvaged(sites, [old.folder / "data-0"])[0].client()
+    with pytest.raises(tidewater.Error, match="still lacks 1 of the batches"):
+        client.close(1)
+    with pytest.raises(tidewater.Error, match="belongs in epoch 1"):
+        client.send(rows_of(1, 2000), batch_id=("steady", 1), epoch=2)
+    assert client.send([(7, False)], input="flags", batch_id=("desk", 1)) == 4
+    assert client.send(rows_of(1, 2000), batch_id=("steady", 1)) == 1
+    for epoch in range(1, 5):
+        client.close(epoch)
+    assert [client.wait_for(it.epoch).digest for it in history] == [it.digest for it in history]
+    assert not client.get(f"/v1/accounts/7?epoch={client.wait_for(4).epoch}")["flagged"]
+
+
+def test_dated_loads_can_be_run_again_after_a_salvage_that_lacks_a_batch(sites: Sites, tmp_path: Path) -> None:
+    def load(site: Site) -> list[str]:
+        for day in [1, 2, 3]:
+            file = file_of_pairs(tmp_path / f"{day}.csv", day, 2000)
+            must("load", file, "--at", f"2026-01-0{day}T00:00:00Z", "--to", site.addresses[0])
+        return [site.client().wait_for(it).digest for it in range(3)]
+
+    digests = load(old := sites(nodes=1))
+    old.stop()
+    damage_a_batch(old)
+    assert load(salvaged(sites, [old.folder / "data-0"])[0]) == digests

@@ -10,9 +10,7 @@ reopened epoch, so the missing links came after their unlinks. Every command suc
 **Fix.** A file that [lies before the first missing batch](dated-loads-failed-after-a-restore.md) is not sent again. One
 that is sent again goes by the epochs of its kept batches: it closes those before them, and ends a slice only in an
 epoch that has its rows. Where order matters and a file's old epoch has closed again, its missing batches are refused.
-That happens if two commands load files that shared an epoch.
-
-**Left.** The cluster itself does not keep a reopened epoch open until its batches are back. That needs a new format.
+That happens only if they were [given up](resending-lost-the-order-of-rows.md).
 
 **Tests.** `test_loads_that_are_run_again_after_a_salvage_put_each_slice_in_its_old_epoch` and
 `test_a_load_refuses_to_put_a_lost_link_after_its_unlink`.

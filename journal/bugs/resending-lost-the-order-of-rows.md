@@ -1,7 +1,8 @@
 # Resending undid unlinks and cleared flags
 
-**Partly fixed.** After a restore, only the producer knows the old epochs, and the cluster cannot check that it keeps to
-them.
+**Partly fixed.** A salvaged cluster keeps the order of the batches that it lists as missing. No cluster can do so for
+batches that it never heard of, as after a restore. A flag and its clearing that are resent into one epoch are the very
+requests of a producer that first sent them into one, so any check would refuse that producer too.
 
 An independent test of backups resent batches as the manual said. Cleared accounts were flagged again, and unlinked
 pairs were linked.
@@ -13,7 +14,12 @@ kept a later unlink beside a missing link, so that no way of resending was right
 later epoch has rows without a `delta`. It then refuses a timer, which would close the epoch at once. To drop the later
 batches instead would throw away acknowledged data that can be read.
 
-**Cost.** Such a salvage needs manual epochs until all is resent and closed again.
+The ledger already kept each missing id's old epoch. With manual epochs, a node now sends such a batch there, sends new
+input to the old cluster's open epoch, and refuses to close a reopened epoch that lacks a batch. Votes with `after` or of
+several parts are not checked, since they may come before the batches. All this is in the API, so no format changed.
 
-**Tests.** `test_a_batch_that_a_salvage_lacks_goes_back_before_the_later_ones`.
+**Cost.** Such a salvage needs manual epochs until all is resent and closed again. A batch that nobody will resend must
+be given up with `without_missing=true`. With manual epochs, each batch and close reads the node's state once more.
+
+**Tests.** `test_a_salvaged_cluster_keeps_the_order_of_a_producer_that_does_not` and `test_a_batch_that_a_salvage_lacks_goes_back_before_the_later_ones`.
 `test_a_restore_asks_for_the_old_settings_and_resending_gives_the_old_result` follows both procedures.

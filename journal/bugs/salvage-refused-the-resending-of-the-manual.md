@@ -1,14 +1,18 @@
-# A salvaged cluster refuses the resending that the manual asks for
+# A salvaged cluster refused the resending that the manual asks for
 
-**Open.**
+**Fixed.**
 
 **How it showed.** An independent test of the operator's tools resent a missing batch of `links` with its old `?epoch`,
-and got `409 epoch-closed`.
+and got `409 epoch-closed`. For the same reason, `load --at` refused its old time.
 
-**Cause.** A salvage reopens an epoch only for a batch that was pinned, or whose order matters.
+**Cause.** A salvage reopened an epoch only for a batch that was pinned, or whose order mattered.
 
-**A failed try.** With manual epochs, any missing batch reopened its epoch. An independent test of salvages then found
-that the Kafka connector published false offsets, since it does not expect kept batches ahead of the open epoch. That is
-worse than a refusal, so the change was undone.
+**Fix.** With manual epochs, any missing batch reopens its epoch.
 
-**Test.** `test_known_bug_a_missing_batch_cannot_always_be_resent_to_its_epoch`.
+**A failed try.** That change alone was made once and undone, since the Kafka connector then published false offsets. The
+connector [now knows](kafka-brings-back-a-flag-after-a-salvage.md) of reopened epochs.
+
+**Cost.** Every epoch from the first missing batch on must be closed again.
+
+**Tests.** `test_a_missing_batch_can_be_resent_to_its_epoch` and
+`test_dated_loads_can_be_run_again_after_a_salvage_that_lacks_a_batch`.

@@ -37,6 +37,9 @@ pub struct Client {
 pub struct Status {
     /// The epoch that new batches join.
     pub open_epoch: u64,
+    /// The epoch that they join instead, while earlier ones that a salvage has reopened are not closed again.
+    #[serde(default)]
+    pub reopened_until: Option<u64>,
     /// The latest announced epoch.
     pub announced_epoch: Option<u64>,
     /// How often epochs close by themselves, unless they close only on request.

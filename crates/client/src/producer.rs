@@ -91,9 +91,21 @@ impl Producer {
         sequence: u64,
         batch: &Batch,
     ) -> Result<u64, SendError> {
+        self.send_following_to(earlier, sequence, None, batch).await
+    }
+
+    /// The same, but the batch joins `epoch` or none, if that is given.
+    pub async fn send_following_to(
+        &self,
+        earlier: (&str, u64),
+        sequence: u64,
+        epoch: Option<u64>,
+        batch: &Batch,
+    ) -> Result<u64, SendError> {
         let mut url = self.nodes.any_url();
         url.query_pairs_mut().append_pair("follows", &format!("{}/{}", earlier.0, earlier.1));
-        self.put(sequence, None, &format!("?{}", url.query().unwrap_or("")), batch).await
+        url.query_pairs_mut().extend_pairs(epoch.map(|it| ("epoch", it.to_string())));
+        self.put(sequence, epoch, &format!("?{}", url.query().unwrap_or("")), batch).await
     }
 
     async fn put(

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use crate::epochs::insist;
 use crate::input;
 use crate::round::{Applied, Round};
-use crate::timings::{COMPLAIN_EVERY, POLL_EVERY};
+use crate::timings::{COMPLAIN_EVERY, OFFER_EVERY, POLL_EVERY};
 
 const QUESTIONS_AT_ONCE: usize = 32;
 /// The longest name that fits in a producer's 128 bytes, after `kafka-`.
@@ -63,6 +63,41 @@ impl Batches<'_> {
         }
     }
 
+    /// While a salvage has epochs reopened, offers the batch of `round` to each, since only its own will take
+    /// it. Gives nothing if all have closed again without it. It is then new, and follows all that was kept.
+    pub async fn send_to_old_epoch(&self, round: &Round, batch: &Batch) -> Result<Option<Verdict>> {
+        let (sequence, producer) = (round.sequence, self.producer(round, round.sequence));
+        let before = sequence.checked_sub(1).map(|it| (self.producer_name(round, it), it));
+        let mut complained = Instant::now();
+        loop {
+            let status = insist(async || self.client.status().await).await?;
+            let Some(end) = status.reopened_until else { return Ok(None) };
+            let epoch = Some(status.open_epoch);
+            let offer = async || match &before {
+                Some((name, it)) => {
+                    producer.send_following_to((name, *it), sequence, epoch, batch).await
+                }
+                None => producer.send(sequence, epoch, batch).await,
+            };
+            // On a timer, the cluster keeps no batch out of a reopened epoch.
+            if status.epoch_every_ms.is_none() {
+                match verdict(offer).await {
+                    Ok(Verdict::Absent) => {}
+                    Err(error)
+                        if error.downcast_ref().and_then(Error::code) == Some("epoch-closed") => {}
+                    found => return found.map(Some),
+                }
+            }
+            if complained.elapsed() >= COMPLAIN_EVERY {
+                eprintln!(
+                    "waiting for the epochs before {end}, which a salvage has reopened, to close"
+                );
+                complained = Instant::now();
+            }
+            sleep(OFFER_EVERY).await;
+        }
+    }
+
     /// Whether the cluster has applied batch `sequence` of the log that `round` is in. To ask, the id
     /// is sent with no rows to an epoch that is never open, so nothing can be applied.
     pub async fn is_used(&self, round: &Round, sequence: u64) -> Result<bool> {
@@ -84,7 +119,8 @@ impl Batches<'_> {
 
     /// No batch that is applied by now is in a later epoch than this.
     pub async fn open_epoch(&self) -> Result<u64> {
-        Ok(insist(async || self.client.status().await).await?.open_epoch)
+        let status = insist(async || self.client.status().await).await?;
+        Ok(status.reopened_until.unwrap_or(status.open_epoch))
     }
 
     /// Waits until a batch that was `applied` is in a closed epoch, and returns that or a later one.

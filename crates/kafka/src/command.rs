@@ -1,6 +1,6 @@
 //! The command `kafka`: its flags, and how the connector's parts are put together.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -130,6 +130,7 @@ impl Kafka {
             settled: watch::Sender::new(None),
             group: Group::join(&brokers.properties(), group, topic.clone())?,
             last_epoch: RefCell::default(),
+            is_past_salvage: Cell::new(false),
             precedence: Precedence::new(brokers, &job, &self.peers.independent_of),
         };
         let sieve = Sieve { input, topic, registry, set_aside_before: &overrides.set_aside_before };

@@ -1,6 +1,6 @@
 //! Sends the batch of a round that counts, and proves that the cluster then has everything up to it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use anyhow::{Result, bail, ensure};
 use tokio::sync::watch;
@@ -24,6 +24,8 @@ pub struct Delivery<'a> {
     pub group: Group,
     pub last_epoch: RefCell<LastEpoch>,
     pub precedence: Precedence<'a>,
+    /// Whether the cluster is known to have no epoch that a salvage has reopened.
+    pub is_past_salvage: Cell<bool>,
 }
 
 impl Delivery<'_> {
@@ -70,6 +72,12 @@ impl Delivery<'_> {
         }
         let keys = std::mem::take(&mut sifted.keys);
         let batch = sifted.report(&round.topic, &self.rejected).await?;
+        if !self.is_past_salvage.get() {
+            if let Some(verdict) = self.batches.send_to_old_epoch(round, &batch).await? {
+                return Ok(verdict);
+            }
+            self.is_past_salvage.set(true);
+        }
         let mut before =
             if round.cluster == self.cluster { round.applied } else { Applied::Unknown };
         let is_admitted = self.last_epoch.borrow().admits(round.sequence, &keys);

@@ -52,3 +52,5 @@ pub const PEERS_NOTICE_WITHIN: Duration = Duration::from_secs(1);
 pub const EVENTS_REMEMBERED_FOR: Duration = Duration::from_secs(600);
 /// Equal events without a key that Debezium read closer together than this are different rows.
 pub const QUICKEST_DEBEZIUM_RESTART: Duration = Duration::from_secs(1);
+/// How often a batch is offered to the epochs that a salvage has reopened.
+pub const OFFER_EVERY: Duration = Duration::from_millis(200);

@@ -149,6 +149,7 @@ pub struct Salvage {
     best: Survivor,
     ordered_inputs: BTreeSet<String>,
     keeps_votes: bool,
+    has_manual_epochs: bool,
     keeps_bookmarks: bool,
     keeps_out_of_order: bool,
     missing_through: Option<Epoch>,
@@ -215,6 +216,7 @@ impl Salvage {
             best: usable.into_iter().find(|it| it.number == place).expect("it is one of them"),
             ordered_inputs: BTreeSet::new(),
             keeps_votes: false,
+            has_manual_epochs: false,
             keeps_bookmarks: false,
             keeps_out_of_order: false,
             missing_through: None,
@@ -234,6 +236,11 @@ impl Salvage {
     /// Names the inputs whose rows mean something else if they move to another epoch than their neighbours.
     pub fn keep_order_of(&mut self, inputs: BTreeSet<String>) {
         self.ordered_inputs = inputs;
+    }
+
+    /// Says that no timer will close an epoch, so that any missing batch can go back to its own.
+    pub fn use_manual_epochs(&mut self) {
+        self.has_manual_epochs = true;
     }
 
     /// Keeps the votes to close the open epoch. That is right only if no batch can be missing.
@@ -320,6 +327,7 @@ impl Salvage {
         if kept.is_some_and(|it| it.blobs().all(|blob| self.successor.has(blob))) {
             self.state.seal_kept_checkpoint();
         }
+        self.state.give_up_missing();
         let (last_seen_open, lost_checkpoint) = (self.committed_open, self.lost_checkpoint());
         let is_decoded = |batch: &Batch| self.successor.has(batch.blob);
         let is_unconfirmed = |batch: &Batch| self.unconfirmed.contains(&(batch.epoch, batch.index));
@@ -340,13 +348,16 @@ impl Salvage {
         // ordered rows, only if that epoch is open.
         let has_a_place = |it: &Batch| ordered.last().is_some_and(|&last| it.epoch <= last);
         let holes = || batches().filter(|it| is_missing(it) && it.epoch < self.state.open_epoch());
-        let reopened = holes().find(|it| it.is_pinned || has_a_place(it)).map(|it| it.epoch);
+        let reopened = holes()
+            .find(|it| self.has_manual_epochs || it.is_pinned || has_a_place(it))
+            .map(|it| it.epoch);
         let must_stay_open = lost_checkpoint.is_none() && holes().any(has_a_place);
         let places = batches().filter(|it| is_missing(it)).map(|it| (it.epoch, it.index)).collect();
         let missing_batches = self.state.drop_batches(formation.cluster, is_missing);
         if !self.keeps_votes {
             self.state.forget_votes();
         }
+        let end = self.state.resending().map_or(self.state.open_epoch(), |it| it.end);
         if let Some(epoch) = reopened {
             self.state.reopen(epoch, self.best.was_replaying_in(epoch));
         }
@@ -366,6 +377,9 @@ impl Salvage {
         }
         let bookmarks_put_back =
             if lost_checkpoint.is_some() { 0 } else { self.put_bookmarks_back(&places)? };
+        if reopened.is_some() && lost_checkpoint.is_none() {
+            self.state.begin_resending(last_seen_open, end);
+        }
         // A load's record follows its batches in the log, so only the listed ones can be missing.
         let whole_before = places.first().map_or(self.state.open_epoch().next(), |it| it.0);
         self.state.note_ancestor(&self.best.cluster.to_string(), whole_before, must_stay_open);

@@ -26,6 +26,7 @@ mod panics;
 mod parameters;
 mod questions;
 mod replier;
+mod resending;
 mod status;
 mod tokens;
 mod trace;

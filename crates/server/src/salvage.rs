@@ -173,6 +173,9 @@ fn write(
     // Rows with a `delta` are summed, in whichever epochs they come.
     let ordered = job.inputs.iter().filter(|(_, input)| !input.columns.contains(&"delta"));
     salvage.keep_order_of(ordered.map(|(name, _)| name.clone()).collect());
+    if heir.epoch_every.0.is_none() {
+        salvage.use_manual_epochs();
+    }
     if options.keeps_unconfirmed {
         salvage.keep_unconfirmed();
     }

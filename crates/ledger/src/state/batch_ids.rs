@@ -16,6 +16,7 @@
 //! its id in their names, and keeps any other session like an ordinary name.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::Epoch;
@@ -136,6 +137,25 @@ impl BatchIds {
         let highest = producer.highest_forgotten?;
         let content_hash = producer.forgotten_hash.filter(|_| id.sequence == highest);
         (id.sequence <= highest).then_some(UsedId::Forgotten { content_hash })
+    }
+
+    /// The epoch that a batch had, if it is missing.
+    pub fn epoch_of_missing(&self, id: BatchId) -> Option<Epoch> {
+        let record =
+            self.producers.get(&(id.producer, id.session))?.remembered.get(&id.sequence)?;
+        (record.standing == Standing::Missing).then_some(record.epoch)
+    }
+
+    /// How many batches of `epoch` are missing.
+    pub fn missing_from(&self, epoch: Epoch) -> usize {
+        let records = self.producers.values().flat_map(|it| it.remembered.values());
+        records.filter(|it| it.standing == Standing::Missing && it.epoch == epoch).count()
+    }
+
+    /// For a salvage: lets no epoch wait for the batches that were missing before it, except those `awaited`.
+    pub fn give_up_missing(&mut self, awaited: Range<Epoch>) {
+        let missing = self.records_mut().filter(|it| it.standing == Standing::Missing);
+        missing.filter(|it| !awaited.contains(&it.epoch)).for_each(|it| it.epoch = Epoch(u64::MAX));
     }
 
     /// Records a new id with its epoch and its contents' hash, or changes nothing and says why not.

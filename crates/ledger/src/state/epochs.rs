@@ -312,6 +312,11 @@ impl Epochs {
         self.votes = None;
     }
 
+    /// For a salvage: of the batches that are missing already, awaits only those of unclosed epochs before `end`.
+    pub fn give_up_missing(&mut self, end: Epoch) {
+        self.ids.give_up_missing(self.open..end);
+    }
+
     /// For a salvage: takes out the batches that are lost, and frees their ids to be sent again.
     /// The old nodes' cuts go too.
     pub fn salvage(

@@ -30,6 +30,7 @@ mod members;
 mod name_allowance;
 mod owners;
 mod read_back;
+mod resending;
 pub(crate) mod resizing;
 mod rollout;
 mod runs;
@@ -80,6 +81,7 @@ use self::members::Members;
 pub use self::members::Resize;
 pub use self::owners::{Claim, Owners};
 use self::read_back::ReadBack;
+pub use self::resending::Resending;
 pub use self::rollout::Rollout;
 use self::runs::Runs;
 pub(crate) use self::runs::Start;
@@ -467,6 +469,21 @@ impl State {
     /// What is known of a batch's id, unless it is free or its session has ended.
     pub fn used_id(&self, input: &str, producer: &str, sequence: u64) -> Option<UsedId> {
         self.epochs.ids().used(BatchId::new(input, producer, sequence))
+    }
+
+    /// What is to be sent again, while any epoch that a salvage has reopened is not closed again.
+    pub fn resending(&self) -> Option<Resending> {
+        Resending::of(&self.bookmarks, self.open_epoch())
+    }
+
+    /// The epoch that a batch had, if a salvage has lost it.
+    pub fn epoch_of_missing(&self, input: &str, producer: &str, sequence: u64) -> Option<Epoch> {
+        self.epochs.ids().epoch_of_missing(BatchId::new(input, producer, sequence))
+    }
+
+    /// How many such batches `epoch` had. This goes through every remembered id.
+    pub fn missing_from(&self, epoch: Epoch) -> usize {
+        self.epochs.ids().missing_from(epoch)
     }
 
     /// How many producers' names are kept for good. Those of sessions are not.

@@ -17,6 +17,7 @@ use super::checkpoints::Checkpoints;
 use super::command::ClusterSettings;
 use super::epochs::{EpochRecord, MissingBatch};
 use super::members::Members;
+use super::resending::Resending;
 use super::runs::Runs;
 use super::transition::announce;
 use crate::code::Coding;
@@ -71,6 +72,20 @@ impl SalvagedState {
             state.epochs.age_ids(Epoch(0), state.unannounced());
         }
         missing
+    }
+
+    /// Lets no epoch that is reopened wait for a batch that an earlier salvage or restore has gone without.
+    pub fn give_up_missing(&mut self) {
+        let end = self.resending().map_or(Epoch(0), |it| it.end);
+        self.0.epochs.give_up_missing(end);
+    }
+
+    /// Records how far the old cluster had come, now that an epoch is reopened.
+    pub fn begin_resending(&mut self, unknown_from: Epoch, end: Epoch) {
+        let (open, oldest) = (self.open_epoch(), Epoch(0));
+        let bookmark = Resending { unknown_from, end }.to_bookmark(&self.0.bookmarks);
+        // A cluster with no room for another bookmark is still worth salvaging.
+        self.0.bookmarks.set(bookmark, oldest, open).ok();
     }
 
     /// Gives the producers their `earlier` bookmarks. Returns how many that changes.

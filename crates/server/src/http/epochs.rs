@@ -22,6 +22,7 @@ use super::downloads::{download, held};
 use super::extract::{Path, Query};
 use super::framing::{self, has_chunks};
 use super::panics::catch_in_feed;
+use super::resending;
 use crate::job::{Feed, Snapshot};
 use crate::problem::Problem;
 
@@ -43,6 +44,9 @@ pub(super) struct Vote {
     /// Gives `409` if a producer's vote waits, which the close would otherwise override.
     #[serde(default)]
     unless_voted: bool,
+    /// Closes an epoch that a salvage has reopened, though some of its batches have not been sent again.
+    #[serde(default)]
+    without_missing: bool,
 }
 
 /// The close, or the vote for it, is saved.
@@ -67,7 +71,7 @@ pub(super) struct Closing {
 pub(super) async fn close(
     State(api): State<Arc<Api>>,
     Path(epoch): Path<u64>,
-    Query(Vote { part, after, at, unless_voted }): Query<Vote>,
+    Query(Vote { part, after, at, unless_voted, without_missing }): Query<Vote>,
 ) -> Result<Json<Closing>, Problem> {
     let part = part.as_deref().map(parse_part).transpose()?;
     let vote = after.as_deref().map(parse_after).transpose()?.map(ledger::Vote::After);
@@ -76,6 +80,10 @@ pub(super) async fn close(
         Some(vote) => Some(Part { vote, ..part.unwrap_or(Part { index: 0, of: 1, vote }) }),
     };
     let at = at.map(|text| parse_at(&text, &api)).transpose()?;
+    // Any other vote waits for the batches of those who vote.
+    if !without_missing && vote.is_none() && part.is_none_or(|it| it.of == 1) {
+        resending::check_whole(&api, Epoch(epoch)).await?;
+    }
     if unless_voted {
         if part.is_some() {
             return Err(Problem::bad_request(

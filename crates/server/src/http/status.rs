@@ -46,6 +46,9 @@ pub(super) struct Status {
     node: u32,
     /// The epoch that takes batches. All before it are closed.
     open_epoch: u64,
+    /// The first epoch for new input, while earlier ones that a salvage has reopened are not all closed again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reopened_until: Option<u64>,
     /// The latest announced epoch; null before the first.
     announced_epoch: Option<u64>,
     /// That epoch's chain, for `after` in `/v1/announcements`.
@@ -196,6 +199,8 @@ fn undecodable(api: &Api) -> Option<String> {
 
 async fn read_status(api: &Api, may_read: bool) -> Result<Status, Problem> {
     let refreshed = api.gateway.refresh().await;
+    // Before the open epoch is read, or a close in between could hide that it was a reopened one.
+    let resending = api.gateway.events.read(|node| node.ledger().state().resending()).await;
     let Readings { mut status, next_node_id, ledger, room_bytes, .. } =
         api.gateway.events.readings().await.ok_or_else(Problem::stopping)?;
     if !may_read {
@@ -208,6 +213,7 @@ async fn read_status(api: &Api, may_read: bool) -> Result<Status, Problem> {
             let oldest = oldest_epoch(api, tidewater_progress::Epoch(latest)).await;
             status.oldest_epoch = Some(oldest.0.max(status.builds.job_since));
         }
+        status.reopened_until = resending.flatten().map(|it| it.end.0);
         status.archive = archive_report(api).await;
         let of_clocks = api.gateway.events.read(|node| node.ledger().state().clock_warning()).await;
         let warnings = status
@@ -335,6 +341,7 @@ fn describe(api: &Api, status: cluster::Status, next_node_id: u32, producer_name
         builds: Builds::from(&status),
         node: api.node.0,
         open_epoch: status.open_epoch.0,
+        reopened_until: None,
         announced_epoch: status.announced_epoch.map(|epoch| epoch.0),
         announced_chain: status.announced_chain.map(|chain| chain.to_string()),
         oldest_epoch: None,

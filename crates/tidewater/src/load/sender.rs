@@ -14,7 +14,7 @@ use super::closer::Closer;
 use super::columns::Columns;
 use super::lane::{Fate, LANES, Lane};
 use super::record::Record;
-use crate::client::{Batch, Client};
+use crate::client::{self, Batch, Client};
 use crate::timing::{LOAD_POLL, REFUSED_BEFORE_CLOSE};
 
 /// A file's record is written after so many batches. A run that follows a crash sends up to that many again.
@@ -74,7 +74,10 @@ impl Sender {
                     let open = self.client.status().await?.open_epoch;
                     let is_its_last = record.is_ordered && record.old_epoch <= Some(open);
                     if record.old_epoch.is_none() || self.reached == Some(open) && !is_its_last {
-                        self.closer.try_close(open).await?;
+                        match self.closer.try_close(open).await {
+                            Err(error) if awaits_batches(&error) => {}
+                            closed => _ = closed?,
+                        }
                     }
                 }
                 let sending =
@@ -147,4 +150,9 @@ impl Sender {
             (last / slice).max(self.first_slices - 1) < (last + rows) / slice
         })
     }
+}
+
+/// Whether a close was refused because a salvage has lost batches of its epoch, which may be the next ones.
+fn awaits_batches(error: &anyhow::Error) -> bool {
+    error.downcast_ref().and_then(client::Error::code) == Some("batch-ahead")
 }
