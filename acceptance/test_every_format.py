@@ -4,12 +4,14 @@ import csv
 import gzip
 import io
 import itertools
+import json
 import random
 
 import pandas
 import polars
 import pyarrow as pa
 import pytest
+from connector import wait_for_round
 from loader import Loader, as_feather, as_parquet, as_stream
 
 ARROW = "application/vnd.apache.arrow.stream"
@@ -72,7 +74,7 @@ def files_of(table, chance):
 
 @pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize("ids", ["numbers", "text"])
-def test_every_way_in_gives_one_digest_or_a_refusal(tmp_path, ids, seed):
+def test_every_way_in_gives_one_digest_or_a_refusal(tmp_path, topic, ids, seed):
     chance, numbers = random.Random(f"{ids} {seed}"), map(str, itertools.count())
     table = random_table(chance, ids)
     rows = [(it["from"], it["to"], it["delta"]) for it in table.to_pylist()]
@@ -105,6 +107,15 @@ def test_every_way_in_gives_one_digest_or_a_refusal(tmp_path, ids, seed):
         ):
             node.client.send(sent)
             check_and_undo(type(sent))
+
+        topic.connect(node.client)
+        as_json = [json.dumps(it) for it in table.to_pylist()]
+        as_lines = [",".join('"' + str(it).replace('"', '""') + '"' for it in row) for row in rows]
+        for count, records in enumerate([as_json, as_lines], 1):
+            topic.write([it.encode() for it in records], partition=0)
+            wait_for_round(topic, start=count * len(rows), end=count * len(rows))
+            check_and_undo(records[0])
+        topic.disconnect()
 
         for kind, saved in files_of(table, chance).items():
             for path in node.write("links", saved), "-":

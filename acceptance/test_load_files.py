@@ -3,6 +3,7 @@
 import gzip
 import struct
 from datetime import date, datetime
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -174,6 +175,14 @@ def test_a_line_that_is_no_row_does_not_become_text_ids(text_node):
     ]:
         text_node.refuse(cause, text_node.write("a.csv", text), "--input", name)
     assert text_node.rows() + text_node.rows("flags") == []
+
+
+def test_a_quoted_id_may_begin_with_a_byte_order_mark(tmp_path: Path) -> None:
+    with (node := Loader(tmp_path, "text")).client:
+        node.load(node.write("a.csv", 'account,value\r\n"\ufeffa",true\r\n"\ufeffb",true\r\n'), "--input", "flags")
+        assert node.run("export", "flags", "--out", "b.csv").returncode == 0
+        node.load("b.csv", "--input", "flags", "--tag", "again")
+        assert [it[0] for it in node.rows("flags")] == ["\ufeffa", "\ufeffb"]
 
 
 def test_a_file_of_a_kind_that_is_not_read_is_called_by_its_name(node):

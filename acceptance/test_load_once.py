@@ -11,9 +11,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import chain
 from urllib.parse import parse_qs, urlencode, urlsplit
 
+import pyarrow
 import pytest
 import urllib3
-from loader import PROGRAM, Loader
+from loader import PROGRAM, Loader, as_parquet
 
 EPOCHS_THAT_FORGET = 305
 
@@ -103,6 +104,31 @@ def test_a_cumulative_export_of_repeated_pairs_is_refused(node):
     payments = random.Random(1).choices(range(500), k=7500)
     node.load(node.write("a.csv", links(reversed(payments[:5000]))))
     node.refuse("many of the same rows", node.write("b.csv", links(reversed(payments))))
+
+
+def test_exports_of_repeated_pairs_that_share_payments_are_refused(node: Loader) -> None:
+    pairs = random.Random(1).choices(range(500), k=10_000)
+    payments = [{"payment": number, "from": pair, "to": pair + 1} for number, pair in enumerate(pairs)]
+    lines = ["{payment},{from},{to}\n".format_map(it) for it in payments]
+    node.load(node.write("a.csv", "payment,from,to\n" + "".join(lines[:5000])))
+    for export in (
+        "payment,from,to\n" + "".join(lines[2000:7500]),
+        as_parquet(pyarrow.Table.from_pylist(payments[2000:7500])),
+    ):
+        node.refuse("many of the same rows", node.write("b", export))
+    node.load(node.write("c.csv", "payment,from,to\n" + "".join(lines[5000:])))
+
+
+@pytest.mark.xfail(strict=True, reason="the job cannot say whether a removal has been applied")
+def test_known_bug_a_small_extract_with_a_removal_is_applied_again(node: Loader) -> None:
+    node.load(node.write("a.csv", links(range(5000)) + "7,8,-1\n"))
+    node.refuse("nothing was sent", node.write("b.csv", links([7], "-1")))
+
+
+def test_a_partition_with_the_rows_of_an_earlier_one_is_not_skipped(node: Loader) -> None:
+    node.load(node.write("day=1/a.csv", links([7])))
+    assert "loaded already" in node.load(node.write("moved/day=1/a.csv", links([7])))
+    node.refuse("another partition", node.write("day=3/a.csv", links([7])))
 
 
 def test_another_file_with_the_same_pairs_is_not_skipped(node):

@@ -154,6 +154,17 @@ def test_forgotten_pieces_count_only_for_the_table_that_they_were_cut_from(clust
     assert client.links(0, client.wait_for(320).epoch)["sum"].to_pylist() == [1] * 50
 
 
+def test_the_pieces_of_a_table_do_not_depend_on_its_chunks(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_tables, "LARGEST_BATCH_BYTES", 0)
+    monkeypatch.setattr(_tables, "PIECE_BYTES", 150)
+    rows = [{"account": "a" * (it % 7), "number": it, "value": it % 3 > 0} for it in range(50)]
+    tables = [
+        pyarrow.concat_tables(pyarrow.Table.from_pylist(rows[at : at + size]) for at in range(0, 50, size))
+        for size in (50, 7, 1)
+    ]
+    assert len({tuple(_tables.streams(it, list(rows[0]))) for it in tables}) == 1
+
+
 def test_another_table_under_a_used_id_fails_and_leaves_no_mark(cluster):
     cluster.client().send(table().slice(0, 30), epoch=0, batch_id=("import", 7))
     for other in [table().slice(0, 20), table(), table(range(50, 0, -1))]:

@@ -1,6 +1,6 @@
 # `load` applied a cumulative export of repeated pairs again
 
-**Fixed,** for a file that holds all of a loaded one.
+**Fixed,** for a file that holds all of a loaded one, or has a column that tells its rows apart.
 
 **How it showed.** An independent test of the clients loaded 5,000 payments among 500 pairs, and then an export with
 those and 2,500 more, newest first. The sums counted 12,500.
@@ -14,8 +14,10 @@ those and 2,500 more, newest first. The sums counted 12,500.
 
 **Its cost.** A day that is busier than an earlier one in every sampled pair needs `--allow-overlap`.
 
-**Not fixed.** Two periods that partly overlap, among pairs that repeat, give the same kind of counts as two that do
-not. Only an ignored column, such as a payment's number, could tell them apart, and the sample holds none.
+**Periods that partly overlap.** Among pairs that repeat, these give the same kind of counts as two that do not. Only an
+ignored column, such as a payment's number, tells them apart, and without one nothing can. So if most rows repeat, the
+file is read again for a sample with its ignored columns. If that has no repeats, four shared rows refuse the file. This
+doubles the time to check such a file, and takes a third bookmark.
 
-**Tests.** `a_longer_export_of_busy_pairs_holds_the_first_and_another_days_does_not` and
+**Tests.** `test_exports_of_repeated_pairs_that_share_payments_are_refused`, `a_longer_export_of_busy_pairs_holds_the_first_and_another_days_does_not` and
 `test_a_cumulative_export_of_repeated_pairs_is_refused`.

@@ -12,13 +12,10 @@ new file is refused if it shares over half of either sample, unless `--allow-ove
 file's id alone, so the command can still be repeated.
 
 **Its cost.** A second bookmark and commit for each file, a hash of each row, and a listing of all records for each
-load. Files whose rows truly recur need the option. A small extract of a loaded file is still applied again, since no
-sample of 256 bytes can show that ten rows are among millions. So is a copy of a file that was loaded before there were
-sketches.
+load. Files whose rows truly recur need the option. A copy of a file that was loaded before there were sketches is still applied again. [Small extracts](load-applies-a-small-extract-again.md) need another check.
 
 **Not chosen.** Without counts, any two large files about the same few pairs would be alike. A new `--tag` as the way
 out would apply the other files of a glob again.
 
 **Tests.** `test_a_copy_that_is_sorted_edited_or_respelled_is_refused`,
-`versions_of_a_file_are_alike_and_files_that_share_a_few_rows_are_not`,
-`known_bug_a_small_extract_of_a_loaded_file_is_applied_again`.
+`versions_of_a_file_are_alike_and_files_that_share_a_few_rows_are_not`.

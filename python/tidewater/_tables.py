@@ -47,9 +47,7 @@ def _plain(column: Any) -> Any:
     """The same values in a type that a node reads, and whose slices hold only their own bytes."""
     kind = column.type
     if pyarrow.types.is_dictionary(kind):
-        return pyarrow.chunked_array(
-            _plain(chunk.dictionary).take(chunk.indices) for chunk in column.chunks
-        )
+        return pyarrow.chunked_array(_plain(chunk.dictionary).take(chunk.indices) for chunk in column.chunks)
     if getattr(kind, "extension_name", None) == "arrow.uuid":
         return pyarrow.array([it and str(it) for it in column.to_pylist()], pyarrow.large_string())
     if pyarrow.types.is_decimal(kind):
@@ -62,6 +60,8 @@ def _plain(column: Any) -> Any:
 
 
 def _pieces(table: Any) -> Iterator[bytes]:
+    # The same rows must give the same bytes, whichever chunks and buffers they lay in.
+    table = pyarrow.table([pyarrow.concat_arrays(it.chunks) for it in table.columns], names=table.column_names)
     if table.nbytes <= PIECE_BYTES or table.num_rows == 1:
         yield _stream(table)
     else:

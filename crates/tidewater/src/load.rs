@@ -18,6 +18,7 @@ mod columnar;
 mod columns;
 mod defaults;
 mod lane;
+mod linked;
 mod opening;
 mod parquet;
 mod record;

@@ -162,8 +162,7 @@ fn a_longer_or_shorter_version_of_a_loaded_file_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the extract was applied again")]
-fn known_bug_a_small_extract_of_a_loaded_file_is_applied_again() {
+fn a_small_extract_of_a_loaded_file_is_refused() {
     let desk = Desk::new();
     for (name, accounts) in [("whole.csv", 0..5000), ("extract.csv", 2000..2010)] {
         let rows = String::from_iter(accounts.map(|it| format!("9999,{it}\n")));

@@ -118,9 +118,21 @@ pub(super) fn encode<R: ExportRow<N>, const N: usize>(
 }
 
 pub(super) fn csv(rows: impl IntoIterator<Item: Serialize>) -> Result<Vec<u8>, Problem> {
-    let mut csv = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
-    rows.into_iter().try_for_each(|row| csv.serialize(row)).map_err(Problem::bug)?;
-    csv.into_inner().map_err(Problem::bug)
+    let rows = Vec::from_iter(rows);
+    let write = |quotes| {
+        let mut csv = csv::WriterBuilder::new()
+            .has_headers(false)
+            .quote_style(quotes)
+            .from_writer(Vec::new());
+        rows.iter().try_for_each(|row| csv.serialize(row)).map_err(Problem::bug)?;
+        csv.into_inner().map_err(Problem::bug)
+    };
+    let text = write(csv::QuoteStyle::Necessary)?;
+    // Outside quotes, a byte order mark would look like the start of another file.
+    match memchr::memmem::find(&text, "\u{feff}".as_bytes()) {
+        Some(_) => write(csv::QuoteStyle::NonNumeric),
+        None => Ok(text),
+    }
 }
 
 /// An IPC stream in three pieces: its start, the rows, and its end.

@@ -206,8 +206,11 @@ impl CsvRow {
                 .any(|at| self.record.field(at).trim_ascii().eq_ignore_ascii_case(name.as_bytes()))
         };
         let mut wanted = self.header.positions.iter().flatten();
-        let sign = match self.record.field(0).starts_with(BYTE_ORDER_MARK) {
-            true => "begins with a byte order mark",
+        // A file's own mark comes before any quote.
+        let has_mark =
+            self.record.field(0).starts_with(BYTE_ORDER_MARK) && !self.record.begins_with_quote;
+        let sign = match has_mark {
+            true => "begins with a byte order mark outside quotes",
             false if wanted.all(|&at| has_field(&self.header.names[at])) => "is a second header",
             false => return Ok(()),
         };

@@ -30,6 +30,8 @@ pub(super) struct Record {
     has_ended_line: bool,
     /// Whether the input ended with no line break after the row.
     pub is_unended: bool,
+    /// Whether its first field is quoted.
+    pub begins_with_quote: bool,
     /// How many of the next bytes are known to hold no quote.
     unquoted: usize,
 }
@@ -56,6 +58,7 @@ impl Record {
             len: 0,
             has_ended_line: false,
             is_unended: false,
+            begins_with_quote: false,
             unquoted: 0,
         }
     }
@@ -90,6 +93,10 @@ impl Record {
         let mut place = Place::FieldStart;
         loop {
             let bytes = input.fill_buf()?;
+            if self.filled + self.len == 0 && place == Place::FieldStart {
+                self.begins_with_quote =
+                    bytes.iter().find(|it| !matches!(it, b'\r' | b'\n')) == Some(&b'"');
+            }
             let (result, read, filled, ended) = self.splitter.read_record(
                 bytes,
                 &mut self.text[self.filled..],

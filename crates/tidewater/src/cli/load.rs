@@ -135,6 +135,7 @@ impl Load {
             files,
             at: self.at.as_deref(),
             allows_overlap: self.allow_overlap,
+            has_tag: !self.tag.is_empty(),
         };
         let marks = start.mark().await?;
 

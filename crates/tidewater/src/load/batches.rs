@@ -3,6 +3,7 @@
 //! A file's id is a hash of these batches. So **how rows are written, and where batches end, must never
 //! change:** a later release would take a file that is half loaded for a new one.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 
 use anyhow::Result;
@@ -19,6 +20,9 @@ const BATCH: (u64, usize) = (64_000, 2 << 20);
 /// A larger sum is taken for a mistake, since it would be sent as so many rows.
 const MAX_REPEATS: u64 = 1_000_000;
 
+/// How many rows are kept as they were written.
+const SAMPLED: usize = 64;
+
 /// The rows that a file had, before any sum was repeated.
 #[derive(Default)]
 pub struct Taken {
@@ -26,6 +30,8 @@ pub struct Taken {
     pub first_row: Vec<u8>,
     pub opening: Opening,
     pub sketch: Sketch,
+    /// The rows with the smallest hashes, by those.
+    pub sample: BTreeMap<u64, Vec<u8>>,
 }
 
 /// Gives each batch to `give`, with its number of rows.
@@ -42,6 +48,8 @@ pub struct Batcher<'a, F> {
     repeats: u64,
     /// That row as the job gets it.
     record: Vec<u8>,
+    /// The hash of its ignored columns, if the sketch is to cover those.
+    others: Option<u64>,
     batch: Vec<u8>,
     rows: u64,
 }
@@ -58,9 +66,15 @@ impl<'a, F: FnMut(Vec<u8>, u64) -> Result<()>> Batcher<'a, F> {
             row: Vec::new(),
             repeats: 0,
             record: Vec::new(),
+            others: None,
             batch: Vec::new(),
             rows: 0,
         }
+    }
+
+    /// Has the sketch tell apart rows that differ only in their ignored columns.
+    pub fn with_other_columns(self) -> Self {
+        Self { others: Some(0), ..self }
     }
 
     pub fn finish(mut self) -> Result<Taken> {
@@ -149,6 +163,10 @@ impl<F: FnMut(Vec<u8>, u64) -> Result<()>> EachRow for Batcher<'_, F> {
         &mut self.stand_ins
     }
 
+    fn others(&mut self) -> Option<&mut u64> {
+        self.others.as_mut()
+    }
+
     fn takes_longer<'v>(
         &self,
         header: &Header,
@@ -171,12 +189,22 @@ impl<F: FnMut(Vec<u8>, u64) -> Result<()>> EachRow for Batcher<'_, F> {
         let mut values = with_defaults(self.defaults, header, value);
         let mut record = std::mem::take(&mut self.record);
         let repeats = self.encode(header, &mut values, &mut record)?;
-        self.taken.sketch.push(&record, repeats);
+        if let Some(others) = self.others {
+            record.extend(others.to_le_bytes());
+        }
+        let hash = self.taken.sketch.push(&record, repeats);
         self.record = record;
         if self.taken.rows == 0 {
             self.check_defaults(header, &values)?;
         }
-        self.write(&values, repeats)
+        self.write(&values, repeats)?;
+        if let Some(hash) = hash {
+            self.taken.sample.entry(hash).or_insert_with(|| self.row.clone());
+            if self.taken.sample.len() > SAMPLED {
+                self.taken.sample.pop_last();
+            }
+        }
+        Ok(())
     }
 
     fn flush(&mut self) -> Result<()> {

@@ -27,6 +27,12 @@ pub struct CheckedFile {
     pub key: String,
     pub opening: Opening,
     pub sketch: Sketch,
+    /// One that covers the ignored columns too, if only those tell its rows apart, as a payment's number does.
+    pub events: Option<Sketch>,
+    /// Some of its rows, as they are sent.
+    pub sample: Vec<Vec<u8>>,
+    /// Hashes of the names and of the values of the folders `NAME=VALUE` that it lies in, and that are ignored.
+    pub folders: Option<(u16, u32)>,
     /// A hash of all that it holds, if it has ignored columns, which its id says nothing of.
     pub contents: Option<u32>,
     pub rows: u64,
@@ -84,6 +90,16 @@ impl CheckedFile {
             "it has no mark at its end, and so may have been cut off; if it is whole, add `--complete`, \
              {of_csv}"
         );
+        let mut events = None;
+        if header.ignored().next().is_some() && taken.sketch.is_repetitive() {
+            let batcher =
+                Batcher::new(&columns.input, &defaults, Sketch::new(&scope), |_, _| Ok(()));
+            progress.inc_length(file.metadata()?.len());
+            // A column that is ignored need not be readable.
+            let whole =
+                read(file.try_clone()?, columns, progress, batcher.with_other_columns()).ok();
+            events = whole.map(|it| it.2.sketch).filter(|it| !it.has_repeats());
+        }
         taken.opening.truncate(taken.rows - u64::from(ending == Ending::InRow));
         let family = Sha256::new_with_prefix(scope).chain_update(taken.first_row);
         let id =
@@ -98,6 +114,9 @@ impl CheckedFile {
             family,
             opening: taken.opening,
             sketch: taken.sketch,
+            events,
+            sample: taken.sample.into_values().collect(),
+            folders: defaults.hash_of_folders(),
             contents: header.ignored().next().map(|_| hash_of_contents(file)).transpose()?,
             rows,
             ignored: header.ignored().map(str::to_owned).collect(),

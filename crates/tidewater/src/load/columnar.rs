@@ -8,6 +8,7 @@ use arrow_array::types::{Float64Type, Int64Type, UInt64Type};
 use arrow_array::{Array, ArrayRef, RecordBatch, StringViewArray};
 use arrow_cast::{CastOptions, cast_with_options};
 use arrow_schema::{DataType, Schema};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::defaults::StandIns;
 use crate::rows::{Header, Malformed, Value, Wanted};
@@ -21,6 +22,9 @@ pub trait EachRow {
 
     /// The ignored columns whose values it must be shown.
     fn stand_ins(&mut self) -> &mut StandIns;
+
+    /// Where to put the [hash](hash_of) of the next row's ignored columns, if it wants that.
+    fn others(&mut self) -> Option<&mut u64>;
 
     /// Whether it would take this row with `more` at the end of that wanted column's text.
     fn takes_longer<'a>(
@@ -61,7 +65,14 @@ pub fn read(
         let columns = header.positions.iter().map(|at| at.map(column).transpose());
         let columns = columns.collect::<Result<Vec<_>>>()?;
         let values = Vec::from_iter(columns.iter().map(|column| column.as_deref().map(values)));
+        let ignored = (0..header.names.len())
+            .filter(|&at| each.others().is_some() && !header.positions.contains(&Some(at)));
+        let ignored = Vec::from_iter(ignored.filter_map(|at| plain(batch.column(at)).ok()));
+        let ignored = Vec::from_iter(ignored.iter().map(|it| self::values(it)));
         for row in 0..batch.num_rows() {
+            if let Some(others) = each.others() {
+                *others = hash_of(ignored.iter().map(|it| it[row]));
+            }
             *rows += 1;
             let value = |column: usize| values[column].as_ref().map_or(Value::Null, |it| it[row]);
             each.take(header, &value).map_err(|it| it.in_row(*rows))?;
@@ -69,6 +80,16 @@ pub fn read(
         }
     }
     Ok(())
+}
+
+/// A hash of the texts and whole numbers among some `values`, in any order and any kind of file.
+pub fn hash_of<'a>(values: impl Iterator<Item = Value<'a>>) -> u64 {
+    let hash = |value| match value {
+        Value::Integer(number) => xxh3_64(itoa::Buffer::new().format(number).as_bytes()),
+        Value::Text(text @ [_, ..]) => xxh3_64(text),
+        _ => 0,
+    };
+    values.map(hash).fold(0, u64::wrapping_add)
 }
 
 /// Whether the column holds plain values, of which all pass the `test`.

@@ -93,6 +93,17 @@ impl Defaults {
         Self { columns, folders, dismissed: dismissed.into() }
     }
 
+    /// Hashes of the names and of the values of its other folders, if it has any.
+    pub fn hash_of_folders(&self) -> Option<(u16, u32)> {
+        let hash = |part: fn(&Partition) -> &str| {
+            xxhash_rust::xxh3::xxh3_64(
+                Vec::from_iter(self.folders.iter().map(part)).join("/").as_bytes(),
+            )
+        };
+        (!self.folders.is_empty())
+            .then(|| (hash(|it| &it.name) as u16, hash(|it| &it.value) as u32))
+    }
+
     /// What every row holds in this column, which the file lacks.
     #[inline]
     pub fn of(&self, column: usize) -> &str {

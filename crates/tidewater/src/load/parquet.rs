@@ -21,7 +21,7 @@ use crate::rows::{Header, Wanted};
 
 const MAGIC: &str = "PAR1";
 
-/// Decodes the columns that are wanted, and the others only for as long as they may stand in for one.
+/// Decodes the columns that are wanted, and the others only if they are asked for, or may stand in for one.
 pub fn read(file: &File, wanted: &Wanted, each: &mut impl EachRow) -> Result<Header> {
     let mut footer = ArrowReaderMetadata::load(file, ArrowReaderOptions::new())?;
     let (stated, header) = (check(file, &footer)?, columnar::header(footer.schema(), wanted)?);
@@ -45,7 +45,12 @@ pub fn read(file: &File, wanted: &Wanted, each: &mut impl EachRow) -> Result<Hea
         })
     });
     let mut rows = 0;
-    for batch in columns(file, &footer, header.positions.iter().flatten().copied())? {
+    let is_read = |&at: &usize| {
+        header.positions.contains(&Some(at))
+            || each.others().is_some() && !footer.schema().field(at).data_type().is_nested()
+    };
+    let places = Vec::from_iter((0..header.names.len()).filter(is_read));
+    for batch in columns(file, &footer, places)? {
         let batch = batch?;
         columnar::read(&batch, &columnar::header(&batch.schema(), wanted)?, &mut rows, each)?;
     }

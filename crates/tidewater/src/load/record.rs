@@ -14,6 +14,7 @@ use crate::client::{Bookmark, Client};
 const MARK: &str = "loading-";
 const RECORD: &str = "load-";
 const SKETCH: &str = "load-rows-";
+const EVENTS: &str = "load-each-";
 /// How much of a path's end a mark keeps.
 const PATH_BYTES: usize = 200;
 
@@ -32,6 +33,9 @@ pub struct Record {
     /// Those of the [file](CheckedFile::contents) that the rows came from.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub contents: Option<u32>,
+    /// Likewise its [folders](CheckedFile::folders).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub folders: Option<(u16, u32)>,
     pub rows: u64,
     /// The cluster that gave the acknowledgements.
     cluster: String,
@@ -54,6 +58,8 @@ pub struct Earlier {
     pub records: BTreeMap<String, Record>,
     /// A file that an earlier release loaded has none.
     pub sketches: BTreeMap<String, Sketch>,
+    /// Those of the files that have [events](CheckedFile::events).
+    pub events: BTreeMap<String, Sketch>,
     /// How many bookmarks those of all inputs take.
     pub bookmarks: usize,
 }
@@ -102,6 +108,7 @@ impl Record {
         Ok(Self {
             opening,
             contents: file.contents,
+            folders: file.folders,
             rows: file.rows,
             cluster,
             batches: 0,
@@ -130,6 +137,8 @@ impl Earlier {
         for bookmark in bookmarks.iter().filter(|it| is_of_input(&it.name, input)) {
             if let Some(key) = bookmark.name.strip_prefix(SKETCH) {
                 earlier.sketches.extend(Sketch::parse(&bookmark.value).map(|it| (key.into(), it)));
+            } else if let Some(key) = bookmark.name.strip_prefix(EVENTS) {
+                earlier.events.extend(Sketch::parse(&bookmark.value).map(|it| (key.into(), it)));
             } else if let Ok(Some(record)) = bookmark.json() {
                 earlier.records.insert(bookmark.name[RECORD.len()..].into(), record);
             }
@@ -142,11 +151,18 @@ impl Earlier {
         if !record.is_ordered {
             record.write(client, &file.key).await?;
         }
+        if let Some(events) = &file.events {
+            overwrite(client, &format!("{EVENTS}{}", file.key), &events.to_text()).await?;
+        }
         overwrite(client, &format!("{SKETCH}{}", file.key), &file.sketch.to_text()).await
     }
 
     /// The file's rows still cannot be applied twice, but those of an edited copy now can.
     pub async fn forget(client: &Client, key: &str) -> Result<()> {
+        let events = format!("{EVENTS}{key}");
+        if !client.bookmark(&events).await?.value.is_empty() {
+            overwrite(client, &events, "").await?;
+        }
         overwrite(client, &format!("{SKETCH}{key}"), "").await?;
         overwrite(client, &format!("{RECORD}{key}"), "").await
     }

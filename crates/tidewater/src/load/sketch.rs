@@ -33,17 +33,19 @@ impl Sketch {
         Self { seed: xxh3_64(scope.as_bytes()), ..Self::default() }
     }
 
+    /// Returns the row's hash, unless it is left out.
     #[inline]
-    pub fn push(&mut self, record: &[u8], times: u64) {
+    pub fn push(&mut self, record: &[u8], times: u64) -> Option<u64> {
         let hash = xxh3_64_with_seed(record, self.seed) >> COUNT_BITS;
         if times == 0 || self.bound.is_some_and(|bound| hash > bound) {
-            return;
+            return None;
         }
         let count = self.counts.entry(hash).or_default();
         *count = count.saturating_add(times.try_into().unwrap_or(u16::MAX));
         if self.counts.len() > HELD {
             self.bound = self.counts.pop_last().map(|(hash, _)| hash - 1);
         }
+        Some(hash)
     }
 
     /// As much of it as is stored.
@@ -70,8 +72,27 @@ impl Sketch {
 
     /// Whether it has every row of `other` at least as often, as a later export of a growing table does.
     pub fn holds(&self, other: &Self) -> bool {
+        self.may_hold(other) && self.is_most_of_one(other, other.known_to(self).count())
+    }
+
+    /// Whether nothing shows that `other` has a row more often than this has.
+    pub fn may_hold(&self, other: &Self) -> bool {
         other.known_to(self).all(|(hash, count)| self.counts.get(hash) >= Some(count))
-            && self.is_most_of_one(other, other.known_to(self).count())
+    }
+
+    /// Whether most rows occur several times.
+    pub fn is_repetitive(&self) -> bool {
+        let rows: usize = self.counts.values().map(|&it| usize::from(it)).sum();
+        2 * self.counts.values().filter(|&&it| it == 1).count() < rows
+    }
+
+    pub fn has_repeats(&self) -> bool {
+        self.counts.values().any(|&it| it > 1)
+    }
+
+    /// Whether they share more rows than chance explains, if no row occurs twice in either.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        other.hashes().filter(|it| self.counts.contains_key(it)).count() >= TELLING
     }
 
     /// The rows that `other` would have sampled too.
@@ -102,7 +123,7 @@ mod tests {
 
     fn sketch(scope: &str, rows: impl IntoIterator<Item = u64>) -> Sketch {
         let mut sketch = Sketch::new(scope);
-        rows.into_iter().for_each(|row| sketch.push(&row.to_le_bytes(), 1));
+        rows.into_iter().for_each(|row| _ = sketch.push(&row.to_le_bytes(), 1));
         sketch
     }
 

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 
 use super::checked::CheckedFile;
+use super::linked::are_all_linked;
 use super::opening::Opening;
 use super::record::{Earlier, Mark, Record};
 use super::sketch::Sketch;
@@ -29,6 +30,8 @@ pub struct Start<'a> {
     pub at: Option<&'a str>,
     /// The user's word that the files' rows are new, whatever other files have.
     pub allows_overlap: bool,
+    /// Whether they have a tag, under which rows count again.
+    pub has_tag: bool,
 }
 
 /// A file that a new one may be a version of.
@@ -37,6 +40,7 @@ struct Other<'a> {
     key: &'a str,
     opening: &'a Opening,
     sketch: Sketch,
+    events: Sketch,
 }
 
 impl Start<'_> {
@@ -71,6 +75,7 @@ impl Start<'_> {
         self.refuse_twins()?;
         if !self.allows_overlap {
             self.refuse_versions(&earlier)?;
+            self.refuse_extracts(&earlier).await?;
         }
         // A load that has finished may be run again with a time that has long passed.
         if !unfinished.is_empty() {
@@ -122,6 +127,28 @@ impl Start<'_> {
         Ok(())
     }
 
+    /// A file may be too small for the sample of a loaded one to show that it is a part of that.
+    async fn refuse_extracts(&self, earlier: &Earlier) -> Result<()> {
+        for file in
+            self.files.iter().filter(|it| !self.has_tag && !earlier.records.contains_key(&it.key))
+        {
+            let whole = earlier.records.iter().find(|(key, record)| {
+                record.rows > file.rows
+                    && earlier.sketches.get(*key).is_some_and(|it| it.may_hold(&file.sketch))
+            });
+            if let Some((_, whole)) = whole {
+                ensure!(
+                    !are_all_linked(self.client, self.input, &file.sample).await?,
+                    "nothing was sent, because the pairs of {} are linked already, so it may be a part of an \
+                     earlier load of {} rows; leave it out, or give `--allow-overlap` if its rows are new",
+                    file.path.display(),
+                    whole.rows
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Two versions of a file have different ids, so the rows that they share would be applied twice.
     fn refuse_versions(&self, earlier: &Earlier) -> Result<()> {
         let new = || self.files.iter().filter(|it| !earlier.records.contains_key(&it.key));
@@ -130,28 +157,38 @@ impl Start<'_> {
             key,
             opening: &record.opening,
             sketch: earlier.sketches.get(key).cloned().unwrap_or_default(),
+            events: earlier.events.get(key).cloned().unwrap_or_default(),
         });
         let mut others = Vec::from_iter(loaded.chain(new().map(|file| Other {
             name: file.path.display().to_string(),
             key: &file.key,
             opening: &file.opening,
             sketch: file.sketch.shortened(),
+            events: file.events.as_ref().map(Sketch::shortened).unwrap_or_default(),
         })));
         others.sort_by_key(|it| it.key);
         let mut by_hash = HashMap::<u64, Vec<usize>>::new();
         for (place, other) in others.iter().enumerate() {
-            other.sketch.hashes().for_each(|hash| by_hash.entry(hash).or_default().push(place));
+            other
+                .sketch
+                .hashes()
+                .chain(other.events.hashes())
+                .for_each(|hash| by_hash.entry(hash).or_default().push(place));
         }
         for file in new() {
             let family = others[others.partition_point(|it| *it.key < *file.family)..].iter();
             let family = family.take_while(|it| it.key.starts_with(&file.family));
             let begin_alike = family.filter(|it| it.opening.is_like(&file.opening));
-            let sharing = file.sketch.hashes().filter_map(|hash| by_hash.get(&hash)).flatten();
+            let hashes = file.sketch.hashes().chain(file.events.iter().flat_map(Sketch::hashes));
+            let sharing = hashes.filter_map(|hash| by_hash.get(&hash)).flatten();
             let sharing = BTreeSet::from_iter(sharing).into_iter().map(|&place| &others[place]);
             // Among the parts of one table, a large one may well hold every pair of a small one.
             let outgrows =
                 |it: &Other| earlier.records.contains_key(it.key) && file.sketch.holds(&it.sketch);
-            let alike = sharing.filter(|it| it.sketch.is_like(&file.sketch) || outgrows(it));
+            let overlaps =
+                |it: &Other| file.events.as_ref().is_some_and(|ours| ours.overlaps(&it.events));
+            let alike = sharing
+                .filter(|it| it.sketch.is_like(&file.sketch) || outgrows(it) || overlaps(it));
             if let Some(version) = begin_alike.chain(alike).find(|it| it.key != file.key) {
                 bail!(
                     "nothing was sent, because {} has many of the same rows as {}, and would apply \
@@ -167,6 +204,14 @@ impl Start<'_> {
 
 /// A file would be skipped for its id, though its other columns may show it to be about other events.
 fn refuse_other_contents(file: &CheckedFile, record: &Record) -> Result<()> {
+    ensure!(
+        file.folders
+            .zip(record.folders)
+            .is_none_or(|(ours, loaded)| ours.0 != loaded.0 || ours == loaded),
+        "nothing was sent, because {} has the same rows as a loaded file, but lies in another partition; if it \
+         is a copy, leave it out, and if its rows count again, load it with a new `--tag`",
+        file.path.display()
+    );
     ensure!(
         file.contents.zip(record.contents).is_none_or(|(ours, loaded)| ours == loaded),
         "nothing was sent, because {} has the same rows as a loaded file, but may differ from it in \

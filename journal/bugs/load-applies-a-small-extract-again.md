@@ -1,0 +1,20 @@
+# `load` applied a small extract of a loaded file again
+
+**Partly fixed.**
+
+**How it showed.** The test of [sorted copies](load-applies-a-sorted-copy-again.md) loaded ten rows of a loaded file of
+5,000, and their sums became 2.
+
+**Cause.** No sample of 256 bytes can show that ten rows are among millions.
+
+**Fix.** If a larger file's sample does not rule that out, `load` asks the rings job about up to 64 of the new rows. It
+refuses the file if all add pairs that are linked already.
+
+**Cost.** A few reads for a small file. One whose pairs are all known, though its rows are new, needs `--allow-overlap`.
+
+**What is left.** The job keeps sums, and cannot say whether a removal was applied. Other jobs, and tokens that may not
+read, give no answer at all. To refuse every file that a sample cannot clear would refuse each day's changes after a
+first large load. A filter of all loaded rows would take about a byte a row, and all bookmarks hold 32 MB.
+
+**Tests.** `a_small_extract_of_a_loaded_file_is_refused` and
+`test_known_bug_a_small_extract_with_a_removal_is_applied_again`.
