@@ -18,6 +18,23 @@ pub struct Awaited<'a> {
     pub acknowledged: &'a RowCounts,
     /// A batch that will be acknowledged too, if there is room.
     pub offer: Option<Offer<'a>>,
+    /// The open epoch. Rows of later ones may not reach the workers until it has closed.
+    pub open: Epoch,
+    /// The test that the acknowledged rows have passed. If the offer passes it too, the job need not reserve for
+    /// what it rules out. Otherwise the job must reserve as for a test that the offer does pass.
+    pub vetting: Vetting,
+}
+
+/// How strictly offers are tested, where there is no room for the worst that so many rows can do. Each job has
+/// its own tests, or none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Vetting {
+    /// Any row passes.
+    None,
+    /// Nearly all rows do.
+    Lenient,
+    /// Some of those do.
+    Strict,
 }
 
 /// A batch that has yet to be taken.
@@ -38,7 +55,7 @@ pub struct Reserve {
     pub own: u64,
     /// What some one worker will need besides.
     pub on_one_worker: u64,
-    /// The worker cannot tell yet, since it has not looked at its state.
+    /// The worker cannot tell yet, since it has not looked at its state, or at rows that it must read.
     pub is_unknown: bool,
 }
 
