@@ -51,6 +51,28 @@ fn lone_accounts_that_all_gain_a_link_are_not_all_cached() {
     assert!(block.cache.entries().len() < 5000);
 }
 
+#[test]
+fn a_flood_of_changes_to_one_link_is_filed_as_their_sum() {
+    let mut block = block_with_a_hub();
+    let (label, ring) = (block.unsolved()[0], Ring { id: 0, size: 1000 });
+    let members = block.summary(label).members;
+    block.settle((label, members), Answer { ring, continues: None, is_anchor: true }, |_| true);
+    block.begin_epoch(Epoch(1));
+    for delta in [1, 1, -1].repeat(10_000) {
+        block.apply((0, 1), delta, Default::default());
+    }
+    // The changes after a move must not be added to those before it.
+    let shipment = block.ship(label);
+    block.receive(&shipment, None, |_, _| {});
+    block.apply((0, 1), 1, Default::default());
+
+    let (logs, mut past) = (block.take_logs().unwrap(), PastEnds::of(None));
+    assert!(logged_changes(&logs).count() < 100);
+    past.undo(&logs.links);
+    let present = past.copy(&block, Epoch(0));
+    assert_eq!(past.finish(present).ends, Vec::from_iter((1..1000).map(|far| (0, far, 1))));
+}
+
 const ACCOUNTS: u64 = 12;
 
 fn new_block(random: &mut Rng) -> Block {

@@ -87,6 +87,12 @@ impl<T> Default for Tracked<T> {
     }
 }
 
+impl<T> From<Vec<T>> for Tracked<T> {
+    fn from(items: Vec<T>) -> Self {
+        Self { items, saved: 0 }
+    }
+}
+
 impl<T> std::ops::Deref for Tracked<T> {
     type Target = [T];
 
