@@ -84,3 +84,4 @@ of rows. A node's failure then has the whole load computed again.
 204 were blocks' journals, and 43 the directory's log of departures. Until the giant ring has formed, most accounts move
 in every epoch, and each move logs all of the account's ends. Look-ups of the last 20 epochs are promised, so none of it
 can give way sooner. The cure would be to log a move without its ends, which changes what is stored. We did not try it.
+`reproductions/open/graph_that_fits_is_refused_in_many_epochs.py` shows a graph that is refused for it.

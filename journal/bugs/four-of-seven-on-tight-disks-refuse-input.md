@@ -18,5 +18,4 @@ increment as it always does, and has that cut earlier if no close comes.
 **Cost.** That takes one more generation, and so one more replay. In the story the epoch is saved 5.5 s after the
 failure.
 
-**Test.** `four_nodes_of_seven_do_not_take_over_a_full_save_that_no_longer_fits`. Its disks have under the mebibyte that
-any input needs, so it shows the save and not the input that follows.
+**Test.** `four_nodes_of_seven_do_not_take_over_a_full_save_that_no_longer_fits`. It also checks that input is taken again.

@@ -731,10 +731,10 @@ fn workers_that_replace_those_saving_to_make_room_go_on_saving_without_waiting_f
     assert_eq!(world.generations.len(), before + 1);
 }
 
-#[test]
-fn four_nodes_of_seven_do_not_take_over_a_full_save_that_no_longer_fits() {
+/// The state and the room are so many `times` 2 MiB and 1,000 KiB. The four must save an increment instead.
+fn lose_three_of_seven_during_a_full_save(times: usize) -> World {
     let mut world = World::running(job::keeping_cargo(), 7, crate::frequent_checkpoints);
-    (0..4).for_each(|sequence| insist_with(&mut world, &job::cargo(sequence)));
+    (0..4 * times as u64).for_each(|sequence| insist_with(&mut world, &job::cargo(sequence)));
     world.finish_epochs(0, 5);
     world.run_for(seconds(10));
     while world.node(0).status().checkpointing.is_some() {
@@ -743,7 +743,11 @@ fn four_nodes_of_seven_do_not_take_over_a_full_save_that_no_longer_fits() {
     }
     // A full save fits only while all nodes are up, and input waits for it.
     let epoch = world.send_rows(0);
-    (0..7).for_each(|node| world.leave_room(node, 1000 << 10));
+    (0..7).for_each(|node| world.leave_room(node, (times * 1000) << 10));
+    let mut ballast = (1..).map(|it| job::ballast_of(64, it));
+    while times > 1
+        && world.request(0, |node, now| node.submit(ballast.next().unwrap(), now)).is_ok()
+    {}
     world.run_until(|world| world.node(0).status().checkpointing.is_some());
     world.hang_saves(6, true);
     world.close(0, epoch);
@@ -763,6 +767,16 @@ fn four_nodes_of_seven_do_not_take_over_a_full_save_that_no_longer_fits() {
         world.run_for(Duration::from_millis(10));
     }
     assert_eq!(world.generations.len(), 3, "one for the failure, and one to cut without a close");
+    world
+}
+
+#[test]
+fn four_nodes_of_seven_do_not_take_over_a_full_save_that_no_longer_fits() {
+    // With under a mebibyte free, no disk takes input.
+    lose_three_of_seven_during_a_full_save(1);
+    let mut world = lose_three_of_seven_during_a_full_save(2);
+    insist_with(&mut world, &job::ballast_of(64, 0));
+    world.finish_epochs(0, 1);
 }
 
 #[test]
