@@ -17,7 +17,7 @@ use super::cost::restore_time;
 use super::speed::{untimed_speed, weight_with_input};
 use crate::context::Context;
 use crate::protocol::MemberStatus;
-use crate::timing::{LONGEST_RESTORE, LONGEST_UNSAVED, RESTORE_AND_REPLAY};
+use crate::timing::{LONGEST_RESTORE, LONGEST_UNSAVED, RESTORE_AND_REPLAY, SIGNALS_REMEMBERED};
 
 /// How hard the members of a generation are working.
 #[derive(Clone, Copy)]
@@ -61,7 +61,8 @@ pub(super) struct RecoveryCost {
     busy_with_input: Duration,
     /// The epochs that are computed and unsaved, and their weight, whether they were seen or not.
     computed: (Range<Epoch>, u64),
-    pub bytes_per_second: Option<u64>,
+    /// As of the last tick, if this node could tell.
+    pub pace: Option<Pace>,
 }
 
 impl RecoveryCost {
@@ -92,10 +93,9 @@ impl RecoveryCost {
     /// For how long the workers have been busy. What the leader has not seen took as long as the rest, for
     /// its size. Other nodes leave that guess to the leader.
     pub fn busy(&self, cx: &Context) -> Duration {
-        let is_leader = cx.ledger.leader() == Some(cx.node());
         let Took { busy, seen_weight, .. } = self.total;
         let unseen =
-            if is_leader { self.computed.1.saturating_sub(seen_weight) as f64 } else { 0.0 };
+            if is_leader(cx) { self.computed.1.saturating_sub(seen_weight) as f64 } else { 0.0 };
         busy + match seen_weight {
             0 => Duration::from_secs_f64(unseen / untimed_speed(cx)),
             seen => self.busy_with_input.mul_f64(unseen / seen as f64),
@@ -103,15 +103,10 @@ impl RecoveryCost {
     }
 
     /// How long the same members would take to repeat the computed epochs.
-    ///
-    /// With several replicas, a full save is rare, and takes a minute at the main job's size. Busy time
-    /// would stop the input of a sound cluster in each, so it is then left out.
     pub fn work(&self, cx: &Context) -> Duration {
-        let is_full = cx.state().pending_checkpoint().is_some_and(|it| !it.is_increment());
-        match is_full && cx.generations().count() > 1 {
-            true => self.total.after_close,
-            false => self.total.after_close.max(self.busy(cx)),
-        }
+        // The leader hears running averages, which have yet to show the last few seconds.
+        let load = self.pace.filter(|_| is_leader(cx)).map_or(0.0, |it| it.load);
+        self.total.after_close.max(self.busy(cx) + SIGNALS_REMEMBERED.mul_f64(load))
     }
 
     /// The most such work that leaves the successor of a generation time to recover. Some is always
@@ -119,7 +114,12 @@ impl RecoveryCost {
     pub fn limit(&self, cx: &Context, record: &GenerationRecord) -> Duration {
         let members = record.members.len() as u32;
         let survivors = members.min(cx.voters() / 2 + 1);
-        let restore = restore_time(cx, record, self.bytes_per_second).min(LONGEST_RESTORE);
+        let restore = restore_time(cx, record, self.pace.and_then(|it| it.bytes_per_second))
+            .min(LONGEST_RESTORE);
         ((RESTORE_AND_REPLAY - restore) * survivors / members).max(LONGEST_UNSAVED)
     }
+}
+
+fn is_leader(cx: &Context) -> bool {
+    cx.ledger.leader() == Some(cx.node())
 }

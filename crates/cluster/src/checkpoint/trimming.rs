@@ -20,6 +20,8 @@ pub(crate) struct Laggards {
     pub is_recovering: bool,
     /// One is at work, and is not stuck on a read.
     pub can_go_on: bool,
+    /// Input waits for a checkpoint to be planned, and a full one is not while they keep the last.
+    pub hold_up_input: bool,
 }
 
 #[derive(Default)]
@@ -57,6 +59,7 @@ impl Trimming {
         let repeats_load =
             laggards.is_recovering && view.untrimmed_epochs().any(|(_, it)| it.is_bulk_load);
         let is_in_the_way = input_waits
+            || laggards.hold_up_input
             || repeats_load
             || cx.state().unreadable_blobs() + view.unreadable_untrimmed() > 0;
         // On slow links a recovery might never end if it had to start again after each seal.

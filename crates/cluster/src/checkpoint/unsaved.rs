@@ -6,8 +6,8 @@
 //! A cluster that is *behind*, because it is replaying or its epochs close faster than it computes them,
 //! would always be at the limit. So its input waits early, for a save that ends in good time.
 //!
-//! **Input waits only for a checkpoint whose epoch has closed.** That needs no batch and no close, so
-//! the wait cannot be what keeps it from ending.
+//! A producer may not close an epoch until its input is in. So **one epoch is let in for each seal,** to be
+//! cut at. If that checkpoint fails, the timer closes an empty epoch for the next, or it is cut earlier.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -40,11 +40,10 @@ pub(crate) struct UnsavedWork {
     /// What each computed epoch took, if that was long or the cluster was behind with it.
     slow: BTreeMap<Epoch, Slow>,
     cost: RecoveryCost,
-    /// The unsaved work as a share of its limit, while there is a checkpoint that needs no close.
+    /// The unsaved work as a share of its limit.
     share_of_limit: f64,
     followed_at: Duration,
-    /// The last tick, and whether this node could then see how busy the workers were.
-    paced: (Duration, bool),
+    paced_at: Duration,
     wait: Wait,
     /// The last time that a closed epoch was being computed or saved.
     busy_at: Duration,
@@ -91,6 +90,8 @@ struct Wait {
     /// A hurried checkpoint has failed, or has taken too long.
     is_in_vain: bool,
     saving: Option<Saving>,
+    /// The open epoch that was let in at the limit, since a checkpoint needed its close.
+    let_in: Option<Epoch>,
 }
 
 /// The checkpoint whose epoch has closed.
@@ -116,7 +117,7 @@ impl UnsavedWork {
         let (first, open) = (cx.state().first_epoch(), cx.state().open_epoch());
         if self.wait.first != first {
             self.wait = Wait { first, ..Wait::default() };
-            self.slow = self.slow.split_off(&first);
+            (self.slow, self.share_of_limit) = (self.slow.split_off(&first), 0.0);
             self.cost.retain(|epoch| epoch >= first);
         }
         if self.open.0 != open {
@@ -138,7 +139,14 @@ impl UnsavedWork {
         }
         self.wait.is_hurried |= self.wait.is_too_much;
         self.wait.is_in_vain |= self.wait.is_hurried && is_haste_futile(cx);
-        self.share_of_limit = self.find_share_of_limit(cx, announcer).unwrap_or(0.0);
+        // While no generation runs, the work is no less than it was.
+        self.share_of_limit =
+            self.find_share_of_limit(cx, announcer).unwrap_or(self.share_of_limit);
+        if self.is_at_limit()
+            && cx.state().pending_checkpoint().is_some_and(|it| it.cut().epoch == open)
+        {
+            self.wait.let_in.get_or_insert(open);
+        }
     }
 
     /// Takes what this node knows of a generation's pace, at each tick.
@@ -147,22 +155,22 @@ impl UnsavedWork {
         cx: &Context,
         pace_of: impl Fn(&GenerationRecord) -> Option<Pace>,
     ) {
-        let elapsed = (cx.now - self.paced.0).min(PAUSE);
+        let elapsed = (cx.now - std::mem::replace(&mut self.paced_at, cx.now)).min(PAUSE);
         let pace = self.front.as_ref().and_then(|it| pace_of(cx.generation(it.generation)?));
-        self.paced = (cx.now, pace.is_some());
-        self.cost.bytes_per_second = pace.and_then(|it| it.bytes_per_second);
+        self.cost.pace = pace;
         if let Some(front) = &mut self.front {
             front.busy = front.busy.zip(pace).map(|(busy, it)| busy + elapsed.mul_f64(it.load));
         }
     }
 
     fn find_share_of_limit(&self, cx: &Context, announcer: &Announcer) -> Option<f64> {
-        cx.state().checkpoints().closed_cut()?;
         let front = self.front.as_ref().filter(|it| it.arrival != Arrival::Unknown)?;
-        let coming = self.coming(cx);
-        // To refuse input would not make a lone epoch any smaller.
-        if self.wait.first.next() == self.open.0 && coming <= USUAL_PERIOD {
-            return None;
+        let (coming, is_saving) =
+            (self.coming(cx), cx.state().checkpoints().closed_cut().is_some());
+        // To refuse input would not make a lone epoch any smaller, nor bring a close that it waits for.
+        let coming = if is_saving { coming } else { Duration::ZERO };
+        if self.wait.first.next() >= self.open.0 && coming <= USUAL_PERIOD {
+            return Some(0.0);
         }
         let uncomputed = self.speed.time_for(cx, front.epoch..self.open.0) + coming;
         let work = (self.cost.work(cx) + uncomputed).max(work_behind_the_saver(cx, announcer));
@@ -226,7 +234,7 @@ impl UnsavedWork {
                 since: None,
                 arrival,
                 follows_restore: false,
-                busy: self.paced.1.then_some(Duration::ZERO),
+                busy: self.cost.pace.map(|_| Duration::ZERO),
             };
         }
         front.since = front.since.or((front.epoch < open).then_some(cx.now));
@@ -313,6 +321,7 @@ impl UnsavedWork {
         let uncomputed = self.front.as_ref().map_or(self.wait.first, |front| front.epoch);
         let computed: Duration = self.slow.values().map(|it| it.time).sum();
         self.wait.is_hurried
+            || self.share_of_limit > NEAR_THE_LIMIT
             || computed + self.speed.time_for(cx, uncomputed..Epoch(u64::MAX)) > LONGEST_UNSAVED
     }
 
@@ -329,7 +338,12 @@ impl UnsavedWork {
 
     /// Whether input is to wait for the next checkpoint, once that needs no close.
     pub fn is_too_much(&self) -> bool {
-        self.share_of_limit > 1.0 || (self.wait.is_too_much && !self.wait.is_in_vain)
+        self.is_at_limit() || (self.wait.is_too_much && !self.wait.is_in_vain)
+    }
+
+    /// Whether a recovery has no time for more.
+    pub fn is_at_limit(&self) -> bool {
+        self.share_of_limit > 1.0
     }
 
     /// Whether the next checkpoint comes before all else.
@@ -337,17 +351,31 @@ impl UnsavedWork {
         self.share_of_limit > NEAR_THE_LIMIT || (self.wait.is_hurried && !self.wait.is_in_vain)
     }
 
-    /// Whether input waits for the pending checkpoint.
+    /// Whether input waits for the next checkpoint.
     pub fn holds_input(&self, cx: &Context) -> bool {
-        cx.state().checkpoints().closed_cut().is_some() && self.is_too_much()
+        let view = cx.state().checkpoints();
+        match cx.state().pending_checkpoint() {
+            None => self.is_at_limit(),
+            Some(_) if view.closed_cut().is_some() => self.is_too_much(),
+            Some(_) => self.holds_input_of_the_cut(cx),
+        }
     }
 
-    /// Whether the timer is to close an epoch though input waits, so that a long save stops no announcements.
+    /// Whether it does so though that checkpoint is planned at the open epoch.
+    pub fn holds_input_of_the_cut(&self, cx: &Context) -> bool {
+        self.is_at_limit()
+            && self.wait.let_in.is_some_and(|epoch| epoch < self.open.0)
+            && cx.state().checkpoints().saver_awaiting_close().is_some()
+    }
+
+    /// Whether the timer is to close an epoch though input waits: to make a cut, or so that a long wait
+    /// stops no announcements.
     pub fn is_close_due(&self, cx: &Context) -> bool {
         let (open, opened_at) = self.open;
-        let computed_at = self.wait.saving.as_ref().and_then(|it| it.computed_at);
-        cx.state().unannounced() == open
-            && computed_at.is_some_and(|at| cx.now > at.max(opened_at) + CLOSE_WHILE_SAVING)
+        let idle_since = self.wait.saving.as_ref().map_or(Some(opened_at), |it| it.computed_at);
+        let has_idled =
+            idle_since.is_some_and(|at| cx.now > at.max(opened_at) + CLOSE_WHILE_SAVING);
+        self.holds_input_of_the_cut(cx) || (cx.state().unannounced() == open && has_idled)
     }
 
     /// Whether a hurried checkpoint has failed, or has taken too long.

@@ -35,6 +35,7 @@ impl Situation<'_> {
         let has =
             |record, test: fn(&MemberStatus) -> bool| detector.find_member(record, test).is_some();
         Laggards {
+            hold_up_input: cx.state().pending_checkpoint().is_none() && self.unsaved.is_at_limit(),
             is_recovering: behind().any(|record| has(record, |it| it.is_recovering)),
             can_go_on: behind()
                 .any(|record| has(record, |it| it.is_working) && !has(record, |it| it.cannot_read)),
@@ -55,9 +56,13 @@ impl Situation<'_> {
             && self.cx.state().checkpoints().has_input_to_trim()
     }
 
-    /// A disk that has its reserve may still have no room for the batch at hand.
+    /// A disk that has its reserve may still have no room for the batch at hand. And input may wait for
+    /// a checkpoint that is only guessed not to fit.
     pub fn is_refused_by_disks(self) -> bool {
-        self.detector.heartbeats().any(|(_, it)| it.found_disks_full)
+        let waits_on_a_guess = self.unsaved.is_at_limit()
+            && !self.has_room_to_save()
+            && self.space.may_fit_a_checkpoint(self.cx);
+        waits_on_a_guess || self.detector.heartbeats().any(|(_, it)| it.found_disks_full)
     }
 
     pub fn input_waits_for_room(self, news: &HeartbeatReply) -> bool {
@@ -69,11 +74,13 @@ impl Situation<'_> {
         self.unsaved.is_stranded(self.cx) && self.has_room_to_save()
     }
 
-    /// Whether that is so, or input waits for room, and no close is known to be coming. A timer that waits for the
+    /// Whether that is so, or input waits, and no close is known to be coming. A timer that waits for the
     /// backlog will bring one, and sooner than a replay would.
     pub fn awaits_close_in_vain(self, news: &HeartbeatReply) -> bool {
         let is_close_coming = self.cx.config.ledger.epoch_every.is_some()
             && admission::holds_epoch_timer(self.cx, self.announcer, self.unsaved);
-        (self.input_waits_for_room(news) && !is_close_coming) || self.is_work_left_unsaved()
+        let input_waits =
+            self.input_waits_for_room(news) || self.unsaved.holds_input_of_the_cut(self.cx);
+        (input_waits && !is_close_coming) || self.is_work_left_unsaved()
     }
 }

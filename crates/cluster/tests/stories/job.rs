@@ -1,6 +1,7 @@
 //! A small job whose digest shows any row that is lost, fed twice, or forgotten by a checkpoint.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -94,6 +95,28 @@ pub fn doing_chores_and_counting(arrived: Arc<AtomicUsize>) -> Dataflow {
         let arrived = arrived.clone();
         scope.input::<u64>("counted").unary::<()>("count", Watch::Nothing, move |input, _, _| {
             input.for_each(|(_, rows)| _ = arrived.fetch_add(rows.len(), Ordering::Relaxed));
+        });
+    })
+}
+
+/// The job that keeps cargo, on which each [`chore`] keeps all workers busy as soon as it comes. That takes
+/// a third of a second if each node has four workers, which share one core.
+pub fn doing_chores_at_once() -> Dataflow {
+    const STEPS_PER_CHORE: u32 = 42;
+    Arc::new(|scope: &Scope| {
+        keeping_cargo()(scope);
+        let mut steps = VecDeque::new();
+        let chores = scope.input::<u64>("chores").filter(|row| *row == 0).broadcast();
+        chores.unary::<()>("do", Watch::Nothing, move |input, _, step| {
+            for (capability, rows) in input {
+                steps.push_back((capability, STEPS_PER_CHORE * rows.len() as u32));
+            }
+            if let Some((capability, left)) = steps.pop_front() {
+                if left > 1 {
+                    steps.push_front((capability, left - 1));
+                }
+                step.run_again();
+            }
         });
     })
 }

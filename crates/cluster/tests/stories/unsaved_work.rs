@@ -1,5 +1,7 @@
 //! However long faults last, a recovery has only so much to do.
 
+mod limit;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;

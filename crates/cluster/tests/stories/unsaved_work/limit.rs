@@ -1,0 +1,192 @@
+//! The limit counts work that is done before each close, and nothing lifts it.
+
+use tidewater_cluster::ledger::Ticket;
+use tidewater_cluster::{Backpressure, Config, NewBatch, NodeId};
+use tidewater_dataflow::{Epoch, encode_batch};
+
+use super::{MOST_UNSAVED, open};
+use crate::world::World;
+use crate::{job, seconds};
+
+/// The same for members that a bare majority could replace in full.
+const MOST_ON_A_MAJORITY: u64 = MOST_UNSAVED * 3 / 2;
+
+fn by_hand(config: &mut Config) {
+    (config.workers, config.checkpoints.chunk_bytes) = (12, 64 << 10);
+}
+
+fn each_second(config: &mut Config) {
+    by_hand(config);
+    super::each_second(config);
+}
+
+/// A cluster whose workers do each chore as it comes, and the chores that it has taken.
+struct Busy {
+    world: World,
+    taken: u64,
+    last_refusal: Option<Backpressure>,
+}
+
+impl Busy {
+    fn new(nodes: u32, tune: fn(&mut Config)) -> Busy {
+        let mut world = World::running(job::doing_chores_at_once(), nodes, tune);
+        (0..nodes).for_each(|node| world.share_one_core(node, 1));
+        Busy { world, taken: 0, last_refusal: None }
+    }
+
+    fn with_saves_of_a_minute(nodes: u32, tune: fn(&mut Config)) -> Busy {
+        let mut busy = Busy::new(nodes, tune);
+        (0..nodes).for_each(|node| busy.world.slow_saves(node, seconds(15)));
+        busy
+    }
+
+    fn with_two_replicas() -> Busy {
+        Busy::with_saves_of_a_minute(6, |config| {
+            each_second(config);
+            config.replicas = 2;
+        })
+    }
+
+    /// With 6 MiB of state that is not saved yet, and so much `room` left on each disk.
+    fn with_cargo(nodes: u32, room: usize, tune: fn(&mut Config)) -> Busy {
+        let mut busy = Busy::new(nodes, tune);
+        busy.world.submit_at_once((0..12).map(|sequence| (0, job::cargo(sequence))).collect());
+        (0..nodes).for_each(|node| busy.world.leave_room(node, room));
+        busy
+    }
+
+    /// Offers node 0 two chores a second, of one row each.
+    fn offer(&mut self, for_seconds: u64) {
+        for _ in 0..2 * for_seconds {
+            match self.world.node(0).admission() {
+                Ok(()) => self.taken += 1,
+                Err(why) => self.last_refusal = Some(why),
+            }
+            let chore = job::chore(self.world.now.as_millis() as u64);
+            let batch = NewBatch { rows: 1, payload: encode_batch(&[0u64]), ..chore };
+            self.world.act(0, |node, now| node.submit(batch, now));
+            self.world.run_for(seconds(1) / 2);
+        }
+    }
+
+    /// The same, by a producer that closes an epoch only once it has got input in.
+    fn offer_and_close(&mut self, for_seconds: u64) {
+        for _ in 0..for_seconds {
+            let before = self.taken;
+            self.offer(1);
+            if self.taken > before {
+                let epoch = Epoch(open(&self.world));
+                // This tells the world to expect one more digest of zero.
+                self.world.close_empty_epochs(0, 1);
+                self.world.close(0, epoch);
+            }
+        }
+    }
+
+    fn hand_over_to(&mut self, successor: u32) {
+        self.world.act(self.world.leader(0), |node, now| {
+            node.ask_ledger(
+                |ledger, _| {
+                    ledger.hand_over_to(NodeId(successor));
+                    Ticket(u64::MAX)
+                },
+                now,
+            )
+        });
+        self.world.run_until(|world| world.node(0).ledger().leader() == Some(NodeId(successor)));
+    }
+
+    #[track_caller]
+    fn expect_refusal_near(&self, most: u64) {
+        assert!((most * 3 / 4..=most).contains(&self.taken), "{} chores were taken", self.taken);
+        assert_eq!(self.last_refusal, Some(Backpressure::Unsaved));
+    }
+}
+
+#[test]
+fn work_that_is_done_before_each_close_counts() {
+    let mut busy = Busy::with_saves_of_a_minute(3, each_second);
+    busy.offer(45);
+    busy.expect_refusal_near(MOST_UNSAVED);
+}
+
+#[test]
+fn so_it_does_with_two_replicas_during_a_full_save() {
+    let mut busy = Busy::with_two_replicas();
+    busy.offer(55);
+    busy.expect_refusal_near(MOST_ON_A_MAJORITY);
+}
+
+#[test]
+fn so_it_does_however_often_the_leader_changes() {
+    let mut busy = Busy::with_saves_of_a_minute(3, each_second);
+    for _ in 0..5 {
+        busy.hand_over_to(if busy.world.leader(0) == 1 { 2 } else { 1 });
+        busy.offer(10);
+    }
+    busy.expect_refusal_near(MOST_UNSAVED);
+    assert_eq!(busy.world.generations.len(), 1);
+}
+
+#[test]
+fn so_it_does_under_a_leader_that_has_not_seen_it() {
+    let mut busy = Busy::new(4, each_second);
+    // Node 0 has no workers, and each restart keeps it out for longer.
+    for _ in 0..6 {
+        while !busy.world.members(1).contains(&0) {
+            busy.world.run_for(seconds(1));
+        }
+        busy.world.kill(0);
+        busy.world.run_until(|world| !world.members(1).contains(&0));
+        busy.world.start(0);
+    }
+    busy.world.run_for(seconds(2));
+    busy.hand_over_to(1);
+    (0..4).for_each(|node| busy.world.slow_saves(node, seconds(15)));
+    busy.offer(15);
+    busy.hand_over_to(0);
+    busy.offer(30);
+    assert!(!busy.world.members(0).contains(&0));
+    busy.expect_refusal_near(MOST_ON_A_MAJORITY);
+}
+
+#[test]
+fn input_waits_while_no_checkpoint_fits_and_announcements_go_on() {
+    let mut busy = Busy::with_cargo(5, 2 << 20, each_second);
+    (3..5).for_each(|node| busy.world.kill_process(node));
+    busy.world
+        .run_until(|world| world.node(0).status().cannot_checkpoint && world.members(0).len() == 3);
+    busy.offer(55);
+    busy.expect_refusal_near(MOST_ON_A_MAJORITY);
+    let before = open(&busy.world);
+    busy.offer(20);
+    assert!(busy.world.node(0).announcements().unannounced().0 >= before + 3);
+
+    busy.world.limit_disks(1 << 30);
+    busy.world.run_until(|world| world.node(0).status().retained_batch_bytes == 0);
+    busy.world.run_until(|world| world.node(0).admission().is_ok());
+}
+
+fn fail_every_checkpoint(tune: fn(&mut Config), offer: fn(&mut Busy, u64)) {
+    let mut busy = Busy::with_cargo(3, 1 << 20, tune);
+    busy.world.set_quotas(0);
+    (0..3).for_each(|node| busy.world.leave_room(node, 1 << 20));
+    offer(&mut busy, 90);
+    busy.expect_refusal_near(MOST_UNSAVED + 2);
+
+    busy.world.limit_disks(1 << 30);
+    offer(&mut busy, 60);
+    busy.last_refusal = None;
+    offer(&mut busy, 10);
+    assert_eq!(busy.last_refusal, None);
+}
+
+#[test]
+fn checkpoints_that_keep_failing_do_not_each_let_more_input_in() {
+    fail_every_checkpoint(each_second, Busy::offer);
+}
+
+#[test]
+fn nor_do_they_if_no_close_comes_without_input() {
+    fail_every_checkpoint(by_hand, Busy::offer_and_close);
+}
