@@ -11,6 +11,7 @@ use crate::advice::START_AFRESH;
 use crate::broker::{Brokers, Mark, Partition};
 use crate::input::Mapping;
 use crate::merge;
+use crate::order::{Cleared, Seen};
 use crate::overrides::Overrides;
 use crate::reader::Reader;
 use crate::record::Records;
@@ -99,6 +100,9 @@ impl<'a> Source<'a> {
             events: None,
             repeats: Repeats::default(),
             follows: Follows::new(),
+            seen: Seen::new(),
+            reached: None,
+            cleared: Cleared::default(),
         })
     }
 
@@ -154,6 +158,11 @@ impl<'a> Source<'a> {
         self.brokers.ends(&self.topic, self.readers.len()).await
     }
 
+    /// In each partition, the offset of the first record that is later than `time`, if one is.
+    pub async fn first_after(&self, time: i64) -> Result<Vec<Option<i64>>> {
+        self.brokers.first_after(&self.topic, self.readers.len(), time).await
+    }
+
     /// The earliest timestamp among each partition's first record from these `starts`. One that is behind
     /// an open transaction may have any.
     pub async fn first_time(&self, starts: &[i64]) -> Result<Option<i64>> {
@@ -200,8 +209,7 @@ impl<'a> Source<'a> {
 
     /// The topic may have been compacted in the past.
     async fn rule_out_holes(&self, index: usize, span: &Span) -> Result<()> {
-        let excused = self.overrides.set_aside_before.iter().filter(|it| it.partition == index);
-        let first = excused.fold(span.offsets.start, |first, it| first.max(it.offset));
+        let first = self.overrides.first_unexcused(index, span.offsets.start);
         let partition = Partition::new(self.brokers, &self.topic, index);
         if first < span.offsets.end
             && let Some(hole) = partition.first_hole(first..span.offsets.end).await?
@@ -224,6 +232,36 @@ impl<'a> Source<'a> {
         Ok(())
     }
 
+    /// Fails if the producers' timestamps would order these `records` among other partitions'.
+    pub fn rule_out_producers_clocks(&self, records: &Records) -> Result<()> {
+        let used = self.ends.iter().filter(|it| it.offset > 0).count();
+        ensure!(
+            used < 2 || records.iter().flatten().all(|it| it.has_brokers_time),
+            "the partitions of `{}` are ordered only by their producers' timestamps, so a wrong clock could give results for a state that never existed; give --clocks-agree if those timestamps are right, or use a topic with message.timestamp.type=LogAppendTime",
+            self.topic
+        );
+        Ok(())
+    }
+
+    /// Fails if any of these `records`, which were just read, may belong to a transaction.
+    pub async fn rule_out_transactions(&mut self, spans: &[Span], records: &Records) -> Result<()> {
+        let (ends, overrides) = (&self.ends().await?, self.overrides);
+        let readers = self.readers.iter_mut().enumerate().filter(|it| !records[it.0].is_empty());
+        let searches = readers.map(async |(index, reader)| {
+            let from = overrides.first_unexcused(index, spans[index].offsets.start);
+            let gap = reader.first_gap(from, &records[index], ends[index]).await?;
+            anyhow::Ok(gap.map(|it| (index, it)))
+        });
+        let gaps: Vec<_> = stream::iter(searches).buffered(FETCHES_AT_ONCE).try_collect().await?;
+        let Some((index, gap)) = gaps.into_iter().flatten().next() else { return Ok(()) };
+        self.rule_out_compaction().await?;
+        self.rule_out_holes(index, &Span { offsets: gap..gap + 1, ..Span::default() }).await?;
+        bail!(
+            "`{}` is written with transactions, as offset {gap} of partition {index} shows, and an epoch may hold only a part of one; give --split-transactions if each record is true by itself, as when removals come before additions",
+            self.topic
+        )
+    }
+
     /// Fetches more of what the last poll found, so that the next has less to wait for.
     pub async fn fetch_ahead(&mut self, most: usize) {
         let (poll, share) = (self.polls, most.div_ceil(self.readers.len()));
@@ -231,6 +269,18 @@ impl<'a> Source<'a> {
         let fetches = readers.map(|(it, end)| it.top_up(end.offset, end.leader_epoch, poll, share));
         // One that fails leaves its queue as it was, and the next poll finds out why.
         stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE).count().await;
+    }
+
+    /// Takes back the `records` that were just read after `round`. If they were fetched again, the first
+    /// fetch might end too soon for any to be taken.
+    pub fn put_back(&mut self, round: &Round, records: Records) {
+        for (index, (reader, records)) in self.readers.iter_mut().zip(records).enumerate() {
+            reader.put_back(
+                &round.spans.get(index).cloned().unwrap_or_default(),
+                records,
+                self.polls,
+            );
+        }
     }
 
     /// Polls the topic, and gives up to `most` records that may follow `round`, and their spans. None has

@@ -38,7 +38,7 @@ pub(crate) struct Parts {
     pub rejoin: Rejoin,
     pub gate: PeerGate,
     pub consensus: Consensus,
-    proposals: Proposals,
+    pub proposals: Proposals,
     pub forwarder: Forwarder,
     collector: Collector,
     pub blobs: Blobs,
@@ -338,6 +338,10 @@ impl Parts {
                     .is_some_and(|run| self.proposals.has_forgotten_any(run, &commands));
                 changes = state::apply(&mut self.state, at, &data, commands);
             }
+        }
+        if self.state.format() >= 17 {
+            let is_caught_up = self.incarnation().is_some();
+            self.consensus.clock_watch.observe(&self.state, is_caught_up, self.now);
         }
         // Either is the work of this very run, so its machine has gone back in time.
         let synced = self.state.synced_by(self.config.node);

@@ -216,6 +216,15 @@ pub(crate) const CLOCK_RUNS_ON_FOR: Duration = Duration::from_millis(500);
 /// Readings that differ by less count as the same time. It is more than a reply is usually delayed.
 pub(crate) const CLOCKS_AGREE_WITHIN: Duration = Duration::from_secs(1);
 
+/// The agreed time is doubted if it is further than this from what was expected. No reply is so late.
+pub(crate) const CLOCKS_DOUBTED_BEYOND: Duration = Duration::from_secs(10);
+
+/// For how long a `leap` of most clocks must last before epochs close by them. The larger it is, the more a
+/// false one would cost. Machines that were frozen for some hours are still back within 30 s.
+pub(crate) fn leap_must_last(leap: Duration) -> Duration {
+    Duration::from_secs(15).max(leap / 1000)
+}
+
 /// Within so many heartbeats every node that is there has been sent one, and has had time to reply.
 pub(crate) const HEARTBEATS_TO_HEAR_ALL_CLOCKS: u32 = HEARTBEATS_TO_THE_GONE as u32 + 2;
 
@@ -224,3 +233,9 @@ pub(crate) const MOST_AHEAD_OF_CLOCKS: Duration = Duration::from_secs(60);
 
 /// A backup lapses if the node that began it has said nothing for so many ticks. That outlasts an election.
 pub(crate) const BACKUP_LEASE_TICKS: u64 = 15;
+
+/// A long read keeps its epoch for two minutes after its last part.
+pub(crate) const HOLD_TICKS: u64 = 120;
+
+/// How often such a read is logged. Each time costs a commit.
+pub(crate) const HOLD_RENEWAL_TICKS: u64 = 20;

@@ -239,10 +239,12 @@ impl From<Failure> for Problem {
             Failure::Ledger(Ledger::Time(Time::BeforeLast(_) | Time::AheadOfClocks(_))) => {
                 Code::BadRequest
             }
-            Failure::Ledger(Ledger::Time(why)) if *why != Time::NoClock => Code::Conflict,
+            Failure::Ledger(Ledger::Time(Time::NoClock | Time::Doubted(_))) => Code::Unavailable,
+            Failure::Ledger(Ledger::Time(_)) => Code::Conflict,
             Failure::Ledger(Ledger::DifferentContents) => Code::BatchConflict,
             Failure::Ledger(
                 Ledger::PartsDisagree { .. }
+                | Ledger::VoteWaits
                 | Ledger::BookmarkMoved { .. }
                 | Ledger::Token(_)
                 | Ledger::Resize(_)

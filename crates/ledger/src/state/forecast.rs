@@ -88,6 +88,7 @@ impl<'a> Draft<'a> {
                 }
                 &Action::Close { epoch, part } => self.vote(epoch, part?, None),
                 &Action::CloseAt { epoch, part, at } => self.vote(epoch, part?, Some(at)),
+                Action::CloseUnvoted { .. } => None,
                 // These can make the state refuse a descriptor, or stop the workers.
                 Action::Build(_) | Action::Resize(_) | Action::Revoke { .. } => None,
                 _ => Some(()),
@@ -119,6 +120,9 @@ impl<'a> Draft<'a> {
                 || self.ids.contains(&id)
             {
                 continue;
+            }
+            if room.is_some_and(|it| it.turn.is_some()) {
+                return None;
             }
             let bytes = self.batches.iter().try_fold(len, |sum, it| sum.checked_add(it.0.len))?;
             room.map_or(Ok(()), |room| self.epochs.check_room(room, open, bytes)).ok()?;
