@@ -34,7 +34,9 @@ def fail_once(run: Any, number: int, steady_since: float) -> Recovery:
     cluster, freezes = run.cluster, number % 4 in (1, 2)
     if number % 2 == 0:
         run.until("a save", lambda it: it["checkpointing"] is not None and it["checkpointing"] < it["open_epoch"])
-    before = run.until("a closed epoch", lambda it: it["leader"] is not None and worst.announced(it) + 1 < it["open_epoch"])
+    before = run.until(
+        "a closed epoch", lambda it: it["leader"] is not None and worst.announced(it) + 1 < it["open_epoch"]
+    )
     nodes = [(before["leader"] + step) % cluster.size for step in range(cluster.size)]
     # Taking every other node breaks every replica.
     victims, witness = nodes[::2][: (cluster.size - 1) // 2], nodes[1]
@@ -86,7 +88,8 @@ def main() -> None:
         longest = max(it.seconds for it in recoveries)
         behind = sum(it.epochs_behind >= BACKLOG_EPOCHS for it in recoveries)
         figures.append(
-            f"{nodes} nodes: the worst recovery took {longest:.1f} s; {behind} of {flags.faults} faults found a backlog; "
+            f"{nodes} nodes: the worst recovery took {longest:.1f} s; "
+            f"{behind} of {flags.faults} faults found a backlog; "
             f"{summary['checked']} epochs checked, {summary['wrong']} wrong"
         )
         holds &= longest <= worst.PROMISED_SECONDS and summary["wrong"] == 0

@@ -40,6 +40,11 @@ and took 51 s:
 rest, and save. Operators would have to save what they hold for the unfinished epoch, which is more than their keyed
 state. A limit on an epoch's size is simpler, but would break `bench` and `salvage`, which both need one large epoch 0.
 
+**That limit was tried,** in `experiments/limit-on-one-epoch.patch`. An epoch took no more input than a recovery was
+expected to repeat in time. The script's load was refused at 126 MB, or 7.4M links of 30M, and was still refused a
+minute later. `bench` cannot close an epoch that lacks its rows, and nor can any producer whose epochs mean something.
+So a late recovery after a rare failure became a load that never ends, with no failure at all. We took it out.
+
 **What it would take.**
 
 1. Operators may now keep anything outside keyed state for as long as they hold a capability, and the main job keeps the

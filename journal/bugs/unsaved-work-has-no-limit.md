@@ -36,5 +36,4 @@ three nodes. They now require that up to the limit.
 - One bound alone was argued, and not built. At 10 s it would refuse steady input at 60% of capacity. At the limit, an
   overloaded cluster would always be at its slowest recovery.
 
-**What is left.** With several replicas, busy time is left out during a full save, which takes a minute on 128 machines.
-Input is not held while no checkpoint can be planned. A new leader has no busy times from before its term.
+**What was left** has [its own entry](limit-on-unsaved-work-had-gaps.md).

@@ -125,12 +125,21 @@ fn machines_as_slow_as_128_real_ones_are_on_time_through_several_saves_and_the_l
     assert!(loss.generations == 1 && loss.worst <= Duration::from_millis(520), "{figures:#}");
 }
 
-/// Some rules begin to act only once the unsaved epochs have taken 10 s in all.
+/// Some rules begin to act only near the limit on unsaved work. The run ends shortly before input must wait.
 #[test]
 fn no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute() {
-    let figures = run_long("--machines 16 --epochs 120 --slowdown 5 --full-saves", 355, 470);
+    let figures = run_long("--machines 16 --epochs 85 --slowdown 5 --full-saves", 355, 470);
     assert!(figures.saves >= 1 && (60..=85).contains(&figures.checkpoint_age()), "{figures:#}");
     assert!(figures.worst(&[Step::Apply]) <= Duration::from_millis(100), "{figures:#}");
+}
+
+/// These machines spend most of their time on packets, which the estimate of a replay leaves out.
+#[test]
+#[should_panic(expected = "the recovery is late")]
+fn known_bug_machines_that_are_busy_with_packets_replay_for_longer_than_is_estimated() {
+    let flags = "--machines 16 --epochs 50 --slowdown 5 --full-saves --freeze";
+    let stall = run_long(flags, 355, 470).stall.unwrap();
+    assert!(stall <= Duration::from_secs(30), "the recovery is late: {stall:?}");
 }
 
 /// A checkpoint of this size takes minutes to simulate for each epoch, so none is taken.

@@ -10,6 +10,7 @@ pub(crate) mod cost;
 mod increments;
 mod load_order;
 mod recovery_cost;
+mod replay_cuts;
 mod restorer;
 mod saver;
 mod schedule;
@@ -22,6 +23,7 @@ mod unsaved;
 
 pub(crate) use self::budget::Budget;
 pub(crate) use self::recovery_cost::Pace;
+pub(crate) use self::replay_cuts::replay_cuts;
 pub(crate) use self::restorer::Restorer;
 pub(crate) use self::saver::Saver;
 pub(crate) use self::schedule::{Demand, Save, Scheduler};

@@ -61,6 +61,8 @@ pub(super) struct RecoveryCost {
     busy_with_input: Duration,
     /// The epochs that are computed and unsaved, and their weight, whether they were seen or not.
     computed: (Range<Epoch>, u64),
+    /// The busy time of epochs whose results a failure has lost.
+    lost: BTreeMap<Epoch, Duration>,
     /// As of the last tick, if this node could tell.
     pub pace: Option<Pace>,
 }
@@ -76,7 +78,25 @@ impl RecoveryCost {
         }
     }
 
-    pub fn retain(&mut self, keeps: impl Fn(Epoch) -> bool) {
+    pub fn saved_before(&mut self, first: Epoch) {
+        self.lost = self.lost.split_off(&first);
+        self.retain(|epoch| epoch >= first);
+    }
+
+    pub fn lost_from(&mut self, first: Epoch) {
+        // A replay may have timed several epochs as one, which then stands for them all.
+        let computed = self.epochs.last_key_value().map_or(first, |(epoch, _)| epoch.next());
+        self.lost = self.lost.split_off(&computed);
+        self.lost.extend(self.epochs.range(first..).map(|(&epoch, took)| (epoch, took.busy)));
+        self.retain(|epoch| epoch < first);
+    }
+
+    /// What the epochs from `first` on took before a failure, if they had been computed.
+    pub fn to_repeat(&self, first: Epoch) -> Duration {
+        self.lost.range(first..).map(|(_, busy)| busy).sum()
+    }
+
+    fn retain(&mut self, keeps: impl Fn(Epoch) -> bool) {
         (self.total, self.busy_with_input) = Default::default();
         let kept = std::mem::take(&mut self.epochs).into_iter().filter(|it| keeps(it.0));
         kept.for_each(|(epoch, took)| self.add(epoch, took));
@@ -113,7 +133,7 @@ impl RecoveryCost {
     /// allowed, or a cluster with a slow restore could take no input at all.
     pub fn limit(&self, cx: &Context, record: &GenerationRecord) -> Duration {
         let members = record.members.len() as u32;
-        let survivors = members.min(cx.voters() / 2 + 1);
+        let survivors = members.min(cx.fewest_nodes());
         let restore = restore_time(cx, record, self.pace.and_then(|it| it.bytes_per_second))
             .min(LONGEST_RESTORE);
         ((RESTORE_AND_REPLAY - restore) * survivors / members).max(LONGEST_UNSAVED)

@@ -17,6 +17,7 @@ use crate::announce::Announcer;
 use crate::builds::is_seal_put_off;
 use crate::context::{Context, Waiter};
 use crate::driver::{EngineHandle, Work};
+use crate::placement::Plan;
 use crate::protocol::summary;
 use crate::timing::{
     BULK_LOAD_SAVE_TIMEOUT, LONG_REPLAY, LONGEST_QUEUE, MADE_UP_AT_MOST, PAUSE, REPEAT_EVERY,
@@ -141,6 +142,9 @@ impl Saver {
         };
         // Behind a fence there is no epoch for it to slow down, and the next build is waiting for it.
         let is_last = cx.state().builds().is_fenced(cut.epoch.next());
+        // A cut within a replay would spare a failure nothing, if it waited for the end of that.
+        let live_from = cx.generation(cut.generation).map(|record| Plan::of(record).live_from);
+        let is_urgent = is_last || Some(cut.epoch.next()) < live_from;
         Saver {
             cut,
             is_increment: increment.is_some(),
@@ -148,7 +152,7 @@ impl Saver {
             budget,
             began_at: cx.now,
             taken_bytes: 0,
-            urgent_until: if is_last { Duration::MAX } else { Duration::ZERO },
+            urgent_until: if is_urgent { Duration::MAX } else { Duration::ZERO },
             is_hurried: false,
             frees_room: false,
             unsaved: workers.iter().map(|&worker| (worker, 0)).collect(),

@@ -20,7 +20,7 @@ use super::increments::{Increments, segments_within};
 use crate::announce::Announcer;
 use crate::context::Context;
 use crate::placement::Plan;
-use crate::timing::{LONG_REPLAY, WAIT_FOR_CLOSE};
+use crate::timing::{LONG_REPLAY, RETRY_EARLIER_CUT, WAIT_FOR_CLOSE};
 
 /// Without input, so many times as many epochs pass between checkpoints. Each is still a record in the ledger.
 const IDLE_FACTOR: u64 = 30;
@@ -95,14 +95,20 @@ impl Scheduler {
     }
 
     /// The generation that must give way to one that cuts earlier, if input is still waiting for its
-    /// checkpoint.
-    pub fn stuck_saver<'a>(&self, cx: &'a Context) -> Option<&'a GenerationRecord> {
+    /// checkpoint. If that is for the limit on unsaved work, no disk will show that a try could succeed. So
+    /// one is put off for no longer than input has been `at_limit_since`.
+    pub fn stuck_saver<'a>(
+        &self,
+        cx: &'a Context,
+        at_limit_since: Option<Duration>,
+    ) -> Option<&'a GenerationRecord> {
         let saver = cx.state().checkpoints().saver_awaiting_close()?;
         let (cut, since) = self.blocking?;
         let last_closed = cx.state().epoch(Epoch(cut.epoch.0 - 1));
         let has_failed = last_closed.is_some_and(|record| record.cut_for == Some(cut.generation));
         let wait = self.attempts.wait_to_repeat().filter(|_| has_failed).unwrap_or(WAIT_FOR_CLOSE);
-        (cx.now >= since + wait).then_some(saver)
+        let longest = at_limit_since.map(|at| since.saturating_sub(at).max(RETRY_EARLIER_CUT));
+        (cx.now >= since + wait.min(longest.unwrap_or(wait))).then_some(saver)
     }
 
     /// The leader is giving up a checkpoint, for a reason that says nothing of the room.

@@ -6,10 +6,11 @@
 //! A cluster that is *behind*, because it is replaying or its epochs close faster than it computes them,
 //! would always be at the limit. So its input waits early, for a save that ends in good time.
 //!
-//! A producer may not close an epoch until its input is in. So **one epoch is let in for each seal,** to be
-//! cut at. If that checkpoint fails, the timer closes an empty epoch for the next, or it is cut earlier.
+//! A checkpoint needs a close, and a producer may not close an epoch until its input is in. So while none is
+//! being saved, **two more epochs are let in.** After that the timer closes an empty epoch for each attempt,
+//! or it is cut earlier.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_ledger::{Availability, Cut, GenerationRecord};
@@ -28,6 +29,8 @@ use crate::timing::{
 
 /// The share of the limit from which the checkpoint is hurried.
 const NEAR_THE_LIMIT: f64 = 0.75;
+/// One failed checkpoint is not yet worth the replay that an earlier cut takes.
+const MOST_LET_IN: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct UnsavedWork {
@@ -90,8 +93,10 @@ struct Wait {
     /// A hurried checkpoint has failed, or has taken too long.
     is_in_vain: bool,
     saving: Option<Saving>,
-    /// The open epoch that was let in at the limit, since a checkpoint needed its close.
-    let_in: Option<Epoch>,
+    /// The epochs that were let in at the limit, since a checkpoint needed their close.
+    let_in: BTreeSet<Epoch>,
+    /// When the first epoch after those was not.
+    stopped_at: Option<Duration>,
 }
 
 /// The checkpoint whose epoch has closed.
@@ -118,7 +123,7 @@ impl UnsavedWork {
         if self.wait.first != first {
             self.wait = Wait { first, ..Wait::default() };
             (self.slow, self.share_of_limit) = (self.slow.split_off(&first), 0.0);
-            self.cost.retain(|epoch| epoch >= first);
+            self.cost.saved_before(first);
         }
         if self.open.0 != open {
             self.open = (open, cx.now);
@@ -142,10 +147,12 @@ impl UnsavedWork {
         // While no generation runs, the work is no less than it was.
         self.share_of_limit =
             self.find_share_of_limit(cx, announcer).unwrap_or(self.share_of_limit);
-        if self.is_at_limit()
-            && cx.state().pending_checkpoint().is_some_and(|it| it.cut().epoch == open)
-        {
-            self.wait.let_in.get_or_insert(open);
+        if self.is_at_limit() && cx.state().checkpoints().closed_cut().is_none() {
+            if self.wait.let_in.len() < MOST_LET_IN {
+                self.wait.let_in.insert(open);
+            } else if !self.wait.let_in.contains(&open) {
+                self.wait.stopped_at.get_or_insert(cx.now);
+            }
         }
     }
 
@@ -172,7 +179,8 @@ impl UnsavedWork {
         if self.wait.first.next() >= self.open.0 && coming <= USUAL_PERIOD {
             return Some(0.0);
         }
-        let uncomputed = self.speed.time_for(cx, front.epoch..self.open.0) + coming;
+        let closed = self.speed.time_for(cx, front.epoch..self.open.0);
+        let uncomputed = closed.max(self.cost.to_repeat(front.epoch)) + coming;
         let work = (self.cost.work(cx) + uncomputed).max(work_behind_the_saver(cx, announcer));
         Some(work.div_duration_f64(self.cost.limit(cx, cx.generation(front.generation)?)))
     }
@@ -199,7 +207,7 @@ impl UnsavedWork {
         let Some(mut front) = self.front.take().filter(|it| cx.generation(it.generation).is_some())
         else {
             self.slow.split_off(&heard);
-            self.cost.retain(|epoch| epoch < heard);
+            self.cost.lost_from(heard);
             self.wait.is_too_much |= first_epoch(record) == state.first_epoch()
                 && Plan::of(record).has_too_much_to_replay;
             let follows_restore = record.base.is_some() && heard == first_epoch(record);
@@ -343,7 +351,7 @@ impl UnsavedWork {
 
     /// Whether a recovery has no time for more.
     pub fn is_at_limit(&self) -> bool {
-        self.share_of_limit > 1.0
+        self.share_of_limit > 1.0 || self.wait.stopped_at.is_some()
     }
 
     /// Whether the next checkpoint comes before all else.
@@ -354,18 +362,17 @@ impl UnsavedWork {
     /// Whether input waits for the next checkpoint.
     pub fn holds_input(&self, cx: &Context) -> bool {
         let view = cx.state().checkpoints();
-        match cx.state().pending_checkpoint() {
-            None => self.is_at_limit(),
-            Some(_) if view.closed_cut().is_some() => self.is_too_much(),
-            Some(_) => self.holds_input_of_the_cut(cx),
+        let needs_no_input =
+            || cx.state().pending_checkpoint().is_none() || view.saver_awaiting_close().is_some();
+        match view.closed_cut() {
+            Some(_) => self.is_too_much(),
+            None => self.wait.stopped_at.is_some() && needs_no_input(),
         }
     }
 
-    /// Whether it does so though that checkpoint is planned at the open epoch.
-    pub fn holds_input_of_the_cut(&self, cx: &Context) -> bool {
-        self.is_at_limit()
-            && self.wait.let_in.is_some_and(|epoch| epoch < self.open.0)
-            && cx.state().checkpoints().saver_awaiting_close().is_some()
+    /// Since when input has waited, if the checkpoint that it waits for is planned at the open epoch.
+    pub fn awaits_close_since(&self, cx: &Context) -> Option<Duration> {
+        self.wait.stopped_at.filter(|_| cx.state().checkpoints().saver_awaiting_close().is_some())
     }
 
     /// Whether the timer is to close an epoch though input waits: to make a cut, or so that a long wait
@@ -375,7 +382,7 @@ impl UnsavedWork {
         let idle_since = self.wait.saving.as_ref().map_or(Some(opened_at), |it| it.computed_at);
         let has_idled =
             idle_since.is_some_and(|at| cx.now > at.max(opened_at) + CLOSE_WHILE_SAVING);
-        self.holds_input_of_the_cut(cx) || (cx.state().unannounced() == open && has_idled)
+        self.awaits_close_since(cx).is_some() || (cx.state().unannounced() == open && has_idled)
     }
 
     /// Whether a hurried checkpoint has failed, or has taken too long.

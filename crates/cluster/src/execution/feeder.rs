@@ -190,6 +190,14 @@ impl Feeder {
         cx.config.replicas > 1 && self.held.asks()
     }
 
+    /// An engine saves one cut at a time, and a long replay has several.
+    fn awaits_earlier_save(&self, cx: &Context, closed: &Closed) -> bool {
+        let saving = || cx.state().checkpoints().closed_cut();
+        closed.is_cut
+            && saving()
+                .is_some_and(|it| it.generation == self.generation && it.epoch < closed.epoch)
+    }
+
     /// Feeds what is ready, as far as the next close, which it returns.
     pub fn feed(
         &mut self,
@@ -218,6 +226,7 @@ impl Feeder {
                 self.guess = guess;
             }
             match self.queue.front()? {
+                Step::Close(closed) if self.awaits_earlier_save(cx, closed) => return None,
                 &Step::Close(closed) if closed.epoch < horizon => {
                     let checked = std::mem::take(&mut self.guess).confirm(closed.at).ok();
                     let Some(guessed_at) = checked.or(planted!(cx, UncheckedGuess).then_some(None))

@@ -8,13 +8,14 @@ use tidewater_progress::Epoch;
 use super::pending_change::PendingChange;
 use super::seating::Seating;
 use super::situation::Situation;
-use crate::checkpoint::{Demand, Save, Scheduler};
+use crate::checkpoint::{Demand, Save, Scheduler, replay_cuts};
 use crate::placement::{Cause, Change, Plan, Survey};
 use crate::protocol::HeartbeatReply;
 
 pub(super) enum Proposal {
     StartGeneration(NewGeneration),
     StartSaver(NewGeneration),
+    StartWithCuts(NewGeneration, Vec<Epoch>),
     StartShadow(NewGeneration),
     CutEarlier(NewGeneration),
     CutLate(Cut),
@@ -28,6 +29,7 @@ impl Proposal {
         match self {
             Proposal::StartGeneration(new) => ledger.start_generation(new, now),
             Proposal::StartSaver(new) => ledger.start_saver(new, now),
+            Proposal::StartWithCuts(new, cuts) => ledger.start_with_cuts(new, cuts, now),
             Proposal::StartShadow(new) => ledger.start_shadow(new, now),
             Proposal::CutEarlier(new) => ledger.cut_earlier(new, now),
             Proposal::CutLate(cut) => ledger.cut_late(cut, now),
@@ -62,13 +64,17 @@ pub(super) fn next(
         && (stuck.is_some_and(is_leaving) || pending.is_due(situation, survey))
     {
         let saves = must_save_first(situation, survey, scheduler, change.replica, news);
-        let start = match survey.mixed.as_ref().zip(change.members.first()) {
-            Some((mixed, first)) if mixed.aside.contains(&first.node) => Proposal::StartShadow,
-            _ if saves => Proposal::StartSaver,
-            _ => Proposal::StartGeneration,
-        };
+        let first = survey.mixed.as_ref().zip(change.members.first());
+        let is_shadow = first.is_some_and(|(mixed, first)| mixed.aside.contains(&first.node));
+        let cuts = replay_cuts(cx, change.replica);
         let seating = pending.seating().unwrap_or_else(|| Seating::of(&change, situation));
-        return Some(start(new_generation(situation, change, seating, evidence)));
+        let new = new_generation(situation, change, seating, evidence);
+        return Some(match cuts.is_empty() {
+            _ if is_shadow => Proposal::StartShadow(new),
+            false => Proposal::StartWithCuts(new, cuts),
+            true if saves => Proposal::StartSaver(new),
+            true => Proposal::StartGeneration(new),
+        });
     }
     if let Some(Restart { saver, purpose, start }) = restart
         && !survey.is_broken(saver.replica)
@@ -108,8 +114,10 @@ fn restart_to_save<'a>(
     } else if let Some(it) = scheduler.unable_to_extend(cx) {
         (it, for_room, Proposal::StartGeneration)
     } else {
-        let it = scheduler.stuck_saver(cx).filter(|_| situation.awaits_close_in_vain(news))?;
         let is_for_room = situation.input_waits_for_room(news);
+        let at_limit_since = situation.unsaved.awaits_close_since(cx).filter(|_| !is_for_room);
+        let it = scheduler.stuck_saver(cx, at_limit_since);
+        let it = it.filter(|_| situation.awaits_close_in_vain(news))?;
         (it, if is_for_room { for_room } else { "since no close has come" }, Proposal::CutEarlier)
     };
     Some(Restart { saver, purpose, start })

@@ -80,7 +80,7 @@ impl Situation<'_> {
         let is_close_coming = self.cx.config.ledger.epoch_every.is_some()
             && admission::holds_epoch_timer(self.cx, self.announcer, self.unsaved);
         let input_waits =
-            self.input_waits_for_room(news) || self.unsaved.holds_input_of_the_cut(self.cx);
+            self.input_waits_for_room(news) || self.unsaved.awaits_close_since(self.cx).is_some();
         (input_waits && !is_close_coming) || self.is_work_left_unsaved()
     }
 }

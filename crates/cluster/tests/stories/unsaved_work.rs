@@ -765,3 +765,26 @@ fn a_failure_during_a_load_repeats_under_30_s_of_work_though_a_save_takes_20_s()
     world.run_for(seconds(30));
     assert!(backlog(&world) == 0, "the recovery is late");
 }
+
+/// As after a restore, no generation runs, and a minute and a half of input is unsaved. Here the job has failed.
+#[test]
+fn a_failure_during_a_very_long_replay_does_not_begin_it_again() {
+    let mut world = World::running(job::counting_starts(Epoch(9)), 3, |config| {
+        config.checkpoints.every_bytes_per_node = 200;
+    });
+    (0..3).for_each(|node| world.hang_saves(node, true));
+    for _ in 0..8 {
+        world.finish_epochs(0, 1);
+        world.run_for(seconds(11));
+    }
+    world.send_epoch(0);
+    (0..3).for_each(|node| world.hang_saves(node, false));
+    let saved = |world: &World| world.node(0).status().checkpoint.map(|it| it.epoch.0);
+    for (epoch, node) in [(1, 1), (5, 2)] {
+        world.run_until(|world| saved(world) >= Some(epoch));
+        assert_eq!(saved(&world), Some(epoch));
+        world.kill(node);
+        world.start(node);
+    }
+    world.finish_epochs(0, 2);
+}

@@ -172,10 +172,16 @@ fn fail_every_checkpoint(tune: fn(&mut Config), offer: fn(&mut Busy, u64)) {
     busy.world.set_quotas(0);
     (0..3).for_each(|node| busy.world.leave_room(node, 1 << 20));
     offer(&mut busy, 90);
-    busy.expect_refusal_near(MOST_UNSAVED + 2);
+    busy.expect_refusal_near(MOST_UNSAVED + 4);
 
     busy.world.limit_disks(1 << 30);
-    offer(&mut busy, 60);
+    // No node can see a quota rise, so this waits for the next attempt, and those back off.
+    let deadline = busy.world.now + seconds(240);
+    while busy.world.node(0).status().checkpoint.is_none() {
+        assert!(busy.world.now < deadline, "no checkpoint is tried");
+        offer(&mut busy, 1);
+    }
+    offer(&mut busy, 5);
     busy.last_refusal = None;
     offer(&mut busy, 10);
     assert_eq!(busy.last_refusal, None);
