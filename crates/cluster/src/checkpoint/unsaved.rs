@@ -6,10 +6,11 @@
 //! A cluster that is *behind*, because it is replaying or its epochs close faster than it computes them,
 //! would always be at the limit. So its input waits early, for a save that ends in good time.
 //!
-//! **Input waits only for a checkpoint whose epoch has closed.** That needs no batch and no close, so
-//! the wait cannot be what keeps it from ending.
+//! A checkpoint needs a close, and a producer may not close an epoch until its input is in. So while none is
+//! being saved, **two more epochs are let in.** After that the timer closes an empty epoch for each attempt,
+//! or it is cut earlier.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_ledger::{Availability, Cut, GenerationRecord};
@@ -28,6 +29,8 @@ use crate::timing::{
 
 /// The share of the limit from which the checkpoint is hurried.
 const NEAR_THE_LIMIT: f64 = 0.75;
+/// One failed checkpoint is not yet worth the replay that an earlier cut takes.
+const MOST_LET_IN: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct UnsavedWork {
@@ -40,11 +43,10 @@ pub(crate) struct UnsavedWork {
     /// What each computed epoch took, if that was long or the cluster was behind with it.
     slow: BTreeMap<Epoch, Slow>,
     cost: RecoveryCost,
-    /// The unsaved work as a share of its limit, while there is a checkpoint that needs no close.
+    /// The unsaved work as a share of its limit.
     share_of_limit: f64,
     followed_at: Duration,
-    /// The last tick, and whether this node could then see how busy the workers were.
-    paced: (Duration, bool),
+    paced_at: Duration,
     wait: Wait,
     /// The last time that a closed epoch was being computed or saved.
     busy_at: Duration,
@@ -91,6 +93,10 @@ struct Wait {
     /// A hurried checkpoint has failed, or has taken too long.
     is_in_vain: bool,
     saving: Option<Saving>,
+    /// The epochs that were let in at the limit, since a checkpoint needed their close.
+    let_in: BTreeSet<Epoch>,
+    /// When the first epoch after those was not.
+    stopped_at: Option<Duration>,
 }
 
 /// The checkpoint whose epoch has closed.
@@ -116,8 +122,8 @@ impl UnsavedWork {
         let (first, open) = (cx.state().first_epoch(), cx.state().open_epoch());
         if self.wait.first != first {
             self.wait = Wait { first, ..Wait::default() };
-            self.slow = self.slow.split_off(&first);
-            self.cost.retain(|epoch| epoch >= first);
+            (self.slow, self.share_of_limit) = (self.slow.split_off(&first), 0.0);
+            self.cost.saved_before(first);
         }
         if self.open.0 != open {
             self.open = (open, cx.now);
@@ -138,7 +144,16 @@ impl UnsavedWork {
         }
         self.wait.is_hurried |= self.wait.is_too_much;
         self.wait.is_in_vain |= self.wait.is_hurried && is_haste_futile(cx);
-        self.share_of_limit = self.find_share_of_limit(cx, announcer).unwrap_or(0.0);
+        // While no generation runs, the work is no less than it was.
+        self.share_of_limit =
+            self.find_share_of_limit(cx, announcer).unwrap_or(self.share_of_limit);
+        if self.is_at_limit() && cx.state().checkpoints().closed_cut().is_none() {
+            if self.wait.let_in.len() < MOST_LET_IN {
+                self.wait.let_in.insert(open);
+            } else if !self.wait.let_in.contains(&open) {
+                self.wait.stopped_at.get_or_insert(cx.now);
+            }
+        }
     }
 
     /// Takes what this node knows of a generation's pace, at each tick.
@@ -147,24 +162,25 @@ impl UnsavedWork {
         cx: &Context,
         pace_of: impl Fn(&GenerationRecord) -> Option<Pace>,
     ) {
-        let elapsed = (cx.now - self.paced.0).min(PAUSE);
+        let elapsed = (cx.now - std::mem::replace(&mut self.paced_at, cx.now)).min(PAUSE);
         let pace = self.front.as_ref().and_then(|it| pace_of(cx.generation(it.generation)?));
-        self.paced = (cx.now, pace.is_some());
-        self.cost.bytes_per_second = pace.and_then(|it| it.bytes_per_second);
+        self.cost.pace = pace;
         if let Some(front) = &mut self.front {
             front.busy = front.busy.zip(pace).map(|(busy, it)| busy + elapsed.mul_f64(it.load));
         }
     }
 
     fn find_share_of_limit(&self, cx: &Context, announcer: &Announcer) -> Option<f64> {
-        cx.state().checkpoints().closed_cut()?;
         let front = self.front.as_ref().filter(|it| it.arrival != Arrival::Unknown)?;
-        let coming = self.coming(cx);
-        // To refuse input would not make a lone epoch any smaller.
-        if self.wait.first.next() == self.open.0 && coming <= USUAL_PERIOD {
-            return None;
+        let (coming, is_saving) =
+            (self.coming(cx), cx.state().checkpoints().closed_cut().is_some());
+        // To refuse input would not make a lone epoch any smaller, nor bring a close that it waits for.
+        let coming = if is_saving { coming } else { Duration::ZERO };
+        if self.wait.first.next() >= self.open.0 && coming <= USUAL_PERIOD {
+            return Some(0.0);
         }
-        let uncomputed = self.speed.time_for(cx, front.epoch..self.open.0) + coming;
+        let closed = self.speed.time_for(cx, front.epoch..self.open.0);
+        let uncomputed = closed.max(self.cost.to_repeat(front.epoch)) + coming;
         let work = (self.cost.work(cx) + uncomputed).max(work_behind_the_saver(cx, announcer));
         Some(work.div_duration_f64(self.cost.limit(cx, cx.generation(front.generation)?)))
     }
@@ -191,7 +207,7 @@ impl UnsavedWork {
         let Some(mut front) = self.front.take().filter(|it| cx.generation(it.generation).is_some())
         else {
             self.slow.split_off(&heard);
-            self.cost.retain(|epoch| epoch < heard);
+            self.cost.lost_from(heard);
             self.wait.is_too_much |= first_epoch(record) == state.first_epoch()
                 && Plan::of(record).has_too_much_to_replay;
             let follows_restore = record.base.is_some() && heard == first_epoch(record);
@@ -226,7 +242,7 @@ impl UnsavedWork {
                 since: None,
                 arrival,
                 follows_restore: false,
-                busy: self.paced.1.then_some(Duration::ZERO),
+                busy: self.cost.pace.map(|_| Duration::ZERO),
             };
         }
         front.since = front.since.or((front.epoch < open).then_some(cx.now));
@@ -313,6 +329,7 @@ impl UnsavedWork {
         let uncomputed = self.front.as_ref().map_or(self.wait.first, |front| front.epoch);
         let computed: Duration = self.slow.values().map(|it| it.time).sum();
         self.wait.is_hurried
+            || self.share_of_limit > NEAR_THE_LIMIT
             || computed + self.speed.time_for(cx, uncomputed..Epoch(u64::MAX)) > LONGEST_UNSAVED
     }
 
@@ -329,7 +346,12 @@ impl UnsavedWork {
 
     /// Whether input is to wait for the next checkpoint, once that needs no close.
     pub fn is_too_much(&self) -> bool {
-        self.share_of_limit > 1.0 || (self.wait.is_too_much && !self.wait.is_in_vain)
+        self.is_at_limit() || (self.wait.is_too_much && !self.wait.is_in_vain)
+    }
+
+    /// Whether a recovery has no time for more.
+    pub fn is_at_limit(&self) -> bool {
+        self.share_of_limit > 1.0 || self.wait.stopped_at.is_some()
     }
 
     /// Whether the next checkpoint comes before all else.
@@ -337,17 +359,30 @@ impl UnsavedWork {
         self.share_of_limit > NEAR_THE_LIMIT || (self.wait.is_hurried && !self.wait.is_in_vain)
     }
 
-    /// Whether input waits for the pending checkpoint.
+    /// Whether input waits for the next checkpoint.
     pub fn holds_input(&self, cx: &Context) -> bool {
-        cx.state().checkpoints().closed_cut().is_some() && self.is_too_much()
+        let view = cx.state().checkpoints();
+        let needs_no_input =
+            || cx.state().pending_checkpoint().is_none() || view.saver_awaiting_close().is_some();
+        match view.closed_cut() {
+            Some(_) => self.is_too_much(),
+            None => self.wait.stopped_at.is_some() && needs_no_input(),
+        }
     }
 
-    /// Whether the timer is to close an epoch though input waits, so that a long save stops no announcements.
+    /// Since when input has waited, if the checkpoint that it waits for is planned at the open epoch.
+    pub fn awaits_close_since(&self, cx: &Context) -> Option<Duration> {
+        self.wait.stopped_at.filter(|_| cx.state().checkpoints().saver_awaiting_close().is_some())
+    }
+
+    /// Whether the timer is to close an epoch though input waits: to make a cut, or so that a long wait
+    /// stops no announcements.
     pub fn is_close_due(&self, cx: &Context) -> bool {
         let (open, opened_at) = self.open;
-        let computed_at = self.wait.saving.as_ref().and_then(|it| it.computed_at);
-        cx.state().unannounced() == open
-            && computed_at.is_some_and(|at| cx.now > at.max(opened_at) + CLOSE_WHILE_SAVING)
+        let idle_since = self.wait.saving.as_ref().map_or(Some(opened_at), |it| it.computed_at);
+        let has_idled =
+            idle_since.is_some_and(|at| cx.now > at.max(opened_at) + CLOSE_WHILE_SAVING);
+        self.awaits_close_since(cx).is_some() || (cx.state().unannounced() == open && has_idled)
     }
 
     /// Whether a hurried checkpoint has failed, or has taken too long.
