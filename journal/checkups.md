@@ -23,8 +23,7 @@ Two things could pass for a fault:
   majority's links could have carried the waiting input, and a member's share of the checkpoint, six times over. Where
   all links are slow, that time is long.
 - **A long step of the job looks like a frozen thread.** The workers are moved once. Each further move for the same
-  epoch needs a stall eight times as long. If the stall comes again and ends by itself, twice that is allowed from then
-  on.
+  epoch needs a stall eight times as long. A step also has a second more for each megabyte of the largest unsaved batch, and twice as long as any stall that has ended by itself in the last 15 minutes.
 
 ## What failed
 
@@ -32,6 +31,9 @@ Two things could pass for a fault:
 |---|---|
 | Only asking whether workers are stalled | Of two frozen nodes, one happened to be idle. It was found after the first move, and so waited 40 s. |
 | Waiting at least as long as the epoch already had, since a move loses that work | Each new leader began afresh. With a thin leader and another thin node, the epoch took 33 s and nobody was moved. |
+| Testing every node each second, from the leader and both its deputies | `--overload --seed 6` sent 157% of the bytes that it needs, against 85% without checkups. Sound nodes now rest for 5 to 15 s, which gives 101%. |
+| Ballast whatever is waiting | On links of 3 Mbit/s it nearly doubled a backfill of 2 MB: `--overload --edition 8 --seed 732`. |
+| The same 8 s for every step | In `--overload --seed 19`, a sound node on slow processors was moved in the middle of a batch of 17 MB. |
 
 We did not build a rule on the times of pings. They overtake records and fragments, and so show little of a thin link.
 
@@ -44,6 +46,7 @@ waits 40 s for workers. Its return begins any step that is then under way again.
 ## What it leaves
 
 - A standby replica is not tested while another makes the announcements. Its frozen workers are found once it is needed.
+- Links are tested only if 768 KiB a node are waiting, or 12 MiB in all. That counts input, and a member's share of the checkpoint.
 - A spare has no workers to test. If a move gives some to one whose threads are frozen too, that takes 40 s more.
 - A node with one frozen thread counts as stalled only once its other workers have run out of work.
 - A node looks well without workers, so it gets them back after 40 s, and then every five minutes.

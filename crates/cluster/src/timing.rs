@@ -175,7 +175,7 @@ pub(crate) const EPOCH_OVERDUE: Duration = seconds(3);
 pub(crate) const CHECKUP_PATIENCE: Duration = seconds(5);
 /// How often such a node is tested. Sound ones are tested ever more seldom, since a backlog may never end.
 pub(crate) const CHECKUP_EVERY: Duration = seconds(1);
-pub(crate) const LONGEST_BETWEEN_CHECKUPS: Duration = seconds(10);
+pub(crate) const LONGEST_BETWEEN_CHECKUPS: Duration = seconds(15);
 /// How long the next checkup waits for the last to be answered. It doubles while none is.
 pub(crate) const CHECKUP_AWAITED: Duration = millis(250);
 /// A busy machine can take this long over a checkup, however quick its link.

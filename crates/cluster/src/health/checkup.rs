@@ -10,8 +10,9 @@
 //!
 //! - A sound link may be the only busy one. So a slow link has the time in which the majority's links
 //!   would have carried all that is waiting, several times over.
-//! - A long step of the job looks like a frozen thread, and only a move tells them apart. So each move
-//!   for one epoch multiplies the patience, and a step that was long after a move is allowed from then on.
+//! - A long step of the job looks like a frozen thread, and only a move tells them apart. So a step has
+//!   longer the larger the batches are, and twice as long as any that has lately ended by itself. Each move
+//!   for one epoch multiplies the patience.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,8 +27,8 @@ use crate::context::Context;
 use crate::placement::FEWEST_WITH_SPARES;
 use crate::protocol::Body;
 use crate::timing::{
-    CHECKUP_AWAITED, CHECKUP_EVERY, CHECKUP_PATIENCE, EPOCH_OVERDUE, LONGEST_BETWEEN_CHECKUPS,
-    SLOW_CHECKUP,
+    CHECKUP_AWAITED, CHECKUP_EVERY, CHECKUP_PATIENCE, EPOCH_OVERDUE, FORGIVEN_AFTER,
+    LONGEST_BETWEEN_CHECKUPS, SLOW_CHECKUP,
 };
 
 /// The first format whose nodes know the messages.
@@ -37,13 +38,18 @@ const BALLAST_BYTES: usize = 192 << 10;
 /// How many times as long as the majority's a checkup must take to be slow.
 const SLOW_FACTOR: u32 = 10;
 /// How many times a byte of input may cross one link: as an upload, as fragments and as records.
-const CROSSINGS: u64 = 6;
+const CROSSINGS: usize = 6;
+/// Links are tested only if twice as many bytes are waiting as that would add, for up to so many nodes.
+const WAITING_BYTES_PER_NODE: usize = 4 * BALLAST_BYTES;
+const MOST_NODES_PAID_FOR: usize = 16;
 /// Checkups take at most one part in so many of their giver's link.
 const LINK_SHARE_ONE_IN: u32 = 10;
 /// A node fails only if it has been tested so often while it stood out. One message may have been lost.
 const RETESTS: u32 = 2;
 /// How many times as long workers may stall after each move that has not ended the same wait.
 const PATIENCE_FACTOR: u32 = 8;
+/// One step may take in a whole batch. This is a tenth of the speed that is usually assumed of a node.
+const SLOWEST_STEP_BYTES_PER_SECOND: f64 = 1e6;
 /// How many nodes test the leader, and among how many they compare it.
 const DEPUTIES: usize = 2;
 const TESTED_BY_A_DEPUTY: usize = 7;
@@ -63,7 +69,11 @@ pub(crate) struct Checkups {
     moved_at: Duration,
     /// The longest stall since the last of those. If it ends without another, it was a step of the job.
     stall_since_move: Duration,
-    longest_step: Duration,
+    /// The longest recent stall that ended by itself, and when one about as long last did.
+    longest_step: (Duration, Duration),
+    /// Whether checkups carry ballast, and whether load could explain a slow link, as of the last tick.
+    tests_links: bool,
+    is_load: bool,
     failed: BTreeMap<NodeId, Finding>,
 }
 
@@ -115,10 +125,20 @@ impl Checkups {
             return;
         };
         record.awaited_since = record.sent_at.filter(|last| last.as_micros() > sent_at.as_micros());
-        (record.took, record.stalled) = ([Some(now - sent_at), record.took[0]], stalled);
+        record.took = [Some(now - sent_at), record.took[0]];
+        let before = std::mem::replace(&mut record.stalled, stalled);
+        if stalled < before && self.moves.0 == 0 {
+            self.note_step(before, now);
+        }
         self.unanswered = 0;
         if self.moves.0 > 0 && stalled < now - self.moved_at {
             self.stall_since_move = self.stall_since_move.max(stalled);
+        }
+    }
+
+    fn note_step(&mut self, took: Duration, now: Duration) {
+        if took > self.longest_step.0 / 2 {
+            self.longest_step = (took.max(self.longest_step.0), now);
         }
     }
 
@@ -135,8 +155,11 @@ impl Checkups {
         if epoch != self.awaited.0 || epoch == cx.state().open_epoch() {
             self.awaited = (epoch, cx.now);
         }
-        if epoch >= self.moves.1 {
-            (self.moves.0, self.longest_step) = (0, self.longest_step.max(self.stall_since_move));
+        if cx.now > self.longest_step.1 + FORGIVEN_AFTER {
+            self.longest_step.0 = Duration::ZERO;
+        }
+        if epoch >= self.moves.1 && std::mem::take(&mut self.moves.0) > 0 {
+            self.note_step(self.stall_since_move, cx.now);
         }
         self.failed.clear();
         let waited = cx.now - announcer.closed_at(epoch).unwrap_or(self.awaited.1);
@@ -149,7 +172,12 @@ impl Checkups {
             return;
         }
         nodes.into_iter().for_each(|node| _ = self.records.entry(node).or_default());
-        let tests_links = round_trip < SLOW_CHECKUP;
+        let (waiting, tested) = (waiting_bytes(cx), self.records.len().min(MOST_NODES_PAID_FOR));
+        let tests_links = round_trip < SLOW_CHECKUP && waiting >= tested * WAITING_BYTES_PER_NODE;
+        // Times with and without ballast cannot be compared.
+        if std::mem::replace(&mut self.tests_links, tests_links) < tests_links {
+            self.records.values_mut().for_each(|record| record.took = [None; 2]);
+        }
         self.send_next(cx, if tests_links { BALLAST_BYTES } else { 0 });
 
         let mut times = Vec::from_iter(self.records.values().filter_map(Record::quickest));
@@ -159,11 +187,14 @@ impl Checkups {
             let is_slow = tests_links && record.latest(cx.now) > SLOW_FACTOR * usual + SLOW_CHECKUP;
             record.slow = is_slow.then(|| record.slow.unwrap_or((cx.now, 0)));
         }
-        if self.has_sound_majority(cx, majority) {
+        let has_sound_majority = self.has_sound_majority(cx, majority);
+        let time_to_carry =
+            usual.mul_f64((CROSSINGS * waiting) as f64 / (2 * BALLAST_BYTES) as f64);
+        self.is_load = !has_sound_majority || waited < time_to_carry;
+        if has_sound_majority && !self.records.values().all(Record::is_sound) {
             let recoveries =
                 cx.generations().map(|it| cost::recovery_time(cx, announcer, it, bytes_per_second));
-            let is_load = waited < time_to_carry_what_waits(cx, usual);
-            self.judge(cx.now, usual, recoveries.max().unwrap_or_default(), is_load);
+            self.judge(cx, usual, recoveries.max().unwrap_or_default());
         }
     }
 
@@ -175,11 +206,16 @@ impl Checkups {
         if cx.now < self.sent_at + wait.max(LINK_SHARE_ONE_IN * quickest) {
             return;
         }
-        let rest = ((cx.now - self.began_at) / 4).clamp(CHECKUP_EVERY, LONGEST_BETWEEN_CHECKUPS);
+        // A deputy needs the others only to compare a slow leader with.
+        let leader = cx.ledger.leader().filter(|&it| it != cx.node());
+        let is_quick =
+            |it: &NodeId| self.records.get(it).is_none_or(|it| it.latest(cx.now) < SLOW_CHECKUP);
+        let only = leader.filter(is_quick);
+        let records = self.records.iter_mut().filter(|it| only.is_none_or(|only| *it.0 == only));
+        let due = records.map(|(&node, it)| (it.due_at(self.began_at, self.is_load), node, it));
         // Nodes that share a fault often have neighbouring ids.
-        let order = |node: NodeId, it: &Record| (it.due_at(rest), xxh3_64(&node.0.to_le_bytes()));
-        let next = self.records.iter_mut().min_by_key(|(node, record)| order(**node, record));
-        let Some((&node, record)) = next.filter(|it| it.1.due_at(rest) <= cx.now) else { return };
+        let next = due.min_by_key(|&(at, node, _)| (at, xxh3_64(&node.0.to_le_bytes())));
+        let Some((_, node, record)) = next.filter(|it| it.0 <= cx.now) else { return };
         (self.sent_at, self.unanswered) = (cx.now, self.unanswered + 1);
         record.sent_at = Some(cx.now);
         record.awaited_since.get_or_insert(cx.now);
@@ -198,25 +234,30 @@ impl Checkups {
             })
     }
 
-    fn judge(&mut self, now: Duration, usual: Duration, recovery: Duration, is_load: bool) {
+    fn judge(&mut self, cx: &Context, usual: Duration, recovery: Duration) {
+        let now = cx.now;
         // A move would also lose the work that was done on this epoch while the node still passed.
         let is_worth_a_move = |stood_out: Duration| {
             let lost = (now - self.awaited.1.max(self.began_at)).saturating_sub(stood_out);
             stood_out >= CHECKUP_PATIENCE.max(recovery).max(lost)
         };
         let longest_stall = match self.moves.0 {
-            0 => self.longest_step.saturating_mul(2),
+            0 => self.longest_step.0.saturating_mul(2),
             moves => CHECKUP_PATIENCE * PATIENCE_FACTOR.saturating_pow(moves),
         };
+        let batches = cx.state().epochs().flat_map(|(_, record)| &record.batches);
+        let largest = batches.map(|batch| batch.len).max().unwrap_or(0);
+        let for_a_batch = Duration::from_secs_f64(largest as f64 / SLOWEST_STEP_BYTES_PER_SECOND);
+        let longest_stall = longest_stall.max(CHECKUP_PATIENCE + for_a_batch);
         let failing = |times: u32| {
             BTreeMap::from_iter(self.records.iter().filter_map(|(&node, record)| {
                 let stalled = record.stalled.saturating_mul(times);
                 // Idle workers are first given work by a checkup, and need the time to stall too.
-                let is_tried = now >= self.began_at + CHECKUP_PATIENCE;
+                let is_tried = now >= self.began_at + CHECKUP_PATIENCE + CHECKUP_EVERY;
                 if is_tried && stalled > longest_stall && is_worth_a_move(stalled) {
                     return Some((node, Finding::StalledWorkers(record.stalled)));
                 }
-                let (since, retests) = record.slow.filter(|_| !is_load)?;
+                let (since, retests) = record.slow.filter(|_| !self.is_load)?;
                 (retests >= RETESTS && is_worth_a_move(times * (now - since)))
                     .then(|| (node, Finding::SlowLink { took: record.latest(now), usual }))
             }))
@@ -242,12 +283,14 @@ impl Record {
         self.took[0].is_some() && self.slow.is_none() && self.stalled < CHECKUP_EVERY
     }
 
-    /// A sound node may `rest`, and one that does not answer gets ever fewer.
-    fn due_at(&self, rest: Duration) -> Duration {
+    /// The longer checkups last, the fewer a sound node gets. So does one that does not answer.
+    fn due_at(&self, began_at: Duration, is_load: bool) -> Duration {
         let Some(sent_at) = self.sent_at else { return Duration::ZERO };
+        let rest = (sent_at - began_at).clamp(CHECKUP_PATIENCE, LONGEST_BETWEEN_CHECKUPS);
+        let retest = if is_load { rest } else { CHECKUP_EVERY.max(rest / 8) };
         match self.awaited_since {
-            Some(since) => sent_at + CHECKUP_EVERY + (sent_at - since),
-            None => sent_at + if self.is_sound() { rest } else { CHECKUP_EVERY },
+            Some(since) => sent_at + retest + (sent_at - since),
+            None => sent_at + if self.is_sound() { rest } else { retest },
         }
     }
 }
@@ -273,12 +316,10 @@ fn to_test(cx: &Context) -> (Vec<NodeId>, usize) {
     (nodes, cx.majority().min(TESTED_BY_A_DEPUTY / 2 + 1))
 }
 
-/// How long load could keep one link busy, if a checkup takes the `usual` time on it. All the unannounced
-/// input may cross that link, and a member's share of a checkpoint.
-fn time_to_carry_what_waits(cx: &Context, usual: Duration) -> Duration {
+/// All the unannounced input may cross one link, and so may a member's share of a checkpoint.
+fn waiting_bytes(cx: &Context) -> usize {
     let state = cx.state();
     let members = cx.generations().map(|it| it.members.len() as u64).min().unwrap_or(1);
     let share = state.checkpoint().map_or(0, |sealed| sealed.bytes()) / members;
-    let bytes = CROSSINGS * (state.batch_bytes_from(state.unannounced()) + share);
-    usual.mul_f64(bytes as f64 / (2 * BALLAST_BYTES) as f64)
+    (state.batch_bytes_from(state.unannounced()) + share) as usize
 }
