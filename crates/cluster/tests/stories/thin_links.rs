@@ -62,3 +62,17 @@ fn a_member_on_a_thin_link_does_not_hold_up_a_large_epoch() {
 fn a_sound_replica_does_not_wait_with_a_bulk_load_for_one_on_a_thin_link() {
     expect_no_late_epoch(None, &SECOND);
 }
+
+/// A batch is coded so that four nodes of five must hold it.
+#[test]
+fn input_does_not_wait_for_two_holders_of_five_on_thin_links() {
+    let mut world = World::new(NODES, |_| {});
+    let leader = world.leader(0);
+    world.run_for(seconds(5));
+    [1, 2].into_iter().for_each(|it| world.cap_downlink((leader + it) % NODES, 2));
+    let began = world.now;
+    for batch in (0..10).map(|sequence| job::ballast_of(4 << 10, sequence)) {
+        world.request(leader, |node, now| node.submit(batch, now)).unwrap();
+    }
+    assert!(world.now < began + seconds(10), "40 MB took {:?}", world.now - began);
+}

@@ -224,6 +224,14 @@ impl SendQueues {
         self.queues.get(&(holder, Urgency::Bulk)).map_or(Duration::ZERO, |it| it.confirms_in)
     }
 
+    /// The same for a batch, or how long its oldest has waited so far, if that is longer.
+    pub fn confirms_batches_in(&self, holder: NodeId, now: Duration) -> Duration {
+        let Some(queue) = self.queues.get(&(holder, Urgency::Urgent)) else {
+            return Duration::ZERO;
+        };
+        queue.oldest().map_or(Duration::ZERO, |(_, it)| now - it.queued_at).max(queue.confirms_in)
+    }
+
     /// Fills a holder's windows.
     pub fn send(&mut self, holder: NodeId, peers: &Peers, context: &mut Context) {
         let both = (holder, Urgency::Urgent)..=(holder, Urgency::Bulk);

@@ -1,6 +1,7 @@
-//! Has a long save do without a minority of holders that are far slower than the rest, as if they were down.
+//! Has a long save, or batches that are late, do without a minority of holders that are far slower than the rest, as if they were down.
 //!
-//! A chunk leaves only a sixteenth of the nodes free to be slow. Coding it for fewer makes every fragment
+//! A chunk leaves only a sixteenth of the nodes free to be slow, and a batch a quarter.
+//! Coding it for fewer makes every fragment
 //! larger, so that is done only where it is quicker all the same, and the disks have room.
 
 use std::time::Duration;
@@ -15,6 +16,9 @@ const LONG_SAVE: Duration = Duration::from_secs(8);
 /// A slow holder takes longer than this to confirm a fragment, and so many times as long as a majority.
 const SLOW_CONFIRMATION: Duration = Duration::from_millis(300);
 const SLOW_FACTOR: u32 = 3;
+/// The same for a batch. Those come in bursts, which hold up now one holder and now another.
+const SLOW_WITH_A_BATCH: Duration = Duration::from_secs(2);
+const SLOW_FACTOR_WITH_A_BATCH: u32 = 10;
 /// For how long after a disk was full no fragment is made larger. It outlasts the next try at the save.
 const FULL_DISK_REMEMBERED: Duration = Duration::from_secs(3600);
 
@@ -23,6 +27,8 @@ pub(super) struct SlowHolders {
     /// The latest save, and when its first chunk was placed.
     save: Option<(Cut, Duration)>,
     lacks_room_until: Duration,
+    /// The voters that batches do without, as of the last heartbeat.
+    late_with_batches: NodeSet,
 }
 
 impl SlowHolders {
@@ -32,6 +38,20 @@ impl SlowHolders {
 
     pub fn note_full_disk(&mut self, now: Duration) {
         self.lacks_room_until = now + FULL_DISK_REMEMBERED;
+    }
+
+    /// `times` has how long each reachable voter takes to confirm a fragment of a batch.
+    pub fn note_batch_times(&mut self, times: &[(NodeId, Duration)], context: &Context) {
+        let voters = context.state.membership().voter_count();
+        let limit =
+            slowest_worth_awaiting(voters, times.iter().map(|it| it.1).collect(), Urgency::Urgent)
+                .filter(|_| context.now >= self.lacks_room_until);
+        let late = times.iter().filter(|it| limit.is_some_and(|limit| it.1 > limit));
+        self.late_with_batches = late.map(|it| it.0).collect();
+    }
+
+    pub fn is_late_with_batches(&self, node: NodeId) -> bool {
+        self.late_with_batches.contains(node)
     }
 
     /// Those of the `usable` nodes that the next chunk should be coded for, unless that is all of them.
@@ -47,8 +67,11 @@ impl SlowHolders {
         let membership = context.state.membership();
         let voters =
             || membership.nodes().filter(|&it| membership.is_voter(it) && usable.contains(it));
-        let limit =
-            slowest_worth_awaiting(membership.voter_count(), voters().map(&confirms_in).collect())?;
+        let limit = slowest_worth_awaiting(
+            membership.voter_count(),
+            voters().map(&confirms_in).collect(),
+            Urgency::Bulk,
+        )?;
         Some(voters().filter(|&it| confirms_in(it) <= limit).collect())
             .filter(|it| membership.is_quorum(it))
     }
@@ -56,11 +79,19 @@ impl SlowHolders {
 
 /// The longest confirmation that is worth waiting for, if the usable ones of so many `nodes` take these
 /// `times`, and to do without the slower ones would more than repay the larger fragments.
-fn slowest_worth_awaiting(nodes: u32, mut times: Vec<Duration>) -> Option<Duration> {
+fn slowest_worth_awaiting(
+    nodes: u32,
+    mut times: Vec<Duration>,
+    urgency: Urgency,
+) -> Option<Duration> {
     times.sort_unstable();
-    let limit = (*times.get(nodes as usize / 2)? * SLOW_FACTOR).max(SLOW_CONFIRMATION);
+    let (factor, least) = match urgency {
+        Urgency::Bulk => (SLOW_FACTOR, SLOW_CONFIRMATION),
+        Urgency::Urgent => (SLOW_FACTOR_WITH_A_BATCH, SLOW_WITH_A_BATCH),
+    };
+    let limit = (*times.get(nodes as usize / 2)? * factor).max(least);
     let cost_among = |holders: usize| {
-        let needed = fragments_needed(nodes, holders as u32, Urgency::Bulk)?;
+        let needed = fragments_needed(nodes, holders as u32, urgency)?;
         Some(*times.get(holders_required(nodes, needed) as usize - 1)? / needed)
     };
     let quick = times.partition_point(|&it| it <= limit);
@@ -73,7 +104,12 @@ mod tests {
 
     fn does_without(slow: usize, nodes: usize, slow_millis: u64) -> bool {
         let millis = (0..nodes).map(|node| if node < slow { slow_millis } else { 100 });
-        slowest_worth_awaiting(nodes as u32, millis.map(Duration::from_millis).collect()).is_some()
+        slowest_worth_awaiting(
+            nodes as u32,
+            millis.map(Duration::from_millis).collect(),
+            Urgency::Bulk,
+        )
+        .is_some()
     }
 
     #[test]
