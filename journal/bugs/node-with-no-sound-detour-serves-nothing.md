@@ -1,7 +1,6 @@
 # A node with no sound detour to the leader serves nothing
 
-**Partly fixed.** A lossy link is now gone round, if one other node reaches both ends by sound links, and a majority has
-workers without this one.
+**Partly fixed.** A lossy link is now gone round, if one other node reaches both ends by sound links, and the job runs, and has a majority, without this one.
 
 **How it showed,** in stories, in which a node was asked for the latest epoch and a look-up about once a second. Each
 case breaks P28.
@@ -25,7 +24,7 @@ lost for 22 minutes, the workers went back too soon in 5 runs of 14, against 7 b
 At first a node did so even when the job needed it. One whose disk hangs still carries a detour. So if the other two of
 three had a link that lost 15%, and were restarted, whichever did not lead went round that link, and got no workers.
 Epochs then waited over 30 s in 5 stories of 12, against none before the fix, and 69 s in one of three runs on real
-nodes. So a poor link is now shunned only while the leader reaches a majority that has workers, not counting this node.
+nodes. So a poor link is now shunned only while the leader reaches a majority that has workers, not counting this node. It is also enough that it reaches a majority, and every member of one replica. Without that, a node kept to its lossy link with two replicas on four nodes: `a_node_goes_round_a_lossy_link_though_no_majority_has_workers_without_it`.
 Otherwise any answer to a ping ends the detour, as before.
 
 **Tests,** in the cluster's `detours.rs`: `a_node_goes_round_a_lossy_link_to_the_leader_until_that_is_mended`, and the
@@ -33,7 +32,7 @@ three that follow it.
 
 **Cost.** The node in the middle carries that traffic for as long as the link is poor, and hellos with it.
 
-**Still open.** In the first two cases the node reaches no majority by sound links.
+**Still open.** In both cases the node reaches no majority by sound links.
 
 - `known_bug_a_node_whose_only_way_to_the_leader_has_a_lossy_link_serves_nothing`. We tried letting detours take poor
   links. That cut the refusals in a minute from 60 to 7, but did not end them, and nothing would then prefer a sound way
@@ -41,5 +40,3 @@ three that follow it.
 - `known_bug_a_node_that_reaches_the_leader_only_through_two_others_serves_nothing`. The middle node cannot just use its
   own detour. A relay passes on only what comes from the sender itself, since the far end takes its word for who that
   was, and for the hellos that expose a resumed machine. A second relay would change that protocol, and was not tried.
-- `known_bug_a_node_keeps_to_a_lossy_link_while_no_majority_has_workers_without_it`, as with two replicas on four nodes.
-  That is the price of the guard above: such a node cannot tell whether the leader counts a majority without it.

@@ -22,7 +22,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_ledger::{MAX_NODES, NodeId};
+use tidewater_ledger::{MAX_NODES, Member, NodeId};
 
 use super::neighbourhood::Neighbourhood;
 use super::router::{Router, Way};
@@ -90,14 +90,18 @@ impl Detours {
         }
     }
 
-    /// Whether the link to `node` is poor, and a majority has workers without this node. Otherwise the job
+    /// Whether the link to `node` is poor, and the job runs, and has a majority, without this node. Otherwise it
     /// may need this one, which a detour to the leader would keep from it: a poor link is better than none.
     pub fn shuns(cx: &Context, node: NodeId) -> bool {
-        let others = cx.generations().flat_map(|record| &record.members).filter(|it| {
-            let is_current = cx.state().incarnation(it.node) == Some(it.incarnation);
-            it.node != cx.node() && is_current && cx.ledger.reaches(it.node)
-        });
-        cx.ledger.is_poorly_linked(node) && others.count() >= cx.majority()
+        let (state, is_another) = (cx.state(), |it| it != cx.node() && cx.ledger.reaches(it));
+        let voters = cx.ids().filter(|&it| state.membership().is_voter(it) && is_another(it));
+        let works =
+            |it: &Member| is_another(it.node) && state.incarnation(it.node) == Some(it.incarnation);
+        let working = cx.generations().flat_map(|record| &record.members).filter(|it| works(it));
+        cx.ledger.is_poorly_linked(node)
+            && voters.count() >= cx.majority()
+            && (working.count() >= cx.majority()
+                || cx.generations().any(|record| record.members.iter().all(works)))
     }
 
     /// Something has crossed the direct link to `node`. That is no reason to go back to a poor one.

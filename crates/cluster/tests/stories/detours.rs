@@ -240,7 +240,7 @@ fn a_node_that_the_majority_needs_takes_no_detour_through_one_whose_disk_hangs()
     }
 }
 
-/// `journal/bugs/node-with-no-sound-detour-serves-nothing.md` has the reasons for this and the next two.
+/// `journal/bugs/node-with-no-sound-detour-serves-nothing.md` has the reasons for this and the next.
 #[test]
 #[should_panic(expected = "it did not serve")]
 fn known_bug_a_node_that_reaches_the_leader_only_through_two_others_serves_nothing() {
@@ -265,8 +265,7 @@ fn known_bug_a_node_whose_only_way_to_the_leader_has_a_lossy_link_serves_nothing
 
 /// Its replica stops, and the other has only half of the nodes.
 #[test]
-#[should_panic(expected = "it did not serve")]
-fn known_bug_a_node_keeps_to_a_lossy_link_while_no_majority_has_workers_without_it() {
+fn a_node_goes_round_a_lossy_link_though_no_majority_has_workers_without_it() {
     let (mut world, [leader, node, ..]) = with_an_epoch::<4>(two_replicas);
     world.spoil_link(node, leader, Flaw::Loses(45));
     world.run_for(seconds(30));
