@@ -489,3 +489,28 @@ fn a_standby_whose_fault_lasts_delays_no_epoch_and_no_checkpoint() {
         );
     }
 }
+
+/// Lossy nodes stand last, but only once they have found their losses. One that wins must give way in time.
+#[test]
+fn a_bare_majority_recovers_in_time_though_a_lossy_node_has_won_the_election() {
+    for_each_seed(0..24, |seed| {
+        let mut world = start(7, 1);
+        world.loss_seed = seed;
+        let nodes = from_the_leader(&world, 7);
+        let epoch = world.send_rows(nodes[1]);
+        world.kill(nodes[0]);
+        let (promised_by, leads) = (world.now + seconds(30), |world: &World, node: u32| {
+            world.node(node).ledger().leader() == Some(NodeId(node))
+        });
+        world.run_until(|world| nodes[1..].iter().any(|&node| leads(world, node)));
+        let mut rest = nodes[1..].to_vec();
+        rest.sort_by_key(|&node| leads(&world, node));
+        let (sound, lossy) = rest.split_at(4);
+        spoil_all_links(&mut world, lossy, &nodes, Flaw::Loses(10 + 10 * (seed % 6)));
+        while sound.iter().all(|&node| world.node(node).announcements().get(epoch).is_none()) {
+            assert!(world.now < promised_by, "a lossy leader held up the recovery: {seed}");
+            world.act(sound[0], |node, now| node.close(epoch, None, now));
+            world.run_for(seconds(1) / 2);
+        }
+    });
+}
