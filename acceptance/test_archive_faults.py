@@ -239,3 +239,15 @@ def test_periodic_backups_go_on_while_the_keeper_cannot_use_the_store(
     eventually(lambda: restart_with_mount(old, 0, "broken") or old.status()["leader"])
     before = len(days_of_backups(tmp_path / "volume" / "rings"))
     eventually(lambda: len(days_of_backups(tmp_path / "volume" / "rings")) >= before + 2)
+
+
+def test_epochs_that_pass_before_an_overdue_first_backup_count_as_one_gap(
+    sites: Callable[..., Site], folder: Path
+) -> None:
+    folder.touch()
+    (old := sites("--archive", folder.as_uri(), empty=True)).form()
+    eventually(lambda: old.pass_epochs(1) and old.status()["archive"]["gaps"])
+    folder.unlink()
+    old.await_archive(last := old.pass_epochs(1)[0])
+    assert old.status()["archive"]["gaps"] == 1
+    sites(nodes=1, empty=True).restore(folder.as_uri(), last)

@@ -12,6 +12,7 @@
 //! | `segments` | Copies this node's part of the archive's log and input. |
 //! | `keeper`, `expiry` | One node's duties: periodic backups, room on the disks, deleting old files. |
 //! | `audit` | The keeper's check that a restore would find what the ledger counts as archived. |
+//! | `uncovered` | Counts a gap when epochs pass that no backup covers. |
 //! | `fork` | Keeps a cluster whose disks were put back in time from writing over its later history. |
 //! | `search`, `restore` | Finds an epoch in a store, and makes this node's folder from it. |
 //! | `sharing` | Divides a restore's reading between the nodes. |
@@ -31,6 +32,7 @@ mod segments;
 mod sharing;
 mod store;
 mod tasks;
+mod uncovered;
 
 pub(crate) use self::backup::begin_backup;
 pub(crate) use self::copier::Copier;

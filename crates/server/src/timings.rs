@@ -179,6 +179,8 @@ pub(crate) const PASS_ON_COPYING_EVERY: Duration = Duration::from_secs(10);
 pub(crate) const SIGN_STORE_EVERY: Duration = Duration::from_secs(1);
 /// While a periodic backup is due and has not begun, one more node tries it this often.
 pub(crate) const STAND_IN_FOR_KEEPER_EVERY: Duration = Duration::from_secs(1);
+/// A build's first backup that is this long overdue counts as a gap in the archive.
+pub(crate) const LATE_FIRST_BACKUP: Duration = Duration::from_secs(5);
 /// An archive that is this far behind is reported as failing, and is ended if the disks run short.
 pub(crate) const LATE_ARCHIVE: Duration = Duration::from_secs(10);
 

@@ -73,14 +73,14 @@ pub(super) async fn keep_archive(copier: Arc<Copier>, settings: Option<ArchiveSe
     }
 }
 
-enum Due {
+pub(super) enum Due {
     /// With the number of nodes that are to try it before this one.
     Backup { place: u32 },
     /// The archive that began at this index goes to another store than the configuration names.
     End(u64),
 }
 
-async fn find_due(copier: &Copier, url: &str, every_seconds: u64) -> Option<Due> {
+pub(super) async fn find_due(copier: &Copier, url: &str, every_seconds: u64) -> Option<Due> {
     let (node, url) = (copier.node, url.to_owned());
     copier.read(move |it| due(it, place_in_line(it, node)?, &url, every_seconds)).await
 }

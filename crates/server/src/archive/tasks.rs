@@ -10,7 +10,7 @@ use tokio::sync::watch;
 
 use super::copier::Copier;
 use super::restore::Restorer;
-use super::{attendance, audit, backup, keeper, segments};
+use super::{attendance, audit, backup, keeper, segments, uncovered};
 use crate::config::Config;
 use crate::events::Events;
 use crate::gateway::View;
@@ -43,6 +43,9 @@ impl ArchiveTasks {
         runtime.spawn(backup::copy_shares(copier.clone()));
         runtime.spawn(segments::copy_segments(copier.clone()));
         runtime.spawn(keeper::keep_archive(copier.clone(), config.archive.clone()));
+        if let Some(settings) = config.archive.clone() {
+            runtime.spawn(uncovered::count_gaps(copier.clone(), settings));
+        }
         runtime.spawn(audit::audit_archive(copier.clone()));
         runtime.spawn(keeper::guard_disks(copier.clone()));
         Ok(ArchiveTasks { copier, runtime: Some(runtime) })
