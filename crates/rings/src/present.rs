@@ -61,6 +61,12 @@ impl<'a, 'c> Present<'a, 'c> {
         self.cx.blocks[block].weight()
     }
 
+    /// As an epoch begins: about how many link ends the last one changed in a block, or moved, at most.
+    pub fn last_changes(&self, id: BlockId) -> u64 {
+        let (archive, last) = (self.archive.lock(), Epoch(self.cx.epoch.0.saturating_sub(1)));
+        archive.logs(id, &self.cx.blocks[id], last).map(|it| it.links.about_len() as u64).sum()
+    }
+
     /// The most accounts that a segment of its weight can have.
     pub fn most_accounts(&self, id: SegmentId) -> u64 {
         self.cx.blocks[id.block].segment(id.label).weight.div_ceil(3).into()
@@ -154,8 +160,13 @@ impl<'a, 'c> Present<'a, 'c> {
     }
 
     /// After solving: the smallest `count` accounts in some segments, up to `most`, in ascending order.
-    pub fn smallest(&mut self, segments: &[Settled], count: usize, mut most: u64) -> Vec<u64> {
-        let mut segments = Vec::from_iter(segments.iter().filter(|it| it.least <= most));
+    pub fn smallest<'s>(
+        &mut self,
+        segments: impl IntoIterator<Item = &'s Settled>,
+        count: usize,
+        mut most: u64,
+    ) -> Vec<u64> {
+        let mut segments = Vec::from_iter(segments.into_iter().filter(|it| it.least <= most));
         segments.sort_unstable_by_key(|it| it.least);
         let mut found = Vec::new();
         for &Settled { segment: SegmentId { block: id, label }, least, accounts, .. } in segments {

@@ -3,6 +3,7 @@
 
 mod bulk_load;
 mod busy;
+mod checkups;
 mod closing_times;
 mod detours;
 mod growth;
@@ -20,6 +21,7 @@ mod placement;
 mod planned;
 mod poor_links;
 mod readers;
+mod readiness;
 mod rollouts;
 mod saving;
 mod space;
