@@ -15,7 +15,9 @@ mod builds;
 mod catalog;
 mod changes;
 mod checkpoints;
+mod cohorts;
 mod command;
+mod deletions;
 mod earlier_bookmarks;
 mod epochs;
 mod forecast;
@@ -25,11 +27,13 @@ mod lifetimes;
 mod manifest;
 mod members;
 mod name_allowance;
+mod owners;
 mod read_back;
 pub(crate) mod resizing;
 mod rollout;
 mod runs;
 pub(crate) mod salvaged;
+mod session;
 mod snapshot;
 mod terms;
 mod times;
@@ -39,7 +43,6 @@ mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use borsh::BorshSerialize;
 use tidewater_progress::Epoch;
 
 pub use self::access::{
@@ -60,6 +63,7 @@ pub use self::checkpoints::CheckpointsView;
 pub(crate) use self::command::{
     Action, BatchHeader, ClusterSettings, Command, Descriptor, SavedChunk,
 };
+use self::deletions::Deletions;
 use self::earlier_bookmarks::EarlierBookmarks;
 use self::epochs::Epochs;
 pub use self::epochs::{EpochRecord, MissingBatch};
@@ -72,6 +76,7 @@ use self::lifetimes::Lifetimes;
 pub use self::manifest::{Checkpoint, Chunk};
 use self::members::Members;
 pub use self::members::Resize;
+pub use self::owners::{Claim, Owners};
 use self::read_back::ReadBack;
 pub use self::rollout::Rollout;
 use self::runs::Runs;
@@ -81,16 +86,16 @@ use self::times::Times;
 pub(crate) use self::transition::apply;
 pub use self::votes::{After, Part, Vote};
 use crate::code::Coding;
-use crate::format::{OLDEST_FORMAT, write_header};
+use crate::format::OLDEST_FORMAT;
 use crate::membership::Membership;
 use crate::position::Position;
-use crate::time::Timestamp;
+use crate::time::{ClockDoubt, Timestamp};
+use crate::timing::{MOST_AHEAD_OF_CLOCKS, TICK};
 use crate::{BlobId, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member, NewBatch, NodeId, Room};
 
 /// All that the cluster has agreed on, as far as one node has applied it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct State {
-    #[borsh(serialize_with = "write_header")]
     format: u32,
     /// The index of the last entry applied.
     applied: u64,
@@ -112,11 +117,12 @@ pub struct State {
     times: Times,
     earlier_bookmarks: EarlierBookmarks,
     backups: Backups,
+    deletions: Deletions,
+    /// With the tick of `clock` since which the time has been in doubt.
+    doubt: Option<(ClockDoubt, u64)>,
     #[cfg(feature = "planted-bugs")]
-    #[borsh(serialize_with = "crate::rehearsal::write_count")]
     rehearsals: Option<u64>,
     /// Set only by a restore, which will go back to the checkpoint before this epoch.
-    #[borsh(skip)]
     restores_from: Option<Epoch>,
 }
 
@@ -143,6 +149,8 @@ impl State {
             times: Times::default(),
             earlier_bookmarks: EarlierBookmarks::default(),
             backups: Backups::default(),
+            deletions: Deletions::default(),
+            doubt: None,
             #[cfg(feature = "planted-bugs")]
             rehearsals: None,
             restores_from: None,
@@ -220,6 +228,11 @@ impl State {
         &self.bookmarks
     }
 
+    /// How many times a bookmark has been deleted. Formats before 17 do not count that.
+    pub fn bookmark_deletions(&self) -> Option<u64> {
+        (self.format >= 17).then(|| self.deletions.count())
+    }
+
     /// What is being copied to an object store.
     pub fn backups(&self) -> &Backups {
         &self.backups
@@ -263,6 +276,29 @@ impl State {
     /// The latest time of day that a leader has logged.
     pub fn time(&self) -> Option<Timestamp> {
         self.times.clock()
+    }
+
+    /// Why no epoch closes by that time, and for how long that has been so.
+    pub fn clock_doubt(&self) -> Option<(ClockDoubt, std::time::Duration)> {
+        self.doubt.map(|(why, since)| (why, TICK * (self.clock - since) as u32))
+    }
+
+    /// What is wrong with the time, for an operator.
+    pub fn clock_warning(&self) -> Option<String> {
+        self.doubt.map(|(why, _)| why.to_string()).or_else(|| {
+            let (last, now) = (self.last_closed_at()?, self.time()?);
+            (last > now + 2 * MOST_AHEAD_OF_CLOCKS).then(|| {
+                format!(
+                    "epochs close at {last}, though the clocks read {now}; set the clocks, or, if \
+                     they are right, see \"Wrong clocks\" in the runbook"
+                )
+            })
+        })
+    }
+
+    /// When the last epoch closed. None will close earlier.
+    pub fn last_closed_at(&self) -> Option<Timestamp> {
+        self.closed_at(Epoch(self.open_epoch().0.checked_sub(1)?))
     }
 
     /// When an epoch closed, if that is retained. One that closed in format 15 has no time.
@@ -364,7 +400,12 @@ impl State {
     /// Room for so many `bytes` of input beyond what this state has.
     pub fn room(&self, bytes: u64) -> Room {
         let open = self.open_epoch();
-        Room { since: (open, self.computable_bytes_from(open)), bytes, ahead: bytes }
+        Room { since: (open, self.computable_bytes_from(open)), bytes, ahead: bytes, turn: None }
+    }
+
+    /// How many batches have been added [in turn](Room::in_turn).
+    pub fn turns_taken(&self) -> u64 {
+        self.epochs.turns
     }
 
     /// How many bytes the open epoch may still take of a room that an earlier state had.
@@ -397,7 +438,7 @@ impl State {
     pub(crate) fn is_ready_for(&self, batch: &NewBatch) -> bool {
         let (id, open) = (BatchId::new(&batch.input, &batch.producer, 0), self.open_epoch());
         batch.epoch.is_none_or(|epoch| epoch.0 <= open.0 + MAX_EPOCHS_AHEAD)
-            && id.session.is_none_or(|it| it.began <= open)
+            && self.epochs.ids().check_beginning(id, open).is_ok()
             && (!self.epochs.ids().is_lasting(id)
                 || self.producer_names() < self.settings.max_remembered_batches)
     }
@@ -450,12 +491,17 @@ impl State {
     }
 
     pub(crate) fn earliest_next_close(&self) -> Option<Timestamp> {
-        self.times.earliest_next_close()
+        self.times.earliest_next_close().filter(|_| self.doubt.is_none())
     }
 
     /// Whether the last epoch closed at a time that a client gave.
     pub(crate) fn is_replaying(&self) -> bool {
         self.times.is_replaying()
+    }
+
+    /// The same, as of when `epoch` was open. Formats before 17 know only of the open one.
+    pub(crate) fn was_replaying_in(&self, epoch: Epoch) -> bool {
+        self.times.was_replaying_in(epoch)
     }
 
     pub(crate) fn draft(&self) -> Draft<'_> {
@@ -523,7 +569,14 @@ impl State {
         let Self { checkpoints, epochs, catalog, generations, builds, .. } = self;
         change(
             checkpoints,
-            &mut checkpoints::Context { epochs, catalog, generations, builds, changes },
+            &mut checkpoints::Context {
+                format: self.format,
+                epochs,
+                catalog,
+                generations,
+                builds,
+                changes,
+            },
         )
     }
 
