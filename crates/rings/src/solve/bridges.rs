@@ -21,12 +21,14 @@ impl Bridges {
         links.drain(..links.len().saturating_sub(MOST));
     }
 
-    /// The far ends of a segment's. It forgets those that have left its block.
+    /// The far ends of those that lead out of a segment. It forgets those that have left its block.
     pub fn of(&mut self, id: SegmentId, block: &Block) -> impl Iterator<Item = Address> {
         let segment = |&(account, far): &(_, _)| block.segment_at(Address::of_end(account, far));
         let links = self.0.get_mut(&id.block).into_iter().flat_map(move |links| {
             links.retain(|it| segment(it).is_some() && Reader(block).sum(it.0, it.1) > 0);
-            links.iter().filter(move |it| segment(it) == Some(id.label))
+            // A merge may have put both ends in the segment.
+            let has = move |end| segment(&end) == Some(id.label);
+            links.iter().filter(move |&&(near, far)| has((near, far)) && !has((far, near)))
         });
         links.map(|&(account, far)| Address::of_end(far, account))
     }

@@ -188,8 +188,8 @@ impl Forest {
     /// Whether a direct probe from `source` adds nothing to the one that `target` has sent the other way.
     /// Of the two, the one that reaches the lower rank is kept, since that end can take a parent at once.
     ///
-    /// A proxy's probe is always kept. `target` may have miscounted its probes, and no search could then
-    /// unite a hooked segment's proxy with that segment's totals.
+    /// A proxy's probe is always kept, since no search could unite a hooked segment's proxy with that
+    /// segment's totals.
     pub fn is_answered(&self, source: Name, target: SegmentId) -> bool {
         !proxy::is_proxy(source.id)
             && self.probes_all(target)

@@ -21,6 +21,8 @@
 //! to be whole.
 
 mod ahead;
+#[cfg(test)]
+pub mod audit;
 mod bridges;
 mod children;
 mod coordinator;
@@ -171,6 +173,8 @@ impl Solve {
         let most = cx.limits.labelled / workers as usize;
         let needs = |(block, it): &(_, Dispatch)| Needs::Block(*block, Want::Label(it.to));
         handle_by_block(probes, cx, needs, |(block, it), cx| {
+            #[cfg(test)]
+            audit::note_waiting(&it);
             let probe = it.probe.expect("only a probe is withdrawn");
             let number = it.source(workers).filter(|_| self.edges.pairs.len() < most);
             self.probed((probe, number), (it.to, block), cx, out);

@@ -180,8 +180,14 @@ impl Planner {
 
     /// Whether a segment that has changed can keep its probes. Its totals are read when solving starts.
     pub fn keeps_probes(&self, id: SegmentId, cx: &Context) -> bool {
-        Reader(&cx.blocks[id.block]).is_as_probed(id.label)
-            && self.plans.get(&id).is_some_and(|plan| plan.is_lasting)
+        let block = &cx.blocks[id.block];
+        // Links outside the sample come and go unseen, and decide whether the probes are of all links.
+        let has_its_kind = |plan: &Plan| {
+            let probes_all = plan.direct_probes() == block.segment(id.label).links_out as usize;
+            probes_all == (plan.kind == Kind::ProbesAll)
+        };
+        Reader(block).is_as_probed(id.label)
+            && self.plans.get(&id).is_some_and(|plan| plan.is_lasting && has_its_kind(plan))
     }
 
     /// Whether a segment has so nearly the links that it probes that a new plan is not yet worthwhile. Each
@@ -290,7 +296,7 @@ impl Planner {
         let sends_any = new.iter().any(|(_, proxy)| proxy.is_none());
         let sends_totals = !is_heavy && sends_any && (is_hooked || segment.links_out == 1);
         let most_direct = if is_heavy { DIRECT_FOR_EACH_SAMPLED * cx.limits.probes } else { count };
-        let mut direct = links.iter().filter(|it| matches!(it.1, Route::Direct(_))).count();
+        let mut direct = count_direct(&links);
         for (far, proxy) in new {
             let mut probe = |probe| self.dispatch(probe, far, cx, &mut send);
             let route = match proxy {
@@ -387,6 +393,16 @@ impl Plan {
         self.links[0].0
     }
 
+    pub fn direct_probes(&self) -> usize {
+        count_direct(&self.links)
+    }
+
+    /// The far end of each link that it probes, and the ticket of any probe that was sent there.
+    #[cfg(test)]
+    pub fn links(&self) -> impl Iterator<Item = (Address, Option<Ticket>)> {
+        self.links.iter().map(|&link| (link.0, withdrawal(link).map(|it| it.ticket)))
+    }
+
     /// The proxies of the hubs that the segment has links to.
     pub fn proxies(&self) -> impl Iterator<Item = SegmentId> {
         self.links
@@ -407,6 +423,10 @@ fn in_order(mut ends: SmallVec<[Address; 8]>) -> SmallVec<[Address; 8]> {
     // A chain link can have the same far end as another link, and a plan tells its probes apart by those.
     ends.dedup();
     ends
+}
+
+fn count_direct(links: &[(Address, Route)]) -> usize {
+    links.iter().filter(|it| matches!(it.1, Route::Direct(_))).count()
 }
 
 fn withdrawal((to, route): (Address, Route)) -> Option<Dispatch> {

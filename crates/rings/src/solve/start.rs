@@ -41,6 +41,8 @@ impl Start {
             forest.begin_epoch(plans.len() + queued, cx.limits.heavy, plan::salt(cx));
             proxies.into_iter().for_each(|proxy| _ = forest.add_proxy(proxy));
             for mut plan in plans {
+                #[cfg(test)]
+                super::audit::note_planned_ahead(&plan);
                 if plan.name.class == Name::HEAVY {
                     let SegmentId { block, label } = plan.name.id;
                     (plan.totals, plan.old_term) = totals_of(&mut cx.blocks[block], label);
@@ -77,6 +79,8 @@ impl Start {
 
 /// Takes a segment's old term out of the digest, and puts the segment in the forest.
 fn enter(plan: &Plan, forest: &mut Forest, cx: &mut Context, out: &mut Vec<Message>) {
+    #[cfg(test)]
+    super::audit::check_plan(plan, cx);
     cx.digest = cx.digest.wrapping_sub(plan.old_term);
     forest.add(plan);
     plan.proxies().for_each(|proxy| forest.attach(plan.name.id, proxy, out));
