@@ -18,3 +18,7 @@ they feed an epoch's changes in a few batches, so a segment was seldom planned t
 **What is not proved.** A run on 250 machines panicked likewise, in epoch 14. The test gives the same panic, and 3 of 24
 small graphs of `identity-skewed` had such a pair of links straight after their load. But those three did not panic in
 20 epochs, so we have not reproduced it with that workload.
+
+**The search for others.** [An audit](a-plan-miscounted-its-probes.md) now checks that the probes which wait are exactly
+those of the plans, while changes to hubs trickle in. With this fix taken out, it fails at the sixth seed under tiny
+limits, but in none of 100 under the default ones. With the fix, it has found no stale probe and no wrong digest.

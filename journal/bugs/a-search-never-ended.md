@@ -21,7 +21,7 @@ and remembered links are live. By our reading, remembered links are too few to c
 A heavy segment that keeps its plan while it gains a link outside its sample might also miscount. We did not reproduce
 that.
 
-**Fix.** A proxy's probe is never dropped on the strength of that count, which covers both cases. The count can still be
-wrong, and then costs a search.
+**Fix.** A proxy's probe is never dropped on the strength of that count, which covers both cases. The count itself was
+[mended later](a-plan-miscounted-its-probes.md).
 
 **Test.** `solving_ends_though_a_hook_leads_to_a_segment_that_probes_only_links_within_itself`.

@@ -9,11 +9,11 @@
 **The cause.** A lone vote is one of one, as that of `load` is, so the later replaced the earlier. The token was shown
 no bookmark of `links`. And `--abandon` had been given a second job.
 
-**The fix.** `load` closes with `unless_voted`, a command of format 17 that the ledger refuses beside any vote. A token
-that may close sees the marks of replays. Only `load --abandon-replay` clears them.
+**The fix.** `load` closes with `unless_voted`, a command of format 17 that the ledger refuses beside any vote. A token that may close
+sees the marks of replays. Only `load --abandon-replay` clears them.
 
-**Its cost.** A new ledger format. Until an upgrade has raised it, the node only looks for a vote before it closes, and
-a node of release b7f5093d does not even look.
+**Its cost.** A new ledger format. Until an upgrade has raised it, the node only looks for a vote before it closes, and a
+node of release b7f5093d does not even look.
 
 **Tried first.** `load` asked `GET /v1/closing` before each close. A lone vote that committed between the two was still
 overridden.

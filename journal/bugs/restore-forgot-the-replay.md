@@ -10,8 +10,7 @@ A salvage that reopens an epoch had the same mistake.
 
 **Fix.** Both look in the log for how things stood when the reopened epoch was open.
 
-That missed a backup which began between the close that ended a replay and that epoch's announcement. So from format 17
-the state records which closes began or ended a replay.
+That missed a backup which began between the close that ended a replay and that epoch's announcement. So from format 17 the state records which closes began or ended a replay.
 
 **Cost.** Eight bytes for each such close that is retained.
 
