@@ -1,7 +1,7 @@
 """A rolling upgrade under load, between two programs whose disk and wire formats differ.
 
 The old one is the program as it ships. The new one is the tests' own build, which alone has the made-up next
-format of `crates/ledger/src/rehearsal.rs`.
+format of `crates/ledger/src/rehearsal.rs`. If `TIDEWATER_RELEASED` names the last release, that is upgraded instead.
 """
 
 import itertools
@@ -20,6 +20,8 @@ from cluster import PROGRAM, Cluster, eventually
 
 OLD = [os.environ.get("TIDEWATER_SHIPPED", "target/release/tidewater")]
 NEW = ["env", "TIDEWATER_NEXT_FORMAT=1", PROGRAM]
+if "TIDEWATER_RELEASED" in os.environ:
+    OLD, NEW = [os.environ["TIDEWATER_RELEASED"]], [PROGRAM]
 NODES = 4
 #: Each batch makes one ring of so many accounts, whose first is flagged.
 RING = 500
@@ -159,3 +161,11 @@ def test_a_rollout_is_refused_unless_half_of_a_majority_can_hold_the_state(
         client.close(epoch)
         client.wait_for(epoch)
     assert "raise their --memory" in refusal_of_a_rollout(cluster)
+
+
+def test_the_current_builds_plain_upgrade_is_refused_during_a_rollout(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(nodes=1)
+    rollout = {"build": "1", "equal_answers": True, "rolling": True}
+    eventually(lambda: urllib3.request("POST", f"http://{cluster.addresses[0]}/v1/build", json=rollout).status == 200)
+    ended = subprocess.run([PROGRAM, "upgrade", "--keep-open", cluster.folder], capture_output=True, text=True)
+    assert ended.returncode == 1 and "`resume`" in ended.stderr

@@ -65,6 +65,8 @@ pub(crate) struct Context {
     pub loopback: VecDeque<Body>,
     /// Whether the ledger has been given something since it was last polled.
     pub ledger_is_due: bool,
+    /// Whether this node got stuck in a save, and has not stored all of its share of one since.
+    pub has_failed_to_save: bool,
 }
 
 impl Context {
@@ -85,6 +87,7 @@ impl Context {
             waiters: BTreeMap::new(),
             loopback: VecDeque::new(),
             ledger_is_due: false,
+            has_failed_to_save: false,
         }
     }
 
@@ -101,8 +104,9 @@ impl Context {
         let mut horizons = Horizons::new(|it| state.announcements().horizon(it.promised_epochs()));
         horizons.wanted =
             state.kept_from().map(|oldest| (oldest, self.history.of(bytes) / workers));
-        horizons.held =
-            self.holds.span(self.now).map(|it| (it, bytes.saturating_add(tenth) / workers));
+        let spans = self.holds.span(self.now).into_iter().chain(state.held());
+        let held = spans.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
+        horizons.held = held.map(|it| (it, bytes.saturating_add(tenth) / workers));
         horizons.last_resort = self.history.last_resort(tenth / workers);
         horizons
     }

@@ -8,6 +8,7 @@ use tidewater::{Job, Target};
 use tokio::sync::watch;
 
 use crate::alerts::Alerts;
+use crate::assurances::Assurances;
 use crate::batch_size::BatchSize;
 use crate::batches::Batches;
 use crate::broker::{Brokers, Group, Partition, Properties};
@@ -54,6 +55,9 @@ pub struct Kafka {
     /// Your word that the database logs whole old rows for Debezium, and always has
     #[arg(long)]
     whole_old_rows: bool,
+    /// Your word that records whose keys are like a table's are new changes, and no flattened Debezium events
+    #[arg(long)]
+    plain_rows: bool,
     /// Where Avro's schemas are [default: `schema.registry.url` in --properties]
     #[arg(long, value_name = "URL")]
     schema_registry: Option<String>,
@@ -69,6 +73,8 @@ pub struct Kafka {
     /// Leave out alerts that are only about rings of more accounts than this
     #[arg(long, value_name = "N", requires = "alerts")]
     max_size: Option<u64>,
+    #[command(flatten)]
+    assurances: Assurances,
     #[command(flatten)]
     peers: PeerFlags,
     #[command(flatten)]
@@ -102,7 +108,8 @@ impl Kafka {
         let status = client.status().await.context("cannot reach the Tidewater cluster")?;
         let job = job.for_ids(&tidewater::ids_of(client).await?)?;
         let mapping = Mapping::new(&job, self.input.as_deref(), &self.columns, registry.is_some())?;
-        let mapping = Mapping { whole_old_rows: self.whole_old_rows, ..mapping };
+        let mapping =
+            Mapping { whole_old_rows: self.whole_old_rows, plain_rows: self.plain_rows, ..mapping };
         let input = &job.inputs()[&mapping.input];
 
         let brokers = &Brokers::connect(properties, topic).await?;
@@ -130,8 +137,8 @@ impl Kafka {
         let is_ordered = roster.input == UNLINKS || CLEARED.contains(&roster.input);
         let unlinks = job.inputs().get(UNLINKS).filter(|_| is_ordered);
         let peers = unlinks.map(|_| Peers::new(brokers, roster, &job));
-        let supply =
-            Supply::new(source, sieve, mapping.clone(), BatchSize::of(client).await?, peers);
+        let largest = BatchSize::of(client).await?;
+        let supply = Supply::new(source, sieve, mapping.clone(), largest, self.assurances, peers);
         let mut intake =
             Intake::new(brokers, supply, progress, delivery, overrides.continue_from.as_deref());
 

@@ -35,6 +35,9 @@ pub struct Mapping {
     /// Whether an operator has said that the database logs whole old rows.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub whole_old_rows: bool,
+    /// Whether an operator has said that no record is a flattened Debezium event.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub plain_rows: bool,
 }
 
 /// Rows that the job has checked.
@@ -49,13 +52,21 @@ pub struct Rows<'a> {
     pub key: Option<String>,
     /// Those of the last rows, if they are wanted.
     pub pairs: Option<Vec<Pair>>,
+    /// The pairs whose rows are refused.
+    pub cleared: Vec<Pair>,
 }
 
 /// That of the formats whose rounds name none.
 impl Default for Mapping {
     fn default() -> Self {
         let fields = ["from", "to", "delta"].map(String::from).into();
-        Self { input: USUAL_INPUT.into(), fields, registry: false, whole_old_rows: false }
+        Self {
+            input: USUAL_INPUT.into(),
+            fields,
+            registry: false,
+            whole_old_rows: false,
+            plain_rows: false,
+        }
     }
 }
 
@@ -82,7 +93,7 @@ impl Mapping {
         for (place, field) in fields.iter().enumerate() {
             ensure!(!fields[..place].contains(field), "`--columns` would read `{field}` twice");
         }
-        Ok(Self { input: input.into(), fields, registry, whole_old_rows: false })
+        Ok(Self { input: input.into(), fields, registry, ..Self::default() })
     }
 }
 
@@ -95,6 +106,7 @@ impl<'a> Rows<'a> {
             key_column: None,
             key: None,
             pairs: None,
+            cleared: Vec::new(),
         }
     }
 
@@ -134,8 +146,15 @@ impl<'a> Rows<'a> {
             SmallVec::<[_; 4]>::from_iter(fields.iter().map(|it| Value::Text(it.as_bytes())));
         self.input.check(&values)?;
         self.key = self.key_column.map(|it| it.key(fields));
-        if let Some(pairs) = &mut self.pairs {
-            pairs.push(Pair::of(fields));
+        if self.pairs.is_some() || !self.cleared.is_empty() {
+            let mut with_number = values.clone();
+            with_number[0] = Value::Integer(1);
+            let pair = Pair::of(fields, self.input.check(&with_number).is_ok());
+            ensure!(
+                !self.cleared.contains(&pair),
+                "an unlink with a later timestamp has overtaken it"
+            );
+            self.pairs.iter_mut().for_each(|it| it.push(pair));
         }
 
         self.numbers = self.numbers.take().and_then(|mut numbers| {

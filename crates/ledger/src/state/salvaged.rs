@@ -163,7 +163,7 @@ impl SalvagedState {
         // The edits may leave a handover nothing to wait for, and no request expects to find one so.
         self.follow_builds();
         (self.0.members, self.0.runs) = (Members::initial(nodes), Runs::default());
-        (self.0.backups, self.0.doubt) = Default::default();
+        (self.0.backups, self.0.doubt, self.0.holds) = Default::default();
         self.0.access.forget_named_tokens();
         self.0.catalog = Catalog::of(self.references_to_recover().map(|it| (it, codings[&it])));
     }
@@ -171,7 +171,7 @@ impl SalvagedState {
     /// Ends every generation, and lets go of all that was kept for them.
     fn stop_work(&mut self) {
         self.0.generations.stop_all();
-        self.0.builds.rollout = None;
+        (self.0.builds.rollout, self.0.newcomer) = (None, None);
         self.0.change_checkpoints(&mut Changes::default(), Checkpoints::drop_pending);
         self.0.change_checkpoints(&mut Changes::default(), Checkpoints::trim_unneeded);
     }
