@@ -4,7 +4,7 @@
 //!
 //! It flags so many accounts, and follows the alerts of rings of up to 1,000. Meanwhile it makes so many
 //! single look-ups and searches for a flagged account in each second, and keeps so many exports running.
-//! Requests are timed from when they were due, and those that are not sent in time are not counted.
+//! Requests are timed from when they were due, and it says how many were never sent.
 //! Last, it times a bulk look-up.
 
 use std::collections::BTreeSet;
@@ -53,14 +53,18 @@ async fn main() -> Result<()> {
     let pace = |rate, path: fn(u64) -> String| {
         paced(client.clone(), accounts.clone(), (rate, seconds), path)
     };
-    let (look_ups, paths) = tokio::join!(
+    let (looked_up, searched) = tokio::join!(
         pace(look_ups, |account| format!("/v1/accounts/{account}")),
         pace(paths, |account| format!("/v1/paths?from={account}&to_flagged=true")),
     );
-    summarise("look-ups", look_ups);
-    summarise("paths", paths);
+    summarise("look-ups", look_ups * seconds, looked_up);
+    summarise("paths", paths * seconds, searched);
     let lags = alerted.await??.into_iter().zip(announced.await??);
-    summarise("alerts after announcements", lags.map(|(alert, it)| Ok(alert - it)).collect());
+    summarise(
+        "alerts after announcements",
+        seconds,
+        lags.map(|(alert, it)| Ok(alert - it)).collect(),
+    );
     drop(exporters);
 
     let began = Instant::now();
@@ -113,7 +117,10 @@ async fn paced(
     requests.join_all().await
 }
 
-fn summarise(what: &str, outcomes: Vec<Result<Duration, Error>>) {
+fn summarise(what: &str, due: usize, outcomes: Vec<Result<Duration, Error>>) {
+    if outcomes.len() < due {
+        println!("{what}: fell behind, so the times omit {} of {due}", due - outcomes.len());
+    }
     let mut times = Vec::from_iter(outcomes.iter().flatten());
     times.sort_unstable();
     if let Some(worst) = times.last() {
