@@ -78,6 +78,16 @@ fn every_promise_holds_when_a_cluster_of_one_grows_and_its_machines_are_restored
 }
 
 #[test]
+fn every_promise_holds_when_growths_are_refused_while_members_are_away() {
+    let mut arguments = Arguments { resize: true, vet_growth: true, ..first_seeds(30) };
+    arguments.options.machines = Some(3);
+    let (failures, coverage) = explore(&arguments, None);
+    assert_eq!(failures, []);
+    assert!(coverage.runs_with("refusals to grow") > 0);
+    assert!(coverage.runs_with("resizes finished") > 0);
+}
+
+#[test]
 fn every_promise_holds_when_workers_have_started_on_closes_that_are_then_lost() {
     let (failures, coverage) = explore(&Arguments { guesses: true, ..first_seeds(40) }, None);
     assert_eq!(failures, []);

@@ -40,6 +40,9 @@ pub struct Arguments {
     /// Add and remove machines during every run [default: during one in six]
     #[arg(long)]
     pub resize: bool,
+    /// Have nodes vet each growth, as real ones do [default: they allow all that earlier releases did]
+    #[arg(long)]
+    pub vet_growth: bool,
     /// Change the job, upgrade it and make it fail during every run [default: during one in six]
     #[arg(long)]
     pub releases: bool,
@@ -114,6 +117,7 @@ impl Arguments {
             (drawn.has_releases, drawn.faults.restores_cold_copy) = (false, false);
             drawn.faults.has_rollouts = true;
         }
+        drawn.vets_growth = self.vet_growth;
         drawn.has_strangers = self.strangers;
         drawn.faults.restores_cold_copy &= !self.strangers;
         drawn.faults.awaits_leader = self.await_leader;
@@ -157,6 +161,7 @@ impl Arguments {
             self.sparse.then(|| " --sparse".to_owned()),
             self.await_leader.then(|| " --await-leader".to_owned()),
             self.resize.then(|| " --resize".to_owned()),
+            self.vet_growth.then(|| " --vet-growth".to_owned()),
             self.rollouts.then(|| " --rollouts".to_owned()),
             self.releases.then(|| " --releases".to_owned()),
             self.straggler.then(|| " --straggler".to_owned()),

@@ -199,10 +199,9 @@ impl Simulation {
             Input::BackedUp(peer) => process.node.link_is_backed_up(peer, local),
             Input::WorkersFree => process.free_workers(),
             Input::Call(call) => {
-                let (change, workers) =
-                    (self.operator.resizing.latest_change(), world.scenario.config.workers);
+                let change = self.operator.resizing.latest_change();
                 let batch = |sequence| self.history.encode(sequence);
-                let ticket = call.put_to(&mut process.node, batch, change, workers, local);
+                let ticket = call.put_to(&mut process.node, batch, change, &world.scenario, local);
                 process.calls.insert(ticket, call);
             }
         }

@@ -369,6 +369,9 @@ impl Clients {
             Err(Failure::Ledger(ledger::Failure::NoRoomAhead { .. })) => {
                 ("refusals to run ahead", millis(100))
             }
+            Err(Failure::Ledger(ledger::Failure::Resize(ledger::Objection::MemberAway(_)))) => {
+                ("refusals to grow", millis(100))
+            }
             Err(failure) if failure.is_refusal() => ("refusals", millis(100)),
             Err(_) => ("unknown outcomes", millis(100)),
         };

@@ -9,6 +9,7 @@ use tidewater_cluster::{Ask, NewBatch, Node, Part, Ticket};
 use tidewater_dataflow::{Epoch, FEED, Router, encode_batch};
 
 use crate::cluster::job::{self, Row, Slot};
+use crate::cluster::scenario::Scenario;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Request {
@@ -52,7 +53,7 @@ impl Call {
         node: &mut Node,
         batch: impl FnOnce(usize) -> NewBatch,
         latest_change: &Resize,
-        workers: u32,
+        scenario: &Scenario,
         now: Duration,
     ) -> Ticket {
         let ask = |worker, name: &str, epoch, question| Ask {
@@ -64,6 +65,7 @@ impl Call {
         };
         match self.request {
             Request::Submit(sequence) => node.submit(batch(sequence), now),
+            Request::Resize if scenario.vets_growth => node.resize(latest_change.clone(), now),
             Request::Resize => node.resize_with_any_growth(latest_change.clone(), now),
             Request::NewBuild(new) => node.change_build(Some(new), now),
             Request::Latest(_) => node.refresh(now),
@@ -72,7 +74,7 @@ impl Call {
             Request::Close(epoch, part) => node.close(epoch, part, now),
             Request::Feed(epoch) => node.ask(ask(None, FEED, epoch, Bytes::new()), now),
             Request::Total(epoch, slot) => {
-                let router = Router::new(node.ledger().state().secret(), workers);
+                let router = Router::new(node.ledger().state().secret(), scenario.config.workers);
                 let worker = node.ledger().incarnation().map(|_| router.worker_for(&slot.0));
                 node.ask(ask(worker, job::TOTAL, epoch, encode_batch(&[slot])), now)
             }

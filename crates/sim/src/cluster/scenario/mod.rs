@@ -49,6 +49,8 @@ pub struct Scenario {
     pub(in crate::cluster) has_strangers: bool,
     /// Whether slow epochs are followed by lulls, and the job has state that shows a cut made too late.
     pub(in crate::cluster) has_lulls: bool,
+    /// Whether nodes refuse a growth after which one restored machine could fork the cluster.
+    pub(in crate::cluster) vets_growth: bool,
     /// Present if the nodes know the time of day, and the job adds the time of each close to its digest.
     pub(in crate::cluster) times_seen: Option<TimesSeen>,
     pub(in crate::cluster) load: Load,
@@ -150,6 +152,7 @@ impl Scenario {
             has_releases: edition >= 8 && is_small && Random::new(seed, "has releases").one_in(6),
             has_strangers: false,
             has_lulls: false,
+            vets_growth: false,
             times_seen: None,
             overload: None,
             prices: None,
@@ -292,6 +295,7 @@ impl Scenario {
             has_releases: false,
             has_strangers: false,
             has_lulls: false,
+            vets_growth: false,
             times_seen: None,
             load,
             hardware,
