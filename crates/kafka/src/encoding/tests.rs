@@ -60,7 +60,7 @@ fn read_as(
 
 pub fn event_of(key: &str, value: &serde_json::Value) -> super::Event {
     let (names, schemas) = (["from", "to", "delta"].map(String::from), Schemas::default());
-    let dialect = Dialect { is_strict: true, whole_old_rows: false };
+    let dialect = Dialect { is_strict: true, whole_old_rows: false, plain_rows: false };
     let mut decoder = Decoder::new(Rows::new(input("links")), &names, &schemas, dialect);
     decoder.read(key.as_bytes(), value.to_string().as_bytes(), false).unwrap();
     decoder.event.unwrap()
