@@ -40,7 +40,7 @@ We did not build a rule on the times of pings. They overtake records and fragmen
 ## The cost
 
 An epoch that is on time pays for one counter in the engine. While one is overdue, checkups take up to a tenth of the
-leader's link. They need format 17. A job with a step of over 8 s is moved once, needlessly, and the node that is blamed
+leader's link. They need format 17. A job with a step of over 9 s is moved once, needlessly, and the node that is blamed
 waits 40 s for workers. Its return begins any step that is then under way again.
 
 ## What it leaves

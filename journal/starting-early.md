@@ -26,7 +26,7 @@ backlog at the close. So we then fed **each batch as it is logged**. Applying fe
 to 129, and the worst epoch from 164 to 142.
 
 At first the replica that saves the checkpoint did not guess, so that one replica would always be right. But on real
-machines the slowest epoch was one that this replica served alone. Now every replica guesses.
+machines the slowest epoch was one that this replica served alone. Now every replica guesses, though [one ignores forecasts](bugs/wrong-guess-restarts-every-replica.md).
 
 ## What we chose
 
@@ -36,7 +36,7 @@ that replaces a logged entry makes a guess wrong. The price is that such a chang
 for a recovery. So no member guesses unless there is a checkpoint to recover from, and no damage is known.
 
 A wrong guess might make the job panic. That cannot halt the cluster: only a repeated failure does, and no member
-guesses from a first failure until a checkpoint covers its epoch. This was argued, and has no test.
+guesses from a first failure until a checkpoint covers its epoch.
 
 Clusters of up to 48 nodes do not guess. Their rounds are short, so they would gain little.
 

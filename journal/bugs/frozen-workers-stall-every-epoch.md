@@ -22,5 +22,7 @@ workers are not stalled. It counts finished steps, so a thread that freezes with
 **Tests.** `frozen_workers_are_moved_though_their_node_has_under_three`,
 `the_frozen_workers_of_a_whole_minority_are_moved_at_once` and `a_job_whose_steps_are_long_is_moved_only_once`.
 
-**Cost.** The epoch waits about 8 s. A job with a step as long as that costs one needless generation, and another when
+**Cost.** The epoch waits about 9 s. A job with a step as long as that costs one needless generation, and another when
 the node comes back.
+
+**On three real nodes,** with one node's pool of threads stopped, the epoch waited 10 s. Without the fix it had not come after 60.

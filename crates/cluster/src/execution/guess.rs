@@ -8,14 +8,16 @@
 //! A guess can be wrong only if the leader changes, or an epoch's last batch is not stored as it was
 //! forecast. Its replica must then start again. So there
 //! is none before the first checkpoint, nor while the workers may hold the last copy of anything.
+//! And of several replicas, one [abstains](abstainer) from forecasts, so that a late batch stops no announcement.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_dataflow::Engine;
-use tidewater_ledger::{Batch, BlobId, Timestamp};
+use tidewater_ledger::{Batch, BlobId, GenerationRecord, Timestamp};
+use tidewater_progress::{Epoch, Generation};
 
 use crate::context::Context;
 use crate::protocol::Place;
@@ -25,6 +27,8 @@ use crate::protocol::Place;
 pub(super) struct Guess {
     /// Each batch that has been fed, and has yet to be found among the final ones, with its rows.
     batches: BTreeMap<Key, Bytes>,
+    /// Whether its generation is the one that ignores forecasts of this epoch, once that has been decided.
+    abstains: Option<bool>,
     /// When the input was ended, if it has been, and the time of the close that the job was given.
     end: Option<(Duration, Option<Timestamp>)>,
 }
@@ -67,14 +71,21 @@ impl Guess {
         if self.end.is_some() || is_behind || !Self::is_allowed(cx) {
             return;
         }
-        for batch in foreseen.batches().skip(next.index).filter(|it| is_ours(it) && it.len > 0) {
+        let is_ours_to_abstain = || abstainer(cx, next.epoch) == Some(engine.setup().generation);
+        let abstains = *self.abstains.get_or_insert_with(is_ours_to_abstain);
+        let logged = cx.ledger.foreseen().filter(|it| abstains && it.open_epoch() == next.epoch);
+        let known =
+            logged.and_then(|it| it.epoch(next.epoch)).map_or(usize::MAX, |it| it.batches.len());
+        for batch in
+            foreseen.batches().take(known).skip(next.index).filter(|it| is_ours(it) && it.len > 0)
+        {
             if let Entry::Vacant(unfed) = self.batches.entry(key_of(batch)) {
                 let Some(rows) = cx.ledger.foreseen_payload(batch) else { return };
                 engine.feed(&batch.input, next.epoch, rows.clone());
                 unfed.insert(rows);
             }
         }
-        if foreseen.is_closed {
+        if foreseen.is_closed && logged.is_none() {
             let closed_at = foreseen.closed_at;
             closed_at.into_iter().for_each(|at| engine.set_closed_at(next.epoch, at.0));
             engine.end_input();
@@ -100,4 +111,19 @@ impl Guess {
             false => Err(Wrong),
         }
     }
+}
+
+/// The generation that ignores forecasts of `epoch`, if several are running. The loss of the leader, or of a
+/// node that takes input, makes the others' guesses wrong, so it should have none of those. Then it is the
+/// one that saves the checkpoints, which is seldom first anyway.
+fn abstainer(cx: &Context, epoch: Epoch) -> Option<Generation> {
+    let state = cx.state();
+    let last = epoch.0.checked_sub(1).and_then(|last| state.epoch(Epoch(last)));
+    let takers = last.into_iter().flat_map(|it| &it.batches).map(|batch| batch.blob.node);
+    let exposed = BTreeSet::from_iter(takers.chain(cx.ledger.leader()));
+    let saver = state.pending_checkpoint().or(state.checkpoint()).map(|it| it.cut().generation);
+    let rank = |it: &&GenerationRecord| {
+        (it.members.iter().any(|it| exposed.contains(&it.node)), Some(it.generation) != saver)
+    };
+    cx.generations().nth(1).and(cx.generations().min_by_key(rank)).map(|it| it.generation)
 }

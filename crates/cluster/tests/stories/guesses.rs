@@ -27,10 +27,15 @@ struct Story {
 impl Story {
     /// Three replicas, of which one has saved a checkpoint.
     fn begin() -> Story {
+        Story::with_job_part(|_| {})
+    }
+
+    fn with_job_part(part: fn(&Scope)) -> Story {
         let ended = Arc::new(Mutex::new(BTreeSet::new()));
         let seen = ended.clone();
         let job = move |scope: &Scope| {
             job::counting_by(1)(scope);
+            part(scope);
             let (seen, closed_at) = (seen.clone(), scope.closed_at());
             scope.epochs().unary::<()>("hear", Watch::Nothing, move |input, _, _| {
                 for epoch in input.map(|(capability, _)| capability.epoch()) {
@@ -211,6 +216,69 @@ fn a_batch_that_was_forecast_and_never_stored_is_not_counted() {
     story.world.kill(taker);
     story.world.close(leader, epoch);
     story.world.finish_epochs(leader, 2);
+}
+
+#[test]
+fn a_last_batch_that_is_late_or_lost_leaves_one_replica_running() {
+    for is_lost in [false, true] {
+        let mut story = Story::begin();
+        let leader = story.world.leader(0);
+        story.world.finish_epochs((leader + 1) % NODES, 1);
+        story.open = story.world.send_rows((leader + 1) % NODES);
+        let (before, taker) =
+            (story.world.generations.clone(), story.forecast(job::ballast_of(1, 0)));
+        let world = &mut story.world;
+        world.slow_syncs(Duration::from_millis(2));
+        world.pause(taker, true);
+        world.run_for(Duration::from_millis(1300));
+        world.pause(taker, is_lost);
+        world.close(leader, story.open);
+        world.finish_epochs(leader, 1);
+        world.run_for(seconds(5));
+        let after = world.node(leader).generations_after(None);
+        assert!(after.iter().any(|it| it.reason.contains("started early")), "{after:?}");
+        assert!(after.iter().any(|it| before.contains(&it.generation)), "all restarted: {after:?}");
+    }
+}
+
+/// One member of each other replica hears of the close. See `journal/bugs/wrong-guess-restarts-every-replica.md`.
+#[test]
+#[should_panic(expected = "all restarted")]
+fn known_bug_a_leader_that_is_lost_as_it_closes_an_epoch_restarts_every_replica() {
+    let Story { mut world, open, .. } = Story::begin();
+    let (leader, before) = (world.leader(0), world.generations.clone());
+    let (misled, others): (Vec<_>, Vec<_>) =
+        (0..NODES).filter(|&it| it != leader).partition(|&it| it < 3 && it != leader % 3);
+    world.cuts.extend(others.iter().map(|&other| (leader, other)));
+    world.run_for(Duration::from_millis(400));
+    world.act(leader, |node, now| node.close(open, None, now));
+    world.run_for(Duration::from_millis(100));
+    world.kill(leader);
+    world.cuts.extend(misled.iter().flat_map(|&it| others.iter().map(move |&other| (it, other))));
+    world.run_until(|world| world.node(others[0]).status().leader.is_some_and(|it| it.0 != leader));
+    world.cuts.clear();
+    world.finish_epochs(others[0], 2);
+    world.run_for(seconds(5));
+    let after = world.node(others[0]).generations_after(None);
+    assert!(after.iter().any(|it| it.reason.contains("started early")), "{after:?}");
+    assert!(after.iter().any(|it| before.contains(&it.generation)), "all restarted: {after:?}");
+}
+
+#[test]
+fn a_panic_on_a_batch_that_never_became_final_does_not_halt_the_job() {
+    let mut story = Story::with_job_part(|scope| {
+        scope.input::<u64>("poison").unary::<()>("choke", Watch::Nothing, |input, _, _| {
+            assert!(input.next().is_none(), "the job cannot take this row");
+        });
+    });
+    let epoch = story.world.send_rows(0);
+    let (leader, poison) = (story.world.leader(0), job::ballast_of(1, 0));
+    let taker = story.forecast(NewBatch { input: "poison".into(), ..poison });
+    let world = &mut story.world;
+    world.kill(taker);
+    world.run_until(|world| world.node(leader).ledger().state().builds().failure.is_some());
+    world.close(leader, epoch);
+    world.finish_epochs(leader, 2);
 }
 
 #[test]
