@@ -56,6 +56,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [chains-of-increments](chains-of-increments.md) | Save what has changed every few epochs, with a rotating slice of the state. |
 | [checkpoint-age](checkpoint-age.md) | Let a node that is behind with a checkpoint stop yielding to epochs, since the slowest node sets the length of the next recovery. |
 | [checkpoints](checkpoints.md) | Save the whole state after every 1.5 s of work, in the quiet part of each second. |
+| [checkups](checkups.md) | A minority that fails one small test loses its workers, whatever the load. |
 | [cluster-modules](cluster-modules.md) | Sort the cluster crate by responsibility, and keep three kinds of relay. |
 | [finding-damage](finding-damage.md) | Keep a copy of the log's latest write, watch the files' fingerprints, and doubt every fragment at the first sign of damage. |
 | [flow-control](flow-control.md) | Pace senders by what receivers have finished, probe behind the data, and give up only what has stalled. |

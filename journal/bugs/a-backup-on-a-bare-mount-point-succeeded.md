@@ -1,5 +1,7 @@
 # A backup to a bare mount point succeeded
 
+**Fixed.**
+
 An independent test of backups restarted one node of three before its `file://` store was mounted. `backup` through that
 node reported epoch 1, and a restore gave epoch 0.
 

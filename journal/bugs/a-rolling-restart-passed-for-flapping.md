@@ -1,5 +1,7 @@
 # A rolling restart passed for flapping
 
+**Fixed.**
+
 In an independent test, a rolling restart of five nodes made ten generations, and `TidewaterFlapping` fired.
 
 **Cause.** The rule allowed six generations in ten minutes, whatever caused them.

@@ -1,5 +1,7 @@
 # A wrong name in a certificate took two minutes to be reported
 
+**Fixed.**
+
 In an independent test, `ring` waited for 120 s in silence when the certificate lacked the name in `--to`.
 
 **Cause.** The Rust client took every failure to connect for a node that might come back.

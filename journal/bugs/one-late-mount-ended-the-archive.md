@@ -1,5 +1,7 @@
 # One node with a late mount ended the archive
 
+**Fixed.**
+
 An independent test of backups restarted one node of three before its store was mounted. The archive had 13 gaps in
 45 s, though the store had lost nothing.
 

@@ -1,5 +1,7 @@
 # One node that could not use the store stopped backups
 
+**Fixed.**
+
 An independent test of upgrades brought node 0 back with a read-only store. No periodic backup followed the change of
 build, so no later epoch could be restored. `backup` also failed if it happened to ask such a node.
 

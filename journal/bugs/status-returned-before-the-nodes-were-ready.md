@@ -1,5 +1,7 @@
 # `status` returned before a new cluster was ready
 
+**Fixed.**
+
 The README says that `status` waits until the nodes are ready. In an independent test it returned with all three "not
 ready", as being on trial.
 

@@ -1,5 +1,7 @@
 # `status` was silent about a killed load
 
+**Fixed.**
+
 An independent test killed a `load`. Announcements said `loading`, and `status` said only that epochs were final.
 
 **Cause.** The command never read the marks that loads leave.

@@ -1,5 +1,7 @@
 # Epochs could not be restored, and `status` said `gaps: 0`
 
+**Fixed.**
+
 An independent test of upgrades kept the store away across an upgrade, and again before a cluster's first backup. The
 epochs until its return could never be restored, and no gap was counted.
 

@@ -7,18 +7,12 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
-use tidewater_ledger::{Ledger, NodeId};
+use tidewater_ledger::Ledger;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::copier::Copier;
-use super::layout::{LATEST, SEEN_BY};
-use super::store::Store;
-use crate::timings::{LOOK_FOR_COPIES_EVERY, PASS_ON_COPYING_EVERY, SIGN_STORE_EVERY};
-
-/// A cluster in an earlier format may have nodes that never sign.
-const SIGNED_SINCE_FORMAT: u32 = 17;
+use crate::timings::{LOOK_FOR_COPIES_EVERY, SIGN_STORE_EVERY};
 
 /// Signs the folders of the `configured` archive and of all copying, for as long as the node runs.
 pub(super) async fn sign_stores(copier: Arc<Copier>, configured: Option<String>) {
@@ -46,39 +40,4 @@ fn urls_in_use(ledger: &Ledger) -> Vec<String> {
 async fn sign(copier: Arc<Copier>, url: String) {
     copier.signed_store(&url).await.ok();
     sleep(SIGN_STORE_EVERY).await;
-}
-
-pub(super) fn signature(node: NodeId) -> String {
-    format!("{SEEN_BY}{node}")
-}
-
-/// Gives the other nodes time to sign, and fails unless a majority has.
-pub(super) async fn ensure_shared(copier: &Copier, store: &Store) -> Result<()> {
-    let began = Instant::now();
-    while !is_shared(copier, store).await? {
-        ensure!(
-            began.elapsed() < PASS_ON_COPYING_EVERY,
-            "most nodes have not written to what this node has at {}; every node must see the same \
-             folder there, so check that it is mounted",
-            store.url()
-        );
-        sleep(LOOK_FOR_COPIES_EVERY).await;
-    }
-    Ok(())
-}
-
-async fn is_shared(copier: &Copier, store: &Store) -> Result<bool> {
-    if store.url().folder().is_none() {
-        return Ok(true);
-    }
-    let folders = store.folders().await?;
-    let signer = |name: &String| name.strip_prefix(SEEN_BY)?.parse().ok().map(NodeId);
-    let signers = Vec::from_iter(folders.iter().filter_map(signer));
-    let count = move |ledger: &Ledger| {
-        let membership = ledger.state().membership();
-        let votes = signers.iter().filter(|&&it| membership.is_voter(it)).count() as u32;
-        (2 * votes > membership.voter_count(), ledger.state().format())
-    };
-    let (is_majority, format) = copier.read(count).await;
-    Ok(is_majority || format < SIGNED_SINCE_FORMAT && store.len_of(LATEST).await?.is_some())
 }

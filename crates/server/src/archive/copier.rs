@@ -4,24 +4,26 @@ use std::collections::HashMap;
 use std::future::pending;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_cluster as cluster;
 use tidewater_ledger::{Availability, BackupStep, BlobId, Failure, Ledger, NodeId, Reply, Ticket};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use super::attendance::{ensure_shared, signature};
+use super::layout::{LATEST, SEEN_BY};
 use super::store::{Store, Unsound};
 use crate::config::Inherited;
 use crate::events::Events;
 use crate::gateway::{View, give_way};
-use crate::timings::LOOK_FOR_COPIES_EVERY;
+use crate::timings::{LOOK_FOR_COPIES_EVERY, PASS_ON_COPYING_EVERY};
 
 /// More than can be in use at once.
 const MOST_OPEN_STORES: usize = 8;
+/// A cluster in an earlier format may have nodes that never sign.
+const SIGNED_SINCE_FORMAT: u32 = 17;
 
 pub(crate) struct Copier {
     pub(super) node: NodeId,
@@ -60,7 +62,7 @@ impl Copier {
         let cluster = self.view.borrow().health.cluster.context("this node has no cluster")?;
         let known = self.stores.lock().get(url).cloned();
         let store = known.map_or_else(|| Store::open(&format!("{url}/{cluster}")), Ok)?;
-        store.create(signature(self.node)).await?;
+        store.create(format!("{SEEN_BY}{}", self.node)).await?;
         let mut stores = self.stores.lock();
         if stores.len() >= MOST_OPEN_STORES {
             stores.clear();
@@ -142,6 +144,37 @@ impl Copier {
             None => pending().await,
         }
     }
+}
+
+/// Gives the other nodes time to sign, and fails unless a majority has.
+async fn ensure_shared(copier: &Copier, store: &Store) -> Result<()> {
+    let began = Instant::now();
+    while !is_shared(copier, store).await? {
+        ensure!(
+            began.elapsed() < PASS_ON_COPYING_EVERY,
+            "most nodes have not written to what this node has at {}; every node must see the same \
+             folder there, so check that it is mounted",
+            store.url()
+        );
+        sleep(LOOK_FOR_COPIES_EVERY).await;
+    }
+    Ok(())
+}
+
+async fn is_shared(copier: &Copier, store: &Store) -> Result<bool> {
+    if store.url().folder().is_none() {
+        return Ok(true);
+    }
+    let folders = store.folders().await?;
+    let signer = |name: &String| name.strip_prefix(SEEN_BY)?.parse().ok().map(NodeId);
+    let signers = Vec::from_iter(folders.iter().filter_map(signer));
+    let count = move |ledger: &Ledger| {
+        let membership = ledger.state().membership();
+        let votes = signers.iter().filter(|&&it| membership.is_voter(it)).count() as u32;
+        (2 * votes > membership.voter_count(), ledger.state().format())
+    };
+    let (is_majority, format) = copier.read(count).await;
+    Ok(is_majority || format < SIGNED_SINCE_FORMAT && store.len_of(LATEST).await?.is_some())
 }
 
 /// The reachable node whose `turn` it is. Two nodes that disagree about that waste only their effort.
