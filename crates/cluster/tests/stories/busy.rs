@@ -150,6 +150,39 @@ fn bytes_that_trickle_from_a_silent_leader_excuse_it_only_while_they_come_and_no
     assert!(briefly > Duration::from_millis(2900) && briefly < seconds(4), "{briefly:?}");
 }
 
+/// Uploads fill the leader's link, so that it hears nothing for 1.7 s. From this tenth of a second on, its
+/// transport sees that its peers' bytes are queued.
+fn keeps_office_behind_uploads(seen_from: u32) -> bool {
+    let mut world = World::new(5, |_| {});
+    world.finish_epochs(0, 1);
+    world.run_for(seconds(5));
+    let leader = world.leader(0);
+    let (term, peers) = (world.node(leader).ledger().term(), (0..5).filter(|&it| it != leader));
+    world.cuts.extend(peers.clone().map(|peer| (peer, leader)));
+    for tenth in 0..17 {
+        world.trickle_upload(leader, 25 << 10);
+        for peer in peers.clone().filter(|_| tenth >= seen_from) {
+            world.act(leader, |node, now| node.link_is_backed_up(NodeId(peer), now));
+        }
+        world.run_for(seconds(1) / 10);
+    }
+    world.cuts.clear();
+    world.run_for(seconds(5));
+    world.node(leader).ledger().term() == term
+}
+
+#[test]
+fn a_leader_that_soon_sees_its_peers_queue_behind_its_uploads_keeps_office() {
+    assert!(keeps_office_behind_uploads(5));
+}
+
+/// See `journal/bugs/a-leaders-own-uploads-depose-it.md`.
+#[test]
+#[should_panic(expected = "there was an election")]
+fn known_bug_a_leader_whose_uploads_hold_up_every_reply_for_a_second_steps_down() {
+    assert!(keeps_office_behind_uploads(12), "there was an election");
+}
+
 #[test]
 fn uploads_that_never_end_hide_no_death_and_no_broken_link() {
     for is_death in [true, false] {

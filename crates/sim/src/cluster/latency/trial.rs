@@ -191,8 +191,13 @@ impl Trial {
         let has_engine = |node: NodeId| {
             world.machines[node.index()].process.iter().any(|it| it.engine.is_some())
         };
-        // Only a larger cluster may leave more than a few nodes spare.
-        if self.machines <= 128 && !world.are_all_at_work() {
+        // A larger cluster may leave more nodes spare, once its replicas have one for every eight workers.
+        let (busy, spare): (Vec<_>, Vec<_>) =
+            world.scenario.nodes().partition(|&it| has_engine(it));
+        let has_enough = self.machines > 128
+            && busy.len() as u32 >= self.replicas * (world.scenario.config.workers / 8)
+            && spare.into_iter().all(|it| world.is_serving(it));
+        if !has_enough && !world.are_all_at_work() {
             return false;
         }
         (0..self.replicas).all(|replica| {
