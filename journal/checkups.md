@@ -23,7 +23,8 @@ Two things could pass for a fault:
   majority's links could have carried the waiting input, and a member's share of the checkpoint, six times over. Where
   all links are slow, that time is long.
 - **A long step of the job looks like a frozen thread.** The workers are moved once. Each further move for the same
-  epoch needs a stall eight times as long. A step also has a second more for each megabyte of the largest unsaved batch, and twice as long as any stall that has ended by itself in the last 15 minutes.
+  epoch needs a stall eight times as long. A step also has a second more for each megabyte of the largest unsaved batch,
+  and twice as long as any stall that has ended by itself in the last 15 minutes.
 
 ## What failed
 
@@ -46,7 +47,8 @@ waits 40 s for workers. Its return begins any step that is then under way again.
 ## What it leaves
 
 - A standby replica is not tested while another makes the announcements. Its frozen workers are found once it is needed.
-- Links are tested only if 768 KiB a node are waiting, or 12 MiB in all. That counts input, and a member's share of the checkpoint.
+- Links are tested only if 768 KiB a node are waiting, or 12 MiB in all. That counts input, and a member's share of the
+  checkpoint.
 - A spare has no workers to test. If a move gives some to one whose threads are frozen too, that takes 40 s more.
 - A node with one frozen thread counts as stalled only once its other workers have run out of work.
 - A node looks well without workers, so it gets them back after 40 s, and then every five minutes.

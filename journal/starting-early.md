@@ -26,7 +26,8 @@ backlog at the close. So we then fed **each batch as it is logged**. Applying fe
 to 129, and the worst epoch from 164 to 142.
 
 At first the replica that saves the checkpoint did not guess, so that one replica would always be right. But on real
-machines the slowest epoch was one that this replica served alone. Now every replica guesses, though [one ignores forecasts](bugs/wrong-guess-restarts-every-replica.md).
+machines the slowest epoch was one that this replica served alone. Now every replica guesses, though
+[one ignores forecasts](bugs/wrong-guess-restarts-every-replica.md).
 
 ## What we chose
 

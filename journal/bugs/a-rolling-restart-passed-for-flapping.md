@@ -6,8 +6,8 @@ In an independent test, a rolling restart of five nodes made ten generations, an
 
 **Cause.** The rule allowed six generations in ten minutes, whatever caused them.
 
-**Fix.** It allows two more for each node that has restarted, however often. A higher limit for all would have hidden one
-flapping node, and would still be too low for a larger cluster.
+**Fix.** It allows two more for each node that has restarted, however often. A higher limit for all would have hidden
+one flapping node, and would still be too low for a larger cluster.
 
 **Cost.** A node that keeps restarting raises the alert one restart later.
 

@@ -10,7 +10,8 @@ slowest clock.
 
 **Fix.** Each node runs the log's time on by its monotonic clock. If the agreed time is over 10 s behind that, and no
 majority's clocks show it, the leader logs it as doubted, in format 17. No epoch closes until a majority's clocks agree.
-The doubt is in the state, so it outlasts elections and restarts, and `status` names it. An independent test of the fix showed that the last close's time must count too, since the log's may be slow from before an upgrade.
+The doubt is in the state, so it outlasts elections and restarts, and `status` names it. An independent test of the fix
+showed that the last close's time must count too, since the log's may be slow from before an upgrade.
 
 **Not chosen.** To follow the other clock would keep the cluster going, but one late reply could then let a fast clock
 make every sighting lapse for good. To hold closes whenever the clocks differ would also stop a cluster with one fast

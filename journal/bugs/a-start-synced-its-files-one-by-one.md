@@ -13,6 +13,7 @@ took 1 s. They listened after 34 s, and announced after 53 s.
 **It came back.** On a busy machine the script failed three runs of three, at 31 to 32 s. A trace showed 23 syncs in a
 row, six of them before the node listened. Two of those six repeated earlier ones, and are gone. The harness was wrong
 too: it counted 200 naps of 5 ms as a second, which a busy machine stretched to 1.2 to 1.5 s. It now reads the clock.
-With both changes, the nodes listen after 4 s and announce after 23 to 25 s, at a load average of 150. That costs nothing.
+With both changes, the nodes listen after 4 s and announce after 23 to 25 s, at a load average of 150. That costs
+nothing.
 
 **Test.** `reproductions/fixed/a_restart_on_slow_disks_syncs_for_over_30_s.py`.

@@ -14,14 +14,20 @@ beyond the expected one. It is believed after a thousandth of the leap, and at l
 **Not chosen.** To close by the expected time meanwhile would keep lapsed sightings after a true leap, as when machines
 were frozen. To let times go back would not bring back what has lapsed.
 
-**Tried first.** The expected time never came down, so an independent test of the fix got a second leap believed at once after a first had been set back. It now follows the log when the node's own clock agrees. `a_leap_that_was_believed_and_set_back_is_doubted_again` shows it.
+**Tried first.** The expected time never came down, so an independent test of the fix got a second leap believed at once
+after a first had been set back. It now follows the log when the node's own clock agrees.
+`a_leap_that_was_believed_and_set_back_is_doubted_again` shows it.
 
 **Cost.** Closes wait 15 s after a suspend of up to four hours, and 86 s for each day of a longer one.
 
 **What is left.** A false leap that lasts, or that comes while every node is down, cannot be told from a true one.
 `known_bug_a_leap_while_every_node_is_down_is_believed` shows that.
 
-Only the leader judges, so a majority that restarts with leapt clocks is believed even if another node ran throughout. A step back by most clocks is taken for a correction, and closing times stand still until it ends. `restarted_majority_believes_a_brief_leap.py` and `clocks_that_step_back_keep_lapsed_sightings.py`, in `reproductions/open`, show those. The first needs the followers' expected times in their replies. No fix of either was tried.
+Only the leader judges, so a majority that restarts with leapt clocks is believed even if another node ran throughout. A
+step back by most clocks is taken for a correction, and closing times stand still until it ends.
+`restarted_majority_believes_a_brief_leap.py` and `clocks_that_step_back_keep_lapsed_sightings.py`, in
+`reproductions/open`, show those. The first needs the followers' expected times in their replies. No fix of either was
+tried.
 
 **Tests.** `a_brief_leap_of_most_clocks_closes_no_epoch_even_under_a_new_leader`,
 `a_leap_is_believed_once_it_has_lasted_or_a_close_has_confirmed_it`, and the end of `acceptance/test_clocks.py`.

@@ -1,5 +1,8 @@
 # Costly rows that arrive together are each priced without the others
 
+**Partly fixed.** [Other rows](../reserving-for-the-stages.md#what-it-misses) are still priced without a costly one that
+is taken at the same moment.
+
 **Found by** reading [the reserves](../reserving-for-the-stages.md).
 
 **How it showed.** In a story, three rows of which only one fitted were all acknowledged, by three nodes or by one.

@@ -2,7 +2,8 @@
 
 **Fixed.**
 
-**How it showed.** An independent test of the connector delayed the partition that had the row marked `first`. The connector stopped at every start.
+**How it showed.** An independent test of the connector delayed the partition that had the row marked `first`. The
+connector stopped at every start.
 
 **Cause.** Any first row after other events was taken to begin a new snapshot.
 

@@ -2,9 +2,11 @@
 
 **Fixed.**
 
-**How it showed.** An independent test of the connector inserted 1.75 million rows into PostgreSQL, beside a writer of one row a second. The connector stopped after 1.6 million, at every start.
+**How it showed.** An independent test of the connector inserted 1.75 million rows into PostgreSQL, beside a writer of
+one row a second. The connector stopped after 1.6 million, at every start.
 
-**Cause.** An event is new if it reaches further than all that are forgotten. The latest time came from this transaction, and the furthest place from one that had committed sooner, so its remaining rows passed neither.
+**Cause.** An event is new if it reaches further than all that are forgotten. The latest time came from this
+transaction, and the furthest place from one that had committed sooner, so its remaining rows passed neither.
 
 **Fix.** The connector also keeps the furthest place among the events of the latest time.
 

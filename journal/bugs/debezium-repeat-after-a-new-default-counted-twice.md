@@ -2,12 +2,17 @@
 
 **Partly fixed.**
 
-**How it showed.** An independent test of the connector ran `ALTER COLUMN note SET DEFAULT`, and then killed a real Debezium. 188 rows counted as 245.
+**How it showed.** An independent test of the connector ran `ALTER COLUMN note SET DEFAULT`, and then killed a real
+Debezium. 188 rows counted as 245.
 
 **Cause.** The repeat had the new default in place of a null, and an event's id was a hash of its whole rows.
 
-**Fix.** The id now covers only the key and the columns that are read. The rows of one `COPY` can then share an id, if the table has no key or a key that is not unique. So an event whose other columns differ is a repeat only if it was read a second later or more, and either has a key or comes after a later transaction. On a table without a key, the very last transaction before the crash can still count twice: it looks just like a `COPY` during which Debezium paused.
+**Fix.** The id now covers only the key and the columns that are read. The rows of one `COPY` can then share an id, if
+the table has no key or a key that is not unique. So an event whose other columns differ is a repeat only if it was read
+a second later or more, and either has a key or comes after a later transaction. On a table without a key, the very last
+transaction before the crash can still count twice: it looks just like a `COPY` during which Debezium paused.
 
 **Cost.** Each row is parsed once more, and a remembered event takes 8 bytes more. That was not timed.
 
-**Test.** `a_repeat_counts_once_though_an_unread_column_has_got_a_default`, and for what is left, `known_bug_a_repeat_of_the_last_transaction_on_a_table_without_a_key_counts_after_a_new_default`.
+**Test.** `a_repeat_counts_once_though_an_unread_column_has_got_a_default`, and for what is left,
+`known_bug_a_repeat_of_the_last_transaction_on_a_table_without_a_key_counts_after_a_new_default`.

@@ -1,5 +1,7 @@
 # A flood of changes to one link fills a node with history, and stops input
 
+**Fixed.**
+
 **Found by** the script `many_cores_make_a_small_node_refuse_input.py`, in a build with
 [a change that we took back](one-link-waited-for-the-close.md).
 

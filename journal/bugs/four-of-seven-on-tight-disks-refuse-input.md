@@ -1,8 +1,10 @@
 # Four nodes of seven on tight disks went on refusing input
 
-**Found by** the simulator. In `cargo xtask sim cluster --tight-disks --seed 940172`, the four nodes that remained announced every epoch.
-But they sealed no checkpoint after epoch 7, and still refused input for want of disk 30 s after the faults. Nothing was
-lost. It was one seed in about 9,800.
+**Fixed.**
+
+**Found by** the simulator. In `cargo xtask sim cluster --tight-disks --seed 940172`, the four nodes that remained
+announced every epoch. But they sealed no checkpoint after epoch 7, and still refused input for want of disk 30 s after
+the faults. Nothing was lost. It was one seed in about 9,800.
 
 **The likely cause.** A full save was planned while all nodes were up. The generation that took it over among four saved
 in full too, though only an increment fitted there. Other changes have made the seed pass, so the test is now a story of
@@ -18,4 +20,5 @@ increment as it always does, and has that cut earlier if no close comes.
 **Cost.** That takes one more generation, and so one more replay. In the story the epoch is saved 5.5 s after the
 failure.
 
-**Test.** `four_nodes_of_seven_do_not_take_over_a_full_save_that_no_longer_fits`. It also checks that input is taken again.
+**Test.** `four_nodes_of_seven_do_not_take_over_a_full_save_that_no_longer_fits`. It also checks that input is taken
+again.

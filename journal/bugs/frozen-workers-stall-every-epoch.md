@@ -25,4 +25,5 @@ workers are not stalled. It counts finished steps, so a thread that freezes with
 **Cost.** The epoch waits about 9 s. A job with a step as long as that costs one needless generation, and another when
 the node comes back.
 
-**On three real nodes,** with one node's pool of threads stopped, the epoch waited 10 s. Without the fix it had not come after 60.
+**On three real nodes,** with one node's pool of threads stopped, the epoch waited 10 s. Without the fix it had not come
+after 60.

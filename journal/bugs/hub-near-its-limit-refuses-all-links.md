@@ -1,5 +1,7 @@
 # A hub near its limit gets all links refused, and the row that would lift the limit
 
+**Partly fixed.** A batch that names such a hub is still refused.
+
 **Found by** an independent test of [the reserves](../reserving-for-the-stages.md).
 
 **How it showed.** Three half-full nodes of 512 MiB had a hub of 900,000 links and a limit of a million. They refused

@@ -1,5 +1,7 @@
 # Each neighbour of a hub takes over a kilobyte to solve, and brings a node close to its budget
 
+**Fixed.**
+
 **Found by** repeating `acknowledged_rows_take_a_node_past_its_memory.py` on a busy machine.
 
 **How it showed.** Its peak was anywhere from 281 to 493 MiB of 512, though reserves aim at 410. The high peaks came

@@ -2,8 +2,8 @@
 
 **Fixed.**
 
-**How it showed.** In an independent test of salvages, the batches of epochs 2 and 7 were lost. Both were resent into the
-reopened epoch 2, so a clearing came before the flag that epoch 6 had kept.
+**How it showed.** In an independent test of salvages, the batches of epochs 2 and 7 were lost. Both were resent into
+the reopened epoch 2, so a clearing came before the flag that epoch 6 had kept.
 
 **Cause.** The connector took every applied batch to be in the open epoch or an earlier one. Nothing told it otherwise.
 

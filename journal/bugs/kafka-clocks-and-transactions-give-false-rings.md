@@ -6,8 +6,9 @@
 was right, but an epoch on the way joined two customers who never shared a card.
 
 **Clocks.** In a backlog, timestamps are all that Kafka keeps of the order between partitions. A topic that a slow clock
-wrote is byte for byte one that true clocks wrote in the other order, so no reader can tell. The connector now stops at a
-producer's timestamp once two partitions have records, unless it has `--clocks-agree`. The brokers' clocks are trusted.
+wrote is byte for byte one that true clocks wrote in the other order, so no reader can tell. The connector now stops at
+a producer's timestamp once two partitions have records, unless it has `--clocks-agree`. The brokers' clocks are
+trusted.
 
 **Transactions.** librdkafka does not say which producer wrote a record, so the parts of a transaction cannot be matched
 across partitions, or told from another's. The connector now stops at a topic with transactions, unless it has

@@ -1,5 +1,7 @@
 # Plain links that take devices across a limit from far away kill a node at every replay
 
+**Fixed.**
+
 **Found by** an independent test of the core.
 
 **How it showed.** A node of 512 MiB had a limit of 20, and 20,000 devices of 26 links. Each lost six in one epoch. All

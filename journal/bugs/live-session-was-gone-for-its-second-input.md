@@ -9,7 +9,8 @@ The flag got `410` at every attempt, while links were still taken.
 that epoch had ended, so it might have been that one's.
 
 **Fix.** From format 17, the sessions that name one epoch and cluster end together. Until then none of their records is
-dropped, so an id without a record is new. A restore or salvage keeps that knowledge, which it did not until an independent test of the fix.
+dropped, so an id without a record is new. A restore or salvage keeps that knowledge, which it did not until an
+independent test of the fix.
 
 **Not chosen.** A hash of the name alone in each id would change every batch's command. Telling users to begin a session
 for each input was only a weaker promise.

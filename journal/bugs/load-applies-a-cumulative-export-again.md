@@ -19,5 +19,6 @@ ignored column, such as a payment's number, tells them apart, and without one no
 file is read again for a sample with its ignored columns. If that has no repeats, four shared rows refuse the file. This
 doubles the time to check such a file, and takes a third bookmark.
 
-**Tests.** `test_exports_of_repeated_pairs_that_share_payments_are_refused`, `a_longer_export_of_busy_pairs_holds_the_first_and_another_days_does_not` and
+**Tests.** `test_exports_of_repeated_pairs_that_share_payments_are_refused`,
+`a_longer_export_of_busy_pairs_holds_the_first_and_another_days_does_not` and
 `test_a_cumulative_export_of_repeated_pairs_is_refused`.

@@ -12,7 +12,8 @@ new file is refused if it shares over half of either sample, unless `--allow-ove
 file's id alone, so the command can still be repeated.
 
 **Its cost.** A second bookmark and commit for each file, a hash of each row, and a listing of all records for each
-load. Files whose rows truly recur need the option. A copy of a file that was loaded before there were sketches is still applied again. [Small extracts](load-applies-a-small-extract-again.md) need another check.
+load. Files whose rows truly recur need the option. A copy of a file that was loaded before there were sketches is still
+applied again. [Small extracts](load-applies-a-small-extract-again.md) need another check.
 
 **Not chosen.** Without counts, any two large files about the same few pairs would be alike. A new `--tag` as the way
 out would apply the other files of a glob again.

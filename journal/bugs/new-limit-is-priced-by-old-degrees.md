@@ -1,5 +1,7 @@
 # A new limit is priced by old degrees, and kills a node at every replay
 
+**Fixed.**
+
 **Found by** an independent test of the core.
 
 **How it showed.** 26,000 devices of 20 links each gained one, and a limit of 20 was acknowledged as cutting nothing. It

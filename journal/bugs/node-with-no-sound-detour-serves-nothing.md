@@ -1,6 +1,7 @@
 # A node with no sound detour to the leader serves nothing
 
-**Partly fixed.** A lossy link is now gone round, if one other node reaches both ends by sound links, and the job runs, and has a majority, without this one.
+**Partly fixed.** A lossy link is now gone round, if one other node reaches both ends by sound links, and the job runs,
+and has a majority, without this one.
 
 **How it showed,** in stories, in which a node was asked for the latest epoch and a look-up about once a second. Each
 case breaks P28.
@@ -24,7 +25,9 @@ lost for 22 minutes, the workers went back too soon in 5 runs of 14, against 7 b
 At first a node did so even when the job needed it. One whose disk hangs still carries a detour. So if the other two of
 three had a link that lost 15%, and were restarted, whichever did not lead went round that link, and got no workers.
 Epochs then waited over 30 s in 5 stories of 12, against none before the fix, and 69 s in one of three runs on real
-nodes. So a poor link is now shunned only while the leader reaches a majority that has workers, not counting this node. It is also enough that it reaches a majority, and every member of one replica. Without that, a node kept to its lossy link with two replicas on four nodes: `a_node_goes_round_a_lossy_link_though_no_majority_has_workers_without_it`.
+nodes. So a poor link is now shunned only while the leader reaches a majority that has workers, not counting this node.
+It is also enough that it reaches a majority, and every member of one replica. Without that, a node kept to its lossy
+link with two replicas on four nodes: `a_node_goes_round_a_lossy_link_though_no_majority_has_workers_without_it`.
 Otherwise any answer to a ping ends the detour, as before.
 
 **Tests,** in the cluster's `detours.rs`: `a_node_goes_round_a_lossy_link_to_the_leader_until_that_is_mended`, and the

@@ -11,9 +11,9 @@ applied them all. An owner did the same from 32,768 on.
 **Tried, and taken back.** In 137cf633 both counted each link in their sample once, which restored the latency. But
 `many_cores_make_a_small_node_refuse_input.py`, which sends this shape to nodes of 1 GiB, then stalled in 5 runs of 18.
 The forecast of memory stayed over its limit, at about epoch 22. Without that commit, 16 runs of 16 passed on the same
-busy machine. We suspected the forecast, but the cause was [the flood's history](flood-of-one-link-fills-the-memory.md), which is
-fixed. We have not timed the change again, so it stays out.
-`experiments/rings/apply-a-flood-at-once.patch` has the code and its test.
+busy machine. We suspected the forecast, but the cause was [the flood's history](flood-of-one-link-fills-the-memory.md),
+which is fixed. We have not timed the change again, so it stays out. `experiments/rings/apply-a-flood-at-once.patch` has
+the code and its test.
 
 The forecast does multiply any growth of an open epoch, so a producer that closes only once its input is in can wait
 until somebody else does. Its `429` says to close. A checkpoint cannot end that, since it is cut at a close.

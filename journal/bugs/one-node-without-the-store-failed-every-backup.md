@@ -1,6 +1,7 @@
 # One node that could not reach the store failed every backup
 
-**Partly fixed.** The node that begins a backup must still reach the store.
+**Fixed.** The node that begins a backup must reach the store, so
+[the command asks others](one-node-without-the-store-stopped-backups.md).
 
 An independent test of backups cut one node of five off from S3, and 8 backups of 8 failed.
 

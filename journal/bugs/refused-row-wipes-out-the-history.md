@@ -1,5 +1,7 @@
 # Retrying a row that cannot fit wipes out the kept history
 
+**Fixed.**
+
 **Found by** an independent test of the core.
 
 **How it showed.** A half-full node refused a row of `ignored`, and its sender tried again for 20 s. The oldest readable

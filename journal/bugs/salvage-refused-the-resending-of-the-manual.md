@@ -9,8 +9,8 @@ and got `409 epoch-closed`. For the same reason, `load --at` refused its old tim
 
 **Fix.** With manual epochs, any missing batch reopens its epoch.
 
-**A failed try.** That change alone was made once and undone, since the Kafka connector then published false offsets. The
-connector [now knows](kafka-brings-back-a-flag-after-a-salvage.md) of reopened epochs.
+**A failed try.** That change alone was made once and undone, since the Kafka connector then published false offsets.
+The connector [now knows](kafka-brings-back-a-flag-after-a-salvage.md) of reopened epochs.
 
 **Cost.** Every epoch from the first missing batch on must be closed again.
 

@@ -31,4 +31,5 @@ not compared in this way. A build without the holding took at most 25 s in 24 ro
 **Cost.** Two messages of format 17, and up to a tenth of the leader's link while an epoch is overdue. The wait is about
 8 s, where a dead node costs 2.5, and about 7 s more for each thin node that leads.
 
-**On three real nodes,** one of which received 2 Mbit/s, an epoch of 500,000 links waited 12 s. Without the fix it had not come after 60.
+**On three real nodes,** one of which received 2 Mbit/s, an epoch of 500,000 links waited 12 s. Without the fix it had
+not come after 60.

@@ -16,6 +16,6 @@ race still failed, at its fourth try.
 `known_bug_two_disks_of_five_lack_a_checkpoint_that_was_saved_as_one_of_their_nodes_crashed` shows what is left.
 
 **A try that failed.** [One patch](../../experiments/chunks-on-all-five-nodes.patch) commits a chunk of two fragments
-only once all five nodes hold it. The salvage then works, and takes no more disk. But one slow node holds up the save: in
-`a_sound_replica_does_not_wait_with_a_bulk_load_for_one_on_a_thin_link`, a sound majority waited for 42 s. That takes one
-ordinary fault, and this bug takes four, so we left it out. The same rule for batches too failed four other tests.
+only once all five nodes hold it. The salvage then works, and takes no more disk. But one slow node holds up the save:
+in `a_sound_replica_does_not_wait_with_a_bulk_load_for_one_on_a_thin_link`, a sound majority waited for 42 s. That takes
+one ordinary fault, and this bug takes four, so we left it out. The same rule for batches too failed four other tests.
