@@ -1,6 +1,8 @@
 //! The start of solving on one worker: each open segment takes its place in the forest, and probes unless
 //! it has done so ahead. Segments with no link out are settled last, while the messages are on their way.
 
+#[cfg(test)]
+use super::audit;
 use super::forest::Forest;
 use super::message::{Message, Name, Probe};
 use super::plan::{self, Dispatch, MESSAGES_FOR_A_SEGMENT, Plan, Planner, totals_of};
@@ -42,7 +44,7 @@ impl Start {
             proxies.into_iter().for_each(|proxy| _ = forest.add_proxy(proxy));
             for mut plan in plans {
                 #[cfg(test)]
-                super::audit::note_planned_ahead(&plan);
+                audit::note_planned_ahead(&plan);
                 if plan.name.class == Name::HEAVY {
                     let SegmentId { block, label } = plan.name.id;
                     (plan.totals, plan.old_term) = totals_of(&mut cx.blocks[block], label);
@@ -80,7 +82,7 @@ impl Start {
 /// Takes a segment's old term out of the digest, and puts the segment in the forest.
 fn enter(plan: &Plan, forest: &mut Forest, cx: &mut Context, out: &mut Vec<Message>) {
     #[cfg(test)]
-    super::audit::check_plan(plan, cx);
+    audit::check_plan(plan, cx);
     cx.digest = cx.digest.wrapping_sub(plan.old_term);
     forest.add(plan);
     plan.proxies().for_each(|proxy| forest.attach(plan.name.id, proxy, out));
