@@ -175,7 +175,7 @@ impl Checkups {
         let (waiting, tested) = (waiting_bytes(cx), self.records.len().min(MOST_NODES_PAID_FOR));
         let tests_links = round_trip < SLOW_CHECKUP && waiting >= tested * WAITING_BYTES_PER_NODE;
         // Times with and without ballast cannot be compared.
-        if std::mem::replace(&mut self.tests_links, tests_links) < tests_links {
+        if !std::mem::replace(&mut self.tests_links, tests_links) && tests_links {
             self.records.values_mut().for_each(|record| record.took = [None; 2]);
         }
         self.send_next(cx, if tests_links { BALLAST_BYTES } else { 0 });
