@@ -189,6 +189,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [promises](promises.md) | Not a decision: every promise, the checks of it, and their latest results. |
 | [quick-gains-on-128-machines](quick-gains-on-128-machines.md) | Measure on the target's cluster what the changes to the pause, the roles, the solve and the checkpoints have gained. |
 | [runs](runs.md) | Not a decision: every measurement of the whole system, with its commit and its command. |
+| [settling-the-manual](settling-the-manual.md) | Where the text was wrong we mended it, and where the product is, we listed a known issue. |
 | [simulating-the-cluster](simulating-the-cluster.md) | Run the shipping node through storms of faults, heal only a bare majority, and judge by what clients were told. |
 | [small-machines](small-machines.md) | Find what limits a cluster of 250 machines that have one core each. |
 | [suspicions](suspicions.md) | Not a decision: what was only suspected, or seen once, at cef0337, and what came of it. |

@@ -1,0 +1,99 @@
+"""The known issues that one small node shows at once. Each test is expected to fail, and only in its own way."""
+
+import contextlib
+import json
+import random
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from backup_sites import Site
+from broker import Topic
+from cluster import Cluster
+from connector import Tally
+from loader import Loader
+from test_kafka_unlinks import sums
+from test_tokens import reply
+
+Sites = Callable[..., Site]
+
+
+class KnownBug(Exception):
+    pass
+
+
+pytestmark = pytest.mark.xfail(strict=True, raises=KnownBug)
+
+
+def check(found: object, *, right: object, known: object) -> None:
+    if found == known:
+        raise KnownBug(f"{found} should be {right}")
+    assert found == right
+
+
+@pytest.fixture
+def node(tmp_path: Path) -> Iterator[Loader]:
+    with (loader := Loader(tmp_path)).client:
+        yield loader
+
+
+def test_known_bug_exports_of_bare_pairs_that_partly_overlap_are_both_applied(node: Loader) -> None:
+    lines = [f"{pair},{pair + 1}\n" for pair in random.Random(1).choices(range(500), k=7500)]
+    node.load(node.write("a.csv", "from,to\n" + "".join(lines[:5000])))
+    node.run("load", node.write("b.csv", "from,to\n" + "".join(lines[2000:])))
+    check(sum(row[2] for row in node.rows()), right=5000, known=10_500)
+
+
+def test_known_bug_an_export_with_a_sum_of_over_a_million_cannot_be_loaded(node: Loader) -> None:
+    node.load(node.write("a.csv", "from,to,sum\n1,2,1000000\n1,2,1\n"))
+    assert node.run("export", "links", "--out", "links.csv").returncode == 0
+    with (new := Loader(node.folder / "new")).client:
+        loaded = new.run("load", "../links.csv")
+    check((loaded.returncode, b"a sum must be within" in loaded.stderr), right=(0, False), known=(1, True))
+
+
+def test_known_bug_a_restored_cluster_lets_a_hasty_resend_undo_a_cleared_flag(sites: Sites, folder: Path) -> None:
+    [first] = (old := sites(nodes=1)).pass_epochs(1)
+    old.back_up(folder.as_uri())
+    client, history = old.client(), list(enumerate([True, False]))
+    for sequence, value in history:
+        client.close(client.send([(7, value)], input="flags", batch_id=("desk", sequence)))
+    assert not client.get(f"/v1/accounts/7?epoch={client.wait_for(2).epoch}")["flagged"]
+
+    client = sites(nodes=1, empty=True).restore(folder.as_uri(), first).client()
+    for sequence, value in history:
+        client.send([(7, value)], input="flags", batch_id=("desk", sequence))
+    client.close(1)
+    client.close(2)
+    check(client.get(f"/v1/accounts/7?epoch={client.wait_for(2).epoch}")["flagged"], right=False, known=True)
+
+
+def test_known_bug_an_unlink_that_reaches_kafka_late_clears_a_later_link(sites: Sites, topic: Topic) -> None:
+    tally, now = Tally(site := sites(nodes=1)), int(time.time() * 1000)
+    with contextlib.closing(Topic(topic.broker, f"{topic.name}-un")) as unlinks:
+        unlinks.connect(site, "--input", "unlinks", "--beside", topic.name)
+        topic.connect(site)
+        topic.write([b"0,1,1"], partition=0, timestamp_ms=now + 10)
+        tally.reaches(1)
+        unlinks.write([b"0,1"], partition=0, timestamp_ms=now)
+        tally.reaches(2)
+    check(sums(site), right={1: 1}, known={})
+
+
+def test_known_bug_a_flattened_update_with_no_schema_or_key_keeps_its_old_link(sites: Sites, topic: Topic) -> None:
+    tally = Tally(site := sites(nodes=1))
+    topic.write([json.dumps({"id": 5, "from": 0, "to": to, "delta": 1}).encode() for to in [1, 2]], partition=0)
+    topic.connect(site)
+    tally.reaches(2)
+    check(sums(site), right={2: 1}, known={1: 1, 2: 1})
+
+
+def test_known_bug_a_sender_uses_up_the_ids_of_a_producer_with_no_named_token(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = start_cluster(secure=True, nodes=1)
+    cluster.client("write").send([(1, 2, 1)], batch_id=("nightly", 0))
+    other = cluster.client("admin").tokens.add("other", send="links")
+    taken = reply(cluster, other, "PUT", "/v1/inputs/links/batches/nightly/1", "from,to,delta\n")
+    check(taken.status, right=403, known=200)
