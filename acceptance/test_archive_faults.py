@@ -79,6 +79,35 @@ def test_a_backup_that_is_named_is_restored_without_the_archive_that_follows_it(
     sites(nodes=2, empty=True).restore(manifest, later, time_of(later))
 
 
+def test_a_backup_is_restored_on_several_nodes_though_its_archive_ends_before_it(
+    sites: Callable[..., Site], folder: Path
+) -> None:
+    old = sites("--archive", url := folder.as_uri(), nodes=1)
+    [history] = eventually(lambda: list(folder.glob("*/history/*")))
+    # These hold up the first segment with any input, until after the backup.
+    obstacles = [history / f"{entry:020}.0.input" for entry in range(2000)]
+    for path in obstacles:
+        path.mkdir()
+    [last] = old.pass_epochs(1)
+    eventually(lambda: old.status()["archive"]["trouble"])
+    old.back_up(url)
+    for path in obstacles:
+        path.rmdir()
+    old.await_archive(last)
+    assert old.status()["archive"]["gaps"] == 0
+    old.stop()
+    [held_up] = history.glob("*.input")
+    for log in history.glob("*.log"):
+        if log.stem > held_up.name:
+            log.unlink()
+    restore = sites(nodes=2, empty=True).begin_restore(url)
+    try:
+        eventually(lambda: restore.poll() is not None)
+    finally:
+        restore.kill()
+    assert result_of(restore)["digest"] == last.digest
+
+
 def test_a_folder_that_is_named_for_a_date_is_not_taken_for_a_manifest(sites, folder):
     old, url = sites(nodes=1), (folder / "backups" / "2027_01_08").as_uri()
     [last] = old.pass_epochs(1)

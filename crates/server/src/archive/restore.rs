@@ -223,7 +223,7 @@ impl Restorer {
         show(0, None);
         // Node 0 may have formed that very cluster since, and counts on this folder.
         let is_whole = self.staged.cluster() == Some(cluster);
-        self.sharing.begin(cluster, if is_whole { files.len() } else { 0 });
+        self.sharing.begin(cluster, if is_whole { 0..0 } else { 0..files.len() });
         if !is_whole {
             self.write_folder(restore, &store, files, |files_read| show(files_read, None)).await?;
         }

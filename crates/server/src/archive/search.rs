@@ -20,7 +20,8 @@ pub(super) struct Found {
     pub(super) backup: BackupName,
     pub(super) job: String,
     pub(super) replay: Replay,
-    /// The backup's blobs, and the archive's files of input.
+    /// The backup's blobs, and the archive's files of input. Nodes share them out by their places here, so
+    /// they depend only on the backup and the last entry applied.
     pub(super) blobs: Vec<BlobId>,
     pub(super) inputs: Vec<String>,
     /// Every file that a restore needs, in the order in which they were written.
@@ -112,12 +113,15 @@ impl Found {
                     false => return Err(store.missing(&name)),
                 }
             };
+            let before = replay.state().applied();
             for entry in &log.entries {
                 if !is_done(replay) {
                     replay.apply(entry).with_context(|| store.url_of(&name))?;
                 }
             }
-            let its_inputs = (0..log.shares.len() as u32).map(|share| segment.input(share));
+            // A segment may lie wholly before the backup, which then has all of its input that is needed.
+            let shares = if replay.state().applied() > before { log.shares.len() } else { 0 };
+            let its_inputs = (0..shares as u32).map(|share| segment.input(share));
             inputs.extend(its_inputs.clone());
             files.extend(its_inputs.chain([name]));
             segment.first = 1 + log.entries.last().context("a segment has no entries")?.index();

@@ -5,6 +5,7 @@
 //! files are held. This only saves work: a node that cannot get its fragments reads the file itself.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -47,8 +48,8 @@ pub(crate) struct Sharing {
 #[derive(Default)]
 struct State {
     cluster: Option<ClusterId>,
-    /// No part of an earlier file is held, or will be.
-    first_held: usize,
+    /// No part of any other file is held, or will be.
+    files: Range<usize>,
     /// By file, and then by node.
     held: BTreeMap<usize, Vec<Option<Bytes>>>,
     /// The requests for files that have yet to be read.
@@ -67,10 +68,9 @@ impl Sharing {
         Self { node, nodes, ask_every, send: Box::new(send), state: Mutex::default() }
     }
 
-    /// Begins a restore, in which this node will go through the files from `first` on.
-    pub(super) fn begin(&self, cluster: ClusterId, first: usize) {
-        *self.state.lock() =
-            State { cluster: Some(cluster), first_held: first, ..State::default() };
+    /// Begins a restore, in which this node will go through these `files`.
+    pub(super) fn begin(&self, cluster: ClusterId, files: Range<usize>) {
+        *self.state.lock() = State { cluster: Some(cluster), files, ..State::default() };
     }
 
     /// For how many consecutive files [`Self::part`] may be under way.
@@ -107,7 +107,7 @@ impl Sharing {
         match says {
             Says::Wanted if state.cluster.is_none() => self.write(from, reply(Says::NotYet)),
             Says::Wanted
-                if is_ours && file >= state.first_held && !state.held.contains_key(&file) =>
+                if is_ours && state.files.contains(&file) && !state.held.contains_key(&file) =>
             {
                 state.wanted.insert((file, from));
                 self.write(from, reply(Says::NotYet));
@@ -158,9 +158,9 @@ impl Sharing {
         }
         state.held.insert(file, parts);
         // This node has finished all before its window, and their readers had all before their own.
-        state.first_held =
-            state.first_held.max(file.saturating_sub(2 * self.window() + self.nodes));
-        state.held = state.held.split_off(&state.first_held);
+        state.files.start =
+            state.files.start.max(file.saturating_sub(2 * self.window() + self.nodes));
+        state.held = state.held.split_off(&state.files.start);
     }
 
     fn write(&self, to: NodeId, letter: Letter) {
@@ -199,7 +199,7 @@ mod tests {
                 Ok(Vec::from_iter((0..3).map(|node| part(file, node))))
             };
             for end in [if node == 2 { starts_again } else { 0 }, FILES] {
-                sharing.begin(ClusterId(1), 0);
+                sharing.begin(ClusterId(1), 0..FILES);
                 let parts = stream::iter(0..end).map(|file| sharing.part(file, read(file)));
                 let parts = parts.buffered(sharing.window()).map(Result::unwrap);
                 let right = Vec::from_iter((0..end).map(|file| part(file, node)));
@@ -215,6 +215,21 @@ mod tests {
             }
         };
         tokio::select! { counts = join_all((0..3).map(restore)) => counts, () = deliver => unreachable!() }
+    }
+
+    #[test]
+    fn nobody_is_told_to_wait_for_a_file_that_its_reader_will_never_read() {
+        let (post, letters) = std::sync::mpsc::channel();
+        let reader = Sharing::new((NodeId(1), 2), Duration::MAX, move |_, it| _ = post.send(it));
+        let cluster = ClusterId(1);
+        reader.begin(cluster, 2..5);
+        let waits = [1, 3, 5].map(|file| {
+            let wanted = Letter { cluster, file, says: Says::Wanted };
+            reader.receive(NodeId(0), &borsh::to_vec(&wanted).unwrap());
+            let answer: Letter = borsh::from_slice(&letters.try_recv().unwrap()).unwrap();
+            matches!(answer.says, Says::NotYet)
+        });
+        assert_eq!(waits, [false, true, false]);
     }
 
     #[tokio::test]
