@@ -124,8 +124,8 @@ pub struct SalvageReport {
     pub unconfirmed_batches: usize,
     /// How many of the producers' bookmarks were put back to before the first missing batch.
     pub bookmarks_put_back: usize,
-    /// The epoch that is open again, because a missing batch belongs in it. Later ones keep their
-    /// batches, and must be closed again too.
+    /// The epoch that is open again, because a missing batch belongs in it, or may. Later ones keep
+    /// their batches, and must be closed again too.
     pub reopened: Option<Epoch>,
     /// Whether the results would be wrong for good if that epoch closed before its batches are back.
     pub must_stay_open: bool,
@@ -142,12 +142,15 @@ pub struct Salvage {
     state: SalvagedState,
     /// The open epoch at the last entry that is known to have committed, and that no log disputes.
     committed_open: Epoch,
-    /// The pinned batches that are not known to have committed, by epoch and index.
+    /// The first epoch whose close is not known to have committed, even by counting the logs that have it.
+    confirmed_open: Epoch,
+    /// Likewise the batches, by epoch and index.
     unconfirmed: BTreeSet<(Epoch, u32)>,
     /// By folder, the node whose fragments it seems to hold.
     owners: BTreeMap<usize, NodeId>,
     best: Survivor,
     ordered_inputs: BTreeSet<String>,
+    keeps_unconfirmed: bool,
     keeps_votes: bool,
     has_manual_epochs: bool,
     keeps_bookmarks: bool,
@@ -159,7 +162,8 @@ impl Salvage {
     /// Takes the best of `logs`, for a new cluster with these settings and so many `workers`.
     ///
     /// Entries that are not known to have committed are applied too. Only a majority learns of a
-    /// commit before the client does, so they may well have been acknowledged.
+    /// commit before the client does, so they may well have been acknowledged. But a later leader may
+    /// also have dropped them, so [`finish`](Self::finish) takes back those that resending could not mend.
     pub fn begin(logs: &[StoredLog], config: Config, workers: u32) -> Result<Self, SalvageError> {
         let identity = |log| load::<Identity>(log, key::IDENTITY).ok()?;
         if let Some(format) = logs.iter().find_map(|log| identity(log)?.other_format()) {
@@ -172,15 +176,16 @@ impl Salvage {
         let (best, committed) = Survivor::best(&usable).ok_or(SalvageError::NoLog)?;
         let (mut committed_open, mut unconfirmed) = (Epoch(0), BTreeSet::new());
         let confirmed = best.last_on_a_majority(&usable, committed);
+        let mut confirmed_open = Epoch(0);
         let state = best.replay(|state, changes| {
             if state.applied() <= committed {
-                return committed_open = state.open_epoch();
+                committed_open = state.open_epoch();
+            }
+            if state.applied() <= confirmed {
+                return confirmed_open = state.open_epoch();
             }
             for event in &changes.events {
-                if let StateEvent::Batch(batch) = event
-                    && batch.is_pinned
-                    && state.applied() > confirmed
-                {
+                if let StateEvent::Batch(batch) = event {
                     unconfirmed.insert((batch.epoch, batch.index));
                 }
             }
@@ -211,10 +216,12 @@ impl Salvage {
             successor,
             state,
             committed_open,
+            confirmed_open,
             unconfirmed,
             owners,
             best: usable.into_iter().find(|it| it.number == place).expect("it is one of them"),
             ordered_inputs: BTreeSet::new(),
+            keeps_unconfirmed: false,
             keeps_votes: false,
             has_manual_epochs: false,
             keeps_bookmarks: false,
@@ -243,9 +250,9 @@ impl Salvage {
         self.has_manual_epochs = true;
     }
 
-    /// Keeps the votes to close the open epoch. That is right only if no batch can be missing.
+    /// Keeps the votes to close the open epoch, and every close. That is right only if no batch can be missing.
     pub fn keep_votes(&mut self) {
-        self.keeps_votes = true;
+        (self.keeps_votes, self.confirmed_open) = (true, self.state.open_epoch());
     }
 
     /// Keeps the producers' bookmarks as they are, if the log cannot put them back to before a missing batch.
@@ -268,12 +275,13 @@ impl Salvage {
         self.state.membership().voter_count()
     }
 
-    /// Keeps the *unconfirmed* batches: those pinned to an epoch, and not known to have committed.
+    /// Keeps the *unconfirmed* batches: those whose epoch matters, and that are not known to have committed.
     ///
-    /// One may have been acknowledged, or else refused for good, and its rows sent under another id.
+    /// One may have been acknowledged in that epoch. Or else, if it was pinned, it may have been refused for
+    /// good, and its rows sent under another id; and if not, it may have been acknowledged in a later epoch.
     /// Only its producer knows, so it is otherwise reported as missing, for that to send again.
     pub fn keep_unconfirmed(&mut self) {
-        self.unconfirmed.clear();
+        self.keeps_unconfirmed = true;
     }
 
     /// The blobs of the sealed checkpoint, of every batch after it, and of any whole checkpoint that
@@ -327,10 +335,16 @@ impl Salvage {
         if kept.is_some_and(|it| it.blobs().all(|blob| self.successor.has(blob))) {
             self.state.seal_kept_checkpoint();
         }
+        self.confirm_computed_epochs();
         self.state.give_up_missing();
         let (last_seen_open, lost_checkpoint) = (self.committed_open, self.lost_checkpoint());
         let is_decoded = |batch: &Batch| self.successor.has(batch.blob);
-        let is_unconfirmed = |batch: &Batch| self.unconfirmed.contains(&(batch.epoch, batch.index));
+        let epochs_matter = self.has_manual_epochs || !self.ordered_inputs.is_empty();
+        let is_in_doubt = |it: &Batch| self.unconfirmed.contains(&(it.epoch, it.index));
+        let is_unconfirmed = |it: &Batch| {
+            is_in_doubt(it) && (it.is_pinned || epochs_matter) && !self.keeps_unconfirmed
+        };
+        let is_epoch_known = |it: &Batch| it.is_pinned || !is_unconfirmed(it);
         let is_lost = |batch: &Batch| !is_decoded(batch) || is_unconfirmed(batch);
         let batches = || self.state.epochs().flat_map(|(_, record)| &record.batches);
         let readable_batches = batches().filter(|it| !is_lost(it)).count();
@@ -347,20 +361,31 @@ impl Salvage {
         // A batch can go back to the epoch to which it was pinned, or in which it has its place among
         // ordered rows, only if that epoch is open.
         let has_a_place = |it: &Batch| ordered.last().is_some_and(|&last| it.epoch <= last);
-        let holes = || batches().filter(|it| is_missing(it) && it.epoch < self.state.open_epoch());
+        let logged_open = self.state.open_epoch();
+        let holes = || {
+            batches().filter(|it| is_missing(it) && is_epoch_known(it) && it.epoch < logged_open)
+        };
+        // If a close never committed, its epoch went on to take batches that no survivor knows of.
+        let open = if self.has_manual_epochs { self.confirmed_open } else { logged_open };
         let reopened = holes()
             .find(|it| self.has_manual_epochs || it.is_pinned || has_a_place(it))
-            .map(|it| it.epoch);
+            .map_or(open, |it| it.epoch.min(open));
+        let reopened = Some(reopened).filter(|&it| it < logged_open);
+        // New input comes after every hole, and before nothing that is kept.
+        let kept_in_doubt = batches().filter(|it| is_in_doubt(it) && !is_missing(it));
+        let ends = holes().map(|it| it.epoch.next()).chain(kept_in_doubt.map(|it| it.epoch));
+        let end = ends.fold(open, Epoch::max).min(logged_open);
         let must_stay_open = lost_checkpoint.is_none() && holes().any(has_a_place);
         let places = batches().filter(|it| is_missing(it)).map(|it| (it.epoch, it.index)).collect();
-        let missing_batches = self.state.drop_batches(formation.cluster, is_missing);
+        let missing_batches =
+            self.state.drop_batches(formation.cluster, is_missing, is_epoch_known);
         if !self.keeps_votes {
             self.state.forget_votes();
         }
-        let end = self.state.resending().map_or(self.state.open_epoch(), |it| it.end);
         if let Some(epoch) = reopened {
             self.state.reopen(epoch, self.best.was_replaying_in(epoch));
         }
+        let end = self.state.resending().map_or(end, |it| it.end.max(end));
         let kept_batches = self.state.epochs().map(|(_, record)| record.batches.len()).sum();
         let has_checkpoint = self.state.checkpoint().is_some() && lost_checkpoint.is_none();
         let has_lost_any = lost_checkpoint.is_some() || !missing_batches.is_empty();
@@ -377,7 +402,7 @@ impl Salvage {
         }
         let bookmarks_put_back =
             if lost_checkpoint.is_some() { 0 } else { self.put_bookmarks_back(&places)? };
-        if reopened.is_some() && lost_checkpoint.is_none() {
+        if reopened.is_some_and(|it| it < end) && lost_checkpoint.is_none() {
             self.state.begin_resending(last_seen_open, end);
         }
         // A load's record follows its batches in the log, so only the listed ones can be missing.
@@ -401,6 +426,13 @@ impl Salvage {
             missing_through: self.missing_through,
         };
         Ok((logs, report))
+    }
+
+    /// No epoch is announced or saved before its close has committed, and so all of its batches.
+    fn confirm_computed_epochs(&mut self) {
+        let uncomputed = self.state.unannounced().max(self.state.first_epoch());
+        self.confirmed_open = self.confirmed_open.max(uncomputed);
+        self.unconfirmed.retain(|&(epoch, _)| epoch >= uncomputed);
     }
 
     /// Leaves no bookmark that vouches for a `missing` batch. Returns how many that changes.

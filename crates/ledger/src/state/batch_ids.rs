@@ -27,6 +27,9 @@ use super::session::{Mark, Session};
 use crate::strong_hash::strong_hash;
 use crate::{ClusterId, Failure};
 
+/// The epoch of a missing batch for which none waits.
+const NO_EPOCH: Epoch = Epoch(u64::MAX);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BatchId {
     /// A hash of the input's and the producer's names, so that long names cost nothing to keep.
@@ -155,7 +158,7 @@ impl BatchIds {
     /// For a salvage: lets no epoch wait for the batches that were missing before it, except those `awaited`.
     pub fn give_up_missing(&mut self, awaited: Range<Epoch>) {
         let missing = self.records_mut().filter(|it| it.standing == Standing::Missing);
-        missing.filter(|it| !awaited.contains(&it.epoch)).for_each(|it| it.epoch = Epoch(u64::MAX));
+        missing.filter(|it| !awaited.contains(&it.epoch)).for_each(|it| it.epoch = NO_EPOCH);
     }
 
     /// Records a new id with its epoch and its contents' hash, or changes nothing and says why not.
@@ -271,9 +274,12 @@ impl BatchIds {
         producer.remembered.insert(id.sequence, record);
     }
 
-    /// For a salvage: treats a recalled batch of `epoch` as never applied.
-    pub fn withdraw(&mut self, id: BatchId, epoch: Epoch) {
-        self.record_mut(id).standing = Standing::Missing;
+    /// For a salvage: treats a recalled batch of `epoch` as never applied. Unless it `is_awaited` there, it
+    /// may come back to any.
+    pub fn withdraw(&mut self, id: BatchId, epoch: Epoch, is_awaited: bool) {
+        let record = self.record_mut(id);
+        record.standing = Standing::Missing;
+        record.epoch = if is_awaited { epoch } else { NO_EPOCH };
         if let Some(ids) = self.by_epoch.get_mut(&epoch)
             && let Some(place) = ids.iter().rposition(|&it| it == id)
         {

@@ -323,6 +323,7 @@ impl Epochs {
         &mut self,
         cluster: ClusterId,
         is_lost: impl Fn(&Batch) -> bool,
+        is_awaited: impl Fn(&Batch) -> bool,
     ) -> Vec<MissingBatch> {
         let mut missing = Vec::new();
         self.ids.inherit(cluster);
@@ -331,9 +332,11 @@ impl Epochs {
             record.cut_for = None;
             // From the last, so that each still has the place in its epoch that its id has.
             let lost = Vec::from_iter(record.batches.extract_if(.., |batch| is_lost(batch)));
-            for Batch { epoch, index, input, rows, len, .. } in lost.into_iter().rev() {
+            for batch in lost.into_iter().rev() {
+                let is_awaited = is_awaited(&batch);
+                let Batch { epoch, index, input, rows, len, .. } = batch;
                 let (id, contents) = record.ids.remove(index as usize);
-                self.ids.withdraw(id, epoch);
+                self.ids.withdraw(id, epoch, is_awaited);
                 record.batches_hash = record.batches_hash.wrapping_sub(batch_hash(id, contents));
                 record.rows = record.rows.saturating_sub(rows);
                 record.bytes -= len;

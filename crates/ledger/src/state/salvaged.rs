@@ -57,14 +57,16 @@ impl SalvagedState {
     }
 
     /// Takes out the batches that the new `cluster` will lack, and frees their ids to be sent again.
-    /// Their epochs, and all later ones, will have other digests than were announced.
+    /// Their epochs, and all later ones, will have other digests than were announced. One that `is_awaited`
+    /// must go back to its epoch, if that is reopened.
     pub fn drop_batches(
         &mut self,
         cluster: ClusterId,
         is_lost: impl Fn(&Batch) -> bool,
+        is_awaited: impl Fn(&Batch) -> bool,
     ) -> Vec<MissingBatch> {
         let state = &mut self.0;
-        let missing = state.epochs.salvage(cluster, is_lost);
+        let missing = state.epochs.salvage(cluster, is_lost, is_awaited);
         if let Some(first) = missing.iter().map(|batch| batch.epoch).min() {
             state.announcements.retract_from(first);
             let (builds, mut context) = state.builds_mut();
@@ -132,7 +134,8 @@ impl SalvagedState {
         state.epochs.put_back(closed.split_off(&epoch.next()));
         state.epochs.age_ids(Epoch(0), epoch.next());
         let earlier = state.earlier_bookmarks.clone();
-        self.drop_batches(cluster, |batch| batch.epoch > epoch && !earlier.may_vouch_for(batch));
+        let is_lost = |batch: &Batch| batch.epoch > epoch && !earlier.may_vouch_for(batch);
+        self.drop_batches(cluster, is_lost, |_| true);
         self.reopen(epoch.next(), was_replaying);
         // Only now, or the ids of all these batches would be kept for good, however old they are.
         self.0.epochs.put_back(closed);

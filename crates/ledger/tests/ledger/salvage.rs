@@ -33,9 +33,20 @@ fn salvage_as(
     nodes: usize,
     may_lose_checkpoint: bool,
 ) -> Result<(World, SalvageReport), SalvageError> {
+    salvage_with(|_| {}, seed, old, nodes, may_lose_checkpoint)
+}
+
+fn salvage_with(
+    configure: impl FnOnce(&mut Salvage),
+    seed: u64,
+    old: &[MemoryDisk],
+    nodes: usize,
+    may_lose_checkpoint: bool,
+) -> Result<(World, SalvageReport), SalvageError> {
     let mut world = World::switched_off(nodes, 7);
     let logs = Vec::from_iter(old.iter().map(|disk| disk.log.clone()));
     let mut salvage = Salvage::begin(&logs, world.config.clone(), 2)?;
+    configure(&mut salvage);
     let read = |blob| {
         let disks = old.iter().enumerate();
         disks
@@ -185,6 +196,78 @@ fn a_close_that_never_committed_does_not_move_the_epoch_to_resend_from() {
     let (world, report) = salvage(&disks_of(&mut old, [survivor]), 3, false).unwrap();
     assert_eq!(world.ledger(0).state().open_epoch(), Epoch(4), "the survivor had the close");
     assert_eq!((report.last_seen_open, report.unchanged_before), (Epoch(3), Epoch(3)));
+}
+
+#[test]
+fn with_manual_epochs_such_a_close_is_taken_back_so_that_its_epoch_can_be_resent() {
+    let mut old = with_history(3);
+    let (survivor, other) = with_a_close_that_never_commits(&mut old, 3);
+    assert_eq!(old.submit(other, batch(4, None)), acknowledged(3));
+    let disks = disks_of(&mut old, [survivor]);
+    let (mut world, report) =
+        salvage_with(Salvage::use_manual_epochs, 1, &disks, 3, false).unwrap();
+    assert_eq!(world.submit(0, batch(4, Some(3))), acknowledged(3));
+    assert_eq!((report.reopened, report.unchanged_before), (Some(Epoch(3)), Epoch(3)));
+    assert_eq!(world.ledger(0).state().resending(), None, "no batch is sent on to epoch 4");
+}
+
+#[test]
+fn a_close_that_a_majority_of_the_logs_have_is_kept() {
+    let (mut old, leader, survivor) = with_a_batch_on_two_nodes(None);
+    old.commit_unheard(leader, |ledger, now| ledger.close(Epoch(0), None, now));
+    let disks = [leader, survivor].map(|node| old.machines[node].disk.clone());
+    let (world, report) = salvage_with(Salvage::use_manual_epochs, 1, &disks, 3, false).unwrap();
+    assert_eq!((world.ledger(0).state().open_epoch(), report.reopened), (Epoch(1), None));
+}
+
+/// The disk of a leader that alone has logged batch 1, in epoch 0, and a close with it if it `closes`.
+/// The others acknowledge that batch in epoch 1.
+fn disk_with_a_failed_attempt(closes: bool) -> Vec<MemoryDisk> {
+    let mut old = World::new(3);
+    let [leader, second, _] = old.leader_first()[..] else { unreachable!() };
+    if closes {
+        let part = Part { index: 0, of: 1, vote: Vote::After(After::new("links", "test", 1)) };
+        old.call(leader, |ledger, now| ledger.close(Epoch(0), Some(part), now)).unwrap();
+    }
+    old.ask(leader, |ledger, now| ledger.submit(batch(1, None), now));
+    old.run_until("fragments", |old| old.machines.iter().all(|it| it.disk.fragments.len() == 1));
+    old.isolate(&[leader]);
+    let disks = disks_of(&mut old, [leader]);
+    old.kill(leader);
+    old.settle();
+    assert_eq!(old.submit(second, batch(2, None)), acknowledged(0));
+    old.close(second, 0).unwrap();
+    assert_eq!(old.submit(second, batch(1, None)), acknowledged(1));
+    disks
+}
+
+#[test]
+fn where_epochs_matter_a_failed_attempt_does_not_move_its_batch_to_an_earlier_one() {
+    let with_order = |it: &mut Salvage| it.keep_order_of(["flags".to_owned()].into());
+    for closes in [false, true] {
+        let disks = disk_with_a_failed_attempt(closes);
+        for configure in [Salvage::use_manual_epochs, with_order] {
+            let (mut world, report) = salvage_with(configure, 1, &disks, 3, false).unwrap();
+            assert_eq!(world.ledger(0).state().missing_from(Epoch(0)), 0, "it is not awaited");
+            assert_eq!(world.ledger(0).state().resending(), None);
+            world.close(0, 0).unwrap();
+            assert_eq!(world.submit(0, batch(1, None)), acknowledged(1));
+            assert_eq!((report.unconfirmed_batches, report.must_stay_open), (1, false));
+        }
+    }
+}
+
+#[test]
+fn such_an_attempt_is_kept_if_the_operator_asks_or_its_epoch_is_of_no_account() {
+    let asked = |it: &mut Salvage| {
+        it.use_manual_epochs();
+        it.keep_unconfirmed();
+    };
+    let disks = disk_with_a_failed_attempt(true);
+    for (configure, reopened) in [(asked as fn(&mut _), Some(Epoch(0))), (|_| {}, None)] {
+        let (mut world, report) = salvage_with(configure, 1, &disks, 3, false).unwrap();
+        assert_eq!((world.read_everything(0), report.reopened), ([(1, 0)].into(), reopened));
+    }
 }
 
 #[test]

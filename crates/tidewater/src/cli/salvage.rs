@@ -34,7 +34,7 @@ pub struct Salvage {
     /// its rows would undo them, as an unlink would
     #[arg(long, requires = "without_checkpoint")]
     keep_out_of_order: bool,
-    /// Keep the last batches that were pinned to an epoch, though the cluster may have refused them
+    /// Keep the last batches, though the cluster may have refused them, or taken them in a later epoch
     #[arg(long)]
     keep_unconfirmed: bool,
     /// Go on with producers' bookmarks that may be beyond a missing batch, if they cannot be put back
@@ -115,8 +115,9 @@ impl Salvage {
         if report.unconfirmed_batches > 0 {
             writeln!(
                 out,
-                "{} of them were left out only because the old cluster may have refused them. If their \
-                 producers cannot send them again, salvage anew with --keep-unconfirmed.",
+                "{} of them were left out only because the old cluster may have refused them, or taken them \
+                 in a later epoch. If their producers cannot send them again, salvage anew with \
+                 --keep-unconfirmed.",
                 report.unconfirmed_batches
             )?;
         }
@@ -147,7 +148,7 @@ impl Salvage {
         if let Some(epoch) = report.reopened {
             writeln!(
                 out,
-                "Epoch {epoch} is open again, since a missing batch belongs in it. Later epochs keep \
+                "Epoch {epoch} is open again, since it may lack a batch. Later epochs keep \
                  their batches, and must be closed again too, as the same `replay` will do."
             )?;
         }
