@@ -50,13 +50,15 @@ long call(long number, long a, long b, long c, long d, long e, long f) {
     *(struct dqblk *)d = (struct dqblk){.dqb_bhardlimit = limit, .dqb_curspace = 500 << 20};
     return 0;
 }
-int fdatasync(int file) {
+int fsync(int file) {
     char link[64], path[4096] = "";
     sprintf(link, "/proc/self/fd/%d", file);
     readlink(link, path, sizeof path - 1);
     int is_segment = strstr(path, "data-0") && strstr(path, ".segment");
-    return is_segment && access("unsynced", F_OK) == 0 ? (errno = ENOSPC, -1) : fsync(file);
+    if (is_segment && access("unsynced", F_OK) == 0) return errno = ENOSPC, -1;
+    return call(SYS_fsync, file, 0, 0, 0, 0, 0);
 }
+int fdatasync(int file) { return fsync(file); }
 C
 "#;
 
