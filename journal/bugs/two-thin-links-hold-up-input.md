@@ -10,8 +10,8 @@ progress at all. [Saves](two-slow-disks-hold-up-a-save.md) had been taught to do
 not.
 
 **Fix.** The same rule now applies to batches, with a higher bar. A holder is slow if it takes over 2 s to confirm a
-fragment, and ten times as long as a majority. Batches are then coded for the rest, including those that are already
-waiting.
+fragment, and ten times as long as a majority, [for 5 s on end](busy-holders-passed-for-slow-ones.md). Batches are then
+coded for the rest, including those that are already waiting.
 
 **Test.** `input_does_not_wait_for_two_holders_of_five_on_thin_links`
 

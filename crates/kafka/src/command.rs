@@ -70,7 +70,7 @@ pub struct Kafka {
     /// Write each of the job's alerts to NAME.alerts, exactly once
     #[arg(long)]
     alerts: bool,
-    /// Leave out alerts that are only about rings of more accounts than this
+    /// Leave out alerts that are only about rings of more accounts than this, or unflagged parts that split off them
     #[arg(long, value_name = "N", requires = "alerts")]
     max_size: Option<u64>,
     #[command(flatten)]

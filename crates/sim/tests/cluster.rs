@@ -357,7 +357,8 @@ fn on_the_grid_a_bare_majority_takes_a_backfill_within_30_s() {
     let others = (89_000_001..89_000_017).map(|seed| (seed, &lossy));
     first_seen.into_iter().chain(others).par_bridge().for_each(|(seed, arguments)| {
         let violation = run(arguments.scenario(seed, None)).violation.map(|it| it.to_string());
-        assert_eq!(violation.filter(|it| it.contains("batches in doubt")), None, "seed {seed}");
+        let is_sought = |it: &String| it.contains("batches in doubt") || it.contains("waste");
+        assert_eq!(violation.filter(is_sought), None, "seed {seed}");
     });
 }
 

@@ -38,7 +38,7 @@ pub(crate) struct Layout {
     /// Close epochs on a timer, or only on request [default: 1s]
     #[arg(long, value_name = "1s|manual")]
     pub(crate) epoch_every: Option<EpochEvery>,
-    /// Whether ids are unsigned 64-bit numbers or strings, for good [default: numbers]
+    /// Whether ids are unsigned 64-bit numbers or strings, for good [default: the old cluster's, or numbers]
     #[arg(long)]
     pub(crate) ids: Option<IdType>,
     /// With --ids text: each id is KIND:VALUE with one of these kinds, for good

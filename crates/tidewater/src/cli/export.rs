@@ -18,7 +18,7 @@ use crate::target::Target;
 
 #[derive(clap::Args)]
 pub struct Export {
-    /// The output. The rings job has `rings` and `links`
+    /// The output. The rings job has `rings`, `links`, `sightings`, `flags`, `ignored` and `hub_limits`
     name: String,
     /// An announced epoch [default: the latest]
     #[arg(long)]

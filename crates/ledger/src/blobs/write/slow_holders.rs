@@ -1,9 +1,10 @@
-//! Has a long save, or batches that are late, do without a minority of holders that are far slower than the rest, as if they were down.
+//! Has a long save, or batches that are late, do without a minority of holders that are far slower than the
+//! rest, as if they were down.
 //!
-//! A chunk leaves only a sixteenth of the nodes free to be slow, and a batch a quarter.
-//! Coding it for fewer makes every fragment
-//! larger, so that is done only where it is quicker all the same, and the disks have room.
+//! A chunk leaves only a sixteenth of the nodes free to be slow, and a batch a quarter. Coding it for fewer makes
+//! every fragment larger, so that is done only where it is quicker all the same, and the disks have room.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::blobs::context::Context;
@@ -19,6 +20,8 @@ const SLOW_FACTOR: u32 = 3;
 /// The same for a batch. Those come in bursts, which hold up now one holder and now another.
 const SLOW_WITH_A_BATCH: Duration = Duration::from_secs(2);
 const SLOW_FACTOR_WITH_A_BATCH: u32 = 10;
+/// For how long a holder must have been that slow without a break. A burst has passed by then.
+const LONGEST_BURST: Duration = Duration::from_secs(5);
 /// For how long after a disk was full no fragment is made larger. It outlasts the next try at the save.
 const FULL_DISK_REMEMBERED: Duration = Duration::from_secs(3600);
 
@@ -27,8 +30,8 @@ pub(super) struct SlowHolders {
     /// The latest save, and when its first chunk was placed.
     save: Option<(Cut, Duration)>,
     lacks_room_until: Duration,
-    /// The voters that batches do without, as of the last heartbeat.
-    late_with_batches: NodeSet,
+    /// The voters that were slow with batches at the last heartbeat, and since when.
+    late_with_batches: BTreeMap<NodeId, Duration>,
 }
 
 impl SlowHolders {
@@ -47,11 +50,12 @@ impl SlowHolders {
             slowest_worth_awaiting(voters, times.iter().map(|it| it.1).collect(), Urgency::Urgent)
                 .filter(|_| context.now >= self.lacks_room_until);
         let late = times.iter().filter(|it| limit.is_some_and(|limit| it.1 > limit));
-        self.late_with_batches = late.map(|it| it.0).collect();
+        let since = |node| self.late_with_batches.get(&node).copied().unwrap_or(context.now);
+        self.late_with_batches = late.map(|it| (it.0, since(it.0))).collect();
     }
 
-    pub fn is_late_with_batches(&self, node: NodeId) -> bool {
-        self.late_with_batches.contains(node)
+    pub fn is_late_with_batches(&self, node: NodeId, now: Duration) -> bool {
+        self.late_with_batches.get(&node).is_some_and(|&since| now >= since + LONGEST_BURST)
     }
 
     /// Those of the `usable` nodes that the next chunk should be coded for, unless that is all of them.
