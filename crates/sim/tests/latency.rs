@@ -22,13 +22,13 @@ struct Bounds {
 
 const ON_16: Bounds = Bounds {
     machines: 16,
-    in_all: 86,
+    in_all: 84,
     worst: 130,
     to_close: 34,
     to_compute: 25,
     to_announce: 23,
     checkpoint_age: 10,
-    busiest_packets: 4100,
+    busiest_packets: 3950,
 };
 
 const ON_128: Bounds = Bounds {
@@ -125,11 +125,14 @@ fn machines_as_slow_as_128_real_ones_are_on_time_through_several_saves_and_the_l
     assert!(loss.generations == 1 && loss.worst <= Duration::from_millis(520), "{figures:#}");
 }
 
-/// Some rules begin to act only near the limit on unsaved work. The run ends shortly before input must wait.
+/// Some rules begin to act only near the limit on unsaved work. Input must wait for the end of the second save.
 #[test]
 fn no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute() {
-    let figures = run_long("--machines 16 --epochs 85 --slowdown 5 --full-saves", 355, 470);
-    assert!(figures.saves >= 1 && (60..=85).contains(&figures.checkpoint_age()), "{figures:#}");
+    let figures =
+        run_long("--machines 16 --epochs 120 --slowdown 5 --full-saves --await-saves", 355, 470);
+    assert!(figures.waits.keys().all(|epoch| epoch.0 > 87), "input waits too soon: {figures:#}");
+    assert!(figures.waits.values().sum::<u32>() <= 40, "input waits too long: {figures:#}");
+    assert!(figures.saves >= 2 && (60..=85).contains(&figures.checkpoint_age()), "{figures:#}");
     assert!(figures.worst(&[Step::Apply]) <= Duration::from_millis(100), "{figures:#}");
 }
 

@@ -1,6 +1,7 @@
 //! What a timed run found.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -169,6 +170,8 @@ pub struct Figures {
     pub generations: u64,
     /// How many checkpoints were sealed during the timed epochs.
     pub saves: u64,
+    /// The epochs whose input had to wait for a save, and for how many periods.
+    pub waits: BTreeMap<Epoch, u32>,
     /// What followed the loss of a member, if the run had one.
     pub loss: Option<LossFigures>,
     /// From the freezing of the largest minority to the next announcement, if the run had one.
@@ -223,6 +226,9 @@ impl fmt::Display for Figures {
                 f,
                 "epoch {epoch}: {all:.0} ms {steps:.0?}, root {root}, {checkpoint_age} unsaved"
             )?;
+        }
+        for (epoch, periods) in &self.waits {
+            writeln!(f, "the input of epoch {epoch} waited {periods} s for a save")?;
         }
         let sum = |steps: &[Step]| ms(self.sorted(steps).into_iter().sum());
         let mut row = |name: &str, steps: &[Step]| {

@@ -1,15 +1,16 @@
 //! Producers that send as `tidewater bench` does: each to a node of its own, ten times a second, with
 //! a small last batch and a vote to close at the instant at which the epoch is due.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_cluster::ledger::{After, Vote, fragments_needed};
-use tidewater_cluster::{NewBatch, NodeId, Part, Urgency};
+use tidewater_cluster::{Backpressure, NewBatch, NodeId, Part, Urgency};
 use tidewater_dataflow::{Epoch, encode_batch};
 use tidewater_rings::{Change, LINKS};
 use tidewater_workload::{self as workload, Workload};
 
-use crate::cluster::promise::Verdict;
+use crate::cluster::promise::{Promise, Verdict};
 use crate::cluster::random::{Random, millis, seconds};
 use crate::cluster::scenario::Prices;
 use crate::cluster::simulation::Simulation;
@@ -44,6 +45,10 @@ pub struct Producers {
     pub may_wait: bool,
     /// Whether all of an epoch's batches leave when it is due.
     pub burst: bool,
+    /// Whether they wait while too much is unsaved. Otherwise that refusal fails the run.
+    pub await_saves: bool,
+    /// For how many periods each epoch has been put off by that.
+    pub waits: BTreeMap<Epoch, u32>,
     random: Random,
 }
 
@@ -51,7 +56,16 @@ impl Producers {
     pub fn new(workload: Workload, nodes: Vec<NodeId>, seed: u64) -> Producers {
         let random = Random::new(seed, "producers");
         let stays = vec![(Duration::ZERO, SHORTEST_STAY); nodes.len()];
-        Producers { workload, nodes, stays, may_wait: false, burst: false, random }
+        Producers {
+            workload,
+            nodes,
+            stays,
+            may_wait: false,
+            burst: false,
+            await_saves: false,
+            waits: BTreeMap::new(),
+            random,
+        }
     }
 
     /// Runs the simulation until all of an epoch that is `due` at that time has reached the nodes.
@@ -82,7 +96,11 @@ impl Producers {
         arrivals.sort_by_key(|&(at, ..)| at);
         for (at, producer, request) in arrivals {
             let (node, is_batch) = (self.nodes[producer], matches!(request, Request::Batch(_)));
-            sim.run_for(at.saturating_sub(sim.now()))?;
+            let delay = PERIOD * self.waits.get(&epoch).copied().unwrap_or(0);
+            sim.run_for((at + delay).saturating_sub(sim.now()))?;
+            if self.await_saves && is_batch {
+                self.await_a_save(sim, node, epoch)?;
+            }
             // While the leader hands over, a real producer is refused and tries again.
             if self.may_wait && !sim.world.is_serving(node) {
                 sim.wait("a taker to serve", |sim| sim.world.is_serving(node))?;
@@ -105,6 +123,17 @@ impl Producers {
             if is_batch {
                 self.heed_speed(producer, &sim.world);
             }
+        }
+        Ok(())
+    }
+
+    /// Waits for whole periods, so that the epochs keep their rhythm.
+    fn await_a_save(&mut self, sim: &mut Simulation, node: NodeId, epoch: Epoch) -> Verdict {
+        while sim.world.node(node).admission() == Err(Backpressure::Unsaved) {
+            let periods = self.waits.entry(epoch).or_default();
+            *periods += 1;
+            Promise::Completion.require(*periods <= 120, || "input waits for good".into())?;
+            sim.run_for(PERIOD)?;
         }
         Ok(())
     }

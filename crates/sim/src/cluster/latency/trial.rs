@@ -51,6 +51,9 @@ pub struct Trial {
     /// Save the whole state in every checkpoint, as after a bulk load or on tight disks
     #[arg(long)]
     pub full_saves: bool,
+    /// Have the producers wait while too much is unsaved [default: that refusal fails the run]
+    #[arg(long)]
+    pub await_saves: bool,
     /// Afterwards freeze the largest minority, with the leader, and time the next epoch
     #[arg(long)]
     pub freeze: bool,
@@ -112,7 +115,7 @@ impl Trial {
         }
         let mut producers =
             Producers::new(workload.map_err(|it| it.to_string())?, takers, self.seed);
-        producers.burst = self.burst;
+        (producers.burst, producers.await_saves) = (self.burst, self.await_saves);
         self.play(producers).map_err(|violation| violation.to_string())
     }
 
@@ -129,8 +132,10 @@ impl Trial {
         let (mut first_unsaved, mut checkpoint_age) = (Epoch(0), 0);
         let (mut unsaved_at_half_time, mut spell) = (Epoch(0), None);
         for epoch in (1..=last).map(Epoch) {
-            let due = start + PERIOD * epoch.0 as u32;
-            producers.send(sim, epoch, due)?;
+            let due_for =
+                |it: &Producers| start + PERIOD * (epoch.0 as u32 + it.waits.values().sum::<u32>());
+            producers.send(sim, epoch, due_for(&producers))?;
+            let due = due_for(&producers);
             let state = sim.world.node(NodeId(0)).ledger().state();
             let [sealed, pending] = [state.checkpoint(), state.pending_checkpoint()]
                 .map(|it| it.map_or(0, |it| it.bytes() * self.weight() / 1_000_000));
@@ -181,6 +186,7 @@ impl Trial {
             elections,
             generations,
             saves,
+            waits: producers.waits,
             loss,
             stall: stall.transpose()?,
         })
@@ -207,7 +213,7 @@ impl Trial {
         })
     }
 
-    /// A cluster that has computed and saved the initial graph.
+    /// A cluster that has computed the initial graph, and may still be saving it.
     fn load(&self, producers: &mut Producers) -> Result<Simulation, Violation> {
         let prices = Prices { weight: self.weight(), batch_fragment_bytes: 0, cores: self.cores };
         let workers = self.workers.unwrap_or(usual_workers(self.machines, self.replicas));
