@@ -546,9 +546,25 @@ fn a_load_is_saved_in_the_end_though_the_pause_has_lapsed_and_no_close_comes() {
     let (mut world, _) = with_a_cut_given_up();
     world.run_for(seconds(120));
     assert_eq!((unsaved(&world), world.generations.len()), (0, 2));
+    expect_a_recovery_within(&mut world, seconds(15));
+    world.finish_epochs(0, 1);
+}
+
+/// See `journal/bugs/stranded-load-makes-a-recovery-late.md`.
+#[test]
+#[should_panic(expected = "the recovery is late")]
+fn known_bug_a_failure_repeats_a_load_that_has_rested_unsaved_for_most_of_a_minute() {
+    let (mut world, _) = with_a_cut_given_up();
+    world.run_for(seconds(50));
+    expect_a_recovery_within(&mut world, seconds(30));
+}
+
+fn expect_a_recovery_within(world: &mut World, limit: Duration) {
+    let deadline = world.now + limit;
     world.kill(2);
     world.close(0, Epoch(5));
-    world.finish_epochs(0, 1);
+    world.run_until(|world| has_announced(world, Epoch(5)) || world.now >= deadline);
+    assert!(has_announced(world, Epoch(5)), "the recovery is late");
 }
 
 /// Were another offer made, it could lapse as well, and so could every one after it.

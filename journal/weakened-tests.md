@@ -1,0 +1,41 @@
+# Weakened and flaky tests
+
+**Testing.** A second reader checks each test that a change has altered, and restores any that has become weaker.
+
+The reader was a model that had written none of these changes.
+
+## Tests that were weakened before b7f5093d
+
+| # | The change | Its state | What it hid |
+|---|---|---|---|
+| W1 | The seed in which four nodes of seven refused input gave way to a story about the kind of save. | Restored. The seed still runs, and the story now requires that input is taken again. | [A stall](bugs/four-of-seven-on-tight-disks-refuse-input.md), which is fixed. |
+| W2 | The checker got a stage of its own, with a quiet disk. | Not restored. Its faults and limits are the same. Other tests' syncs were a fault that never stopped, and that no run could repeat. Slow syncs have tests of their own, at a stated speed. | Perhaps [a slow start](bugs/a-start-synced-its-files-one-by-one.md), which is fixed. |
+| W3 | The story of an unsaved load killed a node only after 120 s. | Restored, as a test that is expected to fail. | [A late recovery](bugs/stranded-load-makes-a-recovery-late.md), which is **open**. |
+| W4 | The simulated operator gave up an outdated build. | Restored, with the same seed. | [A stall](bugs/rollout-back-to-an-outdated-format.md), which is fixed. |
+| W5 | An outside verifier of `hops` and `cycles` excused a missing `closed_at`. | Replaced, since it is not in this repository. The checker requires that time, and so do both examples' tests on real nodes. | Nothing. |
+| W6 | The latency guard allowed any number of spare nodes. | Restored. Above 128 nodes it requires a busy node for every eight workers, and that all others serve. | Nothing. |
+| W7 | The test of chains may wait 360 more epochs before its first fault. | As strict. Each fault keeps its limit of 70 epochs, and the wait is only for a schedule that [is right](bugs/test-of-chains-assumes-a-late-first-save.md). | Nothing. |
+| W8 | A test that a slow restore shortens the replay was deleted, with its rule. Two stories got a replay budget of 1,000 s. | The rule is back, in the limit on unsaved work. The stories are as strict, since they need their checkpoint at epoch 290. | [Late recoveries](bugs/unsaved-work-has-no-limit.md). |
+| W9 | The guard stopped waiting for its first checkpoint, and three bounds on 16 machines were raised. | Two bounds are restored. The close takes 33 ms, so its bound stays at 34, and not 32. Timing the first save too is no easier. | The run on 250 machines is still too short to show that [real ones fall behind](small-machines.md). |
+| W10 | The simulator skipped the check of growths. | Restored, in 30 more seeds with `--vet-growth`. | Nothing more. |
+| W11 | The test cluster excused any failed rollback. | [Restored](bugs/test-cluster-excused-any-failed-rollback.md). | Nothing. |
+| W12 | Solver tests lost their oracle, and three controls were loosened. | The oracle and the control for chains are restored. The other two still show that each test fails without its feature: five seeds of ten for pairs, and all three for searches. | Nothing. |
+| W13 | Two tests of look-ups across an upgrade were replaced. | Not restored. A new build that answered for old epochs could give one epoch two answers, so it now gives `410`, which is tested. | With `--keep-open`, look-ups get `503` until the next close. |
+| W14 | The readers' benchmark capped its connections, and left unsent requests out. | It now says how many it left out. The cap stays. | Unknown. The uncapped run was not repeated. |
+
+## Tests that changed from e2d11313 to c0f16699
+
+| Test | Verdict |
+|---|---|
+| `no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute` | **Weaker, and replaced.** It was right to drop the demand that input is never refused, which conflicts with a recovery in 30 s. But ending after 85 epochs hid how long the refusal lasts: 34 s, from epoch 94. It runs all 120 again, with the same bounds. Its producers may wait for 40 s in all, and only after the 85th. |
+| `test_a_rollout_shows_a_sender_no_plain_chain` | **Weaker,** since a new cluster no longer has format 16. `test_a_sender_resumes_on_either_build_during_a_rollout_from_format_16` covers that with the real release, and passes. The test command lacks that program, and skips it. |
+| The shim for slow syncs | As strict. Its delay is now the stated second, where a busy machine had stretched it. One run with the old shim also passed, in 24 s. |
+| `every_promise_holds_while_two_builds_run_side_by_side` | As strict. It keeps its 60 seeds, and checks every further one that it needs to see a refused build. |
+| `four_nodes_of_seven_do_not_take_over_a_full_save_that_no_longer_fits` | Stricter. The save has 10 s, and input must resume. It expects three generations, where the old test failed before it could check for two. |
+| The guard's count of busy nodes, and three stories of unsaved work | Stricter. |
+| Five tests of health and placement | Unchanged, but no longer expected to fail. |
+| The tests of Kafka | As strict. They pass `--clocks-agree` or `--split-transactions`, and the refusal without each has a test. The one of contradicting timestamps now checks the sums too. |
+| Two tests of clocks | Stricter. They first check that a leap is not believed, and then confirm it. |
+| Tests of backups, paged reads, salvage, tokens, `status` and `load` that were expected to fail | As strict, and most check more. |
+| `test_a_load_refuses_to_put_a_lost_link_after_its_unlink` | As strict. Its set-up follows the new rule for closing without a missing batch. |
+| Eleven scripts that left `reproductions/open` | Each was run once more, unchanged, and ten passed. In `one_slow_clock_and_one_crash_stop_sightings_lapsing` the epoch no longer closes, so a wrong answer has become a stall, which the known issues list. |
