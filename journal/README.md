@@ -195,6 +195,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [test-time](test-time.md) | Compile the product once for all the tests. A cold run on two cores still takes 21 minutes. |
 | [traced-runs](traced-runs.md) | Find which machines, queues and waits make an epoch late on the target's cluster. |
 | [unseen-workloads](unseen-workloads.md) | Try 31 workloads that the job was not tuned on. Chains were fixed; a lost anchor is still slow. |
+| [weakened-tests](weakened-tests.md) | A second reader checks each test that a change has altered, and restores any that has become weaker. |
 | [what-a-cluster-needs](what-a-cluster-needs.md) | Sweep the stories of slow disks and poor links, and state where promise 5 stops holding. |
 | [workload](workload.md) | Make every epoch a pure function of the seed, and check it by halving time. |
 | [worst-recovery](worst-recovery.md) | Time two faults at their worst moments. |

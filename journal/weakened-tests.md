@@ -1,6 +1,7 @@
 # Weakened and flaky tests
 
-**Testing.** A second reader checks each test that a change has altered, and restores any that has become weaker.
+**Measuring and testing.** A second reader checks each test that a change has altered, and restores any that has become
+weaker.
 
 The reader was a model that had written none of these changes.
 

@@ -22,6 +22,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [recovery-on-slow-and-full-disks-is-late](recovery-on-slow-and-full-disks-is-late.md) | On slow and full disks, recovery is late if a producer has run ahead |
 | [replay-is-slower-than-its-estimate](replay-is-slower-than-its-estimate.md) | Machines that are busy with packets replay for longer than is estimated |
 | [replay-with-a-straggler-is-late](replay-with-a-straggler-is-late.md) | A replay with a straggler is late |
+| [stranded-load-makes-a-recovery-late](stranded-load-makes-a-recovery-late.md) | A load that rests unsaved makes a recovery late |
 | [two-nodes-had-no-majority-without-a-fault](two-nodes-had-no-majority-without-a-fault.md) | A new cluster of two nodes had no majority for two minutes, with no fault |
 
 ## Partly fixed
