@@ -151,6 +151,24 @@ fn so_it_does_under_a_leader_that_has_not_seen_it() {
 }
 
 #[test]
+fn a_restore_of_over_10_s_leaves_only_15_for_the_replay() {
+    let mut busy = Busy::new(3, |config| {
+        each_second(config);
+        config.checkpoints.every_epochs = 10;
+    });
+    busy.world.submit_at_once((0..32).map(|sequence| (0, job::cargo(sequence))).collect());
+    // Each node would fetch over 5 MiB.
+    (0..3).for_each(|node| busy.world.cap_downlink(node, 2));
+    while busy.world.node(0).status().checkpoint.is_none() {
+        assert!(busy.world.now < seconds(300), "the cargo is not saved");
+        busy.world.run_for(seconds(1));
+    }
+    (0..3).for_each(|node| busy.world.slow_saves(node, seconds(15)));
+    busy.offer(45);
+    busy.expect_refusal_near(MOST_UNSAVED - 2 * 10);
+}
+
+#[test]
 fn input_waits_while_no_checkpoint_fits_and_announcements_go_on() {
     let mut busy = Busy::with_cargo(5, 2 << 20, each_second);
     (3..5).for_each(|node| busy.world.kill_process(node));
