@@ -1,12 +1,17 @@
 //! Shared by the examples' tests: runs a job on three node processes, and kills one inside a loop.
 
+#[path = "../crates/tidewater/tests/watched/mod.rs"]
+mod watched;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use tidewater::client::{Batch, Client};
-use tidewater::local::{LocalCluster, Plan};
+use tidewater::local::Plan;
+
+use self::watched::Watched;
 
 /// One epoch: a body of CSV for each input, and the rows that the output should then hold.
 pub struct Epoch {
@@ -21,7 +26,7 @@ pub struct Epoch {
 /// which the loop turns as usual, but cannot end while the node lives.
 pub fn check(program: &str, loops: usize, epochs: impl Iterator<Item = Epoch>) {
     let plan = Plan { workers: Some(6), ..Plan::nodes(3) };
-    let mut cluster = LocalCluster::processes(Path::new(program), &plan).unwrap();
+    let mut cluster = Watched::start(Path::new(program), &plan);
     let client = Client::new(cluster.addresses()).unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let (mut announcements, mut output) = (client.announcements(Some(0)), BTreeMap::new());
@@ -46,7 +51,9 @@ pub fn check(program: &str, loops: usize, epochs: impl Iterator<Item = Epoch>) {
             if is_due {
                 std::fs::remove_file(trap).unwrap();
             }
-            assert_eq!(announcements.next().await.unwrap().epoch, number);
+            let announcement = announcements.next().await.unwrap();
+            assert_eq!(announcement.epoch, number);
+            assert!(announcement.closed_at.is_some(), "epoch {number} has no closing time");
             fold(&client.changes(number).await.unwrap(), &mut output);
             assert!(output.values().all(|&sum| sum == 1), "epoch {number} repeats a row");
             assert!(output.keys().eq(&expected), "the output of epoch {number} is wrong");

@@ -16,7 +16,7 @@ The reader was a model that had written none of these changes.
 | W5 | An outside verifier of `hops` and `cycles` excused a missing `closed_at`. | Replaced, since it is not in this repository. The checker requires that time, and so do both examples' tests on real nodes. | Nothing. |
 | W6 | The latency guard allowed any number of spare nodes. | Restored. Above 128 nodes it requires a busy node for every eight workers, and that all others serve. | Nothing. |
 | W7 | The test of chains may wait 360 more epochs before its first fault. | As strict. Each fault keeps its limit of 70 epochs, and the wait is only for a schedule that [is right](bugs/test-of-chains-assumes-a-late-first-save.md). | Nothing. |
-| W8 | A test that a slow restore shortens the replay was deleted, with its rule. Two stories got a replay budget of 1,000 s. | The rule is back, in the limit on unsaved work. The stories are as strict, since they need their checkpoint at epoch 290. | [Late recoveries](bugs/unsaved-work-has-no-limit.md). |
+| W8 | A test that a slow restore shortens the replay was deleted, with its rule. Two stories got a replay budget of 1,000 s. | Restored. The rule is back in the limit on unsaved work, and `a_restore_of_over_10_s_leaves_only_15_for_the_replay` tests it. The stories are as strict, since they need their checkpoint at epoch 290. | [Late recoveries](bugs/unsaved-work-has-no-limit.md). |
 | W9 | The guard stopped waiting for its first checkpoint, and three bounds on 16 machines were raised. | Two bounds are restored. The close takes 33 ms, so its bound stays at 34, and not 32. Timing the first save too is no easier. | The run on 250 machines is still too short to show that [real ones fall behind](small-machines.md). |
 | W10 | The simulator skipped the check of growths. | Restored, in 30 more seeds with `--vet-growth`. | Nothing more. |
 | W11 | The test cluster excused any failed rollback. | [Restored](bugs/test-cluster-excused-any-failed-rollback.md). | Nothing. |
@@ -40,3 +40,16 @@ The reader was a model that had written none of these changes.
 | Tests of backups, paged reads, salvage, tokens, `status` and `load` that were expected to fail | As strict, and most check more. |
 | `test_a_load_refuses_to_put_a_lost_link_after_its_unlink` | As strict. Its set-up follows the new rule for closing without a missing batch. |
 | Eleven scripts that left `reproductions/open` | Each was run once more, unchanged, and ten passed. In `one_slow_clock_and_one_crash_stop_sightings_lapsing` the epoch no longer closes, so a wrong answer has become a stall, which the known issues list. |
+
+## Flaky tests
+
+| Test | Cause and state |
+|---|---|
+| `many_cores_make_a_small_node_refuse_input.py` | [A flood's history](bugs/flood-of-one-link-fills-the-memory.md) filled a node. That is fixed, and has a test that needs no luck. |
+| `links_that_all_slow_down_at_once_cause_no_election` | It repeats exactly, but any change of timing draws its eight runs afresh. Of 300 seeds, only seed 87 has an election, about 4 s after the links fill. So about one such change in 40 will fail it. That looks like [an open bug](bugs/links-too-slow-for-heartbeats.md), which is common at half that speed. |
+| `payments_survive_every_way_of_restoring_a_chain` | It [assumed a late first save](bugs/test-of-chains-assumes-a-late-first-save.md), and no longer does. |
+| `identities_match_the_oracle` | It failed once, and [the cause is still unknown](bugs/two-nodes-had-no-majority-without-a-fault.md). |
+| The Kafka test that removes a node after restarts | The node that was asked had [stale news](bugs/removal-just-after-a-restart-is-refused.md). The command asks again after 2 s, which now has a test. |
+| The test of a slow network, and the checker's `full-disk` | Both say when they are skipped. `nextest` hid the first one's words, and now shows them. |
+
+Several harnesses also [let a panic pass](bugs/some-harnesses-let-a-panic-pass.md).

@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 import tomllib
-from harness import cannot_tell, csv, free_ports, product, within
+from harness import cannot_tell, csv, discard, expect_no_panic, free_ports, product, within
 
 HEADERS = {
     "links": "from,to,delta",
@@ -53,7 +53,7 @@ class Site:
     def __exit__(self, *_):
         for node in list(self.processes):
             self.stop(node, signal.SIGKILL)
-        shutil.rmtree(self.folder, ignore_errors=True)
+        discard(self.folder)
 
     def other_build(self, name="b"):
         """The same code under another hash, so it gives the same answers."""
@@ -69,6 +69,7 @@ class Site:
         try:
             words = [str(it) for it in (program or self.program, *words)]
             done = subprocess.run(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=timeout)
+            expect_no_panic(done.stdout.decode())
             return done.returncode, done.stdout.decode().strip()
         except subprocess.TimeoutExpired as late:
             return None, (late.stdout or b"").decode().strip()

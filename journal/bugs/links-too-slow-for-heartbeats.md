@@ -6,7 +6,7 @@ the least that `--overload` draws for them.
 
 **An election.** At 1 Mbit/s, with every node storing a batch, one frame takes a second. Nothing at all then arrives
 within the election timeout, which is just what a node sees that has been cut off. That happened in 20 runs of 24, and
-in none of 48 at 2 Mbit/s. The test is `known_bug_links_on_which_no_frame_arrives_for_a_second_cause_an_election`. A
+in one of 300 at 2 Mbit/s. The test is `known_bug_links_on_which_no_frame_arrives_for_a_second_cause_an_election`. A
 longer `election_timeout` should move the limit.
 
 **What failed.** We halved a lane's first window, to its least. Elections then fell from 19 runs of 24 to none, but 20

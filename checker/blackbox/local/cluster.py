@@ -167,7 +167,7 @@ class Cluster:
 
     def stop(self) -> None:
         self.kill(list(self._processes))
-        for log in self._folder.glob("node-*.log"):
+        for log in self._folder.glob("*.log"):
             lines = log.read_text(errors="replace").splitlines()
             self.crashes += [f"{log.stem}: {line}" for line in lines if "panicked at" in line]
         for disk in filter(Path.is_mount, self._folder.glob("disk-*")):

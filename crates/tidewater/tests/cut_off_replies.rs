@@ -1,5 +1,7 @@
 //! A reply that is broken off never passes for whole, even over HTTP/1.0, which has no chunks.
 
+mod watched;
+
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -7,16 +9,17 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use axum::body::Body;
 use axum::routing::get;
 use futures_util::{StreamExt, stream};
-use tidewater::local::{LocalCluster, Plan};
+use tidewater::local::Plan;
 use tidewater::{Job, Problem};
 use utoipa_axum::router::OpenApiRouter;
+use watched::Watched;
 
 const MEBIBYTE: usize = 1 << 20;
 
 /// The status and the body's size, unless an HTTP/1.0 client could tell that the reply is cut off.
 fn get_over_http_1_0(job: &Job, path: &str) -> Option<(u16, usize)> {
     let plan = Plan { workers: Some(1), ..Plan::nodes(1) };
-    let cluster = LocalCluster::in_process(job, &plan).unwrap();
+    let cluster = Watched::in_process(job, &plan);
     let mut socket = TcpStream::connect(&cluster.addresses()[0]).unwrap();
     write!(socket, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
     let mut reply = String::new();

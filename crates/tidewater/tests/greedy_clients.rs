@@ -1,5 +1,7 @@
 //! A client that is slow, or that has gone, keeps nothing from the others.
 
+mod watched;
+
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -7,14 +9,15 @@ use std::time::{Duration, Instant};
 
 use futures_util::stream;
 use reqwest::blocking::Client;
-use tidewater::local::{LocalCluster, Plan};
+use tidewater::local::Plan;
 use tidewater::{Fields, Invalid, Job, Problem, Row, Snapshot};
+use watched::Watched;
 
 const MEBIBYTE: usize = 1 << 20;
 
-fn start(job: &Job) -> (LocalCluster, String) {
+fn start(job: &Job) -> (Watched, String) {
     let plan = Plan { workers: Some(1), ..Plan::nodes(1) };
-    let cluster = LocalCluster::in_process(job, &plan).unwrap();
+    let cluster = Watched::in_process(job, &plan);
     let address = cluster.addresses().remove(0);
     (cluster, address)
 }
@@ -40,7 +43,7 @@ fn put(address: &str, body: &str, missing: usize) -> TcpStream {
 }
 
 /// A node whose feed for epoch `E` is `E` MiB long.
-fn start_with_feed() -> (LocalCluster, String) {
+fn start_with_feed() -> (Watched, String) {
     start(
         &Job::new("feed", |_| {}).feed(|snapshot| {
             stream::iter((0..snapshot.epoch().0).map(|_| Ok(vec![b'x'; MEBIBYTE])))
@@ -126,7 +129,7 @@ impl Row for Slow {
 }
 
 /// A node that has begun to decode [`ROWS`] slow rows, and the connection that sent them.
-fn start_decoding(test: usize) -> (LocalCluster, TcpStream) {
+fn start_decoding(test: usize) -> (Watched, TcpStream) {
     let job = Job::new("slow", |scope| drop(scope.input::<Slow>("n"))).input::<Slow>("n");
     let (cluster, address) = start(&job);
     let socket = put(&address, &format!("n\n{}", format!("{test}\n").repeat(ROWS as usize)), 0);

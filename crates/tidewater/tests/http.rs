@@ -1,5 +1,7 @@
 //! The HTTP API of a small job, on clusters with real sockets and disks.
 
+mod watched;
+
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,8 +11,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use reqwest::Method;
 use reqwest::blocking::{Client, RequestBuilder};
 use serde_json::{Value, json};
-use tidewater::local::{LocalCluster, Plan};
+use tidewater::local::Plan;
 use tidewater::{Fields, Invalid, Job, Problem, Row};
+use watched::Watched;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Vote(u64, i64);
@@ -24,7 +27,7 @@ impl Row for Vote {
 }
 
 struct Cluster {
-    nodes: LocalCluster,
+    nodes: Watched,
     http: Client,
 }
 
@@ -42,7 +45,7 @@ impl Cluster {
     fn running(job: &Job, nodes: u16) -> Cluster {
         let plan = Plan { workers: Some(4), keep: Some(Duration::ZERO), ..Plan::nodes(nodes) };
         let http = Client::builder().no_proxy().timeout(Duration::from_secs(60)).build().unwrap();
-        Cluster { nodes: LocalCluster::in_process(job, &plan).unwrap(), http }
+        Cluster { nodes: Watched::in_process(job, &plan), http }
     }
 
     fn request(&self, node: usize, method: Method, path: &str) -> RequestBuilder {

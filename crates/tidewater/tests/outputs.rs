@@ -1,10 +1,13 @@
 //! A job's named collections, as a client reads them from a cluster.
 
+mod watched;
+
 use std::io::Read;
 
 use tidewater::client::{Batch, Client, Format, Update};
-use tidewater::local::{LocalCluster, Plan};
+use tidewater::local::Plan;
 use tidewater::{Collection, Job};
+use watched::Watched;
 
 tidewater::row! { struct Sale { shop: String, cents: i64, delta: i8 } }
 
@@ -33,9 +36,8 @@ fn lines(csv: impl AsRef<[u8]>) -> Vec<String> {
     lines
 }
 
-fn with_cluster(test: impl AsyncFnOnce(&mut LocalCluster, Client)) {
-    let mut cluster =
-        LocalCluster::in_process(&job(), &Plan { workers: Some(3), ..Plan::nodes(3) }).unwrap();
+fn with_cluster(test: impl AsyncFnOnce(&mut Watched, Client)) {
+    let mut cluster = Watched::in_process(&job(), &Plan { workers: Some(3), ..Plan::nodes(3) });
     let client = Client::new(cluster.addresses()).unwrap();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(test(&mut cluster, client));

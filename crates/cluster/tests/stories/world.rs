@@ -1,6 +1,10 @@
 //! A few nodes on a tidy network with a steady clock, for telling one story at a time.
 //! Disorder is the simulator's business.
 
+#[path = "../../../tidewater/tests/watched/unplanted.rs"]
+mod unplanted;
+
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -588,6 +592,10 @@ impl World {
     }
 
     fn step(&mut self) {
+        // An engine catches any panic, and the cluster would recover from it.
+        thread_local!(static CAUGHT: Cell<Option<String>> = const { Cell::new(None) });
+        unplanted::on_panic(|panic| CAUGHT.set(Some(panic)));
+        assert_eq!(CAUGHT.take(), None, "a node has panicked");
         self.now += STEP;
         job::OWED.set(job::OWED.get().saturating_sub(STEP));
         for (from, machine) in (0..).zip(&mut self.machines) {

@@ -1,5 +1,8 @@
 //! Running the program against a cluster of its own processes.
 
+#[path = "../../../tidewater/tests/watched/mod.rs"]
+mod watched;
+
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -7,14 +10,16 @@ use std::path::Path;
 use std::process::{Command, Output};
 
 use serde_json::Value;
-use tidewater::local::{LocalCluster, Plan};
+use tidewater::local::Plan;
+
+use self::watched::Watched;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 
 /// A folder, and a cluster that commands run there talk to.
 pub struct Desk {
     pub folder: tempfile::TempDir,
-    pub cluster: LocalCluster,
+    pub cluster: Watched,
 }
 
 impl Desk {
@@ -23,7 +28,7 @@ impl Desk {
     }
 
     pub fn with(plan: Plan) -> Self {
-        let cluster = LocalCluster::processes(Path::new(PROGRAM), &plan).unwrap();
+        let cluster = Watched::start(Path::new(PROGRAM), &plan);
         Self { folder: tempfile::tempdir().unwrap(), cluster }
     }
 
@@ -96,6 +101,7 @@ pub fn succeeded(output: &Output) -> Vec<Value> {
 pub fn assert_fails(output: &Output, saying: &str) {
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && said.contains(saying), "it said: {said}");
+    assert!(!said.contains("panicked at"), "it said: {said}");
 }
 
 /// Returns an address that leads to `node`. Each piece of a request waits there until `inspect` has seen it.

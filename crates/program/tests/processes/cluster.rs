@@ -1,7 +1,9 @@
 //! Node processes, and a client of theirs that blocks.
 
+#[path = "../../../tidewater/tests/watched/mod.rs"]
+mod watched;
+
 use std::fmt::Write;
-use std::ops::{Deref, DerefMut};
 use std::path::Path;
 use std::sync::LazyLock;
 
@@ -10,40 +12,9 @@ use tidewater::local::{LocalCluster, Plan};
 use tidewater_workload::Change;
 use tokio::runtime::Runtime;
 
+pub use self::watched::Watched;
+
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
-
-/// A cluster that fails its test if any of its nodes has logged a panic.
-pub struct Watched(LocalCluster);
-
-impl Watched {
-    pub fn start(program: &Path, plan: &Plan) -> Watched {
-        Watched(LocalCluster::processes(program, plan).unwrap())
-    }
-}
-
-impl Deref for Watched {
-    type Target = LocalCluster;
-
-    fn deref(&self) -> &LocalCluster {
-        &self.0
-    }
-}
-
-impl DerefMut for Watched {
-    fn deref_mut(&mut self) -> &mut LocalCluster {
-        &mut self.0
-    }
-}
-
-impl Drop for Watched {
-    fn drop(&mut self) {
-        for node in 0..self.addresses().len() as u16 {
-            let log = std::fs::read(self.data_dir(node).with_extension("log")).unwrap_or_default();
-            let log = String::from_utf8_lossy(&log);
-            assert!(std::thread::panicking() || !log.contains("panicked at"), "{log}");
-        }
-    }
-}
 
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
