@@ -16,6 +16,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-move-changes-the-digest-of-colliding-ids](a-move-changes-the-digest-of-colliding-ids.md) | `export` and `load` change the digest if two text ids collide |
 | [an-upgrade-rewrites-a-final-alert](an-upgrade-rewrites-a-final-alert.md) | An upgrade from release b7f5093d rewrites a final alert |
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
+| [guard-on-250-machines-depends-on-its-placement](guard-on-250-machines-depends-on-its-placement.md) | The guard on 250 machines depends on its placement |
 | [links-too-slow-for-heartbeats](links-too-slow-for-heartbeats.md) | Links that are too slow for heartbeats cause elections and generations |
 | [lossy-node-won-an-election](lossy-node-won-an-election.md) | A lossy node won an election, and the recovery was late |
 | [one-link-waited-for-the-close](one-link-waited-for-the-close.md) | A flood of changes to one link waits for the close |

@@ -12,7 +12,7 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use super::wire::{placeholder_voters, raft_id, snapshot_to_raft};
 use super::yielding::Yielded;
 use crate::disk::{Corrupt, LogWriter, key, load};
-use crate::format::{OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, read_header};
+use crate::format::{OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, latest_format, read_header};
 use crate::message::{ReportedCommit, StoredSnapshot};
 use crate::position::{HashedPosition, LogHash, Position};
 use crate::state::Command;
@@ -265,9 +265,13 @@ impl Log {
         for entry in entries {
             // A build of format 15 must not meet such an entry. Later ones stop when they come to apply it.
             if self.format < OLDEST_SPOKEN_FORMAT {
-                for command in Command::all_in(&entry.data).unwrap_or_default() {
-                    self.raise_format(command.format().min(OLDEST_SPOKEN_FORMAT), writer);
-                }
+                // A new cluster has no earlier build to go back to, so one write will do.
+                let is_new =
+                    self.base.index == 0 && self.entries.iter().all(|it| it.data.is_empty());
+                let most = if is_new { latest_format() } else { OLDEST_SPOKEN_FORMAT };
+                let commands = Command::all_in(&entry.data).unwrap_or_default();
+                let latest = commands.iter().map(Command::format).max().unwrap_or(OLDEST_FORMAT);
+                self.raise_format(latest.min(most), writer);
             }
             writer.put(key::entry(entry.index), &(entry.term, &entry.data));
             self.push(entry);
