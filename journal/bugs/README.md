@@ -319,6 +319,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [node-aborts-when-refused-a-thread](node-aborts-when-refused-a-thread.md) | A node aborted if the system refused it one more thread |
 | [node-of-old-cluster-makes-false-announcements](node-of-old-cluster-makes-false-announcements.md) | A surviving node of an old cluster made a new one announce the old one's epochs |
 | [node-without-workers-takes-a-row-unpriced](node-without-workers-takes-a-row-unpriced.md) | A spare or a restarted node takes a row that the others refuse |
+| [nodes-are-ready-during-a-plain-upgrades-trial](nodes-are-ready-during-a-plain-upgrades-trial.md) | After a plain upgrade, nodes were ready before they had replayed anything |
 | [one-batch-after-a-load-leaves-it-unsaved](one-batch-after-a-load-leaves-it-unsaved.md) | One batch after a load leaves it unsaved |
 | [one-hung-read-stalls-the-cluster](one-hung-read-stalls-the-cluster.md) | One hung read on one disk stopped all announcements |
 | [one-large-journal-stops-checkpoints-and-expels-a-node](one-large-journal-stops-checkpoints-and-expels-a-node.md) | One large journal stopped checkpoints, and a sound node was expelled |
@@ -393,6 +394,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [restarted-node-says-to-run-form](restarted-node-says-to-run-form.md) | A node that was restarting told clients to run `form` |
 | [restore-forgot-the-replay](restore-forgot-the-replay.md) | A restore to a replayed epoch forgot the replay |
 | [restore-from-a-pod-got-the-default-timer](restore-from-a-pod-got-the-default-timer.md) | A restore from a pod got the default timer |
+| [restore-hangs-if-the-archive-ends-before-the-backup](restore-hangs-if-the-archive-ends-before-the-backup.md) | A restore onto several nodes hung if the archive ended before its last backup |
 | [restore-lost-a-new-history](restore-lost-a-new-history.md) | A restore lost a new history, and halted |
 | [restore-picked-another-cluster](restore-picked-another-cluster.md) | With two clusters at one URL, a restore picked the wrong one |
 | [restore-reports-success-before-its-replay](restore-reports-success-before-its-replay.md) | A restore reports success before it has computed or saved anything |
@@ -424,9 +426,11 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [salvage-drops-one-of-two-histories-unreported](salvage-drops-one-of-two-histories-unreported.md) | `salvage` picks one of two histories, and reports nothing missing |
 | [salvage-during-a-job-change-plans-a-false-checkpoint](salvage-during-a-job-change-plans-a-false-checkpoint.md) | A salvage during a job change could plan a checkpoint before epoch 0 |
 | [salvage-keeps-a-batch-that-was-refused](salvage-keeps-a-batch-that-was-refused.md) | A salvage kept a batch that was refused, so its rows could be in twice |
+| [salvage-keeps-a-close-that-never-committed](salvage-keeps-a-close-that-never-committed.md) | A salvage kept a close that never committed, and so refused the resend that it asked for |
 | [salvage-keeps-an-unpinned-batch-that-was-refused](salvage-keeps-an-unpinned-batch-that-was-refused.md) | A salvage could keep an unpinned batch that the next leader refused |
 | [salvage-kept-a-bookmark-beyond-a-missing-batch](salvage-kept-a-bookmark-beyond-a-missing-batch.md) | A salvage kept a bookmark beyond a missing batch |
 | [salvage-lets-an-upgrade-pass-untried](salvage-lets-an-upgrade-pass-untried.md) | A salvage during an upgrade's trial could let the new build pass untried |
+| [salvage-moves-a-retried-batch-to-an-earlier-epoch](salvage-moves-a-retried-batch-to-an-earlier-epoch.md) | A salvage moved a retried batch to an earlier epoch, so a cleared flag came back |
 | [salvage-names-too-late-an-epoch-to-resend](salvage-names-too-late-an-epoch-to-resend.md) | `salvage` names too late an epoch to resend from |
 | [salvage-put-a-link-before-its-earlier-unlink](salvage-put-a-link-before-its-earlier-unlink.md) | A salvage without the checkpoint put a link before an earlier unlink |
 | [salvage-refused-the-resending-of-the-manual](salvage-refused-the-resending-of-the-manual.md) | A salvaged cluster refused the resending that the manual asks for |

@@ -31,6 +31,10 @@ impl Comeback {
         news: &HeartbeatReply,
         runtime: Option<&Runtime>,
     ) {
+        // The comeback of an upgraded node begins only once its build has taken over.
+        if cx.wrong_build().is_some() || cx.state().builds().is_on_trial() {
+            return;
+        }
         if self.is_over(cx) {
             (self.is_over, self.has_computed_the_announced) = (true, true);
             return;

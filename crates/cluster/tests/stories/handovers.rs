@@ -1,7 +1,7 @@
 //! A handover to another build ends the workers only once the disks have shown that they can do without.
 
 use tidewater_cluster::ledger::{self, Availability, Build, NewBuild, Resize, Stage};
-use tidewater_cluster::{DiskRequest, Failure, Reply};
+use tidewater_cluster::{Config, DiskRequest, Failure, Reply};
 
 use crate::world::World;
 use crate::{job, seconds};
@@ -237,4 +237,27 @@ fn a_job_change_does_not_wait_for_a_broken_replica_that_waits_for_a_sound_ones_n
     world.kill(if leader == 0 { 2 } else { 0 });
     world.kill(5);
     world.run_until(|world| world.node(leader).status().builds.build == JOB_CHANGE.build);
+}
+
+#[test]
+fn after_a_plain_upgrade_no_node_is_ready_until_the_trial_has_passed() {
+    for nodes in [1, 3, 5] {
+        let tune = if nodes == 5 { |it: &mut Config| it.replicas = 2 } else { |_: &mut _| {} };
+        let mut world = World::running(job::doing_chores(), nodes, tune);
+        world.finish_epochs(0, 3);
+        ask(&mut world, NewBuild { gives_equal_answers: true, ..JOB_CHANGE }).unwrap();
+        world.run_until(|world| world.node(0).ledger().state().builds().is_on_trial());
+        world.build.0 = JOB_CHANGE.build;
+        for node in 0..nodes {
+            world.kill(node);
+            world.start(node);
+            world.slow_down(node, u64::MAX, 1);
+        }
+        let ready = |it: &World| (0..nodes).filter(|&n| it.node(n).ready(it.now).is_ok()).count();
+        world.run_for(seconds(10));
+        assert_eq!((world.node(0).serving(), ready(&world)), (Ok(()), 0));
+        (0..nodes).for_each(|node| world.slow_down(node, 1, 1));
+        world.run_for(seconds(3));
+        assert_eq!(ready(&world), nodes as usize);
+    }
 }
