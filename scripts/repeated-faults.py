@@ -9,7 +9,7 @@ follows as soon as it serves, while the producer is still behind. Every other fa
 recovery is timed from its fault until those epochs are announced.
 
 Run it from the project's root. It exits with 1 if any takes over 30 s or an answer is wrong, and with 2 if no fault
-found a backlog. TIDEWATER names a built program.
+found a backlog, or a cluster is not done in 780 s. The last line is the verdict. TIDEWATER names a built program.
 """
 
 import argparse
@@ -23,6 +23,7 @@ worst = import_module("worst-recovery")
 
 # The producer is behind if so many more epochs are due than have been announced.
 BACKLOG_EPOCHS = 3
+SECONDS_FOR_A_CLUSTER = 780
 
 
 class Recovery(NamedTuple):
@@ -67,6 +68,7 @@ def fail_once(run: Any, number: int, steady_since: float) -> Recovery:
 def fail_repeatedly(nodes: int, scale: str, faults: int) -> tuple[list[Recovery], dict[str, int]]:
     """The recoveries, and the summary of `tidewater check`."""
     with worst.fed_cluster(scale, nodes) as run:
+        signal.alarm(SECONDS_FOR_A_CLUSTER)
         run.until("the load", lambda it: worst.announced(it) >= 0)
         steady_since = time.time()
         run.until("steady input", lambda it: worst.announced(it) >= 10)
@@ -82,9 +84,12 @@ def main() -> None:
     parser.add_argument("clusters", nargs="+", metavar="NODES:SCALE")
     parser.add_argument("--faults", type=int, default=6, help="for each cluster")
     flags = parser.parse_args()
+    sys.stdout.reconfigure(line_buffering=True)
+    signal.signal(signal.SIGALRM, lambda *_: worst.cannot_tell(f"a cluster was not done in {SECONDS_FOR_A_CLUSTER} s"))
     figures, holds, has_backlog = [], True, True
     for nodes, scale in (cluster.split(":") for cluster in flags.clusters):
         recoveries, summary = fail_repeatedly(int(nodes), scale, flags.faults)
+        signal.alarm(0)
         longest = max(it.seconds for it in recoveries)
         behind = sum(it.epochs_behind >= BACKLOG_EPOCHS for it in recoveries)
         figures.append(
@@ -94,10 +99,10 @@ def main() -> None:
         )
         holds &= longest <= worst.PROMISED_SECONDS and summary["wrong"] == 0
         has_backlog &= behind > 0
-        sys.stdout.flush()
+    print("\n".join(figures))
     if holds and not has_backlog:
-        worst.cannot_tell("\n".join(["no fault found a backlog, so raise the scale", *figures]))
-    worst.verdict(holds, "\n".join(figures))
+        worst.cannot_tell("every recovery was in time, but no fault found a backlog, so raise the scale")
+    worst.verdict(holds, "the promise holds" if holds else "the promise is broken")
 
 
 if __name__ == "__main__":
