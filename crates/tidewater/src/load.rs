@@ -25,12 +25,14 @@ mod record;
 mod seam;
 mod sender;
 mod sketch;
+mod slices;
 mod start;
 mod table;
 
 pub(crate) use checked::CheckedFile;
-pub(crate) use closer::Closer;
+pub(crate) use closer::{Closer, announcement_from};
 pub(crate) use columns::Columns;
 pub(crate) use record::{Mark, Record};
 pub(crate) use sender::Sender;
+pub(crate) use slices::Slices;
 pub(crate) use start::Start;

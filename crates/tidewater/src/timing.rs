@@ -65,6 +65,12 @@ pub(crate) const WAIT_FOR_OTHERS_CLOSE: Duration = Duration::from_secs(120);
 /// How often it looks at the cluster during either wait.
 pub(crate) const LOAD_POLL: Duration = Duration::from_secs(1);
 
+/// How long a slice of a load should take. The cluster may let two in beyond its limit on unsaved work.
+pub(crate) const SLICE_TIME: Duration = Duration::from_secs(3);
+
+/// The longest period of a timer for whose close a slice waits.
+pub(crate) const LONGEST_AWAITED_TIMER: Duration = Duration::from_secs(1);
+
 /// How often `backup` asks whether the nodes have finished.
 pub(crate) const BACKUP_POLL: Duration = Duration::from_millis(200);
 

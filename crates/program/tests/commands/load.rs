@@ -299,6 +299,26 @@ fn a_large_load_closes_an_epoch_for_each_slice() {
 }
 
 #[test]
+fn by_default_no_epoch_of_a_load_is_large_before_a_smaller_one_has_been_timed() {
+    for epoch_every in [None, Some(Duration::from_secs(1)), Some(Duration::from_secs(10))] {
+        let desk = Desk::with(Plan { workers: Some(1), epoch_every, ..Plan::nodes(1) });
+        write_changes(&desk, "a.csv", 900_000, &mut fastrand::Rng::with_seed(1));
+        let count = load(&desk, "a.csv")[1]["epoch"].as_u64().unwrap() + 1;
+        let heard =
+            succeeded(&desk.run(&format!("watch --from 0 --count {count} --to NODES --json")));
+        let totals = heard.iter().scan(0, |total, it| {
+            *total += it["changes"].as_u64().unwrap();
+            Some(*total)
+        });
+        let totals = Vec::from_iter(totals);
+        // Seven batches, and then at most three.
+        assert!(totals.contains(&448_000), "{epoch_every:?}: {totals:?}");
+        assert!(totals.iter().any(|it| (448_001..=640_000).contains(it)), "{totals:?}");
+        assert_eq!(totals.last(), Some(&900_000));
+    }
+}
+
+#[test]
 fn on_a_timer_announcements_say_loading_until_a_broken_load_is_abandoned() {
     let epoch_every = Some(Duration::from_millis(100));
     let desk = Desk::with(Plan { workers: Some(2), epoch_every, ..Plan::nodes(1) });

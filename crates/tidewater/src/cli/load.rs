@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use indicatif::HumanCount;
@@ -12,17 +13,14 @@ use serde_json::json;
 
 use crate::blocking::block_on;
 use crate::client::{Announcement, Client};
-use crate::load::{CheckedFile, Closer, Columns, Mark, Record, Sender, Start};
+use crate::load::{
+    CheckedFile, Closer, Columns, Mark, Record, Sender, Slices, Start, announcement_from,
+};
 use crate::output::unless_reader_left;
 use crate::progress_bar::progress_bar;
 use crate::target::ids_of;
 use crate::timing::FIRST_CONTACT_TIMEOUT;
 use crate::{Job, Target};
-
-/// About as many rows as a worker computes in a few seconds.
-const SLICE_ROWS_PER_WORKER: u64 = 500_000;
-/// Rows cost several times less time and memory while the job has no state for them to rework.
-const FIRST_SLICES_IF_EMPTY: u64 = 8;
 
 #[derive(clap::Args)]
 pub struct Load {
@@ -49,8 +47,8 @@ pub struct Load {
     /// The input is whole, though it is CSV with no last line break, or from a pipe with no last line `end`
     #[arg(long)]
     complete: bool,
-    /// With manual epochs, close one after each so many rows, in whole batches of up to 64,000 [default:
-    /// 500,000 for each worker, but at first 4,000,000 if the output is empty]
+    /// Have an epoch close after each so many rows, in whole batches of up to 64,000. A failure repeats all of
+    /// an epoch [default: as many as the cluster computes in about 3 s]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     epoch_rows: Option<u64>,
     /// With manual epochs, close them at this time, in RFC 3339, to replay history. `now` ends the replay
@@ -140,23 +138,23 @@ impl Load {
         let marks = start.mark().await?;
 
         let rows = files.iter().map(|it| it.rows).sum();
-        let slice_rows = self.epoch_rows.unwrap_or(SLICE_ROWS_PER_WORKER * status.workers.max(1));
-        let (slice_rows, progress) =
-            (is_manual.then_some(slice_rows), progress_bar("loading", Some(rows)));
         let has_no_rows = |it: Announcement| u64::from_str_radix(&it.digest, 16) == Ok(0);
         let is_empty = match status.announced_epoch {
             Some(epoch) => announcement_from(&client, epoch).await.is_ok_and(has_no_rows),
             None => true,
         };
-        let first_slices =
-            if is_empty && self.epoch_rows.is_none() { FIRST_SLICES_IF_EMPTY } else { 1 };
+        let slices = match self.epoch_rows {
+            Some(rows) => Slices::Fixed(rows),
+            None => Slices::timed(&client.get_json("/v1/status").await?, is_empty),
+        };
         let mut sender = Sender {
             client: client.clone(),
             columns,
-            slice_rows,
-            first_slices,
+            slices,
+            slice_began: None,
+            timer: status.epoch_every_ms.map(Duration::from_millis),
             closer: Closer { client: client.clone(), at: self.at.clone() },
-            progress,
+            progress: progress_bar("loading", Some(rows)),
             reached: None,
         };
         let (mut last_epoch, mut distinct) = (0, BTreeSet::new());
@@ -186,7 +184,9 @@ impl Load {
             sender.closer.see_closed(open).await?;
         }
         sender.progress.set_message("(waiting for the announcement)");
-        let announcement = announcement_from(&client, epoch).await?;
+        let announcement = announcement_from(&client, epoch)
+            .await
+            .context("every row is saved, but not yet announced")?;
         sender.progress.finish_and_clear();
         let rows: u64 = distinct.iter().map(|(_, rows)| rows).sum();
         let Announcement { epoch, digest, loading, .. } = &announcement;
@@ -248,13 +248,4 @@ impl Load {
         let line = if self.json { json.to_string() } else { words };
         unless_reader_left(writeln!(io::stdout(), "{line}").map_err(Into::into))
     }
-}
-
-/// That of `epoch`, or the latest if that is no longer kept.
-async fn announcement_from(client: &Client, epoch: u64) -> Result<Announcement> {
-    let announcement = match client.announcements(Some(epoch)).next().await {
-        Err(error) if error.code() == Some("gone") => client.announcements(None).next().await,
-        other => other,
-    };
-    announcement.context("every row is saved, but not yet announced")
 }

@@ -1,9 +1,9 @@
-//! Closing manual epochs for a load, but none that another producer is still filling.
+//! Closing epochs for a load, but none that another producer is still filling.
 
 use anyhow::{Context, Result, ensure};
 use tokio::time::{Instant, sleep};
 
-use crate::client::{Bookmark, Client};
+use crate::client::{Announcement, Bookmark, Client};
 use crate::timing::{LOAD_POLL, WAIT_FOR_OTHERS_CLOSE};
 
 const VOTE_WAITS: &str = "another producer's vote to close it waits for other votes or for batches";
@@ -56,4 +56,12 @@ impl Closer {
         marks.retain(|it| it.name.ends_with("@links"));
         Ok(marks)
     }
+}
+
+/// That of `epoch`, or the latest if that is no longer kept.
+pub async fn announcement_from(client: &Client, epoch: u64) -> Result<Announcement> {
+    Ok(match client.announcements(Some(epoch)).next().await {
+        Err(error) if error.code() == Some("gone") => client.announcements(None).next().await,
+        other => other,
+    }?)
 }

@@ -16,6 +16,8 @@ pub const LANES: usize = 8;
 /// It closed before any id was forgotten. A batch that names it learns its fate, and is never applied.
 const CLOSED_EPOCH: u64 = 0;
 
+pub const UNFINISHED: &str = "the load is unfinished; run this again to go on with it";
+
 /// What the cluster knows of a batch.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Fate {
@@ -69,7 +71,7 @@ impl Lane {
                 _ => {}
             }
         }
-        sent.map(Fate::In).context("the load is unfinished; run this again to go on with it")
+        sent.map(Fate::In).context(UNFINISHED)
     }
 
     pub fn settle(&mut self, number: u64, fate: Fate) {

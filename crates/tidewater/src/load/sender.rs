@@ -2,20 +2,22 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, timeout};
 
 use super::checked::CheckedFile;
-use super::closer::Closer;
+use super::closer::{Closer, announcement_from};
 use super::columns::Columns;
-use super::lane::{Fate, LANES, Lane};
+use super::lane::{Fate, LANES, Lane, UNFINISHED};
 use super::record::Record;
+use super::slices::Slices;
 use crate::client::{self, Batch, Client};
-use crate::timing::{LOAD_POLL, REFUSED_BEFORE_CLOSE};
+use crate::timing::{LOAD_POLL, LONGEST_AWAITED_TIMER, REFUSED_BEFORE_CLOSE};
 
 /// A file's record is written after so many batches. A run that follows a crash sends up to that many again.
 const RECORD_EVERY: u64 = 16;
@@ -23,11 +25,11 @@ const RECORD_EVERY: u64 = 16;
 pub struct Sender {
     pub client: Client,
     pub columns: Arc<Columns>,
-    /// With manual epochs, one is closed after each so many rows. Only a closed epoch can be saved in a
-    /// checkpoint, so a node's failure would otherwise have the whole load computed again.
-    pub slice_rows: Option<u64>,
-    /// How many slices the first epoch holds.
-    pub first_slices: u64,
+    pub slices: Slices,
+    /// When the first batch of the present slice was sent.
+    pub slice_began: Option<Instant>,
+    /// The period of the cluster's timer, unless its epochs are manual.
+    pub timer: Option<Duration>,
     pub closer: Closer,
     /// Counts rows.
     pub progress: ProgressBar,
@@ -65,21 +67,14 @@ impl Sender {
         for number in 0.. {
             let Some((batch, rows)) = batches.recv().await else { break };
             if number >= record.batches {
-                let begins_slice = self.begins_slice(rows);
+                let begins_slice = self.slices.add(self.progress.position(), rows);
                 while flight.batches.len() >= if begins_slice { 1 } else { LANES } {
                     self.settle_oldest(&mut flight, file, record).await?;
                 }
                 if begins_slice {
-                    // After a salvage, the open epoch may be the one that this slice belongs in.
-                    let open = self.client.status().await?.open_epoch;
-                    let is_its_last = record.is_ordered && record.old_epoch <= Some(open);
-                    if record.old_epoch.is_none() || self.reached == Some(open) && !is_its_last {
-                        match self.closer.try_close(open).await {
-                            Err(error) if awaits_batches(&error) => {}
-                            closed => _ = closed?,
-                        }
-                    }
+                    self.end_slice(record).await?;
                 }
+                self.slice_began.get_or_insert_with(Instant::now);
                 let sending =
                     flight.lanes[number as usize % LANES].clone().send(number, Batch::csv(batch));
                 flight.batches.push_back((number, tokio::spawn(sending)));
@@ -91,6 +86,38 @@ impl Sender {
         }
         reading.await??;
         flight.lanes.iter().try_for_each(Lane::finish)
+    }
+
+    /// Every batch of the slice must have been settled.
+    async fn end_slice(&mut self, record: &Record) -> Result<()> {
+        let (began, sent) = (self.slice_began.take(), Instant::now());
+        if let Some((epoch, began)) = self.close_slice(record).await?.zip(began)
+            && let Slices::Timed(timed) = &mut self.slices
+        {
+            announcement_from(&self.client, epoch).await.context(UNFINISHED)?;
+            timed.took(sent - began, sent.elapsed());
+        }
+        Ok(())
+    }
+
+    /// Returns the epoch that ends the slice, unless it is to stay open, or others will decide that.
+    async fn close_slice(&self, record: &Record) -> Result<Option<u64>> {
+        // After a salvage, the open epoch may be the one that the next slice belongs in.
+        let open = self.client.status().await?.open_epoch;
+        let is_its_last = record.is_ordered && record.old_epoch <= Some(open);
+        if record.old_epoch.is_some() && (self.reached != Some(open) || is_its_last) {
+            return Ok(None);
+        }
+        if self.timer.is_some_and(|period| period <= LONGEST_AWAITED_TIMER || record.is_ordered) {
+            // Ordered batches must be in before the timer closes their epochs.
+            return Ok(self.reached.filter(|_| !record.is_ordered));
+        }
+        match self.closer.try_close(open).await {
+            // A salvage has lost batches of that epoch, which may be the next ones.
+            Err(error) if code_of(&error) == Some("batch-ahead") => Ok(None),
+            Err(error) if code_of(&error) == Some("forbidden") && self.timer.is_some() => Ok(None),
+            left_to_others => Ok(left_to_others?.is_none().then_some(open)),
+        }
     }
 
     async fn settle_oldest(
@@ -108,7 +135,7 @@ impl Sender {
             _ => self.client.status().await?.announced_epoch.unwrap_or(0),
         };
         // A batch that a salvage has kept may be ahead of the open epoch, and nothing later may overtake it.
-        if self.slice_rows.is_some() && epoch > record.epoch {
+        if self.timer.is_none() && epoch > record.epoch {
             for earlier in self.client.status().await?.open_epoch..epoch {
                 self.closer.see_closed(earlier).await?;
             }
@@ -128,7 +155,7 @@ impl Sender {
     /// epoch closes, which with manual epochs is up to this load.
     async fn wait_for(&self, mut sending: JoinHandle<Result<Fate>>) -> Result<Fate> {
         let since = Instant::now();
-        while self.slice_rows.is_some() {
+        while self.timer.is_none() {
             if let Ok(fate) = timeout(LOAD_POLL, &mut sending).await {
                 return fate?;
             }
@@ -142,17 +169,8 @@ impl Sender {
         }
         sending.await?
     }
-
-    /// Whether the next batch, of so many `rows`, reaches beyond the slice that the last ended in.
-    fn begins_slice(&self, rows: u64) -> bool {
-        let last_row = self.progress.position().checked_sub(1);
-        self.slice_rows.zip(last_row).is_some_and(|(slice, last)| {
-            (last / slice).max(self.first_slices - 1) < (last + rows) / slice
-        })
-    }
 }
 
-/// Whether a close was refused because a salvage has lost batches of its epoch, which may be the next ones.
-fn awaits_batches(error: &anyhow::Error) -> bool {
-    error.downcast_ref().and_then(client::Error::code) == Some("batch-ahead")
+fn code_of(error: &anyhow::Error) -> Option<&str> {
+    error.downcast_ref().and_then(client::Error::code)
 }
