@@ -77,6 +77,11 @@ impl Intake {
             && !self.is_harmless()
     }
 
+    /// Whether such uploads have been arriving in the last `interval`, which shows that the link is alive.
+    pub(super) fn is_receiving_within(&self, interval: Duration, now: Duration) -> bool {
+        self.is_receiving(now) && now <= self.late_uploads.2 + interval
+    }
+
     /// Whether producers are offering this node more than the disks can take in good time.
     pub(super) fn is_flooded(&self, cx: &Context) -> bool {
         is_late_in_storing(cx) && !self.is_harmless()

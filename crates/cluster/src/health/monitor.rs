@@ -224,11 +224,26 @@ impl Monitor {
         let has_long_queues =
             self.meter.typical() > SLOW_CHECKUP || self.prober.is_any_backed_up(cx.now);
         self.intake.tick(cx, has_long_queues);
+        self.excuse_replies_behind_uploads(cx);
         if self.is_link_full(cx) {
             self.link_full_until = cx.now + SIGNALS_REMEMBERED;
         }
         if cx.now >= self.news_until {
             self.news = HeartbeatReply::default();
+        }
+    }
+
+    /// Uploads that fill a leader's link hold up every follower's replies. The transport sees that only
+    /// once one has got through, which may be after the leader has stepped down. But uploads do not show
+    /// that any follower can reach it, so they earn only about one more election timeout.
+    fn excuse_replies_behind_uploads(&self, cx: &mut Context) {
+        if cx.ledger.leader() == Some(cx.node())
+            && self.intake.is_receiving_within(cx.config.heartbeat_interval, cx.now)
+            && cx.ledger.slack() < cx.config.ledger.election_timeout
+        {
+            for follower in cx.ledger.reachable() {
+                cx.ledger.link_is_backed_up(follower, cx.now);
+            }
         }
     }
 

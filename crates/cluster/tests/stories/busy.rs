@@ -176,11 +176,26 @@ fn a_leader_that_soon_sees_its_peers_queue_behind_its_uploads_keeps_office() {
     assert!(keeps_office_behind_uploads(5));
 }
 
-/// See `journal/bugs/a-leaders-own-uploads-depose-it.md`.
 #[test]
-#[should_panic(expected = "there was an election")]
-fn known_bug_a_leader_whose_uploads_hold_up_every_reply_for_a_second_steps_down() {
+fn a_leader_whose_uploads_hold_up_every_reply_for_a_second_keeps_office() {
     assert!(keeps_office_behind_uploads(12), "there was an election");
+}
+
+#[test]
+fn uploads_do_not_keep_a_leader_in_office_that_is_cut_off_from_its_peers() {
+    for (is_heard, longest) in [(false, 2), (true, 6)] {
+        let mut world = World::new(5, |_| {});
+        let (leader, began) = (world.leader(0), world.now);
+        for peer in (0..5).filter(|&it| it != leader) {
+            world.cuts.extend([(peer, leader)]);
+            world.cuts.extend((!is_heard).then_some((leader, peer)));
+        }
+        while world.node((leader + 1) % 5).ledger().leader().is_none_or(|it| it.0 == leader) {
+            assert!(world.now < began + seconds(longest), "heard: {is_heard}");
+            world.trickle_upload(leader, 100 << 10);
+            world.run_for(seconds(1) / 10);
+        }
+    }
 }
 
 #[test]
