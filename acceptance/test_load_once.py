@@ -222,6 +222,13 @@ def test_a_load_that_is_refused_until_its_epoch_closes_closes_it(node):
     assert node.client.wait_for(0).loading
 
 
+def test_a_load_goes_on_closing_epochs_until_the_history_that_fills_the_memory_has_expired(node: Loader) -> None:
+    with refusing(
+        node, 429, "overloaded", lambda method, _: method == "PUT" and node.client.status()["open_epoch"] < 3
+    ):
+        assert "epoch 3 is final, with all 1 rows" in node.load(node.write("a.csv", links([0])))
+
+
 @pytest.mark.parametrize("other", ["voter", "replay", "abandoned replay"])
 def test_a_load_closes_no_epoch_that_another_producer_is_filling(node, other):
     workload = b"epoch,from,to,delta\n0,1,2,1\n1,2,3,1\n1,3,4,1\nend\n"

@@ -45,7 +45,7 @@ there was one, so every node gives the same flag for an epoch, and no stored ann
 | 100 | no | 48 s | 3,548 MiB |
 
 The first guess was that later slices piled up while the first was computed. Waiting for each announcement saved
-nothing, so it is not done. The second was that epoch 0 keeps no history, but one later epoch is as cheap. A likely
+no memory. The second was that epoch 0 keeps no history, but one later epoch is as cheap. A likely
 cause is [new accounts that are solved singly](bugs/new-accounts-of-old-rings-outgrow-the-forecast.md), and the history
 that they leave. With a budget of 4 GiB, the load in five epochs was refused for memory in its fourth, and the load in
 one succeeded. Slices stay the default, since one epoch of this size already takes over 30 s to repeat.
@@ -76,9 +76,9 @@ a new node of 4 workers, which shared 4 cores of a busy machine with the client.
 | Feather | 2.0 s | 48 s | 4.0 GiB |
 | CSV, in one epoch | 2.7 s | 36 s | 1.2 GiB |
 
-**The rings job needs about three times the memory for a graph that is loaded in several epochs.** That happens with a
-timer, or beyond 4M rows for each worker. If memory is tight, use manual epochs and an `--epoch-rows` above the number
-of rows. A node's failure then has the whole load computed again.
+**The rings job needs about three times the memory for a graph that is loaded in several epochs.** That happens to any
+that [takes over a few seconds](bugs/default-load-makes-a-recovery-late.md). If memory is tight, use manual epochs and
+an `--epoch-rows` above the number of rows. A node's failure then has the whole load computed again.
 
 **That memory is history.** We profiled one of two nodes after 3M random links in 15 epochs. Of 425 MiB that were live,
 204 were blocks' journals, and 43 the directory's log of departures. Until the giant ring has formed, most accounts move

@@ -56,5 +56,5 @@ With room to spare, at scale 0.02, `payments` took 1.7 to 2.1 µs, `identity` 2.
 ## A load in several epochs
 
 Later slices are mostly links among accounts that exist, so they are applied and logged one by one. Their new accounts
-cannot join old segments until they have been solved. That still takes about three times the memory. `load` now avoids
-it up to 4M rows for each worker, by making the first slice of an empty job eight times as large.
+cannot join old segments until they have been solved. That still takes about three times the memory. `load` avoided
+it up to 4M rows for each worker, until that [made a recovery late](bugs/default-load-makes-a-recovery-late.md).

@@ -152,6 +152,7 @@ impl Load {
             columns,
             slices,
             slice_began: None,
+            has_closed: false,
             timer: status.epoch_every_ms.map(Duration::from_millis),
             closer: Closer { client: client.clone(), at: self.at.clone() },
             progress: progress_bar("loading", Some(rows)),

@@ -31,6 +31,8 @@ pub struct Sender {
     /// The period of the cluster's timer, unless its epochs are manual.
     pub timer: Option<Duration>,
     pub closer: Closer,
+    /// Whether it has closed an epoch. Until then, the rows may still fit best in one.
+    pub has_closed: bool,
     /// Counts rows.
     pub progress: ProgressBar,
     /// The latest epoch that has a batch of any of its files.
@@ -48,7 +50,17 @@ struct Flight {
 #[derive(serde::Deserialize)]
 struct Admission {
     open_epoch: u64,
+    announced_epoch: Option<u64>,
+    checkpointing: Option<u64>,
     refusing_input: Option<String>,
+}
+
+impl Admission {
+    /// Whether no closed epoch is being computed or saved, which might make room by itself.
+    fn is_idle(&self) -> bool {
+        self.announced_epoch == self.open_epoch.checked_sub(1)
+            && self.checkpointing.is_none_or(|it| it == self.open_epoch)
+    }
 }
 
 impl Sender {
@@ -101,7 +113,7 @@ impl Sender {
     }
 
     /// Returns the epoch that ends the slice, unless it is to stay open, or others will decide that.
-    async fn close_slice(&self, record: &Record) -> Result<Option<u64>> {
+    async fn close_slice(&mut self, record: &Record) -> Result<Option<u64>> {
         // After a salvage, the open epoch may be the one that the next slice belongs in.
         let open = self.client.status().await?.open_epoch;
         let is_its_last = record.is_ordered && record.old_epoch <= Some(open);
@@ -112,12 +124,19 @@ impl Sender {
             // Ordered batches must be in before the timer closes their epochs.
             return Ok(self.reached.filter(|_| !record.is_ordered));
         }
-        match self.closer.try_close(open).await {
+        Ok(self.try_close(open).await?.then_some(open))
+    }
+
+    /// Returns false if the epoch is to stay open, or is left to others.
+    async fn try_close(&mut self, epoch: u64) -> Result<bool> {
+        let is_closed = match self.closer.try_close(epoch).await {
             // A salvage has lost batches of that epoch, which may be the next ones.
-            Err(error) if code_of(&error) == Some("batch-ahead") => Ok(None),
-            Err(error) if code_of(&error) == Some("forbidden") && self.timer.is_some() => Ok(None),
-            left_to_others => Ok(left_to_others?.is_none().then_some(open)),
-        }
+            Err(error) if code_of(&error) == Some("batch-ahead") => false,
+            Err(error) if code_of(&error) == Some("forbidden") && self.timer.is_some() => false,
+            left_to_others => left_to_others?.is_none(),
+        };
+        self.has_closed |= is_closed;
+        Ok(is_closed)
     }
 
     async fn settle_oldest(
@@ -151,20 +170,20 @@ impl Sender {
         Ok(())
     }
 
-    /// An open epoch takes more room than a closed one. So a cluster may refuse a batch until its
-    /// epoch closes, which with manual epochs is up to this load.
-    async fn wait_for(&self, mut sending: JoinHandle<Result<Fate>>) -> Result<Fate> {
+    /// An open epoch takes more room than a closed one, and the history of earlier slices expires only as
+    /// epochs pass. So a cluster may refuse a batch until some close, which with manual epochs is up to this load.
+    async fn wait_for(&mut self, mut sending: JoinHandle<Result<Fate>>) -> Result<Fate> {
         let since = Instant::now();
         while self.timer.is_none() {
             if let Ok(fate) = timeout(LOAD_POLL, &mut sending).await {
                 return fate?;
             }
-            if since.elapsed() >= REFUSED_BEFORE_CLOSE
-                && let Ok(Admission { open_epoch, refusing_input: Some(_) }) =
-                    self.client.get_json("/v1/status").await
-                && self.closer.try_close(open_epoch).await?.is_none()
+            if (self.has_closed || since.elapsed() >= REFUSED_BEFORE_CLOSE)
+                && let Ok(status) = self.client.get_json::<Admission>("/v1/status").await
+                && status.refusing_input.is_some()
+                && (!self.has_closed || status.is_idle())
             {
-                break;
+                self.try_close(status.open_epoch).await?;
             }
         }
         sending.await?
