@@ -1,13 +1,25 @@
 # A leader's own uploads can depose it
 
-**Open.** It costs an election, and no answer.
+**Fixed.**
 
-**How it shows.** In a story of five nodes, uploads fill the leader's link, so that it hears nothing from its peers for
-1.7 s. It keeps its office if its transport sees within half a second that their bytes are queued. If that takes 1.2 s,
-there is an election.
+**Found by** a developer, in a story.
 
-**Cause.** Until the transport sees that queue, the leader cannot tell it from being cut off. This is a case of
+**How it showed.** Uploads fill the link of a leader of five nodes, so that it hears nothing from its peers for 1.7 s.
+It kept its office if its transport saw within half a second that their bytes were queued. If that took 1.2 s, there was
+an election.
+
+**Cause.** The transport sees a queue only once some bytes have got through it. Until then, the leader took itself to be
+cut off.
+
+**Fix.** While late uploads are arriving, a leader takes every follower's link to be backed up. Uploads do not show that
+any follower can reach it, so it stops once the slack is one election timeout. A longer silence is a case of
 [links that are too slow for heartbeats](links-too-slow-for-heartbeats.md).
 
-**Tests.** `known_bug_a_leader_whose_uploads_hold_up_every_reply_for_a_second_steps_down`, and its control
-`a_leader_that_soon_sees_its_peers_queue_behind_its_uploads_keeps_office`.
+**What failed.** At first uploads could earn all of the slack. Followers hear of that and wait as long again, so a
+leader that could send but not hear was not replaced in 8 s.
+
+**Tests.** `a_leader_whose_uploads_hold_up_every_reply_for_a_second_keeps_office` and
+`uploads_do_not_keep_a_leader_in_office_that_is_cut_off_from_its_peers`. It has not been tried on real links.
+
+**Cost.** A leader that takes late uploads, and can send to its peers but not hear them, is replaced after 4.6 s. One
+that is wholly cut off takes 1.7 s.

@@ -1,6 +1,8 @@
 # A failure during a bulk load repeats all of it
 
-**Open.** The small fixes have been measured or argued against, below, and the large one has not been built.
+**Open** for a producer that makes one large epoch, as `bench` and `replay` do. The default `load`
+[no longer does](default-load-makes-a-recovery-late.md). The small fixes have been measured or argued against, below,
+and only the job's half of the large one has been built.
 [The bound on unsaved work](each-recovery-is-longer-than-the-last.md) acts only between epochs.
 
 **How it shows.** Three nodes load 30M links as one epoch, and one is killed just before its checkpoint is sealed. The
@@ -45,7 +47,24 @@ expected to repeat in time. The script's load was refused at 126 MB, or 7.4M lin
 minute later. `bench` cannot close an epoch that lacks its rows, and nor can any producer whose epochs mean something.
 So a late recovery after a rare failure became a load that never ends, with no failure at all. We took it out.
 
-**What it would take.**
+**Hidden slices were tried in the engine alone,** in `experiments/hidden-slices.patch`. It computes the rings of epoch 0
+as 16 epochs of the engine, and saves each. Nobody can ask about those, so they need keep no history. These are single
+runs of the script's load, with six workers on four cores of a busy machine, and assertions on. Every digest was right.
+
+| Slices | Time | CPU | The most that a failure repeats | Peak memory |
+|---|--:|--:|--:|--:|
+| 1 | 13 s | 50 s | 13.2 s | 2.0 GiB |
+| 16, with history | 61 s | 202 s | 7.8 s | 5.3 GiB |
+| 16, without | 49 s | 179 s | 5.6 s | 2.4 GiB |
+| The same, lost and restored after each | 99 s | 215 s | 7.6 s, with the restore | 3.6 GiB, with the checkpoint |
+
+So memory is no obstacle, as we had feared. **But slices alone make the stall longer.** They repeat less, but the epoch
+waits for all that are left, which take 3.6 times the work. Input would have to be slowed to their pace, so every such
+load would take that much longer, with no failure. We did not build the cluster's half: a cut at a batch in the ledger,
+backups and salvage, an offset between the engine's epochs and the clients' in every read, and one feed and one set of
+alerts for all the slices. It would serve only `links`, since other inputs' rows do not commute.
+
+**What a checkpoint inside an epoch would take.**
 
 1. Operators may now keep anything outside keyed state for as long as they hold a capability, and the main job keeps the
    open epoch's rows and its loops' messages so. Each would need a way to save and restore that, which changes the

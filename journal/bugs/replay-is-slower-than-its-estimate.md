@@ -12,7 +12,24 @@ measures. Noticing the failure and restoring also take 16 s.
 
 **Tried.** Counting busy time during full saves, and allowing for six members in place of eight, lowered the limit from
 15 s to 11 s. That is over 85 epochs here, and about 33 would be needed. A factor large enough for these machines would
-cut the limit of every cluster to a third, and we did not build that. The next thing to try is to count the processor
-time of the whole node.
+cut the limit of every cluster to a third.
+
+Counting a member as busy while any of its workers is gave 0.14 to 0.24 s for each epoch. Input still did not wait with
+62 epochs unsaved.
+
+`experiments/overhead-of-a-replay.patch` adds twice each epoch's time, up to 0.25 s. Input then waits at 31 unsaved
+epochs, but that fails too:
+
+| Epochs before the fault | Input waited | Recovery |
+|--:|--:|--:|
+| 28 | 0 s | 28.3 s |
+| 50 | 61 s | 32.3 s |
+| 120 | 206 s | 35.7 s |
+
+We did not find why the later recoveries are longer. The checkpoint grows, and its restore took 13 s at first, where the
+limit sets aside at most 10. The patch also fails ten of the stories in `unsaved_work.rs`.
+
+**Two tests conflict.** `no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute` requires that these same machines
+reach 60 unsaved epochs. So no limit can pass both it and the test below. Only a quicker restore and replay could.
 
 **Test.** `known_bug_machines_that_are_busy_with_packets_replay_for_longer_than_is_estimated`
