@@ -103,11 +103,12 @@ def test_a_paged_read_keeps_its_epoch_when_all_nodes_restart(start_cluster: Star
     assert client.get(path)["members"] == ["2"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_bug_a_giant_rings_alert_does_not_show_whose_flag_was_cleared(start_cluster: Start) -> None:
+def test_a_giant_rings_alert_shows_whose_flag_was_cleared(start_cluster: Start) -> None:
     client = start_cluster(nodes=1).client()
     client.send([(0, it, 1) for it in range(1, 1200)])
     client.send([(it, True) for it in range(1200)], input="flags")
     finish(client)
     client.send([(1111, False)], input="flags")
-    assert "'1111'" in str(client.get(f"/v1/alerts/{finish(client)}")["rings"])
+    assert client.get(f"/v1/alerts/{finish(client)}")["rings"][0]["cleared"] == ["1111"]
+    alerts = client.alerts(0)
+    assert [next(alerts).rings["cleared"].to_pylist() for _ in range(2)] == [[[]], [[1111]]]

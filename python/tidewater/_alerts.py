@@ -27,7 +27,7 @@ class Alerts:
     closed_at: datetime | None
     #: Whether a ``load`` was unfinished when the epoch closed, so the rings may hold part of it.
     loading: bool
-    #: ``ring, size, flagged, flagged_members, was, joined, left, truncated``, a row for each alert.
+    #: ``ring, size, flagged, flagged_members, was, joined, left, truncated, cleared``, a row for each alert.
     rings: pa.Table
 
 

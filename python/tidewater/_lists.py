@@ -30,7 +30,8 @@ COLUMNS = {
     "hubs": {"account": "id", "degree": "int64", "connects": "bool"},
     "links": {"from": "id", "to": "id", "sum": "int64", "until": "time"},
 }
-ALERT = RING | dict.fromkeys(("flagged_members", "was", "joined", "left"), "ids") | {"truncated": "bool"}
+ALERT = RING | dict.fromkeys(("flagged_members", "was", "joined", "left"), "ids")
+ALERT |= {"truncated": "bool", "cleared": "ids"}
 
 
 def spelled(account: object, name: str = "id") -> str:
@@ -130,6 +131,8 @@ def read_page(reply: bytes, name: str, columns: dict[str, str] | None = None) ->
         return pa.schema(fields + [("kinds", pa.struct(kinds))] if has_kinds else fields)
 
     rows = pa.Table.from_struct_array(pa.array(page[name], pa.struct(schema(in_json)))).cast(schema(wanted))
+    if (place := rows.schema.get_field_index("cleared")) >= 0:
+        rows = rows.set_column(place, "cleared", rows["cleared"].fill_null([]))
     if "kinds" in rows.column_names:
         counts = [count.combine_chunks().fill_null(0) for count in rows["kinds"].flatten()]
         filled = pa.StructArray.from_arrays(counts, ids["kinds"])

@@ -85,6 +85,8 @@ def _alerts(history: History, epoch: int, max_size: int) -> Iterator[dict[str, A
                 "joined": members - earlier,
                 "left": earlier - members,
             }
+            if cleared := members & (were_flagged - flagged):
+                lists["cleared"] = cleared
             counts = {"size": len(members), "flagged": len(members & flagged), "truncated": False}
             yield {"ring": str(ring), **counts, **{name: _ids(ids) for name, ids in lists.items()}}
 

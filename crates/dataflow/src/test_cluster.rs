@@ -33,6 +33,7 @@ pub struct TestCluster {
     now: Duration,
     open: Epoch,
     closed_at: Vec<(Epoch, i64)>,
+    formats: Vec<(Epoch, u32)>,
     /// The batches that a failure would have to replay, each with its epoch and its input.
     unsaved: Vec<(Epoch, String, Bytes)>,
     completed: Vec<Completion>,
@@ -67,6 +68,7 @@ impl TestCluster {
             now: Duration::ZERO,
             open: Epoch(0),
             closed_at: Vec::new(),
+            formats: Vec::new(),
             unsaved: Vec::new(),
             completed: Vec::new(),
             max_steps: u64::MAX,
@@ -118,6 +120,12 @@ impl TestCluster {
     pub fn set_closed_at(&mut self, milliseconds: i64) {
         self.closed_at.push((self.open, milliseconds));
         self.engines.iter().for_each(|engine| engine.set_closed_at(self.open, milliseconds));
+    }
+
+    /// Gives the open epoch an earlier [format](Scope::has_format) than the latest.
+    pub fn set_format(&mut self, format: u32) {
+        self.formats.push((self.open, format));
+        self.engines.iter().for_each(|engine| engine.set_format(self.open, format));
     }
 
     /// Closes the open epoch without waiting for it, so that several can be in flight.
@@ -183,6 +191,9 @@ impl TestCluster {
         }
         for &(epoch, at) in self.closed_at.iter().filter(|it| it.0 >= first) {
             self.engines.iter().for_each(|engine| engine.set_closed_at(epoch, at));
+        }
+        for &(epoch, format) in self.formats.iter().filter(|it| it.0 >= first) {
+            self.engines.iter().for_each(|engine| engine.set_format(epoch, format));
         }
         for epoch in (first.0..self.open.0).map(Epoch) {
             self.engines.iter().for_each(|engine| engine.close(epoch, false));

@@ -31,6 +31,8 @@ pub struct ForeseenEpoch<'a> {
     pub is_closed: bool,
     /// If so, the time of its close.
     pub closed_at: Option<Timestamp>,
+    /// And [its format](State::format_of).
+    pub format: u32,
 }
 
 impl<'a> ForeseenEpoch<'a> {
@@ -62,6 +64,7 @@ impl Foresight {
             forecast: forecast.map_or(&[], |it| &it.batches),
             is_closed: forecast.is_some() || epoch < state.open_epoch(),
             closed_at: forecast.map_or(state.closed_at(epoch), |it| it.closed_at),
+            format: state.format_of(epoch),
         })
     }
 

@@ -92,7 +92,7 @@ function describeAlert(alert, { epoch, closed_at, loading }) {
     const some = ids.slice(0, NAMED_IN_ALERT).flatMap((id) => [", ", showId(id)]).slice(1);
     return html("div", { class: "note" }, `${label}: `, ...some, ids.length > NAMED_IN_ALERT ? " and others" : "");
   };
-  const lists = Object.entries({ Flagged: alert.flagged_members, Joined: alert.joined, Left: alert.left });
+  const lists = Object.entries({ Flagged: alert.flagged_members, Cleared: alert.cleared ?? [], Joined: alert.joined, Left: alert.left });
   // The path from an account that has just joined is what explains the alert.
   const link = accountLink(alert.joined.at(-1) ?? alert.ring, epoch, spell(alert.ring));
   return html("li", {}, when, link, what, ...lists.filter(([, ids]) => ids.length).map(name));

@@ -121,6 +121,9 @@ pub struct Alert<I = Id> {
     pub ring: Ring<I>,
     /// Its flagged accounts. Of over 1,000, it keeps the newly flagged, and then those from the smallest rings.
     pub flagged_members: Vec<I>,
+    /// Its members whose flags this epoch has cleared.
+    #[serde(default = "Vec::new", skip_serializing_if = "Vec::is_empty")]
+    pub cleared: Vec<I>,
     /// The flagged rings of the epoch before that it has accounts from.
     pub was: Vec<I>,
     /// Its members that were in none of those.

@@ -34,7 +34,7 @@ const MAX_EPOCHS_IN_ENGINE: u64 = 8;
 pub(super) struct Closed {
     pub epoch: Epoch,
     pub batches_hash: u64,
-    pub at: Option<Timestamp>,
+    pub stamp: Stamp,
     /// Whether this generation cuts its state here, so that it can save a checkpoint.
     pub is_cut: bool,
     /// Present if that cut is not for a full save.
@@ -43,6 +43,20 @@ pub(super) struct Closed {
     pub live_at: Option<Duration>,
     /// When it ended the epoch's input, if it did so before that.
     pub guessed_at: Option<Duration>,
+}
+
+/// All that a job can learn of an epoch, apart from its rows.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Stamp {
+    pub at: Option<Timestamp>,
+    pub format: u32,
+}
+
+impl Stamp {
+    pub fn tell(self, engine: &Engine, epoch: Epoch) {
+        self.at.into_iter().for_each(|at| engine.set_closed_at(epoch, at.0));
+        engine.set_format(epoch, self.format);
+    }
 }
 
 /// The ledger no longer has the batches that come next, or has made others final than were fed.
@@ -109,7 +123,10 @@ impl Feeder {
                 self.queue.push_back(Step::Close(Closed {
                     epoch,
                     batches_hash: record.batches_hash,
-                    at: closing_time(cx, epoch)?,
+                    stamp: Stamp {
+                        at: closing_time(cx, epoch)?,
+                        format: cx.state().format_of(epoch),
+                    },
                     is_cut: record.is_bulk_load || record.cut_for == Some(self.generation),
                     increment: increment_at(cx.state(), Cut { generation: self.generation, epoch }),
                     live_at: (epoch >= self.live_from).then_some(cx.now),
@@ -228,14 +245,14 @@ impl Feeder {
             match self.queue.front()? {
                 Step::Close(closed) if self.awaits_earlier_save(cx, closed) => return None,
                 &Step::Close(closed) if closed.epoch < horizon => {
-                    let checked = std::mem::take(&mut self.guess).confirm(closed.at).ok();
+                    let checked = std::mem::take(&mut self.guess).confirm(closed.stamp).ok();
                     let Some(guessed_at) = checked.or(planted!(cx, UncheckedGuess).then_some(None))
                     else {
                         self.has_guessed_wrong = true;
                         return None;
                     };
                     self.queue.pop_front();
-                    closed.at.into_iter().for_each(|at| engine.set_closed_at(closed.epoch, at.0));
+                    closed.stamp.tell(engine, closed.epoch);
                     match closed.increment {
                         Some(increment) => engine.close_as_increment(closed.epoch, increment),
                         None => engine.close(closed.epoch, closed.is_cut),

@@ -3,7 +3,7 @@
 //! A member feeds its share of the batches that [are foreseen](tidewater_ledger::Ledger::foreseen_epoch),
 //! and at a close ends the input. But no epoch completes until every member has also closed it. The invariant:
 //! a member closes an epoch only if the rows that it fed are, byte for byte, its share of the final ones,
-//! and it gave the job the final time of the close. Those are all that a job can learn of an epoch.
+//! and it gave the job the final time and format. Those are all that a job can learn of an epoch.
 //!
 //! A guess can be wrong only if the leader changes, or an epoch's last batch is not stored as it was
 //! forecast. Its replica must then start again. So there
@@ -16,9 +16,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_dataflow::Engine;
-use tidewater_ledger::{Batch, BlobId, GenerationRecord, Timestamp};
+use tidewater_ledger::{Batch, BlobId, GenerationRecord};
 use tidewater_progress::{Epoch, Generation};
 
+use super::feeder::Stamp;
 use crate::context::Context;
 use crate::protocol::Place;
 
@@ -29,8 +30,8 @@ pub(super) struct Guess {
     batches: BTreeMap<Key, Bytes>,
     /// Whether its generation is the one that ignores forecasts of this epoch, once that has been decided.
     abstains: Option<bool>,
-    /// When the input was ended, if it has been, and the time of the close that the job was given.
-    end: Option<(Duration, Option<Timestamp>)>,
+    /// When the input was ended, if it has been, and what the job was told of the close.
+    end: Option<(Duration, Stamp)>,
 }
 
 /// The final epoch is not the one that the engine has been given.
@@ -86,10 +87,10 @@ impl Guess {
             }
         }
         if foreseen.is_closed && logged.is_none() {
-            let closed_at = foreseen.closed_at;
-            closed_at.into_iter().for_each(|at| engine.set_closed_at(next.epoch, at.0));
+            let stamp = Stamp { at: foreseen.closed_at, format: foreseen.format };
+            stamp.tell(engine, next.epoch);
             engine.end_input();
-            self.end = Some((cx.now, closed_at));
+            self.end = Some((cx.now, stamp));
         }
     }
 
@@ -105,8 +106,8 @@ impl Guess {
     }
 
     /// Takes the final close, after all final batches. Returns when the input was ended, if it has been.
-    pub fn confirm(self, closed_at: Option<Timestamp>) -> Result<Option<Duration>, Wrong> {
-        match self.batches.is_empty() && self.end.is_none_or(|(_, given)| given == closed_at) {
+    pub fn confirm(self, stamp: Stamp) -> Result<Option<Duration>, Wrong> {
+        match self.batches.is_empty() && self.end.is_none_or(|(_, given)| given == stamp) {
             true => Ok(self.end.map(|(at, _)| at)),
             false => Err(Wrong),
         }

@@ -205,6 +205,14 @@ impl Scope {
         move |epoch| times.lock().get(&epoch).copied()
     }
 
+    /// Returns a way to ask whether the cluster had taken up this `format` when an unfinished epoch closed.
+    /// If so, no release of an earlier format has announced that epoch, and the job may say more of it than
+    /// they would. Ask when you would ask for [its time](Self::closed_at).
+    pub fn has_format(&self, format: u32) -> impl Fn(Epoch) -> bool + Send + Sync + use<> {
+        let formats = self.blueprint().environment.formats.clone();
+        move |epoch| formats.lock().get(&epoch).is_none_or(|&it| it >= format)
+    }
+
     pub(crate) fn blueprint(&self) -> RefMut<'_, Blueprint> {
         self.blueprint.borrow_mut()
     }

@@ -1,5 +1,6 @@
 //! The engine's public face. Each method hands over to the part that owns the state concerned.
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -60,6 +61,7 @@ impl Engine {
             horizons: Arc::default(),
             is_short_of_memory: Arc::default(),
             closed_at: Arc::default(),
+            formats: Arc::default(),
             unread_input: Arc::default(),
         };
         let exchange = Exchange::new(&setup, pacing.queue_bytes, pacing.window_bytes);
@@ -147,10 +149,19 @@ impl Engine {
 
     /// Gives the job [the time](crate::Scope::closed_at) of an epoch, before this rank ends its input.
     pub fn set_closed_at(&self, epoch: Epoch, milliseconds: i64) {
+        self.keep_until_finished(&self.environment.closed_at, epoch, milliseconds);
+    }
+
+    /// The same for [its format](crate::Scope::has_format). An epoch that is given none has the latest.
+    pub fn set_format(&self, epoch: Epoch, format: u32) {
+        self.keep_until_finished(&self.environment.formats, epoch, format);
+    }
+
+    fn keep_until_finished<T>(&self, values: &Mutex<BTreeMap<Epoch, T>>, epoch: Epoch, value: T) {
         let unfinished = self.core.progress.lock().unfinished();
-        let mut times = self.environment.closed_at.lock();
-        times.retain(|&epoch, _| epoch >= unfinished);
-        times.insert(epoch, milliseconds);
+        let mut values = values.lock();
+        values.retain(|&epoch, _| epoch >= unfinished);
+        values.insert(epoch, value);
     }
 
     /// Ends all of this rank's input for its open epoch, so that the job can finish with it. Closing the

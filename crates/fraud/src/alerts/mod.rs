@@ -12,5 +12,5 @@ mod store;
 
 pub use read::{Alert, Alerts, alerts};
 pub use remains::Remains;
-pub use share::{LISTED, Share, keep_smallest};
+pub use share::{FLAG_NEWS_SINCE_FORMAT, LISTED, Share, keep_smallest};
 pub use store::Store;

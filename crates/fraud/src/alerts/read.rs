@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater::{AsOf, WorkerId};
 
 use super::remains::Remains;
-use super::share::{Body, LISTED, keep_smallest};
+use super::share::{Body, LISTED, Notes, keep_smallest};
 use super::store::{ALERTS, Answer, Question};
 
 /// Some of an epoch's alerts, in ascending order of their rings.
@@ -31,6 +31,8 @@ pub struct Alert {
     pub flagged: u64,
     /// Which are.
     pub flagged_members: Vec<u64>,
+    /// Those whose flags this epoch has cleared.
+    pub cleared: Vec<u64>,
     /// The flagged rings of the epoch before that it has accounts from.
     pub was: Vec<u64>,
     /// Its members that were in none of those.
@@ -93,14 +95,26 @@ impl Alerts {
     /// The alert in that place, unless there are fewer.
     pub fn get(&self, place: usize) -> Option<Alert> {
         let &(ring, body) = self.rings.get(place)?;
-        let Body { size, kinds, flagged, flagged_members, was, joined, broken, truncated, .. } =
+        let Body { size, kinds, flagged, flagged_members, was, joined, broken, notes, .. } =
             self.bodies[&body].clone();
+        let Notes { truncated, cleared } = notes;
         let mut left = Vec::new();
         broken.iter().for_each(|old| self.remains[&old.0].lacked_by(ring, &mut left));
         if broken.len() > 1 {
             keep_smallest(&mut left);
         }
-        Some(Alert { ring, size, kinds, flagged, flagged_members, was, joined, left, truncated })
+        Some(Alert {
+            ring,
+            size,
+            kinds,
+            flagged,
+            flagged_members,
+            cleared,
+            was,
+            joined,
+            left,
+            truncated,
+        })
     }
 
     /// About the memory that they take.

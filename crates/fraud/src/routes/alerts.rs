@@ -53,6 +53,9 @@ struct Alert {
     ring: Ring,
     /// Its flagged accounts. Of over 1,000, it keeps the newly flagged, and then those from the smallest rings.
     flagged_members: Vec<Id>,
+    /// Its members whose flags this epoch has cleared. It is left out if there are none.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    cleared: Vec<Id>,
     /// The flagged rings of the epoch before that it has accounts from.
     was: Vec<Id>,
     /// Its members that were in none of those.
@@ -144,14 +147,25 @@ async fn gather(
 
 /// Appends the JSON of an [`Alert`].
 fn write(alert: alerts::Alert, (naming, names): (&Naming, &Names), json: &mut Vec<u8>) {
-    let alerts::Alert { ring, size, kinds, flagged, flagged_members, was, joined, left, truncated } =
-        alert;
+    let alerts::Alert {
+        ring,
+        size,
+        kinds,
+        flagged,
+        flagged_members,
+        cleared,
+        was,
+        joined,
+        left,
+        truncated,
+    } = alert;
     let ring = Ring::new(graph::Ring { id: ring, size }, kinds, flagged, (naming, names));
     serde_json::to_writer(&mut *json, &ring).expect("a ring is plain data");
     json.pop();
-    for (name, codes) in
-        [("flagged_members", flagged_members), ("was", was), ("joined", joined), ("left", left)]
-    {
+    let lists =
+        [("flagged_members", flagged_members), ("was", was), ("joined", joined), ("left", left)];
+    let cleared = (!cleared.is_empty()).then_some(("cleared", cleared));
+    for (name, codes) in lists.into_iter().chain(cleared) {
         [",\"", name, "\":"].iter().for_each(|it| json.extend_from_slice(it.as_bytes()));
         names.write_all(&codes, json);
     }

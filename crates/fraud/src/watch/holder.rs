@@ -30,6 +30,8 @@ pub struct Holder {
     unsent: Vec<u64>,
     /// At most so many of this worker's accounts are in flagged rings.
     pub watched_accounts: u64,
+    /// Whether this epoch's alerts [tell which flags have changed](crate::alerts::FLAG_NEWS_SINCE_FORMAT).
+    pub tells_news: bool,
 }
 
 #[derive(Default)]
@@ -56,6 +58,7 @@ impl Holder {
             quiet,
             unsent: Vec::new(),
             watched_accounts: 0,
+            tells_news: false,
         }
     }
 
@@ -175,7 +178,7 @@ impl Holder {
         for flags in quiet.chunk_by(|a, b| a.0 == b.0) {
             let (segment, flags) = (flags[0].0, Vec::from_iter(flags.iter().map(|it| it.1)));
             let members = graph.members(segment);
-            out.push(of_unchanged_ring(members, &flags));
+            out.push(of_unchanged_ring(members, &flags, self.tells_news));
         }
     }
 
@@ -200,7 +203,8 @@ impl Holder {
     fn share(&mut self, id: u64, graph: &mut Present) -> Message {
         let Watched { flags, mut were_alone, .. } = self.watched.remove(&id).unwrap_or_default();
         let parts = &self.segments[self.places_of(id)];
-        let (mut share, mut others) = (share_of_flags(parts[0].ring, &flags), Vec::new());
+        let (mut share, mut others) =
+            (share_of_flags(parts[0].ring, &flags, self.tells_news), Vec::new());
         for part in parts {
             match part.old.filter(|old| self.flagged_old_rings.contains(&old.id)) {
                 Some(old) => share.add_from(old, part.accounts),
@@ -229,11 +233,12 @@ impl Holder {
 }
 
 /// The alert of a ring that has the same `members` as before, and other `flags`.
-pub fn of_unchanged_ring(mut members: Vec<u64>, flags: &[Flag]) -> Message {
+pub fn of_unchanged_ring(mut members: Vec<u64>, flags: &[Flag], tells_news: bool) -> Message {
     let size = members.len() as u64;
     keep_smallest(&mut members);
     let ring = Ring { id: members[0], size };
-    let mut share = share_of_flags(ring, &Vec::from_iter(flags.iter().map(|&it| (it, size))));
+    let sized = Vec::from_iter(flags.iter().map(|&it| (it, size)));
+    let mut share = share_of_flags(ring, &sized, tells_news);
     match flags.iter().any(|flag| flag.was) {
         true => share.add_from(ring, size),
         false => share.joined = members,
@@ -241,10 +246,13 @@ pub fn of_unchanged_ring(mut members: Vec<u64>, flags: &[Flag]) -> Message {
     Message::ToKeeper(ring.id, ToKeeper::Share(share.into()))
 }
 
-fn share_of_flags(ring: Ring, flags: &[(Flag, u64)]) -> Share {
+fn share_of_flags(ring: Ring, flags: &[(Flag, u64)], tells_news: bool) -> Share {
     let flagged = flags.iter().filter(|(flag, _)| flag.is);
-    let ranked = flagged.map(|&(flag, size)| (if flag.was { size } else { 0 }, flag.account));
+    let ranked =
+        flagged.map(|&(flag, size)| (if flag.was && tells_news { size } else { 0 }, flag.account));
+    let cleared = flags.iter().filter(|(flag, _)| !flag.is && tells_news);
     Share::new(ring.size, ranked.collect(), flags.iter().any(|(flag, _)| flag.was != flag.is))
+        .with_cleared(cleared.map(|(flag, _)| flag.account).collect())
 }
 
 fn is_shared(parts: &[Settled]) -> bool {

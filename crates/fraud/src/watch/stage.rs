@@ -8,7 +8,7 @@ use super::keeper::Keeper;
 use super::kinds::Kinds;
 use super::message::{Check, Flag, Message};
 use super::unused::Unused;
-use crate::alerts::Store;
+use crate::alerts::{FLAG_NEWS_SINCE_FORMAT, Store};
 use crate::dated::Dated;
 use crate::flagged_rings;
 use crate::inputs::{Fact, Says};
@@ -21,6 +21,7 @@ pub struct Watch {
     flagged: Dated<u64, ()>,
     flagged_rings: Dated<u64, (u64, u64)>,
     store: Store,
+    tells_news_in: Box<dyn Fn(Epoch) -> bool + Send>,
     exposure: SharedExposure,
     kinds: Option<Kinds>,
     unused: Option<Unused>,
@@ -52,6 +53,7 @@ impl Watch {
             flagged,
             flagged_rings,
             store,
+            tells_news_in: Box::new(scope.has_format(FLAG_NEWS_SINCE_FORMAT)),
             exposure,
             kinds: (kinds > 0).then(|| Kinds::new(scope, retention, kinds)),
             holder: Holder::new(scope.hasher()),
@@ -70,13 +72,15 @@ impl Watch {
         });
         flags.exchange(|flag| flag.0)
     }
-}
 
-fn tell_holder(flag: Flag, graph: &Present, out: &mut Vec<Message>) {
-    match graph.block_of(flag.account) {
-        Some(block) => out.push(Message::Flag(block, flag)),
-        None if flag.was != flag.is => out.push(of_unchanged_ring(vec![flag.account], &[flag])),
-        None => {}
+    fn tell_holder(&self, flag: Flag, graph: &Present, out: &mut Vec<Message>) {
+        match graph.block_of(flag.account) {
+            Some(block) => out.push(Message::Flag(block, flag)),
+            None if flag.was != flag.is => {
+                out.push(of_unchanged_ring(vec![flag.account], &[flag], self.holder.tells_news))
+            }
+            None => {}
+        }
     }
 }
 
@@ -97,9 +101,10 @@ impl Stage for Watch {
 
     fn start(&mut self, rows: Vec<(u64, bool)>, graph: &mut Present, out: &mut Vec<Message>) {
         self.exposure.lock().may_have_flags = true;
+        self.holder.tells_news = (self.tells_news_in)(graph.epoch());
         self.changed = self.flagged.write(graph.epoch()).mark(rows);
         for &(account, _) in self.changed.iter().filter(|it| !it.1) {
-            tell_holder(Flag { account, was: true, is: false }, graph, out);
+            self.tell_holder(Flag { account, was: true, is: false }, graph, out);
         }
         let mut segments = graph.take_settled();
         self.kinds.iter().for_each(|kinds| kinds.start(&mut segments, graph, out));
@@ -130,7 +135,7 @@ impl Stage for Watch {
             graph.prefetch(some);
             for &account in some {
                 let was = self.changed.binary_search(&(account, true)).is_err();
-                tell_holder(Flag { account, was, is: true }, graph, out);
+                self.tell_holder(Flag { account, was, is: true }, graph, out);
             }
         }
         Some(accounts.len())

@@ -152,6 +152,18 @@ fn the_alert_of_a_ring_with_over_1000_flags_names_those_that_are_new_to_it() {
 }
 
 #[test]
+fn alerts_tell_of_new_and_cleared_flags_only_in_epochs_that_no_earlier_release_has_announced() {
+    let mut trial = Trial::new(0, Ids::Numbers, |_| Limits::default());
+    trial.upgraded_in = 2;
+    let links = (1..1500).map(|it| Row::Change(0, it, 1));
+    trial.epoch(links.chain((1..1200).map(|it| Row::Flag(it, true))).collect());
+    trial.epoch(vec![Row::Flag(1444, true), Row::Flag(1111, false)]);
+    trial.epoch(vec![Row::Flag(1445, true), Row::Flag(1112, false)]);
+    trial.epoch((1..=1001).map(|it| Row::Flag(it, false)).collect());
+    trial.finish();
+}
+
+#[test]
 fn hubs_are_found_among_any_number_of_pairs_that_were_only_removed() {
     let mut trial = Trial::new(0, Ids::Numbers, |_| Limits::default());
     let removed =

@@ -29,6 +29,8 @@ pub struct Model {
     /// The rings of several accounts, and the ring of each of those.
     pub rings: BTreeMap<u64, Vec<u64>>,
     pub ring_of: BTreeMap<u64, u64>,
+    /// Whether the epoch closed in format 16.
+    pub is_before_upgrade: bool,
 }
 
 pub fn pair(a: u64, b: u64) -> (u64, u64) {
@@ -148,12 +150,20 @@ impl Model {
             let of_kind = |kind| members.iter().filter(|&&it| it >> 60 == kind).count() as u32;
             let kinds = (0..self.kinds.len() as u64).filter(|_| size > 1).map(of_kind).collect();
             let size_before = |it: u64| before.members(before.ring(it)).len();
-            flagged_members
-                .sort_by_cached_key(|it| before.flagged.contains(it).then(|| size_before(*it)));
+            let mut cleared = Vec::new();
+            if !self.is_before_upgrade {
+                flagged_members
+                    .sort_by_cached_key(|it| before.flagged.contains(it).then(|| size_before(*it)));
+                cleared.extend(
+                    members
+                        .iter()
+                        .filter(|it| before.flagged.contains(it) && !self.flagged.contains(it)),
+                );
+            }
             flagged_members[..flagged.min(1000) as usize].sort_unstable();
-            let lists = [flagged_members, was, joined, left];
+            let lists = [flagged_members, cleared, was, joined, left];
             let truncated = lists.iter().any(|list| list.len() > 1000);
-            let [flagged_members, was, joined, left] =
+            let [flagged_members, cleared, was, joined, left] =
                 lists.map(|it| it.into_iter().take(1000).collect());
             Some(Alert {
                 ring,
@@ -161,6 +171,7 @@ impl Model {
                 kinds,
                 flagged,
                 flagged_members,
+                cleared,
                 was,
                 joined,
                 left,

@@ -19,6 +19,8 @@ pub const TICK: i64 = 10;
 pub struct Trial {
     run: TestCluster,
     pub random: Rng,
+    /// Earlier epochs close in format 16.
+    pub upgraded_in: usize,
     /// By epoch.
     models: Vec<Model>,
     blank: Model,
@@ -40,7 +42,7 @@ impl Trial {
         let (limits, texts) = (limits(&mut random), (!ids.are_numbers()).then(BTreeMap::new));
         let job = move |scope: &_| fraud::dataflow(scope, &ids, limits);
         let run = TestCluster::new(job, random.u32(1..=4), random.u32(1..=7), seed).unwrap();
-        Self { run, random, models: Vec::new(), blank, texts, unchecked: 0 }
+        Self { run, random, upgraded_in: 0, models: Vec::new(), blank, texts, unchecked: 0 }
     }
 
     pub fn new_account(&mut self) -> u64 {
@@ -77,7 +79,11 @@ impl Trial {
             self.check(past).unwrap();
         }
         self.run.set_closed_at(self.time());
-        self.models.push(self.model().after(&rows, self.time()));
+        let is_before_upgrade = self.models.len() < self.upgraded_in;
+        if is_before_upgrade {
+            self.run.set_format(16);
+        }
+        self.models.push(Model { is_before_upgrade, ..self.model().after(&rows, self.time()) });
         match self.random.u8(..6) {
             0 | 1 if self.models.len() < self.unchecked + 8 => {
                 self.run.close();

@@ -126,6 +126,8 @@ pub struct State {
     doubt: Option<(ClockDoubt, u64)>,
     holds: Holds,
     newcomer: Option<crate::Build>,
+    /// Each format from 17 on that the cluster has taken up, with the epoch that was open then.
+    formats_since: Vec<(u32, Epoch)>,
     #[cfg(feature = "planted-bugs")]
     rehearsals: Option<u64>,
     /// Set only by a restore, which will go back to the checkpoint before this epoch.
@@ -159,6 +161,7 @@ impl State {
             doubt: None,
             holds: Holds::default(),
             newcomer: None,
+            formats_since: Vec::new(),
             #[cfg(feature = "planted-bugs")]
             rehearsals: None,
             restores_from: None,
@@ -312,6 +315,11 @@ impl State {
     /// When an epoch closed, if that is retained. One that closed in format 15 has no time.
     pub fn closed_at(&self, epoch: Epoch) -> Option<Timestamp> {
         self.times.of(epoch).filter(|_| epoch < self.open_epoch())
+    }
+
+    /// The format that the cluster had when `epoch` closed. Earlier ones than 16 count as 16.
+    pub fn format_of(&self, epoch: Epoch) -> u32 {
+        self.formats_since.iter().rfind(|(_, since)| *since <= epoch).map_or(16, |it| it.0)
     }
 
     /// The oldest epoch that closed within [`Config::keep`](crate::Config::keep) of the latest announced.

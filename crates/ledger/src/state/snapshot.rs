@@ -19,7 +19,7 @@ impl BorshSerialize for State {
         (&self.earlier_bookmarks, &self.backups).serialize(to)?;
         if self.format >= 17 {
             (&self.deletions, self.doubt, &self.times.switches).serialize(to)?;
-            (self.epochs.turns, &self.holds, self.newcomer).serialize(to)?;
+            (self.epochs.turns, &self.holds, self.newcomer, &self.formats_since).serialize(to)?;
             self.access.tokens.owners().expect("the format has risen").serialize(to)?;
             self.epochs.ids().cohorts.as_ref().expect("the format has risen").serialize(to)?;
         }
@@ -61,6 +61,7 @@ impl BorshDeserialize for State {
             deletions: Default::default(),
             doubt: None,
             newcomer: None,
+            formats_since: Vec::new(),
             holds: Default::default(),
             #[cfg(feature = "planted-bugs")]
             rehearsals: None,
@@ -68,7 +69,7 @@ impl BorshDeserialize for State {
         };
         if format >= 17 {
             (state.deletions, state.doubt, state.times.switches) = read(from)?;
-            (state.epochs.turns, state.holds, state.newcomer) = read(from)?;
+            (state.epochs.turns, state.holds, state.newcomer, state.formats_since) = read(from)?;
             state.access.tokens.owners = Some(read(from)?);
             state.epochs.ids_mut().cohorts = Some(read(from)?);
         }

@@ -130,6 +130,9 @@ impl Transition<'_> {
             self.state.access.tokens.keep_owners();
             self.state.epochs.ids_mut().keep_cohorts();
         }
+        if format > self.state.format.max(16) {
+            self.state.formats_since.push((format, self.state.open_epoch()));
+        }
         #[cfg(feature = "planted-bugs")]
         if format > self.state.format.max(crate::FORMAT) {
             self.state.rehearsals = Some(0);

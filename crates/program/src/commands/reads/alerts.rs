@@ -55,12 +55,18 @@ impl Alerts {
 
 fn in_words(page: &AlertPage<String>) -> String {
     let mut text = String::new();
-    for Alert { ring, flagged_members, joined, left, truncated, .. } in &page.rings {
+    for Alert { ring, flagged_members, cleared, joined, left, truncated, .. } in &page.rings {
         let (epoch, id, size, flagged) =
             (page.epoch, ring.ring.escape_debug(), ring.size, ring.flagged);
         let load = if page.loading { ", during a load" } else { "" };
         text += &format!("epoch {epoch}{load}: ring {id}, of size {size}, has {flagged} flagged\n");
-        for (name, ids) in [("flagged", flagged_members), ("joined", joined), ("left", left)] {
+        let lists = [
+            ("flagged", flagged_members),
+            ("cleared", cleared),
+            ("joined", joined),
+            ("left", left),
+        ];
+        for (name, ids) in lists {
             let shown =
                 Vec::from_iter(ids.iter().take(SHOWN).map(|it| it.escape_debug().to_string()));
             let rest = match ids.len() - shown.len() {
