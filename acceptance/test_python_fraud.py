@@ -45,10 +45,13 @@ def test_tables_of_times_and_booleans_give_alerts_that_outlast_a_restart(start_c
     announce(client, 2, at=NOON + 2 * HOUR)
 
     alerts = client.alerts(0)
-    assert rows(next(alerts).rings) == [(1, 3, 1, [1], [], [1, 2, 3], [], False)]
-    assert rows(next(alerts).rings) == [(1, 2, 1, [1], [1], [], [3], False), (3, 1, 0, [], [1], [], [1, 2], False)]
+    assert rows(next(alerts).rings) == [(1, 3, 1, [1], [], [1, 2, 3], [], False, [])]
+    assert rows(next(alerts).rings) == [
+        (1, 2, 1, [1], [1], [], [3], False, []),
+        (3, 1, 0, [], [1], [], [1, 2], False, []),
+    ]
     last = next(cluster.client().alerts(2, after=chain, max_size=1))
-    assert (last.closed_at, rows(last.rings)) == (NOON + 2 * HOUR, [(1, 1, 1, [1], [1], [], [2], False)])
+    assert (last.closed_at, rows(last.rings)) == (NOON + 2 * HOUR, [(1, 1, 1, [1], [1], [], [2], False, [])])
     assert (client.ring(3, 0).flagged, client.path_to_flagged(3, 0), client.path_to_flagged(3)) == (1, [3, 2, 1], None)
     assert rows(client.rings(1, flagged=True)) == [(1, 2, 1)]
     assert rows(client.links(9)) == [(9, 8, 0, NOON + 9 * HOUR)]
