@@ -115,8 +115,7 @@ def test_a_producer_belongs_to_its_first_token_and_its_successors_until_they_are
     feed.send([(5, 6, 1)], batch_id=("weekly", 1))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_bug_a_node_that_missed_a_revocation_serves_its_metrics_to_that_token(start_cluster):
+def test_a_node_that_missed_a_revocation_serves_nothing_to_that_token(start_cluster):
     cluster = start_cluster(secure=True)
     eventually(lambda: reply(cluster, cluster.token("read"), "GET", "/readyz", node=2).status == 200)
     cluster.kill(2)
@@ -124,13 +123,15 @@ def test_known_bug_a_node_that_missed_a_revocation_serves_its_metrics_to_that_to
     cluster.stop()
     cluster.start(2)
 
-    def status():
+    def status(path: str) -> int | None:
         try:
-            return reply(cluster, cluster.token("read"), "GET", "/metrics", node=2).status
+            return reply(cluster, cluster.token("read"), "GET", path, node=2).status
         except ConnectionError:
             return None
 
-    assert eventually(status) != 200
+    assert eventually(lambda: status("/metrics")) == 503
+    paths = ["/v1/timings", "/v1/build", "/v1/dataflow", "/v1/epochs/0/trace", "/v1/announcements?from=0"]
+    assert [status(path) for path in paths] == [503] * 5
 
 
 def test_batches_that_are_pinned_ahead_get_only_a_share_of_the_ids(node):

@@ -180,7 +180,7 @@ def test_a_node_that_missed_a_revocation_does_not_take_the_token_even_after_a_re
 
     def is_listening():
         try:
-            return statuses(cluster, cluster.token("read")) == [200]
+            return statuses(cluster, cluster.token("read")) == [503]
         except ConnectionError:
             return False
 
@@ -194,13 +194,13 @@ def test_a_node_that_missed_a_revocation_does_not_take_the_token_even_after_a_re
     assert statuses(cluster, token) == [401] * 3
 
 
-def test_a_node_that_is_cut_off_stops_taking_named_tokens_within_the_time_that_a_revocation_takes(cluster):
+def test_a_node_that_is_cut_off_stops_taking_tokens_within_the_time_that_a_revocation_takes(cluster):
     token = cluster.client("admin").tokens.add("analyst", read=True)
     for node in [1, 2]:
         cluster.pause(node)
     time.sleep(5)
     assert reply(cluster, token, "GET", "/metrics").status == 503
-    assert reply(cluster, cluster.token("read"), "GET", "/metrics").status == 200
+    assert reply(cluster, cluster.token("read"), "GET", "/metrics").status == 503
     for node in [1, 2]:
         cluster.processes[node].send_signal(signal.SIGCONT)
     eventually(lambda: statuses(cluster, token) == [200] * 3)
@@ -220,7 +220,7 @@ def test_a_node_that_loses_its_majority_confirms_no_unlogged_action_and_shows_ac
         paths = [f"/v1/accounts/{account}?epoch={epoch}" for account in range(20)]
         for refusal in pool.map(lambda path: reply(cluster, reader, "GET", path), paths):
             assert refusal.status == 503 and b"cannot check the token" in refusal.read()
-        assert reply(cluster, reader, "GET", "/v1/timings").status == 200
+        assert reply(cluster, reader, "GET", "/v1/timings").status == 503
         is_confirmed = revoked.result().status == 200
     cluster.stop()
     for node in [1, 2]:
@@ -260,6 +260,7 @@ def test_an_action_that_a_lone_node_turns_away_is_logged_once_it_has_a_majority_
     wait_for_all(cluster)
     for node in [1, 2]:
         cluster.pause(node)
+    time.sleep(5)  # The lease runs out.
     answer = reply(cluster, cluster.token("admin"), "POST", "/v1/tokens/read/revoke")
     assert b"cannot check the token" in answer.read()
     for node in [1, 2]:

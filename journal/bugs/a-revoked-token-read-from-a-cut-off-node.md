@@ -20,7 +20,4 @@ The price is that a cluster with tokens no longer answers look-ups of announced 
 
 **Test.** `test_a_node_that_loses_its_majority_confirms_no_unlogged_action_and_shows_accounts_to_no_token`.
 
-**What is left.** Such a node still serves its metrics and traces to a revoked token from `init`, as
-`test_known_bug_a_node_that_missed_a_revocation_serves_its_metrics_to_that_token` shows. It cannot know of the
-revocation, so no ledger format helps, and a separate token for diagnosis would have the same gap. The only fix is to
-serve no metrics without a majority, which would blind the operator in every such outage.
+The exception for metrics and traces [has since gone too](a-revoked-token-read-metrics.md).

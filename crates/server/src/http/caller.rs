@@ -78,7 +78,7 @@ impl Caller {
             api.audit.add_refusal(visit.entry(None, "", StatusCode::UNAUTHORIZED.as_u16()));
             return Err(Problem::new(Code::Unauthorized, why));
         };
-        if !need.is_sensitive(&head.method, head.extensions.get().map_or("", MatchedPath::as_str)) {
+        if head.extensions.get().map_or("", MatchedPath::as_str).starts_with(FORMING) {
             identity.waive_lease_if_configured();
         }
         let caller = Caller { visit, keyring: keyring.clone(), identity, refusal: OnceLock::new() };

@@ -20,9 +20,6 @@ const PROGRESS: [&str; 6] = [
     "/v1/closing",
     "/v1/status",
 ];
-/// Other reads that name no account, which an operator needs on a node that has no majority.
-const OPERATING: [&str; 4] =
-    ["/v1/build", "/v1/dataflow", "/v1/epochs/{epoch}/trace", "/v1/timings"];
 /// Begins the routes that are used before there is a cluster.
 pub(super) const FORMING: &str = "/v1/formation";
 const SENDING: [&str; 2] =
@@ -67,13 +64,6 @@ impl Need {
             _ if route == "/v1/epochs/{epoch}/close" => Need::Close,
             _ => Need::Admin,
         }
-    }
-
-    /// Whether a node that has missed a revocation could give data away, or change anything. Even one
-    /// that has no majority can hold a write until it is back, or pass it on to a new leader.
-    pub(super) fn is_sensitive(&self, method: &Method, route: &str) -> bool {
-        let is_private = *self == Need::Read && !OPERATING.contains(&route);
-        (is_private || *self == Need::Admin || !method.is_safe()) && !route.starts_with(FORMING)
     }
 
     pub(super) fn is_met_by(&self, rights: &Rights, job: &Job) -> bool {

@@ -4,7 +4,7 @@
 //! ledger, as is every revocation. A node believes its copy of that only within a [`TOKEN_LEASE`] of asking
 //! a majority whether it is up to date. So one lease after a revocation, no node takes the token.
 //!
-//! For some requests a configured token needs no lease: see [`Identity::waive_lease_if_configured`].
+//! Only to form a cluster, which has no majority yet, does a configured token need no lease.
 
 use std::sync::Arc;
 
