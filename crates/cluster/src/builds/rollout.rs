@@ -35,7 +35,7 @@ impl Arrival {
     /// `has_workers` says whether this node is a member of any generation.
     pub fn tick(&mut self, cx: &mut Context, has_workers: bool) {
         let (node, ours, builds) = (cx.node(), cx.config.ledger.build, cx.state().builds());
-        if has_workers && builds.candidate() == Some(ours) {
+        if (has_workers || lacks_epoch_to_match(cx)) && builds.candidate() == Some(ours) {
             self.on_trial_until = cx.now + READERS_MOVE_ON;
         }
         let is_awaited =
@@ -49,11 +49,17 @@ impl Arrival {
     }
 
     /// Whether this node's workers are on trial, or were so lately that readers may need the old build.
-    /// So is every node while the log is kept in a format that has no closing times.
+    /// Until a trial has an epoch to match, even a node without workers is. So the old build keeps its other
+    /// nodes for as long as only it can go on. So is every node while the log's format has no closing times.
     pub fn is_on_trial(&self, cx: &Context) -> bool {
         let is_held = cx.state().format() < 16 && cx.state().builds().halting_failure().is_none();
         is_held || cx.now < self.on_trial_until
     }
+}
+
+/// Whether the checkpoint covers every epoch that has been announced.
+fn lacks_epoch_to_match(cx: &Context) -> bool {
+    cx.state().first_epoch() == cx.state().unannounced() && cx.state().unannounced().0 > 0
 }
 
 /// What the planner must know while two builds are at work, given the build of each node that is there.
@@ -98,6 +104,11 @@ impl RolloutStatus {
         } else if builds.current == to {
             format!(
                 "build {to} announces, and the nodes of build {from} are to be restarted with it"
+            )
+        } else if cx.generations().count() > 0 && lacks_epoch_to_match(cx) {
+            format!(
+                "build {from} announces, and build {to} has no digest to match yet; its nodes are not \
+                 ready until another epoch has been closed"
             )
         } else if cx.generations().count() == cx.generations_and_shadows().count() {
             let nodes = cx.fewest_nodes();

@@ -276,6 +276,27 @@ fn a_late_request_to_go_back_is_called_off_once_the_format_has_risen() {
 }
 
 #[test]
+fn a_rollout_that_begins_with_every_epoch_saved_takes_no_second_node_until_it_has_one_to_match() {
+    for lost in 0..3 {
+        let mut roll = Roll::begin(3, 1, OLD);
+        roll.pass_a_checkpoint();
+        roll.ask_for(NEW);
+        roll.world.stop(0);
+        roll.start(0, NEW);
+        for _ in 0..300 {
+            roll.world.run_for(Duration::from_millis(100));
+            assert!(roll.world.node(0).ready(roll.world.now).is_err(), "the operator would go on");
+        }
+        roll.world.kill(lost);
+        roll.expect_recovery_by(OLD);
+        roll.start(lost, NEW);
+        roll.world.run_for(seconds(10));
+        roll.restart(&roll.nodes_to_restart(), NEW);
+        roll.expect_only(NEW);
+    }
+}
+
+#[test]
 #[should_panic(expected = "has no digest to match")]
 fn known_bug_a_rollout_that_begins_with_every_epoch_saved_stalls_if_the_old_build_is_lost_at_once()
 {
