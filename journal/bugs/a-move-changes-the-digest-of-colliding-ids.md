@@ -8,8 +8,14 @@ row was lost, but the digests differed, so the manual's check of the move failed
 **The cause.** Which of the two gets that code depends on which arrived first. An export does not keep that.
 
 **What was considered.** A code cannot depend on the set of ids alone, since an id would then lose its code when another
-arrives. A digest of the texts, or an input that sets codes, would work. But each changes what a log computes, and so
-needs a new format. Until then, compare the sorted exports of the two clusters if their digests differ.
+arrives.
 
 `load` cannot restore the codes by its order of sending either. An id keeps its second choice of code after the id that
 had the first is gone, and an export then has no trace of that one.
+
+A digest of the texts would not do either. A ring is named for its smallest code, so two colliding ids in one ring can
+give it another name, and the digest is then right to differ. Only an input that sets codes would keep both, and that was
+not built. It needs no change of the ledger's format.
+
+The manual's check of a move now compares the exports. That is never a false alarm, and also covers flags, sums and
+lapsing times, which no digest does.

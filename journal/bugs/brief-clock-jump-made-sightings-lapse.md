@@ -20,14 +20,13 @@ after a first had been set back. It now follows the log when the node's own cloc
 
 **Cost.** Closes wait 15 s after a suspend of up to four hours, and 86 s for each day of a longer one.
 
-**What is left.** A false leap that lasts, or that comes while every node is down, cannot be told from a true one.
-`known_bug_a_leap_while_every_node_is_down_is_believed` shows that.
+**What is left, and why it has no fix.** Take two runs. In one, all nodes are down for a year. In the other they are down
+for a minute, and boot with clocks a year ahead. Every disk, clock and message is the same in both, so the nodes do the
+same. If they close an epoch, its time is wrong in the second. If they wait for an operator, the first does not recover by
+itself, as it is promised to. A bound on the outage would only choose where each failure begins. The same holds for a false
+leap that lasts, against machines that were frozen. `known_bug_a_leap_while_every_node_is_down_is_believed` shows it.
 
-Only the leader judges, so a majority that restarts with leapt clocks is believed even if another node ran throughout. A
-step back by most clocks is taken for a correction, and closing times stand still until it ends.
-`restarted_majority_believes_a_brief_leap.py` and `clocks_that_step_back_keep_lapsed_sightings.py`, in
-`reproductions/open`, show those. The first needs the followers' expected times in their replies. No fix of either was
-tried.
+[Four siblings](steps-of-the-clocks-that-were-misjudged.md) were found and fixed later.
 
 **Tests.** `a_brief_leap_of_most_clocks_closes_no_epoch_even_under_a_new_leader`,
 `a_leap_is_believed_once_it_has_lasted_or_a_close_has_confirmed_it`, and the end of `acceptance/test_clocks.py`.

@@ -71,6 +71,20 @@ pub enum ClockDoubt {
          {0}; set the nodes' clocks, or bring back a node that is down"
     )]
     Behind(Timestamp) = 1,
+    /// It would be this, had clocks not been set back a short while ago.
+    #[error(
+        "no epoch closes, since clocks that the majority needs have been set back from {0}; set them \
+         right, or, if they are, wait or close the open epoch with `at=now`"
+    )]
+    SetBack(Timestamp) = 2,
+}
+
+impl ClockDoubt {
+    /// The time that the leader had expected instead.
+    pub(crate) fn expected(self) -> Timestamp {
+        let (Self::Leapt(time) | Self::Behind(time) | Self::SetBack(time)) = self;
+        time
+    }
 }
 
 impl Timestamp {
@@ -78,6 +92,11 @@ impl Timestamp {
     pub const FIRST_WRITABLE: Self = Self(-62_167_219_200_000);
     /// The last, at the end of the year 9999.
     pub const LAST_WRITABLE: Self = Self(253_402_300_799_999);
+
+    /// How much later than `other` it is, or zero if it is not.
+    pub(crate) fn since(self, other: Self) -> Duration {
+        Duration::from_millis(self.max(other).0.abs_diff(other.0))
+    }
 
     /// The first that is not before so many nanoseconds into 1970.
     pub fn rounded_up(nanoseconds: i128) -> Self {

@@ -219,8 +219,11 @@ pub(crate) const CLOCKS_AGREE_WITHIN: Duration = Duration::from_secs(1);
 /// The agreed time is doubted if it is further than this from what was expected. No reply is so late.
 pub(crate) const CLOCKS_DOUBTED_BEYOND: Duration = Duration::from_secs(10);
 
-/// For how long a `leap` of most clocks must last before epochs close by them. The larger it is, the more a
-/// false one would cost. Machines that were frozen for some hours are still back within 30 s.
+/// A clock has been set back if it is further than this behind the time that its node expects.
+pub(crate) const CLOCK_SET_BACK_BEYOND: Duration = Duration::from_secs(2);
+
+/// For how long a `leap` of most clocks, ahead or back, must last before epochs close by them. The larger it is,
+/// the more a false one would cost. Machines that were frozen for some hours are still back within 30 s.
 pub(crate) fn leap_must_last(leap: Duration) -> Duration {
     Duration::from_secs(15).max(leap / 1000)
 }

@@ -19,7 +19,7 @@ pub(super) fn of_envelope(envelope: &Envelope) -> Label {
             Kind::Rejected { index, .. } => ("rejected", *index),
             Kind::Commit(commit) => ("commit", commit.at.index),
             Kind::Heartbeat { commit, .. } => ("heartbeat", commit.at.index),
-            Kind::HeartbeatReply(_) => ("heartbeat reply", 0),
+            Kind::HeartbeatReply(_) | Kind::HeartbeatReport(_) => ("heartbeat reply", 0),
             _ => ("raft", 0),
         },
         Envelope::Forecast(forecast) => ("forecast", forecast.after.at.index),

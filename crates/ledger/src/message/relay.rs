@@ -55,7 +55,9 @@ impl Envelope {
                     Some(Subject::Entry(after.at.index.saturating_add(entries.len() as u64)))
                 }
                 &Kind::Appended { index } => Some(Subject::Entry(index)),
-                Kind::Heartbeat { .. } | Kind::HeartbeatReply(_) => Some(Subject::Heartbeat),
+                Kind::Heartbeat { .. } | Kind::HeartbeatReply(_) | Kind::HeartbeatReport(_) => {
+                    Some(Subject::Heartbeat)
+                }
                 &Kind::Probe(round) | &Kind::Probed(round) => Some(Subject::Probe(round)),
                 _ => None,
             },

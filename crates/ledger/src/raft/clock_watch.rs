@@ -3,23 +3,32 @@
 //! Each node runs the log's time on by its monotonic clock, and so knows what to expect when it leads. That
 //! is one node's word, so it is never logged as the time. It can only hold closes.
 //!
-//! After a restart of all nodes, a leap cannot be told from the time for which they were down.
+//! A node tells the leader if its clock has lately fallen behind what it expects. It also tells what that is,
+//! for a leader that has just started. But after a restart of all nodes, a leap cannot be told from the time
+//! for which they were down.
 
 use std::time::Duration;
 
 use super::clocks::Reading;
 use crate::State;
+use crate::message::ClockReport;
 use crate::time::{ClockDoubt, Timestamp};
-use crate::timing::{CLOCKS_DOUBTED_BEYOND, leap_must_last};
+use crate::timing::{CLOCK_SET_BACK_BEYOND, CLOCKS_DOUBTED_BEYOND, leap_must_last};
 
 #[derive(Default)]
 pub(crate) struct ClockWatch {
     /// A time that had surely come, and by when on the monotonic clock.
     reached: Option<(Timestamp, Duration)>,
-    /// Whether that was the present then, and not only a time in an old log.
+    /// The same by the clocks alone. An epoch may have closed at a later time than they now show.
+    shown: Option<(Timestamp, Duration)>,
+    /// Whether that was the present then, and not only the time of an old log, or of one slow clock.
     is_fresh: bool,
     /// The state's doubt, and for how long it has lasted.
     logged: Option<(ClockDoubt, Duration)>,
+    /// The like of `reached` from before the last leap. A clock that returns to it has been set right.
+    before_leap: Option<(Timestamp, Duration)>,
+    /// How far this node's clock fell behind the expected time, and when.
+    set_back: Option<(Duration, Duration)>,
 }
 
 impl ClockWatch {
@@ -34,8 +43,11 @@ impl ClockWatch {
         self.logged = state.clock_doubt();
         let trusted = match self.logged {
             Some((ClockDoubt::Leapt(time) | ClockDoubt::Behind(time), _)) => Some(time),
-            None => state.time(),
+            Some((ClockDoubt::SetBack(_), _)) | None => state.time(),
         };
+        if let Some((ClockDoubt::Leapt(time), _)) = self.logged {
+            self.before_leap = Some((time, now));
+        }
         let reached = trusted.max(state.last_closed_at().filter(|_| !state.is_replaying()));
         // An early time may only have been applied late. If this node's clock shows it too, most were set back.
         let own = own.map(|it| it.time + now.saturating_sub(it.taken));
@@ -45,7 +57,47 @@ impl ClockWatch {
         if reached > self.expected(now) || (is_present && self.is_fresh && self.logged.is_none()) {
             self.reached = reached.map(|time| (time, now));
         }
-        self.is_fresh |= is_caught_up;
+        let has_moved = trusted > self.shown.map(|it| run_on(it, now)) || is_present;
+        if !self.is_fresh || (has_moved && self.logged.is_none()) {
+            let time = self.logged.map(|(doubt, _)| doubt.expected()).or(trusted);
+            self.shown = time.map(|time| (time, now));
+        }
+        self.is_fresh |= is_caught_up && !state.is_time_unshared;
+    }
+
+    /// What this node, whose clock has that reading, has to tell a leader.
+    pub fn report(&mut self, own: Reading, now: Duration) -> ClockReport {
+        let shown = run_on((own.time, own.taken), now);
+        let expected = self.shown.map(|it| run_on(it, now));
+        let is_set_right = self.before_leap.map(|it| run_on(it, now)).is_some_and(|right| {
+            right.since(shown) <= CLOCK_SET_BACK_BEYOND
+                && shown.since(right) <= CLOCKS_DOUBTED_BEYOND
+        });
+        let lag = expected.map_or(Duration::ZERO, |it| it.since(shown));
+        let same_step = self.set_back.filter(|&(step, _)| lag <= step + CLOCK_SET_BACK_BEYOND);
+        self.set_back = (lag > CLOCK_SET_BACK_BEYOND && !is_set_right)
+            .then(|| same_step.map_or((lag, now), |(step, at)| (step.min(lag), at)));
+        let is_recent = self.set_back.is_some_and(|(step, at)| now < at + leap_must_last(step));
+        ClockReport {
+            time: own.at(now),
+            expected: expected.filter(|_| self.is_fresh),
+            set_back_from: expected.filter(|_| is_recent),
+        }
+    }
+
+    /// Takes a follower's word for what to expect, if this node has only an old log to go by.
+    pub fn hear(&mut self, report: ClockReport, now: Duration) {
+        if !self.is_fresh && report.expected.is_some() {
+            self.reached = report.expected.max(self.expected(now)).map(|time| (time, now));
+            self.shown = report.expected.map(|time| (time, now));
+            self.is_fresh = true;
+        }
+    }
+
+    /// Whether only another node could tell if the `agreed` time is a leap, or follows an outage.
+    pub fn needs_witness(&self, agreed: Timestamp, now: Duration) -> bool {
+        !self.is_fresh
+            && self.expected(now).is_some_and(|it| agreed.since(it) > CLOCKS_DOUBTED_BEYOND)
     }
 
     /// Judges the `agreed` time. It `is_shared` if a majority's clocks show it, and have not just reached it.
@@ -56,7 +108,7 @@ impl ClockWatch {
         if was_behind || agreed + CLOCKS_DOUBTED_BEYOND < expected {
             return (!is_shared).then_some(ClockDoubt::Behind(expected));
         }
-        let leap = Duration::from_millis(agreed.max(expected).0.abs_diff(expected.0));
+        let leap = agreed.since(expected);
         let lasted = self.logged.map_or(Duration::ZERO, |(_, lasted)| lasted);
         let is_seen = self.is_fresh || self.logged.is_some();
         (is_seen && leap > CLOCKS_DOUBTED_BEYOND && lasted < leap_must_last(leap))
@@ -64,6 +116,10 @@ impl ClockWatch {
     }
 
     fn expected(&self, now: Duration) -> Option<Timestamp> {
-        self.reached.map(|(time, at)| time + now.saturating_sub(at))
+        self.reached.map(|it| run_on(it, now))
     }
+}
+
+fn run_on((time, at): (Timestamp, Duration), now: Duration) -> Timestamp {
+    time + now.saturating_sub(at)
 }

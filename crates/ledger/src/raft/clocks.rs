@@ -6,12 +6,15 @@
 //! A time can still be too early: the first majority to reply may include a slow clock, and after a pause
 //! all readings are old. So where the readings differ, the leader has no time until the other nodes have had
 //! a chance to reply. If the time falls behind the leader's own clock, it starts again with new readings.
+//! A leader that has just started waits for them too, since one of them may know what time to expect.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::clock_watch::ClockWatch;
+use crate::message::ClockReport;
 use crate::node_set::NodeSet;
-use crate::time::Timestamp;
+use crate::time::{ClockDoubt, Timestamp};
 use crate::timing::{
     CLOCK_RUNS_ON_FOR, CLOCKS_AGREE_WITHIN, CLOCKS_DOUBTED_BEYOND, HEARTBEATS_TO_HEAR_ALL_CLOCKS,
 };
@@ -27,6 +30,8 @@ pub(crate) struct Reading {
 #[derive(Default)]
 pub(super) struct Clocks {
     readings: BTreeMap<NodeId, Reading>,
+    /// By how much each of those clocks has lately been set back, if it has.
+    set_back: BTreeMap<NodeId, Duration>,
     agreed: Option<Agreement>,
 }
 
@@ -37,6 +42,8 @@ struct Agreement {
     least_lag: i64,
     usable_from: Duration,
     is_shared: bool,
+    /// How much later it would be, had no clock been set back.
+    set_back: Duration,
 }
 
 impl Reading {
@@ -47,12 +54,23 @@ impl Reading {
 }
 
 impl Clocks {
-    pub fn hear(&mut self, node: NodeId, reading: Option<Reading>) {
-        self.readings.extend(reading.map(|reading| (node, reading)));
+    pub fn hear(&mut self, node: NodeId, report: ClockReport, now: Duration) {
+        self.readings.insert(node, Reading { time: report.time, taken: now });
+        match report.set_back_from {
+            Some(from) => self.set_back.insert(node, from.since(report.time)),
+            None => self.set_back.remove(&node),
+        };
     }
 
     /// Works the time out afresh, if it is due, from the latest readings and the leader's `own`.
-    pub fn agree(&mut self, own: Reading, membership: &Membership, config: &Config, now: Duration) {
+    pub fn agree(
+        &mut self,
+        own: Reading,
+        watch: &mut ClockWatch,
+        membership: &Membership,
+        config: &Config,
+        now: Duration,
+    ) {
         let lag = |time: Timestamp| own.at(now).0.saturating_sub(time.0);
         let has_fallen_behind = |it: &Agreement| {
             lag(it.reading.at(now)).saturating_sub(it.least_lag)
@@ -62,32 +80,30 @@ impl Clocks {
         if self.agreed.is_some_and(|it| is_recent(&it) && !has_fallen_behind(&it)) {
             return;
         }
-        self.readings.insert(config.node, own);
-        let (earlier, found) = (self.agreed.take(), self.reached_by_majority(membership, now));
-        let Some(time) = found else { return };
+        self.hear(config.node, watch.report(own, now), now);
+        let earlier = self.agreed.take();
+        let shown = self.readings.iter().map(|(&node, it)| (it.at(now), node));
+        let Some(time) = reached_by_majority(shown.clone(), membership) else { return };
+        let step_of = |node| self.set_back.get(&node).copied().unwrap_or_default();
+        let steady = shown.map(|(time, node)| (time + step_of(node), node));
         let all_heard_at = now + HEARTBEATS_TO_HEAR_ALL_CLOCKS * config.heartbeat;
         let usable_from = earlier.map_or(all_heard_at, |it| it.usable_from);
         let is_disputed = self.readings.values().any(|it| it.at(now) > time + CLOCKS_AGREE_WITHIN);
         let agreement = Agreement {
             reading: Reading { time, taken: now },
             least_lag: earlier.map_or(i64::MAX, |it| it.least_lag).min(lag(time)),
-            usable_from: if is_disputed { usable_from } else { now },
+            usable_from: if is_disputed || watch.needs_witness(time, now) {
+                usable_from
+            } else {
+                now
+            },
             is_shared: membership.is_quorum(&self.nodes_near(time, now)),
+            set_back: reached_by_majority(steady, membership).unwrap_or(time).since(time),
         };
         match has_fallen_behind(&agreement) {
             true => self.readings.clear(),
             false => self.agreed = Some(agreement),
         }
-    }
-
-    fn reached_by_majority(&self, membership: &Membership, now: Duration) -> Option<Timestamp> {
-        let mut times = Vec::from_iter(self.readings.iter().map(|(&node, it)| (it.at(now), node)));
-        times.sort_unstable();
-        let mut reached = NodeSet::default();
-        times.into_iter().rev().find_map(|(time, node)| {
-            reached.insert(node);
-            membership.is_quorum(&reached).then_some(time)
-        })
     }
 
     fn nodes_near(&self, time: Timestamp, now: Duration) -> NodeSet {
@@ -100,8 +116,30 @@ impl Clocks {
         self.agreed.is_some_and(|it| it.is_shared)
     }
 
+    /// Why no epoch may close by the agreed time.
+    pub fn doubt(&self, watch: &ClockWatch, now: Duration) -> Option<ClockDoubt> {
+        let (time, Agreement { is_shared, set_back, .. }) = (self.time(now)?, self.agreed?);
+        let of_step =
+            (set_back > CLOCKS_AGREE_WITHIN).then(|| ClockDoubt::SetBack(time + set_back));
+        watch.doubt(time, is_shared, now).or(of_step)
+    }
+
     /// There is none until a majority has been heard from, or while it may be too early.
     pub fn time(&self, now: Duration) -> Option<Timestamp> {
         self.agreed.filter(|it| it.reading.taken >= it.usable_from).map(|it| it.reading.at(now))
     }
+}
+
+/// The latest of these `times` that a majority has reached.
+fn reached_by_majority(
+    times: impl Iterator<Item = (Timestamp, NodeId)>,
+    membership: &Membership,
+) -> Option<Timestamp> {
+    let mut times = Vec::from_iter(times);
+    times.sort_unstable();
+    let mut reached = NodeSet::default();
+    times.into_iter().rev().find_map(|(time, node)| {
+        reached.insert(node);
+        membership.is_quorum(&reached).then_some(time)
+    })
 }

@@ -425,7 +425,12 @@ impl Consensus {
                     self.following.slack = Duration::from_millis((*slack_millis).into());
                 }
                 if is_current && participation.follows && !participation.is_stalled {
-                    let kind = Kind::HeartbeatReply(self.clock.map(|it| it.at(now)));
+                    let kind = match self.clock {
+                        Some(own) if out.format >= 17 => {
+                            Kind::HeartbeatReport(self.clock_watch.report(own, now))
+                        }
+                        own => Kind::HeartbeatReply(own.map(|it| it.at(now))),
+                    };
                     out.reply(from, Envelope::Raft(RaftMessage { term, kind }));
                 }
                 true
@@ -434,7 +439,7 @@ impl Consensus {
                 self.hear_of_commit(ReportedCommit { at: commit.at, source: applied }, term);
                 true
             }
-            Kind::HeartbeatReply(_) | Kind::Appended { .. } => {
+            Kind::HeartbeatReply(_) | Kind::HeartbeatReport(_) | Kind::Appended { .. } => {
                 self.hear_follower(from, message, now)
             }
             Kind::Rejected { .. } => true,
@@ -570,8 +575,15 @@ impl Consensus {
             |leader: &&mut Leader| leader.term == message.term && self.membership.contains(from);
         let Some(leader) = self.leading.as_mut().filter(is_ours) else { return true };
         leader.hear(from, &self.config, now);
-        let Kind::HeartbeatReply(time) = message.kind else { return true };
-        leader.clocks.hear(from, time.map(|time| Reading { time, taken: now }));
+        let report = match message.kind {
+            Kind::HeartbeatReply(time) => time.map(Into::into),
+            Kind::HeartbeatReport(report) => Some(report),
+            _ => return true,
+        };
+        if let Some(report) = report {
+            leader.clocks.hear(from, report, now);
+            self.clock_watch.hear(report, now);
+        }
         leader.may_chase(from, &self.driver, &self.config, now)
     }
 
@@ -738,12 +750,18 @@ impl Consensus {
         }
         if let Some(leader) = &mut self.leading {
             let own = self.clock.filter(|_| self.logs_time);
-            own.into_iter()
-                .for_each(|own| leader.clocks.agree(own, &self.membership, &self.config, now));
+            if let Some(own) = own {
+                leader.clocks.agree(
+                    own,
+                    &mut self.clock_watch,
+                    &self.membership,
+                    &self.config,
+                    now,
+                );
+            }
             let time = leader.clocks.time(now);
             leader.lacks_time = own.is_some() && time.is_none();
-            let is_shared = leader.clocks.is_shared();
-            leader.doubt = time.and_then(|time| self.clock_watch.doubt(time, is_shared, now));
+            leader.doubt = leader.clocks.doubt(&self.clock_watch, now);
             // A cluster that has closed no epoch is about to log the time, if it does not yet.
             let is_new = self.clock.is_some()
                 && !self.logs_time

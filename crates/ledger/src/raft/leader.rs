@@ -338,6 +338,9 @@ impl Leader {
             let keep_seconds = config.keep.as_secs().try_into().unwrap_or(u32::MAX);
             let clock = time.map(|now| match self.doubt {
                 Some(doubt) => Command::DoubtedClock { now, keep_seconds, doubt },
+                None if out.format >= 17 && !self.clocks.is_shared() => {
+                    Command::UnsharedClock { now, keep_seconds }
+                }
                 None => Command::Clock { now, keep_seconds },
             });
             commands.splice(..0, clock);

@@ -110,7 +110,7 @@ pub(super) fn to_raft(ours: RaftMessage, from: NodeId, to: NodeId) -> Option<Mes
         // The commit index stays 0. Raft would take it on trust, which is wrong for a follower
         // whose disk has gone back in time.
         Kind::Heartbeat { .. } => MsgHeartbeat,
-        Kind::HeartbeatReply(_) => MsgHeartbeatResponse,
+        Kind::HeartbeatReply(_) | Kind::HeartbeatReport(_) => MsgHeartbeatResponse,
         Kind::Commit(_)
         | Kind::StepDown
         | Kind::HandOver(_)

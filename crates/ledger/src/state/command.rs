@@ -46,6 +46,8 @@ pub(crate) enum Command {
     Clock { now: Timestamp, keep_seconds: u32 } = 7,
     /// In place of `Clock`. Until the next of those, only an epoch whose close gives `at` closes.
     DoubtedClock { now: Timestamp, keep_seconds: u32, doubt: ClockDoubt } = 8,
+    /// In place of `Clock`, if no majority's clocks show that time, since some are well beyond it.
+    UnsharedClock { now: Timestamp, keep_seconds: u32 } = 9,
     /// The [rehearsed](crate::rehearsal) format's new command.
     #[cfg(feature = "planted-bugs")]
     Rehearsal = 255,
@@ -67,7 +69,7 @@ impl Command {
             | Self::Synced { .. } => 15,
             Self::Request { action, .. } => action.format(),
             Self::Clock { .. } => 16,
-            Self::DoubtedClock { .. } => 17,
+            Self::DoubtedClock { .. } | Self::UnsharedClock { .. } => 17,
             &Self::UseFormat(format) => format.max(16),
             #[cfg(feature = "planted-bugs")]
             Self::Rehearsal => crate::FORMAT + 1,

@@ -124,6 +124,8 @@ pub struct State {
     deletions: Deletions,
     /// With the tick of `clock` since which the time has been in doubt.
     doubt: Option<(ClockDoubt, u64)>,
+    /// Whether the latest time came without a majority's clocks showing it. It may then be far too early.
+    pub(crate) is_time_unshared: bool,
     holds: Holds,
     newcomer: Option<crate::Build>,
     /// Each format from 17 on that the cluster has taken up, with the epoch that was open then.
@@ -159,6 +161,7 @@ impl State {
             backups: Backups::default(),
             deletions: Deletions::default(),
             doubt: None,
+            is_time_unshared: false,
             holds: Holds::default(),
             newcomer: None,
             formats_since: Vec::new(),

@@ -18,7 +18,8 @@ impl BorshSerialize for State {
         (&self.lifetimes, &self.access, &self.bookmarks, &self.times).serialize(to)?;
         (&self.earlier_bookmarks, &self.backups).serialize(to)?;
         if self.format >= 17 {
-            (&self.deletions, self.doubt, &self.times.switches).serialize(to)?;
+            (&self.deletions, self.doubt, self.is_time_unshared, &self.times.switches)
+                .serialize(to)?;
             (self.epochs.turns, &self.holds, self.newcomer, &self.formats_since).serialize(to)?;
             self.access.tokens.owners().expect("the format has risen").serialize(to)?;
             self.epochs.ids().cohorts.as_ref().expect("the format has risen").serialize(to)?;
@@ -60,6 +61,7 @@ impl BorshDeserialize for State {
             backups: if format >= 16 { read(from)? } else { Backups::default() },
             deletions: Default::default(),
             doubt: None,
+            is_time_unshared: false,
             newcomer: None,
             formats_since: Vec::new(),
             holds: Default::default(),
@@ -68,7 +70,8 @@ impl BorshDeserialize for State {
             restores_from: None,
         };
         if format >= 17 {
-            (state.deletions, state.doubt, state.times.switches) = read(from)?;
+            (state.deletions, state.doubt, state.is_time_unshared, state.times.switches) =
+                read(from)?;
             (state.epochs.turns, state.holds, state.newcomer, state.formats_since) = read(from)?;
             state.access.tokens.owners = Some(read(from)?);
             state.epochs.ids_mut().cohorts = Some(read(from)?);

@@ -19,6 +19,7 @@ use crate::placement::is_readable_by;
 use crate::position::Position;
 use crate::request::TokenObjection;
 use crate::time::{ClockDoubt, CloseAt, TimeObjection};
+use crate::timing::MOST_AHEAD_OF_CLOCKS;
 use crate::{
     BlobId, BuildStep, Computed, Cut, Failure, Incarnation, Member, NewGeneration, NodeId, Reply,
 };
@@ -83,7 +84,8 @@ impl Transition<'_> {
                 *self.state.rehearsals.as_mut().expect("the format has risen") += 1
             }
             Command::UseFormat(format) => self.use_format(format),
-            Command::Clock { now, keep_seconds } => {
+            Command::Clock { now, keep_seconds } | Command::UnsharedClock { now, keep_seconds } => {
+                self.state.is_time_unshared = matches!(command, Command::UnsharedClock { .. });
                 self.state.times.set_clock(now, keep_seconds);
                 if self.state.doubt.take().is_some() {
                     self.close_if_voted();
@@ -173,7 +175,12 @@ impl Transition<'_> {
                 return Outcome::Each(results);
             }
             Action::Close { epoch, part } => self.close(epoch, part, None),
-            Action::CloseAt { epoch, part, at } => self.close(epoch, part, Some(at)),
+            Action::CloseAt { epoch, part, at } => {
+                if at == CloseAt::Now && part.is_none() {
+                    self.confirm_clocks(epoch);
+                }
+                self.close(epoch, part, Some(at))
+            }
             Action::CloseUnvoted { epoch, .. }
                 if epoch == self.state.open_epoch() && self.state.has_waiting_vote() =>
             {
@@ -389,6 +396,25 @@ impl Transition<'_> {
         self.state.catalog.refer_to(descriptor, is_stale, self.changes);
     }
 
+    /// Takes `at=now` for an operator's word that a step of the clocks is right. In a replay it means only
+    /// that the replay is over, unless that has been given times which the step alone has brought.
+    fn confirm_clocks(&mut self, epoch: Epoch) {
+        let state = &mut *self.state;
+        let is_confirmed = match state.doubt {
+            Some((ClockDoubt::Leapt(from), _)) => {
+                !state.is_replaying() || state.last_closed_at() > Some(from + MOST_AHEAD_OF_CLOCKS)
+            }
+            Some((ClockDoubt::SetBack(_), _)) => !state.is_replaying(),
+            Some((ClockDoubt::Behind(_), _)) | None => false,
+        };
+        if is_confirmed
+            && epoch == state.open_epoch()
+            && state.check_close_at(Some(CloseAt::Now)).is_ok()
+        {
+            state.doubt = None;
+        }
+    }
+
     fn close(
         &mut self,
         epoch: Epoch,
@@ -398,8 +424,6 @@ impl Transition<'_> {
         self.state.times.check(epoch, at, self.state.open_epoch())?;
         match (self.state.doubt.filter(|_| epoch == self.state.open_epoch()), at) {
             (None, _) | (_, Some(CloseAt::Time(_))) => {}
-            // This is how an operator says that the leap is right.
-            (Some((ClockDoubt::Leapt(_), _)), Some(CloseAt::Now)) if part.is_none() => {}
             (Some((doubt, _)), _) => return Err(TimeObjection::Doubted(doubt).into()),
         }
         let closes = self.state.epochs.ask_to_close(epoch, part)?;

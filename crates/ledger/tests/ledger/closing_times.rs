@@ -229,6 +229,117 @@ fn a_clock_that_was_slow_before_an_upgrade_is_shown_up_by_the_last_close() {
 }
 
 #[test]
+fn a_brief_step_back_of_the_clocks_that_the_majority_needs_closes_no_epoch() {
+    for seed in 0..12 {
+        let mut world = with_clocks(3, seed, Some(millis(500)));
+        let nodes = world.leader_first();
+        let wrong = [&nodes[..], &nodes[1..], &nodes[..2], &nodes[1..2]][seed as usize % 4];
+        if wrong.len() == 1 {
+            world.kill(nodes[2]);
+        }
+        let step = seconds([4, 9, if wrong.len() == 1 { 6 } else { 100 }][seed as usize % 3]);
+        set_clocks(&mut world, wrong, ORIGIN - step);
+        world.run_for(seconds(8));
+        assert!(matches!(doubt_of_close(&mut world, nodes[1]), ClockDoubt::SetBack(_)));
+        set_clocks(&mut world, wrong, ORIGIN);
+        assert_last_close_is_recent(&world, nodes[0]);
+    }
+}
+
+#[test]
+fn a_step_back_is_believed_once_it_has_lasted_or_a_close_has_confirmed_it() {
+    let mut world = with_clocks(3, 0, None);
+    set_clocks(&mut world, &[0, 1, 2], ORIGIN - seconds(100));
+    doubt_of_close(&mut world, 0);
+    world.run_for(seconds(14));
+    world.close(0, 0).unwrap();
+    set_clocks(&mut world, &[0, 1, 2], ORIGIN - seconds(90_000));
+    world.run_for(seconds(30));
+    doubt_of_close(&mut world, 0);
+    world.call(0, |ledger, now| ledger.close_at(Epoch(1), None, CloseAt::Now, now)).unwrap();
+    world.run_for(seconds(1));
+    world.close(0, 2).unwrap();
+}
+
+#[test]
+fn neither_a_minoritys_step_back_nor_the_end_of_a_leap_holds_a_close() {
+    let mut world = with_clocks(3, 0, None);
+    set_clocks(&mut world, &[0, 1, 2], ORIGIN + seconds(3600));
+    world.run_for(seconds(20));
+    set_clocks(&mut world, &[0, 1, 2], ORIGIN);
+    world.close(0, 0).unwrap();
+    restart_with_clocks(&mut world, ORIGIN);
+    let leader = world.leader_first()[0];
+    set_clocks(&mut world, &[leader], ORIGIN - seconds(100));
+    world.close(0, 1).unwrap();
+    assert_last_close_is_recent(&world, 0);
+}
+
+#[test]
+fn one_node_that_ran_throughout_shows_up_the_clocks_of_a_majority_that_restarts() {
+    for seed in 0..24 {
+        let mut world = with_clocks(3, seed, Some(millis(500)));
+        (0..2).for_each(|node| world.kill(node));
+        set_clocks(&mut world, &[0, 1], [ORIGIN + YEAR, ORIGIN - seconds(100)][seed as usize % 2]);
+        (0..2).for_each(|node| world.start(node));
+        world.run_for(seconds(5));
+        doubt_of_close(&mut world, 2);
+        set_clocks(&mut world, &[0, 1], ORIGIN);
+        assert_last_close_is_recent(&world, 2);
+    }
+}
+
+#[test]
+fn neither_a_loads_close_nor_the_end_of_a_replay_confirms_a_leap() {
+    let mut world = with_clocks(1, 0, None);
+    let close_at = |world: &mut World, epoch, at| {
+        world.call(0, |ledger, now| ledger.close_at(Epoch(epoch), None, at, now))
+    };
+    let is_doubted = |it| matches!(it, Err(Failure::Time(TimeObjection::Doubted(_))));
+    set_clocks(&mut world, &[0], ORIGIN + YEAR);
+    assert!(is_doubted(world.call(0, |it, now| it.close_unvoted(
+        Epoch(0),
+        Some(CloseAt::Now),
+        now
+    ))));
+    close_at(&mut world, 0, CloseAt::Time(Timestamp(0))).unwrap();
+    assert!(is_doubted(close_at(&mut world, 1, CloseAt::Now)));
+    close_at(&mut world, 1, CloseAt::Time(Timestamp(0) + ORIGIN + YEAR)).unwrap();
+    close_at(&mut world, 2, CloseAt::Now).unwrap();
+}
+
+#[test]
+fn one_stale_clock_after_an_outage_does_not_make_the_right_time_a_leap() {
+    let week_later = ORIGIN + seconds(7 * 86_400);
+    for seed in 0..24 {
+        let mut world = with_clocks(3, seed, None);
+        (0..3).for_each(|node| world.kill(node));
+        set_clocks(&mut world, &[0, 2], week_later);
+        (0..2).for_each(|node| world.start(node));
+        world.run_for(seconds(6));
+        match seed % 2 {
+            0 => world.start(2),
+            _ => set_clocks(&mut world, &[1], week_later),
+        }
+        world.run_for(seconds(3));
+        world.close(0, 0).unwrap();
+        assert!(world.ledger(0).state().last_closed_at() > Some(Timestamp(0) + week_later));
+    }
+}
+
+#[test]
+fn an_epoch_keeps_the_format_in_which_it_closed() {
+    let mut world = World::with(3, 0, |it| (it.epoch_every, it.format) = (None, 16));
+    set_clocks(&mut world, &[0, 1, 2], ORIGIN);
+    world.close(0, 0).unwrap();
+    world.config.format = FORMAT;
+    restart_with_clocks(&mut world, ORIGIN);
+    world.close(0, 1).unwrap();
+    restart_with_clocks(&mut world, ORIGIN);
+    assert_eq!([0, 1].map(|it| world.ledger(2).state().format_of(Epoch(it))), [16, FORMAT]);
+}
+
+#[test]
 #[should_panic(expected = "it closed")]
 fn known_bug_a_leap_while_every_node_is_down_is_believed() {
     let mut world = with_clocks(3, 0, None);
