@@ -219,6 +219,9 @@ pub(crate) const CLOCKS_AGREE_WITHIN: Duration = Duration::from_secs(1);
 /// The agreed time is doubted if it is further than this from what was expected. No reply is so late.
 pub(crate) const CLOCKS_DOUBTED_BEYOND: Duration = Duration::from_secs(10);
 
+/// A leader's clock is racing if it gains on the others twice within this time.
+pub(crate) const CLOCK_RACES_WITHIN: Duration = Duration::from_secs(10);
+
 /// A clock has been set back if it is further than this behind the time that its node expects.
 pub(crate) const CLOCK_SET_BACK_BEYOND: Duration = Duration::from_secs(2);
 

@@ -16,7 +16,8 @@ use crate::message::ClockReport;
 use crate::node_set::NodeSet;
 use crate::time::{ClockDoubt, Timestamp};
 use crate::timing::{
-    CLOCK_RUNS_ON_FOR, CLOCKS_AGREE_WITHIN, CLOCKS_DOUBTED_BEYOND, HEARTBEATS_TO_HEAR_ALL_CLOCKS,
+    CLOCK_RACES_WITHIN, CLOCK_RUNS_ON_FOR, CLOCKS_AGREE_WITHIN, CLOCKS_DOUBTED_BEYOND,
+    HEARTBEATS_TO_HEAR_ALL_CLOCKS,
 };
 use crate::{Config, Membership, NodeId};
 
@@ -33,6 +34,10 @@ pub(super) struct Clocks {
     /// By how much each of those clocks has lately been set back, if it has.
     set_back: BTreeMap<NodeId, Duration>,
     agreed: Option<Agreement>,
+    /// When the other nodes will have had a chance to reply, once a majority has.
+    all_heard_at: Option<Duration>,
+    /// When the leader's own clock last ran ahead of recent readings.
+    outrun_at: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -86,7 +91,8 @@ impl Clocks {
         let Some(time) = reached_by_majority(shown.clone(), membership) else { return };
         let step_of = |node| self.set_back.get(&node).copied().unwrap_or_default();
         let steady = shown.map(|(time, node)| (time + step_of(node), node));
-        let all_heard_at = now + HEARTBEATS_TO_HEAR_ALL_CLOCKS * config.heartbeat;
+        let wait = HEARTBEATS_TO_HEAR_ALL_CLOCKS * config.heartbeat;
+        let all_heard_at = *self.all_heard_at.get_or_insert(now + wait);
         let usable_from = earlier.map_or(all_heard_at, |it| it.usable_from);
         let is_disputed = self.readings.values().any(|it| it.at(now) > time + CLOCKS_AGREE_WITHIN);
         let agreement = Agreement {
@@ -101,9 +107,21 @@ impl Clocks {
             set_back: reached_by_majority(steady, membership).unwrap_or(time).since(time),
         };
         match has_fallen_behind(&agreement) {
-            true => self.readings.clear(),
+            true => self.start_again(
+                earlier.is_some_and(|it| now < it.reading.taken + CLOCK_RUNS_ON_FOR),
+                now,
+            ),
             false => self.agreed = Some(agreement),
         }
+    }
+
+    /// If the leader's clock `has_outrun` recent readings, its machine may have been frozen. But a clock that
+    /// keeps doing so is racing, and to wait for all nodes each time would be to wait for ever.
+    fn start_again(&mut self, has_outrun: bool, now: Duration) {
+        let is_racing = has_outrun
+            && self.outrun_at.replace(now).is_some_and(|last| now < last + CLOCK_RACES_WITHIN);
+        self.all_heard_at.take_if(|_| !is_racing);
+        self.readings.clear();
     }
 
     fn nodes_near(&self, time: Timestamp, now: Duration) -> NodeSet {

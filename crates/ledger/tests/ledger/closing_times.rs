@@ -79,6 +79,20 @@ fn a_leader_whose_clock_leaps_ahead_goes_on_with_the_majoritys_time() {
 }
 
 #[test]
+fn a_leader_whose_clock_races_goes_on_with_the_majoritys_time() {
+    for (nodes, rate) in [(3, 3), (3, 100), (5, 3), (5, 100)] {
+        let mut world = with_clocks(nodes, 0, Some(millis(500)));
+        let nodes = world.leader_first();
+        nodes.get(4).into_iter().for_each(|&node| world.kill(node));
+        for step in 0..1000 {
+            world.machines[nodes[0]].clock_ahead = Some(ORIGIN + millis(20 * step * (rate - 1)));
+            world.run_for(millis(20));
+        }
+        assert_last_close_is_recent(&world, nodes[0]);
+    }
+}
+
+#[test]
 fn changes_of_leader_neither_lengthen_nor_shorten_a_timed_epoch() {
     let mut world = with_clocks(3, 0, Some(seconds(45)));
     for _ in 0..5 {
