@@ -14,8 +14,8 @@ arrives.
 had the first is gone, and an export then has no trace of that one.
 
 A digest of the texts would not do either. A ring is named for its smallest code, so two colliding ids in one ring can
-give it another name, and the digest is then right to differ. Only an input that sets codes would keep both, and that was
-not built. It needs no change of the ledger's format.
+give it another name, and the digest is then right to differ. Only an input that sets codes would keep both, and that
+was not built. It needs no change of the ledger's format.
 
 The manual's check of a move now compares the exports. That is never a false alarm, and also covers flags, sums and
 lapsing times, which no digest does.

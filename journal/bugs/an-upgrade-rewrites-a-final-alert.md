@@ -12,8 +12,8 @@ the alerts of every epoch since the checkpoint again, and its trial compares onl
 `Scope::has_format`, as it asks for its time, and a guess of a close is checked against both. The rings job makes the
 alerts of an epoch of format 16 as the release did.
 
-**Not chosen.** To cut as the release did for ever would again hide newly flagged accounts. To refuse the alerts of those
-epochs would lose them for a reader that is behind.
+**Not chosen.** To cut as the release did for ever would again hide newly flagged accounts. To refuse the alerts of
+those epochs would lose them for a reader that is behind.
 
 **Cost.** Twelve bytes in the ledger's state for each format. In a rolling upgrade, alerts are cut the old way until the
 last node has the new build.

@@ -20,11 +20,12 @@ after a first had been set back. It now follows the log when the node's own cloc
 
 **Cost.** Closes wait 15 s after a suspend of up to four hours, and 86 s for each day of a longer one.
 
-**What is left, and why it has no fix.** Take two runs. In one, all nodes are down for a year. In the other they are down
-for a minute, and boot with clocks a year ahead. Every disk, clock and message is the same in both, so the nodes do the
-same. If they close an epoch, its time is wrong in the second. If they wait for an operator, the first does not recover by
-itself, as it is promised to. A bound on the outage would only choose where each failure begins. The same holds for a false
-leap that lasts, against machines that were frozen. `known_bug_a_leap_while_every_node_is_down_is_believed` shows it.
+**What is left, and why it has no fix.** Take two runs. In one, all nodes are down for a year. In the other they are
+down for a minute, and boot with clocks a year ahead. Every disk, clock and message is the same in both, so the nodes do
+the same. If they close an epoch, its time is wrong in the second. If they wait for an operator, the first does not
+recover by itself, as it is promised to. A bound on the outage would only choose where each failure begins. The same
+holds for a false leap that lasts, against machines that were frozen.
+`known_bug_a_leap_while_every_node_is_down_is_believed` shows it.
 
 [Four siblings](steps-of-the-clocks-that-were-misjudged.md) were found and fixed later.
 

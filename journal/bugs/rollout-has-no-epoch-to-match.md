@@ -16,14 +16,14 @@ never finds a moment at which the checkpoint covers the latest epoch.
 
 **Cost.** A recovery during a rollout replays an epoch or two more.
 
-**A rollout that began with every epoch saved** stalled as well, if the operator restarted two nodes of three by the manual
-and the third then died. A node of the new build is now not ready until there is an epoch to match, and `status` says so.
-The old build therefore keeps every other node until either build can go on. With manual epochs, the close that the trial
-needs is due after the first restart instead of a later one. Test:
+**A rollout that began with every epoch saved** stalled as well, if the operator restarted two nodes of three by the
+manual and the third then died. A node of the new build is now not ready until there is an epoch to match, and `status`
+says so. The old build therefore keeps every other node until either build can go on. With manual epochs, the close that
+the trial needs is due after the first restart instead of a later one. Test:
 `a_rollout_that_begins_with_every_epoch_saved_takes_no_second_node_until_it_has_one_to_match`.
 
-To refuse such a rollout was weighed. Where epochs are rare, each can be saved soon after its close, and no rollout might
-ever begin.
+To refuse such a rollout was weighed. Where epochs are rare, each can be saved soon after its close, and no rollout
+might ever begin.
 
 **What is left.** An operator who does not wait for readiness can still take the old build's nodes away. And an urgent
 checkpoint is not put off, nor is one that b7f5093d saves. If the old build's nodes are then lost before the next epoch,

@@ -21,8 +21,8 @@ Sessions were promised never to be rationed, so
 `known_bug_in_a_salvaged_cluster_a_session_without_its_id_never_ends` shows that. Such a name is the same whether its
 session began here or in the old cluster. To end it is to refuse the old one's batches, which was the worse bug.
 
-**Why that has no fix.** After a salvage, two names arrive that differ only in their random part. One is of a session that
-has ended here, and must be refused, or its batch is applied twice. The other is of one that only the lost disks knew, and
-must be taken. `there_is_no_deadline_for_a_session_that_no_survivor_saw` requires both. Only a record of each ended name
-tells them apart, and that record is what is rationed. To refuse names without an id in every cluster would break
-producers that work today, and would not help a cluster that an earlier release filled.
+**Why that has no fix.** After a salvage, two names arrive that differ only in their random part. One is of a session
+that has ended here, and must be refused, or its batch is applied twice. The other is of one that only the lost disks
+knew, and must be taken. `there_is_no_deadline_for_a_session_that_no_survivor_saw` requires both. Only a record of each
+ended name tells them apart, and that record is what is rationed. To refuse names without an id in every cluster would
+break producers that work today, and would not help a cluster that an earlier release filled.
