@@ -12,7 +12,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | Entry | In short |
 |---|---|
 | [a-large-sum-cannot-be-loaded-back](a-large-sum-cannot-be-loaded-back.md) | An export with a sum of over a million cannot be loaded back |
-| [a-leaders-own-uploads-depose-it](a-leaders-own-uploads-depose-it.md) | A leader's own uploads can depose it |
 | [a-move-changes-the-digest-of-colliding-ids](a-move-changes-the-digest-of-colliding-ids.md) | `export` and `load` change the digest if two text ids collide |
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
 | [guard-on-250-machines-depends-on-its-placement](guard-on-250-machines-depends-on-its-placement.md) | The guard on 250 machines depends on its placement |
@@ -64,6 +63,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-batch-without-line-breaks-is-empty](a-batch-without-line-breaks-is-empty.md) | A batch that had lost its line breaks was acknowledged with no rows |
 | [a-confirmed-action-was-not-in-the-audit-log](a-confirmed-action-was-not-in-the-audit-log.md) | An administrator's action was confirmed, and was not in the audit log |
 | [a-job-change-kept-stale-collections](a-job-change-kept-stale-collections.md) | A job change kept collections that the old functions had made |
+| [a-leaders-own-uploads-depose-it](a-leaders-own-uploads-depose-it.md) | A leader's own uploads can depose it |
 | [a-leaders-racing-clock-stopped-all-commits](a-leaders-racing-clock-stopped-all-commits.md) | A leader's racing clock stopped all commits |
 | [a-plan-miscounted-its-probes](a-plan-miscounted-its-probes.md) | A segment could believe that it had probed all its links out |
 | [a-probe-was-left-behind](a-probe-was-left-behind.md) | A probe was withdrawn twice, and another never |
@@ -135,6 +135,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [debezium-first-snapshot-passed-for-a-second](debezium-first-snapshot-passed-for-a-second.md) | A table's only snapshot passed for a second |
 | [debezium-large-transaction-stopped-the-connector](debezium-large-transaction-stopped-the-connector.md) | One large transaction stopped the connector for good |
 | [debezium-repeats-from-mongodb-counted-twice](debezium-repeats-from-mongodb-counted-twice.md) | Debezium's repeats from MongoDB counted twice |
+| [default-load-makes-a-recovery-late](default-load-makes-a-recovery-late.md) | A failure during a default `load` makes the recovery late |
 | [device-that-drops-out-at-a-start-costs-its-log](device-that-drops-out-at-a-start-costs-its-log.md) | A device that dropped out for a moment at a start cost its node the log |
 | [devices-near-their-limit-refuse-links](devices-near-their-limit-refuse-links.md) | Devices near their limit get unrelated links refused, and any higher limit |
 | [differing-digests-contradict-an-announcement](differing-digests-contradict-an-announcement.md) | After two digests differ, the cluster contradicts itself |
