@@ -11,6 +11,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 
 | Entry | In short |
 |---|---|
+| [a-large-sum-cannot-be-loaded-back](a-large-sum-cannot-be-loaded-back.md) | An export with a sum of over a million cannot be loaded back |
 | [a-move-changes-the-digest-of-colliding-ids](a-move-changes-the-digest-of-colliding-ids.md) | `export` and `load` change the digest if two text ids collide |
 | [an-upgrade-rewrites-a-final-alert](an-upgrade-rewrites-a-final-alert.md) | An upgrade from release b7f5093d rewrites a final alert |
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
@@ -91,6 +92,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [backups-were-ordered-by-the-time-of-day](backups-were-ordered-by-the-time-of-day.md) | A corrected clock restored an older backup |
 | [bookmarks-name-flagged-accounts](bookmarks-name-flagged-accounts.md) | A token with no rights reads flagged accounts from bookmarks |
 | [brief-clock-jump-made-sightings-lapse](brief-clock-jump-made-sightings-lapse.md) | A brief jump of most clocks made every later sighting lapse |
+| [busy-holders-passed-for-slow-ones](busy-holders-passed-for-slow-ones.md) | Under overload, busy holders passed for slow ones |
 | [callers-without-a-token-stop-all-input](callers-without-a-token-stop-all-input.md) | A caller with no token has the whole cluster refuse input |
 | [check-succeeds-on-a-wrong-digest-in-a-pipe](check-succeeds-on-a-wrong-digest-in-a-pipe.md) | `check --json FILE | head -1` succeeded on a wrong digest |
 | [checkpoint-is-given-up-before-its-input-is-read](checkpoint-is-given-up-before-its-input-is-read.md) | A job change gave up a checkpoint before it knew that its input could be read |
@@ -456,6 +458,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [small-batches-fill-the-disks-with-the-log](small-batches-fill-the-disks-with-the-log.md) | Many small batches fill the disks with the log, for good |
 | [small-node-refuses-input-that-fits](small-node-refuses-input-that-fits.md) | A small node refuses input that would fit, with `429` for ever |
 | [snapshot-defences-were-off](snapshot-defences-were-off.md) | Two defences against a resumed machine were off |
+| [some-harnesses-let-a-panic-pass](some-harnesses-let-a-panic-pass.md) | Some harnesses let a panic pass |
 | [split-votes-make-a-sound-node-unready](split-votes-make-a-sound-node-unready.md) | Split votes made a sound node unready |
 | [state-outgrows-the-disks-unannounced](state-outgrows-the-disks-unannounced.md) | A state that grows faster than its input outgrows the disks, with no warning |
 | [status-is-refused-while-proposals-pile-up](status-is-refused-while-proposals-pile-up.md) | `status` gets `503` while 4,096 requests wait for the log |
