@@ -173,17 +173,22 @@ impl Sender {
     /// An open epoch takes more room than a closed one, and the history of earlier slices expires only as
     /// epochs pass. So a cluster may refuse a batch until some close, which with manual epochs is up to this load.
     async fn wait_for(&mut self, mut sending: JoinHandle<Result<Fate>>) -> Result<Fate> {
-        let since = Instant::now();
+        let (since, mut has_said_why) = (Instant::now(), false);
         while self.timer.is_none() {
             if let Ok(fate) = timeout(LOAD_POLL, &mut sending).await {
                 return fate?;
             }
-            if (self.has_closed || since.elapsed() >= REFUSED_BEFORE_CLOSE)
+            let is_long = since.elapsed() >= REFUSED_BEFORE_CLOSE;
+            if (self.has_closed || is_long)
                 && let Ok(status) = self.client.get_json::<Admission>("/v1/status").await
-                && status.refusing_input.is_some()
-                && (!self.has_closed || status.is_idle())
+                && let Some(why) = &status.refusing_input
             {
-                self.try_close(status.open_epoch).await?;
+                if is_long && !std::mem::replace(&mut has_said_why, true) {
+                    self.progress.suspend(|| eprintln!("note: waiting, since {why}"));
+                }
+                if !self.has_closed || status.is_idle() {
+                    self.try_close(status.open_epoch).await?;
+                }
             }
         }
         sending.await?

@@ -32,8 +32,9 @@ pub struct Timed {
     size: u64,
     discount: u64,
     least: u64,
-    /// The rows that the present one holds.
+    /// The rows that the present one holds, and that the last one held.
     sent: u64,
+    last: u64,
 }
 
 /// Part of the cluster's status.
@@ -66,6 +67,7 @@ impl Slices {
             discount: if is_empty { CHEAPER_IF_EMPTY } else { 1 },
             least: LEAST_ROWS_PER_CORE * layout.cores(),
             sent: 0,
+            last: 0,
         })
     }
 
@@ -77,7 +79,10 @@ impl Slices {
             }
             Self::Timed(it) => {
                 let is_full = it.sent > 0 && it.sent + rows > it.size * it.discount;
-                it.sent = if is_full { rows } else { it.sent + rows };
+                if is_full {
+                    it.last = std::mem::take(&mut it.sent);
+                }
+                it.sent += rows;
                 is_full
             }
         }
@@ -89,7 +94,8 @@ impl Timed {
     /// come, but a long `sending` is mostly a wait for a checkpoint or for the file, which no replay repeats.
     pub fn took(&mut self, sending: Duration, waiting: Duration) {
         let growth = SLICE_TIME.div_duration_f64(sending.min(SLICE_TIME) + waiting);
-        self.size = ((self.size as f64 * growth.min(MOST_GROWTH)) as u64).max(self.least);
+        let rows = (self.last / self.discount) as f64;
+        self.size = ((rows * growth.min(MOST_GROWTH)) as u64).max(self.least);
         self.discount = 1;
     }
 }
