@@ -124,8 +124,12 @@ pub struct State {
     deletions: Deletions,
     /// With the tick of `clock` since which the time has been in doubt.
     doubt: Option<(ClockDoubt, u64)>,
+    /// Whether the latest time came without a majority's clocks showing it. It may then be far too early.
+    pub(crate) is_time_unshared: bool,
     holds: Holds,
     newcomer: Option<crate::Build>,
+    /// Each format from 17 on that the cluster has taken up, with the epoch that was open then.
+    formats_since: Vec<(u32, Epoch)>,
     #[cfg(feature = "planted-bugs")]
     rehearsals: Option<u64>,
     /// Set only by a restore, which will go back to the checkpoint before this epoch.
@@ -157,8 +161,10 @@ impl State {
             backups: Backups::default(),
             deletions: Deletions::default(),
             doubt: None,
+            is_time_unshared: false,
             holds: Holds::default(),
             newcomer: None,
+            formats_since: Vec::new(),
             #[cfg(feature = "planted-bugs")]
             rehearsals: None,
             restores_from: None,
@@ -312,6 +318,11 @@ impl State {
     /// When an epoch closed, if that is retained. One that closed in format 15 has no time.
     pub fn closed_at(&self, epoch: Epoch) -> Option<Timestamp> {
         self.times.of(epoch).filter(|_| epoch < self.open_epoch())
+    }
+
+    /// The format that the cluster had when `epoch` closed. Earlier ones than 16 count as 16.
+    pub fn format_of(&self, epoch: Epoch) -> u32 {
+        self.formats_since.iter().rfind(|(_, since)| *since <= epoch).map_or(16, |it| it.0)
     }
 
     /// The oldest epoch that closed within [`Config::keep`](crate::Config::keep) of the latest announced.
