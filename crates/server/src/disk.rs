@@ -16,6 +16,7 @@ mod notes;
 mod offline;
 mod quarantine;
 mod release;
+mod room_probe;
 mod segment;
 mod staged;
 mod stamp;
@@ -51,6 +52,7 @@ pub(crate) use self::release::released_at;
 pub use self::release::{
     accept_vote, grant_vote, pass_off_as_original, release, release_for_good, request_vote, vouch,
 };
+use self::room_probe::Usage;
 pub(crate) use self::staged::{MovesToRestored, Staged};
 use crate::metrics::{SyncTimer, Syncs};
 use crate::os::Priority;
@@ -80,6 +82,8 @@ pub(crate) struct Disk {
     checkers: ThreadPool,
     /// One thread, so that no patrol reports before an earlier one that found something.
     patrol: ThreadPool,
+    /// Present if the folder may have a hidden quota.
+    prober: Option<ThreadPool>,
     store: Arc<Store>,
 }
 
@@ -169,6 +173,8 @@ impl Disk {
             readers: ThreadPool::spawn("disk-read", READERS, Priority::Prompt),
             checkers: ThreadPool::spawn("disk-check", CHECKERS, Priority::Background),
             patrol: ThreadPool::spawn("disk-patrol", 1, Priority::Normal),
+            prober: (store.folder.probe.is_some())
+                .then(|| ThreadPool::spawn("disk-probe", 1, Priority::Normal)),
             store,
         };
         Ok((disk, stored))
@@ -199,13 +205,18 @@ impl Disk {
         }
     }
 
-    /// Reports whether something else has changed the fragments' files since the last patrol.
+    /// Reports whether something else has changed the fragments' files since the last patrol. It also
+    /// looks for a change of any hidden quota.
     pub(crate) fn patrol(&self, report: impl FnOnce(bool) + Send + 'static) {
         let store = self.store.clone();
         self.patrol.add(move || {
             store.quarantined.store(quarantine::count(&store.folder.path), Relaxed);
             report(store.fragments.patrol());
         });
+        if let Some(prober) = &self.prober {
+            let store = self.store.clone();
+            prober.add(move || store.folder.probe.iter().for_each(|it| it.refresh(&*store)));
+        }
     }
 
     /// Has the log's file read back, unless it just has been, and drops `when_done` afterwards.
@@ -263,6 +274,9 @@ impl Store {
         let progressed = || self.has_progressed[urgency as usize].store(true, Relaxed);
         for first in writes {
             let (mut ids, mut group, mut size) = (Vec::new(), Vec::new(), 0);
+            if let (Some(probe), (_, _, bytes, reserve)) = (&self.folder.probe, &first) {
+                probe.before_write(self, reserve + bytes.len() as u64);
+            }
             let room = self.room_bytes();
             for (id, blob, bytes, reserve) in std::iter::once(first).chain(writes.try_iter()) {
                 // Each is judged alone, or a chunk could be refused the room that is kept for it.
@@ -282,8 +296,8 @@ impl Store {
                 continue;
             }
             tail.end_if_large_for(room);
-            let result = timed(timer, || self.fragments.put(&mut tail, &group, &progressed))
-                .map_err(disk_error);
+            let put = || self.fragments.put(&mut tail, &group, &progressed);
+            let result = timed(timer, || self.folder.despite_probes(put)).map_err(disk_error);
             ids.into_iter().for_each(|id| (self.report)(id, result.clone().map(|()| None)));
             // A batch is about to be read by another replica. Most checkpoints never are.
             if urgency == Urgency::Bulk {
@@ -293,7 +307,21 @@ impl Store {
     }
 
     fn room_bytes(&self) -> u64 {
+        self.folder.probe.as_ref().map_or_else(|| self.shown_room(), |probe| probe.room(self))
+    }
+}
+
+impl Usage for Store {
+    fn stored(&self) -> u64 {
+        self.fragments.stored_bytes()
+    }
+
+    fn shown_room(&self) -> u64 {
         self.folder.free_bytes().saturating_sub(RESERVE_BYTES)
+    }
+
+    fn held_for_log(&self) -> u64 {
+        self.folder.ballast.gained_bytes()
     }
 }
 

@@ -23,7 +23,7 @@ pub use self::overflow::catch_stack_overflows;
 pub(crate) use self::overflow::overflowed_generation;
 pub(crate) use self::packets::PacketCounter;
 pub(crate) use self::priority::Priority;
-pub(crate) use self::quota::left_of_quota;
+pub(crate) use self::quota::{allocate, left_of_quota, may_hide_a_quota};
 pub(crate) use self::snapshots::SnapshotWatch;
 pub(crate) use self::steal::{Steal, Ticks};
 pub(crate) use self::writeback::PacedWriter;

@@ -128,6 +128,9 @@ pub(crate) const RETRY_READS_FOR: Duration = Duration::from_secs(5);
 /// The pause between two of those tries.
 pub(crate) const RETRY_READS_EVERY: Duration = Duration::from_millis(100);
 
+/// How often a node looks for a change of a quota that the count of free space does not show.
+pub(crate) const PROBE_ROOM_EVERY: Duration = Duration::from_secs(10);
+
 /// How long a node waits for a peer's address before it dials the one that it was given last.
 pub(crate) const WAIT_FOR_NAME_SERVER: Duration = Duration::from_millis(300);
 

@@ -11,10 +11,11 @@ use tidewater_ledger::{NodeId, OLDEST_FORMAT, latest_format};
 
 use super::ballast::{BALLAST, Ballast};
 use super::files::{
-    FRAGMENTS, LOG, LOG_FILE, SETTINGS, UNUSED, VOUCHED, is_bad_block, read_patiently,
+    FRAGMENTS, LOG, LOG_FILE, SETTINGS, UNUSED, VOUCHED, is_bad_block, is_full, read_patiently,
     side_by_side, sync_dir,
 };
 use super::quarantine::{self, QUARANTINE};
+use super::room_probe::RoomProbe;
 use crate::durable;
 use crate::durable::private::{self, GROUP, OTHERS};
 use crate::rows::Ids;
@@ -42,6 +43,8 @@ pub(crate) struct Owner {
 pub(super) struct Folder {
     pub(super) path: PathBuf,
     pub(super) ballast: Ballast,
+    /// Present if there may be a quota that [`Folder::free_bytes`] does not show.
+    pub(super) probe: Option<RoomProbe>,
     owner: Owner,
     /// The format that its `owner` file names: the latest of anything that has been stored in it.
     format: AtomicU32,
@@ -71,6 +74,7 @@ impl Folder {
         let folder = Folder {
             path: path.to_owned(),
             ballast: Ballast::of(path),
+            probe: crate::os::may_hide_a_quota(&lock).then(|| RoomProbe::of(path)),
             owner: owner.clone(),
             format: OLDEST_FORMAT.into(),
             lock: Lock(lock),
@@ -199,6 +203,20 @@ impl Folder {
         match fs::read(self.path.join("owner")) {
             Ok(sealed) => unseal(&sealed).is_some(),
             Err(error) => error.kind() != io::ErrorKind::NotFound,
+        }
+    }
+
+    /// Does a `write`, and repeats it if a probe may have had its room.
+    pub(super) fn despite_probes(
+        &self,
+        mut write: impl FnMut() -> io::Result<()>,
+    ) -> io::Result<()> {
+        match (write(), &self.probe) {
+            (Err(error), Some(probe)) if is_full(&error) => {
+                let _paused = probe.pause();
+                write()
+            }
+            (result, _) => result,
         }
     }
 

@@ -95,8 +95,9 @@ impl Log {
         &mut self,
         write: impl Fn(&mut Log) -> io::Result<()>,
     ) -> io::Result<()> {
-        match write(self) {
-            Err(error) if is_full(&error) => self.folder.clone().ballast.spend_on(|| write(self)),
+        let folder = self.folder.clone();
+        match folder.despite_probes(|| write(self)) {
+            Err(error) if is_full(&error) => folder.ballast.spend_on(|| write(self)),
             other => other,
         }
     }
