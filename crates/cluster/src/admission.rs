@@ -16,7 +16,6 @@ use crate::checkpoint::{DiskSpace, UnsavedWork};
 use crate::context::Context;
 use crate::execution::Runtime;
 use crate::health::FailureDetector;
-use crate::memory::Activity;
 use crate::placement::fewest_members;
 use crate::protocol::{Backpressure, Failure, HeartbeatReply, Shortage, limit_of};
 use crate::timing::SHORTAGE_SHOWN;
@@ -72,7 +71,7 @@ impl Verdict {
         news: &HeartbeatReply,
     ) -> Verdict {
         let lacks_room = |it: &Unfit| {
-            cx.room(news).is_some_and(|room| cx.state().left_of(room) < it.bytes)
+            cx.own_room(news).is_some_and(|room| cx.state().left_of(room) < it.bytes)
                 && awaits_measurement(cx, news)
         };
         let unfit =
@@ -220,21 +219,28 @@ fn too_far_behind(
     }
 }
 
+/// Whether the job can tell what rows would take, by the state of this node's workers.
+pub(crate) fn can_price(cx: &Context, runtime: Option<&Runtime>) -> bool {
+    !cx.memory.reserve.is_unknown && runtime.is_some_and(|it| it.is_a_sample(cx))
+}
+
 /// Refuses a batch that may rework the state, unless the job has just priced it by that state as it is now.
 pub(crate) fn check_priced(
     cx: &Context,
     runtime: Option<&Runtime>,
     batch: &NewBatch,
 ) -> Result<(), Failure> {
-    let holding = || runtime?.holding(cx, cx.state().unannounced());
     let is_safe = batch.rows == 0
         || !cx.config.reworking_inputs.contains(&batch.input)
-        || !cx.memory.reserve.is_unknown
-            && holding().is_some_and(|it| it.activity != Activity::Recovering)
+        || can_price(cx, runtime)
         || ledger_will_refuse(cx)
-        || cx.state().used_id(&batch.input, &batch.producer, batch.sequence).is_some()
-        || cx.memory.has_room_for_any_rework(cx.state(), cx.fewest_nodes());
+        || is_repeat(cx, batch)
+        || cx.may_take_any_row();
     if is_safe { Ok(()) } else { Err(Failure::Unpriced(cx.node())) }
+}
+
+fn is_repeat(cx: &Context, batch: &NewBatch) -> bool {
+    cx.state().used_id(&batch.input, &batch.producer, batch.sequence).is_some()
 }
 
 /// Gives `batch` the room that it must fit in when it commits, unless it does not fit even now.
@@ -242,31 +248,37 @@ pub(crate) fn check_priced(
 pub(crate) fn reserve(
     cx: &Context,
     unsaved: &UnsavedWork,
+    runtime: Option<&Runtime>,
     batch: &mut NewBatch,
     news: &HeartbeatReply,
     free_disk: Option<u64>,
 ) -> Result<(), Failure> {
     let (state, bytes) = (cx.state(), batch.payload.len() as u64);
     let ahead = batch.epoch.map_or(Some(0), |epoch| epoch.0.checked_sub(state.open_epoch().0));
-    let room = news.room.filter(|_| !cx.memory.knows()).or_else(|| cx.room(news));
+    let room = news.room.filter(|_| !cx.memory.knows()).or_else(|| cx.own_room(news));
     let room = room.unwrap_or_else(|| state.room(u64::MAX));
+    let is_unread = !cx.may_take_any_row() && !can_price(cx, runtime);
+    let room = if is_unread { cx.for_unread(room) } else { room };
     let spare_disk =
         free_disk.map_or(u64::MAX, |free| free.saturating_sub(cx.ledger.kept_from_input(0)));
     let share = state.left_of(room).min(spare_disk) / AHEAD_ONE_IN;
     let share = share.min(unsaved.most_ahead(cx));
     // Its price holds only if no other such batch commits first.
-    let needs_a_turn = cx.config.reworking_inputs.contains(&batch.input)
-        && !cx.memory.has_room_for_any_rework(state, cx.fewest_nodes());
+    let needs_a_turn = cx.config.reworking_inputs.contains(&batch.input) && !cx.may_take_any_row();
     let room = if needs_a_turn { room.in_turn(state.turns_taken()) } else { room };
     batch.room = (batch.rows > 0).then(|| room.with_ahead_at_most(share));
     if ledger_will_refuse(cx) || ahead.is_none_or(|ahead| ahead > MAX_EPOCHS_AHEAD) {
         return Ok(());
     }
     let Err(refusal) = state.check_room(batch) else { return Ok(()) };
+    if is_repeat(cx, batch) {
+        return Ok(());
+    }
     let (forecast, (node, budget)) = (cx.forecast(), cx.smallest_budget(news));
     let most = forecast.at_best().room(budget);
     Err(match refusal {
         _ if bytes > most => Failure::TooLarge { bytes, most },
+        ledger::Failure::NoRoom if is_unread => Failure::Unpriced(cx.node()),
         ledger::Failure::NoRoom if cx.memory.decides(news.room.is_some()) => {
             let shortage = Shortage { node, budget, needed: forecast.needed(bytes) };
             match bytes <= forecast.unreserved().room(budget) && !awaits_measurement(cx, news) {

@@ -5,11 +5,14 @@
 //! A job sees only how many rows have been acknowledged, so it must assume the worst of them. Where that does not
 //! fit, it may [vet](Awaited::vetting) each offer instead. The invariant is that **once the worst has fitted,
 //! room is kept for it until those epochs are computed,** since any node may have taken the rows that cause it.
+//!
+//! A node whose workers are absent or recovering cannot ask the job. It takes batches *unread*, and so only as many
+//! bytes as were last found to fit whatever their rows say.
 
 use std::collections::BTreeMap;
 
 use tidewater_dataflow::{Awaited, Offer, Reserve, RowCounts, Vetting};
-use tidewater_ledger::State;
+use tidewater_ledger::{Room, State};
 use tidewater_progress::Epoch;
 
 use crate::context::Context;
@@ -35,7 +38,8 @@ impl AwaitedRows {
         let (open, bytes) = (cx.state().open_epoch(), offer.map(|it| it.payload.len() as u64));
         let last = self.counts.keys().next_back().copied().max(offer.map(|_| open));
         for vetting in [Vetting::None, Vetting::Lenient, Vetting::Strict] {
-            let reserve = ask(&Awaited { acknowledged: &self.counts, offer, open, vetting });
+            let acknowledged = &self.counts;
+            let reserve = ask(&Awaited { acknowledged, offer, unread_bytes: 0, open, vetting });
             cx.memory.set_reserve(reserve, bytes);
             let last_taken = self.last_taken.entry(vetting).or_default();
             let fits = || cx.forecast().room(cx.memory.smallest_budget) >= bytes.unwrap_or(1);
@@ -47,6 +51,37 @@ impl AwaitedRows {
                 return;
             }
         }
+    }
+
+    /// The room for unread batches. It has no limit if the job would reserve nothing for them.
+    pub fn room_for_unread(&self, cx: &Context, ask: impl Fn(&Awaited) -> Reserve) -> Room {
+        let (state, budget) = (cx.state(), cx.memory.smallest_budget);
+        if cx.may_take_any_row() {
+            return state.room(u64::MAX);
+        }
+        let (acknowledged, open) = (&self.counts, state.open_epoch());
+        let reserve_for = |unread_bytes| {
+            ask(&Awaited { acknowledged, offer: None, unread_bytes, open, vetting: Vetting::None })
+        };
+        let forecast = cx.forecast();
+        let most = forecast.unreserved().room(budget).max(1);
+        let (for_none, for_most) = (reserve_for(0), reserve_for(most));
+        if for_most == cx.memory.reserve {
+            return state.room(u64::MAX);
+        }
+        let room_with = |reserve| forecast.reserving(reserve).room(budget);
+        let (mut fits, mut at_most) = (room_with(for_most), room_with(for_none));
+        // Each step asks every worker, so it is enough to come within a quarter.
+        while fits + fits / 4 < at_most {
+            let bytes = (((fits as f64 * at_most as f64).sqrt()) as u64).max(fits + 1);
+            let room = room_with(reserve_for(bytes));
+            (fits, at_most) = if room >= bytes {
+                (bytes, at_most.min(room))
+            } else {
+                (fits.max(room), bytes - 1)
+            };
+        }
+        state.room(fits)
     }
 
     /// Counts the rows from the epoch before `unfinished` on. A worker may not yet have looked

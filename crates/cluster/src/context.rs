@@ -151,9 +151,29 @@ impl Context {
     }
 
     /// The input that fits in memory by this node's forecast, unless there is no limit.
-    pub fn room(&self, news: &HeartbeatReply) -> Option<Room> {
+    pub fn own_room(&self, news: &HeartbeatReply) -> Option<Room> {
         let (_, budget) = self.smallest_budget(news);
         (budget < u64::MAX).then(|| self.state().room(self.forecast().room(budget)))
+    }
+
+    /// The part of that which other nodes may give to batches that they cannot price.
+    pub fn room(&self, news: &HeartbeatReply) -> Option<Room> {
+        self.own_room(news).map(|room| self.for_unread(room))
+    }
+
+    /// The part of `room` that batches may have which the job is not asked about.
+    pub fn for_unread(&self, room: Room) -> Room {
+        if self.may_take_any_row() {
+            return room;
+        }
+        let unread = self.memory.unread_room.unwrap_or_else(|| self.state().room(0));
+        std::cmp::min_by_key(room, unread, |&it| self.state().left_of(it))
+    }
+
+    /// Whether no row can need more memory than there is, unless its size shows that.
+    pub fn may_take_any_row(&self) -> bool {
+        self.config.reworking_inputs.is_empty()
+            || self.memory.has_room_for_any_rework(self.state(), self.fewest_nodes())
     }
 
     pub fn position(&self) -> Position {

@@ -35,7 +35,7 @@
 //! Such a job fails when its node [is running out](Memory::is_running_out), so that the node lives.
 
 use tidewater_dataflow::Reserve;
-use tidewater_ledger::{self as ledger, Checkpoint, State};
+use tidewater_ledger::{self as ledger, Checkpoint, Room, State};
 use tidewater_progress::Epoch;
 
 use crate::protocol::{MemoryStatus, limit_of, worker_memory_of};
@@ -131,6 +131,8 @@ pub(crate) struct Memory {
     /// What it last reserved for one worker with no batch on offer, and the bytes of any that is on offer now.
     unoffered: u64,
     offered: Option<u64>,
+    /// The room for batches that the job is not asked about, as this node or another last found it.
+    pub unread_room: Option<Room>,
     /// That of any node, as far as this one has heard.
     pub smallest_budget: u64,
 }
@@ -216,6 +218,7 @@ impl Memory {
             reserve: Reserve::default(),
             unoffered: 0,
             offered: None,
+            unread_room: None,
             smallest_budget: budget,
         }
     }
@@ -332,7 +335,7 @@ impl Memory {
         Forecast {
             offered: self.offered.unwrap_or(0),
             reserved_per_byte: per_byte * most_workers as f64 / self.workers as f64,
-            reserved: most_workers * self.reserve.own + self.reserve.on_one_worker,
+            reserved: reserved_for(most_workers, self.reserve),
             reserve_margin: self.smallest_budget / 100 * RESERVE_MARGIN_PERCENT,
             empty: self.empty(),
             ledger: self.ledger,
@@ -379,6 +382,11 @@ impl Forecast {
     /// The same for a job that has reserved nothing.
     pub fn unreserved(&self) -> Forecast {
         Forecast { reserved: 0, reserved_per_byte: 0.0, ..*self }
+    }
+
+    /// The same for a job that has made this `reserve` instead.
+    pub fn reserving(&self, reserve: Reserve) -> Forecast {
+        Forecast { reserved: reserved_for(self.most_workers, reserve), ..self.unreserved() }
     }
 
     /// What the node would need with so many `more` bytes of input.
@@ -438,6 +446,10 @@ impl Forecast {
         let bits = (0..ROOM_BITS).rev().map(|bit| 1 << bit);
         bits.fold(0, |room, bit| if self.needed(room + bit) <= limit { room + bit } else { room })
     }
+}
+
+fn reserved_for(workers: u64, reserve: Reserve) -> u64 {
+    workers * reserve.own + reserve.on_one_worker
 }
 
 /// An estimate, rounded down to mebibytes.

@@ -20,14 +20,14 @@ use crate::watch::Watch;
 
 /// Builds one worker's copy of the job.
 pub fn dataflow(scope: &Scope, ids: &Ids, limits: Limits) {
-    let store = Store::new(scope);
+    let (store, exposure) = (Store::new(scope), SharedExposure::new(scope, ids));
     let registrar = (!ids.are_numbers()).then(|| Registrar::new(scope, store.retention()));
     let (changes, facts) = match &registrar {
         None => (scope.input(LINKS), facts(scope)),
         Some(registrar) => {
             let change = |it: TextChange| Fact::of_pair(it.from, it.to, Says::Delta(it.delta));
             let facts = scope.input(LINKS).map(change).concat(&facts(scope));
-            let facts = names::encode(&facts, ids.kinds(), registrar);
+            let facts = names::encode(&facts, ids.kinds(), registrar, exposure.clone());
             let changes = facts.flat_map(|fact| match fact.says {
                 Says::Delta(delta) => Some(Change { from: fact.account, to: fact.other?, delta }),
                 _ => None,
@@ -36,7 +36,6 @@ pub fn dataflow(scope: &Scope, ids: &Ids, limits: Limits) {
         }
     };
     dataflow_with_stages(scope, limits, changes, |retention| {
-        let exposure = SharedExposure::new(scope, ids);
         let links = Links::new(scope, retention, ids.kinds(), exposure.clone());
         let names = registrar.map(|it| (it, links.ignored()));
         let watch = Watch::new(scope, retention, store, exposure, ids.kinds().len(), names);

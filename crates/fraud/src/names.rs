@@ -18,6 +18,7 @@ use tidewater::{
 use crate::code::{first_choice, registrar};
 use crate::inputs::{Fact, Says};
 use crate::register::{Register, SavedRegister};
+use crate::reserve::{SharedExposure, Unnamed};
 
 const CODES_OF: &str = "codes of";
 /// It is asked as a feed, so that alerts can still be read after an upgrade.
@@ -103,6 +104,7 @@ pub fn encode(
     facts: &Stream<Fact<String>>,
     kinds: &[String],
     own: &Registrar,
+    exposure: SharedExposure,
 ) -> Stream<Fact<u64>> {
     let (scope, register) = (facts.scope(), own.register.clone());
     scope.run_epochs_singly();
@@ -126,6 +128,7 @@ pub fn encode(
         done: (done, Vec::new()),
     };
     let (mut waiting, mut due) = (Notificator::<Vec<Traveller>>::default(), None);
+    let mut last_named = None;
     operator.build(move |step| {
         for (capability, travellers) in input.by_ref() {
             let (mut new, mut travellers) = (Vec::new(), travellers.into_iter());
@@ -141,6 +144,15 @@ pub fn encode(
             }
             exits.send(&capability);
             if !new.is_empty() {
+                // After the close, a row that waits for its second id has been counted already.
+                if Some(capability.epoch()) > last_named {
+                    exposure
+                        .lock()
+                        .unnamed
+                        .entry(capability.epoch())
+                        .or_default()
+                        .add(unnamed(&new));
+                }
                 waiting.at(capability).append(&mut new);
             }
         }
@@ -153,6 +165,7 @@ pub fn encode(
             });
         }
         if let Some((capability, new)) = &mut due {
+            last_named = Some(capability.epoch());
             for _ in 0..new.len().min(STEP).div_ceil(AT_A_TIME) {
                 let (mut register, rest) = (register.lock(), new.len().saturating_sub(AT_A_TIME));
                 register.prefetch(new[rest..].iter().map(|it| it.first_choice));
@@ -167,6 +180,13 @@ pub fn encode(
         }
     });
     encoded.leave()
+}
+
+fn unnamed(waiting: &[Traveller]) -> Unnamed {
+    let count = |is: fn(&Traveller) -> bool| waiting.iter().filter(|it| is(it)).count() as u64;
+    let unseen_ids = count(|it| matches!(it.other, Other::Text(_)));
+    let links = count(|it| matches!(it.says, Says::Delta(_)));
+    Unnamed { ids: waiting.len() as u64 + unseen_ids, links }
 }
 
 impl Traveller {

@@ -41,6 +41,7 @@ mod sketch;
 mod solve;
 mod stage;
 
+pub use apply::Applied;
 pub use block::Degree;
 pub use blocks::Settled;
 pub use change::{Change, LINKS, mix};

@@ -6,6 +6,7 @@
 
 use tidewater::{Epoch, Stream, WorkerId};
 
+use crate::apply::Applied;
 use crate::block::Want;
 use crate::history::SavedArchive;
 use crate::ids::{Address, BlockId};
@@ -33,9 +34,8 @@ pub trait Stage: Send + 'static {
     /// Shows it some of an epoch's rows as they arrive.
     fn hear(&mut self, _: Epoch, _: &[Self::Row]) {}
 
-    /// Tells it, while an epoch's changes are applied, how many new accounts this worker owns so far, and
-    /// how many link ends those have at least.
-    fn hear_of_arrivals(&mut self, _: (usize, usize)) {}
+    /// Tells it, while an epoch's changes are applied, what they have done on this worker so far.
+    fn hear_of_changes(&mut self, _: Applied) {}
 
     /// Begins round 0, on every worker, with all of that worker's rows for the epoch, which has closed.
     fn start(&mut self, rows: Vec<Self::Row>, graph: &mut Present, out: &mut Vec<Self::Message>);

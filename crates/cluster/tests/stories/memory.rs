@@ -267,6 +267,72 @@ fn a_node_without_workers_leaves_a_row_that_may_rework_the_state_to_one_that_has
     submit(&mut world, spare, batch).unwrap();
 }
 
+/// Two workers on three nodes, with too much state to take any row unpriced. Each KiB of an unread batch may
+/// take a mebibyte, and about 50 fit. Returns the spare, and a node that has a worker.
+fn with_dear_unread_rows() -> (World, u32, u32) {
+    let job = |scope: &Scope| {
+        job::keeping_cargo()(scope);
+        scope.reserve_memory(|it| Reserve { own: it.unread_bytes << 10, ..Reserve::default() });
+    };
+    let mut world = World::running(Arc::new(job), 3, |config| {
+        (config.memory_budget, config.checkpoints.every_epochs) = (100 * MIB, 2);
+        (config.workers, config.reworking_inputs) = (2, vec!["limits".into()]);
+    });
+    world.finish_epochs(0, 1);
+    let spare = world.node(0).status().nodes.iter().find(|it| it.workers == 0).unwrap().node.0;
+    for batch in (0..8).map(job::cargo) {
+        submit(&mut world, (spare + 1) % 3, batch).unwrap();
+        world.finish_epochs((spare + 1) % 3, 1);
+        world.run_for(seconds(2));
+    }
+    (world, spare, (spare + 1) % 3)
+}
+
+fn compute_every(world: &mut World, steps: u64) {
+    (0..3).for_each(|node| world.slow_down(node, steps, 1));
+}
+
+#[test]
+fn a_spare_takes_only_as_much_as_fits_whatever_its_rows_say() {
+    let (mut world, spare, member) = with_dear_unread_rows();
+    let large = job::ballast_of(128, 0);
+    assert_eq!(submit(&mut world, spare, large.clone()), Err(Failure::Unpriced(NodeId(spare))));
+    submit(&mut world, spare, job::ballast_of(24, 1)).unwrap();
+    submit(&mut world, member, large.clone()).unwrap();
+    world.run_for(seconds(1));
+    submit(&mut world, spare, large).unwrap();
+}
+
+#[test]
+fn nodes_that_are_recovering_go_by_the_room_that_the_workers_last_found() {
+    let (mut world, spare, member) = with_dear_unread_rows();
+    compute_every(&mut world, u64::MAX);
+    world.send_epoch(member);
+    world.kill(member);
+    world.run_for(seconds(8));
+    for node in (0..3).filter(|&it| it != member) {
+        let refusal = submit(&mut world, node, job::ballast_of(128, 0));
+        assert_eq!(refusal, Err(Failure::Unpriced(NodeId(node))));
+    }
+    submit(&mut world, spare, job::ballast_of(24, 1)).unwrap();
+}
+
+#[test]
+fn nodes_that_have_all_restarted_take_no_row_until_the_job_can_price_it() {
+    let (mut world, _, member) = with_dear_unread_rows();
+    compute_every(&mut world, u64::MAX);
+    world.send_epoch(member);
+    (0..3).for_each(|node| world.kill(node));
+    (0..3).for_each(|node| world.start(node));
+    compute_every(&mut world, u64::MAX);
+    world.run_until(|world| world.node(0).serving().is_ok());
+    let batch = job::ballast_of(1, 0);
+    assert_eq!(submit(&mut world, 0, batch.clone()), Err(Failure::Unpriced(NodeId(0))));
+    compute_every(&mut world, 1);
+    world.run_for(seconds(10));
+    submit(&mut world, 0, batch).unwrap();
+}
+
 #[test]
 fn the_smallest_budget_decides_for_every_node() {
     let mut world = World::new(5, |config| {

@@ -100,9 +100,10 @@ fn input_that_would_fill_the_disks_is_refused_only_until_its_epoch_closes() {
 }
 
 /// Fills disks of 6 MiB with one epoch's input, closes that, and sends the refused batch again.
-fn expect_a_close_to_make_room(limit: fn(&mut World, usize)) {
+#[test]
+fn a_limit_that_the_nodes_can_see_leaves_room_to_save_a_state() {
     let mut world = World::running(job::keeping_cargo(), 3, |_| {});
-    limit(&mut world, 6 << 20);
+    world.limit_disks(6 << 20);
     let send = |world: &mut World, batch| world.request(0, |node, now| node.submit(batch, now));
     (0..4).for_each(|it| _ = send(&mut world, job::cargo(it)).unwrap());
     let epoch = world.send_rows(0);
@@ -141,17 +142,6 @@ fn small_batches_leave_room_for_their_records_in_the_log_until_they_are_saved() 
     world.run_until(|world| world.node(0).admission().is_ok());
     world.run_for(seconds(5));
     assert!(world.log_bytes(0) < flooded / 2, "the log has kept its {flooded} bytes");
-}
-
-#[test]
-fn a_limit_that_the_nodes_can_see_leaves_room_to_save_a_state() {
-    expect_a_close_to_make_room(World::limit_disks);
-}
-
-#[test]
-#[should_panic(expected = "input is refused for good")]
-fn known_bug_a_quota_leaves_no_room_for_the_checkpoint_that_would_free_it() {
-    expect_a_close_to_make_room(World::set_quotas);
 }
 
 /// Sends batches that name `epoch` for two minutes, or until one is refused for good.
@@ -422,11 +412,27 @@ fn a_bare_majority_does_not_count_on_increments_that_would_soon_fill_its_disks()
     assert!(with_a_bare_majority_and_large_changes().node(0).status().cannot_checkpoint);
 }
 
+/// Each of the four would have to hold the whole state, which is over three times its room.
 #[test]
-#[should_panic(expected = "a majority takes no input")]
-fn known_bug_a_bare_majority_with_no_room_for_its_state_or_its_changes_takes_no_input() {
-    let world = with_a_bare_majority_and_large_changes();
-    assert_eq!(world.node(0).admission(), Ok(()), "a majority takes no input");
+fn a_bare_majority_with_less_room_than_was_foretold_refuses_input_until_it_has_that_or_the_others()
+{
+    let grant_what_was_foretold = |world: &mut World| {
+        let foretold = world.node(0).ledger().statistics().room_for_a_bare_majority;
+        (0..4).for_each(|node| world.leave_room(node, foretold as usize));
+    };
+    let bring_the_others_back = |world: &mut World| (4..7).for_each(|node| world.start(node));
+    for remedy in [grant_what_was_foretold, bring_the_others_back] {
+        let mut world = with_a_bare_majority_and_large_changes();
+        assert!((0..4).all(|node| world.node(node).admission() == Err(Backpressure::Disk)));
+        look_up(&mut world, 0, Epoch(15));
+        remedy(&mut world);
+        // That is over twice as much input as there is room.
+        for sequence in 0..60 {
+            let epoch = world.send_rows(0);
+            insist_with(&mut world, &job::ballast_of(256, sequence));
+            world.close(0, epoch);
+        }
+    }
 }
 
 #[test]

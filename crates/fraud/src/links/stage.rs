@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use hashbrown::hash_map::IntoIter;
 use tidewater::{Epoch, Retention, Scope, Stream, Timestamp, Watch};
-use tidewater_rings::{BlockId, Present, Reading, Stage};
+use tidewater_rings::{Applied, BlockId, Present, Reading, Stage};
 
 use super::message::{Finding, Message};
 use super::muting::{Counting, Muting};
@@ -147,9 +147,10 @@ impl Stage for Links {
         let mut exposure = self.exposure.lock();
         exposure.checks_links = std::mem::take(&mut self.has_run) || ignores || !limits.is_empty();
         (exposure.epoch, exposure.limits, exposure.lapsing) = (graph.epoch(), limits, lapsing);
-        (exposure.is_surveyed, exposure.arrivals) = (true, (0, 0));
+        (exposure.is_surveyed, exposure.applied) = (true, Applied::default());
         (exposure.with_cut_links, exposure.tally) = (with_cut_links, tally);
         exposure.unseen = self.survey.unseen();
+        exposure.unnamed.retain(|&epoch, _| epoch >= graph.epoch());
         exposure.new_marks.retain(|it| it.0 >= graph.epoch());
         exposure.new_limits.retain(|it| it.0 >= graph.epoch());
         groups.into_iter().for_each(|groups| exposure.groups = groups);
@@ -169,8 +170,8 @@ impl Stage for Links {
         }
     }
 
-    fn hear_of_arrivals(&mut self, (accounts, ends): (usize, usize)) {
-        self.exposure.lock().arrivals = (accounts as u64, ends as u64);
+    fn hear_of_changes(&mut self, applied: Applied) {
+        self.exposure.lock().applied = applied;
     }
 
     fn start(&mut self, rows: Vec<Row>, graph: &mut Present, _: &mut Vec<Message>) {

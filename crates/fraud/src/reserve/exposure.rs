@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidewater::{Awaited, Epoch, Ids, Reserve, Scope, Vetting};
-use tidewater_rings::LINKS;
+use tidewater_rings::{Applied, LINKS};
 
 use super::offer::{linked_accounts, removes_a_link};
 use super::survey::{Class, Groups, HUB, SMALL_RING};
@@ -26,15 +26,21 @@ const LAPSED_LINK: u64 = 80;
 const PARTED_ACCOUNT: u64 = 400;
 const JOINED_ACCOUNT: u64 = 700;
 const WATCHED_ACCOUNT: u64 = 600;
+/// For an old ring that gains a link out, and so is solved as a segment.
+const OPENED_RING: u64 = 750;
 /// For a new account that is linked to an old one, and so is solved by itself. A worker's first so many
 /// take more, as the tables of its plans grow, and so do released ones.
 const ATTACHED_ACCOUNT: u64 = 600;
 const PLANNED_ACCOUNT: u64 = 700;
 const MOST_PLANNED: u64 = 1 << 17;
+/// For a new text id: its code, and the account that it then becomes.
+const NAMED_ACCOUNT: u64 = 200;
 /// For each account, when the first limit is set.
 const COUNTED_ACCOUNT: u64 = 40;
 /// For a row that a stage handles, beyond what it takes before the close.
 const ROW: u64 = 300;
+/// No row that adds or removes a link is encoded in fewer bytes.
+const SHORTEST_LINK_BYTES: u64 = 10;
 /// A longer batch of `ignored` is priced without reading it, as if it named the busiest accounts.
 pub const MOST_MARKS_READ: u64 = 256;
 /// So are the acknowledged rows beyond so many.
@@ -60,12 +66,29 @@ pub struct Exposure {
     pub with_cut_links: u64,
     /// The most of its sightings that are expected to lapse in one epoch.
     pub lapsing: u64,
-    /// The new accounts that it has met since, and how many link ends they have at least.
-    pub arrivals: (u64, u64),
+    /// What the rows of `links` have done to it since.
+    pub applied: Applied,
+    /// The rows that have come to it with new text ids, for this epoch and later ones.
+    pub unnamed: BTreeMap<Epoch, Unnamed>,
     /// About how many of its accounts are in flagged rings.
     pub watched: u64,
     /// Whether the stage after solving has run, as it does on every worker if any has a flag.
     pub may_have_flags: bool,
+}
+
+/// Rows that wait for the close, since one of their ids has no code. Nothing of them is applied until then.
+#[derive(Clone, Copy, Default)]
+pub struct Unnamed {
+    /// How many new ids they have at most.
+    pub ids: u64,
+    /// How many are rows of `links`.
+    pub links: u64,
+}
+
+impl Unnamed {
+    pub fn add(&mut self, more: Unnamed) {
+        (self.ids, self.links) = (self.ids + more.ids, self.links + more.links);
+    }
 }
 
 #[derive(Clone, Default)]
@@ -149,7 +172,9 @@ impl Exposure {
             [LINKS, SIGHTINGS, UNLINKS, FLAGS, IGNORED, HUB_LIMITS]
                 .map(|input| awaited.rows(input, self.epoch));
         let mut rework = Rework::default();
-        let (more, fewer) = (links + sightings, links + unlinks + self.lapsing * workers);
+        let unread = awaited.unread_bytes.div_ceil(SHORTEST_LINK_BYTES);
+        let more = links + sightings + unread;
+        let fewer = links + unlinks + unread + self.lapsing * workers;
         if limits > 0 {
             self.change_limits((awaited, [more, fewer]), (ids, workers), &mut rework);
         }
@@ -171,18 +196,22 @@ impl Exposure {
         }
 
         let Rework { cut, released, busiest } = rework;
-        let attached = self.attached(links / workers);
+        let mut unnamed = Unnamed::default();
+        self.unnamed.values().for_each(|&it| unnamed.add(it));
+        let attached = self.attached(links / workers, unnamed.links);
+        let opened = self.opened(unnamed.links);
+        let removed = self.applied.lost_ends.min(links / workers);
         let links = if self.checks_links || marks + limits > 0 { links } else { 0 };
         // An awaited sighting may bring two accounts, and lapse with the most. A flag may be in any ring.
         let sighted = sightings / workers;
         let lapsing = self.lapsing + sighted;
         let flagged = self.groups.in_large_rings + flags * u64::from(SMALL_RING) / workers;
-        let joining = released + attached + 2 * sighted;
+        let joining = released + attached + opened + 2 * sighted;
         let watched = self.watched
             + if flags > 0 { flagged } else { 0 }
             + if flags > 0 || self.may_have_flags { joining } else { 0 };
         // A link that goes makes one more ring at most, but may give both an alert.
-        let gone = lapsing + unlinks / workers;
+        let gone = lapsing + removed + unlinks / workers;
         let [parted, joined] = [cut + gone, released + 2 * sighted];
         let joined = joined.min(self.groups.accounts);
         let parted = parted.min(self.groups.accounts + 2 * sighted - joined);
@@ -195,9 +224,12 @@ impl Exposure {
             + lapsing * LAPSED_LINK
             + parted * PARTED_ACCOUNT
             + joined * JOINED_ACCOUNT
-            + (parted + gone.min(parted) + joined + attached).min(watched) * WATCHED_ACCOUNT
+            + (parted + gone.min(parted) + joined + attached + opened).min(watched)
+                * WATCHED_ACCOUNT
+            + opened * OPENED_RING
             + attached * ATTACHED_ACCOUNT
             + (attached + released.min(joined)).min(MOST_PLANNED) * PLANNED_ACCOUNT
+            + unnamed.ids * NAMED_ACCOUNT
             + counted * COUNTED_ACCOUNT;
         Reserve {
             own: own - of_hub.min(cut + released) * KEPT_LINK,
@@ -235,10 +267,20 @@ impl Exposure {
         due.filter_map(|it| it.1.get(HUB_LIMITS)).sum::<u64>() > heard as u64
     }
 
-    /// How many of its new accounts may be linked to old ones, if each worker has so many `links` to apply.
-    fn attached(&self, links: u64) -> u64 {
-        let (accounts, ends) = if self.groups.accounts > 0 { self.arrivals } else { (0, 0) };
-        accounts.min((2 * links).saturating_sub(ends))
+    /// How many of its new accounts may be linked to old ones, if each worker has so many `links` to apply,
+    /// of which so many are `unnamed`.
+    fn attached(&self, links: u64, unnamed: u64) -> u64 {
+        if self.groups.accounts == 0 {
+            return 0;
+        }
+        let Applied { new_accounts, new_ends, .. } = self.applied;
+        new_accounts.min((2 * links).saturating_sub(new_ends)) + unnamed
+    }
+
+    /// How many of its old rings may have a link out at the close. Each `unnamed` link may reach one more.
+    fn opened(&self, unnamed: u64) -> u64 {
+        let so_far = self.applied.opened_rings;
+        so_far + unnamed.min((self.groups.accounts / 2).saturating_sub(so_far))
     }
 
     /// The neighbours of a hub are spread evenly, and each has a cut link if the hub is over its limit.

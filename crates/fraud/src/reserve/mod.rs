@@ -9,6 +9,6 @@ mod offer;
 mod survey;
 mod tally;
 
-pub use exposure::{MOST_MARKS_READ, SharedExposure};
+pub use exposure::{MOST_MARKS_READ, SharedExposure, Unnamed};
 pub use survey::Survey;
 pub use tally::Tally;

@@ -13,7 +13,11 @@ const MUCH: u64 = 100 * LINKED;
 const DAY: i64 = 86_400_000;
 
 fn after(feed: impl FnOnce(&mut TestCluster)) -> TestCluster {
-    let job = |scope: &Scope| dataflow(scope, &Ids::Numbers, Limits::default());
+    with_ids(Ids::Numbers, feed)
+}
+
+fn with_ids(ids: Ids, feed: impl FnOnce(&mut TestCluster)) -> TestCluster {
+    let job = move |scope: &Scope| dataflow(scope, &ids, Limits::default());
     let mut run = TestCluster::new(job, 1, 1, 0).unwrap();
     feed(&mut run);
     (0..2).for_each(|_| _ = run.finish_epoch());
@@ -25,7 +29,7 @@ fn star() -> Vec<(u64, u64, i8)> {
 }
 
 fn awaited(acknowledged: &RowCounts) -> Awaited<'_> {
-    Awaited { acknowledged, offer: None, open: Epoch(2), vetting: Vetting::None }
+    Awaited { acknowledged, offer: None, unread_bytes: 0, open: Epoch(2), vetting: Vetting::None }
 }
 
 fn reserved<T: Record>(run: &TestCluster, input: &str, rows: &[T]) -> u64 {
@@ -58,6 +62,21 @@ fn a_link_reserves_for_an_account_that_it_may_take_over_the_limit() {
         });
         assert_eq!(reserved(&run, LINKS, &[(0u64, LINKED + 1, 1i8)]) > MUCH, is_near);
         assert!(reserved(&run, HUB_LIMITS, &[("*".to_owned(), 0u64)]) < MUCH, "nothing is cut");
+    }
+}
+
+#[test]
+fn unread_batches_reserve_only_for_the_accounts_that_they_could_take_across_a_limit() {
+    let cases = [(0, 1 << 40, false), (LINKED, 1, true), (LINKED - 1, 1, true)];
+    for (limit, unread_bytes, is_much) in
+        cases.into_iter().chain([(2 * LINKED, 1000, false), (2 * LINKED, 1 << 42, true)])
+    {
+        let run = after(|run| {
+            run.feed(LINKS, &star());
+            run.feed(HUB_LIMITS, &[("*".to_owned(), limit)]);
+        });
+        let bytes = run.reserve(&Awaited { unread_bytes, ..awaited(&RowCounts::new()) }).own;
+        assert!(if is_much { bytes > MUCH } else { bytes == 0 }, "{bytes} at a limit of {limit}");
     }
 }
 
@@ -242,4 +261,56 @@ fn a_release_reserves_more_if_its_accounts_may_join_a_flagged_ring() {
         reserved(&run, HUB_LIMITS, &[("*".to_owned(), 0u64)])
     });
     assert!(flagged > plain + MUCH);
+}
+
+fn pairs(delta: i8) -> Vec<(u64, u64, i8)> {
+    (0..LINKED).map(|it| (2 * it, 2 * it + 1, delta)).collect()
+}
+
+/// What is reserved once these rows of `links` have gone as far as they can before the close.
+fn reserved_once_fed<T: Record>(mut run: TestCluster, rows: &[T]) -> u64 {
+    run.feed(LINKS, rows);
+    run.cut_off();
+    reserved(&run, LINKS, rows)
+}
+
+#[test]
+fn links_reserve_for_the_old_rings_that_they_join_but_not_for_those_that_they_repeat() {
+    let with_pairs = || after(|run| run.feed(LINKS, &pairs(1)));
+    let joins = Vec::from_iter((1..LINKED).map(|it| (2 * it, it - 1, 1i8)));
+    assert!(reserved_once_fed(with_pairs(), &joins) > 7 * MUCH);
+    assert_eq!(reserved_once_fed(with_pairs(), &pairs(1)), 0);
+}
+
+#[test]
+fn removals_reserve_for_the_rings_that_they_may_split_and_more_if_those_are_flagged() {
+    let removals = Vec::from_iter(star().into_iter().map(|(from, to, _)| (from, to, -1i8)));
+    let [plain, flagged, kept] = [(1, false), (1, true), (2, false)].map(|(times, is_flagged)| {
+        let run = after(|run| {
+            run.feed(LINKS, &star().repeat(times));
+            run.feed(FLAGS, &[(1u64, true)][..is_flagged.into()]);
+        });
+        reserved_once_fed(run, &removals)
+    });
+    assert!(plain > 3 * MUCH && flagged > 2 * plain, "{plain}, and {flagged} if flagged");
+    assert_eq!(kept, 0, "no link has gone");
+}
+
+#[test]
+fn links_with_new_text_ids_reserve_for_all_that_waits_for_the_close() {
+    let links = |customer: &str, devices: u64| {
+        let link = |it| (format!("{customer}{it}"), format!("d{}", it % devices), 1i8);
+        Vec::from_iter((0..LINKED).map(link))
+    };
+    let reserved_after = |old: &[(String, String, i8)], new: &[_]| {
+        reserved_once_fed(
+            with_ids(Ids::Text { kinds: Vec::new() }, |run| run.feed(LINKS, old)),
+            new,
+        )
+    };
+    let (pairs, merchants) = (links("c", LINKED), links("c", 100));
+    assert!(reserved_after(&[], &pairs) > 3 * MUCH);
+    assert!(reserved_after(&merchants[..100], &merchants) > 10 * MUCH);
+    assert!(reserved_after(&pairs, &links("new", LINKED)) > 20 * MUCH);
+    assert_eq!(reserved_after(&pairs, &pairs), 0);
 }

@@ -32,6 +32,19 @@ use crate::phase::{Context, Phase, handle_in_batches};
 /// The round in which hot accounts are spread.
 pub const SPREADING: u32 = 1;
 
+/// The work that an epoch's changes have so far left for one worker to do after the close.
+#[derive(Clone, Copy, Default)]
+pub struct Applied {
+    /// The new accounts that it owns, staged or not.
+    pub new_accounts: u64,
+    /// How many link ends those have at least.
+    pub new_ends: u64,
+    /// The old rings that have gained a link out, and so must be solved.
+    pub opened_rings: u64,
+    /// The link ends that have gone. Each link that goes may split a ring.
+    pub lost_ends: u64,
+}
+
 #[derive(Default)]
 pub struct Apply {
     pub corrections: Corrections,
@@ -39,6 +52,8 @@ pub struct Apply {
     /// The block that new accounts are being put in.
     filling: Option<BlockId>,
     new_accounts: usize,
+    opened_rings: u64,
+    lost_ends: u64,
     /// The accounts that have been put in blocks since round 0 began.
     added: Vec<(u64, BlockId)>,
     staging: Staging,
@@ -55,9 +70,11 @@ impl Apply {
         self.new_accounts
     }
 
-    /// How many accounts are new, staged or not, and how many ends they have at least.
-    pub fn arrivals(&self) -> (usize, usize) {
-        if self.is_staging() { self.staging.size() } else { (self.new_accounts, self.new_accounts) }
+    pub fn applied(&self) -> Applied {
+        let Self { new_accounts, opened_rings, lost_ends, .. } = *self;
+        let (accounts, ends) =
+            if self.is_staging() { self.staging.size() } else { (new_accounts, new_accounts) };
+        Applied { new_accounts: accounts as u64, new_ends: ends as u64, opened_rings, lost_ends }
     }
 
     /// Says whether the segments that change are to be noted, until they are next taken.
@@ -199,7 +216,11 @@ impl Phase for Apply {
                 {
                     // Once a vertex has been split, a guess may name the wrong part.
                     let guesses = guesses.next().copied().filter(|_| block.vertices() == vertices);
+                    let listed = block.listed_segments();
                     let labels = block.apply((account, far), delta, guesses.unwrap_or_default());
+                    self.opened_rings +=
+                        u64::from((delta > 0) & (block.listed_segments() > listed));
+                    self.lost_ends += u64::from((delta < 0) & labels[0].is_some());
                     if let Some(touched) = &mut self.touched {
                         for (label, touch) in labels.into_iter().flatten() {
                             touched.insert(SegmentId { block: id, label }, touch);
