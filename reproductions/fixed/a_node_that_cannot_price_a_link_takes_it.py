@@ -12,7 +12,7 @@ import polars
 from harness import Cluster, cannot_tell, verdict, within
 from recovery_harness import Budget, status
 
-LINKS, ROWS, DEVICE, BUDGET_MIB = 1_600_000, 20_000, 10**9, 512
+LINKS, ROWS, DEVICE, BUDGET_MIB = 1_200_000, 20_000, 10**9, 512
 
 
 def is_taken(to: str, body: str, seconds: int) -> bool:

@@ -36,7 +36,8 @@ impl AwaitedRows {
     ) {
         self.count(unfinished, cx.state());
         let (open, bytes) = (cx.state().open_epoch(), offer.map(|it| it.payload.len() as u64));
-        let last = self.counts.keys().next_back().copied().max(offer.map(|_| open));
+        let last_acknowledged = self.counts.keys().next_back().copied();
+        let last = last_acknowledged.max(offer.map(|_| open));
         for vetting in [Vetting::None, Vetting::Lenient, Vetting::Strict] {
             let acknowledged = &self.counts;
             let reserve = ask(&Awaited { acknowledged, offer, unread_bytes: 0, open, vetting });
@@ -45,8 +46,11 @@ impl AwaitedRows {
             let fits = || cx.forecast().room(cx.memory.smallest_budget) >= bytes.unwrap_or(1);
             if reserve == Reserve::default() || *last_taken >= last.max(Some(unfinished)) {
                 return;
-            } else if !cx.memory.knows() || fits() {
+            } else if !reserve.is_unknown && fits() {
                 return *last_taken = last.max(*last_taken);
+            } else if !cx.memory.knows() || reserve.is_unknown && fits() {
+                // The offer is held to the room for unread batches, so it commits this node to nothing.
+                return *last_taken = last_acknowledged.max(*last_taken);
             } else if *last_taken >= Some(unfinished) {
                 return;
             }

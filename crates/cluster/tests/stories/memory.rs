@@ -239,6 +239,21 @@ fn where_the_worst_does_not_fit_only_the_rows_that_could_cause_it_are_refused() 
 }
 
 #[test]
+fn a_harmful_row_that_is_refused_during_a_recovery_leaves_room_for_others_afterwards() {
+    let mut world = reserving(|it| 200 * u64::from(may_be_harmful(it)), budget);
+    compute_every(&mut world, u64::MAX);
+    world.send_epoch(0);
+    (0..3).for_each(|node| world.kill(node));
+    (0..3).for_each(|node| world.start(node));
+    compute_every(&mut world, u64::MAX);
+    world.run_for(seconds(8));
+    submit(&mut world, 0, job::ballast_of(1, 0)).unwrap_err();
+    compute_every(&mut world, 1);
+    world.run_for(seconds(10));
+    submit(&mut world, 0, job::ballast_of(1, 1)).unwrap();
+}
+
+#[test]
 fn room_for_the_worst_is_kept_by_every_node_until_the_rows_that_may_cause_it_are_computed() {
     let mut world = reserving(|it| 130 * u64::from(may_be_harmful(it)), budget);
     submit(&mut world, 0, job::ballast_of(1, 0)).unwrap();
