@@ -75,10 +75,20 @@ the rest. Cutting 1.2M took a survivor to 577 MiB.
 
 ## Checking the prices
 
-Three more misses were found within an hour, all with plain `links`: [joins of old rings](bugs/links-between-old-rings-kill-the-node.md), [removals](bugs/removals-from-a-flagged-ring-kill-the-node.md) and [new text ids](bugs/new-text-ids-kill-the-node.md). So `reproductions/fixed/no_seeded_mix_of_rows_takes_a_node_past_its_memory.py` now fills epochs with seeded mixes of all six inputs, both signs and both kinds of id, and compares each forecast with the real peak. Before those fixes, one seed of seven took a node of 1 GiB to 1,339 MiB. After them, twelve seeds took a node of 640 MiB to 418 at most. The prices are each for the worst shape, so most full epochs peak at about two thirds of their forecast.
+Three more misses were found within an hour, all with plain `links`:
+[joins of old rings](bugs/links-between-old-rings-kill-the-node.md),
+[removals](bugs/removals-from-a-flagged-ring-kill-the-node.md) and [new text ids](bugs/new-text-ids-kill-the-node.md).
+So `reproductions/fixed/no_seeded_mix_of_rows_takes_a_node_past_its_memory.py` now fills epochs with seeded mixes of all
+six inputs, both signs and both kinds of id, and compares each forecast with the real peak. Before those fixes, one seed
+of seven took a node of 1 GiB to 1,339 MiB. After them, twelve seeds took a node of 640 MiB to 418 at most. The prices
+are each for the worst shape, so most full epochs peak at about two thirds of their forecast.
 
 ## What it misses
 
-A node whose workers have no part of a hub takes its row unpriced. Rows of `ignored` and `hub_limits` [take turns](bugs/costly-rows-are-taken-at-once.md), but a flag or a link that is taken at the same moment as one of them is priced without it. An epoch of over a week can lapse more than is reserved.
+A node whose workers have no part of a hub takes its row unpriced. Rows of `ignored` and `hub_limits`
+[take turns](bugs/costly-rows-are-taken-at-once.md), but a flag or a link that is taken at the same moment as one of
+them is priced without it. An epoch of over a week can lapse more than is reserved.
 
-An account that is ignored is priced by the survey, which may not have seen its latest links. But those reserve as rows of a stage. On nodes of 512 MiB, ignoring an account in the epoch of its 800,000 links peaked at 259, and with 1.4M the row was refused.
+An account that is ignored is priced by the survey, which may not have seen its latest links. But those reserve as rows
+of a stage. On nodes of 512 MiB, ignoring an account in the epoch of its 800,000 links peaked at 259, and with 1.4M the
+row was refused.

@@ -31,7 +31,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 
 | Entry | In short |
 |---|---|
-| [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
 | [congestion-passes-for-a-lossy-node](congestion-passes-for-a-lossy-node.md) | Congestion passes for a lossy node |
 | [costly-rows-are-taken-at-once](costly-rows-are-taken-at-once.md) | Costly rows that arrive together are each priced without the others |
 | [debezium-repeat-after-a-new-default-counted-twice](debezium-repeat-after-a-new-default-counted-twice.md) | A repeat counted twice if an unread column had got a default |
@@ -44,7 +43,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [old-disk-votes-while-leader-is-paused](old-disk-votes-while-leader-is-paused.md) | An old disk votes after 2 s, and an acknowledged batch is gone |
 | [one-replica-runs-though-all-nodes-are-ready](one-replica-runs-though-all-nodes-are-ready.md) | Only one replica runs, though every node is ready |
 | [open-epoch-outgrows-tight-disks](open-epoch-outgrows-tight-disks.md) | An open epoch that takes half of the disks, with the last checkpoint, never completes |
-| [quota-leaves-no-room-for-a-checkpoint](quota-leaves-no-room-for-a-checkpoint.md) | Under a quota, input takes the room for a checkpoint, and is then refused for good |
 | [resending-lost-the-order-of-rows](resending-lost-the-order-of-rows.md) | Resending undid unlinks and cleared flags |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
 | [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |
@@ -91,6 +89,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [backfill-on-the-grid-sends-too-much](backfill-on-the-grid-sends-too-much.md) | On the grid, a backfill sends more than its budget |
 | [backlog-is-gone-one-epoch-early](backlog-is-gone-one-epoch-early.md) | A backlog's look-ups are gone one epoch early |
 | [backups-were-ordered-by-the-time-of-day](backups-were-ordered-by-the-time-of-day.md) | A corrected clock restored an older backup |
+| [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
 | [bookmarks-name-flagged-accounts](bookmarks-name-flagged-accounts.md) | A token with no rights reads flagged accounts from bookmarks |
 | [brief-clock-jump-made-sightings-lapse](brief-clock-jump-made-sightings-lapse.md) | A brief jump of most clocks made every later sighting lapse |
 | [busy-holders-passed-for-slow-ones](busy-holders-passed-for-slow-ones.md) | Under overload, busy holders passed for slow ones |
@@ -261,6 +260,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [leaked-key-cannot-be-replaced-after-resize](leaked-key-cannot-be-replaced-after-resize.md) | A leaked key cannot be replaced once a node has been added |
 | [leftover-fragment-makes-a-ready-node-unready](leftover-fragment-makes-a-ready-node-unready.md) | A fragment from before a restart made a ready node unready for a moment |
 | [limit-on-unsaved-work-had-gaps](limit-on-unsaved-work-had-gaps.md) | The limit on unsaved work was lifted in four cases |
+| [links-between-old-rings-kill-the-node](links-between-old-rings-kill-the-node.md) | Links that join small, old rings kill the nodes at every replay |
 | [links-far-from-a-limit-kill-the-node](links-far-from-a-limit-kill-the-node.md) | Plain links that take devices across a limit from far away kill a node at every replay |
 | [live-session-was-gone-for-its-second-input](live-session-was-gone-for-its-second-input.md) | A live session got `410` for its second input |
 | [load-adds-links-marked-with-a-minus](load-adds-links-marked-with-a-minus.md) | `load` added links that a column marked with `-` |
@@ -311,6 +311,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [new-leader-reads-before-an-entry-is-final](new-leader-reads-before-an-entry-is-final.md) | A new leader answered a read before an acknowledged entry was final there |
 | [new-limit-is-priced-by-old-degrees](new-limit-is-priced-by-old-degrees.md) | A new limit is priced by old degrees, and kills a node at every replay |
 | [new-node-crashes-on-another-nodes-fragments](new-node-crashes-on-another-nodes-fragments.md) | A new node crashed at every start on another node's fragments |
+| [new-text-ids-kill-the-node](new-text-ids-kill-the-node.md) | The first load of text ids kills the nodes at every replay |
 | [no-election-with-longer-timeout](no-election-with-longer-timeout.md) | With a longer `election_timeout`, a connected majority never elected a leader |
 | [no-forecast-after-a-batch-was-sent-twice](no-forecast-after-a-batch-was-sent-twice.md) | The leader did not forecast the close of an epoch in which a batch had been sent twice |
 | [no-leader-after-death-while-growing](no-leader-after-death-while-growing.md) | No leader was elected after one death while the cluster grew |
@@ -357,6 +358,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [python-takes-forgotten-pieces-for-its-own](python-takes-forgotten-pieces-for-its-own.md) | Python takes another table's forgotten pieces for its own |
 | [queues-on-the-grid-outgrow-their-bound](queues-on-the-grid-outgrow-their-bound.md) | A machine's queues outgrow their bound |
 | [quota-defeats-the-ballast](quota-defeats-the-ballast.md) | A quota, or a lack of inodes, defeated the log's ballast |
+| [quota-leaves-no-room-for-a-checkpoint](quota-leaves-no-room-for-a-checkpoint.md) | Under a quota, input takes the room for a checkpoint, and is then refused for good |
 | [quota-stops-a-large-log](quota-stops-a-large-log.md) | At a quota, a large log could not take its next snapshot |
 | [quoted-names-need-commas](quoted-names-need-commas.md) | CSV with quoted names was refused unless its separator was a comma |
 | [reachable-halted-at-its-first-checkpoint](reachable-halted-at-its-first-checkpoint.md) | `reachable` halted the job at its first checkpoint |
@@ -372,6 +374,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [refused-row-wipes-out-the-history](refused-row-wipes-out-the-history.md) | Retrying a row that cannot fit wipes out the kept history |
 | [removal-just-after-a-restart-is-refused](removal-just-after-a-restart-is-refused.md) | `remove-node` was refused just after a restart, though every node was up |
 | [removal-stalls-under-a-leader-that-is-cut-off](removal-stalls-under-a-leader-that-is-cut-off.md) | A removal did not end while its leader was cut off from a node that stays |
+| [removals-from-a-flagged-ring-kill-the-node](removals-from-a-flagged-ring-kill-the-node.md) | Removals that break up a flagged ring kill the nodes at every replay |
 | [remove-node-changes-another-cluster](remove-node-changes-another-cluster.md) | `remove-node` removed a node of another cluster on the same ports |
 | [remove-node-waits-for-a-close](remove-node-waits-for-a-close.md) | `remove-node` waited for a close that never came |
 | [removed-key-can-exhaust-memory](removed-key-can-exhaust-memory.md) | A removed node's key could exhaust any node's memory |
@@ -459,6 +462,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [small-node-refuses-input-that-fits](small-node-refuses-input-that-fits.md) | A small node refuses input that would fit, with `429` for ever |
 | [snapshot-defences-were-off](snapshot-defences-were-off.md) | Two defences against a resumed machine were off |
 | [some-harnesses-let-a-panic-pass](some-harnesses-let-a-panic-pass.md) | Some harnesses let a panic pass |
+| [spare-takes-a-link-that-members-refuse](spare-takes-a-link-that-members-refuse.md) | A spare, or a node that is recovering, takes a link that the members refuse |
 | [split-votes-make-a-sound-node-unready](split-votes-make-a-sound-node-unready.md) | Split votes made a sound node unready |
 | [state-outgrows-the-disks-unannounced](state-outgrows-the-disks-unannounced.md) | A state that grows faster than its input outgrows the disks, with no warning |
 | [status-is-refused-while-proposals-pile-up](status-is-refused-while-proposals-pile-up.md) | `status` gets `503` while 4,096 requests wait for the log |

@@ -4,9 +4,11 @@
 
 **Found by** an independent test of the core.
 
-**How it showed.** A node of 2 GiB had 3.6M customers on one device, and one flag. It acknowledged 3M rows of `links` that removed them, and never announced that epoch.
+**How it showed.** A node of 2 GiB had 3.6M customers on one device, and one flag. It acknowledged 3M rows of `links`
+that removed them, and never announced that epoch.
 
-**Cause.** Rows of `unlinks` and lapses reserved for the rings that they may split off. Rows of `links` did not, since the job sees only how many of those have been acknowledged, and not their signs.
+**Cause.** Rows of `unlinks` and lapses reserved for the rings that they may split off. Rows of `links` did not, since
+the job sees only how many of those have been acknowledged, and not their signs.
 
 **Fix.** Each worker counts the link ends that go as it applies changes, and each reserves as a row of `unlinks` does.
 

@@ -4,14 +4,26 @@
 
 **Found by** reading [the reserves](../reserving-for-the-stages.md).
 
-**How it showed.** Three nodes of 512 MiB had two workers, and a flagged hub of 1.2M links at its limit. The members refused one more link. The producer moved on, as our clients do, and the spare took it. The members were then killed at every replay.
+**How it showed.** Three nodes of 512 MiB had two workers, and a flagged hub of 1.2M links at its limit. The members
+refused one more link. The producer moved on, as our clients do, and the spare took it. The members were then killed at
+every replay.
 
-**Cause.** A spare goes by the room that the members report, which was for rows that they had read. A node that was recovering asked workers that had no state yet.
+**Cause.** A spare goes by the room that the members report, which was for rows that they had read. A node that was
+recovering asked workers that had no state yet.
 
-**Fix.** One rule covers every node that cannot price a batch. It takes only as many bytes as were last found to fit, whatever their rows say. Members find that by asking the job what so many *unread* bytes could do, and report it as their room. A node that has heard of none takes no rows, unless the state is tiny for the memory. A batch that has been applied is acknowledged again in any case.
+**Fix.** One rule covers every node that cannot price a batch. It takes only as many bytes as were last found to fit,
+whatever their rows say. Members find that by asking the job what so many *unread* bytes could do, and report it as
+their room. A node that has heard of none takes no rows, unless the state is tiny for the memory. A batch that has been
+applied is acknowledged again in any case.
 
-**A second flaw** showed then. A row that a recovering node refused still had it keep room for the worst until the epoch closed, and so refuse harmless rows. Only acknowledged rows do that now.
+**A second flaw** showed then. A row that a recovering node refused still had it keep room for the worst until the epoch
+closed, and so refuse harmless rows. Only acknowledged rows do that now.
 
-**Cost.** With no limit set, spares take what they did. With one, they refuse sooner than members, and refuse everything while a hub that is too costly to cut is near it. After all nodes restart, input gets `429` until the workers have recovered. The `429` says to try a node with workers, or to wait.
+**Cost.** With no limit set, spares take what they did. With one, they refuse sooner than members, and refuse everything
+while a hub that is too costly to cut is near it. After all nodes restart, input gets `429` until the workers have
+recovered. The `429` says to try a node with workers, or to wait.
 
-**Test.** `a_spare_takes_only_as_much_as_fits_whatever_its_rows_say` and the two stories after it, `a_harmful_row_that_is_refused_during_a_recovery_leaves_room_for_others_afterwards`, `unread_batches_reserve_only_for_the_accounts_that_they_could_take_across_a_limit`, and `reproductions/fixed/a_node_that_cannot_price_a_link_takes_it.py`.
+**Test.** `a_spare_takes_only_as_much_as_fits_whatever_its_rows_say` and the two stories after it,
+`a_harmful_row_that_is_refused_during_a_recovery_leaves_room_for_others_afterwards`,
+`unread_batches_reserve_only_for_the_accounts_that_they_could_take_across_a_limit`, and
+`reproductions/fixed/a_node_that_cannot_price_a_link_takes_it.py`.
