@@ -85,7 +85,8 @@ are each for the worst shape, so most full epochs peak at about two thirds of th
 
 ## What it misses
 
-A node whose workers have no part of a hub takes its row unpriced. Rows of `ignored` and `hub_limits`
+A node whose workers have no part of a hub takes its row unpriced. A spare prices `unlinks`, and a cluster's first
+sightings, only by their bytes and the limits that they could cross. Rows of `ignored` and `hub_limits`
 [take turns](bugs/costly-rows-are-taken-at-once.md), but a flag or a link that is taken at the same moment as one of
 them is priced without it. An epoch of over a week can lapse more than is reserved.
 

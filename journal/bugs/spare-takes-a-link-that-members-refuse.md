@@ -8,6 +8,9 @@
 refused one more link. The producer moved on, as our clients do, and the spare took it. The members were then killed at
 every replay.
 
+An independent test of the core found the same with a flag. A node refused it, took it 0.3 s after a restart, and was
+killed when its sightings lapsed.
+
 **Cause.** A spare goes by the room that the members report, which was for rows that they had read. A node that was
 recovering asked workers that had no state yet.
 
@@ -19,11 +22,12 @@ applied is acknowledged again in any case.
 **A second flaw** showed then. A row that a recovering node refused still had it keep room for the worst until the epoch
 closed, and so refuse harmless rows. Only acknowledged rows do that now.
 
-**Cost.** With no limit set, spares take what they did. With one, they refuse sooner than members, and refuse everything
+**Cost.** Spares refuse sooner than members, and refuse everything
 while a hub that is too costly to cut is near it. After all nodes restart, input gets `429` until the workers have
 recovered. The `429` says to try a node with workers, or to wait.
 
-**Test.** `a_spare_takes_only_as_much_as_fits_whatever_its_rows_say` and the two stories after it,
+**Test.** `unread_batches_reserve_as_much_as_the_flags_or_sightings_that_they_may_hold`,
+`a_spare_takes_only_as_much_as_fits_whatever_its_rows_say` and the two stories after it,
 `a_harmful_row_that_is_refused_during_a_recovery_leaves_room_for_others_afterwards`,
 `unread_batches_reserve_only_for_the_accounts_that_they_could_take_across_a_limit`, and
 `reproductions/fixed/a_node_that_cannot_price_a_link_takes_it.py`.

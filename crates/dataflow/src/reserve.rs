@@ -19,7 +19,7 @@ pub struct Awaited<'a> {
     /// A batch that will be acknowledged too, if there is room.
     pub offer: Option<Offer<'a>>,
     /// Bytes of further batches, which nodes may take without asking the job. Only work that is out of proportion
-    /// to their size is to be reserved for. None is to an input that the job has declared as reworking.
+    /// to their size need be reserved for. None is to an input that the job has declared as reworking.
     pub unread_bytes: u64,
     /// The open epoch. Rows of later ones may not reach the workers until it has closed.
     pub open: Epoch,

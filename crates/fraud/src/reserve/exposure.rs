@@ -39,7 +39,7 @@ const NAMED_ACCOUNT: u64 = 200;
 const COUNTED_ACCOUNT: u64 = 40;
 /// For a row that a stage handles, beyond what it takes before the close.
 const ROW: u64 = 300;
-/// No row that adds or removes a link is encoded in fewer bytes.
+/// No row that adds or removes a link is encoded in fewer bytes. A sighting takes about twice as many.
 const SHORTEST_LINK_BYTES: u64 = 10;
 /// A longer batch of `ignored` is priced without reading it, as if it named the busiest accounts.
 pub const MOST_MARKS_READ: u64 = 256;
@@ -203,7 +203,9 @@ impl Exposure {
         let removed = self.applied.lost_ends.min(links / workers);
         let links = if self.checks_links || marks + limits > 0 { links } else { 0 };
         // An awaited sighting may bring two accounts, and lapse with the most. A flag may be in any ring.
-        let sighted = sightings / workers;
+        let unread_sightings = if self.lapsing + sightings > 0 { unread / 2 } else { 0 };
+        let rows = links + sightings + unlinks + flags + marks + unread_sightings;
+        let (sighted, flags) = ((sightings + unread_sightings) / workers, flags + unread);
         let lapsing = self.lapsing + sighted;
         let flagged = self.groups.in_large_rings + flags * u64::from(SMALL_RING) / workers;
         let joining = released + attached + opened + 2 * sighted;
@@ -218,7 +220,7 @@ impl Exposure {
         let counted = if limits > 0 && self.limits.is_empty() { self.groups.accounts } else { 0 };
         let hub = busiest.filter(|it| it.hub.is_some());
         let of_hub = hub.map_or(0, |hub| self.ends_of(hub.hub).map(|it| it.1).sum());
-        let own = (links + sightings + unlinks + flags + marks) * ROW / workers
+        let own = rows * ROW / workers
             + cut * CUT_LINK
             + released * RELEASED_LINK
             + lapsing * LAPSED_LINK

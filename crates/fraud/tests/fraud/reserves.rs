@@ -314,3 +314,15 @@ fn links_with_new_text_ids_reserve_for_all_that_waits_for_the_close() {
     assert!(reserved_after(&pairs, &links("new", LINKED)) > 20 * MUCH);
     assert_eq!(reserved_after(&pairs, &pairs), 0);
 }
+
+#[test]
+fn unread_batches_reserve_as_much_as_the_flags_or_sightings_that_they_may_hold() {
+    let sightings = Vec::from_iter((1..=LINKED).map(|to| (0u64, to, Timestamp(DAY))));
+    let run = after(|run| run.feed(SIGHTINGS, &sightings));
+    let unread =
+        |unread_bytes| run.reserve(&Awaited { unread_bytes, ..awaited(&RowCounts::new()) }).own;
+    let flag = reserved(&run, FLAGS, &[(1u64, true)]);
+    let for_its_size = reserved(&after(|_| ()), FLAGS, &[(1u64, true)]);
+    assert!(flag > unread(0) + MUCH && unread(9) >= flag - for_its_size);
+    assert!(unread(24 * LINKED) >= reserved(&run, SIGHTINGS, &sightings));
+}
