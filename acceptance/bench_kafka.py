@@ -55,7 +55,7 @@ def measure(broker: Broker, registry: Registry, encoding: str, options: argparse
         topic = stack.enter_context(contextlib.closing(Topic(broker, name)))
         announcements, changes = cluster.client().announcements(0), 0
         next(announcements)
-        flags = ["--schema-registry", registry.url] if encoding == "avro" else []
+        flags = {"avro": ["--schema-registry", registry.url], "debezium": ["--never-repeats"]}.get(encoding, [])
         began, connector = time.monotonic(), topic.connect(cluster, "--split-transactions", *flags)
         while changes < options.records:
             assert connector.poll() is None

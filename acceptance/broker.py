@@ -137,7 +137,9 @@ class Topic:
         self.producer.close()
 
     def write(self, values, suffix="", **where):
-        sent = [self.producer.send(self.name + suffix, value, **where) for value in values]
+        """Each of the `values` may be a pair of a value and its key."""
+        records = [it if isinstance(it, tuple) else (it,) for it in values]
+        sent = [self.producer.send(self.name + suffix, *record, **where) for record in records]
         self.producer.flush()
         assert all(future.succeeded() for future in sent)
 

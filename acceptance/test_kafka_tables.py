@@ -11,9 +11,10 @@ from connector import Tally, leave_a_round_unsent, refusal, wait_for_round
 StartCluster = Callable[..., Cluster]
 
 
-def event(op: str, lsn: int, to: int) -> bytes:
+def event(op: str, lsn: int, to: int) -> tuple[bytes, bytes]:
     source = {"connector": "postgresql", "lsn": lsn, "ts_ms": 1000}
-    return json.dumps({"op": op, "before" if op == "d" else "after": {"from": 1, "to": to}, "source": source}).encode()
+    value = {"op": op, "before" if op == "d" else "after": {"from": 1, "to": to}, "source": source}
+    return json.dumps(value).encode(), b'{"to":%d}' % to
 
 
 def test_what_debezium_repeats_counts_once_across_restarts_and_a_second_snapshot_stops(

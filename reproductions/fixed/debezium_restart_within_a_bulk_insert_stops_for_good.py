@@ -18,9 +18,14 @@ def event(time: int, position: int, row: int) -> dict[str, object]:
     return {"before": None, "after": {"from": position, "to": row + 1}, "source": source, "op": "c"}
 
 
+def write(topic: Topic, events: list[dict[str, object]]) -> None:
+    for it in events:
+        topic.write([it], key=str(it["after"]).encode())
+
+
 with running_broker() as broker, Cluster(every="200ms") as cluster:
     topic = Topic(broker, cluster, "payments")
-    topic.write([event(1000, 1000, 0), event(2000, 2000, 0)])
+    write(topic, [event(1000, 1000, 0), event(2000, 2000, 0)])
     topic.connect()
     topic.drain()
     topic.disconnect()
@@ -29,10 +34,10 @@ with running_broker() as broker, Cluster(every="200ms") as cluster:
             admin.delete_records({kafka.TopicPartition(topic.name, 0): 1})
     rows = [event(9000, 9000, it) for it in range(10)]
     topic.connect()
-    topic.write(rows[:5])
+    write(topic, rows[:5])
     topic.drain()
     topic.disconnect()
-    topic.write(rows[5:])
+    write(topic, rows[5:])
     topic.connect()
     stop = topic.drain()
     cluster.settle()

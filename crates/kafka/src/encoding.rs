@@ -19,7 +19,8 @@ pub mod tests;
 mod unreadable;
 
 pub use self::avro::Avro;
+pub use self::debezium::DOUBTFUL_OLD_ROW;
 pub use self::decoder::{Decoder, Schema, Schemas, schema_id};
-pub use self::event::{Event, Kind, Reach, Writing};
+pub use self::event::{Event, EventId, Kind, Reach, RowHash, Writing};
 pub use self::row::Dialect;
 pub use self::unreadable::Unreadable;

@@ -41,7 +41,7 @@ impl Recall {
         let back = (UNRECORDED_RECORDS / ends.len().max(1)) as i64;
         let unrecorded = || Events::from(ends.iter().map(|it| (it - back).max(0)).collect());
         let mut events = round.events.clone().unwrap_or_else(unrecorded);
-        self.seen.forget(&std::mem::replace(&mut self.events, events.clone()), &events);
+        events.forget(&std::mem::replace(&mut self.events, events.clone()), &mut self.seen);
 
         let (mut found, mut cut_short) = (Vec::new(), Vec::new());
         for (partition, &end) in ends.iter().enumerate() {
@@ -56,7 +56,7 @@ impl Recall {
             }
         }
         if round.events.is_none() {
-            events.follow(&self.seen, &found, ends.clone(), true);
+            events.adopt(&found);
         }
         // Events are written in the order of their commits, and the oldest expire first.
         for partition in cut_short {
@@ -65,7 +65,7 @@ impl Recall {
             self.expired_by =
                 self.expired_by.max(Some(first.map_or(i64::MAX, |it| it.1.reach.time())));
         }
-        self.seen.extend(found.into_iter().collect());
+        events.recall(&found, &mut self.seen);
         self.ends = ends;
         if let Some(time) = self.expired_by {
             events.note_expiry(time);

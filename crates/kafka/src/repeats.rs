@@ -4,18 +4,23 @@
 //! database's log can hold many rows. So an event is a repeat only if the very same one has been seen.
 //! The recent ones are remembered, in two generations, and read back from the topic after a restart. An
 //! event is new if it is not among them and reaches further than all that are forgotten. Any other stops
-//! the connector, and so does a second snapshot.
+//! the connector. So do a second snapshot, an event without a key, since its table may have equal rows, and
+//! a change to another row than the one that its key was left with.
 
-use std::collections::HashMap;
+mod seen;
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{Event, Kind, Reach, Unreadable, Writing};
+use self::seen::History;
+pub use self::seen::Seen;
+use crate::encoding::{DOUBTFUL_OLD_ROW, Event, Kind, Reach, Unreadable};
 use crate::record::Found;
-use crate::timings::{EVENTS_REMEMBERED_FOR, QUICKEST_DEBEZIUM_RESTART};
+use crate::timings::EVENTS_REMEMBERED_FOR;
 
 /// A generation ends once it has the first of these counts and is old enough, or has the second.
 const GENERATION: [u64; 2] = [100_000, 800_000];
+/// It also ends once it has so many runs of repeats, so that a round fits in a record.
+const MOST_RUNS: usize = 4000;
 
 const SECOND_SNAPSHOT: Unreadable = Unreadable(
     "part of a Debezium snapshot of rows that earlier events may have added (fill a new cluster from a new topic)",
@@ -25,6 +30,12 @@ const TOO_OLD: Unreadable =
 const UNPLACED: Unreadable = Unreadable(
     "a Debezium event from a database whose repeats cannot be recognized (give --never-repeats if each event is written exactly once)",
 );
+const NO_KEY: Unreadable = Unreadable(
+    "a Debezium event without a key, so that its repeat would look like an equal row (give the table a primary key, or give --never-repeats if each event is written exactly once)",
+);
+const OTHER_ROW: Unreadable = Unreadable(
+    "a Debezium event that does not follow from the last one of its key (look for a parallel snapshot, a skipped truncation or delete, an old row that is not whole, or a key that is not unique)",
+);
 
 /// What a round says of the events up to its end.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -33,6 +44,9 @@ pub struct Events {
     marks: [Mark; 2],
     /// The snapshot whose rows may still come, and whether its first has. That may be in a slow partition.
     snapshot: Option<(u64, bool)>,
+    /// The events of both generations that were not applied, and so are not read back.
+    #[serde(default, skip_serializing_if = "Repeats::is_empty")]
+    left_out: Repeats,
     pub latest: Latest,
 }
 
@@ -56,9 +70,13 @@ struct Mark {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Repeats(Vec<(usize, i64, i64)>);
 
-/// The remembered events.
-#[derive(Default)]
-pub struct Seen(HashMap<(u64, u64), (Found, Writing)>);
+/// What is known of a topic, besides its events.
+#[derive(Clone, Copy)]
+pub struct Premises {
+    /// Whether its input sums the effects of rows. A snapshot does no harm to one whose rows each set a key.
+    pub sums: bool,
+    pub never_repeats: bool,
+}
 
 /// What is found of a round's events.
 #[derive(Default)]
@@ -77,7 +95,7 @@ impl Events {
 
     /// The first offset whose event is remembered.
     pub fn first_offset(&self, partition: usize) -> i64 {
-        self.marks[0].offsets.get(partition).copied().unwrap_or(0)
+        self.marks[0].offset(partition)
     }
 
     /// Some of the events so far, which committed by that `time`, can no longer be read back.
@@ -88,65 +106,87 @@ impl Events {
             .for_each(|it| it.reach = Some(it.reach.unwrap_or_default().with(expired)));
     }
 
-    /// Goes on over the `events` of a round that has these `ends`. A snapshot does no harm to an input
-    /// whose rows each set a key, as opposed to one that `sums` their effects.
+    /// Takes up `events` that were all applied, though no round says so.
+    pub fn adopt(&mut self, events: &[(Found, Event)]) {
+        in_order(events).for_each(|(found, event)| self.add(&event, found.time));
+    }
+
+    /// Adds to `seen` those of these earlier `events` that were applied.
+    pub fn recall(&self, events: &[(Found, Event)], seen: &mut Seen) {
+        in_order(events)
+            .filter(|(it, _)| !self.left_out.contains(it.partition, it.offset))
+            .for_each(|(found, event)| seen.add(found, &event));
+    }
+
+    /// Drops a generation from `seen`, if it has ended since the `earlier` events.
+    pub fn forget(&self, earlier: &Self, seen: &mut Seen) {
+        if earlier.marks[0].offsets != self.marks[0].offsets {
+            seen.retain(|it| it.offset >= self.first_offset(it.partition));
+        }
+    }
+
+    /// Goes on over the `events` of a round that has these `ends`.
     pub fn follow(
         &mut self,
         seen: &Seen,
         events: &[(Found, Event)],
         ends: Vec<i64>,
-        sums: bool,
+        premises: Premises,
     ) -> Findings {
-        let (mut findings, mut verdicts) = (Findings::default(), Vec::new());
-        let mut newest = None;
+        let mut history = History { earlier: seen, new: Seen::default() };
+        let (mut repeats, mut doubts, mut newest) = (Repeats::default(), Vec::new(), None);
         for (found, event) in in_order(events) {
-            if !matches!(event.kind, Kind::Change | Kind::Unplaced) && !sums {
-                verdicts.push((found, false));
-                continue;
-            }
-            let twin = findings.new.0.get(&event.id).or(seen.0.get(&event.id));
-            let mut is_left_out = twin.is_some_and(|&(_, twin)| self.is_repeat(&event, twin));
-            if !is_left_out && let Some(doubt) = self.doubt(&event) {
-                findings.doubts.push((found, doubt));
-                is_left_out = true;
-            }
-            verdicts.push((found, is_left_out));
-            if !is_left_out {
+            let is_harmless =
+                !matches!(event.kind, Kind::Change | Kind::Unplaced) && !premises.sums;
+            let verdict =
+                (!is_harmless).then(|| self.is_repeat(&history, &event, premises.never_repeats));
+            if matches!(verdict, None | Some(Ok(false))) {
                 self.add(&event, found.time);
-                findings.new.0.insert(event.id, (found, event.writing));
+                history.new.add(found, &event);
                 newest = Some(found.time);
+            } else {
+                doubts.extend(verdict.and_then(Result::err).map(|it| (found, it)));
+                let applied = history.last_offset(found.partition);
+                repeats.add(found, applied);
+                self.left_out.add(found, applied);
             }
         }
         if let Some(time) = newest {
             self.age(ends, time);
         }
-        Findings { repeats: Repeats::among(verdicts), ..findings }
+        Findings { new: history.new, repeats, doubts }
     }
 
-    /// The rows that one statement adds can share an id, if they share their key or have none. Debezium reads
-    /// them together, and before any later transaction.
-    fn is_repeat(&self, event: &Event, twin: Writing) -> bool {
-        let Writing { rows, read_at } = event.writing;
-        let apart = twin.read_at.zip(read_at).map(|(one, other)| u128::from(one.abs_diff(other)));
-        let is_read_anew = apart >= Some(QUICKEST_DEBEZIUM_RESTART.as_millis());
-        let is_overtaken = self.latest.reach.is_some_and(|it| it.time() > event.reach.time());
+    /// Fails unless the `event` is either a repeat or safe to apply.
+    fn is_repeat(
+        &self,
+        history: &History,
+        event: &Event,
+        never_repeats: bool,
+    ) -> Result<bool, Unreadable> {
+        let fits = history.fits(event);
+        let is_unconfirmed = event.may_have_defaults && fits != Some(true);
+        let may_be_forgotten = self.marks[0].reach.is_some_and(|it| it.with(event.reach) == it);
         match event.kind {
-            Kind::Unplaced => false,
-            Kind::Change if is_read_anew => rows == twin.rows || event.has_key || is_overtaken,
-            _ => rows == twin.rows && (event.has_key || apart.is_none()),
+            Kind::Unplaced => Err(UNPLACED),
+            _ if !never_repeats && history.is_repeat(event)? => Ok(true),
+            kind if self.is_second_snapshot(kind) => Err(SECOND_SNAPSHOT),
+            _ if is_unconfirmed => Err(DOUBTFUL_OLD_ROW),
+            _ if never_repeats => Ok(false),
+            _ if event.key.is_none() => Err(NO_KEY),
+            Kind::Change if may_be_forgotten => Err(TOO_OLD),
+            _ if fits == Some(false) => Err(OTHER_ROW),
+            _ => Ok(false),
         }
     }
 
-    fn doubt(&self, event: &Event) -> Option<Unreadable> {
-        match event.kind {
-            Kind::Change => {
-                self.marks[0].reach.is_some_and(|it| it.with(event.reach) == it).then_some(TOO_OLD)
+    fn is_second_snapshot(&self, kind: Kind) -> bool {
+        match kind {
+            Kind::Snapshot { id, is_first } => {
+                let goes_on = self.snapshot.is_some_and(|it| it.0 == id && !(it.1 && is_first));
+                self.latest.reach.is_some() && !goes_on
             }
-            Kind::Snapshot { .. } if self.latest.reach.is_none() => None,
-            Kind::Snapshot { id, .. } if self.snapshot == Some((id, false)) => None,
-            Kind::Snapshot { id, is_first: false } if self.snapshot == Some((id, true)) => None,
-            Kind::Unplaced => Some(UNPLACED),
-            _ => Some(SECOND_SNAPSHOT),
+            other => other == Kind::IncrementalSnapshot,
         }
     }
 
@@ -166,11 +206,19 @@ impl Events {
     fn age(&mut self, offsets: Vec<i64>, time: i64) {
         let is_old =
             u128::from(time.abs_diff(self.marks[1].time)) > EVENTS_REMEMBERED_FOR.as_millis();
-        if self.latest.count >= GENERATION[usize::from(!is_old)] {
+        let runs = self.left_out.0.iter().filter(|it| it.1 >= self.marks[1].offset(it.0)).count();
+        if self.latest.count >= GENERATION[usize::from(!is_old)] || runs >= MOST_RUNS {
             self.marks.swap(0, 1);
             self.marks[1] = Mark { offsets, time, reach: self.latest.reach };
             self.latest.count = 0;
+            self.left_out.0.retain(|it| it.2 > self.marks[0].offset(it.0));
         }
+    }
+}
+
+impl Mark {
+    fn offset(&self, partition: usize) -> i64 {
+        self.offsets.get(partition).copied().unwrap_or(0)
     }
 }
 
@@ -190,13 +238,13 @@ fn in_order(events: &[(Found, Event)]) -> impl Iterator<Item = (Found, Event)> {
 }
 
 impl Repeats {
-    fn among(mut verdicts: Vec<(Found, bool)>) -> Self {
-        verdicts.sort_by_key(|(it, _)| (it.partition, it.offset));
-        let runs = verdicts.chunk_by(|a, b| (a.0.partition, a.1) == (b.0.partition, b.1));
-        let range = |it: &[(Found, bool)]| {
-            (it[0].0.partition, it[0].0.offset, it[it.len() - 1].0.offset + 1)
-        };
-        Self(runs.filter(|it| it[0].1).map(range).collect())
+    /// Adds a partition's next repeat, given the offset of its last event that was `applied`.
+    fn add(&mut self, Found { partition, offset, .. }: Found, applied: Option<i64>) {
+        let end = self.0.partition_point(|it| it.0 <= partition);
+        match self.0[..end].last_mut() {
+            Some(run) if run.0 == partition && applied < Some(run.1) => run.2 = offset + 1,
+            _ => self.0.insert(end, (partition, offset, offset + 1)),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -206,25 +254,6 @@ impl Repeats {
     pub fn contains(&self, partition: usize, offset: i64) -> bool {
         let later = self.0.partition_point(|it| (it.0, it.2) <= (partition, offset));
         self.0.get(later).is_some_and(|it| it.0 == partition && it.1 <= offset)
-    }
-}
-
-impl Seen {
-    pub fn extend(&mut self, more: Self) {
-        self.0.extend(more.0);
-    }
-
-    /// Drops a generation, if it has ended between the `earlier` and the `later`.
-    pub fn forget(&mut self, earlier: &Events, later: &Events) {
-        if earlier.marks[0].offsets != later.marks[0].offsets {
-            self.0.retain(|_, (it, _)| it.offset >= later.first_offset(it.partition));
-        }
-    }
-}
-
-impl FromIterator<(Found, Event)> for Seen {
-    fn from_iter<T: IntoIterator<Item = (Found, Event)>>(events: T) -> Self {
-        Self(events.into_iter().map(|(found, it)| (it.id, (found, it.writing))).collect())
     }
 }
 

@@ -12,7 +12,7 @@ use crate::keys::KeyColumn;
 use crate::peers::{Order, Ours, Peers};
 use crate::recall::Recall;
 use crate::record::Records;
-use crate::repeats::{Events, Findings, Repeats};
+use crate::repeats::{Events, Findings, Premises, Repeats};
 use crate::round::{Round, Span};
 use crate::sieve::{Rules, Sieve, Sifted};
 use crate::source::Source;
@@ -137,12 +137,13 @@ impl<'a> Supply<'a> {
         if contents.sifted.events.is_empty() {
             return Ok(());
         }
-        let Self { source, sieve, mapping, recall, .. } = self;
+        let Self { source, sieve, mapping, recall, assurances, .. } = self;
         let (mut events, seen) = recall.up_to(before, source, sieve, mapping).await?;
         let ends = Vec::from_iter(contents.spans.iter().map(|it| it.offsets.end));
         let sums = KeyColumn::of(&mapping.input, sieve.input).is_none();
+        let premises = Premises { sums, never_repeats: assurances.never_repeats };
         let Findings { new, repeats, doubts } =
-            events.follow(seen, &contents.sifted.events, ends.clone(), sums);
+            events.follow(seen, &contents.sifted.events, ends.clone(), premises);
         for (found, why) in &doubts {
             sieve.refuse(found.partition, found.offset, why)?;
         }

@@ -50,7 +50,7 @@ pub const LONGEST_WATCH: Duration = Duration::from_secs(12);
 pub const PEERS_NOTICE_WITHIN: Duration = Duration::from_secs(1);
 /// Debezium saves its position every minute by default, and after a crash repeats what it wrote since.
 pub const EVENTS_REMEMBERED_FOR: Duration = Duration::from_secs(600);
-/// Equal events without a key that Debezium read closer together than this are different rows.
+/// No restart explains equal events that Debezium read closer together than this, so they stop the connector.
 pub const QUICKEST_DEBEZIUM_RESTART: Duration = Duration::from_secs(1);
 /// How often a batch is offered to the epochs that a salvage has reopened.
 pub const OFFER_EVERY: Duration = Duration::from_millis(200);

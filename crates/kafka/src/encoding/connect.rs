@@ -37,6 +37,8 @@ pub struct Types {
     binary: Vec<String>,
     /// Whether it is the row of a Debezium event, without the event.
     pub is_flattened: bool,
+    /// Whether there is a schema, and it lists fields.
+    pub is_known: bool,
 }
 
 impl Unit {
@@ -83,6 +85,7 @@ impl Types {
     fn note_fields(&mut self, schema: &Value) {
         for field in schema["fields"].as_array().into_iter().flatten() {
             let name = field["field"].as_str().or(field["name"].as_str()).unwrap_or_default();
+            self.is_known = true;
             match &field["default"] {
                 Value::Null => {}
                 Value::String(text) => self.defaults.push((name.into(), text.clone())),

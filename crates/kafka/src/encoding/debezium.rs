@@ -14,7 +14,7 @@ use crate::input::Fields;
 
 const NO_OLD_ROW: Unreadable =
     Unreadable("a Debezium update or delete without the old row (set REPLICA IDENTITY FULL)");
-const DOUBTFUL_OLD_ROW: Unreadable = Unreadable(
+pub const DOUBTFUL_OLD_ROW: Unreadable = Unreadable(
     "a Debezium update or delete whose old row may have only its key (set REPLICA IDENTITY FULL, or give --whole-old-rows if that was set before this event)",
 );
 pub const FLATTENED: Unreadable =

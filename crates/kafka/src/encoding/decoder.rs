@@ -167,12 +167,19 @@ impl<'a> Decoder<'a> {
             .ok()
             .flatten()
             .and_then(|it| serde_json::from_str::<Object>(it).ok());
-        self.event = source.as_ref().and_then(|it| Event::of(object, it, &reader.columns));
+        self.event = source.as_ref().and_then(|it| Event::of(object, it, &reader));
         ensure!(
             !(outer.is_repeat && self.event.is_some()),
             "it repeats what Debezium has written before"
         );
         let connector = source.and_then(|it| it.field("connector").ok());
-        debezium::read(object, connector.as_deref(), &mut reader)
+        let read = debezium::read(object, connector.as_deref(), &mut reader);
+        if let Some(event) = &mut self.event
+            && read.as_ref().is_err_and(|it| it.is::<Unreadable>())
+        {
+            // That error names the cause better than a comparison of rows would.
+            (event.before, event.may_have_defaults) = (None, false);
+        }
+        read
     }
 }

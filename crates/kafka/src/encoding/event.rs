@@ -1,12 +1,12 @@
 //! What tells one Debezium event from another, and stays the same when Debezium writes it again.
 
-use std::hash::Hasher;
+use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::{Hasher128, SipHasher13};
 
 use super::object::Object;
-use super::old_row::Columns;
+use super::row::RowReader;
 
 /// The fields of `source` that place an event in a database's log. `sequence` is not among them, since
 /// it depends on where Debezium was last started.
@@ -14,22 +14,38 @@ const PLACE: &str = "connector db schema table txId lsn file pos row scn rs_id s
 /// Those of them that rise within a transaction.
 const RISING: [&str; 5] = ["lsn", "pos", "scn", "change_lsn", "commit_lsn"];
 
+pub type EventId = (u64, u64);
+/// Covers the columns that are read. In a repeat, another may have a new default in place of a null.
+pub type RowHash = u64;
+/// Stands for the row before an insert, and after a delete.
+const NO_ROW: RowHash = 0;
+
 #[derive(Clone, Copy)]
 pub struct Event {
-    /// A hash of its place in the database's log, its key and the columns that are read.
-    pub id: (u64, u64),
+    /// A hash of its `place`, its key and its rows.
+    pub id: EventId,
+    /// The same, with its `transaction` for its place. Each MySQL server has a log of its own.
+    pub id_on_any_server: EventId,
+    /// A hash of its place in the database's log, which other events may share.
+    pub place: u64,
+    /// A hash of its GTID. Without one, each `place` counts as a transaction.
+    pub transaction: u64,
+    pub key: Option<EventId>,
+    /// Absent if the input takes no row back, or the event cannot be read.
+    pub before: Option<RowHash>,
+    pub after: RowHash,
+    /// Whether its old row may have been filled with defaults that no schema shows.
+    pub may_have_defaults: bool,
     pub reach: Reach,
     pub kind: Kind,
     pub writing: Writing,
-    /// A table without one may have equal rows.
-    pub has_key: bool,
 }
 
-/// What may change when an event is written again.
+/// What stays the same if a producer sends an event again, but not if Debezium reads it again.
 #[derive(Clone, Copy)]
 pub struct Writing {
-    /// A hash of its whole rows. Debezium replaces a null by the default that its column has by then.
-    pub rows: u64,
+    /// Of its whole rows, and the exact time at which it was read.
+    pub hash: u64,
     /// When Debezium read it, in milliseconds.
     pub read_at: Option<i64>,
 }
@@ -67,9 +83,10 @@ impl Reach {
 }
 
 impl Event {
-    /// `None` if its `source` neither gives a place in a log nor names one of Debezium's connectors.
-    pub(super) fn of(event: &Object, source: &Object, columns: &Columns) -> Option<Self> {
-        let key = columns.key;
+    /// `None` if it is of no row, or its `source` names neither a place in a log nor one of Debezium's connectors.
+    pub(super) fn of(event: &Object, source: &Object, reader: &RowReader) -> Option<Self> {
+        let columns = &reader.columns;
+        let op = event.field("op").ok().filter(|it| matches!(&**it, "c" | "r" | "u" | "d"))?;
         let text = |name| source.text(name).ok().flatten();
         let time = |it: &Object| it.text("ts_ms").ok()??.parse::<i64>().ok();
         let is_incremental = text("snapshot").is_some_and(|it| it == "incremental");
@@ -83,11 +100,14 @@ impl Event {
         };
         let place = number(&text("file").unwrap_or_default()) << 64 | number(&rising);
         let place = ((place >> 64) as u64, place as u64);
-        let reach = Reach(time(source).unwrap_or(0), place, place);
+        // After a failover, an old transaction can lie further on in the new server's log.
+        let gtid = text("gtid");
+        let furthest = if gtid.is_some() { (0, 0) } else { place };
+        let reach = Reach(time(source).unwrap_or(0), furthest, place);
 
         let mut hasher = SipHasher13::new();
         add(&mut hasher, source, PLACE);
-        let kind = match (&*event.field("op").ok()?, text("snapshot").unwrap_or_default()) {
+        let kind = match (&*op, text("snapshot").unwrap_or_default()) {
             _ if !is_placed => Kind::Unplaced,
             ("r", _) if is_incremental => Kind::IncrementalSnapshot,
             ("r", part) => {
@@ -98,29 +118,51 @@ impl Event {
                 Kind::Change
             }
         };
-        let mut rows = SipHasher13::new();
-        add(&mut rows, event, "before after");
-        add(&mut hasher, event, "op");
-        for side in ["before", "after"] {
-            let text = event.text(side).ok().flatten().unwrap_or_default();
-            match serde_json::from_str::<Object>(&text) {
-                Ok(row) if kind == Kind::Change => {
-                    columns.names.iter().for_each(|name| add_one(&mut hasher, &row, name));
-                }
-                _ => add_one(&mut hasher, event, side),
-            }
-        }
-        // The rows may lack the table's key. A schema's id can change from one writing to the next.
-        hasher.write(key.strip_prefix(&[0]).and_then(|it| it.get(4..)).unwrap_or(key));
-        let writing = Writing { rows: rows.finish(), read_at: time(event) };
+        let place = hasher.finish();
+        let transaction = gtid.map_or(place, |it| hash(it).0);
+        let [before, after] = ["before", "after"].map(|side| {
+            let text = event.text(side).ok()??;
+            let (row, mut hasher) = (serde_json::from_str(&text).ok()?, SipHasher13::new());
+            columns.names.iter().for_each(|name| add_one(&mut hasher, &row, name));
+            Some(hasher.finish())
+        });
+        let key = bare_key(columns.key).map(|it| hash((it, ["db", "schema", "table"].map(text))));
+        let mut writing = SipHasher13::new();
+        add(&mut writing, event, "before after ts_ms ts_us ts_ns");
         Some(Self {
-            id: hasher.finish128().as_u64(),
+            id: hash((place, key, before, after)),
+            id_on_any_server: hash((transaction, key, before, after)),
+            place,
+            transaction,
+            key,
+            before: columns.delta.and(if op == "c" || op == "r" { Some(NO_ROW) } else { before }),
+            after: after.filter(|_| op != "d").unwrap_or(NO_ROW),
+            may_have_defaults: op == "d"
+                && key.is_some()
+                && !reader.dialect.whole_old_rows
+                && text("connector").is_some_and(|it| columns.may_hide_defaults(&it)),
             reach,
             kind,
-            writing,
-            has_key: !key.is_empty(),
+            writing: Writing { hash: writing.finish(), read_at: time(event) },
         })
     }
+}
+
+/// A record's `key` without its schema, which can change from one writing to the next.
+fn bare_key(key: &[u8]) -> Option<&[u8]> {
+    let envelope = serde_json::from_slice::<Object>(key).ok().filter(|it| it.has("schema"));
+    let bare = match envelope.and_then(|it| it.json("payload").ok()?) {
+        Some(payload) => payload.as_bytes(),
+        None if key.starts_with(&[0]) => key.get(5..).unwrap_or(&key[1..]),
+        None => key,
+    };
+    (!matches!(bare, b"" | b"null")).then_some(bare)
+}
+
+fn hash(value: impl Hash) -> EventId {
+    let mut hasher = SipHasher13::new();
+    value.hash(&mut hasher);
+    hasher.finish128().as_u64()
 }
 
 fn add(hasher: &mut SipHasher13, object: &Object, names: &str) {

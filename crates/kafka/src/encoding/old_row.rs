@@ -45,6 +45,11 @@ impl Columns<'_> {
         has_filler && !has_more_than_key
     }
 
+    /// Whether Debezium's `connector` may fill any of these columns with a default that no schema shows.
+    pub fn may_hide_defaults(&self, connector: &str) -> bool {
+        self.delta.is_some() && !self.types.is_known && !ALWAYS_WHOLE.contains(&connector)
+    }
+
     /// Whether the column at `place` has a value that Debezium may have made up.
     pub fn is_filler_in(&self, row: &Object, place: usize) -> bool {
         let name = &self.names[place];

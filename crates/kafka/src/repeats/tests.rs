@@ -1,7 +1,9 @@
 use serde_json::{Value, json};
 
-use super::{Events, SECOND_SNAPSHOT, Seen, TOO_OLD, UNPLACED};
+use super::seen::{SAME_PLACE, SHARED_KEY};
+use super::{Events, NO_KEY, OTHER_ROW, Premises, SECOND_SNAPSHOT, Seen, TOO_OLD, UNPLACED};
 use crate::encoding::tests::event_of;
+use crate::encoding::{DOUBTFUL_OLD_ROW, Event};
 use crate::record::Found;
 
 const KEY: &str = r#"{"id":1}"#;
@@ -9,66 +11,220 @@ const NEW: &str = "new";
 const REPEAT: &str = "repeat";
 
 #[derive(Default)]
-struct Topic(Events, Seen);
+struct Topic {
+    events: Events,
+    seen: Seen,
+    records: Vec<(Found, Event)>,
+    never_repeats: bool,
+}
 
 impl Topic {
     /// What becomes of an event that has a round to itself.
     fn take(&mut self, key: &str, event: &Value) -> &'static str {
-        let found = Found { partition: 0, offset: 0, time: 0 };
-        let findings = self.0.follow(&self.1, &[(found, event_of(key, event))], vec![0], true);
-        self.1.extend(findings.new);
+        let found = Found { partition: 0, offset: self.records.len() as i64, time: 0 };
+        let round = [(found, event_of(key, event))];
+        self.records.extend(round);
+        let premises = Premises { sums: true, never_repeats: self.never_repeats };
+        let findings = self.events.follow(&self.seen, &round, vec![found.offset + 1], premises);
+        self.seen.extend(findings.new);
         let plain = if findings.repeats.is_empty() { NEW } else { REPEAT };
         findings.doubts.first().map_or(plain, |it| it.1.0)
     }
 
+    fn restart_connector(&mut self) {
+        self.events = serde_json::from_value(json!(self.events)).unwrap();
+        self.seen = Seen::default();
+        self.events.recall(&self.records, &mut self.seen);
+    }
+
     fn forget_all(&mut self) {
-        (self.0.marks[0].reach, self.1) = (self.0.latest.reach, Seen::default());
+        (self.events.marks[0].reach, self.seen) = (self.events.latest.reach, Seen::default());
     }
 }
 
-fn insert(committed_at: i64, lsn: u64, note: Option<&str>, read_at: i64) -> Value {
-    let source = json!({"connector": "postgresql", "ts_ms": committed_at, "lsn": lsn});
-    let row = json!({"from": 7, "to": 9, "note": note});
-    json!({"op": "c", "after": row, "source": source, "ts_ms": read_at})
+fn postgres(committed_at: u64, lsn: u64) -> Value {
+    json!({"connector": "postgresql", "ts_ms": committed_at, "lsn": lsn})
+}
+
+fn mysql(transaction: u64, pos: u64) -> Value {
+    let gtid = format!("86f9869f:{transaction}");
+    json!({"connector": "mysql", "ts_ms": transaction, "gtid": gtid, "file": "log.1", "pos": pos})
+}
+
+/// A row's `to` goes from one value to another, where 0 stands for no row.
+fn change(source: Value, values: [u64; 2], read_at: u64) -> Value {
+    let op = match values {
+        [0, _] => "c",
+        [_, 0] => "d",
+        _ => "u",
+    };
+    let [before, after] = values.map(|to| (to > 0).then(|| json!({"from": 7, "to": to})));
+    json!({"op": op, "before": before, "after": after, "source": source, "ts_ms": read_at})
+}
+
+fn insert(committed_at: u64, lsn: u64, note: Option<&str>, read_at: u64) -> Value {
+    let mut event = change(postgres(committed_at, lsn), [0, 9], read_at);
+    event["after"]["note"] = note.into();
+    event
+}
+
+fn snapshot(part: &str, to: u64, read_at: u64) -> Value {
+    let source = json!({"connector": "postgresql", "lsn": 100, "snapshot": part});
+    json!({"op": "r", "after": {"from": 7, "to": to}, "source": source, "ts_ms": read_at})
 }
 
 #[test]
-fn a_repeat_counts_once_though_an_unread_column_has_got_a_default() {
+fn each_change_to_a_keyed_table_counts_once_through_any_retries_and_restarts() {
+    for seed in 0..200_u64 {
+        let mut state = seed;
+        let mut below = |end: usize| {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (state >> 33) as usize % end
+        };
+        let source = [postgres, mysql][seed as usize % 2];
+        let (mut table, mut transaction, mut log) = ([0; 2], 1, Vec::new());
+        for place in 0..40 {
+            let (key, to) = (below(2), below(3) as u64);
+            transaction += u64::from(below(6) == 0);
+            let values = [std::mem::replace(&mut table[key], to), to];
+            log.extend((values != [0, 0]).then(|| (key, source(transaction, place), values)));
+        }
+        let (mut topic, mut next, mut written, mut now) = (Topic::default(), 0, 0, 0);
+        while let Some((key, source, values)) = log.get(next) {
+            let (key, event) = (key.to_string(), change(source.clone(), *values, now));
+            assert_eq!(
+                topic.take(&key, &event),
+                if next < written { REPEAT } else { NEW },
+                "{seed}"
+            );
+            (next, written, now) = (next + 1, written.max(next + 1), now + 1);
+            match below(12) {
+                0 => (next, now) = (next.saturating_sub(below(12)), now + 5000),
+                1 => assert_eq!(topic.take(&key, &event), REPEAT, "{seed}"),
+                2 | 3 => topic.restart_connector(),
+                _ => {}
+            }
+        }
+    }
+}
+
+#[test]
+fn a_repeat_counts_once_though_an_unread_column_or_the_keys_schema_has_changed() {
+    let key = |kind| json!({"schema": {"type": kind}, "payload": {"id": 1}}).to_string();
     let mut topic = Topic::default();
-    assert_eq!(topic.take(KEY, &insert(1, 100, None, 10)), NEW);
-    assert_eq!(topic.take(KEY, &insert(1, 100, Some("x"), 5000)), REPEAT);
-    assert_eq!(topic.take("", &insert(2, 200, None, 5010)), NEW);
-    assert_eq!(topic.take("", &insert(3, 300, None, 5020)), NEW);
-    assert_eq!(topic.take("", &insert(2, 200, Some("x"), 9000)), REPEAT);
+    assert_eq!(topic.take(&key("int32"), &insert(1, 100, None, 10)), NEW);
+    assert_eq!(topic.take(&key("int64"), &insert(1, 100, Some("x"), 5000)), REPEAT);
 }
 
 #[test]
-fn the_rows_of_one_statement_all_count_though_they_differ_only_in_an_unread_column() {
-    for (key, read_at) in [(KEY, 11), ("", 11), ("", 5000)] {
+fn a_table_without_a_key_is_refused_at_its_first_event() {
+    for key in ["", r#"{"schema":null,"payload":null}"#, "\0"] {
+        for event in [insert(1, 100, None, 10), snapshot("first", 9, 10)] {
+            assert_eq!(Topic::default().take(key, &event), NO_KEY.0);
+        }
+    }
+}
+
+#[test]
+fn the_rows_of_one_statement_all_count_if_events_are_said_never_to_repeat() {
+    for key in [KEY, ""] {
+        let mut topic = Topic { never_repeats: true, ..Topic::default() };
+        for (note, read_at) in [("a", 10), ("a", 10), ("b", 11), ("b", 5000), ("c", 9000)] {
+            assert_eq!(topic.take(key, &insert(1, 100, Some(note), read_at)), NEW);
+        }
+        assert_eq!(topic.take(key, &snapshot("first", 9, 9000)), SECOND_SNAPSHOT.0);
+    }
+}
+
+#[test]
+fn a_second_row_with_one_key_is_refused() {
+    for (first, second, why) in [
+        (snapshot("true", 9, 10), snapshot("true", 9, 5000), SHARED_KEY),
+        (snapshot("true", 9, 10), snapshot("true", 8, 10), OTHER_ROW),
+        (insert(1, 100, None, 10), insert(1, 100, None, 11), SHARED_KEY),
+        (insert(1, 100, Some("a"), 10), insert(1, 100, Some("b"), 10), SHARED_KEY),
+        (insert(1, 100, None, 10), insert(2, 200, None, 5000), OTHER_ROW),
+    ] {
         let mut topic = Topic::default();
-        assert_eq!(topic.take(key, &insert(1, 100, Some("a"), 10)), NEW);
-        assert_eq!(topic.take(key, &insert(1, 100, Some("b"), read_at)), NEW);
+        assert_eq!([first, second].map(|it| topic.take(KEY, &it)), [NEW, why.0]);
+    }
+}
+
+#[test]
+fn repeats_from_another_mysql_servers_log_count_once_unless_they_are_forgotten() {
+    let mut topic = Topic::default();
+    for (shift, read_at, outcome) in [(0, 10, NEW), (32, 5000, REPEAT)] {
+        for (it, values) in [(1, [0, 9]), (2, [9, 0]), (3, [0, 8])] {
+            let event = change(mysql(it, it * 100 + shift), values, read_at);
+            assert_eq!(topic.take(KEY, &event), outcome);
+        }
+    }
+    topic.forget_all();
+    assert_eq!(topic.take(KEY, &change(mysql(1, 900), [0, 9], 9000)), TOO_OLD.0);
+    assert_eq!(topic.take(KEY, &change(mysql(4, 50), [8, 0], 9000)), NEW);
+}
+
+#[test]
+fn a_change_that_a_compressed_transaction_may_have_made_twice_is_refused() {
+    let mut topic = Topic::default();
+    let outcomes =
+        [[1, 2], [2, 1], [1, 2]].map(|it| topic.take(KEY, &change(mysql(1, 885), it, 10)));
+    assert_eq!(outcomes, [NEW, NEW, SAME_PLACE.0]);
+}
+
+#[test]
+fn an_update_that_the_snapshot_already_had_is_refused() {
+    let mut topic = Topic::default();
+    topic.take(KEY, &snapshot("first", 9, 10));
+    assert_eq!(topic.take(KEY, &change(postgres(1, 200), [8, 9], 20)), OTHER_ROW.0);
+}
+
+#[test]
+fn a_delete_without_a_schema_counts_only_if_its_old_row_is_remembered() {
+    let mut topic = Topic::default();
+    topic.take(KEY, &insert(1, 100, None, 10));
+    for (key, to, outcome) in
+        [("2", 9, DOUBTFUL_OLD_ROW.0), (KEY, 5, DOUBTFUL_OLD_ROW.0), (KEY, 9, NEW)]
+    {
+        assert_eq!(topic.take(key, &change(postgres(2, 200), [to, 0], 20)), outcome);
     }
 }
 
 #[test]
 #[should_panic = "assertion `left == right` failed"]
-fn known_bug_a_repeat_of_the_last_transaction_on_a_table_without_a_key_counts_after_a_new_default()
-{
+fn known_bug_an_update_that_a_parallel_snapshot_had_counts_again_if_its_row_is_forgotten() {
     let mut topic = Topic::default();
-    topic.take("", &insert(1, 100, None, 10));
-    assert_eq!(topic.take("", &insert(1, 100, Some("x"), 5000)), REPEAT);
+    topic.take(KEY, &snapshot("first", 9, 10));
+    topic.forget_all();
+    assert_eq!(topic.take(KEY, &change(postgres(1, 200), [8, 9], 20)), OTHER_ROW.0);
+}
+
+#[test]
+#[should_panic = "assertion `left != right` failed"]
+fn known_bug_an_equal_row_with_the_same_key_passes_for_a_repeat_if_debezium_stalls_before_it() {
+    let mut topic = Topic::default();
+    topic.take(KEY, &insert(1, 100, None, 10));
+    assert_ne!(topic.take(KEY, &insert(1, 100, None, 5000)), REPEAT);
+}
+
+#[test]
+#[should_panic = "assertion `left != right` failed"]
+fn known_bug_a_change_that_the_last_transaction_undid_is_made_and_undone_again_after_a_failover() {
+    let mut topic = Topic::default();
+    topic.take(KEY, &change(mysql(1, 100), [0, 9], 10));
+    topic.take(KEY, &change(mysql(1, 200), [9, 0], 10));
+    assert_ne!(topic.take(KEY, &change(mysql(1, 300), [0, 9], 5000)), NEW);
 }
 
 #[test]
 fn a_transaction_goes_on_after_its_start_is_forgotten_though_an_earlier_commit_lies_beyond_it() {
     let mut topic = Topic::default();
-    topic.take("", &insert(1, 900, None, 10));
-    topic.take("", &insert(2, 100, None, 11));
+    topic.take("1", &insert(1, 900, None, 10));
+    topic.take("2", &insert(2, 100, None, 11));
     topic.forget_all();
-    assert_eq!(topic.take("", &insert(2, 101, None, 12)), NEW);
-    assert_eq!(topic.take("", &insert(2, 100, None, 5000)), TOO_OLD.0);
-    assert_eq!(topic.take("", &insert(1, 900, None, 5000)), TOO_OLD.0);
+    assert_eq!(topic.take("3", &insert(2, 101, None, 12)), NEW);
+    assert_eq!(topic.take("2", &insert(2, 100, None, 5000)), TOO_OLD.0);
+    assert_eq!(topic.take("1", &insert(1, 900, None, 5000)), TOO_OLD.0);
 }
 
 #[test]
@@ -77,9 +233,7 @@ fn a_snapshots_first_row_may_come_late_but_only_once() {
     for (to, part, outcome) in
         [(1, "true", NEW), (2, "first", NEW), (3, "first", SECOND_SNAPSHOT.0)]
     {
-        let source = json!({"connector": "postgresql", "lsn": 100, "snapshot": part});
-        let event = json!({"op": "r", "after": {"from": 0, "to": to}, "source": source});
-        assert_eq!(topic.take("", &event), outcome);
+        assert_eq!(topic.take(&to.to_string(), &snapshot(part, to, 10)), outcome);
     }
 }
 
