@@ -41,6 +41,20 @@ The reader was a model that had written none of these changes.
 | `test_a_load_refuses_to_put_a_lost_link_after_its_unlink` | As strict. Its set-up follows the new rule for closing without a missing batch. |
 | Eleven scripts that left `reproductions/open` | Each was run once more, unchanged, and ten passed. In `one_slow_clock_and_one_crash_stop_sightings_lapsing` the epoch no longer closes, so a wrong answer has become a stall, which the known issues list. |
 
+## Tests that changed after c0f16699
+
+| Test | Verdict |
+|---|---|
+| Four tests of tokens on a node without a majority | Stricter. The tokens of `init` now get `503` too. The cost is that such a node serves no metrics or timings to anybody. |
+| `test_an_action_that_a_lone_node_turns_away_is_logged_once_it_has_a_majority_again` | As strict. It first waits 5 s for the lease to end. `test_an_action_whose_fate_is_unknown_is_logged_with_its_body` covers the time before that. |
+| The tests and the model of alerts | Stricter. They also check `cleared`, and keep their seeds. |
+| The story of a leader behind its uploads | Unchanged, but no longer expected to fail. |
+| The shim in `full_disk.rs` | As strict. It refuses `fsync` as well as `fdatasync`. |
+| `on_the_grid_a_bare_majority_takes_a_backfill_within_30_s` | Stricter. The same seeds also fail on waste. |
+| Two scripts about clocks that left `reproductions/open` | Each was run once more, unchanged, and passed. The first one's `--bare` was not run. |
+| The story of a hidden quota, which was expected to fail | Replaced by tests of the real disk and a script with a real quota, since the story's disk cannot show the fix. |
+| The story of a bare majority with no room, which was expected to fail | **It now expects the refusal,** and checks that two remedies end it. That is a fair test of [a limit of capacity](bugs/bare-majority-has-no-room-for-a-checkpoint.md), but the stall is not fixed. |
+
 ## Flaky tests
 
 | Test | Cause and state |
