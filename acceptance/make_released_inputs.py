@@ -50,7 +50,8 @@ def answers(client: tidewater.Client, epoch: int) -> Any:
 
 
 def alerts(client: tidewater.Client, epoch: int) -> Any:
-    return next(client.alerts(epoch)).rings.to_pylist()
+    """Without the column that release b7f5093d lacks."""
+    return next(client.alerts(epoch)).rings.drop_columns("cleared").to_pylist()
 
 
 def tell(cluster: Cluster, archive: Path) -> None:

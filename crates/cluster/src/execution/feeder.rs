@@ -14,7 +14,7 @@ use tidewater_ledger::{
 };
 use tidewater_progress::{Epoch, Generation, Rank};
 
-use super::guess::Guess;
+use super::guess::{Guess, Stamp};
 use super::held::Held;
 use crate::config::planted;
 use crate::context::{Context, Waiter};
@@ -43,20 +43,6 @@ pub(super) struct Closed {
     pub live_at: Option<Duration>,
     /// When it ended the epoch's input, if it did so before that.
     pub guessed_at: Option<Duration>,
-}
-
-/// All that a job can learn of an epoch, apart from its rows.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) struct Stamp {
-    pub at: Option<Timestamp>,
-    pub format: u32,
-}
-
-impl Stamp {
-    pub fn tell(self, engine: &Engine, epoch: Epoch) {
-        self.at.into_iter().for_each(|at| engine.set_closed_at(epoch, at.0));
-        engine.set_format(epoch, self.format);
-    }
 }
 
 /// The ledger no longer has the batches that come next, or has made others final than were fed.

@@ -16,10 +16,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_dataflow::Engine;
-use tidewater_ledger::{Batch, BlobId, GenerationRecord};
+use tidewater_ledger::{Batch, BlobId, GenerationRecord, Timestamp};
 use tidewater_progress::{Epoch, Generation};
 
-use super::feeder::Stamp;
 use crate::context::Context;
 use crate::protocol::Place;
 
@@ -32,6 +31,20 @@ pub(super) struct Guess {
     abstains: Option<bool>,
     /// When the input was ended, if it has been, and what the job was told of the close.
     end: Option<(Duration, Stamp)>,
+}
+
+/// All that a job can learn of an epoch, apart from its rows.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Stamp {
+    pub at: Option<Timestamp>,
+    pub format: u32,
+}
+
+impl Stamp {
+    pub fn tell(self, engine: &Engine, epoch: Epoch) {
+        self.at.into_iter().for_each(|at| engine.set_closed_at(epoch, at.0));
+        engine.set_format(epoch, self.format);
+    }
 }
 
 /// The final epoch is not the one that the engine has been given.

@@ -9,11 +9,26 @@
 
 use std::time::Duration;
 
-use super::clocks::Reading;
 use crate::State;
 use crate::message::ClockReport;
 use crate::time::{ClockDoubt, Timestamp};
-use crate::timing::{CLOCK_SET_BACK_BEYOND, CLOCKS_DOUBTED_BEYOND, leap_must_last};
+use crate::timing::{
+    CLOCK_RUNS_ON_FOR, CLOCK_SET_BACK_BEYOND, CLOCKS_DOUBTED_BEYOND, leap_must_last,
+};
+
+/// What a clock said, and when that was on this node's monotonic clock.
+#[derive(Clone, Copy)]
+pub(crate) struct Reading {
+    pub time: Timestamp,
+    pub taken: Duration,
+}
+
+impl Reading {
+    /// The monotonic clock is one node's too, so it may add only a little.
+    pub fn at(self, now: Duration) -> Timestamp {
+        self.time + now.saturating_sub(self.taken).min(CLOCK_RUNS_ON_FOR)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct ClockWatch {

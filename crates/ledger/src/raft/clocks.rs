@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::clock_watch::ClockWatch;
+use super::clock_watch::{ClockWatch, Reading};
 use crate::message::ClockReport;
 use crate::node_set::NodeSet;
 use crate::time::{ClockDoubt, Timestamp};
@@ -20,13 +20,6 @@ use crate::timing::{
     HEARTBEATS_TO_HEAR_ALL_CLOCKS,
 };
 use crate::{Config, Membership, NodeId};
-
-/// What a clock said, and when that was on this node's monotonic clock.
-#[derive(Clone, Copy)]
-pub(crate) struct Reading {
-    pub time: Timestamp,
-    pub taken: Duration,
-}
 
 #[derive(Default)]
 pub(super) struct Clocks {
@@ -49,13 +42,6 @@ struct Agreement {
     is_shared: bool,
     /// How much later it would be, had no clock been set back.
     set_back: Duration,
-}
-
-impl Reading {
-    /// The monotonic clock is one node's too, so it may add only a little.
-    pub fn at(self, now: Duration) -> Timestamp {
-        self.time + now.saturating_sub(self.taken).min(CLOCK_RUNS_ON_FOR)
-    }
 }
 
 impl Clocks {

@@ -6,8 +6,7 @@ use rand::rngs::StdRng;
 
 use super::backoff::Backoff;
 use super::candidacy::Candidacy;
-use super::clock_watch::ClockWatch;
-use super::clocks::Reading;
+use super::clock_watch::{ClockWatch, Reading};
 use super::compaction::Compaction;
 use super::driver::RaftDriver;
 use super::election_timer::ElectionTimer;
