@@ -14,7 +14,6 @@ found a backlog, or a cluster is not done in 780 s. The last line is the verdict
 
 import argparse
 import signal
-import sys
 import time
 from importlib import import_module
 from typing import Any, NamedTuple
@@ -52,7 +51,7 @@ def fail_once(run: Any, number: int, steady_since: float) -> Recovery:
     run.until("the closed epochs", lambda it: worst.announced(it) >= closed, witness)
     seconds = time.time() - failed
     fault = f"{len(victims)} of {cluster.size} {'frozen' if freezes else 'killed'}"
-    print(f"{fault}, {behind} epochs behind, {worst.describe(before)}: recovered after {seconds:.1f} s")
+    print(f"{fault}, {behind} epochs behind, {worst.describe(before)}: recovered after {seconds:.1f} s", flush=True)
 
     for node in victims:
         if freezes:
@@ -84,7 +83,6 @@ def main() -> None:
     parser.add_argument("clusters", nargs="+", metavar="NODES:SCALE")
     parser.add_argument("--faults", type=int, default=6, help="for each cluster")
     flags = parser.parse_args()
-    sys.stdout.reconfigure(line_buffering=True)
     signal.signal(signal.SIGALRM, lambda *_: worst.cannot_tell(f"a cluster was not done in {SECONDS_FOR_A_CLUSTER} s"))
     figures, holds, has_backlog = [], True, True
     for nodes, scale in (cluster.split(":") for cluster in flags.clusters):
