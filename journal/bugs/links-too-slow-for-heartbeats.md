@@ -6,8 +6,9 @@ the least that `--overload` draws for them.
 
 **An election.** At 1 Mbit/s, with every node storing a batch, one frame takes a second. Nothing at all then arrives
 within the election timeout, which is just what a node sees that has been cut off. That happened in 20 runs of 24, and
-in one of 300 at 2 Mbit/s. The test is `known_bug_links_on_which_no_frame_arrives_for_a_second_cause_an_election`. A
-longer `election_timeout` should move the limit.
+in one of 300 at 2 Mbit/s. Since [a leader's uploads excuse a second of silence](a-leaders-own-uploads-depose-it.md), no
+seed of its test has an election: `links_on_which_no_frame_arrives_for_a_second_cause_no_election`. Slower links have
+not been tried.
 
 **What failed.** We halved a lane's first window, to its least. Elections then fell from 19 runs of 24 to none, but 20
 machines still had one in 4 runs of 12. Worse, the gain was the simulator's alone. In the `saturate` model of the

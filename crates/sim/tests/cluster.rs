@@ -424,8 +424,7 @@ fn known_bug_a_majority_that_needs_a_very_slow_node_replays_for_too_long() {
 
 /// See `journal/bugs/links-too-slow-for-heartbeats.md`, for the next test too.
 #[test]
-#[should_panic(expected = "shared load caused an election")]
-fn known_bug_links_on_which_no_frame_arrives_for_a_second_cause_an_election() {
+fn links_on_which_no_frame_arrives_for_a_second_cause_no_election() {
     let (batch_kib, streams, gateways, observe) = (Some(512), Some(16), Some(16), Some(15));
     let backfill = Overrides { batch_kib, streams, gateways, observe, ..Overrides::default() };
     let backfill = Overrides { link_mbit: Some(1), ..backfill };
