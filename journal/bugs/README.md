@@ -13,8 +13,9 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 |---|---|
 | [a-large-sum-cannot-be-loaded-back](a-large-sum-cannot-be-loaded-back.md) | An export with a sum of over a million cannot be loaded back |
 | [a-move-changes-the-digest-of-colliding-ids](a-move-changes-the-digest-of-colliding-ids.md) | `export` and `load` change the digest if two text ids collide |
-| [an-upgrade-rewrites-a-final-alert](an-upgrade-rewrites-a-final-alert.md) | An upgrade from release b7f5093d rewrites a final alert |
+| [debezium-skips-a-truncation](debezium-skips-a-truncation.md) | A truncation that Debezium skips leaves every link |
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
+| [guard-on-250-machines-depends-on-its-placement](guard-on-250-machines-depends-on-its-placement.md) | The guard on 250 machines depends on its placement |
 | [links-too-slow-for-heartbeats](links-too-slow-for-heartbeats.md) | Links that are too slow for heartbeats cause elections and generations |
 | [lossy-node-won-an-election](lossy-node-won-an-election.md) | A lossy node won an election, and the recovery was late |
 | [one-link-waited-for-the-close](one-link-waited-for-the-close.md) | A flood of changes to one link waits for the close |
@@ -29,10 +30,9 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 
 | Entry | In short |
 |---|---|
-| [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
 | [congestion-passes-for-a-lossy-node](congestion-passes-for-a-lossy-node.md) | Congestion passes for a lossy node |
 | [costly-rows-are-taken-at-once](costly-rows-are-taken-at-once.md) | Costly rows that arrive together are each priced without the others |
-| [debezium-repeat-after-a-new-default-counted-twice](debezium-repeat-after-a-new-default-counted-twice.md) | A repeat counted twice if an unread column had got a default |
+| [debezium-repeats-were-guessed](debezium-repeats-were-guessed.md) | The connector guessed which Debezium events were repeats |
 | [hub-near-its-limit-refuses-all-links](hub-near-its-limit-refuses-all-links.md) | A hub near its limit gets all links refused, and the row that would lift the limit |
 | [job-outgrows-its-forecast](job-outgrows-its-forecast.md) | A job that outgrows its forecast kills its nodes at every replay |
 | [load-applies-a-small-extract-again](load-applies-a-small-extract-again.md) | `load` applied a small extract of a loaded file again |
@@ -42,7 +42,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [old-disk-votes-while-leader-is-paused](old-disk-votes-while-leader-is-paused.md) | An old disk votes after 2 s, and an acknowledged batch is gone |
 | [one-replica-runs-though-all-nodes-are-ready](one-replica-runs-though-all-nodes-are-ready.md) | Only one replica runs, though every node is ready |
 | [open-epoch-outgrows-tight-disks](open-epoch-outgrows-tight-disks.md) | An open epoch that takes half of the disks, with the last checkpoint, never completes |
-| [quota-leaves-no-room-for-a-checkpoint](quota-leaves-no-room-for-a-checkpoint.md) | Under a quota, input takes the room for a checkpoint, and is then refused for good |
 | [resending-lost-the-order-of-rows](resending-lost-the-order-of-rows.md) | Resending undid unlinks and cleared flags |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
 | [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |
@@ -64,12 +63,14 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-confirmed-action-was-not-in-the-audit-log](a-confirmed-action-was-not-in-the-audit-log.md) | An administrator's action was confirmed, and was not in the audit log |
 | [a-job-change-kept-stale-collections](a-job-change-kept-stale-collections.md) | A job change kept collections that the old functions had made |
 | [a-leaders-own-uploads-depose-it](a-leaders-own-uploads-depose-it.md) | A leader's own uploads can depose it |
+| [a-leaders-racing-clock-stopped-all-commits](a-leaders-racing-clock-stopped-all-commits.md) | A leader's racing clock stopped all commits |
 | [a-plan-miscounted-its-probes](a-plan-miscounted-its-probes.md) | A segment could believe that it had probed all its links out |
 | [a-probe-was-left-behind](a-probe-was-left-behind.md) | A probe was withdrawn twice, and another never |
 | [a-quote-in-a-header-drops-the-rows](a-quote-in-a-header-drops-the-rows.md) | A quote inside a name of a CSV header dropped the rows of an acknowledged batch |
 | [a-reelected-leader-knew-of-no-holds](a-reelected-leader-knew-of-no-holds.md) | A leader that restarted and led again knew of no holds |
 | [a-replaced-leader-passed-for-lost-records](a-replaced-leader-passed-for-lost-records.md) | A replaced Kafka leader passed for lost records |
 | [a-revoked-token-read-from-a-cut-off-node](a-revoked-token-read-from-a-cut-off-node.md) | A revoked token from `init` could read from a node that was cut off |
+| [a-revoked-token-read-metrics](a-revoked-token-read-metrics.md) | A node that had missed a revocation served its metrics to that token |
 | [a-rolling-restart-passed-for-flapping](a-rolling-restart-passed-for-flapping.md) | A rolling restart passed for flapping |
 | [a-search-never-ended](a-search-never-ended.md) | The rings solver could search for ever |
 | [a-second-header-is-a-link](a-second-header-is-a-link.md) | With text ids, a second CSV header was loaded as a link |
@@ -85,11 +86,13 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [adding-nodes-deletes-the-last-readable-copy](adding-nodes-deletes-the-last-readable-copy.md) | Adding nodes deleted the last readable copy |
 | [alerts-stop-silently-in-a-rolling-upgrade](alerts-stop-silently-in-a-rolling-upgrade.md) | The stream of alerts goes silent in a rolling upgrade |
 | [an-expired-event-stopped-the-connector](an-expired-event-stopped-the-connector.md) | An expired event stopped the connector within a statement |
+| [an-upgrade-rewrites-a-final-alert](an-upgrade-rewrites-a-final-alert.md) | An upgrade from release b7f5093d rewrote a final alert |
 | [archive-filled-the-smallest-disk](archive-filled-the-smallest-disk.md) | An outage of the store filled the smallest disk |
 | [backfill-on-the-grid-is-refused-for-long](backfill-on-the-grid-is-refused-for-long.md) | On the grid, a bare majority refuses the end of a backfill for over 30 s |
 | [backfill-on-the-grid-sends-too-much](backfill-on-the-grid-sends-too-much.md) | On the grid, a backfill sends more than its budget |
 | [backlog-is-gone-one-epoch-early](backlog-is-gone-one-epoch-early.md) | A backlog's look-ups are gone one epoch early |
 | [backups-were-ordered-by-the-time-of-day](backups-were-ordered-by-the-time-of-day.md) | A corrected clock restored an older backup |
+| [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
 | [bookmarks-name-flagged-accounts](bookmarks-name-flagged-accounts.md) | A token with no rights reads flagged accounts from bookmarks |
 | [brief-clock-jump-made-sightings-lapse](brief-clock-jump-made-sightings-lapse.md) | A brief jump of most clocks made every later sighting lapse |
 | [busy-holders-passed-for-slow-ones](busy-holders-passed-for-slow-ones.md) | Under overload, busy holders passed for slow ones |
@@ -131,6 +134,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [dated-loads-failed-after-a-restore](dated-loads-failed-after-a-restore.md) | Dated loads could not be run again after a restore |
 | [debezium-first-snapshot-passed-for-a-second](debezium-first-snapshot-passed-for-a-second.md) | A table's only snapshot passed for a second |
 | [debezium-large-transaction-stopped-the-connector](debezium-large-transaction-stopped-the-connector.md) | One large transaction stopped the connector for good |
+| [debezium-repeat-after-a-new-default-counted-twice](debezium-repeat-after-a-new-default-counted-twice.md) | A repeat counted twice if an unread column had got a default |
 | [debezium-repeats-from-mongodb-counted-twice](debezium-repeats-from-mongodb-counted-twice.md) | Debezium's repeats from MongoDB counted twice |
 | [default-load-makes-a-recovery-late](default-load-makes-a-recovery-late.md) | A failure during a default `load` makes the recovery late |
 | [device-that-drops-out-at-a-start-costs-its-log](device-that-drops-out-at-a-start-costs-its-log.md) | A device that dropped out for a moment at a start cost its node the log |
@@ -261,6 +265,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [leaked-key-cannot-be-replaced-after-resize](leaked-key-cannot-be-replaced-after-resize.md) | A leaked key cannot be replaced once a node has been added |
 | [leftover-fragment-makes-a-ready-node-unready](leftover-fragment-makes-a-ready-node-unready.md) | A fragment from before a restart made a ready node unready for a moment |
 | [limit-on-unsaved-work-had-gaps](limit-on-unsaved-work-had-gaps.md) | The limit on unsaved work was lifted in four cases |
+| [links-between-old-rings-kill-the-node](links-between-old-rings-kill-the-node.md) | Links that join small, old rings kill the nodes at every replay |
 | [links-far-from-a-limit-kill-the-node](links-far-from-a-limit-kill-the-node.md) | Plain links that take devices across a limit from far away kill a node at every replay |
 | [live-session-was-gone-for-its-second-input](live-session-was-gone-for-its-second-input.md) | A live session got `410` for its second input |
 | [load-adds-links-marked-with-a-minus](load-adds-links-marked-with-a-minus.md) | `load` added links that a column marked with `-` |
@@ -311,6 +316,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [new-leader-reads-before-an-entry-is-final](new-leader-reads-before-an-entry-is-final.md) | A new leader answered a read before an acknowledged entry was final there |
 | [new-limit-is-priced-by-old-degrees](new-limit-is-priced-by-old-degrees.md) | A new limit is priced by old degrees, and kills a node at every replay |
 | [new-node-crashes-on-another-nodes-fragments](new-node-crashes-on-another-nodes-fragments.md) | A new node crashed at every start on another node's fragments |
+| [new-text-ids-kill-the-node](new-text-ids-kill-the-node.md) | The first load of text ids kills the nodes at every replay |
 | [no-election-with-longer-timeout](no-election-with-longer-timeout.md) | With a longer `election_timeout`, a connected majority never elected a leader |
 | [no-forecast-after-a-batch-was-sent-twice](no-forecast-after-a-batch-was-sent-twice.md) | The leader did not forecast the close of an epoch in which a batch had been sent twice |
 | [no-leader-after-death-while-growing](no-leader-after-death-while-growing.md) | No leader was elected after one death while the cluster grew |
@@ -319,6 +325,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [node-aborts-when-refused-a-thread](node-aborts-when-refused-a-thread.md) | A node aborted if the system refused it one more thread |
 | [node-of-old-cluster-makes-false-announcements](node-of-old-cluster-makes-false-announcements.md) | A surviving node of an old cluster made a new one announce the old one's epochs |
 | [node-without-workers-takes-a-row-unpriced](node-without-workers-takes-a-row-unpriced.md) | A spare or a restarted node takes a row that the others refuse |
+| [nodes-are-ready-during-a-plain-upgrades-trial](nodes-are-ready-during-a-plain-upgrades-trial.md) | After a plain upgrade, nodes were ready before they had replayed anything |
 | [one-batch-after-a-load-leaves-it-unsaved](one-batch-after-a-load-leaves-it-unsaved.md) | One batch after a load leaves it unsaved |
 | [one-hung-read-stalls-the-cluster](one-hung-read-stalls-the-cluster.md) | One hung read on one disk stopped all announcements |
 | [one-large-journal-stops-checkpoints-and-expels-a-node](one-large-journal-stops-checkpoints-and-expels-a-node.md) | One large journal stopped checkpoints, and a sound node was expelled |
@@ -357,6 +364,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [python-takes-forgotten-pieces-for-its-own](python-takes-forgotten-pieces-for-its-own.md) | Python takes another table's forgotten pieces for its own |
 | [queues-on-the-grid-outgrow-their-bound](queues-on-the-grid-outgrow-their-bound.md) | A machine's queues outgrow their bound |
 | [quota-defeats-the-ballast](quota-defeats-the-ballast.md) | A quota, or a lack of inodes, defeated the log's ballast |
+| [quota-leaves-no-room-for-a-checkpoint](quota-leaves-no-room-for-a-checkpoint.md) | Under a quota, input takes the room for a checkpoint, and is then refused for good |
 | [quota-stops-a-large-log](quota-stops-a-large-log.md) | At a quota, a large log could not take its next snapshot |
 | [quoted-names-need-commas](quoted-names-need-commas.md) | CSV with quoted names was refused unless its separator was a comma |
 | [reachable-halted-at-its-first-checkpoint](reachable-halted-at-its-first-checkpoint.md) | `reachable` halted the job at its first checkpoint |
@@ -372,6 +380,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [refused-row-wipes-out-the-history](refused-row-wipes-out-the-history.md) | Retrying a row that cannot fit wipes out the kept history |
 | [removal-just-after-a-restart-is-refused](removal-just-after-a-restart-is-refused.md) | `remove-node` was refused just after a restart, though every node was up |
 | [removal-stalls-under-a-leader-that-is-cut-off](removal-stalls-under-a-leader-that-is-cut-off.md) | A removal did not end while its leader was cut off from a node that stays |
+| [removals-from-a-flagged-ring-kill-the-node](removals-from-a-flagged-ring-kill-the-node.md) | Removals that break up a flagged ring kill the nodes at every replay |
 | [remove-node-changes-another-cluster](remove-node-changes-another-cluster.md) | `remove-node` removed a node of another cluster on the same ports |
 | [remove-node-waits-for-a-close](remove-node-waits-for-a-close.md) | `remove-node` waited for a close that never came |
 | [removed-key-can-exhaust-memory](removed-key-can-exhaust-memory.md) | A removed node's key could exhaust any node's memory |
@@ -393,6 +402,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [restarted-node-says-to-run-form](restarted-node-says-to-run-form.md) | A node that was restarting told clients to run `form` |
 | [restore-forgot-the-replay](restore-forgot-the-replay.md) | A restore to a replayed epoch forgot the replay |
 | [restore-from-a-pod-got-the-default-timer](restore-from-a-pod-got-the-default-timer.md) | A restore from a pod got the default timer |
+| [restore-hangs-if-the-archive-ends-before-the-backup](restore-hangs-if-the-archive-ends-before-the-backup.md) | A restore onto several nodes hung if the archive ended before its last backup |
 | [restore-lost-a-new-history](restore-lost-a-new-history.md) | A restore lost a new history, and halted |
 | [restore-picked-another-cluster](restore-picked-another-cluster.md) | With two clusters at one URL, a restore picked the wrong one |
 | [restore-reports-success-before-its-replay](restore-reports-success-before-its-replay.md) | A restore reports success before it has computed or saved anything |
@@ -424,9 +434,11 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [salvage-drops-one-of-two-histories-unreported](salvage-drops-one-of-two-histories-unreported.md) | `salvage` picks one of two histories, and reports nothing missing |
 | [salvage-during-a-job-change-plans-a-false-checkpoint](salvage-during-a-job-change-plans-a-false-checkpoint.md) | A salvage during a job change could plan a checkpoint before epoch 0 |
 | [salvage-keeps-a-batch-that-was-refused](salvage-keeps-a-batch-that-was-refused.md) | A salvage kept a batch that was refused, so its rows could be in twice |
+| [salvage-keeps-a-close-that-never-committed](salvage-keeps-a-close-that-never-committed.md) | A salvage kept a close that never committed, and so refused the resend that it asked for |
 | [salvage-keeps-an-unpinned-batch-that-was-refused](salvage-keeps-an-unpinned-batch-that-was-refused.md) | A salvage could keep an unpinned batch that the next leader refused |
 | [salvage-kept-a-bookmark-beyond-a-missing-batch](salvage-kept-a-bookmark-beyond-a-missing-batch.md) | A salvage kept a bookmark beyond a missing batch |
 | [salvage-lets-an-upgrade-pass-untried](salvage-lets-an-upgrade-pass-untried.md) | A salvage during an upgrade's trial could let the new build pass untried |
+| [salvage-moves-a-retried-batch-to-an-earlier-epoch](salvage-moves-a-retried-batch-to-an-earlier-epoch.md) | A salvage moved a retried batch to an earlier epoch, so a cleared flag came back |
 | [salvage-names-too-late-an-epoch-to-resend](salvage-names-too-late-an-epoch-to-resend.md) | `salvage` names too late an epoch to resend from |
 | [salvage-put-a-link-before-its-earlier-unlink](salvage-put-a-link-before-its-earlier-unlink.md) | A salvage without the checkpoint put a link before an earlier unlink |
 | [salvage-refused-the-resending-of-the-manual](salvage-refused-the-resending-of-the-manual.md) | A salvaged cluster refused the resending that the manual asks for |
@@ -459,6 +471,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [small-node-refuses-input-that-fits](small-node-refuses-input-that-fits.md) | A small node refuses input that would fit, with `429` for ever |
 | [snapshot-defences-were-off](snapshot-defences-were-off.md) | Two defences against a resumed machine were off |
 | [some-harnesses-let-a-panic-pass](some-harnesses-let-a-panic-pass.md) | Some harnesses let a panic pass |
+| [spare-takes-a-link-that-members-refuse](spare-takes-a-link-that-members-refuse.md) | A spare, or a node that is recovering, takes a link that the members refuse |
 | [split-votes-make-a-sound-node-unready](split-votes-make-a-sound-node-unready.md) | Split votes made a sound node unready |
 | [state-outgrows-the-disks-unannounced](state-outgrows-the-disks-unannounced.md) | A state that grows faster than its input outgrows the disks, with no warning |
 | [status-is-refused-while-proposals-pile-up](status-is-refused-while-proposals-pile-up.md) | `status` gets `503` while 4,096 requests wait for the log |
@@ -466,6 +479,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [status-named-epochs-that-could-not-be-restored](status-named-epochs-that-could-not-be-restored.md) | `status` named epochs that could not be restored |
 | [status-returned-before-the-nodes-were-ready](status-returned-before-the-nodes-were-ready.md) | `status` returned before a new cluster was ready |
 | [status-was-silent-about-a-killed-load](status-was-silent-about-a-killed-load.md) | `status` was silent about a killed load |
+| [steps-of-the-clocks-that-were-misjudged](steps-of-the-clocks-that-were-misjudged.md) | Four steps of the clocks were misjudged |
 | [stranger-hides-a-resumed-node](stranger-hides-a-resumed-node.md) | A node that is no member could hide that another was resumed |
 | [stuck-saver-blocks-the-last-copy](stuck-saver-blocks-the-last-copy.md) | A saver that cannot replay keeps another replica from saving the last copy |
 | [swap-interrupts-the-quicker-replica](swap-interrupts-the-quicker-replica.md) | A swap of members makes epochs late with no fault |
