@@ -174,10 +174,10 @@ fn fill_and_save(opened: &Opened) -> u64 {
         opened.disk.submit(DiskId(0), request);
         opened.results.recv().unwrap().is_ok()
     };
-    let taken = (0..200).find(|&it| !store(it, Urgency::Urgent, u64::from(it) << 20)).unwrap();
+    let taken = (0..200).find(|&it| !store(it, Urgency::Urgent, it << 20)).unwrap();
     let is_saved = (2..taken).all(|it| store(taken + it, Urgency::Bulk, 0));
     assert!(is_saved, "{taken} MiB of input took the checkpoint's room");
-    u64::from(taken) - 2
+    taken - 2
 }
 
 #[test]
