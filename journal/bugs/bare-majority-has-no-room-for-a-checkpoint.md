@@ -1,6 +1,6 @@
 # A bare majority that has no room for a whole checkpoint takes no input
 
-**Fixed,** but for a limit of capacity.
+**Partly fixed.**
 
 Seeds 540591 and 700651 with `--tight-disks` still refused input 300 s after their faults had stopped. Nothing is lost,
 closed epochs are announced, and `status` warns that [no checkpoint fits](../../docs/runbook.md#no-checkpoint-fits). It
@@ -37,8 +37,8 @@ before and by 40 after, and those include the 35. On [slow disks](recovery-on-sl
 can wait for longer.
 
 **A second fix** is for a bare majority whose disks cannot hold the whole checkpoint twice. It saves
-[increments on tight disks](../increments-on-tight-disks.md), if its changes are small beside the room. Otherwise it
-refuses input.
+[increments on tight disks](../increments-on-tight-disks.md), if its changes are small beside the room. Otherwise the
+bug is still open: `known_bug_a_bare_majority_with_no_room_for_its_state_or_its_changes_takes_no_input`.
 
 **Test.** `nodes_that_are_left_take_no_input_into_the_room_that_their_checkpoint_needs` and
 `one_large_batch_cannot_take_the_room_of_the_checkpoint_that_would_trim_it`. For the second fix,
@@ -64,8 +64,7 @@ that has less room than its share at a bare majority, and says how much that is:
 `a_disk_is_warned_of_before_it_stops_input`.
 
 `a_bare_majority_with_less_room_than_was_foretold_refuses_input_until_it_has_that_or_the_others` grants exactly that
-much, or brings the others back, and requires 60 more epochs. It replaces a test that asked four disks with 2 MiB of
-room to go on with 6 MiB of state each.
+much, or brings the others back, and requires 60 more epochs. 
 
 We also left bare majorities of 3, 5, 7 and 8 nodes from 30% to 220% of the foretold room. All went on with 90% to 115%.
 Four of seven stopped with 150% and 220%, because a full save then showed the state to be 8.0 MiB, where the chain of

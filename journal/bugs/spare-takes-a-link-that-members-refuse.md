@@ -26,6 +26,14 @@ closed, and so refuse harmless rows. Only acknowledged rows do that now.
 while a hub that is too costly to cut is near it. After all nodes restart, input gets `429` until the workers have
 recovered. The `429` says to try a node with workers, or to wait.
 
+For the main job, which has no limit, flag or sighting, unread bytes add only the price of a flag. By arithmetic, at 2M
+changes an epoch, that is at most 2.4 GB for a replica, however many bytes they are. One second of that input reserves 6
+GB until it is computed. So a spare's room is less by 0.4 s of input at most. We have not measured that at full scale.
+
+A member finds the room ten times a second, and asks each worker from two to about ten times. One worker's answer took
+90 ns with no limit, and 18 µs with one and a thousand different degrees. With 32 workers that is up to 0.03 and 6 ms
+each time.
+
 **Test.** `unread_batches_reserve_as_much_as_the_flags_or_sightings_that_they_may_hold`,
 `a_spare_takes_only_as_much_as_fits_whatever_its_rows_say` and the two stories after it,
 `a_harmful_row_that_is_refused_during_a_recovery_leaves_room_for_others_afterwards`,

@@ -412,6 +412,13 @@ fn a_bare_majority_does_not_count_on_increments_that_would_soon_fill_its_disks()
     assert!(with_a_bare_majority_and_large_changes().node(0).status().cannot_checkpoint);
 }
 
+#[test]
+#[should_panic(expected = "a majority takes no input")]
+fn known_bug_a_bare_majority_with_no_room_for_its_state_or_its_changes_takes_no_input() {
+    let world = with_a_bare_majority_and_large_changes();
+    assert_eq!(world.node(0).admission(), Ok(()), "a majority takes no input");
+}
+
 /// Each of the four would have to hold the whole state, which is over three times its room.
 #[test]
 fn a_bare_majority_with_less_room_than_was_foretold_refuses_input_until_it_has_that_or_the_others()
