@@ -3,7 +3,8 @@
 """A link that the members refuse, since it would cut a flagged hub, is taken by a spare or by a node that restarts.
 
 Three nodes of 512 MiB have two workers, and one account with as many links as its limit allows. A producer keeps
-sending one more to every node: with no fault, while a member restarts, and while all do. Other links must still be taken.
+sending one more to every node: with no fault, while a member restarts, and while all do.
+Other links must still be taken.
 """
 
 import time

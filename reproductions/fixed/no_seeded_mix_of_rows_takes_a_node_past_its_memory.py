@@ -44,7 +44,9 @@ class Story:
     def next_rows(self) -> tuple[str, str, polars.DataFrame]:
         """An input, a description, and the rows."""
         choice, rows = self.random.choice, self.random.choice([100_000, 400_000, 2_000_000])
-        inputs = ["links"] * 5 + ["sightings"] + ["unlinks", "flags", "flags", "ignored", "hub_limits"] * bool(self.sent)
+        inputs = (
+            ["links"] * 5 + ["sightings"] + ["unlinks", "flags", "flags", "ignored", "hub_limits"] * bool(self.sent)
+        )
         to, is_undone = choice(inputs), bool(self.sent) and self.random.random() < 0.3
         if to == "hub_limits":
             limit = choice([0, 1, 4, 100])
@@ -54,7 +56,9 @@ class Story:
         else:
             shape, first = choice(list(SHAPES)), choice([0, 0, 10**7 * len(self.sent)])
             self.sent.append((shape, first))
-        table = polars.DataFrame(dict(zip(("from", "to"), SHAPES[shape](numpy.arange(first, first + rows)), strict=True)))
+        table = polars.DataFrame(
+            dict(zip(("from", "to"), SHAPES[shape](numpy.arange(first, first + rows)), strict=True))
+        )
         if self.ids == "text":
             table = table.select(**{it: "account-" + polars.col(it).cast(polars.String) for it in table.columns})
         if to in ("flags", "ignored"):
@@ -66,6 +70,11 @@ class Story:
         return to, f"{'-' if is_undone else '+'}{shape} from {first}", table
 
 
+def rows_taken(cluster: Cluster, to: str, table: polars.DataFrame) -> int:
+    batches = table.iter_slices(BATCH_ROWS)
+    return sum(map(len, itertools.takewhile(lambda it: offer(cluster, to, it.write_csv(), 1), batches)))
+
+
 def finish(cluster: Cluster, epoch: int, day: int) -> bool:
     cluster.insist("POST", f"/v1/epochs/{epoch}/close?at={NOON.format(day)}")
     return within(120, lambda: status(cluster).get("announced_epoch") == epoch) is not None
@@ -75,13 +84,13 @@ def peaks_of(seed: int) -> Iterator[int]:
     story, epochs = Story(seed), itertools.count()
     environment = {"TIDEWATER_MEMORY": f"{BUDGET_MIB}MiB"}
     with Cluster(1, "--workers", 4, "--ids", story.ids, environment=environment) as cluster:
-        for story.day in range(1, EPOCHS + 1):
+        for day in range(1, EPOCHS + 1):
+            story.day = day
             Path(f"/proc/{cluster.processes[0].pid}/clear_refs").write_text("5")
             line = f"seed {seed}:"
             for _ in range(story.random.choice([1, 1, 2])):
                 to, what, table = story.next_rows()
-                taken = itertools.takewhile(lambda it: offer(cluster, to, it.write_csv(), 1), table.iter_slices(BATCH_ROWS))
-                line += f" {sum(map(len, taken))} {to} {what};"
+                line += f" {rows_taken(cluster, to, table)} {to} {what};"
             forecast = status(cluster)["memory"]["needed_bytes"] >> 20
             # The epoch after does the moves that this one has called for.
             is_announced = all(finish(cluster, next(epochs), story.day) for _ in range(2))
