@@ -13,8 +13,8 @@ pub struct Assurances {
     /// An epoch may hold only some of a transaction's records. A topic with transactions needs this
     #[arg(long)]
     pub split_transactions: bool,
-    /// Your word that Debezium writes no event and no snapshot twice. Its events from MongoDB need this, as do
-    /// any others whose repeats cannot be recognized
+    /// Your word that Debezium writes no event and no snapshot twice. Its events need this if they have no
+    /// unique key, or are from a database such as MongoDB, whose repeats cannot be recognized
     #[arg(long)]
     pub never_repeats: bool,
 }

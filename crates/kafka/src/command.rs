@@ -58,6 +58,10 @@ pub struct Kafka {
     /// Your word that records whose keys are like a table's are new changes, and no flattened Debezium events
     #[arg(long)]
     plain_rows: bool,
+    /// Your word that no column that is read is a decimal or bytes in Base64. Debezium's events need this
+    /// if they have no schema, and text that looks like that
+    #[arg(long)]
+    no_base64: bool,
     /// Where Avro's schemas are [default: `schema.registry.url` in --properties]
     #[arg(long, value_name = "URL")]
     schema_registry: Option<String>,
@@ -108,8 +112,12 @@ impl Kafka {
         let status = client.status().await.context("cannot reach the Tidewater cluster")?;
         let job = job.for_ids(&tidewater::ids_of(client).await?)?;
         let mapping = Mapping::new(&job, self.input.as_deref(), &self.columns, registry.is_some())?;
-        let mapping =
-            Mapping { whole_old_rows: self.whole_old_rows, plain_rows: self.plain_rows, ..mapping };
+        let mapping = Mapping {
+            whole_old_rows: self.whole_old_rows,
+            plain_rows: self.plain_rows,
+            no_base64: self.no_base64,
+            ..mapping
+        };
         let input = &job.inputs()[&mapping.input];
 
         let brokers = &Brokers::connect(properties, topic).await?;

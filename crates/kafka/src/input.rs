@@ -38,6 +38,9 @@ pub struct Mapping {
     /// Whether an operator has said that no record is a flattened Debezium event.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub plain_rows: bool,
+    /// Whether an operator has said that Debezium writes none of the `fields` in Base64.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub no_base64: bool,
 }
 
 /// Rows that the job has checked.
@@ -66,6 +69,7 @@ impl Default for Mapping {
             registry: false,
             whole_old_rows: false,
             plain_rows: false,
+            no_base64: false,
         }
     }
 }

@@ -105,11 +105,12 @@ impl Rules {
         skipped: &HashSet<(usize, i64)>,
         wants_pairs: bool,
     ) -> (Vec<Rows<'a>>, Notes) {
-        let Mapping { fields, whole_old_rows, plain_rows, .. } = &self.mapping;
+        let Mapping { fields, whole_old_rows, plain_rows, no_base64, .. } = &self.mapping;
         let dialect = Dialect {
             is_strict: self.is_strict(),
             whole_old_rows: *whole_old_rows,
             plain_rows: *plain_rows,
+            no_base64: *no_base64,
         };
         let key_column = KeyColumn::of(&self.mapping.input, input);
         let read = |(partition, mut time, records): (usize, i64, &[Record])| {

@@ -17,6 +17,9 @@ const NO_OLD_ROW: Unreadable =
 pub const DOUBTFUL_OLD_ROW: Unreadable = Unreadable(
     "a Debezium update or delete whose old row may have only its key (set REPLICA IDENTITY FULL, or give --whole-old-rows if that was set before this event)",
 );
+const MAY_BE_BASE64: Unreadable = Unreadable(
+    "a Debezium event with no types, whose text may be a decimal or bytes in Base64 (set decimal.handling.mode=string, and give --no-base64 if this text is the column's own)",
+);
 pub const FLATTENED: Unreadable =
     Unreadable("a flattened Debezium event (remove ExtractNewRecordState)");
 
@@ -37,12 +40,17 @@ pub fn is_event(object: &Object) -> bool {
 
 /// Adds the rows of an `event` that Debezium's `connector` wrote.
 pub fn read(event: &Object, connector: Option<&str>, reader: &mut RowReader) -> Result<()> {
-    let Columns { names, delta, .. } = reader.columns;
-    let Dialect { is_strict, whole_old_rows, .. } = reader.dialect;
+    let Columns { names, delta, types, .. } = reader.columns;
+    let Dialect { is_strict, whole_old_rows, no_base64, .. } = reader.dialect;
     let (before, after) = (event.text("before")?, event.text("after")?);
     let [before, after] =
         [&before, &after].map(|it| it.as_deref().map(serde_json::from_str::<Object>));
     let (before, after) = (before.transpose()?, after.transpose()?);
+    if is_strict && connector.is_some() && !types.is_known && !no_base64 {
+        let has_base64 =
+            |row: &Object| names.iter().filter_map(|it| row.json(it).ok()?).any(may_be_base64);
+        ensure!(!before.iter().chain(&after).any(has_base64), MAY_BE_BASE64);
+    }
     let new = after.as_ref().context("it has no `after`").and_then(|it| reader.fields(it, true));
     match (&*event.field("op")?, delta) {
         ("c" | "r", _) => reader.rows.push(&new?),
@@ -81,6 +89,19 @@ pub fn read(event: &Object, connector: Option<&str>, reader: &mut RowReader) -> 
         ("t", _) => bail!(Unreadable("a Debezium truncation")),
         (other, _) => bail!("it is a Debezium event whose `op`, {other:?}, changes no row"),
     }
+}
+
+/// Digits alone are taken for a number. In Base64, no decimal that is not negative begins with one.
+fn may_be_base64(json: &str) -> bool {
+    let Some(text) = json.strip_prefix('"').and_then(|it| it.strip_suffix('"')) else {
+        return false;
+    };
+    text.len().is_multiple_of(4)
+        && !text.bytes().all(|it| it.is_ascii_digit())
+        && text
+            .trim_end_matches('=')
+            .bytes()
+            .all(|it| it.is_ascii_alphanumeric() || b"+/".contains(&it))
 }
 
 fn negated(mut fields: Fields, delta: usize) -> Result<Fields> {

@@ -73,7 +73,7 @@ impl Reach {
     }
 
     pub fn no_later_than(self, time: i64) -> Self {
-        if time < self.0 { Self(time, self.1, self.1) } else { self }
+        if time < self.0 { Self(time, self.1, (u64::MAX, u64::MAX)) } else { self }
     }
 
     pub fn with(self, other: Self) -> Self {

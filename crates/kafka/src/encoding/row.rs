@@ -17,6 +17,7 @@ pub struct Dialect {
     pub is_strict: bool,
     pub whole_old_rows: bool,
     pub plain_rows: bool,
+    pub no_base64: bool,
 }
 
 pub struct RowReader<'a, 'r> {

@@ -7,6 +7,9 @@ use tidewater::{Fields, Invalid, Job, Row};
 use super::{Avro, Decoder, Dialect, Schema, Schemas, Unreadable, first_format};
 use crate::input::Rows;
 
+const STRICT: Dialect =
+    Dialect { is_strict: true, whole_old_rows: false, plain_rows: false, no_base64: false };
+
 #[derive(borsh::BorshSerialize)]
 struct Link(u64, u64, i64);
 
@@ -48,20 +51,15 @@ fn read_as(
 ) -> (String, Result<()>) {
     let names = Vec::from_iter(input(name).columns().iter().map(|&it| it.to_owned()));
     let schemas = Schemas::from_iter(schema.map(|it| (7, Arc::new(Schema::Avro(it.into())))));
-    let mut decoder = Decoder::new(
-        Rows::new(input(name)),
-        &names,
-        &schemas,
-        Dialect { is_strict, whole_old_rows: false, plain_rows: false },
-    );
+    let mut decoder =
+        Decoder::new(Rows::new(input(name)), &names, &schemas, Dialect { is_strict, ..STRICT });
     let result = decoder.read(br#"{"id":1}"#, value, false);
     (String::from_utf8(decoder.rows.lines).unwrap(), result)
 }
 
 pub fn event_of(key: &str, value: &serde_json::Value) -> super::Event {
     let (names, schemas) = (["from", "to", "delta"].map(String::from), Schemas::default());
-    let dialect = Dialect { is_strict: true, whole_old_rows: false, plain_rows: false };
-    let mut decoder = Decoder::new(Rows::new(input("links")), &names, &schemas, dialect);
+    let mut decoder = Decoder::new(Rows::new(input("links")), &names, &schemas, STRICT);
     decoder.read(key.as_bytes(), value.to_string().as_bytes(), false).unwrap();
     decoder.event.unwrap()
 }
@@ -249,8 +247,7 @@ fn ids_keep_their_spelling_but_an_old_round_keeps_its_rows() {
 #[test]
 fn a_delta_that_was_named_has_no_default() {
     let (names, schemas) = (["from", "to", "change"].map(String::from), Schemas::new());
-    let dialect = Dialect { is_strict: true, whole_old_rows: false, plain_rows: false };
-    let mut decoder = Decoder::new(Rows::new(input("links")), &names, &schemas, dialect);
+    let mut decoder = Decoder::new(Rows::new(input("links")), &names, &schemas, STRICT);
     let read = decoder.read(b"", br#"{"op":"c","after":{"from":7,"to":9,"chnage":-1}}"#, false);
     assert!(read.unwrap_err().is::<Unreadable>() && decoder.rows.lines.is_empty());
 }
@@ -262,7 +259,7 @@ fn a_row_with_a_tables_key_may_be_a_flattened_update_unless_rows_are_said_to_be_
         [(r#"{"id":1}"#, true), ("Struct{id=1}", true), ("1", false), (r#"{"shard":1}"#, false)]
     {
         for plain_rows in [false, true] {
-            let dialect = Dialect { is_strict: true, whole_old_rows: false, plain_rows };
+            let dialect = Dialect { plain_rows, ..STRICT };
             let mut decoder = Decoder::new(Rows::new(input("links")), &names, &schemas, dialect);
             let read =
                 decoder.read(key.as_bytes(), br#"{"id":1,"from":7,"to":9,"delta":1}"#, false);
@@ -270,6 +267,28 @@ fn a_row_with_a_tables_key_may_be_a_flattened_update_unless_rows_are_said_to_be_
                 read.is_err_and(|it| it.is::<Unreadable>()),
                 is_tables && !plain_rows,
                 "{key}"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_events_text_that_may_be_base64_needs_a_schema_or_a_word() {
+    let (names, schemas) = (["text", "at"].map(String::from), Schemas::new());
+    let typed = r#"{"fields":[{"field":"text","type":"string"}]}"#;
+    for (text, may_be) in [("Bw==", true), ("AYag", true), ("1234", false), ("phone", false)] {
+        for (schema, no_base64) in [("null", false), ("null", true), (typed, false)] {
+            let value = format!(
+                r#"{{"schema":{schema},"payload":{{"op":"c","after":{{"text":"{text}","at":"b"}},"source":{{"connector":"mysql"}}}}}}"#
+            );
+            let dialect = Dialect { no_base64, ..STRICT };
+            let mut decoder = Decoder::new(Rows::new(input("notes")), &names, &schemas, dialect);
+            let stops =
+                decoder.read(b"", value.as_bytes(), false).err().map(|it| it.is::<Unreadable>());
+            assert_eq!(
+                stops,
+                (may_be && schema == "null" && !no_base64).then_some(true),
+                "{value}"
             );
         }
     }
