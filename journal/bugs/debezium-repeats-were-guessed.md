@@ -13,18 +13,30 @@
 | Without schemas, a delete that had only its key took back the column's default | Stops |
 | A parallel snapshot already had an update, which then counted again | Stops |
 
-**Cause.** Equal events were told apart by when Debezium had read them, any key passed for a unique one, and an event's place in one server's log was its identity. In doubt the connector chose an answer.
+**Cause.** Equal events were told apart by when Debezium had read them, any key passed for a unique one, and an event's
+place in one server's log was its identity. In doubt the connector chose an answer.
 
-**Fix.** `repeats/seen.rs` remembers each recent key's last row, and each partition's last transaction. An event that was seen before is a repeat if its transaction is over, or if it does not begin with its key's row. One that was not seen must begin with that row. The GTID names a MySQL transaction. Events without a key need `--never-repeats`, which now turns off the search for any database. The time of reading can only cause a stop. Each round lists the remembered events that were left out, so a restart reads back exactly the same memory.
+**Fix.** `repeats/seen.rs` remembers each recent key's last row, and each partition's last transaction. An event that
+was seen before is a repeat if its transaction is over, or if it does not begin with its key's row. One that was not
+seen must begin with that row. The GTID names a MySQL transaction. Events without a key need `--never-repeats`, which
+now turns off the search for any database. The time of reading can only cause a stop. Each round lists the remembered
+events that were left out, so a restart reads back exactly the same memory.
 
-Applying every event that fits its key's row, with no memory of events, was rejected. It ends at the right table, but a repeated insert would bring back a deleted link for some epochs.
+Applying every event that fits its key's row, with no memory of events, was rejected. It ends at the right table, but a
+repeated insert would bring back a deleted link for some epochs.
 
 **What is left.** Each has a `known_bug` test in `repeats/tests.rs`.
 
-- A parallel snapshot is noticed only by an update to a row that is still remembered. Noticing all would take a copy of the table.
-- If keys are not unique, and the first sign of it is an equal row of one `COPY` that Debezium read a second later, the topic is just what a crash would leave.
-- After a failover, a change that a partition's last transaction made and undid is made and undone again. The transaction may really have done so, and stopping would refuse ordinary tables.
+- A parallel snapshot is noticed only by an update to a row that is still remembered. Noticing all would take a copy of
+  the table.
+- If keys are not unique, and the first sign of it is an equal row of one `COPY` that Debezium read a second later, the
+  topic is just what a crash would leave.
+- After a failover, a change that a partition's last transaction made and undid is made and undone again. The
+  transaction may really have done so, and stopping would refuse ordinary tables.
 
-**Cost.** Tables without a unique key need exactly-once delivery. A remembered event takes two entries, or three with a GTID, in place of one. Keys are parsed. Neither was measured.
+**Cost.** Tables without a unique key need exactly-once delivery. A remembered event takes two entries, or three with a
+GTID, in place of one. Keys are parsed. Neither was measured.
 
-**Test.** `repeats/tests.rs` has each case, and `each_change_to_a_keyed_table_counts_once_through_any_retries_and_restarts`. Also `test_events_without_a_key_need_a_word_that_they_never_repeat`.
+**Test.** `repeats/tests.rs` has each case, and
+`each_change_to_a_keyed_table_counts_once_through_any_retries_and_restarts`. Also
+`test_events_without_a_key_need_a_word_that_they_never_repeat`.
