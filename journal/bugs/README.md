@@ -132,6 +132,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [data-folders-are-readable-by-all-users](data-folders-are-readable-by-all-users.md) | Every user of a machine can read a node's data folder |
 | [dated-folder-was-taken-for-a-manifest](dated-folder-was-taken-for-a-manifest.md) | A backup in `backups/2027_01_08` could not be restored |
 | [dated-loads-failed-after-a-restore](dated-loads-failed-after-a-restore.md) | Dated loads could not be run again after a restore |
+| [debezium-decimals-became-base64-ids](debezium-decimals-became-base64-ids.md) | Debezium's decimals became Base64 ids if the JSON had no schemas |
 | [debezium-first-snapshot-passed-for-a-second](debezium-first-snapshot-passed-for-a-second.md) | A table's only snapshot passed for a second |
 | [debezium-large-transaction-stopped-the-connector](debezium-large-transaction-stopped-the-connector.md) | One large transaction stopped the connector for good |
 | [debezium-repeat-after-a-new-default-counted-twice](debezium-repeat-after-a-new-default-counted-twice.md) | A repeat counted twice if an unread column had got a default |
