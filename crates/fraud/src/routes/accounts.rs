@@ -103,7 +103,10 @@ struct Hub {
     get,
     path = "/v1/accounts/{id}",
     params(("id" = String, Path, description = "Any account"), InQuery, When),
-    responses((status = 200, body = Account), (status = "default", body = Problem)),
+    responses(
+        (status = 200, body = Account),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
 )]
 pub async fn account(
     State(workers): State<Workers>,
@@ -133,7 +136,10 @@ pub async fn account(
     path = "/v1/lookup",
     params(When),
     request_body = Lookup<String>,
-    responses((status = 200, body = Accounts), (status = "default", body = Problem)),
+    responses(
+        (status = 200, body = Accounts),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
 )]
 pub async fn lookup(
     State(workers): State<Workers>,
@@ -196,7 +202,10 @@ fn listed_in<I: DeserializeOwned>(body: &[u8], most: usize) -> Result<Vec<I>, Pr
     get,
     path = "/v1/accounts/{id}/links",
     params(("id" = String, Path, description = "Any account"), InQuery, When, Paging),
-    responses((status = 200, body = Links), (status = "default", body = Problem)),
+    responses(
+        (status = 200, body = Links),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
 )]
 pub async fn links(
     State(workers): State<Workers>,
@@ -222,7 +231,10 @@ pub async fn links(
     path = "/v1/links",
     params(When),
     request_body = Lookup<String>,
-    responses((status = 200, body = Group), (status = "default", body = Problem)),
+    responses(
+        (status = 200, body = Group),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
 )]
 pub async fn links_among(
     State(workers): State<Workers>,
@@ -250,7 +262,10 @@ pub async fn links_among(
     get,
     path = "/v1/hubs",
     params(When),
-    responses((status = 200, body = Hubs), (status = "default", body = Problem)),
+    responses(
+        (status = 200, body = Hubs),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
 )]
 pub async fn hubs(
     State(workers): State<Workers>,

@@ -76,7 +76,7 @@ struct Alert {
     params(Start, Filter, ("Last-Event-ID" = Option<String>, Header, description = "The last id received, or just its epoch")),
     responses(
         (status = 200, body = Alerts, content_type = "text/event-stream"),
-        (status = "default", body = Problem),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
     ),
 )]
 pub async fn follow_alerts(
@@ -97,7 +97,10 @@ pub async fn follow_alerts(
     get,
     path = "/v1/alerts/{epoch}",
     params(("epoch" = u64, Path), Filter, Paging),
-    responses((status = 200, body = Alerts), (status = "default", body = Problem)),
+    responses(
+        (status = 200, body = Alerts),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
 )]
 pub async fn alerts_of_epoch(
     State(workers): State<Workers>,

@@ -57,7 +57,10 @@ struct Rest {
     get,
     path = "/v1/rings/{id}/evidence",
     params(("id" = String, Path, description = "The ring, or any account in it"), InQuery, When),
-    responses((status = 200, body = Evidence), (status = "default", body = Problem)),
+    responses(
+        (status = 200, body = Evidence),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
 )]
 pub async fn evidence(
     State(workers): State<Workers>,

@@ -41,7 +41,10 @@ pub struct ShortestPath {
     get,
     path = "/v1/paths",
     params(Ends, When),
-    responses((status = 200, body = ShortestPath), (status = "default", body = Problem)),
+    responses(
+        (status = 200, body = ShortestPath),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
 )]
 pub async fn path(
     State(workers): State<Workers>,

@@ -76,7 +76,10 @@ struct RingLinks {
     get,
     path = "/v1/rings",
     params(Filter, When, Paging),
-    responses((status = 200, body = Rings), (status = "default", body = Problem)),
+    responses(
+        (status = 200, body = Rings),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
 )]
 pub async fn rings(
     State(workers): State<Workers>,
@@ -110,7 +113,10 @@ pub async fn rings(
     get,
     path = "/v1/rings/{id}/members",
     params(("id" = String, Path, description = "The ring, or any account in it"), InQuery, OfKind, When, Paging),
-    responses((status = 200, body = Members), (status = "default", body = Problem)),
+    responses(
+        (status = 200, body = Members),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
 )]
 pub async fn members(
     State(workers): State<Workers>,
@@ -141,7 +147,10 @@ pub async fn members(
     get,
     path = "/v1/rings/{id}/links",
     params(("id" = String, Path, description = "The ring, or any account in it"), InQuery, When, Paging),
-    responses((status = 200, body = RingLinks), (status = "default", body = Problem)),
+    responses(
+        (status = 200, body = RingLinks),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
 )]
 pub async fn ring_links(
     State(workers): State<Workers>,

@@ -18,7 +18,8 @@ pub struct Alerts {
     /// To resume: the chain of the epoch before `--from`. If the cluster has another, that is an error.
     #[arg(long, value_name = "CHAIN", requires = "from")]
     after: Option<String>,
-    /// Leave out the alerts that concern only rings with more accounts than this.
+    /// Leave out the alerts that concern only rings with more accounts than this, or unflagged parts that
+    /// split off them.
     #[arg(long)]
     max_size: Option<u64>,
     /// Stop after so many epochs.
