@@ -45,6 +45,13 @@ def test_known_bug_exports_of_bare_pairs_that_partly_overlap_are_both_applied(no
     check(sum(row[2] for row in node.rows()), right=5000, known=10_500)
 
 
+def test_known_bug_overlapping_exports_that_number_their_own_rows_are_both_applied(node: Loader) -> None:
+    payments = [f"{n},{pair},{pair + 1}\n" for n, pair in enumerate(random.Random(1).choices(range(500), k=7500))]
+    for name, lines in [("a.csv", payments[:5000]), ("b.csv", payments[2000:])]:
+        node.run("load", node.write(name, "row,payment,from,to\n" + "".join(f"{n},{it}" for n, it in enumerate(lines))))
+    check(sum(row[2] for row in node.rows()), right=5000, known=10_500)
+
+
 def test_known_bug_an_export_with_a_sum_of_over_a_million_cannot_be_loaded(node: Loader) -> None:
     node.load(node.write("a.csv", "from,to,sum\n1,2,1000000\n1,2,1\n"))
     assert node.run("export", "links", "--out", "links.csv").returncode == 0

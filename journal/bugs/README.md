@@ -13,6 +13,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 |---|---|
 | [a-large-sum-cannot-be-loaded-back](a-large-sum-cannot-be-loaded-back.md) | An export with a sum of over a million cannot be loaded back |
 | [a-move-changes-the-digest-of-colliding-ids](a-move-changes-the-digest-of-colliding-ids.md) | `export` and `load` change the digest if two text ids collide |
+| [a-row-number-hides-an-overlap](a-row-number-hides-an-overlap.md) | A row number hides the overlap of two exports |
 | [debezium-skips-a-truncation](debezium-skips-a-truncation.md) | A truncation that Debezium skips leaves every link |
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
 | [guard-on-250-machines-depends-on-its-placement](guard-on-250-machines-depends-on-its-placement.md) | The guard on 250 machines depends on its placement |
@@ -151,6 +152,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [early-start-had-no-time-of-close](early-start-had-no-time-of-close.md) | A replica that started on an epoch early gave the job no time of the close |
 | [empty-pinned-batches-starve-the-open-epoch](empty-pinned-batches-starve-the-open-epoch.md) | Empty batches that are pinned ahead starve the open epoch |
 | [epoch-never-ends-after-one-large-step](epoch-never-ends-after-one-large-step.md) | An epoch never ended after one large step |
+| [epoch-rows-did-nothing-under-the-default-timer](epoch-rows-did-nothing-under-the-default-timer.md) | `load --epoch-rows` did nothing under the default timer |
 | [every-pod-can-read-every-key](every-pod-can-read-every-key.md) | On Kubernetes, every pod could read every node's key |
 | [evidence-hides-an-unfinished-load](evidence-hides-an-unfinished-load.md) | Evidence hides an unfinished load |
 | [export-of-a-forgotten-epoch-broke-off](export-of-a-forgotten-epoch-broke-off.md) | An export of a forgotten epoch broke off |

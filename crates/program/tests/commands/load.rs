@@ -319,6 +319,17 @@ fn by_default_no_epoch_of_a_load_is_large_before_a_smaller_one_has_been_timed() 
 }
 
 #[test]
+fn under_the_default_timer_no_epoch_of_a_load_has_more_rows_than_were_asked_for() {
+    let epoch_every = Some(Duration::from_secs(1));
+    let desk = Desk::with(Plan { workers: Some(1), epoch_every, ..Plan::nodes(1) });
+    write_changes(&desk, "a.csv", 320_000, &mut fastrand::Rng::with_seed(1));
+    let count = load(&desk, "a.csv --epoch-rows 64000")[1]["epoch"].as_u64().unwrap() + 1;
+    let heard = succeeded(&desk.run(&format!("watch --from 0 --count {count} --to NODES --json")));
+    let sizes = heard.iter().map(|it| it["changes"].as_u64().unwrap()).filter(|&it| it > 0);
+    assert_eq!(Vec::from_iter(sizes), [64_000; 5]);
+}
+
+#[test]
 fn on_a_timer_announcements_say_loading_until_a_broken_load_is_abandoned() {
     let epoch_every = Some(Duration::from_millis(100));
     let desk = Desk::with(Plan { workers: Some(2), epoch_every, ..Plan::nodes(1) });

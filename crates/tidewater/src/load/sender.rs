@@ -103,10 +103,14 @@ impl Sender {
     /// Every batch of the slice must have been settled.
     async fn end_slice(&mut self, record: &Record) -> Result<()> {
         let (began, sent) = (self.slice_began.take(), Instant::now());
-        if let Some((epoch, began)) = self.close_slice(record).await?.zip(began)
-            && let Slices::Timed(timed) = &mut self.slices
-        {
+        let Some((epoch, began)) = self.close_slice(record).await?.zip(began) else {
+            return Ok(());
+        };
+        // Under a timer the epoch may still be open, and the next slice would join it.
+        if self.timer.is_some() || matches!(self.slices, Slices::Timed(_)) {
             announcement_from(&self.client, epoch).await.context(UNFINISHED)?;
+        }
+        if let Slices::Timed(timed) = &mut self.slices {
             timed.took(sent - began, sent.elapsed());
         }
         Ok(())
