@@ -13,8 +13,9 @@ times each. Both were release builds, and the same script drove them:
 scripts/epochs-and-load.py target/release/tidewater
 ```
 
-**Ordinary epochs are no slower, and a bulk load takes a tenth longer.** Cells give every run, in order. A ratio is that
-of the medians.
+**At f5e91fc2, ordinary epochs are no slower, and a bulk load takes a tenth longer.** Both
+[took longer at 8427f616](#with-a-load-in-several-epochs). Cells give every run, in order. A ratio is that of the
+medians.
 
 ### Ordinary epochs on 16 nodes
 
@@ -75,6 +76,47 @@ worst epochs, so these runs do not rule out a worse tail.
 | From when a close is due to the announcement, p50 in ms | 88.7, 85.9, 76.3 | 115.9, 85.6, 66.2 | 1.00 |
 | The same, at worst | 120.4, 118.7, 101.3 | 304.2, 125.5, 96.7 | 1.06 |
 | The bulk load, s | 15.74, 17.88, 15.76 | 18.61, 16.85, 12.37 | 1.07 |
+
+### With a load in several epochs
+
+The same script ran 8427f616 against b7f5093d. **The bulk load takes a fifth longer, with twice the CPU and nearly twice
+the memory.** By default `load` now closes an epoch about every 3 s. It took five epochs for this file, where b7f5093d
+took one. We did not time 8427f616 with a load in one epoch.
+
+The median ordinary epoch was 7 to 8% slower, and the ranges do not overlap. The host's noise may be part of that: the
+cores waited 2.0, 3.4 and 5.5 s in the runs of b7f5093d, but 5.5, 13.3 and 34.1 s in those of 8427f616. All six runs
+agreed on the 65 digests of the epochs and on the bulk load's last. Nothing was refused during the epochs, and no batch
+of the bulk load.
+
+| | b7f5093d | 8427f616 | Ratio |
+|---|--:|--:|--:|
+| From the reply to a close to the announcement, p50 in ms | 52.5, 54.3, 51.6 | 55.2, 56.3, 56.2 | **1.07** |
+| The same, at worst | 63.6, 63.0, 61.6 | 65.5, 65.3, 71.7 | 1.04 |
+| From when a close is due to the announcement, p50 in ms | 67.3, 68.8, 65.5 | 71.1, 73.0, 73.4 | **1.08** |
+| The same, p90 | 73.7, 74.4, 69.7 | 76.8, 78.9, 79.0 | 1.07 |
+| The same, at worst | 81.1, 78.7, 76.6 | 82.6, 82.1, 89.5 | 1.05 |
+| The nodes' CPU during the epochs, s | 291, 295, 285 | 309, 307, 308 | 1.06 |
+| The sum of the 16 nodes' peak memory, MiB | 6,705, 6,939, 6,954 | 6,864, 6,944, 6,887 | 0.99 |
+| The initial graph, sent by `bench`, s | 7.9, 8.8, 8.8 | 9.1, 9.3, 9.1 | 1.03 |
+| Replies of `429` during the initial graph | 0, 4, 6 | 6, 3, 0 | |
+| The bulk load, s | 12.05, 12.38, 13.39 | 15.22, 14.76, 14.74 | **1.19** |
+| Its nodes' CPU, s | 69.3, 69.9, 71.1 | 151.3, 141.8, 143.8 | **2.06** |
+| Its largest node's peak memory, MiB | 829, 829, 823 | 1,527, 1,507, 1,505 | **1.82** |
+| The sum of its nodes' peak memory, MiB | 2,283, 2,275, 2,295 | 4,453, 4,322, 4,309 | **1.89** |
+
+### Repeated faults
+
+Earlier, `scripts/repeated-faults.py NODES:SCALE` ran b7f5093d and 919bdabc in turn, three times each, on an otherwise
+quiet machine of 32 cores. Its host was contended in all but the first case. Each run had six faults of a minority that
+included the leader. Only 3 of the 71 faults of 919bdabc met a backlog, none of them on 64 nodes, and b7f5093d passed
+too. So **these runs do not show recovery under a backlog.**
+
+| Each run's worst recovery in s, median (range) | b7f5093d | 919bdabc |
+|---|--:|--:|
+| `7:0.04` | 3.3 (3.0 to 7.2) | 2.9 (2.8 to 3.6) |
+| `16:0.02` | 3.4 (3.4 to 3.7) | 3.4 (3.4 to 3.8) |
+| `64:0.004` | 4.2 (3.4 to 5.5) | 5.0 (3.7 to 8.2) |
+| `7:0.08` | 5.1 (4.1 to 6.2) | 4.3 and 4.4; a time cap cut off the third run |
 
 ### What these runs do not show
 
