@@ -10,7 +10,8 @@ view of a path was taken for the store.
 
 **Fix.** Every node makes an empty `seen-by-NODE` in the folder that it sees. A node uses a folder only if a majority of
 the voters has done so, and checks again after writing. A second node's word would not do, since two nodes may share a
-machine. Nodes of release b7f5093d sign nothing, so in format 16 a folder with a finished backup also counts.
+machine. Nodes of release b7f5093d sign nothing, so in format 16
+[a folder that they have written to](backup-hangs-during-a-rolling-upgrade.md) also counts.
 
 **Cost.** A backup to a new folder needs a majority that can write there. A node without the mount takes 10 s to say so.
 Each use lists the folder's top twice, and each node looks at it once a second.

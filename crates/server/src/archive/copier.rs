@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::layout::{LATEST, SEEN_BY};
+use super::layout::SEEN_BY;
 use super::store::{Store, Unsound};
 use crate::config::Inherited;
 use crate::events::Events;
@@ -174,7 +174,9 @@ async fn is_shared(copier: &Copier, store: &Store) -> Result<bool> {
         (2 * votes > membership.voter_count(), ledger.state().format())
     };
     let (is_majority, format) = copier.read(count).await;
-    Ok(is_majority || format < SIGNED_SINCE_FORMAT && store.len_of(LATEST).await?.is_some())
+    // Until a folder counts, only a node that never signs puts anything else in it.
+    let is_in_use = folders.iter().any(|it| signer(it).is_none());
+    Ok(is_majority || format < SIGNED_SINCE_FORMAT && is_in_use)
 }
 
 /// The reachable node whose `turn` it is. Two nodes that disagree about that waste only their effort.
