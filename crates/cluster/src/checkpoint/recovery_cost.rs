@@ -140,6 +140,6 @@ impl RecoveryCost {
     }
 }
 
-fn is_leader(cx: &Context) -> bool {
+pub(super) fn is_leader(cx: &Context) -> bool {
     cx.ledger.leader() == Some(cx.node())
 }

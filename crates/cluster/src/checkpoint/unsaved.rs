@@ -17,7 +17,7 @@ use tidewater_ledger::{Availability, Cut, GenerationRecord};
 use tidewater_progress::{Epoch, Generation};
 
 use super::cost::is_haste_futile;
-use super::recovery_cost::{Pace, RecoveryCost, Took};
+use super::recovery_cost::{Pace, RecoveryCost, Took, is_leader};
 use super::speed::{Speed, weight_with_input};
 use crate::announce::Announcer;
 use crate::context::Context;
@@ -329,6 +329,7 @@ impl UnsavedWork {
         let uncomputed = self.front.as_ref().map_or(self.wait.first, |front| front.epoch);
         let computed: Duration = self.slow.values().map(|it| it.time).sum();
         self.wait.is_hurried
+            || self.is_at_limit()
             || self.share_of_limit > NEAR_THE_LIMIT
             || computed + self.speed.time_for(cx, uncomputed..Epoch(u64::MAX)) > LONGEST_UNSAVED
     }
@@ -359,14 +360,15 @@ impl UnsavedWork {
         self.share_of_limit > NEAR_THE_LIMIT || (self.wait.is_hurried && !self.wait.is_in_vain)
     }
 
-    /// Whether input waits for the next checkpoint.
+    /// Whether input waits for the next checkpoint. Only the leader can bring one about. So while none is
+    /// being saved, a follower goes by the leader's news, and not by its own estimate.
     pub fn holds_input(&self, cx: &Context) -> bool {
         let view = cx.state().checkpoints();
         let needs_no_input =
             || cx.state().pending_checkpoint().is_none() || view.saver_awaiting_close().is_some();
         match view.closed_cut() {
             Some(_) => self.is_too_much(),
-            None => self.wait.stopped_at.is_some() && needs_no_input(),
+            None => self.wait.stopped_at.is_some() && is_leader(cx) && needs_no_input(),
         }
     }
 

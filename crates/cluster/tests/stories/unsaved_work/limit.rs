@@ -214,3 +214,41 @@ fn checkpoints_that_keep_failing_do_not_each_let_more_input_in() {
 fn nor_do_they_if_no_close_comes_without_input() {
     fail_every_checkpoint(by_hand, Busy::offer_and_close);
 }
+
+/// One follower's workers stall for 22 s of an open epoch, and three epochs then end on time. By its own
+/// estimate it is over the limit. By the leader's, no checkpoint is due.
+fn with_a_follower_over_the_limit() -> (Busy, u32) {
+    let mut busy = Busy::new(7, |config| (config.workers, config.replicas) = (7, 1));
+    let follower = if busy.world.leader(0) == 1 { 2 } else { 1 };
+    busy.offer_and_close(2);
+    busy.world.run_for(seconds(2));
+    busy.world.slow_down(follower, u64::MAX, 1);
+    busy.offer(1);
+    busy.world.run_for(seconds(21));
+    busy.world.slow_down(follower, 1, 1);
+    busy.world.run_for(seconds(3));
+    busy.offer_and_close(3);
+    busy.world.run_for(seconds(2));
+    let status = busy.world.node(0).status();
+    assert!(status.checkpoint.is_none() && status.checkpointing.is_none());
+    assert_eq!(busy.world.generations.len(), 1);
+    (busy, follower)
+}
+
+#[test]
+fn a_follower_does_not_wait_for_a_checkpoint_that_the_leader_has_no_reason_to_plan() {
+    let (busy, follower) = with_a_follower_over_the_limit();
+    assert_eq!(busy.world.node(follower).admission(), Ok(()));
+}
+
+#[test]
+fn a_leader_that_has_stopped_input_plans_a_checkpoint_though_a_replay_has_lowered_its_estimate() {
+    let (mut busy, follower) = with_a_follower_over_the_limit();
+    let victim = if busy.world.leader(0) == 6 { 5 } else { 6 };
+    busy.world.kill_process(victim);
+    busy.world.run_for(seconds(10));
+    busy.hand_over_to(follower);
+    busy.world.run_for(seconds(15));
+    assert_eq!(busy.world.node(0).admission(), Ok(()));
+    assert!(busy.world.node(0).status().checkpoint.is_some());
+}
