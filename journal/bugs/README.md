@@ -22,7 +22,9 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [recovery-is-late-on-a-busy-machine](recovery-is-late-on-a-busy-machine.md) | Recovery from restarts in every checkpoint is late on a busy machine |
 | [recovery-on-slow-and-full-disks-is-late](recovery-on-slow-and-full-disks-is-late.md) | On slow and full disks, recovery is late if a producer has run ahead |
 | [replay-is-slower-than-its-estimate](replay-is-slower-than-its-estimate.md) | Machines that are busy with packets replay for longer than is estimated |
+| [replay-loses-its-cuts-with-its-replica](replay-loses-its-cuts-with-its-replica.md) | A long replay stops saving if the replica that saves is retired |
 | [replay-with-a-straggler-is-late](replay-with-a-straggler-is-late.md) | A replay with a straggler is late |
+| [restore-waits-for-a-frozen-replica](restore-waits-for-a-frozen-replica.md) | A restore waits 20 s for a replica that is frozen |
 | [stranded-load-makes-a-recovery-late](stranded-load-makes-a-recovery-late.md) | A load that rests unsaved makes a recovery late |
 | [two-nodes-had-no-majority-without-a-fault](two-nodes-had-no-majority-without-a-fault.md) | A new cluster of two nodes had no majority for two minutes, with no fault |
 
@@ -163,6 +165,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [flood-of-one-link-fills-the-memory](flood-of-one-link-fills-the-memory.md) | A flood of changes to one link fills a node with history, and stops input |
 | [folder-overwritten-after-a-burst-votes](folder-overwritten-after-a-burst-votes.md) | A folder that was overwritten in place after a burst of writes lost batches |
 | [follower-far-behind-catches-up-slowly](follower-far-behind-catches-up-slowly.md) | A follower that was far behind caught up at two entries a sync |
+| [follower-waits-for-a-checkpoint-that-nobody-plans](follower-waits-for-a-checkpoint-that-nobody-plans.md) | A follower refuses input for a checkpoint that nobody plans |
 | [forecast-stays-high-after-a-close](forecast-stays-high-after-a-close.md) | The forecast of memory stayed several times too high until a load was complete |
 | [form-with-a-stale-file-makes-a-second-cluster](form-with-a-stale-file-makes-a-second-cluster.md) | `form` with a stale file made a second cluster, which acknowledged input |
 | [four-of-seven-on-tight-disks-refuse-input](four-of-seven-on-tight-disks-refuse-input.md) | Four nodes of seven on tight disks went on refusing input |

@@ -131,6 +131,17 @@ pub fn keeping_cargo_until(epoch: Epoch) -> Dataflow {
     })
 }
 
+/// The plain job, which panics as it begins an epoch while `fails` is set.
+pub fn failing_while(fails: Arc<AtomicBool>) -> Dataflow {
+    Arc::new(move |scope: &Scope| {
+        counting_by(1)(scope);
+        let fails = fails.clone();
+        scope.epoch_starts().unary::<()>("fail", Watch::Nothing, move |input, _, _| {
+            input.for_each(|_| assert!(!fails.load(Ordering::Relaxed), "by chance"));
+        });
+    })
+}
+
 /// The plain job, whose digest is wrong if an epoch is begun twice. It panics the first time that any
 /// worker begins `fails_at`.
 pub fn counting_starts(fails_at: Epoch) -> Dataflow {

@@ -3,7 +3,7 @@
 mod limit;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tidewater_cluster::ledger::{After, Part, Vote};
@@ -803,4 +803,45 @@ fn a_failure_during_a_very_long_replay_does_not_begin_it_again() {
         world.start(node);
     }
     world.finish_epochs(0, 2);
+}
+
+/// Only the first of two replicas is given cuts for such a replay. A node of `replica` is down for 5 s.
+fn restart_a_node_during_a_very_long_replay(replica: usize) {
+    let fails = Arc::new(AtomicBool::new(false));
+    let mut world = World::running(job::failing_while(fails.clone()), 4, |config| {
+        (config.replicas, config.checkpoints.every_bytes_per_node) = (2, 150);
+    });
+    (0..4).for_each(|node| world.hang_saves(node, true));
+    for _ in 0..8 {
+        world.finish_epochs(0, 1);
+        world.run_for(seconds(11));
+    }
+    let generations = |world: &World| world.node(0).status().generations;
+    fails.store(true, Ordering::Relaxed);
+    world.send_epoch(0);
+    world.run_until(|world| generations(world).is_empty());
+    fails.store(false, Ordering::Relaxed);
+    world.run_until(|world| generations(world).len() == 2);
+    let saves_early =
+        |world: &World| world.node(0).status().checkpointing.is_some_and(|it| it.0 < 7);
+    assert!(saves_early(&world));
+
+    let node = generations(&world)[replica].nodes.iter().max().unwrap().0;
+    world.kill_process(node);
+    world.run_for(seconds(5));
+    world.start(node);
+    world.run_until(|world| generations(world).len() == 2);
+    assert!(saves_early(&world), "the replay has lost its cuts");
+}
+
+#[test]
+fn a_very_long_replay_keeps_its_cuts_if_the_other_replica_fails() {
+    restart_a_node_during_a_very_long_replay(1);
+}
+
+/// See `journal/bugs/replay-loses-its-cuts-with-its-replica.md`.
+#[test]
+#[should_panic(expected = "the replay has lost its cuts")]
+fn known_bug_a_very_long_replay_loses_its_cuts_if_the_replica_that_saves_is_retired() {
+    restart_a_node_during_a_very_long_replay(0);
 }
