@@ -8,7 +8,6 @@ With --control, there is one replica.
 
 import ctypes
 import sys
-import time
 from pathlib import Path
 
 from harness import Cluster, verdict, within
