@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_ledger::{Availability, Build, BuildStep, NodeId};
+use tidewater_progress::Epoch;
 
 use crate::context::{Context, Waiter};
 use crate::placement::Mixed;
@@ -29,13 +30,19 @@ pub(crate) struct Arrival {
     next_at: Duration,
     /// Until when the operator must leave the other build's nodes running.
     on_trial_until: Duration,
+    /// The first epoch that had not been announced when this node came.
+    came_before: Option<Epoch>,
 }
 
 impl Arrival {
     /// `has_workers` says whether this node is a member of any generation.
     pub fn tick(&mut self, cx: &mut Context, has_workers: bool) {
         let (node, ours, builds) = (cx.node(), cx.config.ledger.build, cx.state().builds());
-        if (has_workers || lacks_epoch_to_match(cx)) && builds.candidate() == Some(ours) {
+        // Release b7f5093d may save every epoch soon after its close, so only one epoch is waited for.
+        let next = cx.state().unannounced();
+        let awaits_epoch =
+            *self.came_before.get_or_insert(next) == next && lacks_epoch_to_match(cx);
+        if (has_workers || awaits_epoch) && builds.candidate() == Some(ours) {
             self.on_trial_until = cx.now + READERS_MOVE_ON;
         }
         let is_awaited =
@@ -49,7 +56,7 @@ impl Arrival {
     }
 
     /// Whether this node's workers are on trial, or were so lately that readers may need the old build.
-    /// Until a trial has an epoch to match, even a node without workers is. So the old build keeps its other
+    /// Until a trial has had an epoch to match, even a node without workers is. So the old build keeps its other
     /// nodes for as long as only it can go on. So is every node while the log's format has no closing times.
     pub fn is_on_trial(&self, cx: &Context) -> bool {
         let is_held = cx.state().format() < 16 && cx.state().builds().halting_failure().is_none();
@@ -107,8 +114,8 @@ impl RolloutStatus {
             )
         } else if cx.generations().count() > 0 && lacks_epoch_to_match(cx) {
             format!(
-                "build {from} announces, and build {to} has no digest to match yet; its nodes are not \
-                 ready until another epoch has been closed"
+                "build {from} announces, and build {to} has no digest to match yet; its nodes may not \
+                 be ready until another epoch has been closed"
             )
         } else if cx.generations().count() == cx.generations_and_shadows().count() {
             let nodes = cx.fewest_nodes();
