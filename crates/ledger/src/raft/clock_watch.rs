@@ -109,6 +109,11 @@ impl ClockWatch {
         }
     }
 
+    /// Whether this node knows what time to expect, and has not only an old log to go by.
+    pub fn is_fresh(&self) -> bool {
+        self.is_fresh
+    }
+
     /// Whether only another node could tell if the `agreed` time is a leap, or follows an outage.
     pub fn needs_witness(&self, agreed: Timestamp, now: Duration) -> bool {
         !self.is_fresh
@@ -120,12 +125,13 @@ impl ClockWatch {
         let expected = self.expected(now)?;
         // A slow clock comes to any time in the end, and is no less slow for that.
         let was_behind = matches!(self.logged, Some((ClockDoubt::Behind(_), _)));
-        if was_behind || agreed + CLOCKS_DOUBTED_BEYOND < expected {
-            return (!is_shared).then_some(ClockDoubt::Behind(expected));
+        if !is_shared && (was_behind || agreed + CLOCKS_DOUBTED_BEYOND < expected) {
+            return Some(ClockDoubt::Behind(expected));
         }
         let leap = agreed.since(expected);
-        let lasted = self.logged.map_or(Duration::ZERO, |(_, lasted)| lasted);
-        let is_seen = self.is_fresh || self.logged.is_some();
+        let logged_leap = self.logged.filter(|it| matches!(it.0, ClockDoubt::Leapt(_)));
+        let lasted = logged_leap.map_or(Duration::ZERO, |(_, lasted)| lasted);
+        let is_seen = self.is_fresh || logged_leap.is_some();
         (is_seen && leap > CLOCKS_DOUBTED_BEYOND && lasted < leap_must_last(leap))
             .then_some(ClockDoubt::Leapt(expected))
     }

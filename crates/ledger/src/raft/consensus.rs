@@ -761,6 +761,7 @@ impl Consensus {
             let time = leader.clocks.time(now);
             leader.lacks_time = own.is_some() && time.is_none();
             leader.doubt = leader.clocks.doubt(&self.clock_watch, now);
+            leader.is_time_unshared = !leader.clocks.is_shared() && !self.clock_watch.is_fresh();
             // A cluster that has closed no epoch is about to log the time, if it does not yet.
             let is_new = self.clock.is_some()
                 && !self.logs_time

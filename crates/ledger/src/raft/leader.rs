@@ -83,6 +83,8 @@ pub(super) struct Leader {
     /// close an epoch, which would get the time of an earlier entry.
     pub lacks_time: bool,
     pub doubt: Option<ClockDoubt>,
+    /// Whether it knows of no time that a majority's clocks have shared since every node was last down.
+    pub is_time_unshared: bool,
 }
 
 impl Leader {
@@ -127,6 +129,7 @@ impl Leader {
             clocks: Clocks::default(),
             lacks_time: false,
             doubt: None,
+            is_time_unshared: true,
         }
     }
 
@@ -336,9 +339,10 @@ impl Leader {
             let through = if lags { earlier } else { driver.commit() };
             self.recorded = through.index;
             let keep_seconds = config.keep.as_secs().try_into().unwrap_or(u32::MAX);
+            let is_unshared = self.is_time_unshared;
             let clock = time.map(|now| match self.doubt {
-                Some(doubt) => Command::DoubtedClock { now, keep_seconds, doubt },
-                None if out.format >= 17 && !self.clocks.is_shared() => {
+                Some(doubt) => Command::DoubtedClock { now, keep_seconds, doubt, is_unshared },
+                None if out.format >= 17 && is_unshared => {
                     Command::UnsharedClock { now, keep_seconds }
                 }
                 None => Command::Clock { now, keep_seconds },

@@ -44,9 +44,10 @@ pub(crate) enum Command {
     /// A time that a majority's clocks have reached, and how long history is to be kept. The leader begins
     /// each entry with one.
     Clock { now: Timestamp, keep_seconds: u32 } = 7,
-    /// In place of `Clock`. Until the next of those, only an epoch whose close gives `at` closes.
-    DoubtedClock { now: Timestamp, keep_seconds: u32, doubt: ClockDoubt } = 8,
-    /// In place of `Clock`, if no majority's clocks show that time, since some are well beyond it.
+    /// In place of `Clock`, or of `UnsharedClock` if it `is_unshared`. Until the next of those, only an epoch
+    /// whose close gives `at` closes.
+    DoubtedClock { now: Timestamp, keep_seconds: u32, doubt: ClockDoubt, is_unshared: bool } = 8,
+    /// In place of `Clock`, if no majority's clocks have shown one time since every node was last down.
     UnsharedClock { now: Timestamp, keep_seconds: u32 } = 9,
     /// The [rehearsed](crate::rehearsal) format's new command.
     #[cfg(feature = "planted-bugs")]

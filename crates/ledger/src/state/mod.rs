@@ -124,7 +124,7 @@ pub struct State {
     deletions: Deletions,
     /// With the tick of `clock` since which the time has been in doubt.
     doubt: Option<(ClockDoubt, u64)>,
-    /// Whether the latest time came without a majority's clocks showing it. It may then be far too early.
+    /// Whether no majority's clocks have shared a time since an outage. The latest may then be far too early.
     pub(crate) is_time_unshared: bool,
     holds: Holds,
     newcomer: Option<crate::Build>,

@@ -3,6 +3,8 @@
 //! This file hands each command to the parts that it concerns, and keeps the rules that span them: only a
 //! running generation has an epoch recorded, and no epoch is trimmed until it is announced.
 
+use std::mem::discriminant;
+
 use tidewater_progress::{Epoch, Generation};
 
 use super::backups::Pins;
@@ -91,9 +93,12 @@ impl Transition<'_> {
                     self.close_if_voted();
                 }
             }
-            Command::DoubtedClock { now, keep_seconds, doubt } => {
+            Command::DoubtedClock { now, keep_seconds, doubt, is_unshared } => {
+                self.state.is_time_unshared = is_unshared;
                 self.state.times.set_clock(now, keep_seconds);
-                let since = self.state.doubt.map_or(self.state.clock, |(_, since)| since);
+                let alike =
+                    self.state.doubt.filter(|it| discriminant(&it.0) == discriminant(&doubt));
+                let since = alike.map_or(self.state.clock, |(_, since)| since);
                 self.state.doubt = Some((doubt, since));
             }
             Command::CloseOpenEpoch if self.state.doubt.is_some() => {}

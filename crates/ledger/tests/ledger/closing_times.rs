@@ -342,6 +342,65 @@ fn one_stale_clock_after_an_outage_does_not_make_the_right_time_a_leap() {
 }
 
 #[test]
+fn one_clock_from_before_the_log_does_not_make_an_outage_a_leap() {
+    let week_later = ORIGIN + seconds(7 * 86_400);
+    for seed in 0..12 {
+        let mut world = with_clocks(3, seed, None);
+        (0..3).for_each(|node| world.kill(node));
+        set_clocks(&mut world, &[0, 2], week_later);
+        set_clocks(&mut world, &[1], Duration::ZERO);
+        (0..2).for_each(|node| world.start(node));
+        world.run_for(seconds(6));
+        assert!(matches!(doubt_of_close(&mut world, 0), ClockDoubt::Behind(_)));
+        match seed % 3 {
+            0 => world.start(2),
+            1 => set_clocks(&mut world, &[1], week_later),
+            _ => restart_with_clocks(&mut world, week_later),
+        }
+        world.run_for(seconds(3));
+        world.close(0, 0).unwrap();
+        assert!(world.ledger(0).state().last_closed_at() > Some(Timestamp(0) + week_later));
+    }
+}
+
+#[test]
+fn a_leap_must_last_however_long_a_slow_clock_has_held_closes() {
+    for seed in 0..12 {
+        let mut world = with_clocks(3, seed, Some(millis(500)));
+        world.kill(2);
+        set_clocks(&mut world, &[1], ORIGIN - seconds(100));
+        for &node in &[1, 0][..seed as usize % 3] {
+            world.start(node);
+            world.run_for(seconds(10));
+        }
+        world.run_for(seconds(20));
+        assert!(matches!(doubt_of_close(&mut world, 0), ClockDoubt::Behind(_)));
+        world.start(2);
+        set_clocks(&mut world, &[1, 2], ORIGIN + seconds(3600));
+        world.run_for(seconds(3));
+        assert!(matches!(doubt_of_close(&mut world, 0), ClockDoubt::Leapt(_)));
+        set_clocks(&mut world, &[1, 2], ORIGIN);
+        assert_last_close_is_recent(&world, 0);
+    }
+}
+
+#[test]
+fn a_leap_is_doubted_after_restarts_in_turn_beside_one_fast_clock() {
+    for seed in 0..12 {
+        let mut world = with_clocks(3, seed, Some(millis(500)));
+        world.kill(2);
+        set_clocks(&mut world, &[1, 2], ORIGIN + YEAR);
+        for node in [1, 0, 2] {
+            world.start(node);
+            world.run_for(seconds(10));
+        }
+        assert!(matches!(doubt_of_close(&mut world, 0), ClockDoubt::Leapt(_)));
+        set_clocks(&mut world, &[2], ORIGIN);
+        assert_last_close_is_recent(&world, 0);
+    }
+}
+
+#[test]
 fn an_epoch_keeps_the_format_in_which_it_closed() {
     let mut world = World::with(3, 0, |it| (it.epoch_every, it.format) = (None, 16));
     set_clocks(&mut world, &[0, 1, 2], ORIGIN);
