@@ -267,6 +267,8 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [later-epochs-starve-the-open-one](later-epochs-starve-the-open-one.md) | A producer that runs ahead starves the open epoch for good |
 | [leader-out-of-reach-of-the-sound-holders](leader-out-of-reach-of-the-sound-holders.md) | An epoch stalls for good under a leader that cannot reach the holders of a batch |
 | [leaked-key-cannot-be-replaced-after-resize](leaked-key-cannot-be-replaced-after-resize.md) | A leaked key cannot be replaced once a node has been added |
+| [leap-after-held-closes-was-believed](leap-after-held-closes-was-believed.md) | A leap of the clocks was believed at once if closes were being held |
+| [leap-after-restarts-in-turn-was-believed](leap-after-restarts-in-turn-was-believed.md) | A leap of the clocks was believed after restarts in turn |
 | [leftover-fragment-makes-a-ready-node-unready](leftover-fragment-makes-a-ready-node-unready.md) | A fragment from before a restart made a ready node unready for a moment |
 | [limit-on-unsaved-work-had-gaps](limit-on-unsaved-work-had-gaps.md) | The limit on unsaved work was lifted in four cases |
 | [links-between-old-rings-kill-the-node](links-between-old-rings-kill-the-node.md) | Links that join small, old rings kill the nodes at every replay |
@@ -429,6 +431,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [rollout-has-no-epoch-to-match](rollout-has-no-epoch-to-match.md) | A rolling upgrade stalls with no epoch to match |
 | [rollout-has-no-room-for-either-build](rollout-has-no-room-for-either-build.md) | A majority does not recover during a rolling upgrade |
 | [rollout-turned-round-only-once](rollout-turned-round-only-once.md) | A rollout turned round only once |
+| [rollout-under-load-was-never-ready](rollout-under-load-was-never-ready.md) | A rolling upgrade under load never got its first node ready |
 | [room-that-swings-restarts-the-workers](room-that-swings-restarts-the-workers.md) | Room that swings restarts the workers without end |
 | [rot-in-a-log-is-found-late](rot-in-a-log-is-found-late.md) | Rot in a log could go unseen for over 10 s |
 | [rot-in-one-log-and-a-disk-replacement-end-the-cluster](rot-in-one-log-and-a-disk-replacement-end-the-cluster.md) | Rot in one log, and a disk replaced by the runbook, ended the cluster |
