@@ -29,7 +29,9 @@ with Site(3, "--workers", 4, "--epoch-every", "1s", program=old) as site:
     def produce() -> None:
         while site.processes:
             began = time.time()
-            body = csv([(random.randrange(10**5), random.randrange(10**5), random.choice([1, -1])) for _ in range(rows)])
+            body = csv(
+                [(random.randrange(10**5), random.randrange(10**5), random.choice([1, -1])) for _ in range(rows)]
+            )
             site.ask("PUT", f"/v1/inputs/links/batches/p/{next(site.sequence)}", body)
             time.sleep(max(0, began + 0.25 - time.time()))
 
@@ -44,6 +46,7 @@ with Site(3, "--workers", 4, "--epoch-every", "1s", program=old) as site:
         if took is None:
             epochs = site.status()["announced_epoch"] - first
             print(site.must("status", "--to", site.addresses()[node]))
-            verdict(False, f"node {node} is not ready after 60 s and {epochs} epochs: {site.request(node, 'GET', '/readyz')}")
+            said = site.request(node, "GET", "/readyz")
+            verdict(False, f"node {node} is not ready after 60 s and {epochs} epochs: {said}")
         print(f"node {node} was ready after {took:.1f} s")
     verdict(True, "all nodes were upgraded")
