@@ -34,7 +34,7 @@ const NO_KEY: Unreadable = Unreadable(
     "a Debezium event without a key, so that its repeat would look like an equal row (give the table a primary key, or give --never-repeats if each event is written exactly once)",
 );
 const OTHER_ROW: Unreadable = Unreadable(
-    "a Debezium event that does not follow from the last one of its key (look for a parallel snapshot, a skipped truncation or delete, an old row that is not whole, or a key that is not unique)",
+    "a Debezium event that does not follow from the last one of its key (look for a parallel snapshot, a skipped truncation or delete, an old row that is not whole, an outbox that uses a key again, or a key that is DEFERRABLE or not unique; it is no repeat, so setting it aside may lose a change)",
 );
 
 /// What a round says of the events up to its end.
@@ -111,11 +111,21 @@ impl Events {
         in_order(events).for_each(|(found, event)| self.add(&event, found.time));
     }
 
-    /// Adds to `seen` those of these earlier `events` that were applied.
+    /// Adds to `seen` what [`Self::follow`] did for these earlier `events`.
     pub fn recall(&self, events: &[(Found, Event)], seen: &mut Seen) {
-        in_order(events)
-            .filter(|(it, _)| !self.left_out.contains(it.partition, it.offset))
-            .for_each(|(found, event)| seen.add(found, &event));
+        let mut history = History { earlier: seen, new: Seen::default() };
+        for (found, event) in in_order(events) {
+            match self.has_left_out(found.partition, found.offset) {
+                true => history.leave_out(&event),
+                false => history.new.add(found, &event),
+            }
+        }
+        seen.extend(history.new);
+    }
+
+    /// Whether the event at this `offset` is a remembered one that was not applied.
+    pub fn has_left_out(&self, partition: usize, offset: i64) -> bool {
+        self.left_out.contains(partition, offset)
     }
 
     /// Drops a generation from `seen`, if it has ended since the `earlier` events.
@@ -138,14 +148,18 @@ impl Events {
         for (found, event) in in_order(events) {
             let is_harmless =
                 !matches!(event.kind, Kind::Change | Kind::Unplaced) && !premises.sums;
-            let verdict =
-                (!is_harmless).then(|| self.is_repeat(&history, &event, premises.never_repeats));
-            if matches!(verdict, None | Some(Ok(false))) {
+            let verdict = match is_harmless {
+                // Each reading of a row is up to date, but a second copy of one may follow a later change.
+                true => Ok(!premises.never_repeats && history.is_retry(&event)),
+                false => self.is_repeat(&history, &event, premises.never_repeats),
+            };
+            if matches!(verdict, Ok(false)) {
                 self.add(&event, found.time);
                 history.new.add(found, &event);
                 newest = Some(found.time);
             } else {
-                doubts.extend(verdict.and_then(Result::err).map(|it| (found, it)));
+                doubts.extend(verdict.err().map(|it| (found, it)));
+                history.leave_out(&event);
                 let applied = history.last_offset(found.partition);
                 repeats.add(found, applied);
                 self.left_out.add(found, applied);
@@ -258,4 +272,4 @@ impl Repeats {
 }
 
 #[cfg(test)]
-mod tests;
+pub mod tests;

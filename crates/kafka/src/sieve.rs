@@ -170,17 +170,18 @@ impl Sieve<'_> {
         Ok(spawn_blocking(move || rules.sift(&input, &schemas, &records)).await?)
     }
 
-    /// The pair of each row that these `records` give to an `input`, which may be a peer's.
+    /// The pair of each row that these `records` give to an `input`, which may be a peer's, and their events.
     pub async fn pairs(
         &mut self,
         input: &Input,
         mapping: &Mapping,
         records: Arc<Records>,
-    ) -> Result<Vec<(Found, Pair)>> {
+    ) -> Result<(Vec<(Found, Pair)>, Vec<(Found, Event)>)> {
         let rules = Rules::new(mapping);
         let (input, schemas) = (input.clone(), self.schemas(&rules, &records).await?);
-        let read = move || rules.read(&input, &schemas, &records, &HashSet::new(), true).1.pairs;
-        Ok(spawn_blocking(read).await?)
+        let read = move || rules.read(&input, &schemas, &records, &HashSet::new(), true).1;
+        let Notes { pairs, events, .. } = spawn_blocking(read).await?;
+        Ok((pairs, events))
     }
 
     async fn schemas(&mut self, rules: &Rules, records: &Records) -> Result<Schemas> {

@@ -69,7 +69,8 @@ impl Ours<'_, '_> {
 
     /// Their rows, of which the peer has `seen` those before these offsets.
     async fn candidates(&mut self, seen: &[i64]) -> Result<Vec<Candidate>> {
-        let pairs = self.sieve.pairs(self.sieve.input, self.mapping, self.records.clone()).await?;
+        let (pairs, _) =
+            self.sieve.pairs(self.sieve.input, self.mapping, self.records.clone()).await?;
         let candidate = |(Found { partition, offset, time }, pair)| {
             let records = &self.records[partition];
             let own = records[records.partition_point(|it| it.offset < offset)].time;

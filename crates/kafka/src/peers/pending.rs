@@ -9,6 +9,7 @@ use tidewater::rows::Input;
 
 use crate::pairs::{Pair, UNLINKS};
 use crate::record::Records;
+use crate::repeats::Events;
 use crate::round::Round;
 use crate::sieve::Sieve;
 use crate::source::{FETCHES_AT_ONCE, Source};
@@ -51,6 +52,8 @@ pub struct Row {
     pub offset: i64,
     pub time: i64,
     pub about: About,
+    /// Whether it is from a Debezium event, which may prove to be a repeat.
+    pub is_event: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -91,6 +94,17 @@ impl Pending {
         parts.filter(|&(it, &end)| it.next < end.min(it.end)).map(|it| it.0.latest_time()).min()
     }
 
+    /// A repeat that the peer's `events` have left out changes no pair, though it has a new timestamp.
+    pub fn discount_repeats(&mut self, events: &Events) {
+        for (index, part) in self.partitions.iter_mut().enumerate() {
+            for row in part.rows.iter_mut().take_while(|it| it.offset < part.taken) {
+                if row.is_event && events.has_left_out(index, row.offset) {
+                    row.about = About::NoPair;
+                }
+            }
+        }
+    }
+
     /// Reads on from the peer's `head`.
     pub async fn read(
         &mut self,
@@ -129,6 +143,7 @@ impl Pending {
                 part.next < part.end && (is_needed || is_wanted())
             });
             if open.is_empty() {
+                head.events.iter().for_each(|it| self.discount_repeats(it));
                 return Ok(());
             }
             let some = open.split_off(open.len().saturating_sub(FETCHES_AT_ONCE));
@@ -158,14 +173,15 @@ async fn rows_of(
     input: &Input,
 ) -> Result<Vec<Row>> {
     let can_read = !head.mapping.registry || sieve.registry.is_some();
-    let pairs = if can_read {
+    let (pairs, events) = if can_read {
         sieve.pairs(input, &head.mapping, records.clone()).await?
     } else {
-        Vec::new()
+        Default::default()
     };
     let (mut pairs, mut rows) = (pairs.into_iter().peekable(), Vec::new());
     for record in records.iter().flatten() {
-        let row = |about| Row { offset: record.offset, time: record.time, about };
+        let is_event = events.binary_search_by_key(&record.offset, |it| it.0.offset).is_ok();
+        let row = |about| Row { offset: record.offset, time: record.time, about, is_event };
         let before = rows.len();
         while let Some((_, pair)) = pairs.next_if(|it| it.0.offset == record.offset) {
             rows.push(row(About::Pair(pair)));

@@ -14,12 +14,12 @@ pub const SAME_PLACE: Unreadable = Unreadable(
     "a Debezium change that was either made twice at one place in the log, or written twice (turn off binlog_transaction_compression, or give --never-repeats if each event is written exactly once)",
 );
 pub const SHARED_KEY: Unreadable = Unreadable(
-    "a Debezium event that is either of a second snapshot, or of a second row with one key (remove message.key.columns, or give --never-repeats if each event is written exactly once)",
+    "a Debezium event that is either of a second snapshot, of a second row with one key, or a repeat after a restart within a second (remove message.key.columns, keep retriable.restart.connector.wait.ms over 1000, or give --never-repeats if each event is written exactly once)",
 );
 
 #[derive(Default)]
 pub struct Seen {
-    /// By both of their ids.
+    /// By both of their ids, and by those that their repeats have had in other servers' logs.
     events: HashMap<EventId, (Found, Writing)>,
     /// By key.
     rows: HashMap<EventId, LastChange>,
@@ -65,6 +65,10 @@ impl History<'_> {
         get(&self.new).or_else(|| get(self.earlier))
     }
 
+    fn event(&self, id: EventId) -> Option<&(Found, Writing)> {
+        self.find(|it| it.events.get(&id))
+    }
+
     fn last_change(&self, event: &Event) -> Option<&LastChange> {
         self.find(|it| it.rows.get(&event.key?))
     }
@@ -79,10 +83,24 @@ impl History<'_> {
         Some(event.before? == self.last_change(event)?.row)
     }
 
+    /// Remembers where an `event` that is left out has its original in another server's log.
+    pub fn leave_out(&mut self, event: &Event) {
+        if self.event(event.id).is_none()
+            && let Some(&original) = self.event(event.id_on_any_server)
+        {
+            self.new.events.insert(event.id, original);
+        }
+    }
+
+    /// Whether a producer has sent this very `event` before.
+    pub fn is_retry(&self, event: &Event) -> bool {
+        self.event(event.id).is_some_and(|it| it.1.hash == event.writing.hash)
+    }
+
     /// Whether an `event` repeats a remembered one. Fails if it may or may not.
     pub fn is_repeat(&self, event: &Event) -> Result<bool, Unreadable> {
-        let at_same_place = self.find(|it| it.events.get(&event.id));
-        let twin = at_same_place.or_else(|| self.find(|it| it.events.get(&event.id_on_any_server)));
+        let at_same_place = self.event(event.id);
+        let twin = at_same_place.or_else(|| self.event(event.id_on_any_server));
         let Some((&(found, twin), last)) = twin.zip(self.last_change(event)) else {
             return Ok(false);
         };
@@ -93,11 +111,10 @@ impl History<'_> {
         let (fits, changes_row) = (self.fits(event), event.after != last.row);
         if fits == Some(false) {
             // It is a repeat, unless rows share keys. So stop if neither a retry nor a restart explains it.
-            let is_retry = at_same_place.is_some() && twin.hash == event.writing.hash;
             let apart = twin.read_at.zip(event.writing.read_at).map(|(a, b)| a.abs_diff(b).into());
             let may_follow_restart =
                 event.kind == Kind::Change && apart >= Some(QUICKEST_DEBEZIUM_RESTART.as_millis());
-            return (is_retry || may_follow_restart).then_some(true).ok_or(SHARED_KEY);
+            return (self.is_retry(event) || may_follow_restart).then_some(true).ok_or(SHARED_KEY);
         }
         match at_same_place {
             // The transaction has undone this change, and now makes it again.

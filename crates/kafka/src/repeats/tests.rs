@@ -16,6 +16,7 @@ struct Topic {
     seen: Seen,
     records: Vec<(Found, Event)>,
     never_repeats: bool,
+    sets_keys: bool,
 }
 
 impl Topic {
@@ -24,7 +25,7 @@ impl Topic {
         let found = Found { partition: 0, offset: self.records.len() as i64, time: 0 };
         let round = [(found, event_of(key, event))];
         self.records.extend(round);
-        let premises = Premises { sums: true, never_repeats: self.never_repeats };
+        let premises = Premises { sums: !self.sets_keys, never_repeats: self.never_repeats };
         let findings = self.events.follow(&self.seen, &round, vec![found.offset + 1], premises);
         self.seen.extend(findings.new);
         let plain = if findings.repeats.is_empty() { NEW } else { REPEAT };
@@ -71,6 +72,12 @@ fn insert(committed_at: u64, lsn: u64, note: Option<&str>, read_at: u64) -> Valu
 fn snapshot(part: &str, to: u64, read_at: u64) -> Value {
     let source = json!({"connector": "postgresql", "lsn": 100, "snapshot": part});
     json!({"op": "r", "after": {"from": 7, "to": to}, "source": source, "ts_ms": read_at})
+}
+
+pub fn an_event_and_its_repeat() -> Events {
+    let mut topic = Topic::default();
+    assert_eq!([10, 5000].map(|it| topic.take(KEY, &insert(1, 100, None, it))), [NEW, REPEAT]);
+    topic.events
 }
 
 #[test]
@@ -165,6 +172,38 @@ fn repeats_from_another_mysql_servers_log_count_once_unless_they_are_forgotten()
 }
 
 #[test]
+fn a_crash_after_a_failover_within_a_transaction_brings_back_no_deleted_row() {
+    for restarts in [false, true] {
+        let mut topic = Topic::default();
+        for (pos, values, read_at, outcome) in [
+            (100, [0, 9], 10, NEW),
+            (132, [0, 9], 5000, REPEAT),
+            (232, [9, 0], 5000, NEW),
+            (132, [0, 9], 9000, REPEAT),
+            (232, [9, 0], 9000, REPEAT),
+        ] {
+            assert_eq!(topic.take(KEY, &change(mysql(1, pos), values, read_at)), outcome);
+            if restarts {
+                topic.restart_connector();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_snapshots_row_sets_its_key_each_time_it_is_read_but_not_each_time_it_is_sent() {
+    for part in ["incremental", "true"] {
+        let mut topic = Topic { sets_keys: true, ..Topic::default() };
+        let batch = [snapshot(part, 8, 10), change(postgres(1, 200), [8, 9], 20)];
+        for outcome in [NEW, REPEAT, REPEAT] {
+            assert_eq!(batch.each_ref().map(|it| topic.take(KEY, it)), [outcome; 2]);
+            topic.restart_connector();
+        }
+        assert_eq!(topic.take(KEY, &snapshot(part, 8, 30)), NEW);
+    }
+}
+
+#[test]
 fn a_change_that_a_compressed_transaction_may_have_made_twice_is_refused() {
     let mut topic = Topic::default();
     let outcomes =
@@ -214,6 +253,45 @@ fn known_bug_a_change_that_the_last_transaction_undid_is_made_and_undone_again_a
     topic.take(KEY, &change(mysql(1, 100), [0, 9], 10));
     topic.take(KEY, &change(mysql(1, 200), [9, 0], 10));
     assert_ne!(topic.take(KEY, &change(mysql(1, 300), [0, 9], 5000)), NEW);
+}
+
+#[test]
+#[should_panic = "a key that is DEFERRABLE"]
+fn known_bug_rows_that_share_a_deferrable_key_within_a_transaction_stop_the_connector() {
+    let mut topic = Topic::default();
+    topic.take(KEY, &snapshot("first", 9, 10));
+    for (lsn, values) in [(200, [0, 8]), (300, [9, 0])] {
+        assert_eq!(topic.take(KEY, &change(postgres(1, lsn), values, 20)), NEW);
+    }
+}
+
+#[test]
+#[should_panic = "an outbox that uses a key again"]
+fn known_bug_an_outbox_that_uses_a_key_again_stops_the_connector() {
+    let mut topic = Topic::default();
+    topic.take(KEY, &insert(1, 100, None, 10));
+    assert_eq!(topic.take(KEY, &change(postgres(2, 200), [0, 8], 20)), NEW);
+}
+
+#[test]
+#[should_panic = "a restart within a second"]
+fn known_bug_a_repeat_after_a_restart_within_a_second_stops_the_connector() {
+    let mut topic = Topic::default();
+    topic.take(KEY, &insert(1, 100, None, 10));
+    assert_eq!(topic.take(KEY, &insert(1, 100, None, 500)), REPEAT);
+}
+
+#[test]
+#[should_panic = "the row is back"]
+fn known_bug_a_failover_and_a_failback_within_one_transaction_bring_back_a_deleted_row() {
+    let (mut topic, mut rows) = (Topic::default(), 0);
+    for (pos, delta, read_at) in
+        [(100, 1, 10), (200, -1, 10), (132, 1, 5000), (100, 1, 9000), (200, -1, 9000)]
+    {
+        let values = if delta > 0 { [0, 9] } else { [9, 0] };
+        rows += delta * i32::from(topic.take(KEY, &change(mysql(1, pos), values, read_at)) == NEW);
+    }
+    assert_eq!(rows, 0, "the row is back");
 }
 
 #[test]

@@ -4,6 +4,7 @@ use fastrand::Rng;
 
 use super::*;
 use crate::peers::pending::{Part, Row};
+use crate::repeats::tests::an_event_and_its_repeat;
 
 const PAIRS: usize = 3;
 
@@ -33,6 +34,7 @@ impl Side {
             offset,
             time: it.1,
             about: About::Pair(pair(it.0)),
+            is_event: true,
         }));
         (part.applied, part.taken) = (self.applied as i64, self.taken as i64);
         (part.next, part.end) = (self.landed as i64, self.landed as i64);
@@ -90,6 +92,30 @@ fn timestamps_decide_the_sums_however_late_a_link_lands_and_whenever_a_connector
         assert!(sides.iter().all(|it| it.applied == it.records.len()), "seed {seed} is stuck");
         assert_eq!(sums, expected, "seed {seed}");
     }
+}
+
+/// Whether a link is left out that lies between an unlink and its repeat, of which so many are `taken`.
+fn is_cleared_by_a_repeat(taken: usize, is_event: bool) -> bool {
+    let side =
+        |records: Vec<_>| Side { landed: records.len(), seen: 9, records, ..Side::default() };
+    let unlinks = Side { taken, applied: taken, ..side(vec![(0, 0), (0, 20)]) };
+    let mut pending = unlinks.pending();
+    pending.partitions[0].rows[1].is_event = is_event;
+    pending.discount_repeats(&an_event_and_its_repeat());
+    let links = side(vec![(1, 30), (0, 10)]).candidates(&unlinks);
+    !for_links(&links, &pending, 0, None).cleared.is_empty()
+}
+
+#[test]
+fn an_unlink_that_was_left_out_as_a_repeat_clears_no_link() {
+    assert!(!is_cleared_by_a_repeat(2, true));
+    assert!(is_cleared_by_a_repeat(2, false), "a plain row among repeats is applied");
+}
+
+#[test]
+#[should_panic = "the link is lost"]
+fn known_bug_a_repeated_unlink_that_is_in_no_round_yet_drops_a_late_link() {
+    assert!(!is_cleared_by_a_repeat(1, true), "the link is lost");
 }
 
 #[test]
