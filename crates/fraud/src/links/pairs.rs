@@ -60,6 +60,8 @@ pub struct Touched {
 pub struct Pairs {
     records: Dated<Pair, Record>,
     lapses: Lapses,
+    /// How many of the records are cut sightings. It is not stored, but counted when first asked for.
+    cut_sightings: Option<u64>,
     touched: HashMap<Pair, Touched, SecretHasher>,
     sweep: Sweep,
     /// When the epoch closed.
@@ -71,6 +73,7 @@ impl Pairs {
         Self {
             records: PAIRS.open(scope, retention),
             lapses: Lapses::default(),
+            cut_sightings: None,
             touched: HashMap::with_hasher(scope.hasher()),
             sweep: Sweep::default(),
             now: Timestamp(i64::MIN),
@@ -85,6 +88,11 @@ impl Pairs {
 
     pub fn most_lapsing(&self) -> u64 {
         lapses::most_at_once(&self.records.now(), std::time::SystemTime::now().into())
+    }
+
+    pub fn cut_sightings(&mut self) -> u64 {
+        let count = || self.records.now().iter().filter(|it| it.1.is_cut_sighting()).count() as u64;
+        *self.cut_sightings.get_or_insert_with(count)
     }
 
     pub fn start(&mut self, now: Timestamp, counting: Counting) {
@@ -209,6 +217,10 @@ impl Pairs {
             let is_cut = new.exists() && (touched.is_smaller_muted || is_muted(to));
             let new = Record::new(new.sum, new.until(), is_cut);
             records.set(pair, new.if_needed());
+            if let Some(count) = &mut self.cut_sightings {
+                *count =
+                    *count + u64::from(new.is_cut_sighting()) - u64::from(old.is_cut_sighting());
+            }
             if let Some(until) = new.until().filter(|_| new.until() != old.until()) {
                 self.lapses.note(pair, until);
             }

@@ -11,7 +11,7 @@ use tidewater_rings::{Applied, LINKS};
 
 use super::offer::{linked_accounts, removes_a_link};
 use super::survey::{Class, Groups, HUB, SMALL_RING};
-use super::tally::{Tally, most_reached};
+use super::tally::{NO_LIMITS, Tally, most_reached};
 use crate::code::first_choice;
 use crate::inputs::{
     FLAGS, HUB_LIMITS, HubLimit, IGNORED, Mark, SIGHTINGS, UNLINKS, limits_by_kind,
@@ -66,6 +66,8 @@ pub struct Exposure {
     pub with_cut_links: u64,
     /// The most of its sightings that are expected to lapse in one epoch.
     pub lapsing: u64,
+    /// Exactly how many of its sightings are cut, while some limit is set.
+    pub cut_sightings: u64,
     /// What the rows of `links` have done to it since.
     pub applied: Applied,
     /// The rows that have come to it with new text ids, for this epoch and later ones.
@@ -175,9 +177,8 @@ impl Exposure {
         let unread = awaited.unread_bytes.div_ceil(SHORTEST_LINK_BYTES);
         let more = links + sightings + unread;
         let fewer = links + unlinks + unread + self.lapsing * workers;
-        if limits > 0 {
-            self.change_limits((awaited, [more, fewer]), (ids, workers), &mut rework);
-        }
+        let highest = (limits > 0)
+            .then(|| self.change_limits((awaited, [more, fewer]), (ids, workers), &mut rework));
         if marks > 0 {
             self.mark(marks, awaited, ids, &mut rework);
         }
@@ -192,7 +193,13 @@ impl Exposure {
             let vetting = self.test_passed(awaited, [more, fewer], ids);
             let fewer = if vetting == Vetting::Strict { fewer - links } else { fewer };
             let spares_hubs = vetting >= Vetting::Lenient;
-            self.cross_limits([more, earlier, fewer], spares_hubs, (ids, workers), &mut rework);
+            self.cross_limits(
+                [more, earlier, fewer],
+                spares_hubs,
+                highest,
+                (ids, workers),
+                &mut rework,
+            );
         }
 
         let Rework { cut, released, busiest } = rework;
@@ -217,6 +224,8 @@ impl Exposure {
         let [parted, joined] = [cut + gone, released + 2 * sighted];
         let joined = joined.min(self.groups.accounts);
         let parted = parted.min(self.groups.accounts + 2 * sighted - joined);
+        // A cut link parts no account when it lapses, but takes more than one that connects.
+        let lapsing_cut = self.lapsing.min(self.cut_sightings).saturating_sub(parted);
         let counted = if limits > 0 && self.limits.is_empty() { self.groups.accounts } else { 0 };
         let hub = busiest.filter(|it| it.hub.is_some());
         let of_hub = hub.map_or(0, |hub| self.ends_of(hub.hub).map(|it| it.1).sum());
@@ -224,6 +233,7 @@ impl Exposure {
             + cut * CUT_LINK
             + released * RELEASED_LINK
             + lapsing * LAPSED_LINK
+            + lapsing_cut * (CUT_LINK - LAPSED_LINK)
             + parted * PARTED_ACCOUNT
             + joined * JOINED_ACCOUNT
             + (parted + gone.min(parted) + joined + attached + opened).min(watched)
@@ -300,13 +310,14 @@ impl Exposure {
     }
 
     /// A new limit reaches the accounts that lie between it and the old one, or come to with so many `more` or
-    /// `fewer` links. It can release only what is cut, or what those may cut first.
+    /// `fewer` links. It can release only what is cut, or what those may cut first. Returns each kind's
+    /// highest limit, of the old one and the awaited.
     fn change_limits(
         &self,
         (awaited, [more, fewer]): (&Awaited, [u64; 2]),
         (ids, workers): (&Ids, u64),
         rework: &mut Rework,
-    ) {
+    ) -> [u64; 16] {
         let mut limits = self.limits.clone();
         let old = limits_by_kind(ids.kinds(), |kind| limits.get(kind).copied());
         let (mut lowest, mut highest, mut last) = (old, old, old);
@@ -335,6 +346,7 @@ impl Exposure {
         }
         rework.cut += self.most_brought_between([&lowest, &old], more, workers);
         rework.released += self.most_brought_between([&old, &highest], fewer, workers).min(cut);
+        highest
     }
 
     /// The most links of accounts that the survey has outside these limits, but which so many `rows`, or the changes
@@ -379,31 +391,44 @@ impl Exposure {
                 .for_each(|it| rework.add(class, ends, !it));
         }
         let read = read.len() as u64;
-        self.busiest((read, 1), u64::MAX, rework, |it| (it.degree() < HUB).then_some(it.is_cut));
-        self.busiest((rows.saturating_sub(read), 1), u64::MAX, rework, |it| Some(it.is_cut));
+        let all = (u64::MAX, NO_LIMITS);
+        self.busiest((read, 1), all, rework, |it| (it.degree() < HUB).then_some(it.is_cut));
+        self.busiest((rows.saturating_sub(read), 1), all, rework, |it| Some(it.is_cut));
+    }
+
+    /// How many of its lapses can release no account in the tally, since they are not cut. A hub's sightings may
+    /// all be kept by another worker, so each end of a hub is taken for a cut sighting.
+    fn harmless_lapses(&self) -> u64 {
+        let of_hubs = self.classes().filter(|it| it.0.hub.is_some()).map(|it| it.1);
+        self.lapsing.saturating_sub(self.cut_sightings + of_hubs.sum::<u64>())
     }
 
     /// Each link that comes or goes may take two accounts across their limit. If it `spares_hubs`, only lapses reach those.
+    /// An account that comes back has no more links left to release than its limit, or the `highest` that is awaited.
     fn cross_limits(
         &self,
         [more, earlier, fewer]: [u64; 3],
         spares_hubs: bool,
+        highest: Option<[u64; 16]>,
         (ids, workers): (&Ids, u64),
         rework: &mut Rework,
     ) {
         let limits = limits_by_kind(ids.kinds(), |kind| self.limits.get(kind).copied());
         let limit = |class: Class| Some(limits[class.kind]).filter(|&it| it < u64::MAX / 2);
         let cut = |rows| self.tally.most_cut(&limits, rows, workers);
-        let released = self.tally.most_released(&limits, fewer, workers) + cut(earlier);
+        let (highest, freeing) =
+            (highest.unwrap_or(limits), fewer - self.harmless_lapses() * workers);
+        let released =
+            self.tally.most_released([&limits, &highest], freeing, workers) + cut(earlier);
         let mut far = FarHubs::within(more);
-        self.busiest((2 * more, workers), cut(more), rework, |it| {
+        self.busiest((2 * more, workers), (cut(more), NO_LIMITS), rework, |it| {
             let limit = limit(it)?;
             let is_within = |rows| it.may_lie_in(limit.saturating_sub(rows), limit);
             let is_spared = spares_hubs && it.hub.is_some();
             (!is_spared && far.reaches(it, limit, is_within)).then_some(false)
         });
         let mut far = FarHubs::within(fewer);
-        self.busiest((2 * fewer, workers), released, rework, |it| {
+        self.busiest((2 * fewer, workers), (released, &highest), rework, |it| {
             let limit = limit(it).filter(|_| self.may_be_cut(it, workers))?;
             let is_within = |rows| it.may_lie_in(limit, limit + rows);
             let is_spared = spares_hubs && it.hub.is_some() && !is_within(self.lapsing * workers);
@@ -412,11 +437,12 @@ impl Exposure {
     }
 
     /// Adds the busiest `accounts` among those for which `is_release` has an answer. All but
-    /// hubs are taken to be spread over so many `workers`, and have at most so many `links` here.
+    /// hubs are taken to be spread over so many `workers`, and have at most so many `links` here. A hub
+    /// counts for no more than the `most` links of its kind.
     fn busiest(
         &self,
         (accounts, workers): (u64, u64),
-        mut links: u64,
+        (mut links, most): (u64, &[u64; 16]),
         rework: &mut Rework,
         mut is_release: impl FnMut(Class) -> Option<bool>,
     ) {
@@ -424,6 +450,7 @@ impl Exposure {
         let (mut left, mut hubs) = (accounts, std::collections::BTreeSet::new());
         for (class, ends) in self.classes().filter(|_| accounts > 0) {
             let Some(is_release) = is_release(class) else { continue };
+            let ends = class.ends_left(ends, most[class.kind]);
             let is_counted = class.hub.is_some_and(|hub| hubs.contains(&hub));
             if left > 0 && !is_counted {
                 let each = if class.hub.is_some() { ends } else { class.degree() }.max(1);

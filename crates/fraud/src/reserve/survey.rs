@@ -71,6 +71,16 @@ impl Class {
         self.degree.0
     }
 
+    /// How many of a hub's `ends` here are left once it has at most so many `links` in all.
+    pub fn ends_left(self, ends: u64, links: u64) -> u64 {
+        let least = self.degree() - self.error;
+        if self.hub.is_some() && links < least {
+            ends.saturating_mul(links).div_ceil(least)
+        } else {
+            ends
+        }
+    }
+
     /// How many links one must gain or lose at least, to have over `low` and at most `high`.
     pub fn gap_to(self, low: u64, high: u64) -> u64 {
         let short = low.saturating_add(1).saturating_sub(self.degree().saturating_add(self.error));

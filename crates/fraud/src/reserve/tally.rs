@@ -6,6 +6,7 @@ use super::survey::HUB;
 
 /// The survey knows an account with so many links for a hub, whatever its error.
 const UNTALLIED: u64 = 2 * HUB;
+pub const NO_LIMITS: &[u64; 16] = &[u64::MAX; 16];
 
 /// By the place of a kind, and then by degree.
 #[derive(Clone, Default)]
@@ -26,33 +27,40 @@ impl Tally {
 
     /// The most links that so many `rows` can cut, by taking accounts over their limits.
     pub fn most_cut(&self, limits: &[u64; 16], rows: u64, workers: u64) -> u64 {
-        self.most_crossing(rows, workers, |kind, degree| {
+        self.most_crossing(rows, workers, NO_LIMITS, |kind, degree| {
             limits[kind].checked_sub(degree)?.checked_add(1)
         })
     }
 
-    /// The most that they can release, by bringing accounts back.
-    pub fn most_released(&self, limits: &[u64; 16], rows: u64, workers: u64) -> u64 {
-        self.most_crossing(rows, workers, |kind, degree| degree.checked_sub(limits[kind]))
+    /// The most that they can release, by bringing accounts back. None then has more links than its `highest` limit.
+    pub fn most_released(
+        &self,
+        [limits, highest]: [&[u64; 16]; 2],
+        rows: u64,
+        workers: u64,
+    ) -> u64 {
+        self.most_crossing(rows, workers, highest, |kind, degree| degree.checked_sub(limits[kind]))
     }
 
     /// The links of all accounts that are over their limits.
     pub fn cut(&self, limits: &[u64; 16]) -> u64 {
-        self.most_released(limits, u64::MAX, 1)
+        self.most_released([limits, NO_LIMITS], u64::MAX, 1)
     }
 
-    /// What this worker's share of the rows' ends can reach. An account takes as many as its `gap`.
+    /// What this worker's share of the rows' ends can reach. An account takes as many as its `gap`, and counts
+    /// for no more than the `most` links of its kind.
     fn most_crossing(
         &self,
         rows: u64,
         workers: u64,
+        most: &[u64; 16],
         gap: impl Fn(usize, u64) -> Option<u64>,
     ) -> u64 {
         let mut groups = Vec::new();
         for (kind, accounts) in self.0.iter().enumerate() {
             for (degree, &accounts) in (0..).zip(accounts).filter(|it| *it.1 > 0) {
                 let gap = gap(kind, degree).filter(|gap| (1..=rows).contains(gap));
-                groups.extend(gap.map(|gap| (gap, degree, accounts)));
+                groups.extend(gap.map(|gap| (gap, degree.min(most[kind]), accounts)));
             }
         }
         most_reached(groups, rows.saturating_mul(2).div_ceil(workers))

@@ -326,3 +326,67 @@ fn unread_batches_reserve_as_much_as_the_flags_or_sightings_that_they_may_hold()
     assert!(flag > unread(0) + MUCH && unread(9) >= flag - for_its_size);
     assert!(unread(24 * LINKED) >= reserved(&run, SIGHTINGS, &sightings));
 }
+
+/// What a limit adds to the reserve for the lapse of some `sighted` pairs, with no row awaited.
+fn reserved_for_release(limit: u64, links: &[(u64, u64, i8)], sighted: &[(u64, u64)]) -> u64 {
+    let sightings = Vec::from_iter(sighted.iter().map(|it| (it.0, it.1, Timestamp(DAY))));
+    let [without, with] = [0, limit].map(|limit| {
+        let run = after(|run| {
+            run.feed(HUB_LIMITS, &[("*".to_owned(), limit)]);
+            run.feed(LINKS, links);
+            run.feed(SIGHTINGS, &sightings);
+        });
+        run.reserve(&awaited(&RowCounts::new())).own
+    });
+    with.saturating_sub(without)
+}
+
+fn devices_of_25() -> Vec<(u64, u64, i8)> {
+    (0..LINKED).map(|it| (it, LINKED + it / 25, 1)).collect()
+}
+
+fn unrelated_pairs() -> Vec<(u64, u64)> {
+    (0..LINKED / 8).map(|it| (2 * LINKED + it, 3 * LINKED + it)).collect()
+}
+
+#[test]
+fn a_lapse_reserves_for_releasing_devices_only_if_some_sightings_are_cut() {
+    let related = Vec::from_iter((0..LINKED / 5).map(|it| (2 * LINKED + it, LINKED + it / 5)));
+    assert!(reserved_for_release(25, &devices_of_25(), &related) > 10 * MUCH);
+    assert!(reserved_for_release(24, &devices_of_25(), &unrelated_pairs()) < MUCH);
+}
+
+#[test]
+fn a_lapse_reserves_for_releasing_as_many_links_as_the_limit_leaves() {
+    for devices in [4, 100] {
+        let sighted = Vec::from_iter((0..LINKED).map(|it| (it, LINKED + it % devices)));
+        let [few, most] =
+            [1, 30].map(|it| reserved_for_release(LINKED / devices * it / 40, &[], &sighted));
+        assert!(few < MUCH && most > 5 * MUCH, "{few} and {most} for {devices} devices");
+    }
+}
+
+/// See `journal/bugs/release-by-a-lapse-is-priced-late.md`, for the next test too.
+#[test]
+#[should_panic(expected = "the reserve rose after the acknowledgement")]
+fn known_bug_sightings_on_offer_are_not_priced_for_what_their_lapse_releases() {
+    let mut run = after(|run| run.feed(HUB_LIMITS, &[("*".to_owned(), 25u64)]));
+    let sighting = |it| (2 * LINKED + it, LINKED + it, Timestamp(DAY));
+    run.feed(LINKS, &devices_of_25());
+    run.feed(SIGHTINGS, &Vec::from_iter((0..LINKED / 25).map(sighting)));
+    run.cut_off();
+    let rows = [(LINKS.to_owned(), LINKED), (SIGHTINGS.to_owned(), LINKED / 25)];
+    let before = run.reserve(&awaited(&[(Epoch(2), rows.into())].into())).own;
+    (0..2).for_each(|_| _ = run.finish_epoch());
+    let later = run.reserve(&awaited(&RowCounts::new())).own;
+    assert!(later <= before, "the reserve rose after the acknowledgement");
+}
+
+#[test]
+#[should_panic(expected = "reserved for a release that no lapse can cause")]
+fn known_bug_unrelated_sightings_reserve_for_cut_devices_if_there_is_a_large_hub() {
+    let mut links = devices_of_25();
+    links.extend((0..LINKED / 8).map(|it| (it, 4 * LINKED, 1)));
+    let bytes = reserved_for_release(24, &links, &unrelated_pairs());
+    assert!(bytes < MUCH, "reserved for a release that no lapse can cause");
+}
