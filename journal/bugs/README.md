@@ -22,6 +22,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [one-link-waited-for-the-close](one-link-waited-for-the-close.md) | A flood of changes to one link waits for the close |
 | [recovery-is-late-on-a-busy-machine](recovery-is-late-on-a-busy-machine.md) | Recovery from restarts in every checkpoint is late on a busy machine |
 | [recovery-on-slow-and-full-disks-is-late](recovery-on-slow-and-full-disks-is-late.md) | On slow and full disks, recovery is late if a producer has run ahead |
+| [release-by-a-lapse-is-priced-late](release-by-a-lapse-is-priced-late.md) | What a lapse releases is priced only after the rows are acknowledged |
 | [replay-is-slower-than-its-estimate](replay-is-slower-than-its-estimate.md) | Machines that are busy with packets replay for longer than is estimated |
 | [replay-with-a-straggler-is-late](replay-with-a-straggler-is-late.md) | A replay with a straggler is late |
 | [stranded-load-makes-a-recovery-late](stranded-load-makes-a-recovery-late.md) | A load that rests unsaved makes a recovery late |
@@ -462,6 +463,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [short-path-is-too-far](short-path-is-too-far.md) | A path of four links is too far |
 | [shrink-to-two-leaves-a-batch-on-half-of-each-disk](shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) | After a shrink to two nodes, one lost disk lost an acknowledged batch |
 | [sightings-and-flags-raise-a-lapse-unpriced](sightings-and-flags-raise-a-lapse-unpriced.md) | A large epoch of sightings, or one flag, makes a later lapse kill the nodes |
+| [sightings-beside-a-hub-limit-stop-all-input](sightings-beside-a-hub-limit-stop-all-input.md) | With a hub limit, one epoch of sightings gets all input refused until they lapse |
 | [simulator-times-a-recovery-from-before-a-flawed-upgrade](simulator-times-a-recovery-from-before-a-flawed-upgrade.md) | The simulator timed a recovery from before a flawed upgrade took effect |
 | [slow-counters-leave-no-majority](slow-counters-leave-no-majority.md) | A cluster had no majority while the kernel's counters were slow to read |
 | [slow-disks-stop-input-with-a-long-election-timeout](slow-disks-stop-input-with-a-long-election-timeout.md) | With a long `election_timeout`, slow disks stop all input |

@@ -12,12 +12,13 @@ forecast over 1,030, and refused one row of any input, also after a restart. So 
 It also released all of such an account's links, including those that had to go to bring it back.
 
 **Fix.** An account that comes back counts for no more links than its limit, or the highest that is awaited. And only a
-cut sighting can bring one back, so each worker counts those that it keeps. The count is exact, since a sample would miss
-one sighting among a device's thousand links. A hub's sightings may all be kept by one worker, so the others take each
-end of a hub for a cut sighting.
+cut sighting can bring one back, so each worker counts those that it keeps. The count is exact, since a sample would
+miss one sighting among a device's thousand links. A hub's sightings may all be kept by one worker, so the others take
+each end of a hub for a cut sighting.
 
 The false release had also paid for the lapse itself, where many cut sightings share few accounts. Without it, the lapse
-of 2.46M sightings among 3,500 accounts took about 120 bytes each, against a price of 80. Those now have the price of a cut.
+of 2.46M sightings among 3,500 accounts took about 120 bytes each, against a price of 80. Those now have the price of a
+cut.
 
 **Not done.** We did not exempt rows that add nothing to the reserve. They still add to the state, which takes the room
 that the lapse needs. No row lowers the reserve before it is computed, since its own epoch may be the one that lapses.
