@@ -257,6 +257,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kept-checkpoint-is-dropped](kept-checkpoint-is-dropped.md) | A salvage, or a failing job, dropped the checkpoint that held the last copy |
 | [keyed-chains-in-a-rolling-upgrade](keyed-chains-in-a-rolling-upgrade.md) | A sender is told of another history during a rolling upgrade |
 | [kill-during-the-first-start-raises-an-alarm](kill-during-the-first-start-raises-an-alarm.md) | A kill during a node's very first start raised an alarm about a quarantined copy |
+| [lapse-of-one-hub-is-reserved-on-one-worker](lapse-of-one-hub-is-reserved-on-one-worker.md) | The lapse of one flagged device's sightings is mostly unreserved |
 | [large-batches-kill-the-nodes-at-every-replay](large-batches-kill-the-nodes-at-every-replay.md) | Three large batches, sent at once, kill the nodes for memory at every replay |
 | [large-feed-cannot-be-read](large-feed-cannot-be-read.md) | The feed of a large epoch could not be read on another node |
 | [last-iteration-stalled-without-a-failure](last-iteration-stalled-without-a-failure.md) | A row at a loop's last iteration stalled the job without a failure |
@@ -309,6 +310,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [lossy-node-that-is-leaving-keeps-its-workers](lossy-node-that-is-leaving-keeps-its-workers.md) | A lossy node that is being removed keeps its workers |
 | [many-cores-make-a-small-node-refuse-input](many-cores-make-a-small-node-refuse-input.md) | Many cores make a small node refuse input that fits |
 | [mark-on-a-linked-log-damages-it](mark-on-a-linked-log-damages-it.md) | The mark on a linked log could damage it |
+| [mark-right-after-a-close-is-priced-too-low](mark-right-after-a-close-is-priced-too-low.md) | A row of `ignored` that comes right after a close is priced too low |
 | [memory-budget-ignores-memory-high](memory-budget-ignores-memory-high.md) | The memory budget ignored `memory.high` |
 | [merged-replica-shrinks-during-its-restore](merged-replica-shrinks-during-its-restore.md) | A merged replica is halved in the middle of its restore |
 | [mislaid-disks-that-are-put-back-count-as-lost](mislaid-disks-that-are-put-back-count-as-lost.md) | A majority's disks that were only mislaid counted as lost once they were put back |

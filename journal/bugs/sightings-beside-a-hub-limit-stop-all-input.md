@@ -20,6 +20,9 @@ The false release had also paid for the lapse itself, where many cut sightings s
 of 2.46M sightings among 3,500 accounts took about 120 bytes each, against a price of 80. Those now have the price of a
 cut.
 
+That left the first case at 771 MiB in one run, against a limit of 768. A cut sighting's lapse was still priced as
+parting an account, at 480 bytes. With 600,000 and 1.9M of them it took 153 and 180 each, and its price is now 330.
+
 **Not done.** We did not exempt rows that add nothing to the reserve. They still add to the state, which takes the room
 that the lapse needs. No row lowers the reserve before it is computed, since its own epoch may be the one that lapses.
 

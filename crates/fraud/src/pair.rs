@@ -48,11 +48,6 @@ impl Record {
         self.until().is_some_and(|until| until <= now)
     }
 
-    /// Whether its lapse may bring an account back under its limit. All links of such an account are cut.
-    pub fn is_cut_sighting(self) -> bool {
-        self.is_cut() && self.until().is_some()
-    }
-
     pub fn exists(self) -> bool {
         self.sum > 0 || self.until().is_some()
     }

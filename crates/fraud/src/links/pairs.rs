@@ -60,8 +60,8 @@ pub struct Touched {
 pub struct Pairs {
     records: Dated<Pair, Record>,
     lapses: Lapses,
-    /// How many of the records are cut sightings. It is not stored, but counted when first asked for.
-    cut_sightings: Option<u64>,
+    /// These are not stored, but counted when first asked for.
+    sightings: Option<[u64; 2]>,
     touched: HashMap<Pair, Touched, SecretHasher>,
     sweep: Sweep,
     /// When the epoch closed.
@@ -73,7 +73,7 @@ impl Pairs {
         Self {
             records: PAIRS.open(scope, retention),
             lapses: Lapses::default(),
-            cut_sightings: None,
+            sightings: None,
             touched: HashMap::with_hasher(scope.hasher()),
             sweep: Sweep::default(),
             now: Timestamp(i64::MIN),
@@ -90,9 +90,15 @@ impl Pairs {
         lapses::most_at_once(&self.records.now(), std::time::SystemTime::now().into())
     }
 
-    pub fn cut_sightings(&mut self) -> u64 {
-        let count = || self.records.now().iter().filter(|it| it.1.is_cut_sighting()).count() as u64;
-        *self.cut_sightings.get_or_insert_with(count)
+    /// How many sightings connect, and how many are cut.
+    pub fn sightings(&mut self) -> [u64; 2] {
+        *self.sightings.get_or_insert_with(|| {
+            let mut counts = [0; 2];
+            for (_, record) in self.records.now().iter() {
+                counts[usize::from(record.is_cut())] += u64::from(record.until().is_some());
+            }
+            counts
+        })
     }
 
     pub fn start(&mut self, now: Timestamp, counting: Counting) {
@@ -217,9 +223,9 @@ impl Pairs {
             let is_cut = new.exists() && (touched.is_smaller_muted || is_muted(to));
             let new = Record::new(new.sum, new.until(), is_cut);
             records.set(pair, new.if_needed());
-            if let Some(count) = &mut self.cut_sightings {
-                *count =
-                    *count + u64::from(new.is_cut_sighting()) - u64::from(old.is_cut_sighting());
+            if let Some(counts) = &mut self.sightings {
+                counts[usize::from(old.is_cut())] -= u64::from(old.until().is_some());
+                counts[usize::from(is_cut)] += u64::from(new.until().is_some());
             }
             if let Some(until) = new.until().filter(|_| new.until() != old.until()) {
                 self.lapses.note(pair, until);

@@ -143,7 +143,8 @@ impl Stage for Links {
         let (groups, lapsing) = (self.survey.revise(graph), self.pairs.most_lapsing());
         let (limits, ignores) = (self.muting.limits(), !self.muting.ignored.now().is_empty());
         let with_cut_links = self.muting.accounts_with_cut_links();
-        let cut_sightings = if limits.is_empty() { 0 } else { self.pairs.cut_sightings() };
+        let [connecting, cut_sightings] =
+            if limits.is_empty() { [lapsing, 0] } else { self.pairs.sightings() };
         let tally = self.muting.tally().clone();
         let mut exposure = self.exposure.lock();
         exposure.checks_links = std::mem::take(&mut self.has_run) || ignores || !limits.is_empty();
@@ -151,6 +152,7 @@ impl Stage for Links {
         (exposure.is_surveyed, exposure.applied) = (true, Applied::default());
         (exposure.with_cut_links, exposure.tally) = (with_cut_links, tally);
         (exposure.unseen, exposure.cut_sightings) = (self.survey.unseen(), cut_sightings);
+        exposure.parting = lapsing.min(connecting);
         exposure.unnamed.retain(|&epoch, _| epoch >= graph.epoch());
         exposure.new_marks.retain(|it| it.0 >= graph.epoch());
         exposure.new_limits.retain(|it| it.0 >= graph.epoch());

@@ -26,6 +26,8 @@ const LAPSED_LINK: u64 = 80;
 const PARTED_ACCOUNT: u64 = 400;
 const JOINED_ACCOUNT: u64 = 700;
 const WATCHED_ACCOUNT: u64 = 600;
+/// For an account that only loses a cut link.
+const RECOUNTED_ACCOUNT: u64 = 250;
 /// For an old ring that gains a link out, and so is solved as a segment.
 const OPENED_RING: u64 = 750;
 /// For a new account that is linked to an old one, and so is solved by itself. A worker's first so many
@@ -66,6 +68,8 @@ pub struct Exposure {
     pub with_cut_links: u64,
     /// The most of its sightings that are expected to lapse in one epoch.
     pub lapsing: u64,
+    /// The most of those that connect.
+    pub parting: u64,
     /// Exactly how many of its sightings are cut, while some limit is set.
     pub cut_sightings: u64,
     /// What the rows of `links` have done to it since.
@@ -226,6 +230,7 @@ impl Exposure {
         let parted = parted.min(self.groups.accounts + 2 * sighted - joined);
         // A cut link parts no account when it lapses, but takes more than one that connects.
         let lapsing_cut = self.lapsing.min(self.cut_sightings).saturating_sub(parted);
+        let recounted = parted.saturating_sub(cut + gone - (self.lapsing - self.parting));
         let counted = if limits > 0 && self.limits.is_empty() { self.groups.accounts } else { 0 };
         let hub = busiest.filter(|it| it.hub.is_some());
         let of_hub = hub.map_or(0, |hub| self.ends_of(hub.hub).map(|it| it.1).sum());
@@ -234,7 +239,10 @@ impl Exposure {
             + released * RELEASED_LINK
             + lapsing * LAPSED_LINK
             + lapsing_cut * (CUT_LINK - LAPSED_LINK)
-            + parted * PARTED_ACCOUNT
+            + (parted - recounted) * PARTED_ACCOUNT
+            + recounted * RECOUNTED_ACCOUNT
+            + self.for_parting_elsewhere(watched, workers)
+            + self.unsurveyed_cuts(awaited) / workers * (CUT_LINK + PARTED_ACCOUNT)
             + joined * JOINED_ACCOUNT
             + (parted + gone.min(parted) + joined + attached + opened).min(watched)
                 * WATCHED_ACCOUNT
@@ -248,6 +256,23 @@ impl Exposure {
             on_one_worker: hub.map_or(0, |hub| hub.degree().min(u32::MAX.into()) * KEPT_LINK),
             is_unknown: !self.is_surveyed || limits > 0 && self.lacks_a_limit(awaited),
         }
+    }
+
+    /// One worker may keep all of a hub's sightings. These bytes are for the other workers' accounts that their lapse
+    /// parts, if each worker has so many `watched` ones.
+    fn for_parting_elsewhere(&self, watched: u64, workers: u64) -> u64 {
+        let accounts = self.groups.accounts;
+        let in_all = self.parting.min(self.ends_of_hubs().min(accounts) * workers);
+        let parted = in_all.saturating_sub(accounts);
+        parted * PARTED_ACCOUNT + parted.min(watched * (workers - 1)) * WATCHED_ACCOUNT
+    }
+
+    /// The links of closed epochs that no survey has seen, if the open one has a row that may cut them all.
+    fn unsurveyed_cuts(&self, awaited: &Awaited) -> u64 {
+        let open = awaited.open.max(self.epoch);
+        let closed = |input| awaited.rows(input, self.epoch) - awaited.rows(input, open);
+        let may_cut = awaited.rows(IGNORED, open) + awaited.rows(HUB_LIMITS, open) > 0;
+        if may_cut { closed(LINKS) + closed(SIGHTINGS) } else { 0 }
     }
 
     /// The strictest test that all awaited rows pass. The lenient one is to name no hub that so many `more` or
@@ -303,6 +328,10 @@ impl Exposure {
 
     fn ends_of(&self, hub: Option<u64>) -> impl Iterator<Item = (Class, u64)> {
         self.classes().take_while(|it| it.0.hub.is_some()).filter(move |it| it.0.hub == hub)
+    }
+
+    fn ends_of_hubs(&self) -> u64 {
+        self.classes().take_while(|it| it.0.hub.is_some()).map(|it| it.1).sum()
     }
 
     fn classes(&self) -> impl Iterator<Item = (Class, u64)> {
@@ -399,8 +428,7 @@ impl Exposure {
     /// How many of its lapses can release no account in the tally, since they are not cut. A hub's sightings may
     /// all be kept by another worker, so each end of a hub is taken for a cut sighting.
     fn harmless_lapses(&self) -> u64 {
-        let of_hubs = self.classes().filter(|it| it.0.hub.is_some()).map(|it| it.1);
-        self.lapsing.saturating_sub(self.cut_sightings + of_hubs.sum::<u64>())
+        self.lapsing.saturating_sub(self.cut_sightings + self.ends_of_hubs())
     }
 
     /// Each link that comes or goes may take two accounts across their limit. If it `spares_hubs`, only lapses reach those.

@@ -366,6 +366,44 @@ fn a_lapse_reserves_for_releasing_as_many_links_as_the_limit_leaves() {
     }
 }
 
+#[test]
+fn a_mark_or_a_limit_reserves_for_the_links_of_a_closed_epoch_that_is_not_yet_surveyed() {
+    let run = after(|_| ());
+    let closed = [(Epoch(2), [(LINKS.to_owned(), LINKED)].into())].into();
+    let unoffered = Awaited { open: Epoch(3), ..awaited(&closed) };
+    assert_eq!(run.reserve(&unoffered).own, 0);
+    let (mark, limit) = (encode_batch(&[(0u64, true)]), encode_batch(&[("*".to_owned(), 9u64)]));
+    for (input, payload) in [(IGNORED, &mark[..]), (HUB_LIMITS, &limit[..])] {
+        let offer = Some(Offer { input, rows: 1, payload });
+        assert!(run.reserve(&Awaited { offer, ..unoffered }).own > 5 * MUCH);
+    }
+}
+
+/// What each of four workers reserves for the lapse of one device's sightings, which one of them keeps.
+fn reserved_for_one_device(limits: Limits) -> u64 {
+    let job = move |scope: &Scope| dataflow(scope, &Ids::Numbers, limits);
+    let mut run = TestCluster::new(job, 1, 4, 0).unwrap();
+    run.feed(SIGHTINGS, &Vec::from_iter((0..LINKED).map(|it| (it, LINKED, Timestamp(DAY)))));
+    (0..5).for_each(|_| _ = run.finish_epoch());
+    run.reserve(&awaited(&RowCounts::new())).own
+}
+
+#[test]
+fn a_lapse_reserves_for_all_of_a_hubs_neighbours_though_one_worker_keeps_their_sightings() {
+    let small_blocks = Limits { block: 1 << 12, heavy: 1 << 9, ..Limits::default() };
+    assert!(reserved_for_one_device(small_blocks) > MUCH * 3 / 4);
+}
+
+/// See `journal/bugs/lapse-of-one-hub-is-reserved-on-one-worker.md`.
+#[test]
+#[should_panic(expected = "nobody reserves for parting them")]
+fn known_bug_a_lapse_is_priced_too_low_if_its_accounts_are_all_on_another_worker() {
+    assert!(
+        reserved_for_one_device(Limits::default()) > MUCH * 3 / 4,
+        "nobody reserves for parting them"
+    );
+}
+
 /// See `journal/bugs/release-by-a-lapse-is-priced-late.md`, for the next test too.
 #[test]
 #[should_panic(expected = "the reserve rose after the acknowledgement")]
