@@ -23,6 +23,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [one-link-waited-for-the-close](one-link-waited-for-the-close.md) | A flood of changes to one link waits for the close |
 | [recovery-is-late-on-a-busy-machine](recovery-is-late-on-a-busy-machine.md) | Recovery from restarts in every checkpoint is late on a busy machine |
 | [recovery-on-slow-and-full-disks-is-late](recovery-on-slow-and-full-disks-is-late.md) | On slow and full disks, recovery is late if a producer has run ahead |
+| [release-by-a-lapse-is-priced-late](release-by-a-lapse-is-priced-late.md) | What a lapse releases is priced only after the rows are acknowledged |
 | [replay-is-slower-than-its-estimate](replay-is-slower-than-its-estimate.md) | Machines that are busy with packets replay for longer than is estimated |
 | [replay-loses-its-cuts-with-its-replica](replay-loses-its-cuts-with-its-replica.md) | A long replay stops saving if the replica that saves is retired |
 | [replay-with-a-straggler-is-late](replay-with-a-straggler-is-late.md) | A replay with a straggler is late |
@@ -264,6 +265,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kept-checkpoint-is-dropped](kept-checkpoint-is-dropped.md) | A salvage, or a failing job, dropped the checkpoint that held the last copy |
 | [keyed-chains-in-a-rolling-upgrade](keyed-chains-in-a-rolling-upgrade.md) | A sender is told of another history during a rolling upgrade |
 | [kill-during-the-first-start-raises-an-alarm](kill-during-the-first-start-raises-an-alarm.md) | A kill during a node's very first start raised an alarm about a quarantined copy |
+| [lapse-of-one-hub-is-reserved-on-one-worker](lapse-of-one-hub-is-reserved-on-one-worker.md) | The lapse of one flagged device's sightings is mostly unreserved |
 | [large-batches-kill-the-nodes-at-every-replay](large-batches-kill-the-nodes-at-every-replay.md) | Three large batches, sent at once, kill the nodes for memory at every replay |
 | [large-feed-cannot-be-read](large-feed-cannot-be-read.md) | The feed of a large epoch could not be read on another node |
 | [last-iteration-stalled-without-a-failure](last-iteration-stalled-without-a-failure.md) | A row at a loop's last iteration stalled the job without a failure |
@@ -318,6 +320,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [lossy-node-that-is-leaving-keeps-its-workers](lossy-node-that-is-leaving-keeps-its-workers.md) | A lossy node that is being removed keeps its workers |
 | [many-cores-make-a-small-node-refuse-input](many-cores-make-a-small-node-refuse-input.md) | Many cores make a small node refuse input that fits |
 | [mark-on-a-linked-log-damages-it](mark-on-a-linked-log-damages-it.md) | The mark on a linked log could damage it |
+| [mark-right-after-a-close-is-priced-too-low](mark-right-after-a-close-is-priced-too-low.md) | A row of `ignored` that comes right after a close is priced too low |
 | [memory-budget-ignores-memory-high](memory-budget-ignores-memory-high.md) | The memory budget ignored `memory.high` |
 | [merged-replica-shrinks-during-its-restore](merged-replica-shrinks-during-its-restore.md) | A merged replica is halved in the middle of its restore |
 | [mislaid-disks-that-are-put-back-count-as-lost](mislaid-disks-that-are-put-back-count-as-lost.md) | A majority's disks that were only mislaid counted as lost once they were put back |
@@ -473,6 +476,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [short-path-is-too-far](short-path-is-too-far.md) | A path of four links is too far |
 | [shrink-to-two-leaves-a-batch-on-half-of-each-disk](shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) | After a shrink to two nodes, one lost disk lost an acknowledged batch |
 | [sightings-and-flags-raise-a-lapse-unpriced](sightings-and-flags-raise-a-lapse-unpriced.md) | A large epoch of sightings, or one flag, makes a later lapse kill the nodes |
+| [sightings-beside-a-hub-limit-stop-all-input](sightings-beside-a-hub-limit-stop-all-input.md) | With a hub limit, one epoch of sightings gets all input refused until they lapse |
 | [simulator-times-a-recovery-from-before-a-flawed-upgrade](simulator-times-a-recovery-from-before-a-flawed-upgrade.md) | The simulator timed a recovery from before a flawed upgrade took effect |
 | [slow-counters-leave-no-majority](slow-counters-leave-no-majority.md) | A cluster had no majority while the kernel's counters were slow to read |
 | [slow-disks-stop-input-with-a-long-election-timeout](slow-disks-stop-input-with-a-long-election-timeout.md) | With a long `election_timeout`, slow disks stop all input |

@@ -60,6 +60,8 @@ pub struct Touched {
 pub struct Pairs {
     records: Dated<Pair, Record>,
     lapses: Lapses,
+    /// These are not stored, but counted when first asked for.
+    sightings: Option<[u64; 2]>,
     touched: HashMap<Pair, Touched, SecretHasher>,
     sweep: Sweep,
     /// When the epoch closed.
@@ -71,6 +73,7 @@ impl Pairs {
         Self {
             records: PAIRS.open(scope, retention),
             lapses: Lapses::default(),
+            sightings: None,
             touched: HashMap::with_hasher(scope.hasher()),
             sweep: Sweep::default(),
             now: Timestamp(i64::MIN),
@@ -85,6 +88,17 @@ impl Pairs {
 
     pub fn most_lapsing(&self) -> u64 {
         lapses::most_at_once(&self.records.now(), std::time::SystemTime::now().into())
+    }
+
+    /// How many sightings connect, and how many are cut.
+    pub fn sightings(&mut self) -> [u64; 2] {
+        *self.sightings.get_or_insert_with(|| {
+            let mut counts = [0; 2];
+            for (_, record) in self.records.now().iter() {
+                counts[usize::from(record.is_cut())] += u64::from(record.until().is_some());
+            }
+            counts
+        })
     }
 
     pub fn start(&mut self, now: Timestamp, counting: Counting) {
@@ -209,6 +223,10 @@ impl Pairs {
             let is_cut = new.exists() && (touched.is_smaller_muted || is_muted(to));
             let new = Record::new(new.sum, new.until(), is_cut);
             records.set(pair, new.if_needed());
+            if let Some(counts) = &mut self.sightings {
+                counts[usize::from(old.is_cut())] -= u64::from(old.until().is_some());
+                counts[usize::from(is_cut)] += u64::from(new.until().is_some());
+            }
             if let Some(until) = new.until().filter(|_| new.until() != old.until()) {
                 self.lapses.note(pair, until);
             }
