@@ -58,6 +58,8 @@ pub struct Reserve {
     pub own: u64,
     /// What some one worker will need besides.
     pub on_one_worker: u64,
+    /// What every worker will need besides, for a cause that only this one knows. An engine adds it to `own`.
+    pub on_every_worker: u64,
     /// The worker cannot tell yet, since it has not looked at its state, or at rows that it must read.
     pub is_unknown: bool,
 }

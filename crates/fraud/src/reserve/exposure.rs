@@ -241,7 +241,6 @@ impl Exposure {
             + lapsing_cut * (CUT_LINK - LAPSED_LINK)
             + (parted - recounted) * PARTED_ACCOUNT
             + recounted * RECOUNTED_ACCOUNT
-            + self.for_parting_elsewhere(watched, workers)
             + self.unsurveyed_cuts(awaited) / workers * (CUT_LINK + PARTED_ACCOUNT)
             + joined * JOINED_ACCOUNT
             + (parted + gone.min(parted) + joined + attached + opened).min(watched)
@@ -254,6 +253,7 @@ impl Exposure {
         Reserve {
             own: own - of_hub.min(cut + released) * KEPT_LINK,
             on_one_worker: hub.map_or(0, |hub| hub.degree().min(u32::MAX.into()) * KEPT_LINK),
+            on_every_worker: self.for_parting_elsewhere(watched, workers) / workers,
             is_unknown: !self.is_surveyed || limits > 0 && self.lacks_a_limit(awaited),
         }
     }
