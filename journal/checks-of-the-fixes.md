@@ -240,3 +240,14 @@ The simulator ran 10,000 fresh seeds on cb03046, from 29200000, and 1,000 with `
 On 1228541, which changes only how a cluster of one reads: 10 runs, five of them on one node or grown from one, with 117
 faults, 165 power cuts and 39,735 batches. There was no violation, and the slowest recovery took 9.2 s. The 16 scripts
 that were run all held. The other results are those of cb03046.
+
+## With format 17
+
+These checks were made by testers who had also read the code, on three and five nodes.
+
+| Commit | Faults | Epochs | Result |
+|---|--:|--:|---|
+| c0f16699 | 78 | 3,706 | No violation. The longest recovery took 10.8 s. Cut lists of flagged members were not checked. |
+| be490ec1 | 37 | 1,303 | No violation, with every field of the alerts checked |
+
+Only [one reserve of memory](bugs/sightings-of-one-device-stop-all-input.md) has changed since be490ec1.

@@ -18,6 +18,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [debezium-sound-events-stop-the-connector](debezium-sound-events-stop-the-connector.md) | Three kinds of sound Debezium events stop the connector |
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
 | [guard-on-250-machines-depends-on-its-placement](guard-on-250-machines-depends-on-its-placement.md) | The guard on 250 machines depends on its placement |
+| [leap-beside-a-fast-clock-after-an-outage](leap-beside-a-fast-clock-after-an-outage.md) | After an outage, a brief leap beside a fast clock is believed |
 | [links-too-slow-for-heartbeats](links-too-slow-for-heartbeats.md) | Links that are too slow for heartbeats cause elections and generations |
 | [lossy-node-won-an-election](lossy-node-won-an-election.md) | A lossy node won an election, and the recovery was late |
 | [one-link-waited-for-the-close](one-link-waited-for-the-close.md) | A flood of changes to one link waits for the close |
@@ -53,6 +54,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [resending-lost-the-order-of-rows](resending-lost-the-order-of-rows.md) | Resending undid unlinks and cleared flags |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
 | [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |
+| [sightings-of-one-device-stop-all-input](sightings-of-one-device-stop-all-input.md) | The sightings of one device stopped all input |
 | [sound-node-is-unready-with-a-long-election-timeout](sound-node-is-unready-with-a-long-election-timeout.md) | With a long `election_timeout`, one node's crash makes a sound node unready |
 | [stack-overflow-kills-the-nodes-at-every-replay](stack-overflow-kills-the-nodes-at-every-replay.md) | A job that overflows its stack kills the nodes at every replay |
 | [stages-outgrow-the-forecast](stages-outgrow-the-forecast.md) | A limit, a mark, sightings or a lapse kill the nodes at every replay |

@@ -13,8 +13,8 @@ accounts than it has itself, and the others knew of no lapse.
 **Fix.** A worker that keeps more such sightings than it has accounts reserves for the other workers' accounts too, and
 for their alerts, up to the number of the hubs' links.
 
-**Cost.** That worker's node reserves for the whole cluster's part of the lapse. So a cluster holds fewer sightings of
-one uncut hub than would fit, and more nodes do not help. We did not measure that on more than one node.
+**Cost.** At first that worker's node reserved for the whole cluster's part of the lapse, which
+[stopped all input](sightings-of-one-device-stop-all-input.md) on several nodes.
 
 **Test.** `a_lapse_reserves_for_all_of_a_hubs_neighbours_though_one_worker_keeps_their_sightings`.
 

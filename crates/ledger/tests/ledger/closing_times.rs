@@ -384,6 +384,22 @@ fn a_leap_must_last_however_long_a_slow_clock_has_held_closes() {
     }
 }
 
+/// See `journal/bugs/leap-beside-a-fast-clock-after-an-outage.md`.
+#[test]
+#[should_panic(expected = "the leap was believed")]
+fn known_bug_a_brief_leap_is_believed_if_no_majority_has_shared_a_time_since_an_outage() {
+    let mut world = with_clocks(3, 0, Some(millis(500)));
+    (0..3).for_each(|node| world.kill(node));
+    set_clocks(&mut world, &[1], ORIGIN + YEAR);
+    (0..2).for_each(|node| world.start(node));
+    world.run_for(seconds(10));
+    let next_year = Some(Timestamp(0) + ORIGIN + YEAR);
+    assert!(world.ledger(0).state().last_closed_at() < next_year);
+    set_clocks(&mut world, &[0], ORIGIN + YEAR);
+    world.run_for(seconds(4));
+    assert!(world.ledger(0).state().last_closed_at() < next_year, "the leap was believed");
+}
+
 #[test]
 fn a_leap_is_doubted_after_restarts_in_turn_beside_one_fast_clock() {
     for seed in 0..12 {
