@@ -15,6 +15,7 @@ import pytest
 import tomllib
 from backup_sites import PAST_A_CHECKPOINT, digests, refusal_of, result_of, rows_of, time_of
 from cluster import PROGRAM, eventually
+from live_files import stored_bytes
 from s3_server import KEY_ID, SECRET_KEY
 
 RELEASES = Path(__file__).parent / "releases"
@@ -187,7 +188,7 @@ def test_credentials_that_are_wrong_or_absent_are_explained_and_never_repeated(s
     monkeypatch.delenv("AWS_ACCESS_KEY_ID")
     assert "no credentials for S3" in refusal_of(site.start_all().begin_backup(s3.url))
     site.stop()
-    stored = b"".join(file.read_bytes() for file in site.folder.glob("data-*/tidewater-log/*"))
+    stored = stored_bytes(site.folder, "data-*/tidewater-log/*")
     assert s3.url.encode() in stored
     for secret in (KEY_ID, SECRET_KEY):
         assert secret not in (said := said + "".join(capfd.readouterr())) and secret.encode() not in stored

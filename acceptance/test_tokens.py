@@ -13,6 +13,7 @@ import pytest
 import tidewater
 from cluster import PROGRAM, Cluster, eventually
 from connector import star, wait_until_applied
+from live_files import stored_bytes
 
 LINKS, MARKS = "from,to,delta\n1,2,1\n", "account,value\n1,true\n"
 
@@ -85,16 +86,6 @@ def test_each_right_opens_its_own_routes_and_no_other(cluster):
     assert cluster.client(token=tokens["reader"]).ring(2, epoch).size == 2
 
 
-def bytes_in(folder):
-    """Those of all its files. A running node renames its witness at each write, so a listing can be stale."""
-    for _ in range(100):
-        try:
-            return b"".join(file.read_bytes() for file in folder.iterdir())
-        except FileNotFoundError:
-            continue
-    raise AssertionError(f"{folder} could never be read whole")
-
-
 def test_an_operator_replaces_the_write_token_from_the_command_line_and_the_log_tells_of_it(cluster):
     command(cluster, "admin", "token", "add", "checkout", "--send", "links,hub_limits", "--out", "checkout.token")
     assert (cluster.folder / "checkout.token").stat().st_mode & 0o077 == 0
@@ -129,7 +120,7 @@ def test_an_operator_replaces_the_write_token_from_the_command_line_and_the_log_
     assert told.count(("write", 401, "GET /metrics")) == 3 and ("checkout", 403, "POST /v1/bookmarks") in told
     printed = command(cluster, "ann", "audit")
     assert '"name":"checkout"' in printed and "31m" in printed and printed.replace("\n", "").isprintable()
-    stored = b"".join(bytes_in(folder) for folder in cluster.folder.glob("data-*/*log") if folder.is_dir())
+    stored = stored_bytes(cluster.folder, "data-*/*log/*")
     assert b"checkout" in stored
     for digits in [cluster.token(name)[-48:] for name in ["checkout", "ann", "write", "admin"]]:
         assert digits not in printed and digits.encode() not in stored and bytes.fromhex(digits) not in stored
