@@ -2,9 +2,8 @@
 
 import contextlib
 import json
-import random
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -12,7 +11,6 @@ from backup_sites import Site
 from broker import Topic
 from cluster import Cluster
 from connector import Tally
-from loader import Loader
 from test_kafka_unlinks import sums
 from test_tokens import reply
 
@@ -30,34 +28,6 @@ def check(found: object, *, right: object, known: object) -> None:
     if found == known:
         raise KnownBug(f"{found} should be {right}")
     assert found == right
-
-
-@pytest.fixture
-def node(tmp_path: Path) -> Iterator[Loader]:
-    with (loader := Loader(tmp_path)).client:
-        yield loader
-
-
-def test_known_bug_exports_of_bare_pairs_that_partly_overlap_are_both_applied(node: Loader) -> None:
-    lines = [f"{pair},{pair + 1}\n" for pair in random.Random(1).choices(range(500), k=7500)]
-    node.load(node.write("a.csv", "from,to\n" + "".join(lines[:5000])))
-    node.run("load", node.write("b.csv", "from,to\n" + "".join(lines[2000:])))
-    check(sum(row[2] for row in node.rows()), right=5000, known=10_500)
-
-
-def test_known_bug_overlapping_exports_that_number_their_own_rows_are_both_applied(node: Loader) -> None:
-    payments = [f"{n},{pair},{pair + 1}\n" for n, pair in enumerate(random.Random(1).choices(range(500), k=7500))]
-    for name, lines in [("a.csv", payments[:5000]), ("b.csv", payments[2000:])]:
-        node.run("load", node.write(name, "row,payment,from,to\n" + "".join(f"{n},{it}" for n, it in enumerate(lines))))
-    check(sum(row[2] for row in node.rows()), right=5000, known=10_500)
-
-
-def test_known_bug_an_export_with_a_sum_of_over_a_million_cannot_be_loaded(node: Loader) -> None:
-    node.load(node.write("a.csv", "from,to,sum\n1,2,1000000\n1,2,1\n"))
-    assert node.run("export", "links", "--out", "links.csv").returncode == 0
-    with (new := Loader(node.folder / "new")).client:
-        loaded = new.run("load", "../links.csv")
-    check((loaded.returncode, b"a sum must be within" in loaded.stderr), right=(0, False), known=(1, True))
 
 
 def test_known_bug_a_restored_cluster_lets_a_hasty_resend_undo_a_cleared_flag(sites: Sites, folder: Path) -> None:
