@@ -127,6 +127,9 @@ pub(crate) const LONGEST_UNSAVED: Duration = seconds(10);
 pub(crate) const OFFER_LAPSES_AFTER: Duration = seconds(5);
 /// How long too much work stays unsaved for want of a close, before a replay is spent to save it.
 pub(crate) const STRANDED_AFTER: Duration = seconds(60);
+/// The same for work that is near its limit. By then any offer has lapsed, and the next cut is planned.
+pub(crate) const STRANDED_NEAR_THE_LIMIT_AFTER: Duration =
+    WAIT_FOR_CLOSE.saturating_add(OFFER_LAPSES_AFTER).saturating_add(RETRY_CHECKPOINT);
 /// How long input waits for a save, while a recovery has time to spare. One can take minutes.
 pub(crate) const WAIT_FOR_SAVE: Duration = seconds(15);
 /// The same, with the replay or the backlog that comes before the save.

@@ -21,13 +21,16 @@ struct Shared {
     /// How often `engine` has been replaced, so that busy threads need not lock it to find out.
     replacements: AtomicUsize,
     stopping: AtomicBool,
+    /// Whether no thread has woken since the last roll call.
+    is_called: AtomicBool,
 }
 
 impl Pool {
     /// Starts `threads` threads, with nothing to run yet.
     pub fn new(threads: usize) -> Self {
-        let (engine, replacements, stopping) = Default::default();
-        let shared = Arc::new(Shared { bell: Bell::new(), engine, replacements, stopping });
+        let (engine, replacements, stopping, is_called) = Default::default();
+        let shared =
+            Arc::new(Shared { bell: Bell::new(), engine, replacements, stopping, is_called });
         let spawn = |number| {
             let shared = shared.clone();
             let thread = thread::Builder::new().name(format!("pool-{number}"));
@@ -39,6 +42,13 @@ impl Pool {
     /// What an engine's [`Wake::work`](tidewater_dataflow::Wake::work) should ring.
     pub fn bell(&self) -> Bell {
         self.shared.bell.clone()
+    }
+
+    /// Wakes one thread of an idle pool. Returns whether any has woken since the last call.
+    pub fn call_the_roll(&self) -> bool {
+        let has_answered = !self.shared.is_called.swap(true, Ordering::SeqCst);
+        self.shared.bell.ring();
+        has_answered
     }
 
     /// Runs `engine` from now on, in place of any other.
@@ -66,7 +76,9 @@ impl Shared {
     fn work(&self, scratch: &mut Scratch) {
         let seen = self.replacements.load(Ordering::SeqCst);
         // Not kept while asleep: an old engine may hold most of the machine's memory.
-        let Some(engine) = self.engine.lock().clone() else { return };
+        let Some(engine) = self.engine.lock().clone() else {
+            return self.is_called.store(false, Ordering::SeqCst);
+        };
         loop {
             let worked = engine.work(scratch);
             if self.replacements.load(Ordering::SeqCst) != seen {
@@ -93,6 +105,18 @@ mod tests {
 
     use super::*;
     use crate::chore;
+
+    #[test]
+    fn a_roll_call_is_answered_only_if_a_thread_runs() {
+        let (sound, frozen) = (Pool::new(2), Pool::new(0));
+        assert!(sound.call_the_roll() && frozen.call_the_roll());
+        let asked = Instant::now();
+        while !sound.call_the_roll() {
+            assert!(asked.elapsed() < Duration::from_secs(60));
+            thread::sleep(Duration::from_millis(10));
+        }
+        assert!(!frozen.call_the_roll());
+    }
 
     #[test]
     fn threads_that_have_no_work_each_do_a_chore() {

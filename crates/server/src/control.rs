@@ -109,6 +109,7 @@ impl Control {
             if self.now() >= measure_machine_at {
                 measure_machine_at = self.now() + MEASURE_MACHINE_EVERY;
                 self.node.set_free_disk(self.disk.room_bytes());
+                self.node.set_idle_threads_answer(self.runner.idle_threads_answer());
                 self.node.set_has_quarantine(self.disk.quarantined_copies() > 0);
                 self.transport.note_removals(|node| self.node.ledger().has_left(node));
                 self.measure_saturation();

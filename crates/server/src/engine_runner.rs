@@ -94,6 +94,11 @@ impl EngineRunner {
         self.current.handle().map(|handle| handle.engine)
     }
 
+    /// Whether its threads have answered since this was last asked. Those that run an engine are not called.
+    pub(crate) fn idle_threads_answer(&self) -> bool {
+        self.engine().is_some() || self.pool.call_the_roll()
+    }
+
     /// Runs `handle` from now on, and returns what it replaces.
     pub(crate) fn replace(&self, handle: Option<EngineHandle>) -> Option<EngineHandle> {
         let engine = handle.as_ref().map(|handle| handle.engine.clone());

@@ -26,6 +26,8 @@ pub(crate) struct Announcer {
     furthest: Epoch,
     /// The first epoch that each current generation has not completed, as far as we have heard.
     unfinished: BTreeMap<Generation, Epoch>,
+    /// When each was last heard to get further.
+    advanced_at: BTreeMap<Generation, Duration>,
     /// The generation that was first to complete each recent epoch.
     winners: VecDeque<Generation>,
     /// The last epoch that was seen to have a batch while it was open.
@@ -77,7 +79,11 @@ impl Announcer {
         let Completed { generation, unfinished } = news;
         self.unfinished.retain(|&known, _| cx.generation(known).is_some());
         let known = self.unfinished.entry(generation).or_insert(Epoch(0));
-        *known = unfinished.max(*known);
+        if unfinished > *known {
+            *known = unfinished;
+            self.advanced_at.retain(|&known, _| cx.generation(known).is_some());
+            self.advanced_at.insert(generation, cx.now);
+        }
         if unfinished > self.furthest && unfinished >= self.next {
             self.winners.push_front(generation);
             self.winners.truncate(WINNERS_REMEMBERED);
@@ -155,6 +161,11 @@ impl Announcer {
     pub fn keeps_up(&self, cx: &Context, record: &GenerationRecord) -> bool {
         let unfinished = self.unfinished.get(&record.generation);
         unfinished.is_some_and(|unfinished| unfinished.next() >= cx.state().open_epoch())
+    }
+
+    /// When a generation was last heard to complete an epoch, if it has been.
+    pub fn advanced_at(&self, generation: Generation) -> Option<Duration> {
+        self.advanced_at.get(&generation).copied()
     }
 
     /// Whether a generation is late with its oldest epoch. While clients wait for that, it has the

@@ -20,6 +20,7 @@ mod standby;
 mod survivors;
 mod trimming;
 mod unsaved;
+mod untimed;
 
 pub(crate) use self::budget::Budget;
 pub(crate) use self::recovery_cost::Pace;
@@ -32,3 +33,4 @@ pub(crate) use self::standby::Standby;
 pub(crate) use self::survivors::Survivors;
 pub(crate) use self::trimming::{Laggards, Trimming};
 pub(crate) use self::unsaved::UnsavedWork;
+pub(crate) use self::untimed::check_untimed_rework;

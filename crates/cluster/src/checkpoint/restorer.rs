@@ -18,7 +18,7 @@ use crate::announce::Announcer;
 use crate::config::planted;
 use crate::context::{Context, Waiter};
 use crate::driver::{EngineHandle, Work};
-use crate::timing::{HEAD_START, LONGEST_QUEUE};
+use crate::timing::{CHECKUP_PATIENCE, HEAD_START, LONGEST_QUEUE};
 
 /// The blobs being read or loaded at once: enough to fill the network and every core.
 const MAX_BLOBS: usize = 16;
@@ -96,7 +96,11 @@ impl Restorer {
         // An older replica is no substitute for the one that is to save a closed epoch.
         let is_to_save =
             cx.state().checkpoints().closed_cut().is_some_and(|it| it.generation == generation);
-        let is_second = !is_to_save && cx.generations().any(|other| other.generation < generation);
+        // One that has completed an epoch has restored. If it has since stopped, it may be frozen.
+        let has_stopped =
+            |other| announcer.advanced_at(other).is_some_and(|at| cx.now > at + CHECKUP_PATIENCE);
+        let is_second = !is_to_save
+            && cx.generations().any(|it| it.generation < generation && !has_stopped(it.generation));
         match announcer.is_covered(cx, generation) {
             true => Haste::Background,
             false if is_second && cx.now < self.began_at + HEAD_START => Haste::Second,

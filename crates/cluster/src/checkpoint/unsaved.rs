@@ -23,8 +23,8 @@ use crate::announce::Announcer;
 use crate::context::Context;
 use crate::placement::{Plan, first_epoch};
 use crate::timing::{
-    CLOSE_WHILE_SAVING, LONGEST_UNSAVED, PAUSE, STRANDED_AFTER, USUAL_PERIOD,
-    WAIT_FOR_REPLAY_AND_SAVE, WAIT_FOR_SAVE,
+    CLOSE_WHILE_SAVING, LONGEST_UNSAVED, PAUSE, SAVE_DEADLINE, STRANDED_AFTER,
+    STRANDED_NEAR_THE_LIMIT_AFTER, USUAL_PERIOD, WAIT_FOR_REPLAY_AND_SAVE, WAIT_FOR_SAVE,
 };
 
 /// The share of the limit from which the checkpoint is hurried.
@@ -50,6 +50,8 @@ pub(crate) struct UnsavedWork {
     wait: Wait,
     /// The last time that a closed epoch was being computed or saved.
     busy_at: Duration,
+    /// A cut that only other replicas have passed, the epoch that its saver is at, and since when both hold.
+    unreached: Option<(Cut, Epoch, Duration)>,
 }
 
 /// The first epoch that no running generation has computed.
@@ -132,6 +134,7 @@ impl UnsavedWork {
         self.follow_front(cx, announcer);
         self.cost.follow(cx, self.front.as_ref().map_or(first, |front| front.epoch));
         self.follow_save(cx);
+        self.unreached = self.find_unreached(cx, announcer);
         let is_computed = self.front.as_ref().is_some_and(|front| front.epoch >= open);
         if !is_computed || cx.state().checkpoints().closed_cut().is_some() {
             self.busy_at = cx.now;
@@ -297,6 +300,29 @@ impl UnsavedWork {
         }
     }
 
+    fn find_unreached(
+        &self,
+        cx: &Context,
+        announcer: &Announcer,
+    ) -> Option<(Cut, Epoch, Duration)> {
+        let cut = cx.state().checkpoints().closed_cut()?;
+        self.front.as_ref().filter(|it| it.epoch > cut.epoch)?;
+        let reached = announcer.unfinished_in(cx.generation(cut.generation)?);
+        let is_passed = cx.generations().any(|it| announcer.unfinished_in(it) > cut.epoch);
+        let unchanged = self.unreached.filter(|it| (it.0, it.1) == (cut, reached));
+        (is_passed && reached <= cut.epoch).then(|| unchanged.unwrap_or((cut, reached, cx.now)))
+    }
+
+    /// The cut to give up, since input waits for it, and its saver has long stood still behind another
+    /// replica. A bulk load and a change of job each need the cut that they have.
+    pub fn cut_of_a_stalled_saver(&self, cx: &Context) -> Option<Cut> {
+        let (cut, _, since) = self.unreached?;
+        let is_needed =
+            cx.state().unsaved_bulk_load().is_some() || cx.state().builds().fence.is_some();
+        let has_stalled = cx.now > since + SAVE_DEADLINE + cx.ledger.backoff();
+        (has_stalled && self.is_at_limit() && !is_needed).then_some(cut)
+    }
+
     /// How long the unsaved work would take that the cluster has not kept up with.
     fn work_behind(&self, cx: &Context) -> Duration {
         if self.front.as_ref().is_none_or(|it| it.arrival == Arrival::Unknown) {
@@ -340,9 +366,21 @@ impl UnsavedWork {
     }
 
     /// Whether the unsaved epochs have taken too long, and nothing has happened since that would save them.
+    /// Near the limit they wait only for a timer's close that will come before a replay could end.
     pub fn is_stranded(&self, cx: &Context) -> bool {
-        self.slow.values().map(|it| it.time).sum::<Duration>() > LONGEST_UNSAVED
-            && cx.now > self.busy_at.max(self.open.1) + STRANDED_AFTER + cx.ledger.backoff()
+        let (work, opened_at) =
+            (self.slow.values().map(|it| it.time).sum::<Duration>(), self.open.1);
+        let record = self.front.as_ref().and_then(|it| cx.generation(it.generation));
+        let is_near_the_limit =
+            record.is_some_and(|it| work > self.cost.limit(cx, it).mul_f64(NEAR_THE_LIMIT));
+        let is_close_sooner =
+            cx.config.ledger.epoch_every.is_some_and(|every| opened_at + every < cx.now + work);
+        let patience = match is_near_the_limit && !is_close_sooner {
+            true => STRANDED_NEAR_THE_LIMIT_AFTER,
+            false => STRANDED_AFTER,
+        };
+        work > LONGEST_UNSAVED
+            && cx.now > self.busy_at.max(opened_at) + patience + cx.ledger.backoff()
     }
 
     /// Whether input is to wait for the next checkpoint, once that needs no close.

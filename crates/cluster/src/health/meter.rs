@@ -34,6 +34,7 @@ pub(super) struct Meter {
     steps: (Option<(Generation, u64)>, Duration),
     stalled: Duration,
     pub stolen_percent: u8,
+    pub are_idle_threads_silent: bool,
 }
 
 impl Meter {
@@ -85,6 +86,9 @@ impl Meter {
 
     /// `steps` counts those that this node's workers have finished, unless they have nothing to do.
     pub fn sample_steps(&mut self, cx: &Context, steps: Option<(Generation, u64)>) {
+        // For a node without workers, to answer a call is the one step that its threads have.
+        let is_called = self.workers == 0 && self.are_idle_threads_silent;
+        let steps = steps.or(is_called.then(Default::default));
         let (before, at) = std::mem::replace(&mut self.steps, (steps, cx.now));
         // The time in which the whole node was held up is not the workers' fault.
         let elapsed = (cx.now - at).min(cx.config.heartbeat_interval);

@@ -67,6 +67,10 @@ impl Monitor {
         self.meter.stolen_percent = percent;
     }
 
+    pub fn set_idle_threads_answer(&mut self, answer: bool) {
+        self.meter.are_idle_threads_silent = !answer;
+    }
+
     pub fn link_is_backed_up(&mut self, cx: &Context, node: NodeId) {
         self.prober.link_is_backed_up(cx, node);
         self.losses.link_is_backed_up(node);

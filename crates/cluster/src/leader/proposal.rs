@@ -67,6 +67,17 @@ pub(super) fn next(
         let first = survey.mixed.as_ref().zip(change.members.first());
         let is_shadow = first.is_some_and(|(mixed, first)| mixed.aside.contains(&first.node));
         let cuts = replay_cuts(cx, change.replica);
+        let can_inherit = |it: &&GenerationRecord| {
+            it.replica != change.replica && !survey.is_broken(it.replica) && !is_leaving(it)
+        };
+        if change.members.is_empty()
+            && !cuts.is_empty()
+            && !survey.has_unreadable
+            && let Some(heir) = cx.generations().find(can_inherit)
+            && let Some(proposal) = pass_on_cuts(situation, heir, &cuts)
+        {
+            return Some(proposal);
+        }
         let seating = pending.seating().unwrap_or_else(|| Seating::of(&change, situation));
         let new = new_generation(situation, change, seating, evidence);
         return Some(match cuts.is_empty() {
@@ -80,18 +91,44 @@ pub(super) fn next(
         && !survey.is_broken(saver.replica)
         && !is_leaving(saver)
     {
-        let change = Change {
-            replica: saver.replica,
-            members: saver.members.clone(),
-            spares: Vec::new(),
-            is_urgent: true,
-            blamed: Vec::new(),
-            reason: format!("saving the closed epochs, {purpose}"),
-        };
-        let seating = Seating::of(&change, situation);
-        return Some(start(new_generation(situation, change, seating, None)));
+        return Some(start(on_the_same_nodes(situation, saver, purpose)));
     }
     next_for_checkpoints(situation, scheduler, waiting)
+}
+
+fn on_the_same_nodes(
+    situation: Situation,
+    saver: &GenerationRecord,
+    purpose: &str,
+) -> NewGeneration {
+    let change = Change {
+        replica: saver.replica,
+        members: saver.members.clone(),
+        spares: Vec::new(),
+        is_urgent: true,
+        blamed: Vec::new(),
+        reason: format!("saving the closed epochs, {purpose}"),
+    };
+    let seating = Seating::of(&change, situation);
+    new_generation(situation, change, seating, None)
+}
+
+/// The next step in giving `heir` the `cuts` of a long replay whose saver is about to be retired. It must
+/// start again for that, which is not worth it once it has passed them all.
+fn pass_on_cuts(situation: Situation, heir: &GenerationRecord, cuts: &[Epoch]) -> Option<Proposal> {
+    let state = situation.cx.state();
+    let can_plan = state.unsaved_bulk_load().is_none() && state.builds().fence.is_none();
+    if !can_plan || situation.announcer.unfinished_in(heir) > *cuts.last()? {
+        return None;
+    }
+    let pending = state.pending_checkpoint().map(|it| it.cut());
+    Some(match pending.filter(|cut| cut.generation != heir.generation) {
+        Some(cut) => Proposal::Withdraw(cut),
+        None => {
+            let new = on_the_same_nodes(situation, heir, "for a replica that has stopped");
+            Proposal::StartWithCuts(new, cuts.to_vec())
+        }
+    })
 }
 
 /// A generation that is to give way to one on the same nodes, since it cannot make the cut that is needed.
@@ -130,7 +167,9 @@ fn next_for_checkpoints(
     change: Option<&PendingChange>,
 ) -> Option<Proposal> {
     let Situation { cx, announcer, unsaved, detector, space } = situation;
-    if let Some(cut) = scheduler.unreachable_cut(cx, announcer).or(scheduler.oversized_cut(cx)) {
+    let unreachable =
+        scheduler.unreachable_cut(cx, announcer).or(unsaved.cut_of_a_stalled_saver(cx));
+    if let Some(cut) = unreachable.or(scheduler.oversized_cut(cx)) {
         return Some(Proposal::Withdraw(cut));
     }
     let offer = (cx.generations().filter_map(|record| detector.offered_cut(record)))

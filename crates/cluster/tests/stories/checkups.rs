@@ -102,3 +102,40 @@ fn a_job_whose_steps_are_long_is_moved_only_once() {
     world.finish_epochs(leader, 2);
     assert_eq!([(); 2].map(|()| epoch_with_a_long_step(&mut world, leader)), [1, 0]);
 }
+
+#[test]
+fn frozen_workers_are_not_moved_to_a_node_whose_idle_threads_are_frozen() {
+    let mut world = World::new(5, |_| {});
+    let leader = world.leader(0);
+    let [member, spare] = [1, 2].map(|it| (leader + it) % 5);
+    world.finish_epochs(leader, 2);
+    world.kill_process(spare);
+    world.finish_epochs(leader, 2);
+    world.slow_down(member, u64::MAX, 1);
+    // Behind a backlog, a node that returns gets no workers until a generation is needed anyway.
+    world.send_epoch(leader);
+    let epoch = world.send_epoch(leader);
+    world.start(spare);
+    world.slow_down(spare, u64::MAX, 1);
+    world.act(spare, |node, _| node.set_idle_threads_answer(false));
+    let took = time_to_announce(&mut world, leader, epoch);
+    assert!(took < seconds(15), "{took:?}");
+}
+
+#[test]
+fn a_mended_replica_does_not_wait_for_a_frozen_one() {
+    let mut world =
+        World::new(5, |config| (config.replicas, config.checkpoints.every_epochs) = (2, 2));
+    let leader = world.leader(0);
+    world.finish_epochs(leader, 5);
+    world.run_for(seconds(5));
+    let status = world.node(leader).status();
+    assert!(status.checkpoint.is_some() && status.generations.len() == 2);
+    for generation in status.generations {
+        let node = generation.nodes.iter().find(|it| it.0 != leader).unwrap();
+        world.slow_down(node.0, u64::MAX, 1);
+    }
+    let [.., epoch] = [(); 3].map(|()| world.send_epoch(leader));
+    let took = time_to_announce(&mut world, leader, epoch);
+    assert!(took < seconds(15), "{took:?}");
+}

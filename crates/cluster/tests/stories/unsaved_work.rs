@@ -550,12 +550,18 @@ fn a_load_is_saved_in_the_end_though_the_pause_has_lapsed_and_no_close_comes() {
     world.finish_epochs(0, 1);
 }
 
+#[test]
+fn a_failure_does_not_repeat_a_load_that_has_rested_for_most_of_a_minute() {
+    let (mut world, _) = with_a_cut_given_up();
+    world.run_for(seconds(50));
+    expect_a_recovery_within(&mut world, seconds(30));
+}
+
 /// See `journal/bugs/stranded-load-makes-a-recovery-late.md`.
 #[test]
 #[should_panic(expected = "the recovery is late")]
-fn known_bug_a_failure_repeats_a_load_that_has_rested_unsaved_for_most_of_a_minute() {
+fn known_bug_a_failure_repeats_a_load_whose_cut_has_just_been_given_up() {
     let (mut world, _) = with_a_cut_given_up();
-    world.run_for(seconds(50));
     expect_a_recovery_within(&mut world, seconds(30));
 }
 
@@ -806,7 +812,7 @@ fn a_failure_during_a_very_long_replay_does_not_begin_it_again() {
 }
 
 /// Only the first of two replicas is given cuts for such a replay. A node of `replica` is down for 5 s.
-fn restart_a_node_during_a_very_long_replay(replica: usize) {
+fn restart_a_node_during_a_very_long_replay(replica: usize, computes_every: u64) {
     let fails = Arc::new(AtomicBool::new(false));
     let mut world = World::running(job::failing_while(fails.clone()), 4, |config| {
         (config.replicas, config.checkpoints.every_bytes_per_node) = (2, 150);
@@ -821,6 +827,7 @@ fn restart_a_node_during_a_very_long_replay(replica: usize) {
     world.send_epoch(0);
     world.run_until(|world| generations(world).is_empty());
     fails.store(false, Ordering::Relaxed);
+    (0..4).for_each(|node| world.slow_down(node, computes_every, 1));
     world.run_until(|world| generations(world).len() == 2);
     let saves_early =
         |world: &World| world.node(0).status().checkpointing.is_some_and(|it| it.0 < 7);
@@ -836,12 +843,11 @@ fn restart_a_node_during_a_very_long_replay(replica: usize) {
 
 #[test]
 fn a_very_long_replay_keeps_its_cuts_if_the_other_replica_fails() {
-    restart_a_node_during_a_very_long_replay(1);
+    restart_a_node_during_a_very_long_replay(1, 1);
 }
 
-/// See `journal/bugs/replay-loses-its-cuts-with-its-replica.md`.
 #[test]
-#[should_panic(expected = "the replay has lost its cuts")]
-fn known_bug_a_very_long_replay_loses_its_cuts_if_the_replica_that_saves_is_retired() {
-    restart_a_node_during_a_very_long_replay(0);
+fn a_very_long_replay_keeps_its_cuts_if_the_replica_that_saves_is_retired() {
+    // The other replica must still be replaying, or it would need no cuts.
+    restart_a_node_during_a_very_long_replay(0, u64::MAX);
 }

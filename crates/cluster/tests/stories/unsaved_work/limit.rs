@@ -1,7 +1,7 @@
 //! The limit counts work that is done before each close, and nothing lifts it.
 
 use tidewater_cluster::ledger::Ticket;
-use tidewater_cluster::{Backpressure, Config, NewBatch, NodeId};
+use tidewater_cluster::{Backpressure, Config, Failure, NewBatch, NodeId};
 use tidewater_dataflow::{Epoch, encode_batch};
 
 use super::{MOST_UNSAVED, open};
@@ -251,4 +251,70 @@ fn a_leader_that_has_stopped_input_plans_a_checkpoint_though_a_replay_has_lowere
     busy.world.run_for(seconds(15));
     assert_eq!(busy.world.node(0).admission(), Ok(()));
     assert!(busy.world.node(0).status().checkpoint.is_some());
+}
+
+/// How many epochs of one tiny batch are taken and closed while the workers are at the first.
+fn tiny_epochs_taken(tune: fn(&mut Config)) -> usize {
+    let mut world = World::running(job::hearing_closes(), 3, tune);
+    world.close_empty_epochs(0, 1);
+    world.run_for(seconds(1));
+    super::stall(&mut world, true);
+    let offer = |world: &mut World, sequence| {
+        world.request(0, |node, now| node.submit(job::ballast_of(1, sequence), now))
+    };
+    let is_taken = |&epoch: &u64| {
+        if let Err(why) = offer(&mut world, epoch) {
+            assert_eq!(why, Failure::Backpressure(Backpressure::Unannounced(epoch - 1)));
+            return false;
+        }
+        world.close_empty_epochs(0, 1);
+        world.close(0, Epoch(epoch));
+        true
+    };
+    let taken = (1..30).take_while(is_taken).count();
+    super::stall(&mut world, false);
+    world.run_until(|world| super::backlog(world) == 0);
+    offer(&mut world, 30).unwrap();
+    taken
+}
+
+#[test]
+fn only_three_epochs_that_may_rework_the_state_wait_to_be_timed() {
+    assert_eq!(tiny_epochs_taken(|config| config.reworking_inputs = vec!["ballast".into()]), 3);
+}
+
+/// See `journal/bugs/tiny-costly-epochs-outrun-the-limit.md`.
+#[test]
+#[should_panic(expected = "21 epochs of unknown cost")]
+fn known_bug_tiny_costly_epochs_of_an_ordinary_input_outrun_the_limit() {
+    let taken = tiny_epochs_taken(|_| {});
+    assert!(taken <= 3, "{taken} epochs of unknown cost");
+}
+
+#[test]
+fn input_does_not_wait_for_good_for_a_saver_whose_workers_are_frozen() {
+    let mut busy = Busy::new(6, |config| {
+        each_second(config);
+        config.replicas = 2;
+    });
+    busy.offer(3);
+    let planned = |world: &World| {
+        let cut = world.node(0).ledger().state().pending_checkpoint()?.cut();
+        (cut.epoch.0 == open(world)).then_some(cut)
+    };
+    while planned(&busy.world).is_none() {
+        assert!(busy.world.now < seconds(120), "no checkpoint is planned");
+        busy.offer(1);
+    }
+    let (cut, leader) = (planned(&busy.world).unwrap(), busy.world.leader(0));
+    let generations = busy.world.node(0).status().generations;
+    let saver = generations.iter().find(|it| it.generation == cut.generation).unwrap();
+    let frozen = saver.nodes.iter().find(|it| ![0, leader].contains(&it.0)).unwrap();
+    busy.world.slow_down(frozen.0, u64::MAX, 1);
+    busy.offer(75);
+    let saved = busy.world.node(0).status().checkpoint.map(|it| it.epoch);
+    assert!(saved > Some(cut.epoch), "nothing is saved");
+    let before = busy.taken;
+    busy.offer(60);
+    assert!(busy.taken - before >= 90, "{} chores of 120 were taken", busy.taken - before);
 }
