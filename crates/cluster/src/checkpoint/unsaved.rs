@@ -313,14 +313,14 @@ impl UnsavedWork {
         (is_passed && reached <= cut.epoch).then(|| unchanged.unwrap_or((cut, reached, cx.now)))
     }
 
-    /// The cut to give up, since input waits for it, and its saver has long stood still behind another
+    /// The cut to give up, since input would come to wait for it: its saver has long stood still behind another
     /// replica. A bulk load and a change of job each need the cut that they have.
     pub fn cut_of_a_stalled_saver(&self, cx: &Context) -> Option<Cut> {
         let (cut, _, since) = self.unreached?;
         let is_needed =
             cx.state().unsaved_bulk_load().is_some() || cx.state().builds().fence.is_some();
         let has_stalled = cx.now > since + SAVE_DEADLINE + cx.ledger.backoff();
-        (has_stalled && self.is_at_limit() && !is_needed).then_some(cut)
+        (has_stalled && !is_needed).then_some(cut)
     }
 
     /// How long the unsaved work would take that the cluster has not kept up with.

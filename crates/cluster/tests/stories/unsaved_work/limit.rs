@@ -295,8 +295,10 @@ fn known_bug_tiny_costly_epochs_of_an_ordinary_input_outrun_the_limit() {
 fn input_does_not_wait_for_good_for_a_saver_whose_workers_are_frozen() {
     let mut busy = Busy::new(6, |config| {
         each_second(config);
-        config.replicas = 2;
+        // With more workers on each node, the rule for stragglers would find it.
+        (config.replicas, config.workers) = (2, 3);
     });
+    (0..6).for_each(|node| busy.world.share_one_core(node, 4));
     busy.offer(3);
     let planned = |world: &World| {
         let cut = world.node(0).ledger().state().pending_checkpoint()?.cut();
