@@ -74,8 +74,6 @@ pub(crate) struct Checkups {
     /// Whether checkups carry ballast, and whether load could explain a slow link, as of the last tick.
     tests_links: bool,
     is_load: bool,
-    /// Whether an echo has been late while this epoch was long overdue.
-    suspects_a_link: bool,
     failed: BTreeMap<NodeId, Finding>,
 }
 
@@ -169,17 +167,13 @@ impl Checkups {
         self.records.retain(|node, _| nodes.binary_search(node).is_ok());
         if nodes.len() <= majority {
             self.records.clear();
-            (self.unanswered, self.suspects_a_link) = (0, false);
+            self.unanswered = 0;
             self.began_at = cx.now;
             return;
         }
         nodes.into_iter().for_each(|node| _ = self.records.entry(node).or_default());
         let (waiting, tested) = (waiting_bytes(cx), self.records.len().min(MOST_NODES_PAID_FOR));
-        // A replay can fill a thin link, however little is waiting. Then even a bare echo is late.
-        let has_late_echo = self.records.values().any(|it| it.latest(cx.now) > CHECKUP_AWAITED);
-        self.suspects_a_link |= has_late_echo && waited >= EPOCH_OVERDUE + CHECKUP_PATIENCE;
-        let tests_links = round_trip < SLOW_CHECKUP
-            && (self.suspects_a_link || waiting >= tested * WAITING_BYTES_PER_NODE);
+        let tests_links = round_trip < SLOW_CHECKUP && waiting >= tested * WAITING_BYTES_PER_NODE;
         // Times with and without ballast cannot be compared.
         if !std::mem::replace(&mut self.tests_links, tests_links) && tests_links {
             self.records.values_mut().for_each(|record| record.took = [None; 2]);
