@@ -49,6 +49,5 @@ waits 40 s for workers. Its return begins any step that is then under way again.
 - A standby replica is not tested while another makes the announcements. Its frozen workers are found once it is needed.
 - Links are tested only if 768 KiB a node are waiting, or 12 MiB in all. That counts input, and a member's share of the
   checkpoint.
-- A spare has no workers to test. If a move gives some to one whose threads are frozen too, that takes 40 s more.
 - A node with one frozen thread counts as stalled only once its other workers have run out of work.
 - A node looks well without workers, so it gets them back after 40 s, and then every five minutes.

@@ -1,7 +1,6 @@
 # A long replay stops saving if the replica that saves is retired
 
-**Open.** It is a gap in [the saves during a replay](restore-reports-success-before-its-replay.md), which no release
-had.
+**Fixed.** It was a gap in [the saves during a replay](restore-reports-success-before-its-replay.md).
 
 **Found by** an independent test of recovery.
 
@@ -12,10 +11,11 @@ then replays from epoch 0. The digest is right. If the node is in the other repl
 **Cause.** Only the first generation is given cuts, and `replay_cuts` passes them on only to one that replaces it. A
 broken replica that has no spare is retired, so its successor replaces nothing.
 
-**Not tried.** To inherit every cut of an ended generation is not enough. By then the other replica has a checkpoint
-pending, and the ledger takes no list of cuts while one is. That checkpoint would have to be withdrawn in favour of a
-replica that is further behind. Giving both replicas the cuts would be better, but an epoch's record names only one
-generation, so that changes the stored format.
+**Fix.** Before the leader retires a replica that has such cuts, it withdraws the pending one, and starts a sound replica
+again with them all. It does not if that one has passed them all, since it is then about to serve. No format changes.
 
-**Test.** `known_bug_a_very_long_replay_loses_its_cuts_if_the_replica_that_saves_is_retired`. Its control is
-`a_very_long_replay_keeps_its_cuts_if_the_other_replica_fails`.
+**Cost.** The sound replica goes back to the last save. If it is broken too at that moment, it inherits nothing.
+
+**Test.** `a_very_long_replay_keeps_its_cuts_if_the_replica_that_saves_is_retired`. It replaces the story that was expected
+to fail, in which the other replica had finished its tiny replay, and needed no cuts. The workers are now held, and the
+assertions are the same. It fails without the fix. We have not repeated the restore on real processes.

@@ -1,6 +1,6 @@
 # A restore waits 20 s for a replica that is frozen
 
-**Open.**
+**Fixed.**
 
 **Found by** an independent test of recovery.
 
@@ -10,8 +10,11 @@ but nothing is announced until 29 s, in each of four runs. With one replica it t
 **Cause.** By reading, `Restorer::haste` has a new generation wait for `HEAD_START` whenever an older one exists and
 does not keep up. It takes that one to be restoring, and a member cannot tell that it is frozen instead.
 
-**Not tried.** The wait should end once the older replica is not restoring. Only the leader knows that, so it needs a
-field in the leader's news. It would also change the timing of every recovery of two replicas, which must be measured.
+**Fix.** Every node hears when a replica completes an epoch, and one that has done so has restored. It gets no head start
+once it has completed none for 5 s. On real processes the pause fell from 29 s to 9 s.
 
-**Test.** [The script](../../reproductions/open/restore_waits_for_a_frozen_replica.py). A story with a tiny state and
-manual epochs did not show the wait.
+**Cost.** Two replicas restore and replay at once if the older one's epochs take over 5 s each. A node that has never
+heard the frozen replica complete an epoch still waits for it.
+
+**Test.** `a_mended_replica_does_not_wait_for_a_frozen_one`, which replaces the script. It needs three closed epochs, or
+the frozen replica seems to keep up.
