@@ -7,6 +7,7 @@ import ipaddress
 import sqlite3
 import uuid
 from collections import namedtuple
+from collections.abc import Iterable, Iterator
 from decimal import Decimal
 
 import numpy
@@ -113,6 +114,32 @@ def test_what_is_left_of_an_iterator_does_not_pass_for_all_of_it(node):
         with pytest.raises(ValueError, match="give a new one"):
             client.send(rows)
     assert len(node.puts) == 2
+
+
+class ProgressBar:
+    """Like tqdm's, it has a length and no `__next__`, whatever it wraps."""
+
+    def __init__(self, rows: Iterable[object]) -> None:
+        self.rows = rows
+
+    def __len__(self) -> int:
+        return len(ROWS)
+
+    def __iter__(self) -> Iterator[object]:
+        yield from self.rows
+
+
+def test_a_wrapper_does_not_hide_that_its_iterator_is_used(node):
+    node.replies, client = [FORBIDDEN, FORBIDDEN, SAVED, SAVED, SAVED], tidewater.Client(node.address)
+    for rows in map(ProgressBar, [iter(ROWS), map(lambda row: row or interrupt(), [ROWS[0], None, ROWS[1]])]):
+        with pytest.raises((tidewater.Error, KeyboardInterrupt)):
+            client.send(rows)
+        with pytest.raises(ValueError, match="give a new one"):
+            client.send(rows)
+    with pytest.raises(tidewater.Refused):
+        client.send(rows := ProgressBar(ROWS))
+    client.send(rows)
+    assert [body for _, body in node.puts] == [BODY] * 3
 
 
 @pytest.fixture

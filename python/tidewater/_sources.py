@@ -6,7 +6,7 @@ So it is remembered from before its first row is read, until a call succeeds.
 
 import weakref
 from collections import deque
-from collections.abc import Iterator, Sized
+from collections.abc import Iterator, MappingView, Set, Sized
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -49,10 +49,13 @@ _readings: dict[int, Reading] = {}
 def begin(rows: object, input: str, is_carried: bool) -> Reading:
     """A call is about to read `rows`."""
     is_iterator = hasattr(rows, "__next__")
-    if isinstance(rows, Sized) and not is_iterator:
+    # A length alone proves nothing: a progress bar has one, even around an iterator.
+    holds_rows = isinstance(rows, (Set, MappingView)) or (isinstance(rows, Sized) and hasattr(rows, "__getitem__"))
+    if holds_rows and not is_iterator:
         return Reading(rows, input)
     earlier = _readings.get(id(rows))
-    if earlier and is_iterator and not earlier.is_finished:
+    starts_afresh = hasattr(rows, "__arrow_c_stream__") and not is_iterator
+    if earlier and not starts_afresh and not earlier.is_finished:
         raise ValueError("an earlier call broke off while it read this iterator, and sent nothing; give a new one")
     reading = earlier or _remember(rows, input)
     if reading.input != input:
