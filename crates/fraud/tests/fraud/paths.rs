@@ -35,3 +35,19 @@ fn a_level_with_a_small_hub_costs_no_more_than_another() {
     assert_eq!(search(260).unwrap().unwrap(), Search::Path(Vec::from_iter(1..=41)));
     assert_eq!(search(200).unwrap().unwrap(), Search::OverLimit);
 }
+
+#[test]
+fn a_link_is_paid_for_from_one_of_its_ends() {
+    let dense = |first: u64| (0..60 * 60).map(move |it| (first + it / 60, first + 100 + it % 60));
+    let chain = [(59, 5000), (5000, 5001), (5001, 5002), (5002, 1059)];
+    let run = graph(dense(0).chain(dense(1000)).chain(chain), 5001);
+    let job = TestSnapshot(&run, Epoch(0));
+    let length = |search: Option<Result<Search, _>>| match search.unwrap().unwrap() {
+        Search::Path(path) => Some(path.len()),
+        _ => None,
+    };
+    let to_flag = |most| length(reads::path_to_flagged(&job, 0, most).now_or_never());
+    assert_eq!((to_flag(4500), to_flag(3000)), (Some(5), None));
+    let between = |most| length(rings::shortest_path(&job, (0, 1000), most).now_or_never());
+    assert_eq!((between(9500), between(3000)), (Some(9), None));
+}

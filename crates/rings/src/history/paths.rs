@@ -4,8 +4,6 @@
 //! it was, and the allowance grows only when both sides have such a level. So a hub's links are not read
 //! while the other side can still come to meet it.
 
-use std::collections::hash_map::Entry;
-
 use tidewater::{AsOf, WorkerId};
 
 use super::answers::{Cursor, EndFilter, SOME_LINKS_OF, SomeLinksWanted};
@@ -31,15 +29,24 @@ pub enum Search {
     OverLimit,
 }
 
+#[derive(Clone, Copy)]
+struct Step {
+    before: u64,
+    /// The number of links from the start, where it is 0.
+    depth: u32,
+}
+
 struct Side {
-    /// Each account that has been reached, with the one before it. The hash has a random seed.
-    reached: foldhash::HashMap<u64, Option<u64>>,
+    /// Each account that has been reached, with the last step to it. The hash has a random seed.
+    reached: foldhash::HashMap<u64, Step>,
     /// The last to be reached, in ascending order.
     level: Vec<u64>,
     /// The greatest allowance that has proved too small for those.
     too_small: usize,
     /// How many of their links have been counted against the limit, and are not when they are read again.
     paid: usize,
+    /// At most so many lead back to the level before, which has paid for them.
+    leading_back: usize,
 }
 
 /// Searches until it has read about `most_links`.
@@ -59,10 +66,12 @@ pub async fn shortest_path<J: AsOf>(
         let turn = usize::from(cost(&sides[1]) < cost(&sides[0]));
         let (side, other) = (&sides[turn], &sides[1 - turn]);
         let wanted = FIRST_ALLOWANCE.max(4 * side.too_small.max(side.level.len()));
-        let allowance = wanted.min(left.saturating_add(side.paid + side.level.len()));
-        let mut links = Vec::new();
+        // A link within the level is read from both ends, and paid for once.
+        let unpaid = left.saturating_add(side.paid).saturating_mul(2);
+        let allowance = wanted.min(unpaid.saturating_add(side.leading_back));
+        let (mut links, mut read) = (Vec::new(), 0);
         for accounts in side.level.chunks(ACCOUNTS_AT_A_TIME) {
-            let Some(room) = allowance.checked_sub(links.len()) else { break };
+            let Some(room) = allowance.checked_sub(read) else { break };
             let more = links_from(job, accounts, EndFilter::Live, None, room + 1).await?;
             // No shorter path exists, or the sides would have met at an earlier level.
             if let Some(&(near, far, _)) = more.iter().find(|it| other.reached.contains_key(&it.1))
@@ -73,11 +82,12 @@ pub async fn shortest_path<J: AsOf>(
                 path.extend(sides[1].way_back(ends[1]));
                 return Ok(Search::Path(path));
             }
-            links.extend(more);
+            read += more.len();
+            links.extend(more.into_iter().filter(|it| side.is_onward(it)));
         }
-        let new = side.count_onward(&links);
+        let new = links.len();
         left = left.saturating_sub(new.saturating_sub(side.paid).max(LEAST_COST));
-        match links.len() > allowance {
+        match read > allowance {
             true => (sides[turn].too_small, sides[turn].paid) = (allowance, new),
             false => sides[turn].advance(&links),
         }
@@ -114,7 +124,8 @@ impl Search {
                         path.reverse();
                         return Ok(Self::Path(path));
                     }
-                    most_links = most_links.saturating_sub(side.count_onward(&links));
+                    most_links = most_links
+                        .saturating_sub(links.iter().filter(|it| side.is_onward(it)).count());
                     count = count.max(LINKS_AT_A_TIME.min(4 * links.len()));
                 }
             }
@@ -170,34 +181,38 @@ impl Unread {
 impl Side {
     fn new(start: u64) -> Self {
         Self {
-            reached: [(start, None)].into_iter().collect(),
+            reached: [(start, Step { before: start, depth: 0 })].into_iter().collect(),
             level: vec![start],
             too_small: 0,
             paid: 0,
+            leading_back: 0,
         }
     }
 
     fn advance(&mut self, links: &[(u64, u64, i64)]) {
         (self.level, self.too_small, self.paid) = (Vec::new(), 0, 0);
+        self.leading_back = links.len();
         self.reach(links);
         self.level.sort_unstable();
     }
 
     fn reach(&mut self, links: &[End]) {
         for &(near, far, _) in links {
-            if let Entry::Vacant(entry) = self.reached.entry(far) {
-                entry.insert(Some(near));
+            if !self.reached.contains_key(&far) {
+                self.reached
+                    .insert(far, Step { before: near, depth: self.reached[&near].depth + 1 });
                 self.level.push(far);
             }
         }
     }
 
-    /// How many of the `links` are not the very link by which their account was reached.
-    fn count_onward(&self, links: &[End]) -> usize {
-        links.iter().filter(|(near, far, _)| self.reached[near] != Some(*far)).count()
+    /// Whether the search reads this link here first, and not from its other end.
+    fn is_onward(&self, &(near, far, _): &End) -> bool {
+        self.reached.get(&far).is_none_or(|it| (self.reached[&near].depth, near) < (it.depth, far))
     }
 
     fn way_back(&self, from: u64) -> impl Iterator<Item = u64> {
-        std::iter::successors(Some(from), |account| self.reached[account])
+        let before = |account: &u64| Some(self.reached[account]).filter(|it| it.depth > 0);
+        std::iter::successors(Some(from), move |account| Some(before(account)?.before))
     }
 }
