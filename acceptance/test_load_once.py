@@ -119,10 +119,84 @@ def test_exports_of_repeated_pairs_that_share_payments_are_refused(node: Loader)
     node.load(node.write("c.csv", "payment,from,to\n" + "".join(lines[5000:])))
 
 
-@pytest.mark.xfail(strict=True, reason="the job cannot say whether a removal has been applied")
-def test_known_bug_a_small_extract_with_a_removal_is_applied_again(node: Loader) -> None:
+@pytest.mark.parametrize("columns", ["", "row,", "shuffled,", "day,", "row,payment,", "day,payment,"])
+def test_exports_of_repeated_pairs_are_refused_unless_a_column_tells_them_apart(node: Loader, columns: str) -> None:
+    pairs, names = random.Random(1).choices(range(500), k=10_000), f"{columns}from,to".split(",")
+
+    def export(start: int, end: int) -> str:
+        shuffled = random.Random(start).sample(range(1, end - start + 1), end - start)
+        rows = [
+            {"row": row, "shuffled": shuffled[row], "day": end, "payment": it, "from": pairs[it], "to": pairs[it] + 1}
+            for row, it in enumerate(range(start, end))
+        ]
+        lines = [names, *([str(row[name]) for name in names] for row in rows)]
+        return node.write(f"{start}.csv", "".join(",".join(line) + "\n" for line in lines))
+
+    node.load(export(0, 5000))
+    node.refuse("many of the same rows", export(2000, 7500))
+    if "payment" in columns:
+        node.load(export(5000, 10_000))
+    else:
+        node.refuse("many of the same rows", export(5000, 10_000))
+        node.load("5000.csv", "--allow-overlap")
+    assert sum(row[2] for row in node.rows()) == 10_000
+
+
+@pytest.mark.xfail(strict=True, reason="they look just like two parts of one table")
+def test_known_bug_overlapping_exports_of_bare_pairs_are_both_applied_by_one_command(node: Loader) -> None:
+    payments = random.Random(1).choices(range(500), k=7500)
+    files = node.write("a.csv", links(payments[:5000])), node.write("b.csv", links(payments[2000:]))
+    node.refuse("nothing was sent", *files)
+
+
+def test_a_table_is_refused_after_a_small_sample_of_it(node: Loader) -> None:
+    accounts = range(0, 400_000, 2)
+    node.load(node.write("trial.csv", links(random.Random(1).sample(accounts, 30))))
+    node.refuse("the same rows as an earlier load of 30 rows", node.write("all.csv", links(accounts)))
+
+
+def test_columns_of_different_names_do_not_tell_two_exports_apart(node: Loader) -> None:
+    payments = list(enumerate(random.Random(1).choices(range(500), k=7500)))
+    node.load(node.write("a.csv", "id,from,to\n" + "".join(f"p{n},{it},{it + 1}\n" for n, it in payments[:5000])))
+    export = "second,from,to\n" + "".join(f"{n},{it},{it + 1}\n" for n, it in payments[2000:])
+    node.refuse("many of the same rows", node.write("b.csv", export))
+
+
+def test_a_small_extract_with_a_removal_is_refused(node: Loader) -> None:
     node.load(node.write("a.csv", links(range(5000)) + "7,8,-1\n"))
+    for extract in "7,8,-1\n", "6,7,1\n7,8,1\n7,8,-1\n":
+        node.refuse("may be a part of an earlier load", node.write("b.csv", links([]) + extract))
+    node.load(node.write("c.csv", links([6]) + "9,10,-1\n"))
+
+
+@pytest.mark.xfail(strict=True, reason="the job cannot say whether a removal has been applied")
+def test_known_bug_a_small_extract_is_applied_again_if_it_removes_a_pair_that_is_still_linked(node: Loader) -> None:
+    node.load(node.write("a.csv", links([7, *range(5000)]) + "7,8,-1\n"))
     node.refuse("nothing was sent", node.write("b.csv", links([7], "-1")))
+
+
+def test_an_export_with_a_sum_of_over_a_million_is_loaded_on_the_users_word(node: Loader) -> None:
+    node.load(node.write("a.csv", "from,to,sum\n1,2,1000000\n1,2,1\n"))
+    assert node.run("export", "links", "--out", "links.csv").returncode == 0
+    with (new := Loader(node.folder / "new")).client:
+        new.refuse("--allow-large-sums", "../links.csv")
+        new.load("../links.csv", "--allow-large-sums")
+        assert new.rows() == [(1, 2, 1_000_001)]
+
+
+def test_a_copy_is_refused_if_its_original_begins_to_load_at_the_same_moment(node: Loader) -> None:
+    accounts, direct = range(0, 2000, 2), node.address
+    original = [[PROGRAM, "load", node.write("a.csv", links(accounts)), "--to", direct]]
+
+    def load_the_original_before_the_first_write(method: str, path: str) -> bool:
+        if original and method == "POST" and path.startswith("/v1/bookmarks"):
+            subprocess.run(original.pop(), cwd=node.folder, check=True, capture_output=True)
+        return False
+
+    with refusing(node, 503, "unavailable", load_the_original_before_the_first_write):
+        for _ in range(2):
+            node.refuse("many of the same rows", node.write("b.csv", links(accounts[::-1])))
+    assert (node.rows(), node.finish().loading) == ([(it, it + 1, 1) for it in accounts], False)
 
 
 def test_a_partition_with_the_rows_of_an_earlier_one_is_not_skipped(node: Loader) -> None:

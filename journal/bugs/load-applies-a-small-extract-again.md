@@ -8,13 +8,15 @@
 **Cause.** No sample of 256 bytes can show that ten rows are among millions.
 
 **Fix.** If a larger file's sample does not rule that out, `load` asks the rings job about up to 64 of the new rows. It
-refuses the file if all add pairs that are linked already.
+refuses the file if they would leave every pair as linked or unlinked as it is. At first one removal among them
+cleared the file.
 
 **Cost.** A few reads for a small file. One whose pairs are all known, though its rows are new, needs `--allow-overlap`.
 
-**What is left.** The job keeps sums, and cannot say whether a removal was applied. Other jobs, and tokens that may not
-read, give no answer at all. To refuse every file that a sample cannot clear would refuse each day's changes after a
-first large load. A filter of all loaded rows would take about a byte a row, and all bookmarks hold 32 MB.
+**What is left.** The job keeps sums, and cannot say whether a removal was applied to a pair that is still linked. Other
+jobs, and tokens that may not read, give no answer at all. To refuse every file that a sample cannot clear would refuse
+each day's changes after a first large load. A filter of all loaded rows would take about a byte a row, and all
+bookmarks hold 32 MB.
 
-**Tests.** `a_small_extract_of_a_loaded_file_is_refused` and
-`test_known_bug_a_small_extract_with_a_removal_is_applied_again`.
+**Tests.** `a_small_extract_of_a_loaded_file_is_refused`, `test_a_small_extract_with_a_removal_is_refused` and
+`test_known_bug_a_small_extract_is_applied_again_if_it_removes_a_pair_that_is_still_linked`.

@@ -14,7 +14,7 @@ use serde_json::json;
 use crate::blocking::block_on;
 use crate::client::{Announcement, Client};
 use crate::load::{
-    CheckedFile, Closer, Columns, Mark, Record, Sender, Slices, Start, announcement_from,
+    CheckedFile, Closer, Columns, Earlier, Mark, Record, Sender, Slices, Start, announcement_from,
 };
 use crate::output::unless_reader_left;
 use crate::progress_bar::progress_bar;
@@ -44,6 +44,9 @@ pub struct Load {
     /// All the rows are new, though many equal those of another file
     #[arg(long)]
     allow_overlap: bool,
+    /// A `sum` of over a million does count so many changes, and is no amount of money
+    #[arg(long)]
+    allow_large_sums: bool,
     /// The input is whole, though it is CSV with no last line break, or from a pipe with no last line `end`
     #[arg(long)]
     complete: bool,
@@ -79,25 +82,29 @@ impl Load {
                 return self.abandon(&client, |mark| input.is_none_or(|it| mark.is_of(it))).await;
             }
             let job = job.for_ids(&ids_of(&client).await?)?;
-            let columns =
-                Arc::new(Columns::new(&job, self.input.as_deref(), &self.columns, &self.ignore)?);
-            let files = self.check(&columns)?;
+            let mut columns =
+                Columns::new(&job, self.input.as_deref(), &self.columns, &self.ignore)?;
+            columns.allows_large_sums = self.allow_large_sums;
+            let files =
+                self.check(&columns, &Earlier::read(&client, &columns.input_name).await?)?;
             match self.abandon {
                 true => {
                     self.abandon(&client, |mark| files.iter().any(|it| it.key == mark.key)).await
                 }
-                false => self.load(client, columns, &files).await,
+                false => self.load(client, Arc::new(columns), &files).await,
             }
         })
     }
 
-    fn check(&self, columns: &Columns) -> Result<Vec<Arc<CheckedFile>>> {
+    fn check(&self, columns: &Columns, earlier: &Earlier) -> Result<Vec<Arc<CheckedFile>>> {
+        let loaded = Arc::new(earlier.sampled_rows());
         let bytes = self.files.iter().filter_map(|it| Some(it.metadata().ok()?.len())).sum();
         let progress = progress_bar("checking", Some(bytes));
         let check = |path: &PathBuf| {
             let path = if path.as_os_str() == "-" { "/dev/stdin".as_ref() } else { path.as_path() };
-            let checked = CheckedFile::check(path, columns, &self.tag, self.complete, &progress)
-                .map(Arc::new);
+            let checked =
+                CheckedFile::check(path, columns, &self.tag, self.complete, &loaded, &progress)
+                    .map(Arc::new);
             checked.with_context(|| format!("nothing was sent, because of {}", path.display()))
         };
         let files = self.files.par_iter().map(check).collect::<Result<Vec<_>>>()?;

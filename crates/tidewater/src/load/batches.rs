@@ -10,14 +10,16 @@ use anyhow::Result;
 use smallvec::SmallVec;
 
 use super::columnar::EachRow;
+use super::columns::Columns;
 use super::defaults::{DELTA, Defaults, StandIns};
+use super::events::Sampler;
 use super::opening::Opening;
 use super::sketch::Sketch;
 use crate::rows::{Header, Input, MAX_ROW_BYTES, Malformed, Value};
 
 /// A batch ends at this many rows or bytes. A node with the smallest budget can take it.
 const BATCH: (u64, usize) = (64_000, 2 << 20);
-/// A larger sum is taken for a mistake, since it would be sent as so many rows.
+/// A larger sum needs the user's word, since it would be sent as so many rows.
 const MAX_REPEATS: u64 = 1_000_000;
 
 /// How many rows are kept as they were written.
@@ -32,11 +34,14 @@ pub struct Taken {
     pub sketch: Sketch,
     /// The rows with the smallest hashes, by those.
     pub sample: BTreeMap<u64, Vec<u8>>,
+    /// Their ignored columns, if those were asked for.
+    pub others: Option<Sampler>,
 }
 
 /// Gives each batch to `give`, with its number of rows.
 pub struct Batcher<'a, F> {
     input: &'a Input,
+    allows_large_sums: bool,
     give: F,
     defaults: &'a Defaults,
     stand_ins: StandIns,
@@ -48,16 +53,16 @@ pub struct Batcher<'a, F> {
     repeats: u64,
     /// That row as the job gets it.
     record: Vec<u8>,
-    /// The hash of its ignored columns, if the sketch is to cover those.
-    others: Option<u64>,
     batch: Vec<u8>,
     rows: u64,
 }
 
 impl<'a, F: FnMut(Vec<u8>, u64) -> Result<()>> Batcher<'a, F> {
-    pub fn new(input: &'a Input, defaults: &'a Defaults, sketch: Sketch, give: F) -> Self {
+    pub fn new(columns: &'a Columns, defaults: &'a Defaults, sketch: Sketch, give: F) -> Self {
+        let input = &columns.input;
         Self {
             input,
+            allows_large_sums: columns.allows_large_sums,
             give,
             defaults,
             stand_ins: StandIns::default(),
@@ -66,15 +71,15 @@ impl<'a, F: FnMut(Vec<u8>, u64) -> Result<()>> Batcher<'a, F> {
             row: Vec::new(),
             repeats: 0,
             record: Vec::new(),
-            others: None,
             batch: Vec::new(),
             rows: 0,
         }
     }
 
-    /// Has the sketch tell apart rows that differ only in their ignored columns.
-    pub fn with_other_columns(self) -> Self {
-        Self { others: Some(0), ..self }
+    /// Has the ignored columns sampled too.
+    pub fn with_other_columns(mut self, sampler: Sampler) -> Self {
+        self.taken.others = Some(sampler);
+        self
     }
 
     pub fn finish(mut self) -> Result<Taken> {
@@ -130,8 +135,12 @@ impl<'a, F: FnMut(Vec<u8>, u64) -> Result<()>> Batcher<'a, F> {
         let Some((place, sum)) = self.sum(header, values) else { return Err(refusal) };
         values[place] = Value::Integer(if sum < 0 { -1 } else { 1 });
         self.input.encode(values, record)?;
-        (u64::try_from(sum.unsigned_abs()).ok().filter(|&it| it <= MAX_REPEATS)).ok_or_else(|| {
-            Malformed::new(format!("a sum must be within {MAX_REPEATS} of zero, not {sum}"))
+        let repeats = i64::try_from(sum).ok().map(i64::unsigned_abs);
+        repeats.filter(|&it| it <= MAX_REPEATS || self.allows_large_sums).ok_or_else(|| {
+            Malformed::new(format!(
+                "a sum must be within {MAX_REPEATS} of zero, not {sum}; if it does count so many \
+                 changes, give `--allow-large-sums`"
+            ))
         })
     }
 
@@ -163,8 +172,8 @@ impl<F: FnMut(Vec<u8>, u64) -> Result<()>> EachRow for Batcher<'_, F> {
         &mut self.stand_ins
     }
 
-    fn others(&mut self) -> Option<&mut u64> {
-        self.others.as_mut()
+    fn others(&mut self) -> Option<&mut Sampler> {
+        self.taken.others.as_mut()
     }
 
     fn takes_longer<'v>(
@@ -189,8 +198,8 @@ impl<F: FnMut(Vec<u8>, u64) -> Result<()>> EachRow for Batcher<'_, F> {
         let mut values = with_defaults(self.defaults, header, value);
         let mut record = std::mem::take(&mut self.record);
         let repeats = self.encode(header, &mut values, &mut record)?;
-        if let Some(others) = self.others {
-            record.extend(others.to_le_bytes());
+        if let Some(others) = &mut self.taken.others {
+            others.push(&mut record);
         }
         let hash = self.taken.sketch.push(&record, repeats);
         self.record = record;

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{BufRead, Seek};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
@@ -12,6 +13,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 use super::batches::{Batcher, Taken};
 use super::columns::Columns;
 use super::defaults::Defaults;
+use super::events::{Events, Sampler};
 use super::opening::Opening;
 use super::sketch::Sketch;
 use super::table::{self, Ending};
@@ -27,8 +29,8 @@ pub struct CheckedFile {
     pub key: String,
     pub opening: Opening,
     pub sketch: Sketch,
-    /// One that covers the ignored columns too, if only those tell its rows apart, as a payment's number does.
-    pub events: Option<Sketch>,
+    /// Its rows with their ignored columns, if only those tell them apart.
+    pub events: Option<Events>,
     /// Some of its rows, as they are sent.
     pub sample: Vec<Vec<u8>>,
     /// Hashes of the names and of the values of the folders `NAME=VALUE` that it lies in, and that are ignored.
@@ -49,11 +51,13 @@ pub struct CheckedFile {
 
 impl CheckedFile {
     /// Reads all of the file. `is_complete` is the user's word that it has not been cut off.
+    /// `loaded` has the sampled rows of the files that the cluster knows.
     pub fn check(
         path: &Path,
         columns: &Columns,
         tag: &str,
         is_complete: bool,
+        loaded: &Arc<foldhash::HashSet<u64>>,
         progress: &ProgressBar,
     ) -> Result<Self> {
         let (mut file, mut copy) = (File::open(path)?, None);
@@ -67,12 +71,16 @@ impl CheckedFile {
             format!("{}\0{tag}\0", columns.input_name),
             Defaults::new(columns.input.columns(), &columns.wanted, &columns.dismissed, path),
         );
-        let batcher =
-            Batcher::new(&columns.input, &defaults, Sketch::new(&scope), |batch, its_rows| {
+        let batcher = Batcher::new(
+            columns,
+            &defaults,
+            Sketch::new(&scope).seeking(loaded.clone()),
+            |batch, its_rows| {
                 batches.push(xxh3_128(&batch));
                 rows += its_rows;
                 Ok(())
-            });
+            },
+        );
         let (header, ending, mut taken) = read(file.try_clone()?, columns, progress, batcher)?;
         ensure!(
             is_complete || ending != Ending::InRow,
@@ -92,13 +100,12 @@ impl CheckedFile {
         );
         let mut events = None;
         if header.ignored().next().is_some() && taken.sketch.is_repetitive() {
-            let batcher =
-                Batcher::new(&columns.input, &defaults, Sketch::new(&scope), |_, _| Ok(()));
+            let batcher = Batcher::new(columns, &defaults, Sketch::new(&scope), |_, _| Ok(()))
+                .with_other_columns(Sampler::new(&scope));
             progress.inc_length(file.metadata()?.len());
             // A column that is ignored need not be readable.
-            let whole =
-                read(file.try_clone()?, columns, progress, batcher.with_other_columns()).ok();
-            events = whole.map(|it| it.2.sketch).filter(|it| !it.has_repeats());
+            let whole = read(file.try_clone()?, columns, progress, batcher).ok();
+            events = whole.and_then(|it| it.2.others?.finish());
         }
         taken.opening.truncate(taken.rows - u64::from(ending == Ending::InRow));
         let family = Sha256::new_with_prefix(scope).chain_update(taken.first_row);
@@ -143,11 +150,10 @@ impl CheckedFile {
             "the file has changed since it was checked; put it back as it was, and run this again";
         let file = self.copy.as_ref().map_or_else(|| File::open(&self.path), File::try_clone)?;
         let mut checked = self.batches.iter();
-        let batcher =
-            Batcher::new(&columns.input, &self.defaults, Sketch::default(), |batch, rows| {
-                ensure!(checked.next() == Some(&xxh3_128(&batch)), CHANGED);
-                give(batch, rows)
-            });
+        let batcher = Batcher::new(columns, &self.defaults, Sketch::default(), |batch, rows| {
+            ensure!(checked.next() == Some(&xxh3_128(&batch)), CHANGED);
+            give(batch, rows)
+        });
         read(file, columns, &ProgressBar::hidden(), batcher)?;
         ensure!(checked.next().is_none(), CHANGED);
         Ok(())
@@ -190,7 +196,7 @@ mod tests {
 
     fn check(file: &Path, text: &str) -> Result<CheckedFile> {
         std::fs::write(file, text).unwrap();
-        CheckedFile::check(file, &columns(), "", false, &ProgressBar::hidden())
+        CheckedFile::check(file, &columns(), "", false, &Arc::default(), &ProgressBar::hidden())
     }
 
     #[test]

@@ -8,9 +8,9 @@ use arrow_array::types::{Float64Type, Int64Type, UInt64Type};
 use arrow_array::{Array, ArrayRef, RecordBatch, StringViewArray};
 use arrow_cast::{CastOptions, cast_with_options};
 use arrow_schema::{DataType, Schema};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::defaults::StandIns;
+use super::events::Sampler;
 use crate::rows::{Header, Malformed, Value, Wanted};
 
 pub const ROWS_AT_ONCE: usize = 4096;
@@ -23,8 +23,8 @@ pub trait EachRow {
     /// The ignored columns whose values it must be shown.
     fn stand_ins(&mut self) -> &mut StandIns;
 
-    /// Where to put the [hash](hash_of) of the next row's ignored columns, if it wants that.
-    fn others(&mut self) -> Option<&mut u64>;
+    /// What takes the next row's ignored columns, if it wants those.
+    fn others(&mut self) -> Option<&mut Sampler>;
 
     /// Whether it would take this row with `more` at the end of that wanted column's text.
     fn takes_longer<'a>(
@@ -67,11 +67,18 @@ pub fn read(
         let values = Vec::from_iter(columns.iter().map(|column| column.as_deref().map(values)));
         let ignored = (0..header.names.len())
             .filter(|&at| each.others().is_some() && !header.positions.contains(&Some(at)));
-        let ignored = Vec::from_iter(ignored.filter_map(|at| plain(batch.column(at)).ok()));
-        let ignored = Vec::from_iter(ignored.iter().map(|it| self::values(it)));
+        let ignored =
+            Vec::from_iter(ignored.map(|at| (&*header.names[at], plain(batch.column(at)).ok())));
+        let ignored = Vec::from_iter(
+            ignored.iter().map(|(name, it)| (*name, it.as_deref().map(self::values))),
+        );
         for row in 0..batch.num_rows() {
             if let Some(others) = each.others() {
-                *others = hash_of(ignored.iter().map(|it| it[row]));
+                others.expect(
+                    ignored
+                        .iter()
+                        .map(|(name, it)| (*name, it.as_ref().map_or(Value::Null, |it| it[row]))),
+                );
             }
             *rows += 1;
             let value = |column: usize| values[column].as_ref().map_or(Value::Null, |it| it[row]);
@@ -80,16 +87,6 @@ pub fn read(
         }
     }
     Ok(())
-}
-
-/// A hash of the texts and whole numbers among some `values`, in any order and any kind of file.
-pub fn hash_of<'a>(values: impl Iterator<Item = Value<'a>>) -> u64 {
-    let hash = |value| match value {
-        Value::Integer(number) => xxh3_64(itoa::Buffer::new().format(number).as_bytes()),
-        Value::Text(text @ [_, ..]) => xxh3_64(text),
-        _ => 0,
-    };
-    values.map(hash).fold(0, u64::wrapping_add)
 }
 
 /// Whether the column holds plain values, of which all pass the `test`.

@@ -16,6 +16,8 @@ pub struct Columns {
     pub(super) wanted: Wanted,
     /// The files' columns that, by the user's word, mean nothing for this input.
     pub(super) dismissed: Vec<String>,
+    /// The user's word that even a very large sum counts changes.
+    pub allows_large_sums: bool,
 }
 
 impl Columns {
@@ -81,6 +83,12 @@ impl Columns {
             }
         }
         wanted.refused.retain(|(name, _)| !is_dismissed(name));
-        Ok(Self { input_name: input_name.into(), input, wanted, dismissed: dismissed.into() })
+        Ok(Self {
+            input_name: input_name.into(),
+            input,
+            wanted,
+            dismissed: dismissed.into(),
+            allows_large_sums: false,
+        })
     }
 }

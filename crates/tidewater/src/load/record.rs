@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use super::checked::CheckedFile;
+use super::events::Events;
 use super::opening::Opening;
 use super::sketch::Sketch;
 use crate::client::{Bookmark, Client};
@@ -59,7 +60,7 @@ pub struct Earlier {
     /// A file that an earlier release loaded has none.
     pub sketches: BTreeMap<String, Sketch>,
     /// Those of the files that have [events](CheckedFile::events).
-    pub events: BTreeMap<String, Sketch>,
+    pub events: BTreeMap<String, Events>,
     /// How many bookmarks those of all inputs take.
     pub bookmarks: usize,
 }
@@ -138,12 +139,16 @@ impl Earlier {
             if let Some(key) = bookmark.name.strip_prefix(SKETCH) {
                 earlier.sketches.extend(Sketch::parse(&bookmark.value).map(|it| (key.into(), it)));
             } else if let Some(key) = bookmark.name.strip_prefix(EVENTS) {
-                earlier.events.extend(Sketch::parse(&bookmark.value).map(|it| (key.into(), it)));
+                earlier.events.extend(Events::parse(&bookmark.value).map(|it| (key.into(), it)));
             } else if let Ok(Some(record)) = bookmark.json() {
                 earlier.records.insert(bookmark.name[RECORD.len()..].into(), record);
             }
         }
         Ok(earlier)
+    }
+
+    pub fn sampled_rows(&self) -> foldhash::HashSet<u64> {
+        self.sketches.values().flat_map(Sketch::hashes).collect()
     }
 
     /// Adds a file, before any of its rows is sent.

@@ -1,9 +1,10 @@
 //! Telling that two files share most of their rows, in whatever order and spelling.
 //!
 //! A sketch is the rows with the smallest hashes, which are a random sample that any two files draw
-//! alike. Each has its count, so two days' payments between the same busy pairs need not be alike.
+//! alike. Each has its count.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
@@ -15,6 +16,7 @@ const STORED: usize = 24;
 const HELD: usize = 1024;
 /// A stored row is one word: its hash, and then its count in so many bits.
 const COUNT_BITS: u32 = u16::BITS;
+const HASH_BYTES: usize = (u64::BITS - COUNT_BITS) as usize / 8;
 /// Fewer shared rows than this may be chance, unless they are half of both files.
 const TELLING: usize = 4;
 
@@ -25,6 +27,9 @@ pub struct Sketch {
     counts: BTreeMap<u64, u16>,
     /// The hash above which rows have been left out, if any may have been.
     bound: Option<u64>,
+    /// Hashes to look for among all the rows, and those that were found.
+    sought: Arc<foldhash::HashSet<u64>>,
+    found: foldhash::HashSet<u64>,
 }
 
 impl Sketch {
@@ -33,10 +38,30 @@ impl Sketch {
         Self { seed: xxh3_64(scope.as_bytes()), ..Self::default() }
     }
 
+    /// Has it look for the rows that were sampled of other files, however small those are beside its own.
+    pub fn seeking(self, sought: Arc<foldhash::HashSet<u64>>) -> Self {
+        Self { sought, ..self }
+    }
+
     /// Returns the row's hash, unless it is left out.
     #[inline]
     pub fn push(&mut self, record: &[u8], times: u64) -> Option<u64> {
         let hash = xxh3_64_with_seed(record, self.seed) >> COUNT_BITS;
+        if times > 0 && self.sought.contains(&hash) {
+            self.found.insert(hash);
+        }
+        self.insert(hash, times)
+    }
+
+    /// Becomes a sketch of the rows of both.
+    pub fn merge(&mut self, other: &Self) {
+        self.bound = self.bound.into_iter().chain(other.bound).min();
+        self.counts.retain(|&hash, _| self.bound.is_none_or(|bound| hash <= bound));
+        other.counts.iter().for_each(|(&hash, &count)| _ = self.insert(hash, count.into()));
+    }
+
+    #[inline]
+    fn insert(&mut self, hash: u64, times: u64) -> Option<u64> {
         if times == 0 || self.bound.is_some_and(|bound| hash > bound) {
             return None;
         }
@@ -55,11 +80,16 @@ impl Sketch {
 
     fn stored(rows: impl Iterator<Item = (u64, u16)>) -> Self {
         let counts = BTreeMap::from_iter(rows.take(STORED));
-        Self { seed: 0, bound: counts.keys().nth(STORED - 1).copied(), counts }
+        Self { bound: counts.keys().nth(STORED - 1).copied(), counts, ..Self::default() }
     }
 
     pub fn hashes(&self) -> impl Iterator<Item = u64> {
         self.counts.keys().copied()
+    }
+
+    /// The hashes that were sought, and found.
+    pub fn found(&self) -> impl Iterator<Item = u64> {
+        self.found.iter().copied()
     }
 
     /// Whether over half of the rows of one are in the other, about as often.
@@ -68,6 +98,13 @@ impl Sketch {
             other.counts.get(hash).is_some_and(|&its| its.abs_diff(count) <= its.max(count) / 10)
         };
         self.is_most_of_one(other, self.known_to(other).filter(is_shared).count())
+    }
+
+    /// Whether over half of the rows of one are in the other, however often.
+    pub fn shares_most(&self, other: &Self) -> bool {
+        let found = other.hashes().filter(|it| self.found.contains(it)).count();
+        found >= TELLING && 2 * found > other.counts.len()
+            || self.is_most_of_one(other, self.shared_with(other))
     }
 
     /// Whether it has every row of `other` at least as often, as a later export of a growing table does.
@@ -92,7 +129,17 @@ impl Sketch {
 
     /// Whether they share more rows than chance explains, if no row occurs twice in either.
     pub fn overlaps(&self, other: &Self) -> bool {
-        other.hashes().filter(|it| self.counts.contains_key(it)).count() >= TELLING
+        self.shared_with(other) >= TELLING
+    }
+
+    /// Whether they share no row, though each has enough that the other would have sampled.
+    pub fn is_apart_from(&self, other: &Self) -> bool {
+        self.shared_with(other) == 0
+            && self.known_to(other).count().min(other.known_to(self).count()) >= TELLING
+    }
+
+    fn shared_with(&self, other: &Self) -> usize {
+        other.hashes().filter(|it| self.counts.contains_key(it)).count()
     }
 
     /// The rows that `other` would have sampled too.
@@ -114,6 +161,17 @@ impl Sketch {
         let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
         let words = bytes.as_chunks().0.iter().map(|&it| u64::from_be_bytes(it));
         Some(Self::stored(words.map(|it| (it >> COUNT_BITS, it as u16))))
+    }
+
+    pub fn to_text_without_counts(&self) -> String {
+        let bytes = |hash: u64| hash.to_le_bytes().into_iter().take(HASH_BYTES);
+        URL_SAFE_NO_PAD.encode(Vec::from_iter(self.hashes().take(STORED).flat_map(bytes)))
+    }
+
+    pub fn parse_without_counts(text: &str) -> Option<Self> {
+        let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
+        let hash = |bytes: &[u8]| bytes.iter().rfold(0, |hash, &it| hash << 8 | u64::from(it));
+        Some(Self::stored(bytes.chunks(HASH_BYTES).map(|it| (hash(it), 1))))
     }
 }
 

@@ -9,7 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 
 use super::checked::CheckedFile;
-use super::linked::are_all_linked;
+use super::events::Events;
+use super::linked::seem_applied;
 use super::opening::Opening;
 use super::record::{Earlier, Mark, Record};
 use super::sketch::Sketch;
@@ -40,7 +41,7 @@ struct Other<'a> {
     key: &'a str,
     opening: &'a Opening,
     sketch: Sketch,
-    events: Sketch,
+    events: Events,
 }
 
 impl Start<'_> {
@@ -104,7 +105,28 @@ impl Start<'_> {
             }
             remembered?;
         }
+        if !self.allows_overlap {
+            self.refuse_rivals(&earlier, &ours[resumed..]).await?;
+        }
         Ok(ours)
+    }
+
+    /// Of two loads that begin together, at least one finds the other once it has recorded its own files.
+    async fn refuse_rivals(&self, before: &Earlier, marks: &[Mark]) -> Result<()> {
+        let new = Vec::from_iter(marks.iter().filter(|it| !before.records.contains_key(&it.key)));
+        if new.is_empty() {
+            return Ok(());
+        }
+        let mut others = Earlier::read(self.client, self.input).await?;
+        new.iter().for_each(|it| _ = others.records.remove(&it.key));
+        let verdict = self.refuse_versions(&others);
+        if verdict.is_err() {
+            for mark in new {
+                Earlier::forget(self.client, &mark.key).await?;
+                mark.clear(self.client).await?;
+            }
+        }
+        verdict
     }
 
     /// Only one of two files with the same id would be applied.
@@ -138,8 +160,8 @@ impl Start<'_> {
             });
             if let Some((_, whole)) = whole {
                 ensure!(
-                    !are_all_linked(self.client, self.input, &file.sample).await?,
-                    "nothing was sent, because the pairs of {} are linked already, so it may be a part of an \
+                    !seem_applied(self.client, self.input, &file.sample).await?,
+                    "nothing was sent, because {} would add or remove no link, so it may be a part of an \
                      earlier load of {} rows; leave it out, or give `--allow-overlap` if its rows are new",
                     file.path.display(),
                     whole.rows
@@ -164,7 +186,7 @@ impl Start<'_> {
             key: &file.key,
             opening: &file.opening,
             sketch: file.sketch.shortened(),
-            events: file.events.as_ref().map(Sketch::shortened).unwrap_or_default(),
+            events: file.events.as_ref().map(Events::shortened).unwrap_or_default(),
         })));
         others.sort_by_key(|it| it.key);
         let mut by_hash = HashMap::<u64, Vec<usize>>::new();
@@ -172,26 +194,31 @@ impl Start<'_> {
             other
                 .sketch
                 .hashes()
-                .chain(other.events.hashes())
+                .chain(other.events.sketch.hashes())
                 .for_each(|hash| by_hash.entry(hash).or_default().push(place));
         }
+        let no_events = Events::default();
         for file in new() {
+            let events = file.events.as_ref().unwrap_or(&no_events);
             let family = others[others.partition_point(|it| *it.key < *file.family)..].iter();
             let family = family.take_while(|it| it.key.starts_with(&file.family));
             let begin_alike = family.filter(|it| it.opening.is_like(&file.opening));
-            let hashes = file.sketch.hashes().chain(file.events.iter().flat_map(Sketch::hashes));
+            let hashes =
+                file.sketch.hashes().chain(file.sketch.found()).chain(events.sketch.hashes());
             let sharing = hashes.filter_map(|hash| by_hash.get(&hash)).flatten();
             let sharing = BTreeSet::from_iter(sharing).into_iter().map(|&place| &others[place]);
             // Among the parts of one table, a large one may well hold every pair of a small one.
-            let outgrows =
-                |it: &Other| earlier.records.contains_key(it.key) && file.sketch.holds(&it.sketch);
-            let overlaps =
-                |it: &Other| file.events.as_ref().is_some_and(|ours| ours.overlaps(&it.events));
+            let may_repeat = |it: &Other| {
+                earlier.records.contains_key(it.key)
+                    && (file.sketch.holds(&it.sketch)
+                        || file.sketch.shares_most(&it.sketch) && !events.differ_from(&it.events))
+            };
+            let overlaps = |it: &Other| events.sketch.overlaps(&it.events.sketch);
             let alike = sharing
-                .filter(|it| it.sketch.is_like(&file.sketch) || outgrows(it) || overlaps(it));
+                .filter(|it| it.sketch.is_like(&file.sketch) || may_repeat(it) || overlaps(it));
             if let Some(version) = begin_alike.chain(alike).find(|it| it.key != file.key) {
                 bail!(
-                    "nothing was sent, because {} has many of the same rows as {}, and would apply \
+                    "nothing was sent, because {} has many of the same rows as {}, and might apply \
                      them twice; load only the rows that are new, or give `--allow-overlap` if all are",
                     file.path.display(),
                     version.name

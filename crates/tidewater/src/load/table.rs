@@ -6,7 +6,7 @@ use std::io::{Read, Seek};
 use anyhow::{Result, anyhow, ensure};
 use indicatif::ProgressBar;
 
-use super::columnar::{EachRow, hash_of};
+use super::columnar::EachRow;
 use super::{arrow, parquet};
 use crate::catch_job_panic;
 use crate::rows::{CsvReader, CsvRow, Header, Signature, Value, Wanted, text_of};
@@ -59,9 +59,11 @@ fn read_csv(file: impl Read, wanted: &Wanted, each: &mut impl EachRow) -> Result
         let taken = reader.take(|row| {
             row.refuse_second_header()?;
             if let Some(others) = each.others() {
-                let ignored =
-                    (0..row.fields()).filter(|&at| !row.header().positions.contains(&Some(at)));
-                *others = hash_of(ignored.map(|at| Value::Text(row.field(at))));
+                let ignored = (0..row.fields().min(row.header().names.len()))
+                    .filter(|&at| !row.header().positions.contains(&Some(at)));
+                others.expect(
+                    ignored.map(|at| (&*row.header().names[at], Value::Text(row.field(at)))),
+                );
             }
             each.take(row.header(), &|column| row.value(column))
         });
