@@ -54,7 +54,7 @@ def test_links_and_unlinks_keep_their_order_in_a_backlog_and_a_restore(
     assert sums(new) == {2: 1}
 
 
-def test_an_unlink_waits_for_earlier_links_and_holds_up_only_its_pair(
+def test_an_unlink_waits_for_earlier_links_and_holds_up_later_links_of_every_pair(
     sites: Sites, topic: Topic, unlinks: Topic
 ) -> None:
     tally = Tally(site := sites())
@@ -71,10 +71,43 @@ def test_an_unlink_waits_for_earlier_links_and_holds_up_only_its_pair(
 
     unlinks.disconnect()
     write_in_turn((unlinks, b"0,1"), (topic, b"0,3,1"), (topic, b"0,1,1"))
-    tally.reaches(4)
+    eventually(lambda: topic.read(".progress")[-1].get("seen", {}).get(unlinks.name) == [2, 0, 0])
+    assert (topic.read(".progress")[-1]["spans"][0]["end"], tally.count()) == (2, 3)
     unlinks.connect(site, "--input", "unlinks")
     tally.reaches(6)
     assert sums(site) == {1: 1, 3: 1}
+
+
+def test_links_that_are_soon_unlinked_do_not_take_an_epoch_each(sites: Sites, topic: Topic, unlinks: Topic) -> None:
+    for account in range(1, 21):
+        write_in_turn((topic, b"0,%d,1" % account), (unlinks, b"0,%d" % account))
+    write_in_turn((topic, b"0,21,1"))
+    topic.create(".progress")
+    unlinks.create(".progress")
+    topic.connect(site := sites(nodes=1), "--beside", unlinks.name)
+    unlinks.connect(site, "--input", "unlinks", "--beside", topic.name)
+    wait_for_round(unlinks, start=0, end=20)
+    assert (tally := Tally(site)).count() == 1
+    wait_for_round(topic, start=21, end=21)
+    assert (tally.count(), sums(site)) == (22, {21: 1})
+
+
+def test_an_unlink_that_reaches_kafka_after_a_later_link_was_applied_is_refused(
+    sites: Sites, topic: Topic, unlinks: Topic
+) -> None:
+    tally, now = Tally(site := sites(nodes=1)), int(time.time() * 1000)
+    unlinks.connect(site, "--input", "unlinks", "--beside", topic.name)
+    topic.connect(site, "--beside", unlinks.name)
+    topic.write([b"0,1,1"], partition=0, timestamp_ms=now + 10)
+    tally.reaches(1)
+    unlinks.write([b"0,2"], partition=0, timestamp_ms=now)
+    tally.reaches(2)
+    unlinks.disconnect()
+    unlinks.write([b"1,0", b"0,3"], partition=0, timestamp_ms=now)
+    assert "--set-aside-before 0:2" in refusal(unlinks, site, "--input", "unlinks")
+    unlinks.connect(site, "--input", "unlinks", "--set-aside-before", "0:2")
+    tally.reaches(3)
+    assert (sums(site), [it["offset"] for it in unlinks.read(".rejected")]) == ({1: 1}, [1])
 
 
 def test_pairs_that_are_linked_again_share_epochs(sites: Sites, topic: Topic, unlinks: Topic) -> None:

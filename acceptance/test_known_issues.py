@@ -46,18 +46,6 @@ def test_known_bug_a_restored_cluster_lets_a_hasty_resend_undo_a_cleared_flag(si
     check(client.get(f"/v1/accounts/7?epoch={client.wait_for(2).epoch}")["flagged"], right=False, known=True)
 
 
-def test_known_bug_an_unlink_that_reaches_kafka_late_clears_a_later_link(sites: Sites, topic: Topic) -> None:
-    tally, now = Tally(site := sites(nodes=1)), int(time.time() * 1000)
-    with contextlib.closing(Topic(topic.broker, f"{topic.name}-un")) as unlinks:
-        unlinks.connect(site, "--input", "unlinks", "--beside", topic.name)
-        topic.connect(site)
-        topic.write([b"0,1,1"], partition=0, timestamp_ms=now + 10)
-        tally.reaches(1)
-        unlinks.write([b"0,1"], partition=0, timestamp_ms=now)
-        tally.reaches(2)
-    check(sums(site), right={1: 1}, known={})
-
-
 def test_known_bug_a_flattened_update_with_no_schema_or_key_keeps_its_old_link(sites: Sites, topic: Topic) -> None:
     tally = Tally(site := sites(nodes=1))
     topic.write([json.dumps({"id": 5, "from": 0, "to": to, "delta": 1}).encode() for to in [1, 2]], partition=0)

@@ -18,7 +18,7 @@ that the later one is waiting for it in turn.
 
 **What no reader can do.** An unlink that reaches Kafka after a later link of its pair was applied clears that link too,
 as it does in such a cycle. The link may be in a final epoch by then. The unlink was unacknowledged when the link was
-produced, so Kafka gives the two no order.
+produced, so Kafka gives the two no order. The connector [now stops](kafka-late-unlink-cleared-a-later-link.md) at it.
 
 **Cost.** With a peer, each batch of links asks Kafka one more question. A link that has a later unlink waits while the
 connector of unlinks is down. A link that is left out appears in no epoch. If its producer's clock is slow, a link that

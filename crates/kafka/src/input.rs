@@ -156,7 +156,7 @@ impl<'a> Rows<'a> {
             let pair = Pair::of(fields, self.input.check(&with_number).is_ok());
             ensure!(
                 !self.cleared.contains(&pair),
-                "an unlink with a later timestamp has overtaken it"
+                "a later link or unlink of its pair has overtaken it"
             );
             self.pairs.iter_mut().for_each(|it| it.push(pair));
         }

@@ -179,9 +179,8 @@ impl<'a> Intake<'a> {
         let Self { supply, progress, delivery, .. } = self;
         let round =
             head.successor(self.cluster, self.client.membership(), applied, &supply.mapping, spans);
-        let (Order { follows, seen, reached, cleared }, lineage) =
-            (order, delivery.lineage.clone());
-        let round = Round { lineage, events, repeats, follows, seen, reached, cleared, ..round };
+        let (Order { follows, seen, cleared }, lineage) = (order, delivery.lineage.clone());
+        let round = Round { lineage, events, repeats, follows, seen, cleared, ..round };
         // An empty round records that the batch before it is applied, so a restart need not ask.
         if !is_due && !head.round.has_batch() && round == head.repeat() {
             return Ok(());

@@ -9,7 +9,7 @@ use crate::pairs::Pair;
 /// For each peer by name, the offsets in its topic before which every later round heeds every record.
 pub type Seen = BTreeMap<String, Vec<i64>>;
 
-/// The rows that a batch leaves out, since a later unlink does not wait for them. Each has its record's
+/// The rows that a batch leaves out, since a peer's later row of their pair has overtaken them. Each has its record's
 /// partition and offset, by which they are sorted.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cleared(Vec<(usize, i64, Pair)>);
@@ -26,6 +26,11 @@ impl Cleared {
     pub fn extend(&mut self, rows: Vec<(usize, i64, Pair)>) {
         self.0.extend(rows);
         self.0.sort_by_key(|it| (it.0, it.1));
+    }
+
+    /// Each one's partition and offset.
+    pub fn places(&self) -> impl Iterator<Item = (usize, i64)> {
+        self.0.iter().map(|it| (it.0, it.1))
     }
 
     /// The pairs that are left out of one record.

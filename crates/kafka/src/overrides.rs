@@ -43,6 +43,12 @@ pub struct Place {
     pub offset: i64,
 }
 
+impl Place {
+    pub fn is_after(self, partition: usize, offset: i64) -> bool {
+        self.partition == partition && self.offset > offset
+    }
+}
+
 /// The election that began a leader epoch, when a partition had been read up to `place`.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Election {

@@ -1,21 +1,23 @@
 //! Keeps `unlinks` in order with `links` and `sightings`, though each has a topic and a connector of its own.
 //! Connectors whose rows do not commute are *peers*.
 //!
-//! An epoch applies its unlinks first, so two rules give the order of the records' timestamps:
+//! An epoch can close after any batch, and applies its unlinks first. It must never hold a link together with one
+//! that was removed before. So unlinks may run ahead of links, but never fall behind:
 //!
-//! - An unlink waits until every earlier link or sighting of its pair is in an epoch that has closed.
-//! - A link or a sighting waits until every unlink of its pair that is no later has been applied.
+//! - A link or a sighting waits until every unlink that is no later has been applied, whatever its pair.
+//! - An unlink waits until the links and sightings of its pair are in an epoch that has closed, except for those that
+//!   are themselves waiting for an unlink. So no two records wait for each other.
+//! - A link that a later unlink of its pair has overtaken is left out, since the unlink would have cleared it.
+//! - An unlink that a later link of its pair has overtaken stops its connector, since it would clear that link too.
 //!
-//! A link may reach Kafka after its unlink has gone, or lie behind a later timestamp. It is then left out, since
-//! the unlink would have cleared it. So that the two connectors never judge one link differently, each writes in
-//! its rounds what it has [seen](crate::order::Seen) of the other's topic. A link with a later unlink goes only once the peer has
-//! seen it, and an unlink passes an earlier link only once the peer has seen the unlink.
-//!
-//! The earliest record of all never waits for another, and no row waits for a peer's other pairs. Each round
-//! says how many of a peer's batches it [follows](crate::round::Follows), so a restored cluster gets them in the same order.
+//! So that the two connectors never judge one row differently, each writes in its rounds what it has
+//! [seen](crate::order::Seen) of the other's topic. A link with a later unlink goes only once the peer has seen it, and a
+//! link counts as waiting only for unlinks that its connector has seen. Each round also says how many of a peer's
+//! batches it [follows](crate::round::Follows), so a restored cluster gets them in the same order.
 
 mod backlog;
 mod log;
+mod passed;
 mod pending;
 mod precedence;
 mod roster;

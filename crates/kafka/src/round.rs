@@ -11,7 +11,9 @@ use crate::record::{self, Record};
 use crate::repeats::{Events, Latest, Repeats};
 
 /// Covers what a round holds, and how its records are read.
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
+/// The first format whose links wait for the unlinks of every pair.
+pub const WAITING_FORMAT: u32 = 5;
 /// The first format whose reading refuses whatever may be misread.
 pub const STRICT_FORMAT: u32 = 4;
 /// The format of a round that names none.
@@ -56,9 +58,6 @@ pub struct Round {
     pub follows: Follows,
     #[serde(default, skip_serializing_if = "Seen::is_empty")]
     pub seen: Seen,
-    /// The latest timestamp in any round up to this one, since the connector has had a peer.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub reached: Option<i64>,
     #[serde(default, skip_serializing_if = "Cleared::is_empty")]
     pub cleared: Cleared,
 }
@@ -126,8 +125,6 @@ pub struct Difference {
     changed: Vec<ChangedSpan>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     latest: Option<Latest>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    reached: Option<i64>,
 }
 
 /// A partition, and its span's end, `last`, `seen_in`, `expired_in` and `gap`.
@@ -257,10 +254,9 @@ impl Written {
             },
         ));
         let is_shorter = round.spans.len() - changed.len() > FEW_SPANS;
-        let Round { sequence, applied, reached, .. } = *round;
+        let Round { sequence, applied, .. } = *round;
         let latest = round.events.as_ref().map(|it| it.latest.clone());
-        let difference =
-            Difference { after: before.link, sequence, applied, changed, latest, reached };
+        let difference = Difference { after: before.link, sequence, applied, changed, latest };
         (is_shorter && difference.apply(&before.round)? == *round)
             .then_some(Self::Difference(difference))
     }
@@ -289,9 +285,8 @@ impl Difference {
             let span = spans.get_mut(index)?;
             *span = Span { offsets: span.offsets.start..end, last, gap, seen_in, expired_in };
         }
-        let Self { after, sequence, applied, reached, .. } = *self;
-        let mut round =
-            Round { after: Some(after), sequence, applied, spans, reached, ..before.clone() };
+        let Self { after, sequence, applied, .. } = *self;
+        let mut round = Round { after: Some(after), sequence, applied, spans, ..before.clone() };
         if let Some((events, latest)) = round.events.as_mut().zip(self.latest.clone()) {
             events.latest = latest;
         }

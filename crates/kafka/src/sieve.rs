@@ -208,10 +208,15 @@ impl Sieve<'_> {
         Ok(())
     }
 
+    /// Whether an operator lets this record be set aside, though it may hold a change.
+    pub fn may_set_aside(&self, partition: usize, offset: i64) -> bool {
+        self.set_aside_before.iter().any(|it| it.is_after(partition, offset))
+    }
+
     /// Fails unless an operator lets this record be set aside.
     pub fn refuse(&self, partition: usize, offset: i64, why: &Unreadable) -> Result<()> {
         ensure!(
-            self.set_aside_before.iter().any(|it| it.partition == partition && it.offset > offset),
+            self.may_set_aside(partition, offset),
             "stopped at offset {offset} of `{}` partition {partition}: {why}; docs/kafka.md lists what it reads, and to go on without this record, give --set-aside-before {partition}:{}",
             self.topic,
             offset + 1

@@ -101,7 +101,6 @@ impl<'a> Source<'a> {
             repeats: Repeats::default(),
             follows: Follows::new(),
             seen: Seen::new(),
-            reached: None,
             cleared: Cleared::default(),
         })
     }

@@ -9,6 +9,7 @@ use crate::batch_size::BatchSize;
 use crate::encoding::{Kind, Unreadable};
 use crate::input::Mapping;
 use crate::keys::KeyColumn;
+use crate::pairs::UNLINKS;
 use crate::peers::{Order, Ours, Peers};
 use crate::recall::Recall;
 use crate::record::Records;
@@ -118,11 +119,27 @@ impl<'a> Supply<'a> {
                 let (events, repeats) = (round.events.clone(), Repeats::default());
                 let mut contents = Contents { spans, events, repeats, order, sifted };
                 self.leave_out_repeats(round, &mut contents, &records).await?;
+                self.refuse_late_unlinks(&contents)?;
                 rayon::spawn(|| drop(records));
                 return self.sieve.refuse_unreadable(&contents.sifted, |_| true).map(|()| contents);
             }
             too_many = Some(records);
         }
+    }
+
+    /// An unlink that a later link has overtaken can be neither applied nor left out with the right result.
+    fn refuse_late_unlinks(&self, contents: &Contents) -> Result<()> {
+        let late = contents.order.cleared.places().filter(|_| self.mapping.input == UNLINKS);
+        for (partition, offset) in late {
+            ensure!(
+                contents.repeats.contains(partition, offset)
+                    || self.sieve.may_set_aside(partition, offset),
+                "stopped at offset {offset} of `{}` partition {partition}: this unlink reached Kafka after a link or sighting of its pair with a later timestamp had gone to the cluster, and would clear that too; check the producers' clocks, give --set-aside-before {partition}:{} to go on without it, and then unlink the pair again, and send again the links that it should keep",
+                self.sieve.topic,
+                offset + 1
+            );
+        }
+        Ok(())
     }
 
     async fn leave_out_repeats(

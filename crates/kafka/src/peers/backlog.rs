@@ -6,15 +6,17 @@ use anyhow::{Context, Result};
 use tidewater::Job;
 
 use super::log::Log;
+use super::passed::Passed;
 use super::pending::{Extent, Pending};
-use super::rules::{self, Candidate, Times};
+use super::rules::{self, Candidate, Ruling};
 use crate::broker::Brokers;
 use crate::input::Mapping;
 use crate::order::{Cleared, Seen};
 use crate::overrides::NO_OVERRIDES;
 use crate::pairs::{UNLINKS, are_opposed};
 use crate::record::{Found, Records};
-use crate::round::{Follows, Round, Span};
+use crate::repeats::Events;
+use crate::round::{Follows, Round, Span, WAITING_FORMAT};
 use crate::sieve::Sieve;
 use crate::source::Source;
 
@@ -24,7 +26,8 @@ pub struct Backlog<'a> {
     log: Log<'a>,
     source: Option<Source<'a>>,
     pending: Pending,
-    /// Our own topic, which is read ahead only to tell whether the peer is waiting for us.
+    passed: Passed,
+    /// Our own unlinks, which are read ahead only to tell which links are waiting for them.
     own: Pending,
     fence: Option<Fence>,
 }
@@ -49,7 +52,6 @@ pub struct Ours<'r, 'a> {
 pub struct Order {
     pub follows: Follows,
     pub seen: Seen,
-    pub reached: Option<i64>,
     pub cleared: Cleared,
 }
 
@@ -57,7 +59,7 @@ impl Order {
     /// That of an empty round.
     pub fn after(round: &Round) -> Self {
         let (follows, seen) = (round.follows.clone(), round.seen.clone());
-        Self { follows, seen, reached: round.reached, cleared: Cleared::default() }
+        Self { follows, seen, cleared: Cleared::default() }
     }
 }
 
@@ -75,7 +77,7 @@ impl Ours<'_, '_> {
             let records = &self.records[partition];
             let own = records[records.partition_point(|it| it.offset < offset)].time;
             let is_seen = seen.get(partition).is_some_and(|&end| offset < end);
-            Candidate { partition, offset, pair, times: Times { own, latest: time }, is_seen }
+            Candidate { partition, offset, pair, time: own, turn: time, is_seen }
         };
         Ok(pairs.into_iter().map(candidate).collect())
     }
@@ -89,6 +91,7 @@ impl<'a> Backlog<'a> {
             log: Log::open(brokers, name).await?,
             source: None,
             pending: Pending::default(),
+            passed: Passed::default(),
             own: Pending::default(),
             fence: None,
         })
@@ -128,23 +131,32 @@ impl<'a> Backlog<'a> {
             false => Extent { seen: seen.clone(), until: None, applied_after: times().min() },
         };
         self.pending.read(source, &head, &extent, ours.sieve, input).await?;
+        let seen_by_peer = head.seen.get(our_name).map_or(&[][..], |it| it);
+        let mut rows = Vec::new();
+        if are_unlinks || !self.pending.is_empty() {
+            rows = ours.candidates(seen_by_peer).await?;
+        }
+        if are_unlinks {
+            order
+                .cleared
+                .extend(self.passed.overtaken(&rows, source, &head, ours.sieve, input).await?);
+        }
         let passed = ours.before.ends();
         self.fence.take_if(|fence| {
             fence.ours.iter().enumerate().all(|(index, end)| end <= passed.get(index).unwrap_or(&0))
         });
         let heeded = self.heeded(&seen, are_unlinks);
-        let mut held_from = None;
-        if !self.pending.is_empty() {
-            let rows = ours.candidates(head.seen.get(our_name).map_or(&[], |it| it)).await?;
-            held_from = match are_unlinks {
-                true => self.hold_unlinks(ours.records, rows, &heeded),
-                false => self.hold_links(ours, &rows, &mut order.cleared).await?,
-            };
-        }
+        let ruling = match are_unlinks {
+            true => {
+                let awaited = if head.format >= WAITING_FORMAT { seen_by_peer } else { &[] };
+                self.judge_unlinks(ours, rows, &heeded, awaited).await?
+            }
+            false => rules::for_links(&rows, &self.pending),
+        };
+        order.cleared.extend(ruling.overtaken);
         order.follows.insert(self.name.clone(), head.sequence);
         order.seen.insert(self.name.clone(), heeded);
-        order.reached = order.reached.max(latest);
-        Ok(held_from.map_or(i64::MAX, |it| it.saturating_sub(1)))
+        Ok(ruling.held_from.map_or(i64::MAX, |it| it.saturating_sub(1)))
     }
 
     /// The offsets before which every later round will heed the peer's records. Earlier ones had `seen` those.
@@ -160,50 +172,43 @@ impl<'a> Backlog<'a> {
         heeded.collect()
     }
 
-    /// The time of the first of these `rows` that must wait.
-    fn hold_unlinks(
+    /// The peer's links wait for those of our records that are before the `awaited` offsets.
+    async fn judge_unlinks(
         &mut self,
-        ours: &Records,
+        ours: &mut Ours<'_, '_>,
         rows: Vec<Candidate>,
         heeded: &[i64],
-    ) -> Option<i64> {
+        awaited: &[i64],
+    ) -> Result<Ruling> {
+        if self.pending.is_empty() {
+            return Ok(Ruling::default());
+        }
+        let spans = ours.before.spans.iter().map(Span::emptied).collect();
+        let round = Round { spans, mapping: ours.mapping.clone(), ..ours.before.clone() };
+        let extent = Extent { seen: awaited.to_vec(), until: Some(i64::MIN), applied_after: None };
+        self.own.read(ours.source, &round, &extent, ours.sieve, ours.sieve.input).await?;
+        let stopped_from = self.own.first_unapplied_time(awaited);
+
         let ends = self.pending.ends();
         let fenced_ends = self.fence.as_ref().map_or(&[][..], |it| &it.ours);
         let (fenced, others): (Vec<_>, Vec<_>) = rows
             .into_iter()
             .partition(|it| fenced_ends.get(it.partition).is_some_and(|&end| it.offset < end));
-        let held = [(fenced, heeded), (others, &ends)].into_iter();
-        let held_from =
-            held.filter_map(|(rows, ends)| rules::for_unlinks(&rows, &self.pending, ends)).min();
-        if held_from.is_some() && self.fence.is_none() {
-            let ours = ours.iter().map(|it| it.last().map_or(0, |it| it.offset + 1)).collect();
-            self.fence = Some(Fence { ours, theirs: ends });
+        let [mut ruling, rest] = [(fenced, heeded), (others, &ends)]
+            .map(|(rows, ends)| rules::for_unlinks(&rows, &self.pending, ends, stopped_from));
+        ruling.hold_from(rest.held_from);
+        ruling.overtaken.extend(rest.overtaken);
+        // Once a repeat is forgotten it passes for an unlink, so the links before it must not fall far behind.
+        if ours.before.events.as_ref().is_some_and(Events::has_repeats)
+            && rules::may_move(self.pending.first_turn(), stopped_from)
+        {
+            ruling.hold_from(Some(ours.first_time()));
         }
-        held_from
-    }
-
-    /// The same for links or sightings. Adds to `cleared` those that are to be left out.
-    async fn hold_links(
-        &mut self,
-        ours: &mut Ours<'_, '_>,
-        rows: &[Candidate],
-        cleared: &mut Cleared,
-    ) -> Result<Option<i64>> {
-        let (first, reached) = (ours.first_time(), ours.before.reached.unwrap_or(i64::MIN));
-        let judge = |stuck_at| rules::for_links(rows, &self.pending, reached, stuck_at);
-        let frees_first = |stuck_at| judge(stuck_at).held_from != Some(first);
-        let ruling = judge(None);
-        cleared.extend(ruling.cleared);
-        if ruling.held_from != Some(first) || !frees_first(Some(i64::MIN)) {
-            return Ok(ruling.held_from);
+        if ruling.held_from.is_some() && self.fence.is_none() {
+            let ours = ours.records.iter().map(|it| it.last().map_or(0, |it| it.offset + 1));
+            self.fence = Some(Fence { ours: ours.collect(), theirs: ends });
         }
-        // The first waits for an unlink behind a later one, which may in turn be waiting for us.
-        let spans = ours.before.spans.iter().map(Span::emptied).collect();
-        let round = Round { spans, mapping: ours.mapping.clone(), ..ours.before.clone() };
-        let extent = Extent { until: self.pending.latest_time(), ..Extent::default() };
-        self.own.read(ours.source, &round, &extent, ours.sieve, ours.sieve.input).await?;
-        let is_cycle = frees_first(rules::stuck_at(&self.pending, &self.own));
-        Ok(first.checked_add(is_cycle.into()))
+        Ok(ruling)
     }
 }
 

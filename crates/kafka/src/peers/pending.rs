@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater::rows::Input;
 
-use crate::pairs::{Pair, UNLINKS};
+use crate::encoding::schema_id;
+use crate::input::Mapping;
+use crate::pairs::Pair;
 use crate::record::Records;
 use crate::repeats::Events;
 use crate::round::Round;
@@ -20,6 +22,8 @@ const MOST_ROWS: usize = 1_000_000;
 #[derive(Default)]
 pub struct Pending {
     pub partitions: Vec<Part>,
+    /// How the rows were read.
+    pub mapping: Mapping,
 }
 
 /// What is pending in one partition.
@@ -63,6 +67,13 @@ pub enum About {
     NoPair,
 }
 
+impl Row {
+    /// Whether the peer's `events` say that it was left out of this `partition`.
+    pub fn is_repeat(&self, partition: usize, events: &Events) -> bool {
+        self.is_event && events.has_left_out(partition, self.offset)
+    }
+}
+
 impl Part {
     /// The rows that are in no round.
     pub fn untaken(&self) -> impl ExactSizeIterator<Item = &Row> {
@@ -84,8 +95,18 @@ impl Pending {
         self.partitions.iter().map(|it| it.end).collect()
     }
 
-    pub fn latest_time(&self) -> Option<i64> {
-        self.partitions.iter().map(Part::latest_time).max()
+    /// The earliest timestamp of those that are read, not applied, and before these `ends`.
+    pub fn first_unapplied_time(&self, ends: &[i64]) -> Option<i64> {
+        let times = self.partitions.iter().zip(ends).flat_map(|(part, &end)| {
+            let rows = part.rows.range(part.rows.partition_point(|it| it.offset < part.applied)..);
+            rows.take_while(move |it| it.offset < end).map(|it| it.time)
+        });
+        times.min()
+    }
+
+    /// The timestamp of the next to go into a round, of those that are read.
+    pub fn first_turn(&self) -> Option<i64> {
+        self.partitions.iter().filter_map(|it| Some(it.untaken().next()?.time)).min()
     }
 
     /// The earliest that a record can pass which is unread, and before these `ends`.
@@ -98,7 +119,7 @@ impl Pending {
     pub fn discount_repeats(&mut self, events: &Events) {
         for (index, part) in self.partitions.iter_mut().enumerate() {
             for row in part.rows.iter_mut().take_while(|it| it.offset < part.taken) {
-                if row.is_event && events.has_left_out(index, row.offset) {
+                if row.is_repeat(index, events) {
                     row.about = About::NoPair;
                 }
             }
@@ -119,6 +140,9 @@ impl Pending {
             None => Vec::new(),
         };
         let ends = source.ends().await?;
+        if self.mapping != head.mapping {
+            *self = Self { partitions: Vec::new(), mapping: head.mapping.clone() };
+        }
         self.partitions.resize_with(ends.len(), Part::default);
         for (index, (part, end)) in self.partitions.iter_mut().zip(&ends).enumerate() {
             let round = head.spans.get(index).map_or(0..0, |it| it.offsets.clone());
@@ -166,18 +190,20 @@ impl Pending {
 }
 
 /// At least one for each of these `records`, which are from one partition.
-async fn rows_of(
+pub async fn rows_of(
     records: Arc<Records>,
     head: &Round,
     sieve: &mut Sieve<'_>,
     input: &Input,
 ) -> Result<Vec<Row>> {
-    let can_read = !head.mapping.registry || sieve.registry.is_some();
-    let (pairs, events) = if can_read {
-        sieve.pairs(input, &head.mapping, records.clone()).await?
-    } else {
-        Default::default()
-    };
+    let has_schemas = records.iter().flatten().any(|it| schema_id(&it.value).is_some());
+    let mapping =
+        Mapping { registry: head.mapping.registry && has_schemas, ..head.mapping.clone() };
+    ensure!(
+        !mapping.registry || sieve.registry.is_some(),
+        "it reads its records with a --schema-registry, so give this connector the same"
+    );
+    let (pairs, events) = sieve.pairs(input, &mapping, records.clone()).await?;
     let (mut pairs, mut rows) = (pairs.into_iter().peekable(), Vec::new());
     for record in records.iter().flatten() {
         let is_event = events.binary_search_by_key(&record.offset, |it| it.0.offset).is_ok();
@@ -187,10 +213,8 @@ async fn rows_of(
             rows.push(row(About::Pair(pair)));
         }
         if rows.len() == before {
-            // The peer may yet read it, with other flags. But a malformed unlink must not hold up all links.
-            let may_count =
-                !record.value.is_empty() && (!can_read || head.mapping.input != UNLINKS);
-            rows.push(row(if may_count { About::AnyPair } else { About::NoPair }));
+            // The peer may yet read it, with other flags.
+            rows.push(row(if record.value.is_empty() { About::NoPair } else { About::AnyPair }));
         }
     }
     Ok(rows)

@@ -3,17 +3,10 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use super::pending::{About, Pending};
 use crate::pairs::Pair;
-
-/// A row's timestamp, and the latest in its partition up to it. Rows pass in the order of the latter.
-#[derive(Clone, Copy)]
-pub struct Times {
-    pub own: i64,
-    pub latest: i64,
-}
 
 /// A row that is to go into a round.
 #[derive(Clone, Copy)]
@@ -21,7 +14,9 @@ pub struct Candidate {
     pub partition: usize,
     pub offset: i64,
     pub pair: Pair,
-    pub times: Times,
+    pub time: i64,
+    /// The latest timestamp in its partition up to it. Rows pass in the order of these.
+    pub turn: i64,
     /// Whether the peer has written down that it has seen this.
     pub is_seen: bool,
 }
@@ -29,33 +24,27 @@ pub struct Candidate {
 /// What becomes of some candidates.
 #[derive(Default)]
 pub struct Ruling {
-    /// The `latest` time of the first that must wait.
+    /// No record may go whose timestamp is this or later.
     pub held_from: Option<i64>,
-    pub cleared: Vec<(usize, i64, Pair)>,
+    /// Those that a later row of their pair has passed.
+    pub overtaken: Vec<(usize, i64, Pair)>,
 }
 
-impl Default for Times {
-    /// Those of no row at all.
-    fn default() -> Self {
-        Self { own: i64::MAX, latest: i64::MAX }
-    }
-}
-
-impl Times {
-    fn lower_to(&mut self, other: Self) {
-        *self = Self { own: self.own.min(other.own), latest: self.latest.min(other.latest) };
+impl Ruling {
+    pub fn hold_from(&mut self, time: Option<i64>) {
+        self.held_from = earlier(self.held_from, time);
     }
 }
 
 /// The peer's rows of one pair.
 #[derive(Default)]
 struct Rows {
-    /// Of those that are not applied.
-    earliest: Times,
-    /// The latest timestamp of those that are in a round.
+    /// The latest timestamps of those that are applied, that are in a round, and that are in none.
+    last_applied: Option<i64>,
     last_taken: Option<i64>,
-    /// The timestamps of the rest.
-    untaken: BTreeSet<i64>,
+    last_untaken: Option<i64>,
+    /// The first turn of those that are not applied. One that is in a round has had its turn.
+    first_turn: Option<i64>,
 }
 
 /// The peer's rows that may concern some candidates.
@@ -69,10 +58,11 @@ impl Summary {
         let mut by_pair: HashMap<_, _> = ours.iter().map(|it| (it.pair, Rows::default())).collect();
         let mut of_any_pair = Rows::default();
         for part in &theirs.partitions {
-            let mut latest = i64::MIN;
+            let mut turn = i64::MIN;
             for row in &part.rows {
-                if row.offset >= part.taken {
-                    latest = latest.max(row.time);
+                let (time, is_taken) = (Some(row.time), row.offset < part.taken);
+                if !is_taken {
+                    turn = turn.max(row.time);
                 }
                 let rows = match row.about {
                     About::Pair(pair) => by_pair.get_mut(&pair),
@@ -80,88 +70,64 @@ impl Summary {
                     About::NoPair => None,
                 };
                 let Some(rows) = rows else { continue };
-                if row.offset >= part.applied {
-                    rows.earliest.lower_to(Times { own: row.time, latest: latest.max(row.time) });
+                match row.offset < part.applied {
+                    true => rows.last_applied = rows.last_applied.max(time),
+                    false => rows.first_turn = earlier(rows.first_turn, Some(turn)),
                 }
-                if row.offset >= part.taken {
-                    rows.untaken.insert(row.time);
-                } else {
-                    rows.last_taken = rows.last_taken.max(Some(row.time));
+                match is_taken {
+                    true => rows.last_taken = rows.last_taken.max(time),
+                    false => rows.last_untaken = rows.last_untaken.max(time),
                 }
             }
         }
         Self { by_pair, of_any_pair }
     }
-
-    fn earliest(&self, pair: Pair) -> Times {
-        let mut times = self.of_any_pair.earliest;
-        times.lower_to(self.by_pair[&pair].earliest);
-        times
-    }
 }
 
-/// The time of the first of these `unlinks` that must wait. No unread link from these `ends` on counts.
-pub fn for_unlinks(unlinks: &[Candidate], links: &Pending, ends: &[i64]) -> Option<i64> {
-    let summary = (!unlinks.is_empty()).then(|| Summary::of(links, unlinks))?;
-    let unread = links.unread_from(ends).map(|latest| Times { own: i64::MIN, latest });
-    let held = unlinks.iter().filter(|unlink| {
-        let mut link = summary.earliest(unlink.pair);
-        link.lower_to(unread.unwrap_or_default());
-        // Once the peer has seen the unlink, it leaves out any earlier link that is behind a later time.
-        (if unlink.is_seen { link.latest } else { link.own }) < unlink.times.own
-    });
-    held.map(|it| it.times.latest).min()
-}
-
-/// Earlier rounds have `reached` that time. The unlinks may be `stuck_at` one until these `links` have gone.
-pub fn for_links(
-    links: &[Candidate],
-    unlinks: &Pending,
-    reached: i64,
-    stuck_at: Option<i64>,
+/// No unread link from these `ends` on counts. The links are `stopped_from` the timestamp of an unlink that their
+/// connector has seen, and that is in no round yet.
+pub fn for_unlinks(
+    unlinks: &[Candidate],
+    links: &Pending,
+    ends: &[i64],
+    stopped_from: Option<i64>,
 ) -> Ruling {
-    let (summary, mut ruling) = (Summary::of(unlinks, links), Ruling::default());
-    let unread = unlinks.unread_from(&unlinks.ends());
-    let has_unknown = unread.is_some() || !summary.of_any_pair.untaken.is_empty();
-    for &Candidate { partition, offset, pair, times, is_seen } in links {
+    let (summary, mut ruling) = (Summary::of(links, unlinks), Ruling::default());
+    let unknown = earlier(links.unread_from(ends), summary.of_any_pair.first_turn);
+    for &Candidate { partition, offset, pair, time, turn, .. } in unlinks {
         let rows = &summary.by_pair[&pair];
-        let next = rows.untaken.range(times.own..).find(|&&it| it > times.own);
-        if rows.last_taken > Some(times.own)
-            || next.is_some_and(|&it| it <= reached.max(times.latest))
-        {
-            ruling.cleared.push((partition, offset, pair));
-            continue;
-        }
-        let mut unlink = summary.earliest(pair);
-        unlink.lower_to(unread.map(|it| Times { own: it, latest: it }).unwrap_or_default());
-        let can_come =
-            unlink.latest <= times.latest || stuck_at.is_none_or(|it| unlink.latest < it);
-        let follows = unlink.own <= times.own && unlink.own < i64::MAX && can_come;
-        let may_be_overtaken = !is_seen && (next.is_some() || has_unknown);
-        if follows || may_be_overtaken {
-            ruling.held_from = Some(ruling.held_from.unwrap_or(i64::MAX).min(times.latest));
+        let waits = may_move(earlier(rows.first_turn, unknown), stopped_from);
+        ruling.hold_from(waits.then_some(turn));
+        if rows.last_taken >= Some(time) {
+            ruling.overtaken.push((partition, offset, pair));
         }
     }
     ruling
 }
 
-/// The time of the first of the peer's `unlinks` that waits for any of our `links`.
-pub fn stuck_at(unlinks: &Pending, links: &Pending) -> Option<i64> {
-    for_unlinks(&untaken(unlinks), links, &links.ends())
+/// Whether there is a link with this `turn`, which its connector may be sending.
+pub fn may_move(turn: Option<i64>, stopped_from: Option<i64>) -> bool {
+    turn.is_some_and(|it| stopped_from.is_none_or(|stop| it < stop))
 }
 
-/// The rows that are in no round, as they will be judged once they have been seen.
-fn untaken(pending: &Pending) -> Vec<Candidate> {
-    let mut found = Vec::new();
-    for (partition, part) in pending.partitions.iter().enumerate() {
-        let mut latest = i64::MIN;
-        for row in part.untaken() {
-            latest = latest.max(row.time);
-            if let About::Pair(pair) = row.about {
-                let times = Times { own: row.time, latest };
-                found.push(Candidate { partition, offset: row.offset, pair, times, is_seen: true });
-            }
+pub fn for_links(links: &[Candidate], unlinks: &Pending) -> Ruling {
+    let (summary, mut ruling) = (Summary::of(unlinks, links), Ruling::default());
+    let unread = unlinks.unread_from(&unlinks.ends());
+    ruling.hold_from(earlier(unlinks.first_unapplied_time(&unlinks.ends()), unread));
+    let has_unknown = unread.is_some() || summary.of_any_pair.last_untaken.is_some();
+    for &Candidate { partition, offset, pair, time, turn, is_seen } in links {
+        let rows = &summary.by_pair[&pair];
+        let may_be_overtaken = !is_seen && (rows.last_untaken > Some(time) || has_unknown);
+        if rows.last_applied > Some(time) {
+            ruling.overtaken.push((partition, offset, pair));
+        } else if rows.last_taken > Some(time) || may_be_overtaken {
+            // It may be a removal, which the rows behind it must not pass until the unlink has done its work.
+            ruling.hold_from(Some(turn));
         }
     }
-    found
+    ruling
+}
+
+fn earlier(one: Option<i64>, other: Option<i64>) -> Option<i64> {
+    one.into_iter().chain(other).min()
 }
