@@ -364,7 +364,7 @@ def test_the_kafka_connector_writes_the_alerts_that_a_restored_cluster_raised_be
         return client.ring(100, client.wait_for(epoch).epoch).size == 2
 
     def alerted():
-        return [int(alert["ring"]) for alert in topic.alerts()]
+        return [None if "withdrawn" in alert else int(alert["ring"]) for alert in topic.alerts()]
 
     topic.connect(old := sites(), "--alerts")
     # The connector knows a restored cluster by a batch of its own.
@@ -379,7 +379,7 @@ def test_the_kafka_connector_writes_the_alerts_that_a_restored_cluster_raised_be
     flag(new, 6, 7, 8, 9)
     topic.connect(new, "--alerts")
     eventually(lambda: 9 in alerted())
-    assert alerted() == list(range(1, 10))
+    assert alerted() == [1, 2, 3, 4, 5, None, 6, 7, 8, 9]
 
 
 def test_a_store_that_hangs_holds_up_no_backup_to_another_once_its_own_has_ended(sites, s3, folder):

@@ -3,7 +3,11 @@
 import contextlib
 import json
 import signal
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
 
+from backup_sites import Site, result_of
 from broker import Topic
 from cluster import eventually
 from connector import Tally, feed_in_rounds, refusal
@@ -62,3 +66,45 @@ def test_alerts_that_the_cluster_no_longer_keeps_leave_a_record_of_the_gap(start
     eventually(lambda: any("ring" in it for it in topic.alerts()))
     *gaps, alert = topic.alerts()
     assert gaps[0]["gap"] == {"first": 0, "last": gaps[0]["epoch"] - 1} and alert["ring"] == "8"
+
+
+def standing(records: list[dict[str, Any]]) -> list[dict[str, Any]]:
+    """What a reader keeps, if it heeds withdrawals."""
+    kept: list[dict[str, Any]] = []
+    for record in records:
+        if withdrawn := record.get("withdrawn"):
+            assert not withdrawn["perhaps_earlier"]
+            kept = [it for it in kept if it["epoch"] < withdrawn["from"]]
+        kept.append(record)
+    return kept
+
+
+def test_each_restore_withdraws_the_alerts_and_announcements_that_its_history_lacks(
+    sites: Callable[..., Site], folder: Path, topic: Topic
+) -> None:
+    def flag(site: Site, account: int) -> None:
+        client = site.client()
+        client.close(epoch := client.send([(account, True)], input="flags"))
+        chain = client.wait_for(epoch).chain
+        eventually(lambda: any(it.get("ring") == str(account) for it in topic.alerts()))
+        eventually(lambda: any(it["chain"] == chain for it in topic.read(".announcements")))
+        published = [it["chain"] for it in standing(topic.read(".announcements"))]
+        assert list(dict.fromkeys(published)) == [client.wait_for(it).chain for it in range(epoch + 1)]
+
+    topic.connect(old := sites(nodes=1), "--alerts")
+    for account in 1, 2:
+        flag(old, account)
+        Tally(old).count(closes=3)
+        old.back_up((folder / str(account)).as_uri())
+    flag(old, 3)
+    for backup, flagged in ("1", [1, 4]), ("2", [1, 2, 5]):
+        topic.disconnect()
+        result_of((new := sites(nodes=1, empty=True)).begin_restore((folder / backup).as_uri()))
+        topic.connect(new, "--alerts")
+        flag(new, flagged[-1])
+        assert [int(it["ring"]) for it in standing(topic.alerts()) if "ring" in it] == flagged
+
+    topic.disconnect()
+    topic.connect(new, "--alerts")
+    flag(new, 6)
+    assert ["withdrawn" in it for it in topic.alerts() if "gap" in it] == [True, True]

@@ -4,6 +4,7 @@
 //! `NAME.alerted`. It ends after a few seconds, since Kafka aborts a long one.
 //! A writer first shuts out all earlier ones, and only then reads the last announcement that was committed.
 //! So it goes on from just where they stopped, and that is also how it gets over any failure of its own.
+//! After a restore or a salvage, its first transaction withdraws the alerts of the epochs that were lost.
 
 use std::convert::Infallible;
 
@@ -14,7 +15,7 @@ use tidewater_client::{Announcement, Client, Error};
 use tokio::time::{Instant, sleep};
 
 use crate::broker::{Brokers, Failure, LARGEST_RECORD, Partition, Transactions};
-use crate::epochs::{Epochs, Noted, insist};
+use crate::epochs::{Epochs, Noted, Withdrawn, insist};
 use crate::timings::{ALERTED_EVERY, LONGEST_BACKOFF, TAKE_OVER_AFTER};
 
 /// An alert can be large, so fewer are asked for at once than a node would give.
@@ -83,6 +84,7 @@ impl<'a> Alerts<'a> {
     async fn write(&self) -> Result<Infallible> {
         let writer = Transactions::take_over(&self.brokers.properties(), &self.id).await?;
         let (mut epochs, mut unwritten) = self.resume().await?;
+        let mut withdrawal = self.withdrawal(epochs.withdrawn).await?;
         let mut written_at = Instant::now();
         loop {
             let announcement = epochs.next().await?;
@@ -94,6 +96,9 @@ impl<'a> Alerts<'a> {
                 let gap = json!({"first": unwritten, "last": epoch - 1});
                 page.rings.insert(0, Map::from_iter([("gap".to_owned(), gap)]));
             }
+            if let Some(page) = &mut page {
+                page.rings.splice(..0, withdrawal.take());
+            }
             while let Some(first) = page.take() {
                 let is_all = first.next.is_none() && noted.next_page.is_none();
                 if !(is_all && first.rings.is_empty()) || written_at.elapsed() >= ALERTED_EVERY {
@@ -103,6 +108,22 @@ impl<'a> Alerts<'a> {
                 unwritten = epoch + u64::from(noted.next_page.is_none());
             }
         }
+    }
+
+    /// The fields of the record that withdraws the alerts of these epochs, if any may have been written. It has a
+    /// `gap` too, so that a reader which knows only of those lists the flagged rings again.
+    async fn withdrawal(&self, epochs: Option<Withdrawn>) -> Result<Option<Map<String, Value>>> {
+        let Some(withdrawn) = epochs else { return Ok(None) };
+        let last = self.topic.last().await?.unwrap_or_default();
+        let last =
+            serde_json::from_slice::<Value>(&last.value).unwrap_or_default()["epoch"].as_u64();
+        // Alerts that have expired may have been read.
+        let has_expired = self.topic.offsets().await?.start > 0;
+        let has_any =
+            last.map_or(has_expired, |it| it >= withdrawn.from || withdrawn.perhaps_earlier);
+        let gap = json!({"first": withdrawn.from, "last": last.max(Some(withdrawn.from))});
+        let fields = [("gap".to_owned(), gap), ("withdrawn".to_owned(), json!(withdrawn))];
+        Ok(has_any.then(|| Map::from_iter(fields)))
     }
 
     /// The epochs to write, and the first whose alerts may not all have been written.
@@ -124,11 +145,14 @@ impl<'a> Alerts<'a> {
         let Self { client, topic, alerted, .. } = self;
         eprintln!("warning: {alerted} has expired, so {topic} records a gap");
         let last: Value = serde_json::from_slice(last).unwrap_or_default();
-        let (first, unwritten) = match last["epoch"].as_u64() {
-            Some(epoch) if last["cluster"].as_str() == client.cluster() => (epoch + 1, epoch),
-            _ => (insist(async || client.status().await).await?.open_epoch, 0),
-        };
-        Ok((Epochs::from(client, first), unwritten))
+        let epoch = last["epoch"].as_u64();
+        if let Some(epoch) = epoch.filter(|_| last["cluster"].as_str() == client.cluster()) {
+            return Ok((Epochs::from(client, epoch + 1), epoch));
+        }
+        let mut epochs =
+            Epochs::from(client, insist(async || client.status().await).await?.open_epoch);
+        epochs.withdrawn = epoch.map(|it| Withdrawn { from: it + 1, perhaps_earlier: true });
+        Ok((epochs, 0))
     }
 
     /// Commits `page` and some that follow it, and moves `noted` past them. Returns the next.

@@ -24,17 +24,28 @@ pub struct Noted {
     pub next_page: Option<String>,
 }
 
+/// Epochs that were published for an earlier cluster, and are not in this one's history.
+#[derive(Clone, Copy, Serialize)]
+pub struct Withdrawn {
+    /// The first of them.
+    pub from: u64,
+    /// Whether the epochs before it are too old to compare.
+    pub perhaps_earlier: bool,
+}
+
 pub struct Epochs<'a> {
     client: &'a Client,
     first: u64,
     /// That of the epoch at which these began, if it is written in part.
     pub next_page: Option<String>,
+    /// What readers must be told with the first of these.
+    pub withdrawn: Option<Withdrawn>,
     announcements: Option<Announcements>,
 }
 
 impl<'a> Epochs<'a> {
     pub fn from(client: &'a Client, first: u64) -> Self {
-        Self { client, first, next_page: None, announcements: None }
+        Self { client, first, next_page: None, withdrawn: None, announcements: None }
     }
 
     fn after(client: &'a Client, Noted { announcement, next_page }: Noted) -> Self {
@@ -117,16 +128,19 @@ fn parse(record: &[u8], topic: &Partition<'_>) -> Result<Noted> {
 }
 
 /// A cluster that was salvaged or restored shares the topic's history only up to some epoch, and has closed
-/// the later ones afresh. Returns those after the last in `topic` that is in both histories.
+/// the later ones afresh. Returns those after the last in `topic` that is in both histories, and that
+/// no cluster in between has withdrawn.
 async fn not_inherited<'a>(client: &'a Client, topic: &Partition<'_>) -> Result<Epochs<'a>> {
     let open = insist(async || client.status().await).await?.open_epoch;
     let mut unread = topic.offsets().await?;
+    let mut first_lost = None;
     while !unread.is_empty() {
         let first = unread.start.max(unread.end - RECORDS_AT_A_TIME);
         for record in topic.read(first..unread.end).await?.iter().flatten().rev() {
             let written = parse(&record.value, topic)?;
             let position = written.announcement.position();
-            if position.epoch >= open {
+            if position.epoch >= first_lost.map_or(open, |it| open.min(it)) {
+                first_lost = Some(position.epoch.min(first_lost.unwrap_or(u64::MAX)));
                 continue;
             }
             let is_inherited = async || {
@@ -134,19 +148,25 @@ async fn not_inherited<'a>(client: &'a Client, topic: &Partition<'_>) -> Result<
                 // A chain differs with the rights of the token that heard it.
                 Ok(heard.chain == position.chain || client.has_in_history(&position).await?)
             };
+            let from = position.epoch + 1;
             match insist(is_inherited).await {
-                Ok(true) => return Ok(Epochs::after(client, written)),
-                Ok(false) => {}
+                Ok(true) => {
+                    let withdrawn = first_lost.map(|_| Withdrawn { from, perhaps_earlier: false });
+                    return Ok(Epochs { withdrawn, ..Epochs::after(client, written) });
+                }
+                Ok(false) => first_lost = Some(position.epoch),
                 // Nobody can tell now where the two parted, so a gap is recorded from here.
                 Err(error) if error.code() == Some("gone") => {
-                    return Ok(Epochs::from(client, position.epoch));
+                    let withdrawn = Some(Withdrawn { from, perhaps_earlier: true });
+                    return Ok(Epochs { withdrawn, ..Epochs::from(client, position.epoch) });
                 }
                 Err(error) => return Err(explain(error)),
             }
         }
         unread.end = first;
     }
-    Ok(Epochs::from(client, 0))
+    let withdrawn = first_lost.map(|from| Withdrawn { from, perhaps_earlier: unread.start > 0 });
+    Ok(Epochs { withdrawn, ..Epochs::from(client, 0) })
 }
 
 async fn confirm(client: &Client, last: &Announcement) -> Result<(), Error> {

@@ -5,7 +5,7 @@ use serde::Serialize;
 use tidewater_client::Announcement;
 
 use crate::broker::Partition;
-use crate::epochs::Epochs;
+use crate::epochs::{Epochs, Withdrawn};
 use crate::offsets::Offsets;
 
 #[derive(Serialize)]
@@ -16,6 +16,8 @@ struct Published {
     /// In the same record as the announcement after it, so that no crash can publish that alone.
     #[serde(skip_serializing_if = "Option::is_none")]
     gap: Option<Gap>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    withdrawn: Option<Withdrawn>,
 }
 
 /// Epochs that the cluster had stopped keeping before they could be published.
@@ -40,7 +42,8 @@ pub async fn run(
                 "warning: the cluster no longer keeps epochs {first} to {last}, so {topic} records a gap"
             );
         }
-        let published = Published { announcement, offsets: offsets.of(epoch).await?, gap };
+        let (offsets, withdrawn) = (offsets.of(epoch).await?, epochs.withdrawn.take());
+        let published = Published { announcement, offsets, gap, withdrawn };
         topic.append([(epoch.to_string(), serde_json::to_string(&published)?)]).await?;
     }
 }
