@@ -56,7 +56,8 @@ def measure(broker: Broker, registry: Registry, encoding: str, options: argparse
         announcements, changes = cluster.client().announcements(0), 0
         next(announcements)
         flags = {"avro": ["--schema-registry", registry.url], "debezium": ["--never-repeats"]}.get(encoding, [])
-        began, connector = time.monotonic(), topic.connect(cluster, "--split-transactions", *flags)
+        began = time.monotonic()
+        connector = topic.connect(cluster, "--split-transactions", "--debezium-set-up", *flags)
         while changes < options.records:
             assert connector.poll() is None
             changes += next(announcements).changes

@@ -11,6 +11,11 @@ from connector import Tally, leave_a_round_unsent, refusal, wait_for_round
 StartCluster = Callable[..., Cluster]
 
 
+@pytest.fixture(autouse=True)
+def debezium_is_set_up(topic: Topic) -> None:
+    topic.assurances.append("--debezium-set-up")
+
+
 def event(op: str, lsn: int, to: int) -> tuple[bytes, bytes]:
     source = {"connector": "postgresql", "lsn": lsn, "ts_ms": 1000}
     value = {"op": op, "before" if op == "d" else "after": {"from": 1, "to": to}, "source": source}

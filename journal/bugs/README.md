@@ -12,8 +12,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | Entry | In short |
 |---|---|
 | [a-move-changes-the-digest-of-colliding-ids](a-move-changes-the-digest-of-colliding-ids.md) | `export` and `load` change the digest if two text ids collide |
-| [debezium-skips-a-truncation](debezium-skips-a-truncation.md) | A truncation that Debezium skips leaves every link |
-| [debezium-sound-events-stop-the-connector](debezium-sound-events-stop-the-connector.md) | Three kinds of sound Debezium events stop the connector |
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
 | [guard-on-250-machines-depends-on-its-placement](guard-on-250-machines-depends-on-its-placement.md) | The guard on 250 machines depends on its placement |
 | [leap-beside-a-fast-clock-after-an-outage](leap-beside-a-fast-clock-after-an-outage.md) | After an outage, a brief leap beside a fast clock is believed |
@@ -37,11 +35,9 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
 | [congestion-passes-for-a-lossy-node](congestion-passes-for-a-lossy-node.md) | Congestion passes for a lossy node |
 | [costly-rows-are-taken-at-once](costly-rows-are-taken-at-once.md) | Costly rows that arrive together are each priced without the others |
-| [debezium-crash-after-a-failover-brought-back-a-row](debezium-crash-after-a-failover-brought-back-a-row.md) | Debezium's crash after a MySQL failover brought back a deleted row |
-| [debezium-repeated-unlink-dropped-a-link](debezium-repeated-unlink-dropped-a-link.md) | An unlink that Debezium repeated dropped a new link |
-| [debezium-repeats-were-guessed](debezium-repeats-were-guessed.md) | The connector guessed which Debezium events were repeats |
 | [hub-near-its-limit-refuses-all-links](hub-near-its-limit-refuses-all-links.md) | A hub near its limit gets all links refused, and the row that would lift the limit |
 | [job-outgrows-its-forecast](job-outgrows-its-forecast.md) | A job that outgrows its forecast kills its nodes at every replay |
+| [kafka-counts-flattened-events-as-inserts](kafka-counts-flattened-events-as-inserts.md) | Flattened Debezium events counted as inserts |
 | [load-applies-a-small-extract-again](load-applies-a-small-extract-again.md) | `load` applied a small extract of a loaded file again |
 | [lossy-links-cost-a-needless-election-or-generation](lossy-links-cost-a-needless-election-or-generation.md) | Lossy links cost a needless election or generation |
 | [node-cut-off-from-the-leader-serves-nothing](node-cut-off-from-the-leader-serves-nothing.md) | A node that was cut off from the leader alone served nothing |
@@ -142,12 +138,17 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [data-folders-are-readable-by-all-users](data-folders-are-readable-by-all-users.md) | Every user of a machine can read a node's data folder |
 | [dated-folder-was-taken-for-a-manifest](dated-folder-was-taken-for-a-manifest.md) | A backup in `backups/2027_01_08` could not be restored |
 | [dated-loads-failed-after-a-restore](dated-loads-failed-after-a-restore.md) | Dated loads could not be run again after a restore |
+| [debezium-crash-after-a-failover-brought-back-a-row](debezium-crash-after-a-failover-brought-back-a-row.md) | Debezium's crash after a MySQL failover brought back a deleted row |
 | [debezium-decimals-became-base64-ids](debezium-decimals-became-base64-ids.md) | Debezium's decimals became Base64 ids if the JSON had no schemas |
 | [debezium-first-snapshot-passed-for-a-second](debezium-first-snapshot-passed-for-a-second.md) | A table's only snapshot passed for a second |
 | [debezium-large-transaction-stopped-the-connector](debezium-large-transaction-stopped-the-connector.md) | One large transaction stopped the connector for good |
 | [debezium-repeat-after-a-new-default-counted-twice](debezium-repeat-after-a-new-default-counted-twice.md) | A repeat counted twice if an unread column had got a default |
+| [debezium-repeated-unlink-dropped-a-link](debezium-repeated-unlink-dropped-a-link.md) | An unlink that Debezium repeated dropped a new link |
 | [debezium-repeats-from-mongodb-counted-twice](debezium-repeats-from-mongodb-counted-twice.md) | Debezium's repeats from MongoDB counted twice |
+| [debezium-repeats-were-guessed](debezium-repeats-were-guessed.md) | The connector guessed which Debezium events were repeats |
 | [debezium-retried-snapshot-row-undid-a-flag](debezium-retried-snapshot-row-undid-a-flag.md) | A snapshot's row that was sent twice undid a flag |
+| [debezium-skips-a-truncation](debezium-skips-a-truncation.md) | A truncation that Debezium skips leaves every link |
+| [debezium-sound-events-stop-the-connector](debezium-sound-events-stop-the-connector.md) | Three kinds of sound Debezium events stopped the connector |
 | [default-load-makes-a-recovery-late](default-load-makes-a-recovery-late.md) | A failure during a default `load` makes the recovery late |
 | [device-that-drops-out-at-a-start-costs-its-log](device-that-drops-out-at-a-start-costs-its-log.md) | A device that dropped out for a moment at a start cost its node the log |
 | [devices-near-their-limit-refuse-links](devices-near-their-limit-refuse-links.md) | Devices near their limit get unrelated links refused, and any higher limit |
@@ -220,13 +221,15 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kafka-compares-chains-of-different-tokens](kafka-compares-chains-of-different-tokens.md) | After a restore, a token with other rights had every announcement published again |
 | [kafka-connectors-block-each-other](kafka-connectors-block-each-other.md) | Three Kafka connectors starved one another |
 | [kafka-counts-a-repeated-debezium-event-twice](kafka-counts-a-repeated-debezium-event-twice.md) | An event that Debezium wrote twice counted twice |
-| [kafka-counts-flattened-events-as-inserts](kafka-counts-flattened-events-as-inserts.md) | Flattened Debezium events counted as inserts |
 | [kafka-decompresses-a-whole-fetch](kafka-decompresses-a-whole-fetch.md) | A backlog that compressed well took the Kafka connector a thousand times its size in memory |
 | [kafka-doubles-a-topic-when-the-workers-change](kafka-doubles-a-topic-when-the-workers-change.md) | Changing the number of workers doubled a Kafka topic |
 | [kafka-doubles-records-after-salvage](kafka-doubles-records-after-salvage.md) | After a salvage, the Kafka connector's own advice doubled every record |
 | [kafka-drops-changes-in-common-encodings](kafka-drops-changes-in-common-encodings.md) | The Kafka connector set aside changes in common encodings |
 | [kafka-drops-records-from-new-brokers](kafka-drops-records-from-new-brokers.md) | The Kafka connector dropped records from new brokers that had the same topic name |
 | [kafka-hangs-on-silent-connection](kafka-hangs-on-silent-connection.md) | The Kafka connector waited for ever on a silent broker |
+| [kafka-kept-the-alerts-of-a-lost-history](kafka-kept-the-alerts-of-a-lost-history.md) | The alerts of a lost history stood in Kafka |
+| [kafka-late-unlink-cleared-a-later-link](kafka-late-unlink-cleared-a-later-link.md) | An unlink that reached Kafka late cleared a later link |
+| [kafka-link-overtook-the-unlink-of-another-pair](kafka-link-overtook-the-unlink-of-another-pair.md) | A link from Kafka overtook the unlink of another pair |
 | [kafka-links-and-unlinks-lose-their-order](kafka-links-and-unlinks-lose-their-order.md) | Links and unlinks from Kafka lost their order in an outage or a restore |
 | [kafka-loses-records-after-broker-power-loss](kafka-loses-records-after-broker-power-loss.md) | After a broker's power cut, the Kafka connector dropped new records in silence |
 | [kafka-malformed-records-hold-up-the-rest](kafka-malformed-records-hold-up-the-rest.md) | Malformed Kafka records held up the rest |

@@ -1,6 +1,6 @@
 # Debezium's crash after a MySQL failover brought back a deleted row
 
-**Partly fixed.**
+**Fixed.**
 
 **How it showed.** In an independent test, one transaction inserted and deleted a row. The primary failed when only the
 insert was in Kafka. Debezium wrote both from the replica, crashed, and wrote both again. The row stayed for good.
@@ -10,11 +10,18 @@ its delete was known.
 
 **Fix.** `History::leave_out` remembers that place for as long as the original, also after a restart.
 
-**What is left.** If the old server had written both events, the new server's insert passes for new, as
-[before](debezium-repeats-were-guessed.md). If Debezium then returns to the old server before it writes the delete, the
-row stays. This was found by reading, and
-`known_bug_a_failover_and_a_failback_within_one_transaction_bring_back_a_deleted_row` shows it.
+**The second fix.** If the old server had written both events, the new server's insert still passed for new. An epoch
+could show the row again, and after a failback it stayed for good.
 
-**Cost.** One more entry for each event that is repeated from another server.
+An insert, its delete and the same insert at a third place are also what a transaction writes that really inserts
+twice, so no rule can be right for both. But Debezium never goes from new events to repeats without a break. So such a
+change is new if it was read within a second of its partition's newest event, and further on in the same file.
+Otherwise the connector stops, until `--no-failover-before` or `--set-aside-before` says which it is.
 
-**Test.** `a_crash_after_a_failover_within_a_transaction_brings_back_no_deleted_row`.
+**Cost.** One more entry for each event that is repeated from another server. A MySQL transaction that makes one change
+twice stops the connector if Debezium stalls or restarts just before the second. The random test of retries and restarts
+has such a case, and no failovers, so it now gives that word.
+
+**Tests.** `a_crash_after_a_failover_within_a_transaction_brings_back_no_deleted_row`,
+`a_change_that_the_last_transaction_undid_is_refused_if_a_failover_may_have_repeated_it` and
+`a_failover_and_a_failback_within_one_transaction_bring_back_no_deleted_row`.

@@ -1,6 +1,6 @@
 # The connector guessed which Debezium events were repeats
 
-**Partly fixed.**
+**Fixed.**
 
 **How it showed.** An independent test against a real Debezium 3.7.1 got lasting wrong links in eight ways.
 
@@ -25,14 +25,14 @@ events that were left out, so a restart reads back exactly the same memory.
 Applying every event that fits its key's row, with no memory of events, was rejected. It ends at the right table, but a
 repeated insert would bring back a deleted link for some epochs.
 
-**What is left.** Each has a `known_bug` test in `repeats/tests.rs`.
+That left three cases, which are now refused.
 
 - A parallel snapshot is noticed only by an update to a row that is still remembered. Noticing all would take a copy of
-  the table.
-- If keys are not unique, and the first sign of it is an equal row of one `COPY` that Debezium read a second later, the
-  topic is just what a crash would leave.
-- After a failover, a change that a partition's last transaction made and undid is made and undone again. The
-  transaction may really have done so, and stopping would refuse ordinary tables.
+  the table. So the operator must [say that it had one thread](debezium-skips-a-truncation.md).
+- If keys are not unique, an equal row of one `COPY` that Debezium read after a stall is just what a crash would leave.
+  The same word covers that.
+- After a failover, a change that a partition's last transaction had made and undone was made and undone again. That
+  [now stops the connector](debezium-crash-after-a-failover-brought-back-a-row.md).
 
 **Cost.** Tables without a unique key need exactly-once delivery. A remembered event takes two entries, or three with a
 GTID, in place of one. Keys are parsed. Neither was measured.

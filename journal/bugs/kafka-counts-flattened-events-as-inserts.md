@@ -1,6 +1,6 @@
 # Flattened Debezium events counted as inserts
 
-**Fixed.**
+**Partly fixed.**
 
 **How it showed.** An independent test of the Kafka connector used `ExtractNewRecordState` with its defaults. An update
 added its new link and kept the old.
@@ -9,10 +9,16 @@ added its new link and kept the old.
 
 **Fix.** A schema whose name ends in `.Value` stops the connector. Without a schema or those fields, its key still shows
 it: Debezium writes the primary key as a struct of the row's fields. Such a key stops the connector of an input with a
-`delta`. If the table has no key, or another transform has replaced it, the record is byte for byte a plain row, so
-nothing can tell.
+`delta`. So does the header `__debezium.context.connectorName`, which Debezium 3.7.1 puts on every record by default.
 
-**Cost.** A producer of plain rows with such keys needs `--plain-rows`.
+**What is left.** If the table has no key, or a transform has replaced it, and Debezium writes no such header, the
+record is byte for byte a plain row. An update of `{"from": 0, "to": 1, "delta": 1}` to `"to": 2` leaves the same topic
+as a producer that adds both links, so no reader can be right for both. Only refusing every JSON row until
+`--plain-rows` is given would cover it. That was rejected: every command line would then have the option, which also
+turns off the signs above.
 
-**Tests.** `a_row_with_a_tables_key_may_be_a_flattened_update_unless_rows_are_said_to_be_plain` and
+**Cost.** A producer of plain rows with such keys needs `--plain-rows`, and so does Debezium's outbox router.
+
+**Tests.** `a_row_with_a_tables_key_may_be_a_flattened_update_unless_rows_are_said_to_be_plain`,
+`test_a_flattened_event_with_no_schema_or_key_is_known_by_its_header` and
 `what_may_be_misread_stops_the_connector_but_an_old_round_keeps_its_rows`.

@@ -3,7 +3,8 @@
 **Fixed.**
 
 **How it showed.** An independent test of the clients unlinked a device from a fraudster, waited for Kafka's
-acknowledgement, and linked it to a new owner. With no fault, nine of ten new owners were in an alert with the fraudster.
+acknowledgement, and linked it to a new owner. With no fault, nine of ten new owners were in an alert with the
+fraudster.
 
 **Cause.** A link [waited only for unlinks of its own pair](kafka-unlinks-wait-for-other-pairs.md), while each batch of
 unlinks waits for an epoch to close. So unlinks were always an epoch behind.

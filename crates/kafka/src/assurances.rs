@@ -13,6 +13,14 @@ pub struct Assurances {
     /// An epoch may hold only some of a transaction's records. A topic with transactions needs this
     #[arg(long)]
     pub split_transactions: bool,
+    /// Your word that Debezium has always had the settings that docs/kafka.md requires, so that it skips no
+    /// truncation, takes its snapshot with one thread, and gives each row its own key. Its events need this
+    #[arg(long)]
+    pub debezium_set_up: bool,
+    /// Your word that a row is new though its key already has one, as in an outbox that uses a key again, or
+    /// under a `DEFERRABLE` primary key
+    #[arg(long)]
+    pub reused_keys: bool,
     /// Your word that Debezium writes no event and no snapshot twice. Its events need this if they have no
     /// unique key, or are from a database such as MongoDB, whose repeats cannot be recognized
     #[arg(long)]

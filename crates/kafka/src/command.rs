@@ -55,7 +55,7 @@ pub struct Kafka {
     /// Your word that the database logs whole old rows for Debezium, and always has
     #[arg(long)]
     whole_old_rows: bool,
-    /// Your word that records whose keys are like a table's are new changes, and no flattened Debezium events
+    /// Your word that rows with Debezium's header, or keys like a table's, are new changes, and no flattened events
     #[arg(long)]
     plain_rows: bool,
     /// Your word that no column that is read is a decimal or bytes in Base64. Debezium's events need this

@@ -15,6 +15,10 @@ pub struct Overrides {
     /// compaction has removed, and do not stop.
     #[arg(long, value_name = "PARTITION:OFFSET")]
     pub set_aside_before: Vec<Place>,
+    /// Your word that no MySQL failover made Debezium repeat a change before this offset. The connector says
+    /// what to give when it needs this.
+    #[arg(long, value_name = "PARTITION:OFFSET")]
+    pub no_failover_before: Vec<Place>,
     /// With a new --name, begin where the connector of this name stopped, whose cluster's data has been
     /// exported and loaded into this one, or migrated.
     #[arg(long, value_name = "OLD_NAME")]
@@ -25,6 +29,7 @@ pub struct Overrides {
 pub static NO_OVERRIDES: Overrides = Overrides {
     nothing_lost_before: Vec::new(),
     set_aside_before: Vec::new(),
+    no_failover_before: Vec::new(),
     continue_from: None,
 };
 

@@ -1,6 +1,6 @@
 //! Kafka's records.
 //!
-//! A record's headers are never parsed, so nothing that a producer puts there can stop the connector.
+//! Of a record's headers, only Debezium's mark is looked for. No other can stop the connector, even if malformed.
 
 use std::hash::Hasher;
 
@@ -24,6 +24,8 @@ pub struct Record {
     pub time: i64,
     /// Whether its topic has `LogAppendTime`, so that `time` is not the producer's.
     pub has_brokers_time: bool,
+    /// Whether a header says that Debezium wrote it.
+    pub is_from_debezium: bool,
     /// Whether it is no record, but the last offset of a [gap](Self::gap).
     pub is_gap: bool,
     /// Its size with its key.

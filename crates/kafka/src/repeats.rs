@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use self::seen::History;
 pub use self::seen::Seen;
 use crate::encoding::{DOUBTFUL_OLD_ROW, Event, Kind, Reach, Unreadable};
+use crate::overrides::Place;
 use crate::record::Found;
 use crate::timings::EVENTS_REMEMBERED_FOR;
 
@@ -34,7 +35,7 @@ const NO_KEY: Unreadable = Unreadable(
     "a Debezium event without a key, so that its repeat would look like an equal row (give the table a primary key, or give --never-repeats if each event is written exactly once)",
 );
 const OTHER_ROW: Unreadable = Unreadable(
-    "a Debezium event that does not follow from the last one of its key (look for a parallel snapshot, a skipped truncation or delete, an old row that is not whole, an outbox that uses a key again, or a key that is DEFERRABLE or not unique; it is no repeat, so setting it aside may lose a change)",
+    "a Debezium event that does not follow from the last one of its key (give --reused-keys if the table is an outbox, or its key is DEFERRABLE; otherwise look for a parallel snapshot, a skipped truncation or delete, an old row that is not whole, or a key that is not unique; it is no repeat, so setting it aside may lose a change)",
 );
 
 /// What a round says of the events up to its end.
@@ -72,10 +73,12 @@ pub struct Repeats(Vec<(usize, i64, i64)>);
 
 /// What is known of a topic, besides its events.
 #[derive(Clone, Copy)]
-pub struct Premises {
+pub struct Premises<'a> {
     /// Whether its input sums the effects of rows. A snapshot does no harm to one whose rows each set a key.
     pub sums: bool,
     pub never_repeats: bool,
+    pub reused_keys: bool,
+    pub no_failover_before: &'a [Place],
 }
 
 /// What is found of a round's events.
@@ -116,8 +119,8 @@ impl Events {
         let mut history = History { earlier: seen, new: Seen::default() };
         for (found, event) in in_order(events) {
             match self.has_left_out(found.partition, found.offset) {
-                true => history.leave_out(&event),
-                false => history.new.add(found, &event),
+                true => history.leave_out(found, &event),
+                false => history.add(found, &event),
             }
         }
         seen.extend(history.new);
@@ -156,15 +159,15 @@ impl Events {
             let verdict = match is_harmless {
                 // Each reading of a row is up to date, but a second copy of one may follow a later change.
                 true => Ok(!premises.never_repeats && history.is_retry(&event)),
-                false => self.is_repeat(&history, &event, premises.never_repeats),
+                false => self.is_repeat(&history, found, &event, premises),
             };
             if matches!(verdict, Ok(false)) {
                 self.add(&event, found.time);
-                history.new.add(found, &event);
+                history.add(found, &event);
                 newest = Some(found.time);
             } else {
                 doubts.extend(verdict.err().map(|it| (found, it)));
-                history.leave_out(&event);
+                history.leave_out(found, &event);
                 let applied = history.last_offset(found.partition);
                 repeats.add(found, applied);
                 self.left_out.add(found, applied);
@@ -180,21 +183,23 @@ impl Events {
     fn is_repeat(
         &self,
         history: &History,
+        found: Found,
         event: &Event,
-        never_repeats: bool,
+        premises: Premises,
     ) -> Result<bool, Unreadable> {
+        let Premises { never_repeats, reused_keys, .. } = premises;
         let fits = history.fits(event);
         let is_unconfirmed = event.may_have_defaults && fits != Some(true);
         let may_be_forgotten = self.marks[0].reach.is_some_and(|it| it.with(event.reach) == it);
         match event.kind {
             Kind::Unplaced => Err(UNPLACED),
-            _ if !never_repeats && history.is_repeat(event)? => Ok(true),
+            _ if !never_repeats && history.is_repeat(found, event, premises)? => Ok(true),
             kind if self.is_second_snapshot(kind) => Err(SECOND_SNAPSHOT),
             _ if is_unconfirmed => Err(DOUBTFUL_OLD_ROW),
             _ if never_repeats => Ok(false),
             _ if event.key.is_none() => Err(NO_KEY),
             Kind::Change if may_be_forgotten => Err(TOO_OLD),
-            _ if fits == Some(false) => Err(OTHER_ROW),
+            _ if fits == Some(false) && !reused_keys => Err(OTHER_ROW),
             _ => Ok(false),
         }
     }

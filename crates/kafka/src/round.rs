@@ -12,6 +12,8 @@ use crate::repeats::{Events, Latest, Repeats};
 
 /// Covers what a round holds, and how its records are read.
 pub const FORMAT: u32 = 5;
+/// The first format whose reading heeds Debezium's header.
+pub const HEADER_FORMAT: u32 = 5;
 /// The first format whose links wait for the unlinks of every pair.
 pub const WAITING_FORMAT: u32 = 5;
 /// The first format whose reading refuses whatever may be misread.

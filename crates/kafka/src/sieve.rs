@@ -21,7 +21,7 @@ use crate::pairs::Pair;
 use crate::record::{Found, Record, Records};
 use crate::registry::Registry;
 use crate::repeats::Repeats;
-use crate::round::{FIRST_FORMAT, FORMAT, STRICT_FORMAT};
+use crate::round::{FIRST_FORMAT, FORMAT, HEADER_FORMAT, STRICT_FORMAT};
 
 /// How much of a malformed record is copied. The rest is still at its offset.
 const REJECTED_BYTES: usize = 16 << 10;
@@ -123,6 +123,7 @@ impl Rules {
                 if skipped.contains(&(partition, offset)) {
                     continue;
                 }
+                decoder.is_from_debezium = record.is_from_debezium && self.format >= HEADER_FORMAT;
                 decoder.rows.cleared.clear();
                 decoder.rows.cleared.extend(self.cleared.of(partition, offset));
                 let read = match self.format {

@@ -26,7 +26,7 @@ pub struct Source<'a> {
     brokers: &'a Brokers,
     topic: String,
     id: String,
-    overrides: &'a Overrides,
+    pub overrides: &'a Overrides,
     readers: Vec<Reader<'a>>,
     /// How many polls have reached every partition.
     polls: u64,

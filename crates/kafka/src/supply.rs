@@ -148,6 +148,11 @@ impl<'a> Supply<'a> {
         contents: &mut Contents,
         records: &Arc<Records>,
     ) -> Result<()> {
+        ensure!(
+            self.assurances.debezium_set_up || contents.sifted.events.is_empty(),
+            "`{}` has Debezium's events, which cannot show a truncation that it skipped, a parallel snapshot, or keys that are not unique; give --debezium-set-up if it has always had skipped.operations=none (which is not its default; an outbox has `d`), snapshot.max.threads=1, no message.key.columns and, for MySQL or MariaDB, retriable.restart.connector.wait.ms over 1000; if not, see docs/kafka.md",
+            self.sieve.topic
+        );
         if self.assurances.never_repeats {
             contents.sifted.events.retain(|(_, it)| it.kind != Kind::Unplaced);
         }
@@ -158,7 +163,9 @@ impl<'a> Supply<'a> {
         let (mut events, seen) = recall.up_to(before, source, sieve, mapping).await?;
         let ends = Vec::from_iter(contents.spans.iter().map(|it| it.offsets.end));
         let sums = KeyColumn::of(&mapping.input, sieve.input).is_none();
-        let premises = Premises { sums, never_repeats: assurances.never_repeats };
+        let Assurances { never_repeats, reused_keys, .. } = *assurances;
+        let no_failover_before = &source.overrides.no_failover_before;
+        let premises = Premises { sums, never_repeats, reused_keys, no_failover_before };
         let Findings { new, repeats, doubts } =
             events.follow(seen, &contents.sifted.events, ends.clone(), premises);
         for (found, why) in &doubts {

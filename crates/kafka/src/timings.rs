@@ -51,6 +51,9 @@ pub const PEERS_NOTICE_WITHIN: Duration = Duration::from_secs(1);
 /// Debezium saves its position every minute by default, and after a crash repeats what it wrote since.
 pub const EVENTS_REMEMBERED_FOR: Duration = Duration::from_secs(600);
 /// No restart explains equal events that Debezium read closer together than this, so they stop the connector.
-pub const QUICKEST_DEBEZIUM_RESTART: Duration = Duration::from_secs(1);
+/// With no pause between its attempts, it was seen to take 400 ms.
+pub const QUICKEST_DEBEZIUM_RESTART: Duration = Duration::from_millis(20);
+/// Events that Debezium read closer together than this are from one server. By default it pauses for 10 s.
+pub const QUICKEST_FAILOVER: Duration = Duration::from_secs(1);
 /// How often a batch is offered to the epochs that a salvage has reopened.
 pub const OFFER_EVERY: Duration = Duration::from_millis(200);

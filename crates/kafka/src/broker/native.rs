@@ -4,7 +4,7 @@
 //! Every call blocks, for at most its `patience` without an answer.
 #![allow(unsafe_code, reason = "these are calls of a C library")]
 
-use std::ffi::{CString, c_void};
+use std::ffi::{CStr, CString, c_void};
 use std::ops::Range;
 use std::time::Duration;
 use std::{ptr, slice};
@@ -22,6 +22,8 @@ use crate::record::{LONGEST_KEY, Record};
 const BLOCK_BYTES: usize = 64 << 10;
 /// Room is made for records of this size, since a list that grows is copied.
 const SMALL_RECORD_BYTES: usize = 20;
+/// Recent releases of Debezium put this on every record, and its transforms keep it.
+const DEBEZIUM_HEADER: &CStr = c"__debezium.context.connectorName";
 
 /// One end of a partition, by its leader's word.
 #[derive(Clone, Copy)]
@@ -284,6 +286,7 @@ impl Harvest {
                     leader_epoch,
                     time: unsafe { rd_kafka_message_timestamp(pointer, &mut clock) },
                     has_brokers_time: clock == RD_KAFKA_TIMESTAMP_LOG_APPEND_TIME,
+                    is_from_debezium: unsafe { has_header(pointer, DEBEZIUM_HEADER) },
                     is_gap: false,
                     bytes: 1 + message.key_len + message.len,
                     key: key.unwrap_or_default(),
@@ -299,6 +302,17 @@ impl Harvest {
             }
             error => self.outcome = Some(Err(error.into())),
         }
+    }
+}
+
+/// # Safety
+/// librdkafka has just delivered the `message`, which owns its headers.
+unsafe fn has_header(message: *const rd_kafka_message_t, name: &CStr) -> bool {
+    let (mut headers, mut value, mut size) = (ptr::null_mut(), ptr::null(), 0);
+    unsafe {
+        check(rd_kafka_message_headers(message, &mut headers)).is_ok()
+            && check(rd_kafka_header_get_last(headers, name.as_ptr(), &mut value, &mut size))
+                .is_ok()
     }
 }
 

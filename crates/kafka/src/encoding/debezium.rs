@@ -24,7 +24,7 @@ pub const FLATTENED: Unreadable =
     Unreadable("a flattened Debezium event (remove ExtractNewRecordState)");
 
 pub const MAY_BE_FLATTENED: Unreadable = Unreadable(
-    "keyed like a table's row, and may be a flattened update or delete (remove ExtractNewRecordState, or give --plain-rows if every record is a new change)",
+    "a row with Debezium's header or a key like a table's, and may be a flattened update or delete (remove ExtractNewRecordState, or give --plain-rows if every record is a new change)",
 );
 
 /// Whether a record's `key` is a struct of some of its `row`'s fields, as Debezium writes a primary key.

@@ -35,6 +35,8 @@ pub struct Decoder<'a> {
     /// The schema in the last envelope, which the next is likely to repeat.
     envelope: (String, Arc<Types>),
     dialect: Dialect,
+    /// Whether the next record has Debezium's header.
+    pub is_from_debezium: bool,
     /// The last record, if it was a Debezium event that has a place in a log.
     pub event: Option<Event>,
 }
@@ -61,7 +63,15 @@ impl<'a> Decoder<'a> {
         schemas: &'a Schemas,
         dialect: Dialect,
     ) -> Self {
-        Self { rows, names, schemas, envelope: Default::default(), dialect, event: None }
+        Self {
+            rows,
+            names,
+            schemas,
+            envelope: Default::default(),
+            dialect,
+            is_from_debezium: false,
+            event: None,
+        }
     }
 
     /// Adds the rows of one record, unless it is an event that `is_repeat`.
@@ -156,7 +166,7 @@ impl<'a> Decoder<'a> {
                     || plain_rows
                     || delta.is_none()
                     || object.has("__op")
-                    || !debezium::is_keyed_like_a_table(key, object),
+                    || !(self.is_from_debezium || debezium::is_keyed_like_a_table(key, object)),
                 debezium::MAY_BE_FLATTENED
             );
             let fields = reader.fields(object, false)?;

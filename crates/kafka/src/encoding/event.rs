@@ -72,6 +72,11 @@ impl Reach {
         self.0
     }
 
+    /// Whether one event lies in the same file of a log as an `earlier` one, and no sooner.
+    pub fn goes_on_from(self, earlier: Self) -> bool {
+        self.2.0 == earlier.2.0 && self.2.1 >= earlier.2.1
+    }
+
     pub fn no_later_than(self, time: i64) -> Self {
         if time < self.0 { Self(time, self.1, (u64::MAX, u64::MAX)) } else { self }
     }

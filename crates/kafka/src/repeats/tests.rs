@@ -1,9 +1,10 @@
 use serde_json::{Value, json};
 
-use super::seen::{SAME_PLACE, SHARED_KEY};
+use super::seen::{OTHER_PLACE, SAME_PLACE, SHARED_KEY};
 use super::{Events, NO_KEY, OTHER_ROW, Premises, SECOND_SNAPSHOT, Seen, TOO_OLD, UNPLACED};
 use crate::encoding::tests::event_of;
 use crate::encoding::{DOUBTFUL_OLD_ROW, Event};
+use crate::overrides::Place;
 use crate::record::Found;
 
 const KEY: &str = r#"{"id":1}"#;
@@ -17,6 +18,8 @@ struct Topic {
     records: Vec<(Found, Event)>,
     never_repeats: bool,
     sets_keys: bool,
+    reused_keys: bool,
+    no_failover_before: Vec<Place>,
 }
 
 impl Topic {
@@ -25,7 +28,12 @@ impl Topic {
         let found = Found { partition: 0, offset: self.records.len() as i64, time: 0 };
         let round = [(found, event_of(key, event))];
         self.records.extend(round);
-        let premises = Premises { sums: !self.sets_keys, never_repeats: self.never_repeats };
+        let premises = Premises {
+            sums: !self.sets_keys,
+            never_repeats: self.never_repeats,
+            reused_keys: self.reused_keys,
+            no_failover_before: &self.no_failover_before,
+        };
         let findings = self.events.follow(&self.seen, &round, vec![found.offset + 1], premises);
         self.seen.extend(findings.new);
         let plain = if findings.repeats.is_empty() { NEW } else { REPEAT };
@@ -97,6 +105,7 @@ fn each_change_to_a_keyed_table_counts_once_through_any_retries_and_restarts() {
             log.extend((values != [0, 0]).then(|| (key, source(transaction, place), values)));
         }
         let (mut topic, mut next, mut written, mut now) = (Topic::default(), 0, 0, 0);
+        topic.no_failover_before.push(Place { partition: 0, offset: i64::MAX });
         while let Some((key, source, values)) = log.get(next) {
             let (key, event) = (key.to_string(), change(source.clone(), *values, now));
             assert_eq!(
@@ -229,69 +238,98 @@ fn a_delete_without_a_schema_counts_only_if_its_old_row_is_remembered() {
     }
 }
 
-#[test]
-#[should_panic = "assertion `left == right` failed"]
-fn known_bug_an_update_that_a_parallel_snapshot_had_counts_again_if_its_row_is_forgotten() {
-    let mut topic = Topic::default();
-    topic.take(KEY, &snapshot("first", 9, 10));
-    topic.forget_all();
-    assert_eq!(topic.take(KEY, &change(postgres(1, 200), [8, 9], 20)), OTHER_ROW.0);
-}
-
-#[test]
-#[should_panic = "assertion `left != right` failed"]
-fn known_bug_an_equal_row_with_the_same_key_passes_for_a_repeat_if_debezium_stalls_before_it() {
-    let mut topic = Topic::default();
-    topic.take(KEY, &insert(1, 100, None, 10));
-    assert_ne!(topic.take(KEY, &insert(1, 100, None, 5000)), REPEAT);
-}
-
-#[test]
-#[should_panic = "assertion `left != right` failed"]
-fn known_bug_a_change_that_the_last_transaction_undid_is_made_and_undone_again_after_a_failover() {
+/// One transaction has inserted a row, and deleted it.
+fn made_and_undone() -> Topic {
     let mut topic = Topic::default();
     topic.take(KEY, &change(mysql(1, 100), [0, 9], 10));
     topic.take(KEY, &change(mysql(1, 200), [9, 0], 10));
-    assert_ne!(topic.take(KEY, &change(mysql(1, 300), [0, 9], 5000)), NEW);
+    topic.restart_connector();
+    topic
 }
 
 #[test]
-#[should_panic = "a key that is DEFERRABLE"]
-fn known_bug_rows_that_share_a_deferrable_key_within_a_transaction_stop_the_connector() {
-    let mut topic = Topic::default();
-    topic.take(KEY, &snapshot("first", 9, 10));
-    for (lsn, values) in [(200, [0, 8]), (300, [9, 0])] {
-        assert_eq!(topic.take(KEY, &change(postgres(1, lsn), values, 20)), NEW);
+fn a_change_that_the_last_transaction_undid_is_refused_if_a_failover_may_have_repeated_it() {
+    for (file, pos, read_at, outcome) in [
+        ("log.1", 300, 11, NEW),
+        ("log.1", 300, 5000, OTHER_PLACE.0),
+        ("log.1", 132, 11, OTHER_PLACE.0),
+        ("log.2", 300, 11, OTHER_PLACE.0),
+    ] {
+        let mut event = change(mysql(1, pos), [0, 9], read_at);
+        event["source"]["file"] = file.into();
+        assert_eq!(made_and_undone().take(KEY, &event), outcome);
     }
 }
 
 #[test]
-#[should_panic = "an outbox that uses a key again"]
-fn known_bug_an_outbox_that_uses_a_key_again_stops_the_connector() {
-    let mut topic = Topic::default();
-    topic.take(KEY, &insert(1, 100, None, 10));
-    assert_eq!(topic.take(KEY, &change(postgres(2, 200), [0, 8], 20)), NEW);
+fn a_change_that_is_made_again_needs_no_word_once_a_crash_has_been_made_up_for() {
+    let mut topic = made_and_undone();
+    for (pos, values, outcome) in [(100, [0, 9], REPEAT), (200, [9, 0], REPEAT), (300, [0, 9], NEW)]
+    {
+        assert_eq!(topic.take(KEY, &change(mysql(1, pos), values, 5000)), outcome);
+    }
 }
 
 #[test]
-#[should_panic = "a restart within a second"]
-fn known_bug_a_repeat_after_a_restart_within_a_second_stops_the_connector() {
+fn a_word_that_there_was_no_failover_holds_only_up_to_its_offset() {
+    let mut topic = Topic { no_failover_before: vec!["0:3".parse().unwrap()], ..made_and_undone() };
+    for (pos, values, read_at, outcome) in
+        [(300, [0, 9], 5000, NEW), (400, [9, 0], 5001, NEW), (500, [0, 9], 9000, OTHER_PLACE.0)]
+    {
+        assert_eq!(topic.take(KEY, &change(mysql(1, pos), values, read_at)), outcome);
+    }
+}
+
+#[test]
+fn a_failover_and_a_failback_within_one_transaction_bring_back_no_deleted_row() {
+    let mut topic = made_and_undone();
+    for (pos, values, read_at, outcome) in [
+        (132, [0, 9], 5000, OTHER_PLACE.0),
+        (100, [0, 9], 9000, REPEAT),
+        (200, [9, 0], 9000, REPEAT),
+    ] {
+        assert_eq!(topic.take(KEY, &change(mysql(1, pos), values, read_at)), outcome);
+    }
+}
+
+#[test]
+fn a_repeat_that_changes_no_row_does_not_make_the_next_one_pass_for_new() {
+    let mut topic = Topic::default();
+    for (pos, values) in [(100, [1, 1]), (200, [1, 2]), (300, [2, 1])] {
+        topic.take(KEY, &change(mysql(1, pos), values, 10));
+    }
+    topic.take(KEY, &change(mysql(1, 1100), [1, 1], 5000));
+    assert_eq!(topic.take(KEY, &change(mysql(1, 1200), [1, 2], 5000)), OTHER_PLACE.0);
+}
+
+#[test]
+fn each_change_counts_once_under_a_deferrable_key_and_in_an_outbox_if_keys_are_said_to_be_reused() {
+    let deferred = [[0, 9], [0, 8], [9, 0], [8, 7]];
+    let outbox = [[0, 9], [0, 9], [0, 8], [0, 9]];
+    let with_whole_rows: fn(_, _) -> _ = |_, lsn| json!({"lsn": lsn});
+    for (source, log) in [(with_whole_rows, deferred), (postgres, outbox), (mysql, outbox)] {
+        let mut topic = Topic { reused_keys: true, ..Topic::default() };
+        for (read_at, outcome) in [(10, NEW), (10, REPEAT), (5000, REPEAT)] {
+            for (place, values) in (100..).zip(log) {
+                assert_eq!(topic.take(KEY, &change(source(1, place), values, read_at)), outcome);
+            }
+            topic.restart_connector();
+        }
+    }
+}
+
+#[test]
+fn a_row_of_an_outbox_that_a_failover_may_have_repeated_is_refused() {
+    let mut topic = Topic { reused_keys: true, ..Topic::default() };
+    topic.take(KEY, &change(mysql(1, 100), [0, 9], 10));
+    assert_eq!(topic.take(KEY, &change(mysql(1, 200), [0, 9], 5000)), OTHER_PLACE.0);
+}
+
+#[test]
+fn a_repeat_after_a_restart_within_a_second_counts_once() {
     let mut topic = Topic::default();
     topic.take(KEY, &insert(1, 100, None, 10));
     assert_eq!(topic.take(KEY, &insert(1, 100, None, 500)), REPEAT);
-}
-
-#[test]
-#[should_panic = "the row is back"]
-fn known_bug_a_failover_and_a_failback_within_one_transaction_bring_back_a_deleted_row() {
-    let (mut topic, mut rows) = (Topic::default(), 0);
-    for (pos, delta, read_at) in
-        [(100, 1, 10), (200, -1, 10), (132, 1, 5000), (100, 1, 9000), (200, -1, 9000)]
-    {
-        let values = if delta > 0 { [0, 9] } else { [9, 0] };
-        rows += delta * i32::from(topic.take(KEY, &change(mysql(1, pos), values, read_at)) == NEW);
-    }
-    assert_eq!(rows, 0, "the row is back");
 }
 
 #[test]
