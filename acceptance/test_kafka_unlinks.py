@@ -1,6 +1,7 @@
 """Links and unlinks keep the order of their timestamps, though each has a connector of its own."""
 
 import contextlib
+import json
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -11,6 +12,7 @@ from backup_sites import Site, result_of
 from broker import Topic
 from cluster import eventually
 from connector import Tally, feed_in_rounds, leave_a_round_unsent, refusal, wait_for_round
+from registry import Registry, record
 
 Sites = Callable[..., Site]
 
@@ -108,6 +110,23 @@ def test_an_unlink_that_reaches_kafka_after_a_later_link_was_applied_is_refused(
     unlinks.connect(site, "--input", "unlinks", "--set-aside-before", "0:2")
     tally.reaches(3)
     assert (sums(site), [it["offset"] for it in unlinks.read(".rejected")]) == ({1: 1}, [1])
+
+
+def test_unlinks_that_stopped_their_connector_keep_their_place_among_the_links(
+    sites: Sites, topic: Topic, unlinks: Topic
+) -> None:
+    for where, value in (unlinks, b"0,9"), (topic, b"0,1,1"), (unlinks, b"\0\0\0\0\1\0\2"), (topic, b"0,1,1"):
+        write_in_turn((where, value))
+    topic.create(".progress")
+    registry = Registry({})
+    flags = ["--input", "unlinks", "--beside", topic.name, "--schema-registry", registry.url]
+    topic.connect(site := sites(nodes=1), "--beside", unlinks.name, *flags[-2:])
+    assert "the registry does not have" in refusal(unlinks, site, *flags)
+    eventually(lambda: "seen" in topic.read(".progress")[-1])
+    registry.schemas = {"/schemas/ids/1": {"schema": json.dumps(record("Row", **{"from": "long", "to": "long"}))}}
+    unlinks.connect(site, *flags)
+    Tally(site).reaches(3)
+    assert sums(site) == {1: 1}
 
 
 def test_pairs_that_are_linked_again_share_epochs(sites: Sites, topic: Topic, unlinks: Topic) -> None:

@@ -11,8 +11,8 @@ Kafka with a new timestamp while the link was in its producer's buffer. Both wer
 
 At first, a repeat that was in no round yet still passed for an unlink. The link could not wait for the peer's verdict,
 since the unlink might be waiting for the link. [Now it can](kafka-link-overtook-the-unlink-of-another-pair.md), and
-only an unlink that was applied clears a link. While the peer remembers a repeat, each of its rounds waits for the
-links to catch up, so that it does not forget the repeat too soon.
+only an unlink that was applied clears a link. Each batch of unlinks waits for the earlier links, so the peer does not
+forget a repeat while those still need it.
 
 **Cost.** One more pass over the peer's rows that are in a round. It was not measured.
 

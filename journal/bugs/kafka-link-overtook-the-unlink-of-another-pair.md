@@ -9,16 +9,24 @@ fraudster.
 **Cause.** A link [waited only for unlinks of its own pair](kafka-unlinks-wait-for-other-pairs.md), while each batch of
 unlinks waits for an epoch to close. So unlinks were always an epoch behind.
 
-**Fix.** A link waits for every earlier unlink. That alone would cost an epoch for each short-lived link, since its
-unlink would wait for it, and the next link for that unlink. So an unlink does not wait for a link that is itself
-waiting for an unlink. It goes ahead, and the link is left out, as if both had been in one epoch. Unlinks may then be
-early, but never late.
+**Fix.** A link waits for every earlier unlink, and an unlink for every earlier link. That alone would cost an epoch for
+each unlink. So an unlink does not wait for a link that is itself waiting for an unlink. It goes ahead, and the link is
+left out, as if both had been in one epoch. Unlinks may then be early, but never late.
 
 No two records can now wait for each other, so the search for such cycles is gone, with the wrong answer that broke
 them. The rule rests on what the peer does, so rounds have format 5, which an old connector refuses.
 
-**Cost.** All links wait while the connector of unlinks is down and has records. A link that follows an unlink waits
-for the close that the unlink waits for. In a backlog, more links are left out and reported in `NAME.rejected`.
+That also ended a lag without bound, which the same test found. Pairs that were linked, unlinked and linked again passed
+one in each epoch. After 30 s of two a second, an unrelated link took 34 s, and now takes 3.
+
+**What is left.** An epoch can close between a batch of unlinks and the links that it passed. It then lacks links, which
+joins no strangers unless an account falls under its hub limit. To rule that out, two connectors' batches would have to
+join one epoch or neither, which the cluster does not offer. Taking strict turns would pass only a few unlinks a second.
+`known_bug_unlinks_that_share_a_batch_pass_the_links_between_them` shows it.
+
+**Cost.** If one of these connectors is down and has records, the others wait from the next unlink on. A link that
+follows an unlink waits for the close that the unlink waits for. One with a timestamp in the future waits until no
+unlink is pending. More links are left out and reported in `NAME.rejected`, above all in a backlog.
 
 **Tests.** `test_an_unlink_waits_for_earlier_links_and_holds_up_later_links_of_every_pair`, which replaces one that
 required the overtaking, and `test_links_that_are_soon_unlinked_do_not_take_an_epoch_each`. The model in

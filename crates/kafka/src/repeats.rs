@@ -126,11 +126,6 @@ impl Events {
         seen.extend(history.new);
     }
 
-    /// Whether any remembered event was not applied.
-    pub fn has_repeats(&self) -> bool {
-        !self.left_out.is_empty()
-    }
-
     /// Whether the event at this `offset` is a remembered one that was not applied.
     pub fn has_left_out(&self, partition: usize, offset: i64) -> bool {
         self.left_out.contains(partition, offset)

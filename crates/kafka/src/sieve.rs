@@ -56,6 +56,15 @@ pub struct Sifted {
     rejects: Vec<Reject>,
 }
 
+/// What peers need to know of some records.
+pub struct Outline {
+    /// That of each row.
+    pub pairs: Vec<(Found, Pair)>,
+    pub events: Vec<(Found, Event)>,
+    /// The offsets of those whose encoding cannot be read.
+    pub unreadable: Vec<i64>,
+}
+
 /// What some records of one partition hold, besides their rows.
 #[derive(Default)]
 struct Notes {
@@ -171,18 +180,19 @@ impl Sieve<'_> {
         Ok(spawn_blocking(move || rules.sift(&input, &schemas, &records)).await?)
     }
 
-    /// The pair of each row that these `records` give to an `input`, which may be a peer's, and their events.
-    pub async fn pairs(
+    /// The `input` and the `records` may be a peer's.
+    pub async fn outline(
         &mut self,
         input: &Input,
         mapping: &Mapping,
         records: Arc<Records>,
-    ) -> Result<(Vec<(Found, Pair)>, Vec<(Found, Event)>)> {
+    ) -> Result<Outline> {
         let rules = Rules::new(mapping);
         let (input, schemas) = (input.clone(), self.schemas(&rules, &records).await?);
         let read = move || rules.read(&input, &schemas, &records, &HashSet::new(), true).1;
-        let Notes { pairs, events, .. } = spawn_blocking(read).await?;
-        Ok((pairs, events))
+        let Notes { pairs, events, rejects, .. } = spawn_blocking(read).await?;
+        let unreadable = rejects.iter().filter(|it| it.why.is::<Unreadable>());
+        Ok(Outline { pairs, events, unreadable: unreadable.map(|it| it.record.offset).collect() })
     }
 
     async fn schemas(&mut self, rules: &Rules, records: &Records) -> Result<Schemas> {

@@ -15,9 +15,8 @@ use crate::order::{Cleared, Seen};
 use crate::overrides::NO_OVERRIDES;
 use crate::pairs::{UNLINKS, are_opposed};
 use crate::record::{Found, Records};
-use crate::repeats::Events;
 use crate::round::{Follows, Round, Span, WAITING_FORMAT};
-use crate::sieve::Sieve;
+use crate::sieve::{Outline, Sieve};
 use crate::source::Source;
 
 pub struct Backlog<'a> {
@@ -33,7 +32,7 @@ pub struct Backlog<'a> {
 }
 
 /// Unlinks of ours that had to wait, and the peer's ends at that time. They wait for no transaction that began
-/// later, so a timestamp in the future does not stop its partition.
+/// later, nor for later links of other pairs, so a timestamp in the future does not stop its partition.
 struct Fence {
     ours: Vec<i64>,
     theirs: Vec<i64>,
@@ -71,8 +70,8 @@ impl Ours<'_, '_> {
 
     /// Their rows, of which the peer has `seen` those before these offsets.
     async fn candidates(&mut self, seen: &[i64]) -> Result<Vec<Candidate>> {
-        let (pairs, _) =
-            self.sieve.pairs(self.sieve.input, self.mapping, self.records.clone()).await?;
+        let Outline { pairs, .. } =
+            self.sieve.outline(self.sieve.input, self.mapping, self.records.clone()).await?;
         let candidate = |(Found { partition, offset, time }, pair)| {
             let records = &self.records[partition];
             let own = records[records.partition_point(|it| it.offset < offset)].time;
@@ -194,16 +193,11 @@ impl<'a> Backlog<'a> {
         let (fenced, others): (Vec<_>, Vec<_>) = rows
             .into_iter()
             .partition(|it| fenced_ends.get(it.partition).is_some_and(|&end| it.offset < end));
-        let [mut ruling, rest] = [(fenced, heeded), (others, &ends)]
-            .map(|(rows, ends)| rules::for_unlinks(&rows, &self.pending, ends, stopped_from));
+        let written = self.fence.as_ref().map_or(&ends, |it| &it.theirs);
+        let mut ruling = rules::for_unlinks(&fenced, &self.pending, written, heeded, stopped_from);
+        let rest = rules::for_unlinks(&others, &self.pending, &ends, &ends, stopped_from);
         ruling.hold_from(rest.held_from);
         ruling.overtaken.extend(rest.overtaken);
-        // Once a repeat is forgotten it passes for an unlink, so the links before it must not fall far behind.
-        if ours.before.events.as_ref().is_some_and(Events::has_repeats)
-            && rules::may_move(self.pending.first_turn(), stopped_from)
-        {
-            ruling.hold_from(Some(ours.first_time()));
-        }
         if ruling.held_from.is_some() && self.fence.is_none() {
             let ours = ours.records.iter().map(|it| it.last().map_or(0, |it| it.offset + 1));
             self.fence = Some(Fence { ours: ours.collect(), theirs: ends });

@@ -13,7 +13,7 @@ use crate::pairs::Pair;
 use crate::record::Records;
 use crate::repeats::Events;
 use crate::round::Round;
-use crate::sieve::Sieve;
+use crate::sieve::{Outline, Sieve};
 use crate::source::{FETCHES_AT_ONCE, Source};
 
 /// About this many rows are read ahead. Any pair may be among the rest.
@@ -63,7 +63,10 @@ pub struct Row {
 #[derive(Clone, Copy)]
 pub enum About {
     Pair(Pair),
-    AnyPair,
+    /// It is malformed, or in an encoding that cannot be read, but the peer may yet read it.
+    AnyPair {
+        is_unreadable: bool,
+    },
     NoPair,
 }
 
@@ -78,6 +81,12 @@ impl Part {
     /// The rows that are in no round.
     pub fn untaken(&self) -> impl ExactSizeIterator<Item = &Row> {
         self.rows.range(self.rows.partition_point(|it| it.offset < self.taken)..)
+    }
+
+    /// Whether the peer has gone on to this offset over a record that could not be read, as when a registry lagged.
+    fn has_passed_unreadable(&self, taken: i64) -> bool {
+        let mut passed = self.untaken().take_while(|it| it.offset < taken);
+        passed.any(|it| matches!(it.about, About::AnyPair { is_unreadable: true }))
     }
 
     /// An unread record passes no earlier than this.
@@ -104,9 +113,12 @@ impl Pending {
         times.min()
     }
 
-    /// The timestamp of the next to go into a round, of those that are read.
-    pub fn first_turn(&self) -> Option<i64> {
-        self.partitions.iter().filter_map(|it| Some(it.untaken().next()?.time)).min()
+    /// The timestamp of the next to go into a round, of those that are read, and before these `ends`.
+    pub fn first_turn(&self, ends: &[i64]) -> Option<i64> {
+        let parts = self.partitions.iter().zip(ends);
+        let firsts =
+            parts.filter_map(|(it, &end)| it.untaken().next().filter(|it| it.offset < end));
+        firsts.map(|it| it.time).min()
     }
 
     /// The earliest that a record can pass which is unread, and before these `ends`.
@@ -148,7 +160,10 @@ impl Pending {
             let round = head.spans.get(index).map_or(0..0, |it| it.offsets.clone());
             let first = later.get(index).copied().flatten().unwrap_or(i64::MAX).min(round.start);
             // An election may have given the offsets to other records.
-            if part.leader_epoch != end.leader_epoch || first < part.first {
+            if part.leader_epoch != end.leader_epoch
+                || first < part.first
+                || part.has_passed_unreadable(round.end)
+            {
                 *part = Part { leader_epoch: end.leader_epoch, ..Part::default() };
             }
             part.rows.drain(..part.rows.partition_point(|it| it.offset < first));
@@ -203,7 +218,8 @@ pub async fn rows_of(
         !mapping.registry || sieve.registry.is_some(),
         "it reads its records with a --schema-registry, so give this connector the same"
     );
-    let (pairs, events) = sieve.pairs(input, &mapping, records.clone()).await?;
+    let Outline { pairs, events, unreadable } =
+        sieve.outline(input, &mapping, records.clone()).await?;
     let (mut pairs, mut rows) = (pairs.into_iter().peekable(), Vec::new());
     for record in records.iter().flatten() {
         let is_event = events.binary_search_by_key(&record.offset, |it| it.0.offset).is_ok();
@@ -213,8 +229,12 @@ pub async fn rows_of(
             rows.push(row(About::Pair(pair)));
         }
         if rows.len() == before {
-            // The peer may yet read it, with other flags.
-            rows.push(row(if record.value.is_empty() { About::NoPair } else { About::AnyPair }));
+            let is_unreadable = unreadable.binary_search(&record.offset).is_ok();
+            rows.push(row(if record.value.is_empty() {
+                About::NoPair
+            } else {
+                About::AnyPair { is_unreadable }
+            }));
         }
     }
     Ok(rows)

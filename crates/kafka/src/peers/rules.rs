@@ -66,7 +66,7 @@ impl Summary {
                 }
                 let rows = match row.about {
                     About::Pair(pair) => by_pair.get_mut(&pair),
-                    About::AnyPair => Some(&mut of_any_pair),
+                    About::AnyPair { .. } => Some(&mut of_any_pair),
                     About::NoPair => None,
                 };
                 let Some(rows) = rows else { continue };
@@ -84,30 +84,29 @@ impl Summary {
     }
 }
 
-/// No unread link from these `ends` on counts. The links are `stopped_from` the timestamp of an unlink that their
-/// connector has seen, and that is in no round yet.
+/// Links of other pairs count only before the `written` offsets, and unread ones only before the `heeded`. The links
+/// are `stopped_from` the timestamp of an unlink that their connector has seen, and that is in no round yet.
 pub fn for_unlinks(
     unlinks: &[Candidate],
     links: &Pending,
-    ends: &[i64],
+    written: &[i64],
+    heeded: &[i64],
     stopped_from: Option<i64>,
 ) -> Ruling {
     let (summary, mut ruling) = (Summary::of(links, unlinks), Ruling::default());
-    let unknown = earlier(links.unread_from(ends), summary.of_any_pair.first_turn);
+    let unknown = earlier(links.unread_from(heeded), summary.of_any_pair.first_turn);
+    let next = links.first_turn(written);
     for &Candidate { partition, offset, pair, time, turn, .. } in unlinks {
         let rows = &summary.by_pair[&pair];
-        let waits = may_move(earlier(rows.first_turn, unknown), stopped_from);
+        let mut turns =
+            [rows.first_turn, unknown, next.filter(|&it| it < time)].into_iter().flatten();
+        let waits = turns.any(|it| stopped_from.is_none_or(|stop| it < stop));
         ruling.hold_from(waits.then_some(turn));
         if rows.last_taken >= Some(time) {
             ruling.overtaken.push((partition, offset, pair));
         }
     }
     ruling
-}
-
-/// Whether there is a link with this `turn`, which its connector may be sending.
-pub fn may_move(turn: Option<i64>, stopped_from: Option<i64>) -> bool {
-    turn.is_some_and(|it| stopped_from.is_none_or(|stop| it < stop))
 }
 
 pub fn for_links(links: &[Candidate], unlinks: &Pending) -> Ruling {

@@ -61,7 +61,13 @@ impl Side {
         let (mut own, pending) = (self.pending(), links.pending());
         own.partitions[0].applied = self.taken as i64;
         let stopped_from = own.first_unapplied_time(&[links.seen as i64]);
-        for_unlinks(&self.candidates(links), &pending, &pending.ends(), stopped_from)
+        for_unlinks(
+            &self.candidates(links),
+            &pending,
+            &pending.ends(),
+            &pending.ends(),
+            stopped_from,
+        )
     }
 }
 
@@ -175,4 +181,18 @@ fn an_overtaken_link_holds_up_those_behind_it_until_its_unlink_is_applied() {
     let links = Side::with(vec![(0, 10), (1, 15)]);
     let unlinks = Side { taken: 1, ..Side::with(vec![(0, 20)]) };
     assert_eq!(for_links(&links.candidates(&unlinks), &unlinks.pending()).held_from, Some(10));
+}
+
+#[test]
+fn an_unlink_waits_for_an_earlier_link_of_another_pair() {
+    let (links, unlinks) = (Side::with(vec![(0, 10)]), Side::with(vec![(1, 20)]));
+    assert_eq!(unlinks.judge_unlinks(&links).held_from, Some(20));
+}
+
+#[test]
+#[should_panic = "the account has fewer links than it ever had"]
+fn known_bug_unlinks_that_share_a_batch_pass_the_links_between_them() {
+    let (links, unlinks) = (Side::with(vec![(0, 10)]), Side::with(vec![(1, 5), (2, 20)]));
+    let held_from = unlinks.judge_unlinks(&links).held_from;
+    assert_eq!(held_from, Some(20), "the account has fewer links than it ever had");
 }
