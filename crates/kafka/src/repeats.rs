@@ -7,14 +7,15 @@
 //! the connector. So do a second snapshot, an event without a key, since its table may have equal rows, and
 //! a change to another row than the one that its key was left with.
 
+mod premises;
 mod seen;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::premises::Premises;
 use self::seen::History;
 pub use self::seen::Seen;
 use crate::encoding::{DOUBTFUL_OLD_ROW, Event, Kind, Reach, Unreadable};
-use crate::overrides::Place;
 use crate::record::Found;
 use crate::timings::EVENTS_REMEMBERED_FOR;
 
@@ -70,16 +71,6 @@ struct Mark {
 /// For each partition that has any, ascending ranges of offsets in which every event is a repeat.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Repeats(Vec<(usize, i64, i64)>);
-
-/// What is known of a topic, besides its events.
-#[derive(Clone, Copy)]
-pub struct Premises<'a> {
-    /// Whether its input sums the effects of rows. A snapshot does no harm to one whose rows each set a key.
-    pub sums: bool,
-    pub never_repeats: bool,
-    pub reused_keys: bool,
-    pub no_failover_before: &'a [Place],
-}
 
 /// What is found of a round's events.
 #[derive(Default)]
