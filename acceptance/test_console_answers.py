@@ -202,3 +202,18 @@ def test_an_unsuitable_token_is_explained_and_asked_for_again(start_cluster: Sta
     assert "# TYPE tidewater_" in metrics.value.path().read_text()
     page.get_by_role("button", name="Sign out").click()
     expect(page.get_by_label("Token")).to_be_visible()
+
+
+def test_a_ring_of_any_size_says_that_a_load_was_unfinished(start_cluster: Start, page: Page) -> None:
+    client = start_cluster(nodes=1).client()
+    client.send([(1, 2, 1)] + [(100, it, 1) for it in range(101, 300)])
+    whole = finish(client)
+    visit(page, client)
+    assert page.request.post(f"{page.url}v1/bookmarks?name=loading-a@links&version=1&value=a.csv").ok
+    partial = finish(client)
+    for account in "1", "50", "100":
+        expect(search(page, account)).to_contain_text(f"As of epoch {partial}, account {account} ")
+        expect(page.locator("#ring")).to_contain_text("A load was unfinished")
+    visit(page, client, f"#account=100&epoch={whole}")
+    expect(page.locator("#ring")).to_contain_text(f"As of epoch {whole}")
+    expect(page.locator("#ring")).not_to_contain_text("A load was unfinished")

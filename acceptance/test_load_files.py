@@ -215,3 +215,12 @@ def test_no_separator_becomes_part_of_an_id_under_a_header_of_one_name(text_node
         cause = "must have 1 fields" if "," in row else "may hold a separator"
         text_node.refuse(cause, text_node.write("a.csv", f"account\ncy\n{row}\n"), "--input", "flags")
     assert [row[0] for row in text_node.rows("flags")] == ["ann", "auth0|7", "bob", "c;d"]
+
+
+def test_a_zone_needs_no_colon_as_polars_and_pyarrow_write_it(node: Loader) -> None:
+    times = ["2100-01-01T12:30:00Z", "2100-01-01T07:30:00.000000-0500", "2100-01-01 18:00:00.000000000+0530"]
+    rows = "".join(f"0,{to},{until}\n" for to, until in enumerate(times, 1))
+    node.load(node.write("a.csv", "from,to,until\n" + rows), "--input", "sightings")
+    untils = [row[2] for row in node.rows("sightings")]
+    assert untils == [untils[0]] * 3
+    node.refuse("a time like", node.write("b.csv", "from,to,until\n0,1,00-01-01T12:30:00+0000\n"), "--input", "sightings")

@@ -12,6 +12,8 @@ const describeSize = ({ size, flagged, kinds }) =>
   (kinds ? ` (${Object.entries(kinds).map(([kind, count]) => `${grouped(count)} ${kind}`).join(", ")})` : "") +
   (flagged ? `, ${grouped(flagged)} flagged` : "");
 
+const describeLoad = ({ loading }) => (loading ? " A load was unfinished then, so the ring may hold only part of it." : "");
+
 async function findRing(account, epoch, get) {
   if (epoch && !/^\d+$/.test(epoch)) throw new Error(`The epoch in this address must be a whole number, not “${epoch}”.`);
   return get(about("accounts", account) + (epoch ? `epoch=${epoch}` : ""));
@@ -28,7 +30,8 @@ async function describeRing(account, ring, get) {
   const neighbours = own.links.length ? listLinks(sought, own, read) : "";
   if (size === 1) {
     const why = own.links.length ? " that connect: it, or each account that it is linked to, is ignored or over its limit" : "";
-    const sentence = html("p", {}, ...start, ` has no links${why}.${flagged ? " It is flagged." : ""}`);
+    const alone = await read("/v1/links?", { accounts: [sought] });
+    const sentence = html("p", {}, ...start, ` has no links${why}.${flagged ? " It is flagged." : ""}${describeLoad(alone)}`);
     return [sentence, neighbours, html("p", { class: "actions" }, ...addresses)];
   }
 
@@ -40,9 +43,8 @@ async function describeRing(account, ring, get) {
   const some = graph.members.length < size
     ? ` Here are ${graph.members.length} near it, with every link among them. Click one, or one of its links below, to go on from there.`
     : "";
-  const partial = graph.loading ? " A load was unfinished then, so the ring may hold only part of it." : "";
   return [
-    html("p", {}, ...start, " is in ring ", showId(ring.ring), `, of ${describeSize(ring)}.${partial}${some}`),
+    html("p", {}, ...start, " is in ring ", showId(ring.ring), `, of ${describeSize(ring)}.${describeLoad(graph)}${some}`),
     drawGraph(graph, sought, path, epoch),
     nearest instanceof Error ? note(nearest) : describePath(path, epoch),
     neighbours,
@@ -69,8 +71,8 @@ async function explore(start, ring, path, read) {
     }
     waiting.push(...asked.map(({ id }, place) => ({ id, after: pages[place].next })).filter((it) => it.after));
   }
-  const { links, flagged_accounts } = await read("/v1/links?", { accounts: [...members] });
-  return { members: [...members], links, flagged_members: flagged_accounts };
+  const { links, flagged_accounts, loading } = await read("/v1/links?", { accounts: [...members] });
+  return { members: [...members], links, flagged_members: flagged_accounts, loading };
 }
 
 // The accounts that one is linked to, beginning with a `first` page of them.

@@ -85,6 +85,22 @@ pub async fn ids_of(client: &Client) -> Result<Ids> {
     Ok(client.get_json::<Status>("/v1/status").await?.ids)
 }
 
+/// A node, as the status describes it.
+#[derive(serde::Deserialize)]
+pub struct Node {
+    pub id: u32,
+    pub address: String,
+    pub state: String,
+}
+
+pub async fn nodes_of(client: &Client) -> Result<Vec<Node>> {
+    #[derive(serde::Deserialize)]
+    struct Status {
+        nodes: Vec<Node>,
+    }
+    Ok(client.get_json::<Status>("/v1/status").await?.nodes)
+}
+
 #[cfg(test)]
 mod tests {
     use std::time::Duration;

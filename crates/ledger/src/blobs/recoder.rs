@@ -1,5 +1,6 @@
 //! Copies blobs for a new set of nodes. Each node of that set takes its share: it reads a blob
 //! whole, and writes it again as any other. Two nodes copying one blob waste only their effort.
+//! While the copying stands still, the shares go round, since a node may be unable to store its own.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,6 +14,8 @@ use crate::{BlobId, NodeId, Urgency};
 /// How much is copied at once.
 const MAX_BLOBS: usize = 32;
 const MAX_BYTES: u64 = 8 << 20;
+/// A node takes the next share after so many timeouts in which no blob was copied.
+const TIMEOUTS_PER_TURN: u32 = 2;
 
 struct Job {
     /// The copy that is being read, until it has been.
@@ -25,6 +28,11 @@ struct Job {
 pub(super) struct Recoder {
     /// By name.
     jobs: BTreeMap<BlobId, Job>,
+    /// How many shares on from its own this node is.
+    turns: usize,
+    /// How many blobs are left, and when that number or the share last changed.
+    left: usize,
+    changed_at: Duration,
 }
 
 impl Recoder {
@@ -48,7 +56,13 @@ impl Recoder {
         });
         // With some of the new nodes missing, the copies would have to be far larger.
         if stale.is_empty() || !joiners_are_ready(state, context.reachable) {
+            (self.turns, self.left) = (0, 0);
             return;
+        }
+        if self.left != stale.len() {
+            (self.left, self.changed_at) = (stale.len(), now);
+        } else if now > self.changed_at + TIMEOUTS_PER_TURN * context.stall_timeout() {
+            (self.turns, self.changed_at) = (self.turns + 1, now);
         }
         let target = state.membership().target().iter();
         let copiers: Vec<NodeId> =
@@ -56,7 +70,8 @@ impl Recoder {
         let Some(place) = copiers.iter().position(|&node| node == context.config.node) else {
             return;
         };
-        for &name in stale.iter().filter(|name| name.turn() as usize % copiers.len() == place) {
+        let share = (place + self.turns) % copiers.len();
+        for &name in stale.iter().filter(|name| name.turn() as usize % copiers.len() == share) {
             if !self.has_room() {
                 break;
             }

@@ -5,10 +5,10 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
-use serde::Deserialize;
 
 use crate::Target;
 use crate::client::AuditEntry;
+use crate::target::nodes_of;
 use crate::timing::AUDIT_PATIENCE;
 
 const NODES_AT_ONCE: usize = 32;
@@ -22,17 +22,6 @@ pub struct Audit {
     json: bool,
 }
 
-#[derive(Deserialize)]
-struct Status {
-    nodes: Vec<Node>,
-}
-
-#[derive(Deserialize)]
-struct Node {
-    id: u32,
-    address: String,
-}
-
 impl Audit {
     pub(super) async fn run(self) -> Result<()> {
         let client = self.target.client()?;
@@ -42,7 +31,7 @@ impl Audit {
             let node = Target { to: vec![address], ..self.target.clone() }.client()?;
             anyhow::Ok(node.with_stall_timeout(AUDIT_PATIENCE).tokens().audit().await?)
         };
-        let nodes = stream::iter(client.get_json::<Status>("/v1/status").await?.nodes);
+        let nodes = stream::iter(nodes_of(&client).await?);
         let mut logs = nodes.map(async |it| (it.id, ask(it.address).await)).buffered(NODES_AT_ONCE);
         while let Some((node, log)) = logs.next().await {
             match log {

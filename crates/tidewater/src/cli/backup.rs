@@ -10,6 +10,7 @@ use tidewater_server::StoreUrl;
 
 use crate::Target;
 use crate::client::Client;
+use crate::target::{Node, nodes_of};
 use crate::timing::BACKUP_POLL;
 
 /// How often a backup is begun again because the node that began it has gone.
@@ -38,18 +39,6 @@ struct Progress {
     digest: Option<String>,
     bytes: u64,
     new_bytes: u64,
-}
-
-#[derive(Deserialize)]
-struct Status {
-    nodes: Vec<Node>,
-}
-
-#[derive(Deserialize)]
-struct Node {
-    id: u32,
-    address: String,
-    state: String,
 }
 
 impl Backup {
@@ -84,7 +73,7 @@ async fn back_up_through_any(target: &Target, url: &StoreUrl) -> Result<Progress
         let failure = format!("the backup failed: {reason}");
         let is_news = node_named_in(&reason).is_some_and(|node| failed.insert(node));
         ensure!(is_news && failed.len() < MOST_NODES, failure);
-        let Status { nodes } = first.get_json("/v1/status").await.context(failure.clone())?;
+        let nodes = nodes_of(&first).await.context(failure.clone())?;
         let untried = nodes.into_iter().filter(|it| it.state == "up" && !failed.contains(&it.id));
         // Neighbours are the likeliest to share a fault.
         let next = untried.max_by_key(|node| failed.iter().map(|it| it.abs_diff(node.id)).min());

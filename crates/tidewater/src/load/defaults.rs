@@ -213,8 +213,9 @@ impl StandIn {
         let (Optional { column, default, .. }, name) = (self.missing, self.name.escape_debug());
         anyhow!(
             "it has no column `{column}`, so every row would get {default}, but its `{name}` may say \
-             otherwise; if that is the column, give `--columns {column}={name}`, and if the default is \
-             right, give `--ignore {name}`"
+             otherwise; if that holds just what `{column}` would, give `--columns {column}={name}`; if \
+             it says the opposite, add a column `{column}`; and if the default is right, give \
+             `--ignore {name}`"
         )
     }
 }
