@@ -29,7 +29,7 @@ pub(crate) enum Write {
 /// What one node's host has said about its disk.
 #[derive(Default)]
 pub struct DiskBudget {
-    free: u64,
+    free: Option<u64>,
     copies_give_way: bool,
     rebuilds_down_to: Option<u64>,
 }
@@ -38,11 +38,18 @@ impl DiskBudget {
     /// Takes word of how many bytes this node's disk has `free` for a checkpoint. That is none, if one
     /// has been tried in them and has failed.
     pub fn set_free(&mut self, free: u64) {
-        self.free = free;
+        self.free = Some(free);
     }
 
     pub(crate) fn free(&self) -> u64 {
-        self.free
+        self.free.unwrap_or(0)
+    }
+
+    /// Whether this disk could well hold all of the next checkpoint, and of the one after it.
+    pub(crate) fn fits_whole_copies(&self, state: &State) -> bool {
+        let largest = state.checkpoint().map_or(0, Checkpoint::bytes)
+            + CHANGES_PER_INPUT_BYTE * state.retained_batch_bytes();
+        self.free.is_none_or(|free| free / 2 > largest)
     }
 
     /// While this is set, a resize's copies leave the [room to save](crate::Ledger::room_to_save) alone.
@@ -66,7 +73,7 @@ impl DiskBudget {
         state: &State,
         up: &NodeSet,
     ) -> u64 {
-        let to_save = room_to_save(state, up, self.free);
+        let to_save = room_to_save(state, up, self.free());
         let kept = kept_from_input(state, to_save + len) + unwritten;
         match write {
             Write::Chunk => 0,

@@ -68,11 +68,14 @@ impl Peers {
         }
     }
 
+    pub fn answered_at(&self, node: NodeId) -> Option<Duration> {
+        self.peers.get(&node)?.answered_at
+    }
+
     /// Whether the leader hears it, or it has answered this node `within` so long.
     pub fn is_present(&self, node: NodeId, within: Duration, context: &Context) -> bool {
-        let answered_at = || self.peers.get(&node)?.answered_at;
         context.reachable.contains(node)
-            || answered_at().is_some_and(|at| context.now < at + within)
+            || self.answered_at(node).is_some_and(|at| context.now < at + within)
     }
 
     /// Whether the leader has ceased to hear it `within` so long.

@@ -969,14 +969,31 @@ fn a_bookmark_is_put_back_to_before_a_missing_batch_or_else_the_salvage_is_refus
     }
 }
 
-/// Its chunks were coded for two fragments before the crash was noticed, and are never coded again.
-#[test]
-#[should_panic(expected = "two whole disks")]
-fn known_bug_two_disks_of_five_lack_a_checkpoint_that_was_saved_as_one_of_their_nodes_crashed() {
+/// The checkpoint's chunks are first coded for two fragments, before the crash is noticed.
+fn salvage_two_disks_of_five_after_a_crash_in_a_save(free_bytes: u64) {
     let mut world = with_batches(5, 1);
+    for node in 0..5 {
+        let tell = |ledger: &mut Ledger, now| {
+            ledger.disk_budget().set_free(free_bytes);
+            ledger.refresh(now)
+        };
+        world.call(node, tell).unwrap();
+    }
     let crashed = *world.leader_first().iter().rfind(|&&it| it != 0).unwrap();
     world.kill(crashed);
     let mut world = add_history(world);
     world.run_for(seconds(10));
     salvage(&disks_of(&mut world, [0, crashed]), 3, false).map(drop).expect("two whole disks");
+}
+
+#[test]
+fn two_disks_of_five_have_a_checkpoint_that_was_saved_as_one_of_their_nodes_crashed() {
+    salvage_two_disks_of_five_after_a_crash_in_a_save(1 << 30);
+}
+
+#[test]
+#[should_panic(expected = "two whole disks")]
+fn known_bug_two_tight_disks_of_five_lack_a_checkpoint_that_was_saved_as_one_of_their_nodes_crashed()
+ {
+    salvage_two_disks_of_five_after_a_crash_in_a_save(1);
 }

@@ -5,6 +5,7 @@
 
 mod attempt;
 mod content;
+mod fifth_holder;
 mod send_queues;
 mod slow_holders;
 mod writer;

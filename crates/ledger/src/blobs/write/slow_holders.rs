@@ -43,12 +43,16 @@ impl SlowHolders {
         self.lacks_room_until = now + FULL_DISK_REMEMBERED;
     }
 
+    pub fn has_met_full_disk(&self, now: Duration) -> bool {
+        now < self.lacks_room_until
+    }
+
     /// `times` has how long each reachable voter takes to confirm a fragment of a batch.
     pub fn note_batch_times(&mut self, times: &[(NodeId, Duration)], context: &Context) {
         let voters = context.state.membership().voter_count();
         let limit =
             slowest_worth_awaiting(voters, times.iter().map(|it| it.1).collect(), Urgency::Urgent)
-                .filter(|_| context.now >= self.lacks_room_until);
+                .filter(|_| !self.has_met_full_disk(context.now));
         let late = times.iter().filter(|it| limit.is_some_and(|limit| it.1 > limit));
         let since = |node| self.late_with_batches.get(&node).copied().unwrap_or(context.now);
         self.late_with_batches = late.map(|it| (it.0, since(it.0))).collect();
