@@ -57,7 +57,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [stack-overflow-kills-the-nodes-at-every-replay](stack-overflow-kills-the-nodes-at-every-replay.md) | A job that overflows its stack kills the nodes at every replay |
 | [stages-outgrow-the-forecast](stages-outgrow-the-forecast.md) | A limit, a mark, sightings or a lapse kill the nodes at every replay |
 | [tests-can-pass-without-testing](tests-can-pass-without-testing.md) | Three tests could pass without reaching their case |
-| [two-disks-of-five-were-not-enough](two-disks-of-five-were-not-enough.md) | Two whole disks of five could not be salvaged |
 | [two-resumed-nodes-elect-a-false-entry](two-resumed-nodes-elect-a-false-entry.md) | Two resumed nodes got a false entry elected |
 | [write-during-an-append-passes-for-our-own](write-during-an-append-passes-for-our-own.md) | Another program's write, during an append of fragments, passed for the node's own |
 | [wrong-guess-restarts-every-replica](wrong-guess-restarts-every-replica.md) | A wrong guess restarts every replica |
@@ -127,6 +126,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [console-csv-changes-ids](console-csv-changes-ids.md) | A spreadsheet changes the ids in the console's CSV |
 | [console-downloads-the-previous-ring](console-downloads-the-previous-ring.md) | The console downloads the previous ring's evidence |
 | [console-ends-slow-downloads](console-ends-slow-downloads.md) | The console ends a slow download |
+| [console-hides-a-load-from-a-large-ring](console-hides-a-load-from-a-large-ring.md) | The console hid an unfinished load from large rings and lone accounts |
 | [console-hides-the-sign-in-form](console-hides-the-sign-in-form.md) | An unsuitable token leaves the console without its form |
 | [console-leaves-out-links](console-leaves-out-links.md) | The console leaves out links and flags |
 | [console-loses-alerts](console-loses-alerts.md) | The console loses alerts |
@@ -195,6 +195,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [hubs-is-refused-after-removals](hubs-is-refused-after-removals.md) | `hubs` is refused after early removals |
 | [hubs-neighbours-take-a-kilobyte-each](hubs-neighbours-take-a-kilobyte-each.md) | Each neighbour of a hub takes over a kilobyte to solve, and brings a node close to its budget |
 | [hung-checkpoint-writes-stop-checkpoints-unseen](hung-checkpoint-writes-stop-checkpoints-unseen.md) | Hung checkpoint writes stopped all checkpoints, unseen |
+| [hung-saver-holds-up-a-bulk-load](hung-saver-holds-up-a-bulk-load.md) | A node whose saving threads hung held up a bulk load for good |
 | [hung-saver-stops-input-each-time-it-is-taken-back](hung-saver-stops-input-each-time-it-is-taken-back.md) | A member whose saves hang stopped input each time that it was taken back |
 | [idle-cluster-answers-no-look-up-after-a-job-change](idle-cluster-answers-no-look-up-after-a-job-change.md) | After a job change, an idle cluster answers no look-up of the latest epoch |
 | [idle-cluster-rewrites-its-checkpoint](idle-cluster-rewrites-its-checkpoint.md) | An idle cluster rewrites its checkpoint |
@@ -418,6 +419,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [requests-time-out-on-slow-disks](requests-time-out-on-slow-disks.md) | Requests timed out on slow disks, once entries had to be final |
 | [resize-and-checkpoint-stall-on-full-disks](resize-and-checkpoint-stall-on-full-disks.md) | A resize at a bare majority, on nearly full disks, holds up input |
 | [resize-drops-or-ignores-the-last-copy](resize-drops-or-ignores-the-last-copy.md) | A resize could not use the last copy of some data, and calling it off deleted that |
+| [resize-never-ends-beside-a-half-cut-off-node](resize-never-ends-beside-a-half-cut-off-node.md) | A resize never ended beside a node that reached only the leader |
 | [restart-gets-input-refused-for-memory](restart-gets-input-refused-for-memory.md) | One node's restart got all input refused for memory |
 | [restart-loses-a-paged-reads-epoch](restart-loses-a-paged-reads-epoch.md) | A restart loses a paged read's epoch |
 | [restarted-node-says-to-run-form](restarted-node-says-to-run-form.md) | A node that was restarting told clients to run `form` |
@@ -526,6 +528,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [timer-epochs-pile-up-during-a-stall](timer-epochs-pile-up-during-a-stall.md) | Timer epochs pile up without bound during a stall |
 | [tiny-node-acknowledges-more-than-it-can-close](tiny-node-acknowledges-more-than-it-can-close.md) | A node of under 256 MiB acknowledges a first batch that takes it over its budget |
 | [two-admins-revoked-each-other](two-admins-revoked-each-other.md) | Two administrators revoked each other, and left none |
+| [two-disks-of-five-were-not-enough](two-disks-of-five-were-not-enough.md) | Two whole disks of five could not be salvaged |
 | [two-full-disks-of-five-stop-checkpoints](two-full-disks-of-five-stop-checkpoints.md) | Two full disks of five stopped all checkpoints |
 | [two-loads-at-once-miss-their-overlap](two-loads-at-once-miss-their-overlap.md) | Two loads that began together missed their overlap |
 | [two-slow-disks-hold-up-a-save](two-slow-disks-hold-up-a-save.md) | Two slow disks of five hold up a save for minutes |
@@ -546,3 +549,4 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [web-page-can-remove-nodes](web-page-can-remove-nodes.md) | A web page could read rings, close epochs and remove nodes |
 | [workers-return-to-a-lossy-minority](workers-return-to-a-lossy-minority.md) | Workers keep going back to a lossy minority, and recovery misses its 30 s |
 | [wrong-guess-is-logged-as-falling-behind](wrong-guess-is-logged-as-falling-behind.md) | A wrong guess is logged as falling behind |
+| [zone-without-a-colon-is-refused](zone-without-a-colon-is-refused.md) | CSV from polars or pyarrow was refused for its time zones |

@@ -229,7 +229,7 @@ impl Saver {
         };
         let cannot_take = match self.follows_failure {
             true => self.taking_for > CHUNK_AFTER_FAILURE,
-            false => self.is_hurried && self.taking_for > SAVE_DEADLINE,
+            false => self.priority(cx.now) == Priority::Urgent && self.taking_for > SAVE_DEADLINE,
         };
         cannot_take || (!self.is_idle() && cx.now > self.progressed_at + timeouts * timeout)
     }
@@ -259,8 +259,10 @@ impl Saver {
         if self.is_taking && handle.engine.busy_workers() == 0 {
             self.taking_for += elapsed.min(PAUSE);
         }
-        cx.has_failed_to_save |= self.is_stuck(cx);
-        self.is_giving_up |= self.timeout.is_some_and(|it| cx.now > self.progressed_at + it);
+        let gets_no_chunk = self.timeout.is_some_and(|it| self.taking_for > it);
+        cx.has_failed_to_save |= gets_no_chunk || self.is_stuck(cx);
+        self.is_giving_up |=
+            gets_no_chunk || self.timeout.is_some_and(|it| cx.now > self.progressed_at + it);
         let idle =
             |avoids_early_part| announcer.idle.time_left(cx.now, &cx.timings, avoids_early_part);
         let replica = Replica {

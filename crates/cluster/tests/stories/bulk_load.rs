@@ -120,3 +120,28 @@ fn a_member_that_can_compute_but_not_store_does_not_hold_a_bulk_load_back_for_ev
     world.run_until(|world| world.node(leader).announcements().latest().is_some());
     assert!(world.node(leader).status().checkpoint.is_none());
 }
+
+#[track_caller]
+fn expect_load_despite(hang: fn(&mut World, u32)) {
+    let mut world = World::new(3, tiny_bulk_loads);
+    let victim = if world.leader(0) == 1 { 2 } else { 1 };
+    hang(&mut world, victim);
+    load(&mut world);
+    world.run_for(seconds(30));
+    assert_eq!(world.node(0).status().announced_epoch, Some(Epoch(0)));
+    for _ in 0..100 {
+        world.finish_epochs(0, 1);
+        world.run_for(seconds(1));
+    }
+    assert!(world.node(0).status().checkpoint.is_some());
+}
+
+#[test]
+fn a_member_whose_workers_give_no_chunk_does_not_hold_up_a_bulk_load() {
+    expect_load_despite(|world, node| world.hang_saves(node, true));
+}
+
+#[test]
+fn nor_does_one_that_never_finishes_coding_a_chunk() {
+    expect_load_despite(World::hang_coding);
+}

@@ -79,6 +79,8 @@ struct Machine {
     has_one_core: bool,
     /// See [`World::hang_saves`]. It counts them.
     hung_saves: Option<usize>,
+    /// See [`World::hang_coding`].
+    has_hung_coding: bool,
     /// See [`World::slow_saves`].
     chunk_takes: Duration,
     /// Each with the time at which it is done.
@@ -414,6 +416,11 @@ impl World {
         self.machines[node as usize].hung_saves > Some(0)
     }
 
+    /// Has a node never finish coding a blob.
+    pub fn hang_coding(&mut self, node: u32) {
+        self.machines[node as usize].has_hung_coding = true;
+    }
+
     /// Has a node's workers give one chunk at a time, each in this long.
     pub fn slow_saves(&mut self, node: u32, each: Duration) {
         self.machines[node as usize].chunk_takes = each;
@@ -736,6 +743,8 @@ impl Machine {
                     let begins_at = self.chunks.back().map_or(now, |(done_at, _)| *done_at);
                     self.chunks.push_back((begins_at + self.chunk_takes, task));
                 }
+                Effect::Run(task)
+                    if self.has_hung_coding && format!("{task:?}").contains("Encode") => {}
                 Effect::Send { to, message, urgency } => {
                     sent.push((to, Packet::Control(message, urgency)))
                 }
