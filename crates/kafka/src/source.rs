@@ -26,7 +26,7 @@ pub struct Source<'a> {
     brokers: &'a Brokers,
     topic: String,
     id: String,
-    overrides: &'a Overrides,
+    pub overrides: &'a Overrides,
     readers: Vec<Reader<'a>>,
     /// How many polls have reached every partition.
     polls: u64,
@@ -101,7 +101,6 @@ impl<'a> Source<'a> {
             repeats: Repeats::default(),
             follows: Follows::new(),
             seen: Seen::new(),
-            reached: None,
             cleared: Cleared::default(),
         })
     }
