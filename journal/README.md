@@ -117,6 +117,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [producer-names](producer-names.md) | Ration names that are kept for good, and let a session's name carry its age so that it can be dropped. |
 | [quick-machines](quick-machines.md) | Among hundreds of small machines, give the workers to the 72 with the shortest round trips. |
 | [replica-size](replica-size.md) | Size a large cluster's replicas by their workers, leave the other nodes idle, and send less where packets are costly. |
+| [reserving-for-a-lapse](reserving-for-a-lapse.md) | Count exactly what time alone can make the job do, add that up over all workers, and refuse sightings before any other input. |
 | [reserving-for-the-stages](reserving-for-the-stages.md) | The job says what work it has yet to begin, and the forecast adds that. |
 | [security](security.md) | TLS between hosts by default, since it costs 1 to 4% of the CPU. |
 | [slow-clients](slow-clients.md) | When connections or buffers run out, evict a client that keeps the node waiting, but never from the older half. |

@@ -36,8 +36,8 @@ and two logged ends, all of which are stored. A release costs most, since every 
 | **Price rows by a survey of the node's own workers** | It needs no message and no new format. A hub's keys are hashed, so any block that has a part of it can estimate its degree. |
 
 A reserve is a peak, so it may take the forecast to 80% of the budget. At 90%, the script that fills small nodes had too
-little slack. Sightings reserve for the busiest week of their `until`s. To reserve for all of them would more than halve
-the capacity for small rings, against an outage that long.
+little slack. Sightings at first reserved only for the busiest week of their `until`s. They now have
+[a rule of their own](reserving-for-a-lapse.md).
 
 ## What it costs
 
@@ -88,7 +88,7 @@ are each for the worst shape, so most full epochs peak at about two thirds of th
 A node whose workers have no part of a hub takes its row unpriced. A spare prices `unlinks`, and a cluster's first
 sightings, only by their bytes and the limits that they could cross. Rows of `ignored` and `hub_limits`
 [take turns](bugs/costly-rows-are-taken-at-once.md), but a flag or a link that is taken at the same moment as one of
-them is priced without it. An epoch of over a week can lapse more than is reserved.
+them is priced without it.
 
 An account that is ignored is priced by the survey, which may not have seen its latest links. But those reserve as rows
 of a stage. On nodes of 512 MiB, ignoring an account in the epoch of its 800,000 links peaked at 259, and with 1.4M the

@@ -1,13 +1,14 @@
 """What the reproductions about memory and recovery share: a stand-in for a cgroup and a supervisor, and quick input."""
 
 import json
+import re
 import threading
 import time
 from pathlib import Path
 
 import numpy
 import polars
-from harness import within
+from harness import Cluster, within
 
 
 def resident_mib(process):
@@ -15,6 +16,11 @@ def resident_mib(process):
         return int(Path(f"/proc/{process.pid}/statm").read_text().split()[1]) >> 8
     except OSError:
         return 0
+
+
+def highest_peak_mib(cluster: Cluster) -> int:
+    statuses = "".join(Path(f"/proc/{it.pid}/status").read_text() for it in cluster.processes.values())
+    return max(map(int, re.findall(r"VmHWM:\s*(\d+)", statuses))) >> 10
 
 
 class Budget:

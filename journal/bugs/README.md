@@ -24,7 +24,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [one-link-waited-for-the-close](one-link-waited-for-the-close.md) | A flood of changes to one link waits for the close |
 | [recovery-is-late-on-a-busy-machine](recovery-is-late-on-a-busy-machine.md) | Recovery from restarts in every checkpoint is late on a busy machine |
 | [recovery-on-slow-and-full-disks-is-late](recovery-on-slow-and-full-disks-is-late.md) | On slow and full disks, recovery is late if a producer has run ahead |
-| [release-by-a-lapse-is-priced-late](release-by-a-lapse-is-priced-late.md) | What a lapse releases is priced only after the rows are acknowledged |
 | [replay-is-slower-than-its-estimate](replay-is-slower-than-its-estimate.md) | Machines that are busy with packets replay for longer than is estimated |
 | [replay-loses-its-cuts-with-its-replica](replay-loses-its-cuts-with-its-replica.md) | A long replay stops saving if the replica that saves is retired |
 | [replay-with-a-straggler-is-late](replay-with-a-straggler-is-late.md) | A replay with a straggler is late |
@@ -54,7 +53,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [resending-lost-the-order-of-rows](resending-lost-the-order-of-rows.md) | Resending undid unlinks and cleared flags |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
 | [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |
-| [sightings-of-one-device-stop-all-input](sightings-of-one-device-stop-all-input.md) | The sightings of one device stopped all input |
 | [sound-node-is-unready-with-a-long-election-timeout](sound-node-is-unready-with-a-long-election-timeout.md) | With a long `election_timeout`, one node's crash makes a sound node unready |
 | [stack-overflow-kills-the-nodes-at-every-replay](stack-overflow-kills-the-nodes-at-every-replay.md) | A job that overflows its stack kills the nodes at every replay |
 | [stages-outgrow-the-forecast](stages-outgrow-the-forecast.md) | A limit, a mark, sightings or a lapse kill the nodes at every replay |
@@ -314,6 +312,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [long-checkpoint-holds-each-epoch](long-checkpoint-holds-each-epoch.md) | Late in a long checkpoint, each epoch was held back until its close |
 | [long-ids-hang-the-alert-stream](long-ids-hang-the-alert-stream.md) | Many long ids hang the stream of alerts |
 | [long-lookup-loses-its-epoch](long-lookup-loses-its-epoch.md) | A long look-up loses its epoch |
+| [long-outage-lapses-more-than-is-reserved](long-outage-lapses-more-than-is-reserved.md) | A long outage lapses more sightings than are reserved for |
 | [look-up-of-latest-epoch-is-gone](look-up-of-latest-epoch-is-gone.md) | A look-up that names no epoch gets a final `410` |
 | [look-ups-that-timed-out-keep-input-stalled](look-ups-that-timed-out-keep-input-stalled.md) | A burst of look-ups stops all input, long after the last has timed out |
 | [lossy-link-stalls-the-cluster](lossy-link-stalls-the-cluster.md) | One link that was lossy, or kept resetting, stalled the cluster |
@@ -396,6 +395,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [refused-batches-hold-their-room](refused-batches-hold-their-room.md) | The fragments of refused batches keep a tight disk full for a minute |
 | [refused-restore-leaves-a-folder-that-blocks-up](refused-restore-leaves-a-folder-that-blocks-up.md) | A refused restore leaves a folder that blocks `up` |
 | [refused-row-wipes-out-the-history](refused-row-wipes-out-the-history.md) | Retrying a row that cannot fit wipes out the kept history |
+| [release-by-a-lapse-is-priced-late](release-by-a-lapse-is-priced-late.md) | What a lapse releases is priced only after the rows are acknowledged |
 | [removal-just-after-a-restart-is-refused](removal-just-after-a-restart-is-refused.md) | `remove-node` was refused just after a restart, though every node was up |
 | [removal-stalls-under-a-leader-that-is-cut-off](removal-stalls-under-a-leader-that-is-cut-off.md) | A removal did not end while its leader was cut off from a node that stays |
 | [removals-from-a-flagged-ring-kill-the-node](removals-from-a-flagged-ring-kill-the-node.md) | Removals that break up a flagged ring kill the nodes at every replay |
@@ -479,6 +479,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [shrink-to-two-leaves-a-batch-on-half-of-each-disk](shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) | After a shrink to two nodes, one lost disk lost an acknowledged batch |
 | [sightings-and-flags-raise-a-lapse-unpriced](sightings-and-flags-raise-a-lapse-unpriced.md) | A large epoch of sightings, or one flag, makes a later lapse kill the nodes |
 | [sightings-beside-a-hub-limit-stop-all-input](sightings-beside-a-hub-limit-stop-all-input.md) | With a hub limit, one epoch of sightings gets all input refused until they lapse |
+| [sightings-of-one-device-stop-all-input](sightings-of-one-device-stop-all-input.md) | The sightings of one device stopped all input |
 | [simulator-times-a-recovery-from-before-a-flawed-upgrade](simulator-times-a-recovery-from-before-a-flawed-upgrade.md) | The simulator timed a recovery from before a flawed upgrade took effect |
 | [slow-counters-leave-no-majority](slow-counters-leave-no-majority.md) | A cluster had no majority while the kernel's counters were slow to read |
 | [slow-disks-stop-input-with-a-long-election-timeout](slow-disks-stop-input-with-a-long-election-timeout.md) | With a long `election_timeout`, slow disks stop all input |

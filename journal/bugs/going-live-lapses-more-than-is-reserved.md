@@ -14,4 +14,5 @@ on that clock. To refuse the close instead would stall a cluster on a timer.
 
 **Cost.** A replay of the past holds fewer sightings at a time than live input does.
 
-**Test.** `sightings_reserve_for_their_close_and_for_lapsing_together`.
+**Test.** `sightings_reserve_for_lapsing_together_however_far_apart_their_times_are`, since
+[all sightings are now reserved for](long-outage-lapses-more-than-is-reserved.md).

@@ -1,6 +1,6 @@
 # What a lapse releases is priced only after the rows are acknowledged
 
-**Open.**
+**Fixed.**
 
 **Found by** an independent test of the memory's reserves, and while fixing
 [its other find](sightings-beside-a-hub-limit-stop-all-input.md).
@@ -15,8 +15,13 @@ are still taken to release other cut devices.
 **Cause.** `cross_limits` knows only the accounts that have been surveyed, and leaves out the lapse of awaited
 sightings. And a worker knows only the sightings that it keeps, so it cannot tell which of a hub's links are sighted.
 
-**Fix.** None has been tried. Each account's owner could count its sighted links, which needs a new message. An offer
-must also be priced for the release of what it cuts, which would make epochs under a limit smaller.
+**Fix.** Each account's owner [counts the cut links that only a sighting holds](../reserving-for-a-lapse.md). Beside a
+limit and sightings, an awaited link is priced as one that a lapse releases. So are the links of an account that a
+removal or a new limit may leave to its sightings, which were two siblings of this bug.
 
-**Test.** `known_bug_sightings_on_offer_are_not_priced_for_what_their_lapse_releases` and
-`known_bug_unrelated_sightings_reserve_for_cut_devices_if_there_is_a_large_hub`.
+**Cost.** Such an epoch holds fewer rows.
+
+**Test.** `rows_are_priced_for_what_a_later_lapse_releases`,
+`a_removal_or_a_higher_limit_is_priced_for_leaving_a_device_to_its_sightings`,
+`a_lapse_reserves_for_releasing_only_the_devices_that_sightings_keep_over_the_limit`, and
+`reproductions/fixed/a_lapse_takes_full_nodes_past_their_memory.py`.

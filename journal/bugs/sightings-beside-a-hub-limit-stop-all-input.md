@@ -1,6 +1,6 @@
 # With a hub limit, one epoch of sightings gets all input refused until they lapse
 
-**Fixed** for the cases that showed it. [Two others](release-by-a-lapse-is-priced-late.md) remain.
+**Fixed.** [Exact counts](../reserving-for-a-lapse.md) have since replaced the guesses below.
 
 **Found by** an independent test of the memory's reserves. Release b7f5093d does not have it.
 
@@ -30,5 +30,5 @@ that the lapse needs. No row lowers the reserve before it is computed, since its
 Neither was timed.
 
 **Test.** `reproductions/fixed/sightings_beside_a_hub_limit_stop_all_input.py`,
-`a_lapse_reserves_for_releasing_devices_only_if_some_sightings_are_cut` and
+`a_lapse_reserves_for_releasing_only_the_devices_that_sightings_keep_over_the_limit` and
 `a_lapse_reserves_for_releasing_as_many_links_as_the_limit_leaves`.

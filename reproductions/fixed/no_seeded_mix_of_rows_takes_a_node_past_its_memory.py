@@ -5,7 +5,7 @@
 Each seed chooses the kind of ids, and then for each epoch one or two inputs, a shape of graph, a sign, and old or new
 accounts. Rows are sent until they are refused. Each epoch's line compares the forecast at its close with its real peak.
 
-The arguments are the seeds.
+The arguments are the seeds. With --minority there are three nodes, of which one dies just before a seeded close.
 """
 
 import itertools
@@ -17,9 +17,11 @@ from pathlib import Path
 import numpy
 import polars
 from harness import Cluster, verdict, within
-from recovery_harness import offer, status
+from recovery_harness import highest_peak_mib, offer, status
 
 BUDGET_MIB, BATCH_ROWS, EPOCHS = 1024, 10_000, 6
+HAS_MINORITY = "--minority" in sys.argv
+SEEDS = [int(it) for it in sys.argv[1:] if it.isdigit()] or range(4)
 NOON = "2020-01-{:02}T12:00:00Z"
 
 # The two accounts of each numbered link. Customers are even, and devices odd.
@@ -83,23 +85,27 @@ def finish(cluster: Cluster, epoch: int, day: int) -> bool:
 def peaks_of(seed: int) -> Iterator[int]:
     story, epochs = Story(seed), itertools.count()
     environment = {"TIDEWATER_MEMORY": f"{BUDGET_MIB}MiB"}
-    with Cluster(1, "--workers", 4, "--ids", story.ids, environment=environment) as cluster:
+    nodes, workers = (3, 6) if HAS_MINORITY else (1, 4)
+    with Cluster(nodes, "--workers", workers, "--ids", story.ids, environment=environment) as cluster:
         for day in range(1, EPOCHS + 1):
             story.day = day
-            Path(f"/proc/{cluster.processes[0].pid}/clear_refs").write_text("5")
+            for process in cluster.processes.values():
+                Path(f"/proc/{process.pid}/clear_refs").write_text("5")
             line = f"seed {seed}:"
             for _ in range(story.random.choice([1, 1, 2])):
                 to, what, table = story.next_rows()
                 line += f" {rows_taken(cluster, to, table)} {to} {what};"
             forecast = status(cluster)["memory"]["needed_bytes"] >> 20
+            if HAS_MINORITY and day == 2 + seed // 2 % (EPOCHS - 1):
+                cluster.kill(2)
             # The epoch after does the moves that this one has called for.
             is_announced = all(finish(cluster, next(epochs), story.day) for _ in range(2))
-            line += f" forecast {forecast} MiB, peak {cluster.peak_mib()}"
-            if not is_announced or cluster.peak_mib() > BUDGET_MIB:
+            line += f" forecast {forecast} MiB, peak {highest_peak_mib(cluster)}"
+            if not is_announced or highest_peak_mib(cluster) > BUDGET_MIB:
                 verdict(False, f"{line} of {BUDGET_MIB}{'' if is_announced else ', and no announcement'}")
             print(line, file=sys.stderr)
-            yield cluster.peak_mib()
+            yield highest_peak_mib(cluster)
 
 
-highest = max(peak for seed in sys.argv[1:] or range(4) for peak in peaks_of(int(seed)))
+highest = max(peak for seed in SEEDS for peak in peaks_of(seed))
 verdict(True, f"the highest peak was {highest} of {BUDGET_MIB} MiB")

@@ -187,8 +187,15 @@ pub(crate) fn check(
     } else if runtime.is_some_and(|it| it.is_congested(cx)) && cx.generations().count() == 1 {
         Err(Backpressure::Backlog(cx.node()))
     } else {
-        news.backpressure.map_or(Ok(()), Err)
+        leaders_refusal(cx, news).map_or(Ok(()), Err)
     }
+}
+
+/// The leader's verdict, unless it is only against input that builds up the job's standing reserve, and no such is
+/// on offer.
+fn leaders_refusal(cx: &Context, news: &HeartbeatReply) -> Option<Backpressure> {
+    news.backpressure
+        .filter(|why| !matches!(*why, Backpressure::Memory(it) if cx.forecast().excuses(it)))
 }
 
 /// Whether the timer is to leave the open epoch open. Even an empty one costs a round of every worker,
@@ -270,6 +277,12 @@ pub(crate) fn reserve(
     if ledger_will_refuse(cx) || ahead.is_none_or(|ahead| ahead > MAX_EPOCHS_AHEAD) {
         return Ok(());
     }
+    if let Some(Backpressure::Memory(shortage)) = leaders_refusal(cx, news)
+        && batch.rows > 0
+        && !is_repeat(cx, batch)
+    {
+        return Err(Failure::NoRoomToRework(shortage));
+    }
     let Err(refusal) = state.check_room(batch) else { return Ok(()) };
     if is_repeat(cx, batch) {
         return Ok(());
@@ -345,7 +358,13 @@ pub(crate) fn least_room(cx: &Context, detector: &FailureDetector) -> Option<Roo
     least.filter(|_| rooms().any(|room| room.is_none()))
 }
 
-/// The leader's verdict. `congested` has one congested member of each generation that has any.
+/// The leader's news of memory that is short, if only for input that builds up the job's standing reserve.
+pub(crate) fn shortage(cx: &Context, detector: &FailureDetector) -> Option<Shortage> {
+    let voters = detector.heartbeats().filter(|&(node, _)| cx.state().membership().is_voter(node));
+    Shortage::among(&Vec::from_iter(voters.map(|(node, heartbeat)| (node, heartbeat.memory))))
+}
+
+/// The leader's verdict on all input. `congested` has one congested member of each generation that has any.
 pub(crate) fn verdict(
     cx: &Context,
     detector: &FailureDetector,
@@ -353,11 +372,9 @@ pub(crate) fn verdict(
     cannot_checkpoint: bool,
     congested: &[NodeId],
 ) -> Option<Backpressure> {
-    let voters = detector.heartbeats().filter(|&(node, _)| cx.state().membership().is_voter(node));
-    let memory = Vec::from_iter(voters.map(|(node, heartbeat)| (node, heartbeat.memory)));
     if !space.has_room_for_input(cx) || (cannot_checkpoint && space.is_last_chance_to_shrink(cx)) {
         Some(Backpressure::Disk)
-    } else if let Some(shortage) = Shortage::among(&memory) {
+    } else if let Some(shortage) = shortage(cx, detector).filter(|&it| !cx.forecast().excuses(it)) {
         Some(Backpressure::Memory(shortage))
     } else {
         // A congested replica holds back no input while another keeps up.

@@ -137,7 +137,7 @@ impl Context {
 
     /// As this node tells it to others, and so without a mere guess.
     pub fn memory_status(&self) -> MemoryStatus {
-        self.memory.status(self.memory.knows().then(|| self.forecast()))
+        self.memory.status(self.memory.knows().then(|| self.forecast().strict()))
     }
 
     pub fn forecast(&self) -> Forecast {

@@ -38,7 +38,7 @@ use tidewater_dataflow::Reserve;
 use tidewater_ledger::{self as ledger, Checkpoint, Room, State};
 use tidewater_progress::Epoch;
 
-use crate::protocol::{MemoryStatus, limit_of, worker_memory_of};
+use crate::protocol::{MemoryStatus, Shortage, limit_of, worker_memory_of};
 
 /// What an open epoch's growth comes to once it closes, since operators put off work until then.
 const CLOSE_PERCENT: u64 = 175;
@@ -78,6 +78,8 @@ const MOST_BORROWED_BYTES: u64 = 64 << 20;
 /// What a job reserves is its peak, with a checkpoint being saved. So it may use this part of the budget
 /// beyond the limit, and a cluster that is nearly full still takes the rows that mend its state.
 const RESERVE_MARGIN_PERCENT: u64 = 5;
+/// Its [standing](Reserve::standing) reserve may use this part on top.
+const STANDING_MARGIN_PERCENT: u64 = 10;
 /// A row that cannot be priced is taken to make the state so many times as large. In the main job, it is nine.
 const WORST_REWORK: u64 = 12;
 /// About what the ledger takes for a batch: until a checkpoint covers it, and while its id is remembered.
@@ -153,6 +155,8 @@ pub(crate) struct Forecast {
     /// What the job has reserved for `most_workers`, and how much of that may lie beyond the limit.
     reserved: u64,
     reserve_margin: u64,
+    /// How much more may, since it is standing.
+    standing_margin: u64,
     /// The bytes of the batch on offer, and what each adds to that. Others like it may be on their way.
     offered: u64,
     reserved_per_byte: f64,
@@ -337,6 +341,8 @@ impl Memory {
             reserved_per_byte: per_byte * most_workers as f64 / self.workers as f64,
             reserved: reserved_for(most_workers, self.reserve),
             reserve_margin: self.smallest_budget / 100 * RESERVE_MARGIN_PERCENT,
+            standing_margin: (most_workers * self.reserve.standing)
+                .min(self.smallest_budget / 100 * STANDING_MARGIN_PERCENT),
             empty: self.empty(),
             ledger: self.ledger,
             workers: self.workers,
@@ -381,10 +387,22 @@ impl Forecast {
 
     /// The same for a job that has reserved nothing.
     pub fn unreserved(&self) -> Forecast {
-        Forecast { reserved: 0, reserved_per_byte: 0.0, ..*self }
+        Forecast { reserved: 0, standing_margin: 0, reserved_per_byte: 0.0, ..*self }
     }
 
-    /// The same for a job that has made this `reserve` instead.
+    /// The same for input that builds up the standing reserve.
+    pub fn strict(&self) -> Forecast {
+        Forecast { standing_margin: 0, ..*self }
+    }
+
+    /// Whether another node's [strict](Self::strict) forecast is over its limit by no more than the standing reserve
+    /// may be. That is taken to be the same on every node.
+    pub fn excuses(&self, shortage: Shortage) -> bool {
+        self.standing_margin > 0
+            && shortage.needed.saturating_sub(self.standing_margin) <= limit_of(shortage.budget)
+    }
+
+    /// The same for a job that has made this `reserve` instead, of which nothing is standing.
     pub fn reserving(&self, reserve: Reserve) -> Forecast {
         Forecast { reserved: reserved_for(self.most_workers, reserve), ..self.unreserved() }
     }
@@ -407,7 +425,8 @@ impl Forecast {
         let dearest = (unseen * MAX_EXPANSION).min(unseen * USUAL_EXPANSION + rework);
         let growth = likely.max(growth as f64 + dearest) as u64;
         let most = self.most_workers;
-        let reserved = (self.reserved + for_others).saturating_sub(self.reserve_margin);
+        let reserved =
+            (self.reserved + for_others).saturating_sub(self.reserve_margin + self.standing_margin);
         let at_peak = peak(most * (settled + buffers), most * growth) + reserved;
         self.empty + self.ledger + at_peak.max(most * size)
     }

@@ -58,8 +58,9 @@ pub struct Reserve {
     pub own: u64,
     /// What some one worker will need besides.
     pub on_one_worker: u64,
-    /// What every worker will need besides, for a cause that only this one knows. An engine adds it to `own`.
-    pub on_every_worker: u64,
+    /// The part of `own` that the state calls for whatever input comes, or zero if the offer is of a kind that builds
+    /// it up. It may take more of the budget than the rest. So that kind is refused first, and other input goes on.
+    pub standing: u64,
     /// The worker cannot tell yet, since it has not looked at its state, or at rows that it must read.
     pub is_unknown: bool,
 }

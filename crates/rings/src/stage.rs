@@ -4,6 +4,7 @@
 //! vertex moves, so it can read the graph. An epoch has the stage only if some worker has rows for it or
 //! asks for it. Then every worker takes part, and otherwise it costs no message and no round.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Epoch, Stream, WorkerId};
 
 use crate::apply::Applied;
@@ -23,13 +24,25 @@ pub trait Stage: Send + 'static {
     type Row: Clone + Send + 'static;
     /// What its workers send each other.
     type Message: Routed;
+    /// What they tell each other of their surveys.
+    type Note: Routed;
 
     /// Called on every worker once the epoch before is complete. Returns whether the stage must run in
     /// this one, even without rows.
     fn begin_epoch(&mut self, epoch: Epoch) -> bool;
 
-    /// Called just after that, while nobody is waiting. It may only read the graph.
-    fn survey(&mut self, _: &Present) {}
+    /// Called just after that, while nobody is waiting. It may only read the graph. Returns whether the
+    /// stage has something to [share](Self::share).
+    fn survey(&mut self, _: &Present, _: &mut Vec<Self::Note>) -> bool {
+        false
+    }
+
+    /// Called once the notes of every worker's survey have been heard. Those that it sends, and any that
+    /// they cause, are heard before the epoch's first change is applied.
+    fn share(&mut self, _: &mut Vec<Self::Note>) {}
+
+    /// Acts on a note. This worker has made its own survey by then.
+    fn hear_note(&mut self, _: Self::Note, _: &mut Vec<Self::Note>) {}
 
     /// Shows it some of an epoch's rows as they arrive.
     fn hear(&mut self, _: Epoch, _: &[Self::Row]) {}
@@ -139,7 +152,24 @@ impl<S: Stage> Phase for AsPhase<S> {
     }
 }
 
-/// Tells that worker that the epoch has a stage.
+/// What workers tell each other of a stage before it runs.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum News<N> {
+    /// Tells that worker that the epoch has the stage.
+    Runs(WorkerId),
+    Note(N),
+}
+
+impl<N: Routed> Routed for News<N> {
+    fn worker(&self, router: &tidewater::Router) -> WorkerId {
+        match self {
+            Self::Runs(worker) => *worker,
+            Self::Note(note) => note.worker(router),
+        }
+    }
+}
+
+/// For a stage that has no messages, or no notes.
 impl Routed for WorkerId {
     fn worker(&self, _: &tidewater::Router) -> WorkerId {
         *self
@@ -149,6 +179,7 @@ impl Routed for WorkerId {
 impl Stage for NoStage {
     type Row = ();
     type Message = WorkerId;
+    type Note = WorkerId;
 
     fn begin_epoch(&mut self, _: Epoch) -> bool {
         false

@@ -29,7 +29,8 @@ pub(super) fn gather(
         !is_saving && space.slack(cx, announcer).is_none() && !scheduler.only_increments_fit();
     // Each node judges by its own timings, and one that has just restarted has none.
     let backpressure = admission::verdict(cx, detector, space, cannot_checkpoint, &nodes)
-        .or(unsaved.holds_input(cx).then_some(Backpressure::Unsaved));
+        .or(unsaved.holds_input(cx).then_some(Backpressure::Unsaved))
+        .or_else(|| admission::shortage(cx, detector).map(Backpressure::Memory));
     let is_full = backpressure == Some(Backpressure::Disk);
     // While another attempt's chunks come in, the disks can seem to have their reserve for a moment.
     let was_outgrown = matches!(last.backpressure, Some(Backpressure::Outgrown { .. }));

@@ -22,6 +22,7 @@ mod planned;
 mod poor_links;
 mod readers;
 mod readiness;
+mod reserves;
 mod rollouts;
 mod saving;
 mod space;

@@ -17,10 +17,10 @@ use crate::unsaved_work::{begin_a_save_that_never_ends, let_only_some_offer_a_cu
 use crate::world::World;
 use crate::{count_rows, job, look_up, seconds};
 
-const MIB: u64 = 1 << 20;
+pub const MIB: u64 = 1 << 20;
 
 /// Input is refused above 750 MiB: workers of 625, and a fifth more for restoring them.
-fn budget(config: &mut Config) {
+pub fn budget(config: &mut Config) {
     config.memory_budget = 1000 * MIB;
     config.checkpoints.every_epochs = 2;
 }
@@ -33,7 +33,7 @@ fn shortage(world: &World, node: u32) -> Option<Shortage> {
 }
 
 /// Finishes an epoch that leaves each of the ten workers with so many mebibytes.
-fn grow_to(world: &mut World, mebibytes: u64) -> Epoch {
+pub fn grow_to(world: &mut World, mebibytes: u64) -> Epoch {
     let epoch = world.send_rows(0);
     world.worker_bytes = mebibytes * MIB;
     world.close(0, epoch);
@@ -168,7 +168,7 @@ fn rows_that_are_pinned_ahead_are_reserved_for_together() {
 }
 
 /// Three nodes with some state, whose job reserves so many `mebibytes` for each worker. About 140 fit.
-fn reserving(mebibytes: fn(&Awaited) -> u64, tune: fn(&mut Config)) -> World {
+pub fn reserving(mebibytes: fn(&Awaited) -> u64, tune: fn(&mut Config)) -> World {
     let job = move |scope: &Scope| {
         job::counting_by(1)(scope);
         scope.reserve_memory(move |it| Reserve { own: mebibytes(it) * MIB, ..Reserve::default() });
@@ -378,7 +378,7 @@ fn small_cluster() -> World {
     world
 }
 
-fn submit(world: &mut World, node: u32, batch: NewBatch) -> Result<(), Failure> {
+pub fn submit(world: &mut World, node: u32, batch: NewBatch) -> Result<(), Failure> {
     world.request(node, |node, now| node.submit(batch, now)).map(drop)
 }
 

@@ -445,9 +445,10 @@ impl Engine {
     pub fn reserve(&self, awaited: &Awaited) -> Reserve {
         let mut all = Reserve::default();
         for reserver in self.slots.iter().flat_map(|slot| &slot.exports.reservers) {
-            let Reserve { own, on_one_worker, on_every_worker, is_unknown } = reserver(awaited);
+            let Reserve { own, on_one_worker, standing, is_unknown } = reserver(awaited);
             all.is_unknown |= is_unknown;
-            all.own += own / self.slots.len() as u64 + on_every_worker;
+            all.own += own / self.slots.len() as u64;
+            all.standing += standing / self.slots.len() as u64;
             all.on_one_worker = all.on_one_worker.max(on_one_worker);
         }
         all

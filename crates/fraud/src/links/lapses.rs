@@ -5,35 +5,13 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use tidewater::{Keyed, SegmentSet, Timestamp};
+use tidewater::{Keyed, Timestamp};
 
 use crate::pair::{Pair, Record};
 
 /// A pass keeps about one sighting in this many, and in tests fewer than otherwise.
 const KEPT_ONE_IN: usize = 8;
 const FEWEST_KEPT: usize = if cfg!(debug_assertions) { 2 } else { 4096 };
-
-/// Memory is reserved for the sightings that lapse in an epoch of so many milliseconds: a week's outage.
-const LONGEST_EPOCH: i64 = 7 * 24 * 3_600_000;
-/// About how many records are sampled for that.
-const SAMPLED: usize = 256;
-
-/// About how many sightings lapse in the busiest [`LONGEST_EPOCH`], or by the end of the one that begins
-/// `today`. A replay of the past may go on to that at any close.
-pub fn most_at_once(records: &Keyed<Pair, Record>, today: Timestamp) -> u64 {
-    let stride = 1 + records.len() / SegmentSet::COUNT / SAMPLED;
-    let (mut parts, mut sample) = (0..SegmentSet::COUNT, Vec::new());
-    while let Some(part) = parts.next().filter(|_| sample.len() < records.len().min(SAMPLED / 2)) {
-        sample.extend(records.part(part).step_by(stride).map(|it| it.1.until()));
-    }
-    let mut times = Vec::from_iter(sample.iter().flatten().map(|it| it.0));
-    times.sort_unstable();
-    let within =
-        |first: usize| times[first..].partition_point(|it| it - times[first] < LONGEST_EPOCH);
-    let overdue = times.partition_point(|&it| it < today.0 + LONGEST_EPOCH);
-    let most = (0..times.len()).map(within).fold(overdue, usize::max);
-    (most * records.len() / sample.len().max(1)) as u64
-}
 
 #[derive(Default)]
 pub struct Lapses {

@@ -24,6 +24,8 @@ pub enum Message {
     RecheckAll(BlockId, u64),
     /// One more of an account's links is cut, or one fewer.
     Cut(u64, bool),
+    /// The same, for the cut links that only a sighting holds.
+    Passing(u64, bool),
 }
 
 /// What is learned about a pair on the way to its keeper.
@@ -41,7 +43,8 @@ impl Routed for Message {
             Self::Touched((account, _), _)
             | Self::Recheck((account, _), _)
             | Self::Degree(account, _)
-            | Self::Cut(account, _) => router.worker_for(account),
+            | Self::Cut(account, _)
+            | Self::Passing(account, _) => router.worker_for(account),
             Self::Read(block, _) | Self::RecheckAll(block, _) => block.home(router.workers()),
             Self::Found(finding) => keeper(router, &finding.pair),
         }

@@ -10,7 +10,7 @@ use tidewater::{Epoch, Retention, Scope, SecretHasher, State};
 use crate::code::kind_of;
 use crate::dated::Dated;
 use crate::inputs::{HubLimit, limits_by_kind};
-use crate::reserve::Tally;
+use crate::reserve::{OverLimits, Tally};
 use crate::tables::{CUT_LINKS, IGNORED_ACCOUNTS, LIMITS, MUTED};
 
 /// What an epoch does about the counts of links. It is the same on every worker.
@@ -38,6 +38,8 @@ pub struct Muting {
     uncounted: Vec<(u64, i64)>,
     /// Of `degrees`. It is not stored, but made when first asked for.
     tally: Option<Tally>,
+    /// Nor is this. It is counted afresh after a start, and after any change of the limits.
+    pub over_limits: Option<OverLimits>,
     /// In this epoch, by the place of a kind.
     limit_of_kind: [u64; 16],
     /// The accounts for which this epoch may change the answer, some more than once.
@@ -57,6 +59,7 @@ impl Muting {
             degrees: scope.keyed("counts of links"),
             uncounted: Vec::new(),
             tally: None,
+            over_limits: None,
             limit_of_kind: [u64::MAX; 16],
             candidates: Vec::new(),
             limits_changed: false,
@@ -89,6 +92,7 @@ impl Muting {
         let had_none = limits.present.is_empty();
         greatest.retain(|kind, &mut limit| limits.set(kind.clone(), (limit > 0).then_some(limit)));
         self.limits_changed = !greatest.is_empty();
+        self.over_limits.take_if(|_| self.limits_changed);
         self.limit_of_kind = limits_by_kind(&self.kinds, |kind| limits.present.get(kind).copied());
         match (had_none, limits.present.is_empty()) {
             (_, true) => Counting::Off,
@@ -122,6 +126,9 @@ impl Muting {
             if let Some(tally) = &mut self.tally {
                 tally.shift(kind_of(account), before, *degree);
             }
+            if let Some(over_limits) = &mut self.over_limits {
+                over_limits.shift(account, limit, before, *degree);
+            }
             if (before > limit) != (*degree > limit) {
                 self.candidates.push(account);
             }
@@ -139,6 +146,25 @@ impl Muting {
             }
             tally
         })
+    }
+
+    /// Returns whether the passing links are to be counted afresh, which is the same on every worker.
+    pub fn begin_recount(&mut self) -> bool {
+        let is_due = self.over_limits.is_none() && !self.limits.now().is_empty();
+        if is_due {
+            let limits = self.limits.now();
+            self.limit_of_kind = limits_by_kind(&self.kinds, |kind| limits.get(kind).copied());
+            self.over_limits = Some(OverLimits::new(*self.recounted.hasher()));
+        }
+        is_due
+    }
+
+    /// Only sightings hold so many `more` of an account's cut links.
+    pub fn add_passing(&mut self, account: u64, more: i64) {
+        if let Some(over_limits) = &mut self.over_limits {
+            let degree = self.degrees.lock().get(&account).copied().unwrap_or(0);
+            over_limits.add_passing(account, self.limit_of_kind[kind_of(account)], degree, more);
+        }
     }
 
     pub fn accounts_with_cut_links(&self) -> u64 {

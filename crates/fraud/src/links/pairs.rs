@@ -11,7 +11,7 @@ use hashbrown::hash_map::{Entry, IntoIter};
 use tidewater::{Epoch, Retention, Scope, SecretHasher, SegmentSet, Timestamp};
 use tidewater_rings::Present;
 
-use super::lapses::{self, Lapses};
+use super::lapses::Lapses;
 use super::message::{Finding, Message};
 use super::muting::Counting;
 use crate::dated::Dated;
@@ -66,6 +66,12 @@ pub struct Pairs {
     sweep: Sweep,
     /// When the epoch closed.
     now: Timestamp,
+    counting: Counting,
+}
+
+/// Whether it is a cut link that will go when its sighting lapses.
+fn is_passing(record: Record) -> bool {
+    record.is_cut() && record.sum <= 0
 }
 
 impl Pairs {
@@ -77,6 +83,7 @@ impl Pairs {
             touched: HashMap::with_hasher(scope.hasher()),
             sweep: Sweep::default(),
             now: Timestamp(i64::MIN),
+            counting: Counting::Off,
         }
     }
 
@@ -86,8 +93,13 @@ impl Pairs {
         !self.records.now().is_empty()
     }
 
-    pub fn most_lapsing(&self) -> u64 {
-        lapses::most_at_once(&self.records.now(), std::time::SystemTime::now().into())
+    /// By account, how many of these pairs are its cut links that only a sighting holds.
+    pub fn passing_links(&self) -> HashMap<u64, i64, SecretHasher> {
+        let mut links = HashMap::with_hasher(*self.touched.hasher());
+        for (&(from, to), _) in self.records.now().iter().filter(|it| is_passing(*it.1)) {
+            [from, to].into_iter().for_each(|account| *links.entry(account).or_default() += 1);
+        }
+        links
     }
 
     /// How many sightings connect, and how many are cut.
@@ -107,7 +119,7 @@ impl Pairs {
             Some(listed) => Sweep { listed, parts: 0..0 },
             None => Sweep { listed: Vec::new(), parts: 0..SegmentSet::COUNT },
         };
-        self.now = now;
+        (self.now, self.counting) = (now, counting);
     }
 
     /// Up to `count` more of a sweep's pairs, until it is over. It has all that are lapsed, and if links
@@ -232,6 +244,9 @@ impl Pairs {
             }
             if is_cut != old.is_cut() {
                 out.extend([from, to].map(|account| Message::Cut(account, is_cut)));
+            }
+            if self.counting == Counting::Changes && is_passing(new) != is_passing(old) {
+                out.extend([from, to].map(|account| Message::Passing(account, is_passing(new))));
             }
             graph.correct(pair, touched.held, new.held());
         }

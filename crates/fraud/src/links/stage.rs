@@ -12,7 +12,7 @@ use super::pairs::{Cause, Pairs, Reason, Sweep, Touched};
 use crate::dated::Dated;
 use crate::inputs::{Fact, HUB_LIMITS, HubLimit, Says};
 use crate::pair::{HELD_WHILE_CUT, Pair};
-use crate::reserve::{MOST_MARKS_READ, SharedExposure, Survey};
+use crate::reserve::{Findings, Lapsing, MOST_MARKS_READ, Note, SharedExposure, Survey, Surveyor};
 
 /// How many pairs are handled with the locks taken once, and their records fetched together.
 const AT_A_TIME: usize = 64;
@@ -38,9 +38,10 @@ pub struct Links {
     muting: Muting,
     pairs: Pairs,
     survey: Survey,
+    surveyor: Surveyor,
     exposure: SharedExposure,
-    /// Whether the stage has run since the last survey.
-    has_run: bool,
+    /// Whether the stage has run since the last survey, if there has been one.
+    has_run: Option<bool>,
     step: Step,
     counting: Counting,
     /// What the present step has yet to get through.
@@ -64,8 +65,9 @@ impl Links {
             muting: Muting::new(scope, retention, kinds),
             pairs: Pairs::new(scope, retention),
             survey: Survey::default(),
+            surveyor: Surveyor::new(exposure.clone(), scope.workers()),
             exposure,
-            has_run: false,
+            has_run: None,
             step: Step::Gather,
             counting: Counting::Off,
             causes: VecDeque::new(),
@@ -133,30 +135,54 @@ impl Links {
 impl Stage for Links {
     type Row = Row;
     type Message = Message;
+    type Note = Note;
 
     fn begin_epoch(&mut self, _: Epoch) -> bool {
         (self.causes, self.rechecks, self.sweep) = Default::default();
         self.muting.begin_epoch() | self.pairs.begin_epoch()
     }
 
-    fn survey(&mut self, graph: &Present) {
-        let (groups, lapsing) = (self.survey.revise(graph), self.pairs.most_lapsing());
+    fn survey(&mut self, graph: &Present, out: &mut Vec<Note>) -> bool {
+        if self.muting.begin_recount() {
+            out.extend(self.pairs.passing_links().into_iter().map(|it| Note::Passing(it.0, it.1)));
+        }
         let (limits, ignores) = (self.muting.limits(), !self.muting.ignored.now().is_empty());
-        let with_cut_links = self.muting.accounts_with_cut_links();
-        let [connecting, cut_sightings] =
-            if limits.is_empty() { [lapsing, 0] } else { self.pairs.sightings() };
-        let tally = self.muting.tally().clone();
-        let mut exposure = self.exposure.lock();
-        exposure.checks_links = std::mem::take(&mut self.has_run) || ignores || !limits.is_empty();
-        (exposure.epoch, exposure.limits, exposure.lapsing) = (graph.epoch(), limits, lapsing);
-        (exposure.is_surveyed, exposure.applied) = (true, Applied::default());
-        (exposure.with_cut_links, exposure.tally) = (with_cut_links, tally);
-        (exposure.unseen, exposure.cut_sightings) = (self.survey.unseen(), cut_sightings);
-        exposure.parting = lapsing.min(connecting);
-        exposure.unnamed.retain(|&epoch, _| epoch >= graph.epoch());
-        exposure.new_marks.retain(|it| it.0 >= graph.epoch());
-        exposure.new_limits.retain(|it| it.0 >= graph.epoch());
-        groups.into_iter().for_each(|groups| exposure.groups = groups);
+        let has_run = self.has_run.replace(false);
+        let findings = Findings {
+            epoch: graph.epoch(),
+            groups: self.survey.revise(graph),
+            unseen: self.survey.unseen(),
+            tally: self.muting.tally().clone(),
+            checks_links: has_run == Some(true) || ignores || !limits.is_empty(),
+            limits,
+            with_cut_links: self.muting.accounts_with_cut_links(),
+            kept_sightings: self.pairs.sightings().iter().sum(),
+            lapsing: Lapsing::default(),
+        };
+        // While any worker has a sighting, the stage runs on all.
+        let may_have_sightings = has_run != Some(false);
+        self.surveyor.take(findings, may_have_sightings);
+        may_have_sightings
+    }
+
+    fn share(&mut self, out: &mut Vec<Note>) {
+        let [connecting, cut] = self.pairs.sightings();
+        let over_limits = self.muting.over_limits.as_ref().map(|it| it.groups.clone());
+        let over_limits = over_limits.unwrap_or_default();
+        out.push(self.surveyor.part(Lapsing {
+            connecting,
+            cut,
+            over_limits,
+            ..Lapsing::default()
+        }));
+    }
+
+    fn hear_note(&mut self, note: Note, out: &mut Vec<Note>) {
+        match note {
+            Note::Passing(account, links) => self.muting.add_passing(account, links),
+            Note::Part(part) => self.surveyor.hear_part(&part, out),
+            Note::Sum(_, sum) => self.surveyor.hear_sum(*sum),
+        }
     }
 
     fn hear(&mut self, epoch: Epoch, rows: &[Row]) {
@@ -198,7 +224,7 @@ impl Stage for Links {
         self.counting = self.muting.apply(graph.epoch(), marks, limits);
         // Nothing lapses in an epoch that an earlier release closed, which has no time.
         let now = Timestamp((self.closed_at)(graph.epoch()).unwrap_or(i64::MIN));
-        self.has_run = true;
+        self.has_run = Some(true);
         self.pairs.start(now, self.counting);
         (self.step, self.blocks) = (Step::Gather, graph.blocks());
     }
@@ -298,6 +324,9 @@ impl Stage for Links {
             Message::Degree(account, more) => self.muting.add_links(account, more),
             Message::RecheckAll(block, account) => self.rechecks.push((block, account)),
             Message::Cut(account, is_cut) => self.muting.count_cut(graph.epoch(), account, is_cut),
+            Message::Passing(account, is_more) => {
+                self.muting.add_passing(account, if is_more { 1 } else { -1 });
+            }
         }
     }
 

@@ -1,6 +1,4 @@
-//! What the awaited rows, and the passing of time, can make one worker's stages do, and what that takes.
-//!
-//! The prices are peaks of the whole process. `journal/reserving-for-the-stages.md` has the measurements.
+//! What the awaited rows, and the passing of time, can make one worker's stages do.
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
@@ -9,7 +7,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tidewater::{Awaited, Epoch, Ids, Reserve, Scope, Vetting};
 use tidewater_rings::{Applied, LINKS};
 
+use super::lapsing::Lapsing;
 use super::offer::{linked_accounts, removes_a_link};
+use super::prices::{KEPT_LINK, LAPSED_LINK, Work};
 use super::survey::{Class, Groups, HUB, SMALL_RING};
 use super::tally::{NO_LIMITS, Tally, most_reached};
 use crate::code::first_choice;
@@ -17,30 +17,6 @@ use crate::inputs::{
     FLAGS, HUB_LIMITS, HubLimit, IGNORED, Mark, SIGHTINGS, UNLINKS, limits_by_kind,
 };
 
-/// Bytes for a link that is cut, and for one that is released. Its keeper has [`KEPT_LINK`] of them.
-const CUT_LINK: u64 = 170;
-const RELEASED_LINK: u64 = 300;
-const KEPT_LINK: u64 = 100;
-const LAPSED_LINK: u64 = 80;
-/// For an account that is parted from its ring, or joined to one, and on top if that ring is flagged.
-const PARTED_ACCOUNT: u64 = 400;
-const JOINED_ACCOUNT: u64 = 700;
-const WATCHED_ACCOUNT: u64 = 600;
-/// For an account that only loses a cut link.
-const RECOUNTED_ACCOUNT: u64 = 250;
-/// For an old ring that gains a link out, and so is solved as a segment.
-const OPENED_RING: u64 = 750;
-/// For a new account that is linked to an old one, and so is solved by itself. A worker's first so many
-/// take more, as the tables of its plans grow, and so do released ones.
-const ATTACHED_ACCOUNT: u64 = 600;
-const PLANNED_ACCOUNT: u64 = 700;
-const MOST_PLANNED: u64 = 1 << 17;
-/// For a new text id: its code, and the account that it then becomes.
-const NAMED_ACCOUNT: u64 = 200;
-/// For each account, when the first limit is set.
-const COUNTED_ACCOUNT: u64 = 40;
-/// For a row that a stage handles, beyond what it takes before the close.
-const ROW: u64 = 300;
 /// No row that adds or removes a link is encoded in fewer bytes. A sighting takes about twice as many.
 const SHORTEST_LINK_BYTES: u64 = 10;
 /// A longer batch of `ignored` is priced without reading it, as if it named the busiest accounts.
@@ -50,28 +26,31 @@ const MOST_MARKS_KEPT: usize = 4096;
 
 /// What one worker knew when an epoch began.
 #[derive(Default)]
-pub struct Exposure {
-    pub is_surveyed: bool,
+pub struct Findings {
     pub epoch: Epoch,
-    pub groups: Groups,
+    pub groups: Arc<Groups>,
     /// How many link ends may have come or gone without showing in those.
     pub unseen: u64,
     pub tally: Tally,
     pub limits: BTreeMap<String, u64>,
-    /// The rows of `hub_limits` that have come for this epoch and later ones.
-    pub new_limits: Vec<(Epoch, HubLimit)>,
-    /// The same for `ignored`, but only some.
-    pub new_marks: Vec<(Epoch, (u64, bool))>,
     /// Whether rows of `links` pass through the stage before solving.
     pub checks_links: bool,
     /// How many of the accounts that it owns have a cut link.
     pub with_cut_links: u64,
-    /// The most of its sightings that are expected to lapse in one epoch.
-    pub lapsing: u64,
-    /// The most of those that connect.
-    pub parting: u64,
-    /// Exactly how many of its sightings are cut, while some limit is set.
-    pub cut_sightings: u64,
+    pub kept_sightings: u64,
+    /// The sum over all workers.
+    pub lapsing: Lapsing,
+}
+
+/// That, and what the worker has heard since.
+#[derive(Default)]
+pub struct Exposure {
+    is_surveyed: bool,
+    found: Findings,
+    /// The rows of `hub_limits` that have come for this epoch and later ones.
+    pub new_limits: Vec<(Epoch, HubLimit)>,
+    /// The same for `ignored`, but only some.
+    new_marks: Vec<(Epoch, (u64, bool))>,
     /// What the rows of `links` have done to it since.
     pub applied: Applied,
     /// The rows that have come to it with new text ids, for this epoch and later ones.
@@ -107,6 +86,8 @@ struct Rework {
     released: u64,
     /// The busiest account concerned. If it has the larger id, one worker keeps all its pairs.
     busiest: Option<Class>,
+    /// How many of the cut links are beyond their accounts' new limits, so that no lapse can release them.
+    beyond_limits: u64,
 }
 
 /// The hubs that are over a quarter of their limit away from it. Some rows can take only so many of them across.
@@ -167,6 +148,13 @@ fn draw(left: &mut u64, class: Class, ends: u64) -> u64 {
 }
 
 impl Exposure {
+    pub fn adopt(&mut self, found: Findings) {
+        self.unnamed.retain(|&epoch, _| epoch >= found.epoch);
+        self.new_marks.retain(|it| it.0 >= found.epoch);
+        self.new_limits.retain(|it| it.0 >= found.epoch);
+        (self.is_surveyed, self.found, self.applied) = (true, found, Applied::default());
+    }
+
     pub fn hear_mark(&mut self, epoch: Epoch, account: u64, value: bool) {
         if self.new_marks.len() < MOST_MARKS_KEPT {
             self.new_marks.push((epoch, (account, value)));
@@ -176,28 +164,26 @@ impl Exposure {
     fn reserve(&self, awaited: &Awaited, ids: &Ids, workers: u64) -> Reserve {
         let [links, sightings, unlinks, flags, marks, limits] =
             [LINKS, SIGHTINGS, UNLINKS, FLAGS, IGNORED, HUB_LIMITS]
-                .map(|input| awaited.rows(input, self.epoch));
+                .map(|input| awaited.rows(input, self.found.epoch));
         let mut rework = Rework::default();
         let unread = awaited.unread_bytes.div_ceil(SHORTEST_LINK_BYTES);
         let more = links + sightings + unread;
-        let fewer = links + unlinks + unread + self.lapsing * workers;
+        let fewer = links + unlinks + unread;
         let highest = (limits > 0)
             .then(|| self.change_limits((awaited, [more, fewer]), (ids, workers), &mut rework));
-        if marks > 0 {
-            self.mark(marks, awaited, ids, &mut rework);
-        }
-        if !self.limits.is_empty() {
+        let mut freed = 0;
+        if !self.found.limits.is_empty() {
             // An account crosses its limit once in an epoch, so only a later one can bring it back.
             let last = awaited
                 .acknowledged
                 .keys()
                 .next_back()
-                .map_or(self.epoch, |&it| it.max(self.epoch));
+                .map_or(self.found.epoch, |&it| it.max(self.found.epoch));
             let earlier = more - awaited.rows(LINKS, last) - awaited.rows(SIGHTINGS, last);
             let vetting = self.test_passed(awaited, [more, fewer], ids);
             let fewer = if vetting == Vetting::Strict { fewer - links } else { fewer };
             let spares_hubs = vetting >= Vetting::Lenient;
-            self.cross_limits(
+            freed = self.cross_limits(
                 [more, earlier, fewer],
                 spares_hubs,
                 highest,
@@ -205,72 +191,96 @@ impl Exposure {
                 &mut rework,
             );
         }
+        // If a limit cuts an account that has even one sighting, its lapse may release the other links.
+        let has_sightings = self.found.lapsing.sightings() + sightings > 0;
+        let unread_sightings = if has_sightings { unread / 2 } else { 0 };
+        let all_sightings = self.found.lapsing.sightings() + sightings + unread.div_ceil(2);
+        let most_freed = (2 * all_sightings).saturating_mul(self.largest_limit(awaited)) / workers;
+        let newly_cut = (rework.cut - rework.beyond_limits).min(most_freed);
+        let freed_awaited =
+            ((links + sightings + 2 * unread_sightings) / workers).min(most_freed - newly_cut);
+        if marks > 0 {
+            self.mark(marks, awaited, ids, &mut rework);
+        }
 
-        let Rework { cut, released, busiest } = rework;
+        let Rework { cut, released, busiest, .. } = rework;
         let mut unnamed = Unnamed::default();
         self.unnamed.values().for_each(|&it| unnamed.add(it));
-        let attached = self.attached(links / workers, unnamed.links);
-        let opened = self.opened(unnamed.links);
-        let removed = self.applied.lost_ends.min(links / workers);
-        let links = if self.checks_links || marks + limits > 0 { links } else { 0 };
-        // An awaited sighting may bring two accounts, and lapse with the most. A flag may be in any ring.
-        let unread_sightings = if self.lapsing + sightings > 0 { unread / 2 } else { 0 };
-        let rows = links + sightings + unlinks + flags + marks + unread_sightings;
-        let (sighted, flags) = ((sightings + unread_sightings) / workers, flags + unread);
-        let lapsing = self.lapsing + sighted;
-        let flagged = self.groups.in_large_rings + flags * u64::from(SMALL_RING) / workers;
-        let joining = released + attached + opened + 2 * sighted;
-        let watched = self.watched
-            + if flags > 0 { flagged } else { 0 }
-            + if flags > 0 || self.may_have_flags { joining } else { 0 };
-        // A link that goes makes one more ring at most, but may give both an alert.
-        let gone = lapsing + removed + unlinks / workers;
-        let [parted, joined] = [cut + gone, released + 2 * sighted];
-        let joined = joined.min(self.groups.accounts);
-        let parted = parted.min(self.groups.accounts + 2 * sighted - joined);
-        // A cut link parts no account when it lapses, but takes more than one that connects.
-        let lapsing_cut = self.lapsing.min(self.cut_sightings).saturating_sub(parted);
-        let recounted = parted.saturating_sub(cut + gone - (self.lapsing - self.parting));
-        let counted = if limits > 0 && self.limits.is_empty() { self.groups.accounts } else { 0 };
+        let checked = if self.found.checks_links || marks + limits > 0 { links } else { 0 };
+        let lapse = self.lapse(ids, workers);
+        // A flag may be in any ring.
+        let in_large_rings =
+            self.found.groups.in_large_rings.max(self.found.lapsing.in_large_rings / workers);
+        let flagged = in_large_rings + (flags + unread) * u64::from(SMALL_RING) / workers;
+        let work = Work {
+            rows: (checked + sightings + unlinks + flags + marks + unread_sightings) / workers,
+            cut,
+            released,
+            removed: self.applied.lost_ends.min(links / workers) + unlinks / workers,
+            cut_unsurveyed: self.unsurveyed_cuts(awaited) / workers,
+            sighted: (sightings + unread_sightings) / workers,
+            freed: freed + newly_cut,
+            freed_awaited,
+            watched: lapse.watched + if flags + unread > 0 { flagged } else { 0 },
+            may_have_flags: lapse.may_have_flags || flags + unread > 0,
+            attached: self.attached(links / workers, unnamed.links),
+            opened: self.opened(unnamed.links),
+            named: unnamed.ids,
+            counted: if limits > 0 && self.found.limits.is_empty() {
+                self.found.groups.accounts
+            } else {
+                0
+            },
+            ..lapse
+        };
         let hub = busiest.filter(|it| it.hub.is_some());
         let of_hub = hub.map_or(0, |hub| self.ends_of(hub.hub).map(|it| it.1).sum());
-        let own = rows * ROW / workers
-            + cut * CUT_LINK
-            + released * RELEASED_LINK
-            + lapsing * LAPSED_LINK
-            + lapsing_cut * (CUT_LINK - LAPSED_LINK)
-            + (parted - recounted) * PARTED_ACCOUNT
-            + recounted * RECOUNTED_ACCOUNT
-            + self.unsurveyed_cuts(awaited) / workers * (CUT_LINK + PARTED_ACCOUNT)
-            + joined * JOINED_ACCOUNT
-            + (parted + gone.min(parted) + joined + attached + opened).min(watched)
-                * WATCHED_ACCOUNT
-            + opened * OPENED_RING
-            + attached * ATTACHED_ACCOUNT
-            + (attached + released.min(joined)).min(MOST_PLANNED) * PLANNED_ACCOUNT
-            + unnamed.ids * NAMED_ACCOUNT
-            + counted * COUNTED_ACCOUNT;
+        // The busiest keeper is no sample of the others. It may also get all the awaited sightings.
+        let [most, second] = self.found.lapsing.most_kept;
+        let [most, own] = [most, self.found.kept_sightings.min(second)]
+            .map(|kept| kept.saturating_sub(self.found.lapsing.sightings() / workers));
+        let adds_sightings = awaited.offer_to(SIGHTINGS).is_some() || unread > 0;
         Reserve {
-            own: own - of_hub.min(cut + released) * KEPT_LINK,
-            on_one_worker: hub.map_or(0, |hub| hub.degree().min(u32::MAX.into()) * KEPT_LINK),
-            on_every_worker: self.for_parting_elsewhere(watched, workers) / workers,
+            own: work.bytes() + own * LAPSED_LINK - of_hub.min(cut + released) * KEPT_LINK,
+            on_one_worker: hub.map_or(0, |hub| hub.degree().min(u32::MAX.into()) * KEPT_LINK)
+                + (most + sightings - sightings / workers) * LAPSED_LINK,
+            standing: if adds_sightings { 0 } else { lapse.bytes() },
             is_unknown: !self.is_surveyed || limits > 0 && self.lacks_a_limit(awaited),
         }
     }
 
-    /// One worker may keep all of a hub's sightings. These bytes are for the other workers' accounts that their lapse
-    /// parts, if each worker has so many `watched` ones.
-    fn for_parting_elsewhere(&self, watched: u64, workers: u64) -> u64 {
-        let accounts = self.groups.accounts;
-        let in_all = self.parting.min(self.ends_of_hubs().min(accounts) * workers);
-        let parted = in_all.saturating_sub(accounts);
-        parted * PARTED_ACCOUNT + parted.min(watched * (workers - 1)) * WATCHED_ACCOUNT
+    /// What time alone can make this worker do.
+    fn lapse(&self, ids: &Ids, workers: u64) -> Work {
+        let limits = limits_by_kind(ids.kinds(), |kind| self.found.limits.get(kind).copied());
+        Work {
+            lapsed: self.share_of(self.found.lapsing.connecting, workers),
+            lapsed_cut: self.share_of(self.found.lapsing.cut, workers),
+            freed: self.share_of(self.found.lapsing.most_released([&limits; 2], 0), workers),
+            accounts: self.found.groups.accounts.max(self.found.lapsing.accounts / workers),
+            watched: self.watched.max(self.found.lapsing.watched / workers),
+            may_have_flags: self.may_have_flags,
+            has_text_ids: !ids.are_numbers(),
+            ..Work::default()
+        }
+    }
+
+    /// Its part of so many of the cluster's `links`: an even one, or more if it has more of the accounts.
+    fn share_of(&self, links: u64, workers: u64) -> u64 {
+        let part = self.found.groups.accounts as f64 / self.found.lapsing.accounts.max(1) as f64;
+        links.div_ceil(workers).max((links as f64 * part) as u64)
+    }
+
+    /// Of the limits that are set or awaited. It is zero if there is none.
+    fn largest_limit(&self, awaited: &Awaited) -> u64 {
+        let offered = awaited.offered(HUB_LIMITS).map(|it: HubLimit| it.max_degree);
+        let heard = self.new_limits.iter().map(|it| it.1.max_degree);
+        self.found.limits.values().copied().chain(heard).chain(offered).max().unwrap_or(0)
     }
 
     /// The links of closed epochs that no survey has seen, if the open one has a row that may cut them all.
     fn unsurveyed_cuts(&self, awaited: &Awaited) -> u64 {
-        let open = awaited.open.max(self.epoch);
-        let closed = |input| awaited.rows(input, self.epoch) - awaited.rows(input, open);
+        let open = awaited.open.max(self.found.epoch);
+        let closed = |input| awaited.rows(input, self.found.epoch) - awaited.rows(input, open);
         let may_cut = awaited.rows(IGNORED, open) + awaited.rows(HUB_LIMITS, open) > 0;
         if may_cut { closed(LINKS) + closed(SIGHTINGS) } else { 0 }
     }
@@ -281,7 +291,7 @@ impl Exposure {
         if awaited.vetting == Vetting::None {
             return Vetting::None;
         }
-        let limits = limits_by_kind(ids.kinds(), |kind| self.limits.get(kind).copied());
+        let limits = limits_by_kind(ids.kinds(), |kind| self.found.limits.get(kind).copied());
         let named = LazyCell::new(|| linked_accounts(awaited, ids));
         let is_endangered = |(class, _): (Class, u64)| {
             let limit = limits[class.kind];
@@ -299,7 +309,8 @@ impl Exposure {
 
     /// Whether an acknowledged row of `hub_limits` is still on its way here.
     fn lacks_a_limit(&self, awaited: &Awaited) -> bool {
-        let due = awaited.acknowledged.range(self.epoch..).take_while(|it| *it.0 <= awaited.open);
+        let due =
+            awaited.acknowledged.range(self.found.epoch..).take_while(|it| *it.0 <= awaited.open);
         let heard = self.new_limits.iter().filter(|it| it.0 <= awaited.open).count();
         due.filter_map(|it| it.1.get(HUB_LIMITS)).sum::<u64>() > heard as u64
     }
@@ -307,7 +318,7 @@ impl Exposure {
     /// How many of its new accounts may be linked to old ones, if each worker has so many `links` to apply,
     /// of which so many are `unnamed`.
     fn attached(&self, links: u64, unnamed: u64) -> u64 {
-        if self.groups.accounts == 0 {
+        if self.found.groups.accounts == 0 {
             return 0;
         }
         let Applied { new_accounts, new_ends, .. } = self.applied;
@@ -317,25 +328,21 @@ impl Exposure {
     /// How many of its old rings may have a link out at the close. Each `unnamed` link may reach one more.
     fn opened(&self, unnamed: u64) -> u64 {
         let so_far = self.applied.opened_rings;
-        so_far + unnamed.min((self.groups.accounts / 2).saturating_sub(so_far))
+        so_far + unnamed.min((self.found.groups.accounts / 2).saturating_sub(so_far))
     }
 
     /// The neighbours of a hub are spread evenly, and each has a cut link if the hub is over its limit.
     fn may_be_cut(&self, class: Class, workers: u64) -> bool {
         let share = class.degree() / workers;
-        self.with_cut_links > if share < HUB { 0 } else { share / 2 }
+        self.found.with_cut_links > if share < HUB { 0 } else { share / 2 }
     }
 
     fn ends_of(&self, hub: Option<u64>) -> impl Iterator<Item = (Class, u64)> {
         self.classes().take_while(|it| it.0.hub.is_some()).filter(move |it| it.0.hub == hub)
     }
 
-    fn ends_of_hubs(&self) -> u64 {
-        self.classes().take_while(|it| it.0.hub.is_some()).map(|it| it.1).sum()
-    }
-
     fn classes(&self) -> impl Iterator<Item = (Class, u64)> {
-        self.groups.ends.iter().map(|(&class, &ends)| (class, ends))
+        self.found.groups.ends.iter().map(|(&class, &ends)| (class, ends))
     }
 
     /// A new limit reaches the accounts that lie between it and the old one, or come to with so many `more` or
@@ -347,7 +354,7 @@ impl Exposure {
         (ids, workers): (&Ids, u64),
         rework: &mut Rework,
     ) -> [u64; 16] {
-        let mut limits = self.limits.clone();
+        let mut limits = self.found.limits.clone();
         let old = limits_by_kind(ids.kinds(), |kind| limits.get(kind).copied());
         let (mut lowest, mut highest, mut last) = (old, old, old);
         let heard = self.new_limits.iter().map(|it| it.1.clone());
@@ -359,14 +366,16 @@ impl Exposure {
                 (lowest[kind], highest[kind]) = (limit.min(lowest[kind]), limit.max(highest[kind]));
             }
         }
-        let mut cut = self.tally.cut(&old) + self.tally.most_cut(&old, more, workers);
+        let mut cut = self.found.tally.cut(&old) + self.found.tally.most_cut(&old, more, workers);
         for (class @ Class { kind, .. }, ends) in self.classes() {
             let is_release =
                 class.may_lie_in(old[kind], highest[kind]) && self.may_be_cut(class, workers);
             let released = if is_release { draw(&mut cut, class, ends) } else { 0 };
             rework.add(class, released, true);
             if class.may_lie_in(lowest[kind], old[kind]) {
-                rework.add(class, ends - released, false);
+                let ends = ends - released;
+                rework.add(class, ends, false);
+                rework.beyond_limits += ends - class.ends_left(ends, last[kind]);
             }
             // One awaited row may cut what a later one releases.
             if class.may_lie_in(lowest[kind], old[kind].min(last[kind])) {
@@ -384,13 +393,13 @@ impl Exposure {
         let group = |(class, ends): (Class, u64)| {
             let (low, high) = (low[class.kind], high[class.kind]);
             let gap = class.gap_to(low, high);
-            let is_in_reach = (1..=rows + self.unseen * workers).contains(&gap);
+            let is_in_reach = (1..=rows + self.found.unseen * workers).contains(&gap);
             (low < high && ends > 0 && is_in_reach).then(|| match class.hub {
                 Some(_) => (gap.div_ceil(workers), ends, 1),
                 None => (gap, class.degree().max(1), ends.div_ceil(class.degree().max(1))),
             })
         };
-        let ends = (2 * rows).div_ceil(workers) + self.unseen;
+        let ends = (2 * rows).div_ceil(workers) + self.found.unseen;
         most_reached(self.classes().filter_map(group).collect(), ends)
     }
 
@@ -425,14 +434,9 @@ impl Exposure {
         self.busiest((rows.saturating_sub(read), 1), all, rework, |it| Some(it.is_cut));
     }
 
-    /// How many of its lapses can release no account in the tally, since they are not cut. A hub's sightings may
-    /// all be kept by another worker, so each end of a hub is taken for a cut sighting.
-    fn harmless_lapses(&self) -> u64 {
-        self.lapsing.saturating_sub(self.cut_sightings + self.ends_of_hubs())
-    }
-
-    /// Each link that comes or goes may take two accounts across their limit. If it `spares_hubs`, only lapses reach those.
+    /// Each link that comes or goes may take two accounts across their limit. It reaches no hub if it `spares_hubs`.
     /// An account that comes back has no more links left to release than its limit, or the `highest` that is awaited.
+    /// Returns how many more links lapses can then release.
     fn cross_limits(
         &self,
         [more, earlier, fewer]: [u64; 3],
@@ -440,14 +444,13 @@ impl Exposure {
         highest: Option<[u64; 16]>,
         (ids, workers): (&Ids, u64),
         rework: &mut Rework,
-    ) {
-        let limits = limits_by_kind(ids.kinds(), |kind| self.limits.get(kind).copied());
+    ) -> u64 {
+        let limits = limits_by_kind(ids.kinds(), |kind| self.found.limits.get(kind).copied());
         let limit = |class: Class| Some(limits[class.kind]).filter(|&it| it < u64::MAX / 2);
-        let cut = |rows| self.tally.most_cut(&limits, rows, workers);
-        let (highest, freeing) =
-            (highest.unwrap_or(limits), fewer - self.harmless_lapses() * workers);
+        let cut = |rows| self.found.tally.most_cut(&limits, rows, workers);
+        let highest = highest.unwrap_or(limits);
         let released =
-            self.tally.most_released([&limits, &highest], freeing, workers) + cut(earlier);
+            self.found.tally.most_released([&limits, &highest], fewer, workers) + cut(earlier);
         let mut far = FarHubs::within(more);
         self.busiest((2 * more, workers), (cut(more), NO_LIMITS), rework, |it| {
             let limit = limit(it)?;
@@ -459,9 +462,10 @@ impl Exposure {
         self.busiest((2 * fewer, workers), (released, &highest), rework, |it| {
             let limit = limit(it).filter(|_| self.may_be_cut(it, workers))?;
             let is_within = |rows| it.may_lie_in(limit, limit + rows);
-            let is_spared = spares_hubs && it.hub.is_some() && !is_within(self.lapsing * workers);
+            let is_spared = spares_hubs && it.hub.is_some();
             (!is_spared && far.reaches(it, limit, is_within)).then_some(true)
         });
+        self.share_of(self.found.lapsing.most_released([&limits, &highest], fewer), workers)
     }
 
     /// Adds the busiest `accounts` among those for which `is_release` has an answer. All but
@@ -478,7 +482,7 @@ impl Exposure {
         let (mut left, mut hubs) = (accounts, std::collections::BTreeSet::new());
         for (class, ends) in self.classes().filter(|_| accounts > 0) {
             let Some(is_release) = is_release(class) else { continue };
-            let ends = class.ends_left(ends, most[class.kind]);
+            let ends = class.hub.map_or(ends, |_| class.ends_left(ends, most[class.kind]));
             let is_counted = class.hub.is_some_and(|hub| hubs.contains(&hub));
             if left > 0 && !is_counted {
                 let each = if class.hub.is_some() { ends } else { class.degree() }.max(1);

@@ -1,14 +1,20 @@
 //! The memory that the job [reserves](tidewater::Scope::reserve_memory) for its stages.
 //!
 //! They work only once an epoch has closed, and one row or one lapse can reach any number of links. So each
-//! worker keeps a `survey` of its accounts by their numbers of links, and `exposure` prices the awaited rows
-//! by it. No output depends on either.
+//! worker keeps a `survey` of its accounts by their numbers of links, and the `surveyor` adds what is `lapsing` on
+//! all workers. By those, `exposure` finds the work that the awaited rows can cause, and `prices` says what it takes.
+//! No output depends on any of it.
 
 mod exposure;
+mod lapsing;
 mod offer;
+mod prices;
 mod survey;
+mod surveyor;
 mod tally;
 
-pub use exposure::{MOST_MARKS_READ, SharedExposure, Unnamed};
+pub use exposure::{Findings, MOST_MARKS_READ, SharedExposure, Unnamed};
+pub use lapsing::{Lapsing, OverLimits};
 pub use survey::Survey;
+pub use surveyor::{Note, Surveyor};
 pub use tally::Tally;

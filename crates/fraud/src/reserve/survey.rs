@@ -4,6 +4,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use tidewater_rings::{BlockId, Degree, Present};
 
@@ -43,7 +44,10 @@ pub struct Groups {
 }
 
 #[derive(Default)]
-pub struct Survey(BTreeMap<BlockId, Reading>);
+pub struct Survey {
+    blocks: BTreeMap<BlockId, Reading>,
+    all: Arc<Groups>,
+}
 
 /// A block as it was last read.
 struct Reading {
@@ -71,14 +75,10 @@ impl Class {
         self.degree.0
     }
 
-    /// How many of a hub's `ends` here are left once it has at most so many `links` in all.
+    /// How many of their `ends` here are left once each has at most so many `links` in all.
     pub fn ends_left(self, ends: u64, links: u64) -> u64 {
         let least = self.degree() - self.error;
-        if self.hub.is_some() && links < least {
-            ends.saturating_mul(links).div_ceil(least)
-        } else {
-            ends
-        }
+        if links < least { ends.saturating_mul(links).div_ceil(least) } else { ends }
     }
 
     /// How many links one must gain or lose at least, to have over `low` and at most `high`.
@@ -140,36 +140,39 @@ impl Groups {
 impl Survey {
     /// How many link ends may have come or gone without showing in the groups.
     pub fn unseen(&self) -> u64 {
-        self.0.values().map(|it| it.changed).sum()
+        self.blocks.values().map(|it| it.changed).sum()
     }
 
-    /// Returns the whole worker's groups, if any block had to be read.
-    pub fn revise(&mut self, graph: &Present) -> Option<Groups> {
+    /// Returns the whole worker's groups.
+    pub fn revise(&mut self, graph: &Present) -> Arc<Groups> {
         let mut has_read = false;
         for (turn, block) in (graph.epoch().0..).zip(graph.blocks()) {
             let weight = graph.weight(block);
-            let is_near = self.0.get_mut(&block).is_some_and(|old| {
+            let is_near = self.blocks.get_mut(&block).is_some_and(|old| {
                 old.changed =
                     old.weight.abs_diff(weight).max(old.changed + graph.last_changes(block));
                 old.changed <= old.weight / CHANGED_ONE_IN
             });
             if turn.is_multiple_of(EVERY_EPOCHS) || !is_near {
-                self.0.insert(
+                self.blocks.insert(
                     block,
                     Reading { weight, groups: Groups::of(block, graph), changed: 0 },
                 );
                 has_read = true;
             }
         }
-        has_read.then(|| {
+        if has_read {
             let mut all = Groups::default();
-            for Groups { ends, accounts, in_large_rings } in self.0.values().map(|it| &it.groups) {
+            for Groups { ends, accounts, in_large_rings } in
+                self.blocks.values().map(|it| &it.groups)
+            {
                 all.accounts += accounts;
                 all.in_large_rings += in_large_rings;
                 ends.iter().for_each(|(&class, ends)| *all.ends.entry(class).or_default() += ends);
             }
             all.combine_hubs();
-            all
-        })
+            self.all = Arc::new(all);
+        }
+        self.all.clone()
     }
 }

@@ -87,6 +87,7 @@ impl Watch {
 impl Stage for Watch {
     type Row = (u64, bool);
     type Message = Message;
+    type Note = tidewater::WorkerId;
 
     fn begin_epoch(&mut self, epoch: Epoch) -> bool {
         self.exposure.lock().watched = self.holder.watched_accounts;

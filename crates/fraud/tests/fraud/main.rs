@@ -3,6 +3,7 @@
 //! `FRAUD_SEEDS=10000 cargo test --test fraud` searches for longer.
 
 mod histories;
+mod lapses;
 mod model;
 mod paths;
 mod reserves;

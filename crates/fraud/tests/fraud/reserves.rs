@@ -7,12 +7,12 @@ use tidewater::{
 use tidewater_fraud::{FLAGS, HUB_LIMITS, IGNORED, SIGHTINGS, UNLINKS, dataflow};
 use tidewater_rings::{LINKS, Limits};
 
-const LINKED: u64 = 40_000;
+pub const LINKED: u64 = 40_000;
 /// No row that reaches all those links takes less.
-const MUCH: u64 = 100 * LINKED;
-const DAY: i64 = 86_400_000;
+pub const MUCH: u64 = 100 * LINKED;
+pub const DAY: i64 = 86_400_000;
 
-fn after(feed: impl FnOnce(&mut TestCluster)) -> TestCluster {
+pub fn after(feed: impl FnOnce(&mut TestCluster)) -> TestCluster {
     with_ids(Ids::Numbers, feed)
 }
 
@@ -28,11 +28,11 @@ fn star() -> Vec<(u64, u64, i8)> {
     (1..=LINKED).map(|to| (0, to, 1)).collect()
 }
 
-fn awaited(acknowledged: &RowCounts) -> Awaited<'_> {
+pub fn awaited(acknowledged: &RowCounts) -> Awaited<'_> {
     Awaited { acknowledged, offer: None, unread_bytes: 0, open: Epoch(2), vetting: Vetting::None }
 }
 
-fn reserved<T: Record>(run: &TestCluster, input: &str, rows: &[T]) -> u64 {
+pub fn reserved<T: Record>(run: &TestCluster, input: &str, rows: &[T]) -> u64 {
     reserved_if(Vetting::None, run, input, rows)
 }
 
@@ -204,18 +204,6 @@ fn new_accounts_reserve_for_being_solved_only_if_they_are_linked_to_old_ones() {
 }
 
 #[test]
-fn sightings_reserve_for_their_close_and_for_lapsing_together() {
-    // Those of the past all lapse when a replay goes on to the present.
-    for (first, days, is_much) in [(50_000, 1, true), (50_000, 365, false), (1, 365, true)] {
-        let until = |it: u64| Timestamp(DAY * (first + it as i64 % days));
-        let sightings = Vec::from_iter((1..=LINKED).map(|to| (0u64, to, until(to))));
-        assert!(reserved(&after(|_| ()), SIGHTINGS, &sightings) > MUCH);
-        let run = after(|run| run.feed(SIGHTINGS, &sightings));
-        assert_eq!(reserved(&run, SIGHTINGS, &sightings[..0]) > MUCH, is_much);
-    }
-}
-
-#[test]
 fn sightings_and_flags_reserve_when_offered_for_what_they_add_to_a_lapse() {
     let sightings = Vec::from_iter((1..=LINKED).map(|to| (0u64, to, Timestamp(DAY))));
     let (mut run, flags) = (after(|_| ()), [(1u64, true)]);
@@ -327,45 +315,6 @@ fn unread_batches_reserve_as_much_as_the_flags_or_sightings_that_they_may_hold()
     assert!(unread(24 * LINKED) >= reserved(&run, SIGHTINGS, &sightings));
 }
 
-/// What a limit adds to the reserve for the lapse of some `sighted` pairs, with no row awaited.
-fn reserved_for_release(limit: u64, links: &[(u64, u64, i8)], sighted: &[(u64, u64)]) -> u64 {
-    let sightings = Vec::from_iter(sighted.iter().map(|it| (it.0, it.1, Timestamp(DAY))));
-    let [without, with] = [0, limit].map(|limit| {
-        let run = after(|run| {
-            run.feed(HUB_LIMITS, &[("*".to_owned(), limit)]);
-            run.feed(LINKS, links);
-            run.feed(SIGHTINGS, &sightings);
-        });
-        run.reserve(&awaited(&RowCounts::new())).own
-    });
-    with.saturating_sub(without)
-}
-
-fn devices_of_25() -> Vec<(u64, u64, i8)> {
-    (0..LINKED).map(|it| (it, LINKED + it / 25, 1)).collect()
-}
-
-fn unrelated_pairs() -> Vec<(u64, u64)> {
-    (0..LINKED / 8).map(|it| (2 * LINKED + it, 3 * LINKED + it)).collect()
-}
-
-#[test]
-fn a_lapse_reserves_for_releasing_devices_only_if_some_sightings_are_cut() {
-    let related = Vec::from_iter((0..LINKED / 5).map(|it| (2 * LINKED + it, LINKED + it / 5)));
-    assert!(reserved_for_release(25, &devices_of_25(), &related) > 10 * MUCH);
-    assert!(reserved_for_release(24, &devices_of_25(), &unrelated_pairs()) < MUCH);
-}
-
-#[test]
-fn a_lapse_reserves_for_releasing_as_many_links_as_the_limit_leaves() {
-    for devices in [4, 100] {
-        let sighted = Vec::from_iter((0..LINKED).map(|it| (it, LINKED + it % devices)));
-        let [few, most] =
-            [1, 30].map(|it| reserved_for_release(LINKED / devices * it / 40, &[], &sighted));
-        assert!(few < MUCH && most > 5 * MUCH, "{few} and {most} for {devices} devices");
-    }
-}
-
 #[test]
 fn a_mark_or_a_limit_reserves_for_the_links_of_a_closed_epoch_that_is_not_yet_surveyed() {
     let run = after(|_| ());
@@ -377,54 +326,4 @@ fn a_mark_or_a_limit_reserves_for_the_links_of_a_closed_epoch_that_is_not_yet_su
         let offer = Some(Offer { input, rows: 1, payload });
         assert!(run.reserve(&Awaited { offer, ..unoffered }).own > 5 * MUCH);
     }
-}
-
-/// What each of four workers reserves for the lapse of one device's sightings, which one of them keeps.
-fn reserved_for_one_device(limits: Limits) -> u64 {
-    let job = move |scope: &Scope| dataflow(scope, &Ids::Numbers, limits);
-    let mut run = TestCluster::new(job, 1, 4, 0).unwrap();
-    run.feed(SIGHTINGS, &Vec::from_iter((0..LINKED).map(|it| (it, LINKED, Timestamp(DAY)))));
-    (0..5).for_each(|_| _ = run.finish_epoch());
-    run.reserve(&awaited(&RowCounts::new())).own
-}
-
-#[test]
-fn a_lapse_reserves_for_all_of_a_hubs_neighbours_though_one_worker_keeps_their_sightings() {
-    let small_blocks = Limits { block: 1 << 12, heavy: 1 << 9, ..Limits::default() };
-    assert!(reserved_for_one_device(small_blocks) > MUCH * 3 / 4);
-}
-
-/// See `journal/bugs/lapse-of-one-hub-is-reserved-on-one-worker.md`.
-#[test]
-#[should_panic(expected = "nobody reserves for parting them")]
-fn known_bug_a_lapse_is_priced_too_low_if_its_accounts_are_all_on_another_worker() {
-    assert!(
-        reserved_for_one_device(Limits::default()) > MUCH * 3 / 4,
-        "nobody reserves for parting them"
-    );
-}
-
-/// See `journal/bugs/release-by-a-lapse-is-priced-late.md`, for the next test too.
-#[test]
-#[should_panic(expected = "the reserve rose after the acknowledgement")]
-fn known_bug_sightings_on_offer_are_not_priced_for_what_their_lapse_releases() {
-    let mut run = after(|run| run.feed(HUB_LIMITS, &[("*".to_owned(), 25u64)]));
-    let sighting = |it| (2 * LINKED + it, LINKED + it, Timestamp(DAY));
-    run.feed(LINKS, &devices_of_25());
-    run.feed(SIGHTINGS, &Vec::from_iter((0..LINKED / 25).map(sighting)));
-    run.cut_off();
-    let rows = [(LINKS.to_owned(), LINKED), (SIGHTINGS.to_owned(), LINKED / 25)];
-    let before = run.reserve(&awaited(&[(Epoch(2), rows.into())].into())).own;
-    (0..2).for_each(|_| _ = run.finish_epoch());
-    let later = run.reserve(&awaited(&RowCounts::new())).own;
-    assert!(later <= before, "the reserve rose after the acknowledgement");
-}
-
-#[test]
-#[should_panic(expected = "reserved for a release that no lapse can cause")]
-fn known_bug_unrelated_sightings_reserve_for_cut_devices_if_there_is_a_large_hub() {
-    let mut links = devices_of_25();
-    links.extend((0..LINKED / 8).map(|it| (it, 4 * LINKED, 1)));
-    let bytes = reserved_for_release(24, &links, &unrelated_pairs());
-    assert!(bytes < MUCH, "reserved for a release that no lapse can cause");
 }

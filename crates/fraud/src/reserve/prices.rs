@@ -1,0 +1,101 @@
+//! What each kind of work takes.
+//!
+//! The prices are peaks of the whole process. `journal/reserving-for-the-stages.md` has the measurements.
+
+/// Bytes for a link that is cut, and for one that is released. Its keeper has [`KEPT_LINK`] of them.
+const CUT_LINK: u64 = 170;
+const RELEASED_LINK: u64 = 300;
+pub const KEPT_LINK: u64 = 100;
+/// For a sighting that lapses, on its keeper.
+pub const LAPSED_LINK: u64 = 80;
+/// For an account that is parted from its ring, or joined to one, and on top if that ring is flagged.
+const PARTED_ACCOUNT: u64 = 400;
+const JOINED_ACCOUNT: u64 = 700;
+const WATCHED_ACCOUNT: u64 = 600;
+/// For an account that only loses a cut link.
+const RECOUNTED_ACCOUNT: u64 = 250;
+/// For an old ring that gains a link out, and so is solved as a segment.
+const OPENED_RING: u64 = 750;
+/// For a new account that is linked to an old one, and so is solved by itself. A worker's first so many
+/// take more, as the tables of its plans grow, and so do released ones.
+const ATTACHED_ACCOUNT: u64 = 600;
+const PLANNED_ACCOUNT: u64 = 700;
+const MOST_PLANNED: u64 = 1 << 17;
+/// For a new text id: its code, and the account that it then becomes.
+const NAMED_ACCOUNT: u64 = 200;
+/// For a text id that a lapse leaves unused.
+const UNUSED_ID: u64 = 125;
+/// For each account, when the first limit is set.
+const COUNTED_ACCOUNT: u64 = 40;
+/// For a row that a stage handles, beyond what it takes before the close.
+const ROW: u64 = 300;
+
+/// What one worker may have to do.
+#[derive(Clone, Copy, Default)]
+pub struct Work {
+    /// The rows that its stages handle.
+    pub rows: u64,
+    /// The links that rows cut, release or remove.
+    pub cut: u64,
+    pub released: u64,
+    pub removed: u64,
+    /// Links that are cut too, but whose accounts no survey has seen.
+    pub cut_unsurveyed: u64,
+    /// The sightings that lapse: those that connect, those that are cut, and those that are awaited.
+    pub lapsed: u64,
+    pub lapsed_cut: u64,
+    pub sighted: u64,
+    /// The links that lapses release: those that it has, and those that are awaited.
+    pub freed: u64,
+    pub freed_awaited: u64,
+    /// The accounts that it has, and how many may be in flagged rings.
+    pub accounts: u64,
+    pub watched: u64,
+    /// Whether an account that joins a ring may find it flagged.
+    pub may_have_flags: bool,
+    pub has_text_ids: bool,
+    /// The accounts and rings that have the prices of these names.
+    pub attached: u64,
+    pub opened: u64,
+    pub named: u64,
+    pub counted: u64,
+}
+
+impl Work {
+    pub fn bytes(self) -> u64 {
+        let Work { cut, sighted, freed_awaited, accounts, attached, opened, .. } = self;
+        let released = self.released + self.freed;
+        // An awaited sighting may bring two accounts.
+        let joining = released + attached + opened + (2 * sighted).max(freed_awaited);
+        let watched = self.watched + if self.may_have_flags { joining } else { 0 };
+        let lapsing = self.lapsed + self.lapsed_cut + sighted;
+        // A link that goes makes one more ring at most, but may give both an alert.
+        let gone = lapsing + self.removed - sighted.min(freed_awaited);
+        let joined = (released + 2 * sighted).min(accounts);
+        let parted = (cut + gone).min(accounts + 2 * sighted - joined);
+        let planned = (attached + self.released.min(joined)).min(MOST_PLANNED);
+        // A new account is solved by itself either now, or when it is released.
+        let joined = joined.max(released.min(accounts) + freed_awaited.saturating_sub(attached));
+        // A cut link parts no account when it lapses, but takes more than one that connects.
+        let recounted = parted.saturating_sub(cut + gone - self.lapsed_cut);
+        let unused = if self.has_text_ids { (2 * lapsing).min(accounts + 2 * sighted) } else { 0 };
+        // A stage is done with a row before a later epoch can release its link.
+        self.rows.saturating_sub(freed_awaited) * ROW
+            + cut * CUT_LINK
+            + (released + freed_awaited) * RELEASED_LINK
+            + lapsing * LAPSED_LINK
+            + self.lapsed_cut.saturating_sub(parted) * (CUT_LINK - LAPSED_LINK)
+            + (parted - recounted) * PARTED_ACCOUNT
+            + recounted * RECOUNTED_ACCOUNT
+            + self.cut_unsurveyed * (CUT_LINK + PARTED_ACCOUNT)
+            + joined * JOINED_ACCOUNT
+            + (parted + gone.min(parted) + joined + attached + opened).min(watched)
+                * WATCHED_ACCOUNT
+            + opened * OPENED_RING
+            + attached * ATTACHED_ACCOUNT
+            + planned * PLANNED_ACCOUNT
+            + self.named * NAMED_ACCOUNT
+            + unused * UNUSED_ID
+            + self.counted * COUNTED_ACCOUNT
+    }
+}

@@ -1,0 +1,80 @@
+//! Brings what the workers find as an epoch begins into each one's exposure.
+//!
+//! ```text
+//!  keepers ─ Passing ─▶ owners          every worker ─ Part ─▶ worker 0 ─ Sum ─▶ every worker
+//! ```
+//!
+//! A worker's own findings wait for that sum. So an epoch's rows stay awaited until all that they made is counted.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater::{Router, WorkerId};
+use tidewater_rings::Routed;
+
+use super::exposure::{Findings, SharedExposure};
+use super::lapsing::Lapsing;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Note {
+    /// While those are counted afresh: only sightings hold so many more of an account's cut links.
+    Passing(u64, i64),
+    Part(Box<Lapsing>),
+    Sum(WorkerId, Box<Lapsing>),
+}
+
+pub struct Surveyor {
+    exposure: SharedExposure,
+    workers: u32,
+    waiting: Option<Findings>,
+    /// On worker 0, the sum so far, and how many parts it has.
+    sum: (Lapsing, u32),
+}
+
+impl Routed for Note {
+    fn worker(&self, router: &Router) -> WorkerId {
+        match self {
+            Self::Passing(account, _) => router.worker_for(account),
+            Self::Part(_) => WorkerId(0),
+            Self::Sum(worker, _) => *worker,
+        }
+    }
+}
+
+impl Surveyor {
+    pub fn new(exposure: SharedExposure, workers: u32) -> Self {
+        Self { exposure, workers, waiting: None, sum: Default::default() }
+    }
+
+    /// Takes this worker's `findings`. They need no sum unless the cluster `may_have_sightings`.
+    pub fn take(&mut self, findings: Findings, may_have_sightings: bool) {
+        match may_have_sightings {
+            true => self.waiting = Some(findings),
+            false => self.exposure.lock().adopt(findings),
+        }
+    }
+
+    /// Completes this worker's part of the sum, which has only the counts of `sightings`.
+    pub fn part(&self, sightings: Lapsing) -> Note {
+        let groups = &self.waiting.as_ref().expect("the survey comes first").groups;
+        Note::Part(Box::new(Lapsing {
+            most_kept: [sightings.sightings(), 0],
+            accounts: groups.accounts,
+            in_large_rings: groups.in_large_rings,
+            watched: self.exposure.lock().watched,
+            ..sightings
+        }))
+    }
+
+    pub fn hear_part(&mut self, part: &Lapsing, out: &mut Vec<Note>) {
+        self.sum.0.add(part);
+        self.sum.1 += 1;
+        if self.sum.1 == self.workers {
+            let sum = Box::new(std::mem::take(&mut self.sum).0);
+            out.extend((0..self.workers).map(|it| Note::Sum(WorkerId(it), sum.clone())));
+        }
+    }
+
+    pub fn hear_sum(&mut self, lapsing: Lapsing) {
+        let findings = self.waiting.take().expect("the sum has this worker's part");
+        self.exposure.lock().adopt(Findings { lapsing, ..findings });
+    }
+}
