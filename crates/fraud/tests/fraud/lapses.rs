@@ -46,10 +46,9 @@ fn for_each_device(pairs: u64) -> Vec<Pair> {
     (0..LINKED / 25 * pairs).map(|it| (2 * LINKED + it, LINKED + it / pairs)).collect()
 }
 
-/// Each node has one worker.
-fn four_nodes(seed: u64) -> TestCluster {
+fn four_workers(nodes: u32, seed: u64) -> TestCluster {
     let job = |scope: &Scope| dataflow(scope, &Ids::Numbers, Limits::default());
-    TestCluster::new(job, 4, 4, seed).unwrap()
+    TestCluster::new(job, nodes, 4, seed).unwrap()
 }
 
 #[test]
@@ -114,7 +113,7 @@ fn a_removal_or_a_higher_limit_is_priced_for_leaving_a_device_to_its_sightings()
 #[test]
 fn every_node_reserves_its_share_of_the_lapse_of_large_devices() {
     for (devices, first) in [1, 3].into_iter().flat_map(|it| [(it, LINKED), (it, 2 * LINKED)]) {
-        let mut run = four_nodes(0);
+        let mut run = four_workers(4, 0);
         run.feed(SIGHTINGS, &sighted((0..LINKED).map(|it| (it, first + it % devices))));
         (0..5).for_each(|_| _ = run.finish_epoch());
         assert!(at_rest(&run) > MUCH, "{} for {devices} devices", at_rest(&run));
@@ -124,7 +123,7 @@ fn every_node_reserves_its_share_of_the_lapse_of_large_devices() {
 #[test]
 fn the_keeper_of_a_cut_devices_sightings_is_not_taken_for_a_sample_of_all_workers() {
     let bytes = Vec::from_iter((LINKED..LINKED + 8).map(|device| {
-        let mut run = four_nodes(0);
+        let mut run = four_workers(4, 0);
         run.feed(HUB_LIMITS, &limit(100));
         run.feed(SIGHTINGS, &sighted((0..LINKED).map(|it| (it, device))));
         (0..2).for_each(|_| _ = run.finish_epoch());
@@ -149,7 +148,7 @@ fn only_sightings_are_denied_the_margin_of_a_standing_reserve() {
 #[test]
 fn the_reserve_for_a_lapse_is_the_same_after_a_restart() {
     for seed in 0..20 {
-        let (mut run, mut random) = (four_nodes(seed), Rng::with_seed(seed));
+        let (mut run, mut random) = (four_workers(1, seed), Rng::with_seed(seed));
         // With so many other accounts, no price depends on the last few.
         run.feed(LINKS, &Vec::from_iter((100..2100u64).map(|it| (2 * it, 2 * it + 1, 1i8))));
         for epoch in 0..12 {
