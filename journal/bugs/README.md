@@ -35,7 +35,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 |---|---|
 | [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
 | [congestion-passes-for-a-lossy-node](congestion-passes-for-a-lossy-node.md) | Congestion passes for a lossy node |
-| [costly-rows-are-taken-at-once](costly-rows-are-taken-at-once.md) | Costly rows that arrive together are each priced without the others |
 | [debezium-crash-after-a-failover-brought-back-a-row](debezium-crash-after-a-failover-brought-back-a-row.md) | Debezium's crash after a MySQL failover brought back a deleted row |
 | [debezium-repeated-unlink-dropped-a-link](debezium-repeated-unlink-dropped-a-link.md) | An unlink that Debezium repeated dropped a new link |
 | [debezium-repeats-were-guessed](debezium-repeats-were-guessed.md) | The connector guessed which Debezium events were repeats |
@@ -131,6 +130,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [copies-for-a-resize-are-counted-twice](copies-for-a-resize-are-counted-twice.md) | A resize on tight disks never ends, though all its copies would fit |
 | [copies-for-a-resize-fill-the-disks](copies-for-a-resize-fill-the-disks.md) | The copies for a change of nodes fill the disks, and then nothing can free them |
 | [correction-costs-its-pairs-sum](correction-costs-its-pairs-sum.md) | Unlinking or ignoring a busy pair kills a node at every replay |
+| [costly-rows-are-taken-at-once](costly-rows-are-taken-at-once.md) | Costly rows that arrive together are each priced without the others |
 | [crash-after-a-take-over-stalls](crash-after-a-take-over-stalls.md) | One crash after a take-over stalls beside a whole replica |
 | [csv-text-swallows-rows-and-loses-spaces](csv-text-swallows-rows-and-loses-spaces.md) | Text in CSV swallowed later rows, and lost its spaces |
 | [cut-off-feed-passes-for-complete](cut-off-feed-passes-for-complete.md) | A feed that was cut off passed for complete |
@@ -170,6 +170,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [fetched-log-has-no-bound](fetched-log-has-no-bound.md) | A fetched log came in one message of any size |
 | [few-spares-relay-every-checkpoint](few-spares-relay-every-checkpoint.md) | After a mass failure, a few slow spares relay every checkpoint |
 | [field-after-a-fragment-corrupts-it](field-after-a-fragment-corrupts-it.md) | A field after the fragment corrupted every fragment that was sent to a peer |
+| [flag-is-taken-at-once-with-a-costly-row](flag-is-taken-at-once-with-a-costly-row.md) | A flag or a link is priced without a costly row that is taken at the same moment |
 | [flood-of-one-link-fills-the-memory](flood-of-one-link-fills-the-memory.md) | A flood of changes to one link fills a node with history, and stops input |
 | [folder-overwritten-after-a-burst-votes](folder-overwritten-after-a-burst-votes.md) | A folder that was overwritten in place after a burst of writes lost batches |
 | [follower-far-behind-catches-up-slowly](follower-far-behind-catches-up-slowly.md) | A follower that was far behind caught up at two entries a sync |

@@ -1,7 +1,6 @@
 # Costly rows that arrive together are each priced without the others
 
-**Partly fixed.** [Other rows](../reserving-for-the-stages.md#what-it-misses) are still priced without a costly one that
-is taken at the same moment.
+**Fixed,** as is [its sibling with other inputs](flag-is-taken-at-once-with-a-costly-row.md).
 
 **Found by** reading [the reserves](../reserving-for-the-stages.md).
 

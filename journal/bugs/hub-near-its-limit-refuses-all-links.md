@@ -28,6 +28,10 @@ such a row.
 **Argued only.** Telling every worker a hub's exact degree would narrow the 8%, but a hub at its limit would still stop
 all links. If only the node that took a row kept room for it, two nodes could take rows for two hubs.
 
+The workers now [share exact counts](../reserving-for-a-lapse.md), which could carry those degrees. We still left them
+out. The 8% is also what covers batches that several nodes take at once, each of which stays short of the limit.
+`known_bug_a_link_is_priced_for_cutting_a_hub_that_it_cannot_take_across_its_limit` shows what remains.
+
 **Cost.** Offers are decoded only while the worst does not fit. A batch with one row that names the hub is refused
 whole. If the hub comes within reach in the middle of an epoch, the rest of that epoch is refused.
 

@@ -272,7 +272,11 @@ pub(crate) fn reserve(
     let share = share.min(unsaved.most_ahead(cx));
     // Its price holds only if no other such batch commits first.
     let needs_a_turn = cx.config.reworking_inputs.contains(&batch.input) && !cx.may_take_any_row();
-    let room = if needs_a_turn { room.in_turn(state.turns_taken()) } else { room };
+    let room = match needs_a_turn {
+        true if cx.memory.is_offer_dear(cx.fewest_nodes()) => room.alone(state.turns_taken()),
+        true => room.in_turn(state.turns_taken()),
+        false => room,
+    };
     batch.room = (batch.rows > 0).then(|| room.with_ahead_at_most(share));
     if ledger_will_refuse(cx) || ahead.is_none_or(|ahead| ahead > MAX_EPOCHS_AHEAD) {
         return Ok(());

@@ -80,6 +80,9 @@ const MOST_BORROWED_BYTES: u64 = 64 << 20;
 const RESERVE_MARGIN_PERCENT: u64 = 5;
 /// Its [standing](Reserve::standing) reserve may use this part on top.
 const STANDING_MARGIN_PERCENT: u64 = 10;
+/// An offer is *dear* if it reserves over this part of the budget. The margin covers what a cheaper one adds to the
+/// price of batches that are taken at the same moment.
+const DEAR_ONE_IN: u64 = 32;
 /// A row that cannot be priced is taken to make the state so many times as large. In the main job, it is nine.
 const WORST_REWORK: u64 = 12;
 /// About what the ledger takes for a batch: until a checkpoint covers it, and while its id is remembered.
@@ -241,6 +244,12 @@ impl Memory {
     pub fn set_reserve(&mut self, reserve: Reserve, offered: Option<u64>) {
         self.unoffered = if offered.is_none() { reserve.own } else { self.unoffered };
         (self.reserve, self.offered) = (reserve, offered);
+    }
+
+    /// Whether the batch on offer is [dear](DEAR_ONE_IN) to one of the `fewest_nodes`.
+    pub fn is_offer_dear(&self, fewest_nodes: u32) -> bool {
+        let added = self.reserve.own.saturating_sub(self.unoffered);
+        added * self.workers.div_ceil(fewest_nodes.into()) > self.smallest_budget / DEAR_ONE_IN
     }
 
     /// Whether the process is over its limit, and keeps growing at a pace that is about to use up its budget.

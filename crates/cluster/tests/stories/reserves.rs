@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use tidewater_cluster::Failure;
+use tidewater_cluster::{Failure, NewBatch, ledger};
 use tidewater_dataflow::{Reserve, Scope};
+use tidewater_progress::Epoch;
 
-use crate::memory::{MIB, budget, grow_to, submit};
+use crate::memory::{MIB, budget, grow_to, reserving, submit};
 use crate::world::World;
 use crate::{job, seconds};
 
@@ -35,4 +36,65 @@ fn a_standing_reserve_refuses_the_input_that_builds_it_up_before_any_other() {
             assert_eq!(submit(&mut world, node, job::cargo(node.into())).is_ok(), takes_others);
         }
     }
+}
+
+/// Ballast reworks the state for so many `mebibytes` a worker, and any cargo doubles that, as a flag does. About 140 fit.
+fn reworking(mebibytes: u64) -> World {
+    let job = move |scope: &Scope| {
+        job::keeping_cargo()(scope);
+        scope.reserve_memory(move |it| {
+            let [ballast, cargo] =
+                ["ballast", "cargo"].map(|input| it.rows(input, Epoch(0)).min(1));
+            Reserve { own: ballast * (1 + cargo) * mebibytes * MIB, ..Reserve::default() }
+        });
+    };
+    let mut world = World::running(Arc::new(job), 3, |config| {
+        budget(config);
+        config.reworking_inputs = vec!["ballast".into()];
+    });
+    (0..4).for_each(|_| _ = grow_to(&mut world, 15));
+    world
+}
+
+#[test]
+fn a_dear_row_and_one_that_makes_it_too_dear_are_not_taken_at_once() {
+    for (mebibytes, fitting) in [(100, 1), (1, 2)] {
+        for (nodes, is_reversed) in
+            [[0, 0], [0, 1], [1, 2]].into_iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            let mut offers = vec![(nodes[0], job::ballast_of(1, 0)), (nodes[1], job::cargo(0))];
+            offers.rotate_left(is_reversed.into());
+            let answers = reworking(mebibytes).submit_at_once(offers);
+            assert_eq!(answers.iter().flatten().count(), fitting, "{answers:?}");
+        }
+    }
+}
+
+#[test]
+fn a_dear_row_is_taken_beside_steady_input_which_then_goes_on() {
+    let mut world = reworking(30);
+    submit(&mut world, 0, job::cargo(0)).unwrap();
+    let answers = world.submit_at_once(vec![(0, job::cargo(1)), (0, job::ballast_of(1, 0))]);
+    assert!(answers.iter().all(Result::is_ok), "{answers:?}");
+    submit(&mut world, 0, job::cargo(2)).unwrap();
+}
+
+#[test]
+fn a_dear_row_waits_for_its_epoch_to_open() {
+    let mut world = reworking(30);
+    let ahead = NewBatch { epoch: Some(Epoch(5)), ..job::ballast_of(1, 0) };
+    let refusal = Failure::Ledger(ledger::Failure::NoRoomAhead { open: Epoch(4) });
+    assert_eq!(submit(&mut world, 0, ahead.clone()), Err(refusal));
+    grow_to(&mut world, 15);
+    submit(&mut world, 0, ahead).unwrap();
+}
+
+/// The reserve stands for a hub that two batches of links take across its limit, and one does not.
+#[test]
+#[should_panic(expected = "both were taken")]
+fn known_bug_batches_that_are_too_dear_only_together_are_taken_at_once() {
+    let mut world = reserving(|it| 200 * u64::from(it.rows("ballast", Epoch(0)) > 128), budget);
+    let answers =
+        world.submit_at_once(vec![(0, job::ballast_of(1, 0)), (1, job::ballast_of(1, 1))]);
+    assert!(answers.iter().any(Result::is_err), "both were taken");
 }

@@ -327,3 +327,14 @@ fn a_mark_or_a_limit_reserves_for_the_links_of_a_closed_epoch_that_is_not_yet_su
         assert!(run.reserve(&Awaited { offer, ..unoffered }).own > 5 * MUCH);
     }
 }
+
+/// See `journal/bugs/hub-near-its-limit-refuses-all-links.md`.
+#[test]
+#[should_panic(expected = "priced as a cut")]
+fn known_bug_a_link_is_priced_for_cutting_a_hub_that_it_cannot_take_across_its_limit() {
+    let run = after(|run| {
+        run.feed(LINKS, &star());
+        run.feed(HUB_LIMITS, &[("*".to_owned(), LINKED + LINKED / 50)]);
+    });
+    assert!(reserved(&run, LINKS, &[(0u64, LINKED + 1, 1i8)]) < MUCH, "priced as a cut");
+}

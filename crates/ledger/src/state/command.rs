@@ -233,6 +233,11 @@ impl Action {
             Self::Access(AccessStep::Claim(_)) | Self::AccessBy(..) => 17,
             Self::CloseUnvoted { .. } | Self::SetBookmarkSince { .. } => 17,
             Self::Batches { batches, .. }
+                if batches.iter().any(|it| it.room.is_some_and(Room::is_alone)) =>
+            {
+                18
+            }
+            Self::Batches { batches, .. }
                 if batches.iter().any(|it| it.room.is_some_and(|room| room.turn.is_some())) =>
             {
                 17

@@ -7,7 +7,7 @@
 //! recovery is promised to. So its close records that it is *unsaved*, and the nodes do not announce
 //! it while it is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -80,6 +80,9 @@ pub(super) struct Epochs {
     /// How many batches have taken a turn. Snapshots have it at their end, from format 17 on.
     #[borsh(skip)]
     pub turns: u64,
+    /// The open epoch and its bytes just after the last batch that was [alone](Room::alone), from format 18 on.
+    #[borsh(skip)]
+    pub after_alone: Option<(Epoch, u64)>,
 }
 
 impl Epochs {
@@ -95,6 +98,7 @@ impl Epochs {
             unsaved_bulk_load: None,
             peak_bytes: 0,
             turns: 0,
+            after_alone: None,
         }
     }
 
@@ -168,6 +172,9 @@ impl Epochs {
         record.batches_hash = record.batches_hash.wrapping_add(batch_hash(id, content_hash));
         self.bytes += len;
         self.turns += u64::from(room.is_some_and(|it| it.turn.is_some()));
+        if room.is_some_and(Room::is_alone) {
+            self.after_alone = Some((epoch, record.bytes));
+        }
         changes.events.push(StateEvent::Batch(batch));
         Ok(epoch)
     }
@@ -180,13 +187,30 @@ impl Epochs {
 
     /// What the open epoch may still take of `room`.
     pub fn left_of(&self, Room { since: (first, held), bytes, .. }: Room) -> u64 {
+        // A salvage can take the epochs back to before such a batch.
+        let now = || (self.open, self.computable_bytes_from(self.open));
+        if self.after_alone.is_some_and(|it| (first, held) < it && it <= now()) {
+            return 0;
+        }
         let held = if self.records.contains_key(&first) { held } else { 0 };
         bytes.saturating_sub(self.computable_bytes_from(first).saturating_sub(held))
     }
 
+    /// Whether an input has had a batch since the `first` epoch `held` so many bytes, but had none among those.
+    fn has_another_input(&self, (first, held): (Epoch, u64)) -> bool {
+        let (mut seen, mut bytes) = (BTreeSet::new(), 0);
+        let computable = self.records.range(first..).take_while(|it| *it.0 <= self.open);
+        computable.flat_map(|it| &it.1.batches).filter(|it| it.rows > 0).any(|batch| {
+            bytes += batch.len;
+            seen.insert(&batch.input) && (batch.epoch, bytes) > (first, held)
+        })
+    }
+
     /// Whether so many bytes for `epoch` fit in what is left of `room`.
     pub fn check_room(&self, room: Room, epoch: Epoch, len: u64) -> Result<(), Failure> {
-        if room.turn.is_some_and(|taken| taken != self.turns) {
+        if room.turn.is_some_and(|it| it.taken != self.turns)
+            || room.is_alone() && self.has_another_input(room.since)
+        {
             return Err(Failure::NoRoom);
         }
         let (open, left) = (self.open, self.left_of(room));
@@ -194,7 +218,7 @@ impl Epochs {
             return if len <= left { Ok(()) } else { Err(Failure::NoRoom) };
         }
         let ahead: u64 = self.records.range(open.next()..).map(|(_, record)| record.bytes).sum();
-        if ahead + len <= left.min(room.ahead) {
+        if ahead + len <= left.min(room.ahead) && !room.is_alone() {
             Ok(())
         } else {
             Err(Failure::NoRoomAhead { open })

@@ -24,6 +24,9 @@ impl BorshSerialize for State {
             self.access.tokens.owners().expect("the format has risen").serialize(to)?;
             self.epochs.ids().cohorts.as_ref().expect("the format has risen").serialize(to)?;
         }
+        if self.format >= 18 {
+            self.epochs.after_alone.serialize(to)?;
+        }
         #[cfg(feature = "planted-bugs")]
         crate::rehearsal::write_count(&self.rehearsals, to)?;
         Ok(())
@@ -75,6 +78,9 @@ impl BorshDeserialize for State {
             (state.epochs.turns, state.holds, state.newcomer, state.formats_since) = read(from)?;
             state.access.tokens.owners = Some(read(from)?);
             state.epochs.ids_mut().cohorts = Some(read(from)?);
+        }
+        if format >= 18 {
+            state.epochs.after_alone = read(from)?;
         }
         #[cfg(feature = "planted-bugs")]
         if format > crate::FORMAT {

@@ -394,3 +394,16 @@ fn of_two_batches_with_one_turn_only_the_first_is_taken_once_the_format_allows()
         assert_eq!([send(0), send(1), send(0)], [acknowledged(0), second, acknowledged(0)]);
     }
 }
+
+#[test]
+fn a_batch_that_is_alone_uses_up_the_rooms_that_were_seen_before_it_once_the_format_allows() {
+    for (format, second) in [(17, acknowledged(0)), (18, Err(Failure::NoRoom))] {
+        let mut world = World::with(3, 0, |it| (it.epoch_every, it.format) = (None, format));
+        let room = |world: &World| world.ledger(0).state().room(u64::MAX);
+        let with = |room, sequence| NewBatch { room: Some(room), ..batch(sequence, None) };
+        let before = room(&world);
+        assert_eq!(world.submit(0, with(before.alone(0), 0)), acknowledged(0));
+        assert_eq!(world.submit(0, with(before, 1)), second);
+        assert_eq!(world.submit(0, with(room(&world), 1)), acknowledged(0));
+    }
+}
