@@ -280,3 +280,13 @@ def test_epochs_that_pass_before_an_overdue_first_backup_count_as_one_gap(
     old.await_archive(last := old.pass_epochs(1)[0])
     assert old.status()["archive"]["gaps"] == 1
     sites(nodes=1, empty=True).restore(folder.as_uri(), last)
+
+
+def test_a_file_that_the_store_loses_is_noticed_while_the_keeper_cannot_use_the_store(
+    restart_with_mount: Mount, sites: Callable[..., Site], tmp_path: Path
+) -> None:
+    old = sites("--archive", MOUNTED)
+    eventually(lambda: restart_with_mount(old, 0, "broken") or old.status()["leader"])
+    old.await_archive(old.pass_epochs(1)[0])
+    min((tmp_path / "volume").rglob("*.input")).unlink()
+    eventually(lambda: old.status()["archive"]["gaps"])

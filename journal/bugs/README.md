@@ -36,6 +36,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 
 | Entry | In short |
 |---|---|
+| [archive-began-without-its-store](archive-began-without-its-store.md) | Epochs were lost to an archive whose first backup could not be written |
 | [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
 | [congestion-passes-for-a-lossy-node](congestion-passes-for-a-lossy-node.md) | Congestion passes for a lossy node |
 | [costly-rows-are-taken-at-once](costly-rows-are-taken-at-once.md) | Costly rows that arrive together are each priced without the others |
@@ -59,7 +60,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [stack-overflow-kills-the-nodes-at-every-replay](stack-overflow-kills-the-nodes-at-every-replay.md) | A job that overflows its stack kills the nodes at every replay |
 | [stages-outgrow-the-forecast](stages-outgrow-the-forecast.md) | A limit, a mark, sightings or a lapse kill the nodes at every replay |
 | [tests-can-pass-without-testing](tests-can-pass-without-testing.md) | Three tests could pass without reaching their case |
-| [two-disks-of-five-were-not-enough](two-disks-of-five-were-not-enough.md) | Two whole disks of five could not be salvaged |
 | [two-resumed-nodes-elect-a-false-entry](two-resumed-nodes-elect-a-false-entry.md) | Two resumed nodes got a false entry elected |
 | [write-during-an-append-passes-for-our-own](write-during-an-append-passes-for-our-own.md) | Another program's write, during an append of fragments, passed for the node's own |
 | [wrong-guess-restarts-every-replica](wrong-guess-restarts-every-replica.md) | A wrong guess restarts every replica |
@@ -326,6 +326,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [memory-budget-ignores-memory-high](memory-budget-ignores-memory-high.md) | The memory budget ignored `memory.high` |
 | [merged-replica-shrinks-during-its-restore](merged-replica-shrinks-during-its-restore.md) | A merged replica is halved in the middle of its restore |
 | [mislaid-disks-that-are-put-back-count-as-lost](mislaid-disks-that-are-put-back-count-as-lost.md) | A majority's disks that were only mislaid counted as lost once they were put back |
+| [moving-an-archive-dropped-its-last-epochs](moving-an-archive-dropped-its-last-epochs.md) | Changing an archive's URL dropped the epochs that it had yet to write |
 | [much-lost-input-hides-lost-chunks](much-lost-input-hides-lost-chunks.md) | Much lost input hid the loss of a checkpoint's chunks, and their return |
 | [named-backup-gave-a-later-epoch](named-backup-gave-a-later-epoch.md) | A backup that was named came back as a later epoch |
 | [names-kept-nodes-apart](names-kept-nodes-apart.md) | A silent name server, or names with only IPv6 addresses, kept nodes apart |
@@ -354,6 +355,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [one-node-without-the-store-stopped-backups](one-node-without-the-store-stopped-backups.md) | One node that could not use the store stopped backups |
 | [one-slow-clock-backdated-a-close](one-slow-clock-backdated-a-close.md) | One slow clock backdated a close after an election |
 | [one-small-mark-refuses-its-epoch](one-small-mark-refuses-its-epoch.md) | Ignoring one small account gets the rest of its epoch refused |
+| [only-the-keeper-read-the-archive-back](only-the-keeper-read-the-archive-back.md) | A lost file went unnoticed while the keeper could not use the store |
 | [padding-hides-a-right-from-the-audit-log](padding-hides-a-right-from-the-audit-log.md) | Padding hides a right from the audit log |
 | [paging-without-an-epoch-gives-a-partial-ring](paging-without-an-epoch-gives-a-partial-ring.md) | Paging without an epoch gives part of a ring as the whole |
 | [paused-leader-vouches-for-stale-status](paused-leader-vouches-for-stale-status.md) | A paused and replaced leader vouches for a stale status |
@@ -522,6 +524,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [timer-epochs-pile-up-during-a-stall](timer-epochs-pile-up-during-a-stall.md) | Timer epochs pile up without bound during a stall |
 | [tiny-node-acknowledges-more-than-it-can-close](tiny-node-acknowledges-more-than-it-can-close.md) | A node of under 256 MiB acknowledges a first batch that takes it over its budget |
 | [two-admins-revoked-each-other](two-admins-revoked-each-other.md) | Two administrators revoked each other, and left none |
+| [two-disks-of-five-were-not-enough](two-disks-of-five-were-not-enough.md) | Two whole disks of five could not be salvaged |
 | [two-full-disks-of-five-stop-checkpoints](two-full-disks-of-five-stop-checkpoints.md) | Two full disks of five stopped all checkpoints |
 | [two-slow-disks-hold-up-a-save](two-slow-disks-hold-up-a-save.md) | Two slow disks of five hold up a save for minutes |
 | [two-thin-links-hold-up-input](two-thin-links-hold-up-input.md) | Two nodes of five on thin links hold up all input |

@@ -11,6 +11,8 @@
 //! | `backup` | Begins a backup, copies this node's shares of any, and writes the manifest. |
 //! | `segments` | Copies this node's part of the archive's log and input. |
 //! | `keeper`, `expiry` | One node's duties: periodic backups, room on the disks, deleting old files. |
+//! | `deferred` | Keeps a build's first backup until an unreachable store is mended. |
+//! | `ending` | Ends an archive that the settings no longer name. |
 //! | `audit` | The keeper's check that a restore would find what the ledger counts as archived. |
 //! | `uncovered` | Counts a gap when epochs pass that no backup covers. |
 //! | `fork` | Keeps a cluster whose disks were put back in time from writing over its later history. |
@@ -21,6 +23,8 @@ mod attendance;
 mod audit;
 mod backup;
 mod copier;
+mod deferred;
+mod ending;
 mod expiry;
 mod fork;
 mod keeper;

@@ -5,14 +5,15 @@
 //! A store that does not answer proves nothing.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tidewater_ledger::{Ledger, NodeId, Replay, ReplayError};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::copier::Copier;
 use super::fork::ensure_one_history;
-use super::keeper::is_keeper;
+use super::keeper::place_in_line;
 use super::layout::{BackupName, LATEST, SegmentName};
 use super::search::{Found, OldCluster};
 use super::segments::report_failure;
@@ -21,6 +22,10 @@ use crate::timings::AUDIT_ARCHIVE_EVERY;
 
 /// How many of the files that a restore needs are looked for again in one round, besides the newest.
 const LOOKS_A_ROUND: usize = 8;
+
+/// So many nodes check the archive for so long after any has had trouble, since that may be the keeper.
+const AUDITORS_IN_TROUBLE: u32 = 3;
+const TROUBLE_REMEMBERED: Duration = Duration::from_secs(600);
 
 /// What the ledger says is in the store.
 struct Claim {
@@ -32,9 +37,11 @@ struct Claim {
 }
 
 impl Claim {
-    fn of(ledger: &Ledger, node: NodeId) -> Option<Claim> {
+    /// There is none unless `node` is among the first so many `auditors` in the keeper's line.
+    fn of(ledger: &Ledger, node: NodeId, auditors: u32) -> Option<Claim> {
+        place_in_line(ledger, node).filter(|&place| place < auditors)?;
         let (state, backups) = (ledger.state(), ledger.state().backups());
-        let archive = backups.archive().filter(|it| it.has_backup() && is_keeper(ledger, node))?;
+        let archive = backups.archive().filter(|it| it.has_backup())?;
         let awaits_backup = state.periodic_backup_age().is_none()
             || backups.running().values().any(|it| it.is_periodic);
         Some(Claim { url: archive.url.clone(), next: SegmentName::next_of(state)?, awaits_backup })
@@ -50,12 +57,16 @@ struct Audit {
     turn: usize,
 }
 
-/// Checks the archive while this node is the keeper, for as long as it runs.
+/// Checks the archive while this node is the keeper or stands in for it, for as long as it runs.
 pub(super) async fn audit_archive(copier: Arc<Copier>) {
-    let (node, mut audit) = (copier.node, None);
+    let (node, mut audit, mut troubled_until) = (copier.node, None, Instant::now());
     loop {
         sleep(AUDIT_ARCHIVE_EVERY).await;
-        let Some(claim) = copier.read(move |it| Claim::of(it, node)).await else {
+        if copier.read(|it| it.state().backups().trouble().is_some()).await {
+            troubled_until = Instant::now() + TROUBLE_REMEMBERED;
+        }
+        let auditors = if Instant::now() < troubled_until { AUDITORS_IN_TROUBLE } else { 1 };
+        let Some(claim) = copier.read(move |it| Claim::of(it, node, auditors)).await else {
             audit = None;
             copier.until_copying().await;
             continue;

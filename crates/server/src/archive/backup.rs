@@ -4,12 +4,13 @@
 //! Shares pass from node to node, so only the one that is to write the manifest must reach the store.
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidewater_ledger::{
     Availability, BackupStep, BlobId, Failure, Ledger, Member, NodeId, Reply, State, Transfer,
 };
@@ -18,6 +19,7 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::copier::{Copier, node_in_turn};
+use super::deferred::awaits_store;
 use super::fork::ensure_one_history;
 use super::layout::{self, BLOBS, BackupName, LATEST, Manifest, SETTINGS, blob_name};
 use crate::timings::{
@@ -39,21 +41,12 @@ pub(super) async fn begin(
     url: String,
     is_periodic: bool,
 ) -> Result<(u64, JoinHandle<()>), Failure> {
-    let incarnation = copier.read(Ledger::incarnation).await;
-    let incarnation = incarnation.ok_or(Failure::Unavailable(Availability::CatchingUp))?;
-    let by = Member { node: copier.node, incarnation };
-    let step = BackupStep::Begin { url: url.clone(), by, is_periodic };
-    let Reply::Bytes(snapshot) = copier.take_step(step).await? else {
-        unreachable!("a backup begins with the state")
-    };
-    let state: State = borsh::from_slice(&snapshot).expect("this build has just encoded it");
-    let (name, blobs) = (BackupName::of(&state), state.blobs_to_recover());
-    let backup = OwnBackup { copier, url, name, snapshot, blobs };
-    Ok((name.index, tokio::spawn(backup.see_through())))
+    let backup = OwnBackup::begin(copier, url, is_periodic).await?;
+    Ok((backup.id(), tokio::spawn(backup.see_through(ready(())))))
 }
 
 /// A backup that this node has begun.
-struct OwnBackup {
+pub(super) struct OwnBackup {
     copier: Arc<Copier>,
     url: String,
     name: BackupName,
@@ -62,14 +55,36 @@ struct OwnBackup {
 }
 
 impl OwnBackup {
-    async fn see_through(self) {
+    pub(super) async fn begin(
+        copier: Arc<Copier>,
+        url: String,
+        is_periodic: bool,
+    ) -> Result<OwnBackup, Failure> {
+        let incarnation = copier.read(Ledger::incarnation).await;
+        let incarnation = incarnation.ok_or(Failure::Unavailable(Availability::CatchingUp))?;
+        let by = Member { node: copier.node, incarnation };
+        let step = BackupStep::Begin { url: url.clone(), by, is_periodic };
+        let Reply::Bytes(snapshot) = copier.take_step(step).await? else {
+            unreachable!("a backup begins with the state")
+        };
+        let state: State = borsh::from_slice(&snapshot).expect("this build has just encoded it");
+        let (name, blobs) = (BackupName::of(&state), state.blobs_to_recover());
+        Ok(OwnBackup { copier, url, name, snapshot, blobs })
+    }
+
+    pub(super) fn id(&self) -> u64 {
+        self.name.index
+    }
+
+    /// It leaves the store alone until the `wait` is over.
+    pub(super) async fn see_through(self, wait: impl Future<Output = ()>) {
         let renew = async {
             loop {
                 sleep(RENEW_BACKUP_EVERY).await;
                 self.copier.report(BackupStep::Renew(self.name.index)).await;
             }
         };
-        tokio::select! { () = self.finish() => {}, () = renew => {} }
+        tokio::select! { () = wait.then(|()| self.finish()) => {}, () = renew => {} }
     }
 
     async fn finish(&self) {
@@ -171,7 +186,8 @@ pub(super) async fn copy_shares(copier: Arc<Copier>) {
 
 fn own_share(ledger: &Ledger, node: NodeId) -> Option<Share> {
     let (state, reachable) = (ledger.state(), ledger.reachable());
-    state.backups().running().iter().find_map(|(&id, backup)| {
+    let mut running = state.backups().running().iter().filter(|(_, it)| !awaits_store(state, it));
+    running.find_map(|(&id, backup)| {
         let turn = id + (state.clock() - backup.began_at) / PASS_ON_COPYING_EVERY.as_secs();
         let is_own = |number| node_in_turn(&reachable, turn + u64::from(number)) == Some(node);
         let (number, blobs) = backup.shares.uncopied().find(|&(number, _)| is_own(number))?;

@@ -10,9 +10,12 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
 use super::copier::Copier;
+use super::deferred::Deferral;
+use super::ending::end_archive;
 use super::fork::ensure_one_history;
 use super::layout::{self, LATEST, SETTINGS};
 use super::segments::report_trouble;
+use super::store::Unsound;
 use super::{backup, expiry};
 use crate::config::ArchiveSettings;
 use crate::metrics::Readings;
@@ -28,7 +31,7 @@ pub(super) fn is_keeper(ledger: &Ledger, node: NodeId) -> bool {
 }
 
 /// The keeper is first. The leader is last, since to begin a backup a node must encode the whole state.
-fn place_in_line(ledger: &Ledger, node: NodeId) -> Option<u32> {
+pub(super) fn place_in_line(ledger: &Ledger, node: NodeId) -> Option<u32> {
     let mut line = ledger.reachable();
     line.sort_by_key(|&it| Some(it) == ledger.leader());
     let place = line.iter().position(|&it| it == node)?;
@@ -47,10 +50,11 @@ pub(super) async fn keep_archive(copier: Arc<Copier>, settings: Option<ArchiveSe
                     .filter(|_| is_keeper(ledger, node))
                     .map(|it| it.since)
             };
-            copier.report(BackupStep::EndArchive(copier.next_work(unwanted).await, None)).await;
+            end_archive(&copier, copier.next_work(unwanted).await, false).await;
         }
     };
     let (url, every, mut due_since) = (url.to_string(), backup_every.0.as_secs(), Instant::now());
+    let mut deferral = Deferral::default();
     loop {
         sleep(LOOK_FOR_COPIES_EVERY).await;
         let due = find_due(&copier, &url, every).await;
@@ -58,13 +62,18 @@ pub(super) async fn keep_archive(copier: Arc<Copier>, settings: Option<ArchiveSe
             due_since = Instant::now();
         }
         match due {
-            Some(Due::End(since)) => copier.report(BackupStep::EndArchive(since, None)).await,
+            Some(Due::End(since)) => end_archive(&copier, since, true).await,
             Some(Due::Backup { place })
                 if due_since.elapsed() < STAND_IN_FOR_KEEPER_EVERY * place => {}
             Some(Due::Backup { place }) => match back_up(&copier, &url, every).await {
                 Ok(true) => expiry::delete_expired(&copier, &url, keep.0).await,
                 Ok(false) => sleep(RETRY_ARCHIVE_AFTER).await,
-                Err(error) if place == 0 => report_trouble(&copier, &error).await,
+                Err(error) if place == 0 => {
+                    if !error.is::<Unsound>() {
+                        deferral.begin(&copier, &url, &error).await;
+                    }
+                    report_trouble(&copier, &error).await
+                }
                 // Reports from every node would fill the log during an outage.
                 Err(_) => sleep(RETRY_ARCHIVE_AFTER).await,
             },

@@ -1,11 +1,12 @@
 //! Counts a gap when epochs pass that no backup covers.
 //!
 //! The archive's log restores nothing without an earlier backup by the same build. So while the first backup
-//! is overdue, or the one after a change of build, epochs are lost to it though no entry is.
+//! is overdue, or the one after a change of build, epochs can be lost to it though no entry is. A
+//! [deferred](super::deferred) backup may yet save them, but nobody might be left to tell if that lapsed.
 
 use std::sync::Arc;
 
-use tidewater_ledger::{BackupStep, Ledger};
+use tidewater_ledger::{BackupStep, Ledger, State};
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
@@ -15,7 +16,13 @@ use crate::config::ArchiveSettings;
 use crate::timings::{LATE_FIRST_BACKUP, LOOK_FOR_COPIES_EVERY};
 
 /// An earlier format lacks the step.
-const COUNTED_SINCE_FORMAT: u32 = 17;
+pub(super) const COUNTED_SINCE_FORMAT: u32 = 17;
+
+/// Whether the running build has no backup, other than because the archive has ended in a gap.
+pub(super) fn is_uncovered(state: &State) -> bool {
+    let has_ended_in_a_gap = state.backups().gaps() > 0 && state.backups().archive().is_none();
+    state.periodic_backup_age().is_none() && !has_ended_in_a_gap
+}
 
 /// The ledger at a moment when the running build has no backup.
 #[derive(Clone, Copy)]
@@ -29,10 +36,9 @@ struct Uncovered {
 impl Uncovered {
     fn of(ledger: &Ledger) -> Option<Uncovered> {
         let (state, gaps) = (ledger.state(), ledger.state().backups().gaps());
-        let has_ended_in_a_gap = gaps > 0 && state.backups().archive().is_none();
         let announced_epochs = state.announcements().latest().map_or(0, |it| it.epoch.0 + 1);
         let now = Uncovered { at: Instant::now(), announced_epochs, gaps, format: state.format() };
-        (state.periodic_backup_age().is_none() && !has_ended_in_a_gap).then_some(now)
+        is_uncovered(state).then_some(now)
     }
 
     /// A backup that began now would still hold the latest epoch.

@@ -1,0 +1,153 @@
+"""An archive keeps its epochs though the store is unreachable as it begins, changes build or moves."""
+
+import json
+import shutil
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+import urllib3
+from backup_sites import PAST_A_CHECKPOINT, Site, time_of
+from cluster import PROGRAM, eventually
+from s3_server import S3Server
+from test_known_issues import KnownBug, check
+
+Sites = Callable[..., Site]
+known_bug = pytest.mark.xfail(strict=True, raises=KnownBug)
+
+
+class Mountable:
+    """A store whose folder can be taken away, or put back, in one step."""
+
+    def __init__(self, parent: Path) -> None:
+        self.parent, self.path = parent, parent / "mount" / "rings"
+        self.url = self.path.as_uri()
+        (parent / "volume").mkdir()
+        (parent / "no-folder").touch()
+        self.mount()
+
+    def mount(self, name: str = "volume") -> None:
+        (self.parent / "link").symlink_to(name)
+        (self.parent / "link").replace(self.parent / "mount")
+
+    def unmount(self) -> None:
+        self.mount("no-folder")
+
+
+def upgrade(site: Site, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Restarts the nodes with another build of the same program."""
+    with open(new := shutil.copy(PROGRAM, site.folder / "new-build"), "ab") as file:
+        file.write(b"\0")
+    subprocess.run([new, "upgrade", "--keep-open", site.folder], check=True)
+    site.stop()
+    monkeypatch.setattr("cluster.PROGRAM", new)
+    eventually(lambda: site.start_all().status()["job_since"])
+
+
+def await_deferred_backup(log: pytest.CaptureFixture[str]) -> None:
+    eventually(lambda: "deferred a backup" in log.readouterr().err)
+
+
+def await_backups(folder: Path, count: int) -> None:
+    eventually(lambda: sum("#" not in it.name for it in folder.glob("*/backups/[0-9]*")) >= count)
+
+
+def move_archive(site: Site, old: Path, new: Path) -> None:
+    site.stop()
+    config = site.folder / "cluster.toml"
+    config.write_text(config.read_text().replace(old.as_uri(), new.as_uri()))
+
+
+def test_an_archive_that_begins_without_its_store_gives_every_epoch_once_that_is_mended(
+    sites: Sites, tmp_path: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
+    (store := tmp_path / "store").touch()
+    (old := sites("--archive", store.as_uri(), empty=True)).form()
+    await_deferred_backup(capfd)
+    history = old.pass_epochs(PAST_A_CHECKPOINT)
+    eventually(lambda: old.status()["checkpoint"])
+    old.back_up((tmp_path / "elsewhere").as_uri())
+    store.unlink()
+    await_backups(store, 2)
+    # An epoch that no backup holds shows that the log has caught up too.
+    old.await_archive(old.pass_epochs(1)[0])
+    for epoch in (history[0], history[70]):
+        sites(nodes=1, empty=True).restore(store.as_uri(), epoch, time_of(epoch))
+
+
+def test_a_change_of_build_without_the_store_loses_no_epoch_once_that_is_mended(
+    sites: Sites, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capfd: pytest.CaptureFixture[str]
+) -> None:
+    store = Mountable(tmp_path)
+    old = sites("--archive", store.url, nodes=1)
+    old.await_archive(old.pass_epochs(2)[-1])
+    old.stop()
+    store.unmount()
+    upgrade(old.start_all(), monkeypatch)
+    await_deferred_backup(capfd)
+    during = old.pass_epochs(PAST_A_CHECKPOINT)[3]
+    store.mount()
+    await_backups(store.path, 3)
+    old.await_archive(old.pass_epochs(1)[0])
+    sites(nodes=1, empty=True).restore(store.url, during, time_of(during))
+
+
+@pytest.mark.parametrize("is_mended", [True, False])
+def test_an_archive_that_moves_leaves_its_last_epochs_in_the_old_store_or_counts_a_gap(
+    sites: Sites, tmp_path: Path, is_mended: bool
+) -> None:
+    store, new = Mountable(tmp_path), tmp_path / "new"
+    old = sites("--archive", store.url, nodes=1)
+    old.stop()
+    store.unmount()
+    pending = old.start_all().pass_epochs(4)[1]
+    move_archive(old, store.path, new)
+    if is_mended:
+        store.mount()
+    old.start_all()
+    await_backups(new, 1)
+    assert old.status()["archive"]["gaps"] == (0 if is_mended else 1)
+    if is_mended:
+        sites(nodes=1, empty=True).restore(store.url, pending, time_of(pending))
+
+
+@known_bug
+def test_known_bug_a_restart_loses_the_epochs_that_waited_for_an_archives_first_backup(
+    sites: Sites, tmp_path: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
+    (store := tmp_path / "store").touch()
+    (old := sites("--archive", store.as_uri(), nodes=1, empty=True)).form()
+    await_deferred_backup(capfd)
+    first, *_, last = old.pass_epochs(3)
+    old.stop()
+    store.unlink()
+    old.start_all().await_archive(last)
+    errors = sites(nodes=1, empty=True).begin_restore(store.as_uri(), time_of(first)).communicate()[1]
+    check("after the time that was asked for" in errors, right=False, known=True)
+
+
+@known_bug
+def test_known_bug_a_request_for_a_backup_fails_if_only_its_node_cannot_use_the_store(
+    sites: Sites, s3: S3Server, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (site := sites()).pass_epochs(1)
+    site.kill(2)
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "mistyped")
+    site.start(2)
+    site.ask("/readyz", node=2)
+    path = f"/v1/backups/{json.loads(site.ask('/v1/backups', {'url': s3.url}, node=2))['id']}"
+    eventually(lambda: site.client().get(path)["state"] != "running")
+    check(site.client().get(path)["state"], right="finished", known="failed")
+
+
+@known_bug
+def test_known_bug_an_upgrade_ends_look_ups_of_the_epochs_before_it(
+    sites: Sites, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (site := sites(nodes=1)).pass_epochs(2)
+    upgrade(site, monkeypatch)
+    site.pass_epochs(1)
+    site.ask("/v1/accounts/7?epoch=2")
+    reply = urllib3.request("GET", f"http://{site.addresses[0]}/v1/accounts/7?epoch=1")
+    check(reply.status, right=200, known=410)

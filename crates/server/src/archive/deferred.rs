@@ -1,0 +1,77 @@
+//! A backup that is begun while the store is unreachable, and is written once that is mended.
+//!
+//! The archive's log restores nothing without an earlier backup by the same build. So if that backup cannot be
+//! written, the keeper has the ledger keep what it would hold. It is an ordinary backup, and so leaves the periodic
+//! one to whichever node can first use the store. Like any other, it lapses if its node restarts.
+
+use std::sync::Arc;
+
+use tidewater_ledger::{Backup, BackupStep, Build, Ledger, State};
+use tokio::time::sleep;
+use tracing::info;
+
+use super::backup::OwnBackup;
+use super::copier::Copier;
+use super::uncovered::is_uncovered;
+use crate::timings::LOOK_FOR_COPIES_EVERY;
+
+/// Whether `backup` goes to the archive's store, which no node has yet been able to use for this build.
+pub(super) fn awaits_store(state: &State, backup: &Backup) -> bool {
+    let backups = state.backups();
+    backups.archive().is_some_and(|it| it.url == backup.url)
+        && backups.trouble().is_some()
+        && state.periodic_backup_age().is_none()
+        && !backups.running().values().any(|it| it.is_periodic)
+}
+
+#[derive(Default)]
+pub(super) struct Deferral {
+    /// Each build gets one, so that a long outage does not fill the disks again and again.
+    made_for: Option<Build>,
+}
+
+impl Deferral {
+    /// Begins one if it is needed, now that the store has failed with this `error`.
+    pub(super) async fn begin(&mut self, copier: &Arc<Copier>, url: &str, error: &anyhow::Error) {
+        let Some((build, has_archive)) = copier.read(uncovered_build).await else { return };
+        if self.made_for == Some(build) {
+            return;
+        }
+        // Only a periodic backup begins an archive. Its failure also tells every node what is awaited.
+        let why = copier.describe(error);
+        let step = match has_archive {
+            true => BackupStep::Trouble(why),
+            false => match OwnBackup::begin(copier.clone(), url.to_owned(), true).await {
+                Ok(periodic) => BackupStep::Fail(periodic.id(), why),
+                Err(_) => return,
+            },
+        };
+        copier.report(step).await;
+        if let Ok(backup) = OwnBackup::begin(copier.clone(), url.to_owned(), false).await {
+            self.made_for = Some(build);
+            info!(id = backup.id(), url, "deferred a backup until the store is mended");
+            let mended = until_mended(copier.clone(), backup.id());
+            tokio::spawn(backup.see_through(mended));
+        }
+    }
+}
+
+/// The running build if it has no backup, and whether there is an archive. After a gap, nothing more is kept.
+fn uncovered_build(ledger: &Ledger) -> Option<(Build, bool)> {
+    let (state, has_archive) = (ledger.state(), ledger.state().backups().archive().is_some());
+    is_uncovered(state).then_some((state.builds().current, has_archive))
+}
+
+async fn until_mended(copier: Arc<Copier>, id: u64) {
+    let waits = move |ledger: &Ledger| {
+        ledger
+            .state()
+            .backups()
+            .running()
+            .get(&id)
+            .is_some_and(|it| awaits_store(ledger.state(), it))
+    };
+    while copier.read(waits).await {
+        sleep(LOOK_FOR_COPIES_EVERY).await;
+    }
+}
