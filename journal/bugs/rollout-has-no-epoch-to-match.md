@@ -25,8 +25,18 @@ the trial needs is due after the first restart instead of a later one. Test:
 To refuse such a rollout was weighed. Where epochs are rare, each can be saved soon after its close, and no rollout
 might ever begin.
 
-**What is left.** An operator who does not wait for readiness can still take the old build's nodes away. And an urgent
-checkpoint is not put off, nor is one that b7f5093d saves. If the old build's nodes are then lost before the next epoch,
-one must be started with it again. To end that, the ledger would have to keep an earlier checkpoint and its input at all
-times. That can double the disk that a cluster needs, and was not built.
+**An urgent checkpoint cannot be put off,** since a bulk load's announcement or held input waits for it. It stalled a
+rollout whose old nodes were then lost. From format 18, such a seal keeps the checkpoint before it and the input since,
+as it would for a slower replica, and a trial starts there. They go when the next epoch is recorded, or input needs
+their room. The cost is that room, and a trial that may compute a whole load again. Tests:
+`a_rollout_finishes_if_the_old_build_is_lost_after_an_urgent_checkpoint` and
+`a_trial_that_starts_before_the_checkpoint_still_finds_other_answers`.
+
+To have `upgrade --rolling` wait for an epoch was weighed too. A script that closes one only after the first restart
+follows the manual, and would then wait for ever.
+
+**What is left.** If every epoch is saved as the rollout begins, an operator who does not wait for readiness can still
+take the old build's nodes away. And nothing is kept before format 18, or on full disks. If the old build's nodes are
+then lost before the next epoch, one must be started with it again. To end that, the ledger would have to keep an
+earlier checkpoint and its input at all times. That can double the disk that a cluster needs, and was not built.
 `known_bug_a_rollout_that_begins_with_every_epoch_saved_stalls_if_the_old_build_is_lost_at_once` shows it.

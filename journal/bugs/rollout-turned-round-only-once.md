@@ -16,7 +16,8 @@ round, as often as needed.
 **What is left.** A rollout that was called off stalls if the old build's nodes are lost. The only build left has been
 rejected, so to let it announce could give wrong answers. No rule can end that stall: in the test, the only code on any
 live machine computes wrong digests. Nor can it be refused beforehand, since an operator may reject a build when all
-nodes but one run it. Starting a live node with the old program ends it, and `status` says so.
+nodes but one run it. Starting a live node with the old program ends it, and `status` says so:
+`a_rollout_that_was_called_off_goes_on_once_any_live_node_has_the_old_build_again`.
 `known_bug_a_rollout_that_was_called_off_stalls_if_the_old_builds_last_node_is_lost` shows it.
 
 **Test.** `a_rollout_turns_round_each_time_that_its_new_nodes_are_lost`.

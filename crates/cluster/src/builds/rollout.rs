@@ -64,9 +64,12 @@ impl Arrival {
     }
 }
 
-/// Whether the checkpoint covers every epoch that has been announced.
+/// Whether epochs have been announced, and a trial could compute none of them again.
 fn lacks_epoch_to_match(cx: &Context) -> bool {
-    cx.state().first_epoch() == cx.state().unannounced() && cx.state().unannounced().0 > 0
+    let state = cx.state();
+    state.first_epoch() == state.unannounced()
+        && state.unannounced().0 > 0
+        && state.kept_for_trial().is_none()
 }
 
 /// What the planner must know while two builds are at work, given the build of each node that is there.
@@ -122,7 +125,7 @@ impl RolloutStatus {
             format!(
                 "build {from} announces, and build {to} goes on trial once {nodes} nodes run it"
             )
-        } else if cx.generations().count() == 0 && state.first_epoch() == state.unannounced() {
+        } else if cx.generations().count() == 0 && lacks_epoch_to_match(cx) {
             format!(
                 "build {to} has no digest to match, and too few nodes run build {from} to give one; \
                  start more with that build, and close an epoch"

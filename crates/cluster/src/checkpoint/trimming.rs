@@ -2,6 +2,7 @@
 //!
 //! They go once every replica has passed them. A replica is *overtaken* if they go sooner, and it then
 //! starts again from the new checkpoint. That happens only if it is stuck, or is in somebody's way.
+//! What a rollout's trial would need goes only if it is in the way of input.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -58,10 +59,10 @@ impl Trimming {
         // To restore a bulk load is far quicker than to begin computing it again.
         let repeats_load =
             laggards.is_recovering && view.untrimmed_epochs().any(|(_, it)| it.is_bulk_load);
-        let is_in_the_way = input_waits
+        let hinders_input = input_waits
             || laggards.hold_up_input
-            || repeats_load
             || cx.state().unreadable_blobs() + view.unreadable_untrimmed() > 0;
+        let is_in_the_way = hinders_input || repeats_load;
         // On slow links a recovery might never end if it had to start again after each seal.
         if may_hold_last_copy || (laggards.is_recovering && !is_in_the_way) {
             self.seals.iter_mut().for_each(|(_, since)| *since = cx.now);
@@ -76,6 +77,8 @@ impl Trimming {
         });
         let passed = reached().fold(unsaved, Epoch::min);
         let end = overdue.map_or(passed, |&(end, _)| end.max(passed));
+        let for_trial = cx.state().kept_for_trial().filter(|_| !hinders_input || overdue.is_none());
+        let end = for_trial.map_or(end, |(first, _)| end.min(first));
         self.due_before = (end > first).then_some(end);
     }
 

@@ -264,6 +264,64 @@ fn the_new_build_has_an_epoch_to_match_if_the_last_old_node_dies_just_after_a_ch
     roll.expect_recovery_by(NEW);
 }
 
+/// A bulk load is announced only once it is saved, so its seal cannot be put off.
+fn lose_the_old_build_after_an_urgent_checkpoint(to: Release, is_first: bool) -> Roll {
+    let world = World::new(3, |config| {
+        frequent_checkpoints(config);
+        config.checkpoints.every_bytes_per_node = 50;
+    });
+    let mut roll = Roll { world, nodes: 3, slowest_epoch: Duration::ZERO };
+    roll.world.finish_epochs(0, if is_first { 0 } else { 5 });
+    roll.world.run_for(seconds(5));
+    assert_eq!(roll.status().checkpoint.is_none(), is_first);
+    roll.ask_for(to);
+    roll.world.request(0, |node, now| node.submit(job::ballast(0), now)).unwrap();
+    roll.epoch();
+    roll.world.run_for(seconds(120));
+    let state = roll.world.node(0).ledger().state();
+    assert_eq!(state.first_epoch(), state.unannounced(), "every epoch is saved");
+    (0..3).for_each(|node| roll.world.kill(node));
+    (0..2).for_each(|node| roll.start(node, to));
+    roll
+}
+
+#[test]
+fn a_rollout_finishes_if_the_old_build_is_lost_after_an_urgent_checkpoint() {
+    for is_first in [true, false] {
+        let mut roll = lose_the_old_build_after_an_urgent_checkpoint(NEW, is_first);
+        roll.expect_recovery_by(NEW);
+        roll.start(2, NEW);
+        roll.world.run_for(seconds(20));
+        roll.expect_only(NEW);
+        let checkpoints = roll.world.node(0).ledger().state().checkpoints();
+        assert_eq!(checkpoints.untrimmed_epochs().count(), 0, "nothing more is kept");
+    }
+}
+
+#[test]
+fn a_trial_that_starts_before_the_checkpoint_still_finds_other_answers() {
+    let mut roll = lose_the_old_build_after_an_urgent_checkpoint(WRONG, false);
+    roll.world.run_for(seconds(20));
+    assert!(roll.status().builds.rejection.unwrap().contains("different digests"));
+    roll.start(2, OLD);
+    roll.expect_recovery_by(OLD);
+}
+
+#[test]
+fn a_rollout_that_was_called_off_goes_on_once_any_live_node_has_the_old_build_again() {
+    for restarted in 0..2 {
+        let mut roll = Roll::begin(3, 1, WRONG);
+        roll.restart(&[0, 1], WRONG);
+        roll.world.run_for(seconds(10));
+        roll.world.kill(2);
+        roll.world.run_for(seconds(30));
+        assert_eq!(roll.nodes_to_restart(), [0, 1]);
+        roll.world.stop(restarted);
+        roll.start(restarted, OLD);
+        roll.expect_recovery_by(OLD);
+    }
+}
+
 #[test]
 #[cfg(feature = "planted-bugs")]
 fn a_late_request_to_go_back_is_called_off_once_the_format_has_risen() {

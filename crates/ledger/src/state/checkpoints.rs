@@ -28,11 +28,29 @@ use crate::{BlobId, Build, Cut, Failure};
 /// What the rules need of the rest of the state.
 pub(super) struct Context<'a> {
     pub format: u32,
+    /// The first epoch that has no digest yet.
+    pub unrecorded: Epoch,
     pub epochs: &'a mut Epochs,
     pub catalog: &'a mut Catalog,
     pub generations: &'a Generations,
     pub builds: &'a Builds,
     pub changes: &'a mut Changes,
+}
+
+/// Whether a rollout's trial, if it began with the epoch `first`, would have no digest to match.
+pub(super) fn leaves_trial_no_epoch(
+    first: Epoch,
+    unrecorded: Epoch,
+    builds: &Builds,
+    format: u32,
+) -> bool {
+    format >= 18 && builds.rollout.is_some() && unrecorded <= first
+}
+
+impl Context<'_> {
+    fn leaves_trial_no_epoch(&self, sealed: Cut) -> bool {
+        leaves_trial_no_epoch(sealed.epoch.next(), self.unrecorded, self.builds, self.format)
+    }
 }
 
 /// The latest sealed checkpoint, and the next.
@@ -62,6 +80,10 @@ impl Checkpoints {
 
     pub fn pending(&self) -> Option<&Checkpoint> {
         self.pending.as_ref()
+    }
+
+    pub fn untrimmed(&self) -> &Untrimmed {
+        &self.untrimmed
     }
 
     pub fn plan_at_open_epoch(
@@ -259,11 +281,13 @@ impl Checkpoints {
     /// Seals the pending checkpoint if it is whole, even if it is listed as unreadable.
     pub fn seal(&mut self, context: &mut Context) {
         let Some(mut whole) = self.pending.take_if(|pending| pending.is_whole()) else { return };
+        let is_for_trial = context.leaves_trial_no_epoch(whole.cut());
         let Context { epochs, catalog, generations, changes, .. } = context;
         let (cut, previous) = (whole.cut(), self.sealed.take());
         let mut others = generations.running_records().filter(|it| it.generation != cut.generation);
-        if let Some(base) =
-            previous.as_ref().filter(|it| others.any(|by| by.base == Some(it.cut())))
+        if let Some(base) = previous
+            .as_ref()
+            .filter(|it| is_for_trial || others.any(|by| by.base == Some(it.cut())))
         {
             self.untrimmed.pin(base, catalog);
         }
@@ -284,7 +308,10 @@ impl Checkpoints {
         let Some(sealed) = self.sealed() else { return };
         let others = (context.generations.running_records())
             .filter(|it| it.generation != sealed.cut().generation && sealed.build().is_some());
-        let needed = others.map(|it| it.base.map_or(Epoch(0), |base| base.epoch.next())).min();
+        let needed = others.map(|it| it.base.map_or(Epoch(0), |base| base.epoch.next()));
+        let for_trial =
+            self.untrimmed.latest_start().filter(|_| context.leaves_trial_no_epoch(sealed.cut()));
+        let needed = needed.chain(for_trial.map(|(first, _)| first)).min();
         self.trim_before(needed.unwrap_or(sealed.cut().epoch.next()), context);
     }
 

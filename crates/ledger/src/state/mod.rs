@@ -620,6 +620,7 @@ impl State {
             checkpoints,
             &mut checkpoints::Context {
                 format: self.format,
+                unrecorded: self.announcements.unrecorded(),
                 epochs,
                 catalog,
                 generations,

@@ -220,9 +220,7 @@ impl Transition<'_> {
             Action::StartShadow(_) if self.state.builds.candidate().is_none() => {
                 Err(Failure::Superseded)
             }
-            Action::StartShadow(new) => self.start_generation(new).map(|shadow| {
-                self.state.builds.rollout.iter_mut().for_each(|it| _ = it.shadows.insert(shadow))
-            }),
+            Action::StartShadow(new) => self.start_shadow(new),
             Action::Record(generation, list) => self.record(generation, list),
             Action::PlanCheckpoint(generation) => {
                 self.change_checkpoints(|it, cx| it.plan_at_open_epoch(generation, cx))
@@ -457,6 +455,19 @@ impl Transition<'_> {
     }
 
     fn start_generation(&mut self, new: NewGeneration) -> Result<Generation, Failure> {
+        self.start_from(self.state.checkpoint().map(Checkpoint::cut), new)
+    }
+
+    fn start_shadow(&mut self, new: NewGeneration) -> Result<(), Failure> {
+        let shadow = match self.state.kept_for_trial() {
+            Some((_, base)) => self.start_from(base, new)?,
+            None => self.start_generation(new)?,
+        };
+        self.state.builds.rollout.iter_mut().for_each(|it| _ = it.shadows.insert(shadow));
+        Ok(())
+    }
+
+    fn start_from(&mut self, base: Option<Cut>, new: NewGeneration) -> Result<Generation, Failure> {
         let is_live_voter = |member: &Member| {
             self.state.incarnation(member.node) == Some(member.incarnation)
                 && self.state.membership().is_voter(member.node)
@@ -464,8 +475,7 @@ impl Transition<'_> {
         if !new.members.iter().all(is_live_voter) {
             return Err(Failure::Superseded);
         }
-        let record =
-            self.state.generations.start(new, self.state.checkpoint().map(Checkpoint::cut))?;
+        let record = self.state.generations.start(new, base)?;
         let generation = record.generation;
         self.change_checkpoints(Checkpoints::drop_if_orphaned);
         self.changes.events.push(StateEvent::Generation(record));

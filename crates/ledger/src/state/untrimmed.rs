@@ -3,6 +3,8 @@
 //! Sealing never waits for another replica. Instead the epochs that it covers are kept here, and so is the
 //! checkpoint that such a replica started from, until the leader sees that the replica has passed them. No
 //! new generation needs any of this, so to trim it early costs only that replica a restart.
+//!
+//! The exception is a rollout's trial, which must match an epoch. While the checkpoint covers them all, it starts here.
 
 use std::collections::BTreeMap;
 
@@ -28,6 +30,13 @@ impl Untrimmed {
 
     pub fn base(&self, cut: Cut) -> Option<&Checkpoint> {
         self.bases.iter().find(|base| base.cut() == cut)
+    }
+
+    /// The latest epoch that can be computed again from what is kept, with the checkpoint before it.
+    pub fn latest_start(&self) -> Option<(Epoch, Option<Cut>)> {
+        let base = self.bases.last().map(Checkpoint::cut);
+        let first = base.map_or(Epoch(0), |it| it.epoch.next());
+        self.epochs.contains_key(&first).then_some((first, base))
     }
 
     pub fn blobs(&self) -> impl Iterator<Item = BlobId> {
