@@ -8,7 +8,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_ledger::{AccessStep, AuditEntry, OLDEST_FORMAT};
+use tidewater_ledger::{Access, AccessStep, AuditEntry, OLDEST_FORMAT, Timestamp};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
@@ -31,7 +31,13 @@ pub(crate) struct AuditLog {
     gateway: Arc<Gateway>,
     refusals: Mutex<Refusals>,
     unsaved: Arc<Semaphore>,
+    times: Mutex<ActionTimes>,
 }
+
+/// The times of this node's latest actions. No two are equal, since the ledger takes an entry that it has
+/// already for a retry.
+#[derive(Default)]
+struct ActionTimes(VecDeque<Timestamp>);
 
 #[derive(Default)]
 struct Refusals {
@@ -46,7 +52,7 @@ struct Refusals {
 impl AuditLog {
     pub(crate) fn new(gateway: Arc<Gateway>) -> AuditLog {
         let unsaved = Arc::new(Semaphore::new(MOST_UNSAVED_ACTIONS));
-        AuditLog { gateway, refusals: Mutex::default(), unsaved }
+        AuditLog { gateway, refusals: Mutex::default(), unsaved, times: Mutex::default() }
     }
 
     pub(crate) fn add_refusal(&self, entry: AuditEntry) {
@@ -60,8 +66,9 @@ impl AuditLog {
     /// election takes. Failed or dropped, it goes on trying.
     pub(crate) fn add_action(
         &self,
-        entry: AuditEntry,
+        mut entry: AuditEntry,
     ) -> impl Future<Output = Result<(), Problem>> {
+        entry.at = self.times.lock().take(entry.at);
         let AuditEntry { from, token, request, status, .. } = &entry;
         tracing::info!(from, token, request, status, "an administrator's action");
         let gateway = self.gateway.clone();
@@ -92,6 +99,18 @@ impl AuditLog {
     pub(crate) fn refusals(&self) -> (Vec<AuditEntry>, u64) {
         let Refusals { kept, total, .. } = &*self.refusals.lock();
         (kept.clone().into(), total - kept.len() as u64)
+    }
+}
+
+impl ActionTimes {
+    /// The first millisecond from `at` on that is free.
+    fn take(&mut self, mut at: Timestamp) -> Timestamp {
+        while self.0.contains(&at) {
+            at.0 += 1;
+        }
+        self.0.push_front(at);
+        self.0.truncate(Access::MAX_ACTIONS);
+        at
     }
 }
 
@@ -160,7 +179,7 @@ pub(crate) fn fit_for_log(text: &str) -> String {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_ledger::{NodeId, Timestamp};
+    use tidewater_ledger::NodeId;
 
     use super::*;
 
@@ -178,6 +197,13 @@ mod tests {
             assert!(refusals.add(&refusal(0, Some("checkout")), now));
         }
         assert_eq!((refusals.kept.len(), refusals.total), (KEPT_REFUSALS, 6 * 5001));
+    }
+
+    #[test]
+    fn no_two_actions_have_the_same_time_even_if_the_clock_goes_back() {
+        let mut times = ActionTimes::default();
+        let taken = [50, 50, 51, 90, 10, 50].map(|at| times.take(Timestamp(at)).0);
+        assert_eq!(taken, [50, 51, 52, 90, 10, 53]);
     }
 
     #[test]
