@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use sha2::{Digest, Sha256};
 use tidewater::{Router, WorkerId};
 
-const LONGEST_ID: usize = 255;
+pub(crate) const LONGEST_ID: usize = 255;
 const HASH_BITS: u32 = 60;
 
 /// The place of an id's kind, or else what is wrong with the id.

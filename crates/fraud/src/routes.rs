@@ -11,6 +11,7 @@ mod paths;
 mod replies;
 mod requests;
 mod rings;
+mod stride;
 
 use std::sync::Arc;
 

@@ -19,6 +19,9 @@ use crate::alerts;
 /// A page ends early once it holds about so many ids. Either takes some 20 MiB at most.
 const MOST_NUMBERS: usize = 1 << 21;
 const MOST_TEXTS: usize = 1 << 16;
+/// An alert has five lists of ids.
+const MOST_IN_AN_ALERT: usize = 5 * alerts::LISTED;
+const WRITTEN_NUMBER_BYTES: usize = 23;
 
 #[derive(Clone, Copy, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -136,7 +139,9 @@ async fn gather(
         next: found.next.map(|ring| ring.to_string()),
         rings: Vec::new(),
     });
-    let bytes = found.bytes() + names.bytes();
+    let listed = (found.bytes() / size_of::<u64>()).min(MOST_IN_AN_ALERT);
+    let longest_alert = listed * names.longest().unwrap_or(0).max(WRITTEN_NUMBER_BYTES);
+    let bytes = found.bytes() + names.bytes() + longest_alert;
     let rings = (0..).map_while(move |place| {
         let mut json = Vec::from_iter((place > 0).then_some(b','));
         write(found.get(place)?, (&naming, &names), &mut json);

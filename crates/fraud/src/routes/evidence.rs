@@ -1,6 +1,6 @@
 //! All that is known of one ring, as one document to file with a freeze.
 //!
-//! Its members have a bound but its links have none, so those are read as the reply is sent.
+//! Its members are named, and its links are read, as the reply is sent.
 
 use axum::Extension;
 use axum::extract::State;
@@ -12,14 +12,18 @@ use tidewater_rings::{self as graph, EndFilter};
 use utoipa::ToSchema;
 
 use super::ids::{Id, Naming};
-use super::replies::{Described, Heading, Link, Ring, before_last_list};
+use super::replies::{Described, Heading, Link, Ring};
 use super::requests::{InQuery, When};
+use super::stride::Stride;
 use crate::reads;
 
 const MOST_MEMBERS: u64 = 100_000;
-/// How many members' links are asked for together, and how many of those links.
+/// How many members' links are asked for together.
 const MEMBERS_AT_A_TIME: usize = 1 << 12;
-const LINKS_AT_A_TIME: usize = 1 << 15;
+/// After so much of a list, the reply may wait for its client, and so holds its epoch.
+const SLOW_BYTES: usize = 1 << 16;
+/// What follows the last item of each of the document's lists.
+const ENDS: [&str; 3] = [r#"],"flagged_members":["#, r#"],"links":["#, "]}"];
 
 /// A ring, whole.
 #[derive(Serialize, ToSchema)]
@@ -50,6 +54,18 @@ struct Rest {
     /// The place of the first member that may have more, and the last link that was written.
     place: usize,
     after: Option<(u64, u64)>,
+    stride: Stride,
+}
+
+/// A list of members, written as far as `place`.
+struct List {
+    job: Snapshot,
+    naming: Naming,
+    /// The ring, and the account that was asked about.
+    of: (graph::Ring, String),
+    codes: Vec<u64>,
+    place: usize,
+    stride: Stride,
 }
 
 /// A ring of up to 100,000 members, with its flags and its links.
@@ -83,8 +99,7 @@ pub async fn evidence(
         )));
     }
     let members = graph::members(&job, ring, None, ring.size as usize).await?;
-    let names = naming.members(&job, ring, &members, &id).await?;
-    let flagged_members = names.of_all(&reads::flagged_among(&job, &members).await?);
+    let flagged = reads::flagged_among(&job, &members).await?;
     let heading = Heading::new(&job, &naming).await?;
     let start = Evidence {
         cluster: workers.cluster(),
@@ -92,14 +107,56 @@ pub async fn evidence(
         loading: heading.moment.loading,
         heading,
         ring: described,
-        members: names.of_all(&members),
-        flagged_members,
+        members: Vec::new(),
+        flagged_members: Vec::new(),
         links: Vec::new(),
     };
-    let start = compute(move || Ok(before_last_list(&start))).await;
-    let rest = Rest { job, naming, members, place: 0, after: None };
+    let start = serde_json::to_string(&start).expect("a reply is plain data");
+    let start = start.strip_suffix(&ENDS.concat()).expect("it ends with its lists");
+    let text = |text: &str| stream::iter([Ok(text.as_bytes().to_vec())]);
+    let [listed, flagged] = [members.clone(), flagged].map(|codes| {
+        let (job, naming, of) = (job.clone(), naming.clone(), (ring, id.clone()));
+        let list = List { job, naming, of, codes, place: 0, stride: Stride::default() };
+        stream::try_unfold(list, List::write_some)
+    });
+    let rest = Rest { job, naming, members, place: 0, after: None, stride: Stride::default() };
     let links = stream::try_unfold(rest, Rest::write_some);
-    replier.long(stream::iter([start]).chain(links).chain(stream::iter([Ok(b"]}".to_vec())]))).await
+    let lists = [listed.boxed(), flagged.boxed(), links.boxed()].into_iter().zip(ENDS);
+    let lists = Vec::from_iter(lists.map(|(list, end)| list.chain(text(end))));
+    let document = text(start).chain(stream::iter(lists).flatten()).boxed();
+    replier.long(document).await
+}
+
+/// Some items of a list, as JSON.
+async fn write(
+    items: Vec<impl Serialize + Send + 'static>,
+    mut is_first: bool,
+) -> Result<Vec<u8>, Problem> {
+    let write = move || {
+        let mut json = Vec::new();
+        for item in items {
+            json.extend((!std::mem::take(&mut is_first)).then_some(b','));
+            serde_json::to_writer(&mut json, &item).expect("an item is plain data");
+        }
+        Ok(json)
+    };
+    compute(write).await
+}
+
+impl List {
+    async fn write_some(mut self) -> Result<Option<(Vec<u8>, Self)>, Problem> {
+        let Some(codes) = self.codes[self.place..].chunks(self.stride.ids()).next() else {
+            return Ok(None);
+        };
+        let names = self.naming.members(&self.job, self.of.0, codes, &self.of.1).await?;
+        let json = write(names.of_all(codes), self.place == 0).await?;
+        self.stride.note(names.longest());
+        self.place += codes.len();
+        if json.len() >= SLOW_BYTES {
+            self.job.hold();
+        }
+        Ok(Some((json, self)))
+    }
 }
 
 impl Rest {
@@ -107,23 +164,15 @@ impl Rest {
         let Some(members) = self.members[self.place..].chunks(MEMBERS_AT_A_TIME).next() else {
             return Ok(None);
         };
-        let (job, mut is_first) = (&self.job, self.after.is_none());
-        let held =
-            graph::links_from(job, members, EndFilter::Upward, self.after, LINKS_AT_A_TIME).await?;
+        let (job, is_first, most) = (&self.job, self.after.is_none(), self.stride.ids() / 2);
+        let held = graph::links_from(job, members, EndFilter::Upward, self.after, most).await?;
         let links = Link::all(job, &self.naming, &reads::describe(job, &held).await?).await?;
+        self.stride.note(links.iter().map(Link::longest_text).max());
         self.after = held.last().map(|last| (last.0, last.1)).or(self.after);
-        self.place += if held.len() < LINKS_AT_A_TIME { members.len() } else { 0 };
+        self.place += if held.len() < most { members.len() } else { 0 };
         if self.place < self.members.len() {
             job.hold();
         }
-        let write = move || {
-            let mut json = Vec::new();
-            for link in links {
-                json.extend((!std::mem::take(&mut is_first)).then_some(b','));
-                serde_json::to_writer(&mut json, &link).expect("a link is plain data");
-            }
-            Ok(json)
-        };
-        Ok(Some((compute(write).await?, self)))
+        Ok(Some((write(links, is_first).await?, self)))
     }
 }

@@ -6,14 +6,17 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tidewater::{ExportValue, Job, Problem, Snapshot};
 use tidewater_rings::{Feed, LINKS, all_rings, feed};
 
+use super::stride::Stride;
 use crate::inputs::{FLAGS, HUB_LIMITS, IGNORED, SIGHTINGS};
 use crate::names::texts_of;
 use crate::reads::{all_flagged, all_ignored, all_limits, all_links, all_sightings};
 
 /// How an export names an account.
 pub trait Exported: ExportValue {
-    /// The most rows that are named at a time.
-    const ROWS_AT_A_TIME: usize;
+    /// Whether naming takes memory, and so is done in steps.
+    const IS_TEXT: bool;
+
+    fn text_bytes(&self) -> usize;
 
     fn of(
         job: &Snapshot,
@@ -24,7 +27,11 @@ pub trait Exported: ExportValue {
 }
 
 impl Exported for u64 {
-    const ROWS_AT_A_TIME: usize = usize::MAX;
+    const IS_TEXT: bool = false;
+
+    fn text_bytes(&self) -> usize {
+        0
+    }
 
     async fn of(_: &Snapshot, codes: Vec<u64>) -> Result<Vec<u64>, Problem> {
         Ok(codes)
@@ -36,7 +43,11 @@ impl Exported for u64 {
 }
 
 impl Exported for String {
-    const ROWS_AT_A_TIME: usize = 1 << 15;
+    const IS_TEXT: bool = true;
+
+    fn text_bytes(&self) -> usize {
+        self.len()
+    }
 
     async fn of(job: &Snapshot, codes: Vec<u64>) -> Result<Vec<String>, Problem> {
         let texts = texts_of(job, &codes).await?.into_iter();
@@ -115,19 +126,23 @@ fn named<A: Exported, R: Copy + Send + Sync, T, const N: usize>(
     codes: fn(R) -> [u64; N],
     makes: fn(R, [A; N]) -> T,
 ) -> impl Stream<Item = Result<Vec<T>, Problem>> {
-    let slices = |rows: Vec<R>| {
-        let slices = match rows.len() <= A::ROWS_AT_A_TIME {
-            true => vec![rows],
-            false => rows.chunks(A::ROWS_AT_A_TIME).map(<[R]>::to_vec).collect(),
-        };
-        stream::iter(slices).map(Ok::<_, Problem>)
-    };
-    parts.map_ok(slices).try_flatten().and_then(move |rows| {
-        let (job, all) = (job.clone(), Vec::from_iter(rows.iter().copied().flat_map(codes)));
+    let start = (Box::pin(parts), Vec::new().into_iter(), Stride::default());
+    stream::try_unfold(start, move |(mut parts, mut left, mut stride)| {
+        let job = job.clone();
         async move {
-            let mut ids = A::of(&job, all).await?.into_iter();
+            if left.len() == 0 {
+                let Some(part) = parts.try_next().await? else { return Ok(None) };
+                left = part.into_iter();
+            }
+            let count = if A::IS_TEXT { stride.ids() / N } else { usize::MAX };
+            let rows = Vec::from_iter(left.by_ref().take(count));
+            let all = Vec::from_iter(rows.iter().copied().flat_map(codes));
+            let ids = A::of(&job, all).await?;
+            stride.note(ids.iter().map(A::text_bytes).max());
+            let mut ids = ids.into_iter();
             let mut next = |_| ids.next().expect("each code has an id");
-            Ok(rows.into_iter().map(|row| makes(row, std::array::from_fn(&mut next))).collect())
+            let rows = rows.into_iter().map(|row| makes(row, std::array::from_fn(&mut next)));
+            Ok(Some((rows.collect(), (parts, left, stride))))
         }
     })
 }

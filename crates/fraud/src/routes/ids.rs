@@ -8,6 +8,7 @@ use tidewater::{AsOf, Ids, Problem, Snapshot};
 use tidewater_rings::Ring;
 use utoipa::ToSchema;
 
+use super::stride::ID_OVERHEAD_BYTES;
 use crate::code::first_choice;
 use crate::names::{codes_of, texts_of};
 
@@ -125,9 +126,24 @@ impl Names {
         json.push(b']');
     }
 
+    /// The length of the longest text, unless there is none. A number has an empty one.
+    pub fn longest(&self) -> Option<usize> {
+        self.0.as_ref().map_or(Some(0), |texts| texts.values().map(|it| it.len()).max())
+    }
+
     /// About the memory that they take.
     pub fn bytes(&self) -> usize {
-        self.0.iter().flatten().map(|(_, text)| 64 + text.len()).sum()
+        self.0.iter().flatten().map(|(_, text)| ID_OVERHEAD_BYTES + text.len()).sum()
+    }
+}
+
+impl Id {
+    /// A number has no text.
+    pub fn text_bytes(&self) -> usize {
+        match &self.0 {
+            Form::Number(_) => 0,
+            Form::Text(text) => text.len(),
+        }
     }
 }
 

@@ -123,6 +123,10 @@ impl Described {
 }
 
 impl Link {
+    pub fn longest_text(&self) -> usize {
+        self.from.text_bytes().max(self.to.text_bytes())
+    }
+
     pub async fn all(
         job: &Snapshot,
         naming: &Naming,
