@@ -4,6 +4,7 @@ import hashlib
 import http.client
 import json
 import signal
+import socket
 import ssl
 import time
 
@@ -27,12 +28,12 @@ def pipelined(cluster, token, requests, body=""):
         connection.connect()
     for start in range(0, len(requests), 5000):
         shares = [(it.sock, requests[start + n : start + 5000 : 250]) for n, it in enumerate(connections)]
-        for socket, share in shares:
-            socket.sendall("".join(f"{it} {rest}" for it in share).encode())
-        for socket, share in shares:
+        for end, share in shares:
+            end.sendall("".join(f"{it} {rest}" for it in share).encode())
+        for end, share in shares:
             replies = b""
             while replies.count(b"}") < len(share):
-                assert (more := socket.recv(1 << 16))
+                assert (more := end.recv(1 << 16))
                 replies += more
             taken += replies.count(b"HTTP/1.1 200")
     return taken
@@ -163,3 +164,45 @@ def test_no_padding_hides_a_right_from_the_audit_log_and_a_huge_body_gets_a_prob
     logged = 'POST /v1/tokens {"admin":true,"name":"padded","send":["links"]}'
     assert logged in [it["request"] for it in node.client("admin").tokens.audit()["actions"]]
     assert json.load(reply(node, node.token("admin"), "POST", "/v1/tokens", " " * 3_000_000))["code"] == "too-large"
+
+
+def test_a_revocation_ends_a_read_that_waits_for_an_epoch(node: Cluster) -> None:
+    admin, connection = node.client("admin"), connect(node, 0)
+    headers = {"authorization": f"Bearer {admin.tokens.add('leaver')}"}
+    connection.request("GET", "/v1/announcements?from=1000&after=0123456789abcdef", headers=headers)
+    admin.close(0)
+    admin.wait_for(0)
+    admin.tokens.revoke("leaver")
+    assert connection.getresponse().status == 401
+
+
+def test_the_audit_log_lists_a_refusal_that_a_handler_made(node: Cluster) -> None:
+    admin = node.client("admin")
+    _, other = (admin.tokens.add(name, send="links") for name in ["feed", "other"])
+    assert reply(node, other, "PUT", "/v1/inputs/links/batches/feed/0", "from,to,delta\n").status == 403
+    assert [(it["token"], it["status"]) for it in admin.tokens.audit()["refusals"]] == [("other", 403)]
+
+
+def test_the_audit_log_lists_each_of_equal_actions_that_end_together(node: Cluster) -> None:
+    admin, connections = node.client("admin"), [connect(node, 0) for _ in range(8)]
+    admin.tokens.add("ann")
+    for connection in connections:
+        connection.request("POST", "/v1/tokens/ann/revoke", headers={"authorization": f"Bearer {node.token('admin')}"})
+    assert [it.getresponse().status for it in connections] == [200] * 8
+    assert sum("revoke" in it["request"] for it in admin.tokens.audit()["actions"]) == 8
+
+
+def test_a_revocation_ends_a_read_that_waits_for_its_client(node: Cluster) -> None:
+    admin, connection = node.client("admin"), connect(node, 0)
+    request = f"GET /metrics HTTP/1.1\r\nauthorization: Bearer {admin.tokens.add('leaver')}\r\n\r\n"
+    plain = socket.socket()
+    plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1460)
+    plain.connect((connection.host, connection.port))
+    context = ssl.create_default_context(cafile=node.folder / "ca.pem")
+    with context.wrap_socket(plain, server_hostname=connection.host) as unread:
+        unread.sendall(request.encode() * 300)
+        assert unread.recv(12) == b"HTTP/1.1 200"
+        # The socket fills meanwhile.
+        time.sleep(3)
+        admin.tokens.revoke("leaver")
+        eventually(lambda: "leaver" in [it["token"] for it in admin.tokens.audit()["refusals"]])

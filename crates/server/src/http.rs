@@ -21,6 +21,7 @@ mod needs;
 mod nodes;
 mod oldest_epoch;
 mod other_sites;
+mod outbox;
 mod outputs;
 mod panics;
 mod parameters;

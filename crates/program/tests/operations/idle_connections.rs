@@ -126,3 +126,22 @@ fn strangers_who_never_finish_what_they_say_take_little_of_a_nodes_memory() {
         assert!(grown_mib < 48, "{flags}: port {port}: the node grew by {grown_mib} MiB");
     }
 }
+
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads the node's peak from /proc")]
+fn subscribers_with_long_heads_take_only_a_share_of_a_nodes_memory() {
+    let site = Site::new();
+    site.run("init c --nodes 1 --workers 2 --port PORT --epoch-every manual");
+    let node = site.spawn("node --config c/cluster.toml --id 0 --data data-0 --memory 384MiB");
+    site.wait_until_ready(0);
+    let before = node.peak_memory_kib();
+    let head = format!("GET /v1/announcements HTTP/1.1\r\ncookie: {}\r\n\r\n", "a".repeat(100_000));
+    let subscribe = |_| {
+        let socket = crowd(site.port, 1, head.as_bytes()).remove(0);
+        socket.peek(&mut [0]).unwrap();
+        socket
+    };
+    let _crowd = Vec::from_iter((0..3000).map(subscribe));
+    let grown_mib = (node.peak_memory_kib() - before) >> 10;
+    assert!(grown_mib < 192, "the node grew by {grown_mib} MiB");
+}

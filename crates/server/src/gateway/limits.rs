@@ -25,6 +25,8 @@ const UPLOAD_BYTES: Share = Share { one_in: 8, within: 2 * MAX_BODY_BYTES..=256 
 const QUESTION_BYTES: Share = Share { one_in: 64, within: 8 << 20..=128 << 20 };
 const REPLY_BYTES: Share = Share { one_in: 16, within: 32 << 20..=512 << 20 };
 const BUFFER_BYTES: Share = Share { one_in: 32, within: 32 << 20..=1 << 30 };
+const CONNECTION_BYTES: Share = Share { one_in: 4, within: 32 << 20..=320 << 20 };
+const SHORT_REPLY_BYTES: Share = Share { one_in: 64, within: 8 << 20..=128 << 20 };
 /// Gathering a feed, or reading the largest body's rows, can take a few hundred MiB.
 const FEEDS: Share = Share { one_in: 1 << 30, within: 2..=8 };
 const CHECKS: Share = Share { one_in: 1 << 30, within: 1..=PARSERS };
@@ -52,11 +54,14 @@ impl Share {
 }
 
 pub(crate) struct Limits {
+    /// What the connections that have shown a token may take.
+    pub(crate) connection_bytes: usize,
     upload_bytes: Capacity,
     question_bytes: Capacity,
     reply_bytes: Capacity,
     /// A larger reply counts as this, so that it too can be sent.
     largest_reply: usize,
+    short_reply_bytes: Capacity,
     buffer_bytes: Capacity,
     unplaced_replies: Semaphore,
     checks: Arc<Semaphore>,
@@ -71,10 +76,12 @@ pub(crate) struct Limits {
 impl Limits {
     pub(crate) fn within(budget: u64) -> Limits {
         Limits {
+            connection_bytes: CONNECTION_BYTES.of(budget),
             upload_bytes: Capacity::new(UPLOAD_BYTES.of(budget), EVICTION_GRACE),
             question_bytes: Capacity::new(QUESTION_BYTES.of(budget), EVICTION_GRACE),
             reply_bytes: Capacity::new(REPLY_BYTES.of(budget), EVICTION_GRACE),
             largest_reply: REPLY_BYTES.of(budget) / 2,
+            short_reply_bytes: Capacity::new(SHORT_REPLY_BYTES.of(budget), Duration::ZERO),
             buffer_bytes: Capacity::new(BUFFER_BYTES.of(budget), Duration::MAX),
             unplaced_replies: Semaphore::new(UNPLACED_REPLIES),
             checks: Arc::new(Semaphore::new(CHECKS.of(budget))),
@@ -121,6 +128,12 @@ impl Limits {
         }
         let _turn = self.unplaced_replies.try_acquire().map_err(|_| overloaded("replies"))?;
         self.download(holder, bytes).await
+    }
+
+    /// Room for a reply that must not wait. Whoever has left such a reply unread for longest makes way.
+    pub(crate) fn short_reply(&self, holder: &Holder, bytes: usize) -> Result<Lease, Problem> {
+        let bytes = bytes.min(SHORT_REPLY_BYTES.within.start() / 2);
+        self.short_reply_bytes.take(holder, bytes).ok_or_else(|| overloaded("replies"))
     }
 
     /// A turn at reading the rows of a body that admission control has not seen, if it needs one.

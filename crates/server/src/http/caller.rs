@@ -1,7 +1,8 @@
 //! A request on a cluster that has tokens: who makes it, and whether they still may.
 //!
 //! A request can last for days, so its token is checked not only when it arrives, but at each piece of its
-//! body, before its batch goes to the ledger, and at each piece of a read's reply.
+//! body, before its batch goes to the ledger, and at each piece of a read's reply. A read is also checked
+//! every second that it waits, be it for its handler or for its client.
 
 use std::collections::HashSet;
 use std::net::IpAddr;
@@ -19,11 +20,13 @@ use futures_util::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::Value;
 use tidewater_ledger::AuditEntry;
+use tokio::time::sleep;
 
 use super::api::Api;
 use super::needs::{FORMING, Need};
 use crate::problem::{Code, Problem};
 use crate::security::{Identity, Keyring, fit_for_log};
+use crate::timings::KEEP_ALIVE;
 
 /// The routes whose bodies the audit log shows, once their handlers have found them well formed.
 const AUDITED_BODIES: [&str; 4] = ["/v1/backups", "/v1/build", "/v1/nodes", "/v1/tokens"];
@@ -106,6 +109,16 @@ impl Caller {
         })
     }
 
+    /// Waits until the token is no longer in force.
+    async fn refused(&self) -> Problem {
+        loop {
+            sleep(KEEP_ALIVE).await;
+            if let Err(problem) = self.check().await {
+                return problem;
+            }
+        }
+    }
+
     /// Has the request's handler reply, for as long as the token is in force.
     pub(super) async fn run(
         self: Arc<Self>,
@@ -118,11 +131,20 @@ impl Caller {
         let is_read = self.visit.method.is_safe() || *need == Need::Read;
         let mut response = match self.visit.is_action(need) {
             true => Action { caller: self.clone(), is_logged: false }.run(request, next).await,
+            false if is_read => tokio::select! {
+                biased;
+                response = next.run(request) => response,
+                problem = self.refused() => return problem.into_response(),
+            },
             false => next.run(request).await,
         };
+        if response.status() == StatusCode::FORBIDDEN {
+            self.visit.api.audit.add_refusal(self.entry("", response.status().as_u16()));
+        }
         // The reply to a write says what became of it, which a revocation does not alter.
         if is_read {
             self.check().await.ok();
+            response.extensions_mut().insert(self.clone());
         }
         if let Some(problem) = self.refusal.get() {
             return problem.clone().into_response();

@@ -3,12 +3,13 @@
 //! A new connection is always accepted, and evicts another if there are too many. It counts as
 //! *anonymous* until it makes a request that its token allows, and as *authorized* from then on.
 //! Each kind evicts only its own, so no number of callers without a token can close a connection
-//! that has shown one. The anonymous also share a small [room](StrangersRoom), in which each counts
-//! for more as it carries more.
+//! that has shown one. Each kind also shares a part of the node's memory, in which a connection counts
+//! for more as it carries more. That of the anonymous is [small](StrangersRoom).
 //!
 //! A connection's buffers grow with its longest request, and never shrink. The authorized share a room
 //! for that growth. One that does not fit is closed as soon as no request of its is being handled.
 
+use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::StatusCode;
+use futures_util::FutureExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -27,6 +29,7 @@ use tokio::time::timeout;
 
 use super::api::Api;
 use super::metered::{Metered, Traffic};
+use super::outbox::{Emptying, Outbox};
 use crate::capacity::{Capacity, Holder, Lease};
 use crate::gateway::Limits;
 use crate::os::{self, ConnectionLimits};
@@ -38,6 +41,8 @@ use crate::timings::{CLIENT_IDLE, DRAIN};
 const BUFFER_BYTES: usize = 128 << 10;
 /// A request of this size, or one record of TLS, fits in the buffers that any connection may have.
 const USUAL_REQUEST_BYTES: usize = 20 << 10;
+/// What a connection takes with a short request in hand, such as a subscription.
+const OPEN_BYTES: usize = 38 << 10;
 
 /// The connection that a request came by. Every request has it among its extensions.
 pub(super) struct Connection {
@@ -69,21 +74,32 @@ impl Buffers {
 
 enum Place {
     Anonymous { lease: Lease, carried: usize, places: Arc<Places> },
-    Authorized(Lease),
+    Authorized { lease: Lease, charged: usize },
 }
 
+/// Both capacities are in bytes.
 struct Places {
-    /// In bytes.
     anonymous: Capacity,
-    /// In connections.
     authorized: Capacity,
     room: StrangersRoom,
     most_anonymous: usize,
+    /// The least that an authorized connection counts for, which bounds their number.
+    least_charge: usize,
 }
 
 impl Places {
     fn charge(&self, carried: usize) -> usize {
         self.room.charge(carried, self.most_anonymous)
+    }
+}
+
+impl Place {
+    /// Has an authorized connection count for a request of so many `bytes`, if that is its longest.
+    fn widen(&mut self, bytes: usize) {
+        if let Place::Authorized { lease, charged } = self {
+            let more = (OPEN_BYTES + 2 * bytes).saturating_sub(*charged);
+            *charged += if more > 0 && lease.grow(more) { more } else { 0 };
+        }
     }
 }
 
@@ -119,8 +135,8 @@ impl Connection {
                 *carried = carried.saturating_add(bytes);
                 lease.grow(places.charge(*carried) - before)
             }
-            (Place::Authorized(_), Traffic::Read(_)) => buffers.is_handling || buffers.cover(),
-            (Place::Authorized(_), Traffic::Written(_)) => true,
+            (Place::Authorized { .. }, Traffic::Read(_)) => buffers.is_handling || buffers.cover(),
+            (Place::Authorized { .. }, Traffic::Written(_)) => true,
         };
         fits.then_some(()).ok_or_else(|| io::Error::other("connections have no more room"))
     }
@@ -128,7 +144,8 @@ impl Connection {
     /// Notes that a reply has been made, and says whether the connection may stay open after it. One whose
     /// token is no longer valid gives up its place among the authorized.
     pub(super) fn note_reply(&self, status: StatusCode) -> bool {
-        let (place, mut buffers) = (self.place.lock(), self.buffers.lock());
+        let (mut place, mut buffers) = (self.place.lock(), self.buffers.lock());
+        place.widen(buffers.read.min(USUAL_REQUEST_BYTES));
         let may_stay = matches!(*place, Place::Anonymous { .. })
             || (status != StatusCode::UNAUTHORIZED && buffers.cover());
         (buffers.read, buffers.is_handling) = (0, false);
@@ -137,27 +154,32 @@ impl Connection {
 
     /// Notes a request that needed a role, and had it.
     pub(super) fn note_authorized_request(&self) {
-        self.buffers.lock().is_handling = true;
-        let mut place = self.place.lock();
+        let (mut place, mut buffers) = (self.place.lock(), self.buffers.lock());
+        buffers.is_handling = true;
         match &*place {
-            Place::Authorized(lease) => lease.renew(),
+            Place::Authorized { lease, .. } => lease.renew(),
             Place::Anonymous { places, .. } => {
-                if let Some(lease) = places.authorized.take(&self.holder, 1) {
-                    *place = Place::Authorized(lease);
+                let charged = places.least_charge;
+                if let Some(lease) = places.authorized.take(&self.holder, charged) {
+                    *place = Place::Authorized { lease, charged };
                 }
             }
         }
+        // The head is held for as long as the request waits.
+        place.widen(buffers.read.min(BUFFER_BYTES));
     }
 }
 
 /// Serves clients until the node is told to stop, and its requests have finished.
 pub(super) async fn serve(listener: TcpListener, tls: Option<Tls>, router: Router, api: Arc<Api>) {
     let limits = ConnectionLimits::of_this_process();
+    let authorized_bytes = api.gateway.limits.connection_bytes;
     let places = Arc::new(Places {
         anonymous: Capacity::new(api.strangers_room.bytes(), Duration::ZERO),
-        authorized: Capacity::new(limits.authorized, Duration::ZERO),
+        authorized: Capacity::new(authorized_bytes, Duration::ZERO),
         room: api.strangers_room,
         most_anonymous: limits.anonymous,
+        least_charge: authorized_bytes / limits.authorized,
     });
     let most_sockets = limits.anonymous + limits.authorized + ConnectionLimits::CLOSING;
     let sockets = Arc::new(Semaphore::new(most_sockets));
@@ -219,9 +241,12 @@ async fn speak(
     api: &Api,
 ) -> anyhow::Result<()> {
     let router = TowerToHyperService::new(router);
-    let service = service_fn(move |mut request: hyper::Request<_>| {
+    let outbox = Outbox::default();
+    let stream = Emptying { stream, outbox: outbox.clone() };
+    let service = service_fn(|mut request: hyper::Request<_>| {
         request.extensions_mut().insert(connection.clone());
-        router.call(request)
+        let reply = router.call(request).map(|Ok(reply)| reply);
+        outbox.clone().send(reply).map(Ok::<_, Infallible>)
     });
     let mut exchange = std::pin::pin!(
         http1::Builder::new()
@@ -232,6 +257,7 @@ async fn speak(
     );
     tokio::select! {
         result = exchange.as_mut() => return Ok(result?),
+        () = outbox.reader_refused() => anyhow::bail!("its token is no longer in force"),
         () = stopping(api) => exchange.as_mut().graceful_shutdown(),
     }
     Ok(exchange.await?)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::Extension;
-use axum::body::{HttpBody, to_bytes};
+use axum::body::HttpBody;
 use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -16,6 +16,8 @@ use crate::problem::Problem;
 
 /// A socket takes a reply of this size at once.
 const SMALL_REPLY_BYTES: usize = 32 << 10;
+/// A connection's place covers a reply of this size.
+const TINY_REPLY_BYTES: usize = 4 << 10;
 
 /// A reply, and its share of the room.
 struct Download {
@@ -29,9 +31,15 @@ impl AsRef<[u8]> for Download {
     }
 }
 
-/// Marks a response that has its room already.
+/// A response's room, which the connection keeps until the last byte has left.
 #[derive(Clone)]
-struct Counted;
+pub(super) struct Counted {
+    _room: Arc<Lease>,
+}
+
+fn counted(room: Lease, reply: impl IntoResponse) -> Response {
+    (Extension(Counted { _room: Arc::new(room) }), reply).into_response()
+}
 
 /// `body`, once the node has room to hold it. The caller's turn bounds how many wait here.
 pub(super) async fn held(
@@ -48,13 +56,14 @@ pub(super) async fn held(
 pub(super) async fn download(
     api: &Api,
     connection: &Connection,
-    body: Vec<u8>,
+    mut body: Vec<u8>,
 ) -> Result<Response, Problem> {
-    Ok((Extension(Counted), held(api, connection, body).await?).into_response())
+    body.shrink_to_fit();
+    Ok(counted(api.gateway.limits.download(&connection.holder, body.len()).await?, body))
 }
 
-/// Middleware that counts every other long reply, of our routes or of a job's. The metrics and the status
-/// are left out, since they are needed most when the room is full.
+/// Middleware that counts every other whole reply, of our routes or of a job's. The metrics and the status
+/// count as short, since they are needed most when the room for long ones is full.
 pub(super) async fn count(
     State(api): State<Arc<Api>>,
     Extension(connection): Extension<Arc<Connection>>,
@@ -64,14 +73,12 @@ pub(super) async fn count(
     let is_diagnostic = matches!(request.uri().path(), "/metrics" | "/v1/status");
     let response = next.run(request).await;
     let bytes = response.body().size_hint().exact().unwrap_or(0) as usize;
-    if is_diagnostic
-        || bytes <= SMALL_REPLY_BYTES
-        || response.extensions().get::<Counted>().is_some()
-    {
+    if bytes <= TINY_REPLY_BYTES || response.extensions().get::<Counted>().is_some() {
         return Ok(response);
     }
-    let room = api.gateway.limits.finished(&connection.holder, bytes).await?;
-    let (head, body) = response.into_parts();
-    let body = to_bytes(body, usize::MAX).await.map_err(|it| Problem::internal(it.to_string()))?;
-    Ok(Response::from_parts(head, Bytes::from_owner(Download { body, _room: room }).into()))
+    let room = match is_diagnostic || bytes <= SMALL_REPLY_BYTES {
+        true => api.gateway.limits.short_reply(&connection.holder, bytes)?,
+        false => api.gateway.limits.finished(&connection.holder, bytes).await?,
+    };
+    Ok(counted(room, response))
 }

@@ -9,7 +9,7 @@ use axum::body::Body;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream::{self, BoxStream};
-use futures_util::{Stream, StreamExt, TryStreamExt};
+use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use tidewater_progress::Epoch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -23,8 +23,8 @@ use crate::timings::{CLIENT_IDLE, KEEP_ALIVE};
 const JSON: [(header::HeaderName, &str); 1] = [(header::CONTENT_TYPE, "application/json")];
 /// A shorter reply is sent whole, with its length.
 const WHOLE_BYTES: usize = 1 << 18;
-/// Writing so much takes a fraction of a millisecond. Other requests then get their turn.
-const PIECE_BYTES: usize = 1 << 16;
+/// About so much of an event is written at a time, and waits for its client. Other requests then get their turn.
+const PIECE_BYTES: usize = 1 << 15;
 
 /// What a route replies through, if its reply may be long. Take it as an `Extension`.
 #[derive(Clone)]
@@ -35,7 +35,7 @@ pub struct Replier {
 
 /// JSON with no line break, whose facts have been gathered. It is written only as fast as it is read.
 pub struct Gathered {
-    /// About how much memory the facts take.
+    /// About how much memory the facts take, with the longest piece.
     pub bytes: usize,
     /// Each must be quick to write.
     pub pieces: Box<dyn Iterator<Item = Vec<u8>> + Send>,
@@ -67,11 +67,13 @@ impl Replier {
         self,
         gather: impl Future<Output = Result<Gathered, Problem>>,
     ) -> Result<Response, Problem> {
+        let gather = gather.map_ok(|it| Gathered { bytes: it.bytes + WHOLE_BYTES, ..it });
         let (mut pieces, mut start) = (self.pieces(gather, [""; 2]).await?, Vec::new());
         while start.len() < WHOLE_BYTES {
             let Some(piece) = pieces.next().await else { return Ok((JSON, start).into_response()) };
             start.extend(piece);
         }
+        start.shrink_to_fit();
         Ok((JSON, body(stream::iter([start]).chain(pieces))).into_response())
     }
 
@@ -139,22 +141,36 @@ impl Replier {
     ) -> Result<BoxStream<'static, Vec<u8>>, Problem> {
         let _turn = self.api.gateway.limits.event().await?;
         let Gathered { bytes, pieces } = gather.await?;
-        let lease = self.api.gateway.limits.download(&self.holder, bytes).await?;
         let [start, end] = around.map(|text| [text.as_bytes().to_vec()]);
-        let pieces = start.into_iter().chain(pieces).chain(end);
-        let joined = stream::unfold((pieces, lease), async |(mut pieces, lease)| {
-            let mut joined = pieces.next()?;
-            for piece in pieces.by_ref() {
-                joined.extend(piece);
-                if joined.len() >= PIECE_BYTES {
-                    tokio::task::yield_now().await;
-                    break;
-                }
+        let mut pieces = joined(start.into_iter().chain(pieces).chain(end)).peekable();
+        // TLS makes a copy of the piece that is being sent.
+        let sending = 2 * pieces.peek().map_or(0, Vec::len).min(PIECE_BYTES);
+        let lease = self.api.gateway.limits.download(&self.holder, bytes + sending).await?;
+        let pieces = stream::unfold((pieces, lease), async |(mut pieces, lease)| {
+            let piece = pieces.next()?;
+            if piece.len() >= PIECE_BYTES {
+                lease.set_waiting(false);
+                tokio::task::yield_now().await;
+                lease.set_waiting(true);
             }
-            Some((joined, (pieces, lease)))
+            Some((piece, (pieces, lease)))
         });
-        Ok(joined.boxed())
+        Ok(pieces.boxed())
     }
+}
+
+/// The same bytes, in pieces of which only the last has under [`PIECE_BYTES`].
+fn joined(mut pieces: impl Iterator<Item = Vec<u8>>) -> impl Iterator<Item = Vec<u8>> {
+    std::iter::from_fn(move || {
+        let mut joined = pieces.next()?;
+        while joined.len() < PIECE_BYTES
+            && let Some(piece) = pieces.next()
+        {
+            joined.extend(piece);
+        }
+        joined.shrink_to_fit();
+        Some(joined)
+    })
 }
 
 fn event_stream(pieces: impl Stream<Item = Vec<u8>> + Send + 'static) -> Response {
