@@ -32,6 +32,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 
 | Entry | In short |
 |---|---|
+| [archive-began-without-its-store](archive-began-without-its-store.md) | Epochs were lost to an archive whose first backup could not be written |
 | [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
 | [congestion-passes-for-a-lossy-node](congestion-passes-for-a-lossy-node.md) | Congestion passes for a lossy node |
 | [costly-rows-are-taken-at-once](costly-rows-are-taken-at-once.md) | Costly rows that arrive together are each priced without the others |
@@ -332,6 +333,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [memory-budget-ignores-memory-high](memory-budget-ignores-memory-high.md) | The memory budget ignored `memory.high` |
 | [merged-replica-shrinks-during-its-restore](merged-replica-shrinks-during-its-restore.md) | A merged replica is halved in the middle of its restore |
 | [mislaid-disks-that-are-put-back-count-as-lost](mislaid-disks-that-are-put-back-count-as-lost.md) | A majority's disks that were only mislaid counted as lost once they were put back |
+| [moving-an-archive-dropped-its-last-epochs](moving-an-archive-dropped-its-last-epochs.md) | Changing an archive's URL dropped the epochs that it had yet to write |
 | [much-lost-input-hides-lost-chunks](much-lost-input-hides-lost-chunks.md) | Much lost input hid the loss of a checkpoint's chunks, and their return |
 | [named-backup-gave-a-later-epoch](named-backup-gave-a-later-epoch.md) | A backup that was named came back as a later epoch |
 | [names-kept-nodes-apart](names-kept-nodes-apart.md) | A silent name server, or names with only IPv6 addresses, kept nodes apart |
@@ -360,6 +362,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [one-node-without-the-store-stopped-backups](one-node-without-the-store-stopped-backups.md) | One node that could not use the store stopped backups |
 | [one-slow-clock-backdated-a-close](one-slow-clock-backdated-a-close.md) | One slow clock backdated a close after an election |
 | [one-small-mark-refuses-its-epoch](one-small-mark-refuses-its-epoch.md) | Ignoring one small account gets the rest of its epoch refused |
+| [only-the-keeper-read-the-archive-back](only-the-keeper-read-the-archive-back.md) | A lost file went unnoticed while the keeper could not use the store |
 | [padding-hides-a-right-from-the-audit-log](padding-hides-a-right-from-the-audit-log.md) | Padding hides a right from the audit log |
 | [paging-without-an-epoch-gives-a-partial-ring](paging-without-an-epoch-gives-a-partial-ring.md) | Paging without an epoch gives part of a ring as the whole |
 | [path-in-a-dense-ring-is-too-far](path-in-a-dense-ring-is-too-far.md) | A short path in a dense ring was too far |
