@@ -85,10 +85,16 @@ def test_a_later_backup_copies_only_what_is_new_and_needs_the_admin_token(sites,
     old.pass_epochs(PAST_A_CHECKPOINT)
     eventually(lambda: old.status()["checkpoint"])
     assert "admin.token" in refusal_of(old.begin_backup(url, role="write"))
+    checkpoint = old.status()["checkpoint"]
     first = old.back_up(url)
     written = {file: file.stat().st_mtime_ns for file in folder.glob("*/blobs/*")}
-    [last] = old.pass_epochs(1)
-    second = old.back_up(url)
+    # A checkpoint that is sealed between two backups is new too, so that pair would show nothing.
+    for _ in range(3):
+        [last] = old.pass_epochs(1)
+        second = old.back_up(url)
+        if checkpoint == (checkpoint := old.status()["checkpoint"]):
+            break
+        old.back_up(url)
     assert first["new_bytes"] == first["bytes"] and 0 < second["new_bytes"] < second["bytes"] / 2
     assert written == {file: file.stat().st_mtime_ns for file in written}
     assert (folder / last.cluster).stat().st_mode & 0o077 == 0

@@ -9,8 +9,9 @@ refused.
 **Causes.** A chunk counted as progressing for as long as it waited to be coded. And a chunk that the workers never gave
 counted only in a hurried save, which that of a bulk load is not.
 
-**Fix.** Waiting to be coded is no progress of the save. A chunk that idle workers do not give counts in every urgent
-save, and also ends a bulk load's wait for its checkpoint.
+**Fix.** Waiting to be coded is no progress of the save. A chunk that idle workers do not give also counts in a save
+that frees room, and ends a bulk load's wait for its checkpoint. Counting it in every urgent save failed a story in
+which a save hangs after a long replay.
 
 **Cost.** A node whose background threads get no CPU for 10 to 20 s loses its workers.
 

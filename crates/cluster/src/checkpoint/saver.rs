@@ -229,7 +229,7 @@ impl Saver {
         };
         let cannot_take = match self.follows_failure {
             true => self.taking_for > CHUNK_AFTER_FAILURE,
-            false => self.priority(cx.now) == Priority::Urgent && self.taking_for > SAVE_DEADLINE,
+            false => (self.is_hurried || self.frees_room) && self.taking_for > SAVE_DEADLINE,
         };
         cannot_take || (!self.is_idle() && cx.now > self.progressed_at + timeouts * timeout)
     }

@@ -99,3 +99,14 @@ fn a_look_up_ends_even_if_its_work_never_does() {
     world.run_for(Duration::from_secs(65));
     assert!(tickets.into_iter().all(|ticket| !is_answered(&mut world, ticket)));
 }
+
+#[test]
+#[should_panic(expected = "it has kept its workers")]
+fn known_bug_a_member_whose_reading_threads_hang_holds_up_every_nodes_look_ups() {
+    let mut world = World::new(3, |_| {});
+    world.finish_epochs(0, 1);
+    let ticket = world.begin_look_up(0, count_rows(Epoch(0)));
+    world.hold_answers(1, Duration::from_secs(30));
+    assert!(!world.members(0).contains(&1), "it has kept its workers");
+    assert!(is_answered(&mut world, ticket));
+}
