@@ -149,6 +149,36 @@ def test_known_bug_overlapping_exports_of_bare_pairs_are_both_applied_by_one_com
     node.refuse("nothing was sent", *files)
 
 
+def test_a_date_and_a_time_tell_rows_apart_together(node: Loader) -> None:
+    lines = [f"{it // 1000},{it // 100 % 10},{it % 100},{it % 100 + 1}\n" for it in range(30_000)]
+    lines = [it for it, draw in zip(lines, random.Random(1).randbytes(len(lines)), strict=True) if draw < 128]
+    a, b, c = (
+        node.write(f"{start}.csv", "date,time,from,to\n" + "".join(lines[start:end]))
+        for start, end in [(0, 7000), (4000, 9000), (7000, 12_000)]
+    )
+    node.refuse("many of the same rows", a, b)
+    node.load(a, c)
+
+
+def test_a_days_payments_are_taken_after_a_long_history_of_the_same_pairs(node: Loader) -> None:
+    pairs = [*random.Random(1).choices(range(500), k=42_000), *range(500, 550)]
+    lines = [f"p{number},{pair},{pair + 1}\n" for number, pair in enumerate(pairs)]
+    for some in lines[:40_000], lines[40_000:]:
+        node.load(node.write("a.csv", "payment,from,to\n" + "".join(some)))
+    node.refuse("nothing was sent", node.write("a.csv", "payment,from,to\n" + "".join(lines[5000:7000])))
+
+
+def test_a_load_that_failed_while_it_recorded_its_files_goes_on(node: Loader) -> None:
+    payments = random.Random(1).choices(range(500), k=24_000)
+    parts = [node.write("a.csv", links(payments[:15_000])), node.write("b.csv", links(payments[15_000:21_000]))]
+    with refusing(node, 403, "forbidden", lambda method, _: method == "POST" and bool(bookmarks(node, "load-rows-"))):
+        node.refuse("cannot record", *parts)
+    node.address = node.client.addresses[0]
+    node.load(*parts)
+    node.refuse("many of the same rows", *parts, node.write("c.csv", links(payments[21_000:])))
+    assert sum(row[2] for row in node.rows()) == 21_000
+
+
 def test_a_table_is_refused_after_a_small_sample_of_it(node: Loader) -> None:
     accounts = range(0, 400_000, 2)
     node.load(node.write("trial.csv", links(random.Random(1).sample(accounts, 30))))

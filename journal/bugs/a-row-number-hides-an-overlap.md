@@ -13,12 +13,19 @@ unless ignored columns show other events. Each such column is sampled by itself,
 row numbers match only by chance. The two files need columns of the same names, no shared sample, and one column that
 does more than count from 0 or 1, in any order.
 
+**What the first version broke.** An independent test of it found three faults, each now with a test:
+
+- A load that was killed among its records refused its own second run. A file of the same command now counts as loaded
+  only once it has sent rows.
+- Rows that only a date and a time tell apart together were no longer compared. All columns are also sampled at once.
+- A day's payments were refused after a history six times as long, since the history's sample could not clear so few.
+  Such a file is left to [the check of extracts](load-applies-a-small-extract-again.md).
+
 **What is left.** Within one command, bare repeated pairs look just like the parts of a partitioned table. Refusing
 those was tried, and refused the two independent files of the test of killed loads. No rule can tell the two cases
 apart, since the same bytes can be either.
 
-**Cost.** Daily files of bare pairs that mostly repeat need `--allow-overlap`. So may a file with payments' numbers that
-is under a fifth as long as a loaded one of the same pairs. The bookmark `load-each-` has a new form. One that release
+**Cost.** Daily files of bare pairs that mostly repeat need `--allow-overlap`.  The bookmark `load-each-` has a new form. One that release
 ba899a21 wrote is still read, but rules no overlap out.
 
 **Tests.** `test_exports_of_repeated_pairs_are_refused_unless_a_column_tells_them_apart`,

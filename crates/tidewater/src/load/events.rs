@@ -13,7 +13,9 @@ use crate::rows::Value;
 /// A sample of a file's rows, each with its value in one of the columns that tell them apart.
 #[derive(Clone, Default)]
 pub struct Events {
-    pub sketch: Sketch,
+    sketch: Sketch,
+    /// One with all its ignored columns at once. It is stored only if no single one tells the rows apart.
+    whole: Sketch,
     /// A hash of the names of those columns. A stored sample may lack it.
     columns: Option<u32>,
     /// Whether one of them is known to do more than number the file's own rows.
@@ -23,6 +25,7 @@ pub struct Events {
 /// Samples the ignored columns of a file's rows.
 pub struct Sampler {
     empty: Sketch,
+    whole: Sketch,
     columns: Vec<Column>,
     rows: u64,
     /// The sum of the hashes of the numbers below that.
@@ -36,6 +39,8 @@ struct Column {
     next: u64,
     /// The sum of all those, which is the same in any order.
     sum: u64,
+    /// That of its first value.
+    first: u64,
 }
 
 impl Events {
@@ -46,9 +51,18 @@ impl Events {
             && self.sketch.is_apart_from(&other.sketch)
     }
 
+    /// Whether they share more events than chance explains.
+    pub fn overlap(&self, other: &Self) -> bool {
+        [&self.sketch, &self.whole].iter().any(|it| it.overlaps(&other.sketch) || it.overlaps(&other.whole))
+    }
+
+    pub fn hashes(&self) -> impl Iterator<Item = u64> {
+        self.sketch.hashes().chain(self.whole.hashes())
+    }
+
     /// As much of it as is stored.
     pub fn shortened(&self) -> Self {
-        Self { sketch: self.sketch.shortened(), ..*self }
+        Self { sketch: self.sketch.shortened(), whole: self.whole.shortened(), ..*self }
     }
 
     pub fn to_text(&self) -> String {
@@ -62,13 +76,13 @@ impl Events {
             }
             None => (None, Sketch::parse(text)?),
         };
-        Some(Self { sketch, columns, has_identity: false })
+        Some(Self { sketch, columns, ..Self::default() })
     }
 }
 
 impl Sampler {
     pub fn new(scope: &str) -> Self {
-        Self { empty: Sketch::new(scope), columns: Vec::new(), rows: 0, numbering: 0 }
+        Self { empty: Sketch::new(scope), whole: Sketch::new(scope), columns: Vec::new(), rows: 0, numbering: 0 }
     }
 
     /// Takes the next row's ignored columns with their names, in the file's order.
@@ -78,7 +92,7 @@ impl Sampler {
                 self.columns.push(Column {
                     name: name.to_lowercase(),
                     sketch: self.empty.clone(),
-                    next: 0,
+                    next: 0, first: hash_of(value),
                     sum: 0,
                 });
             }
@@ -88,19 +102,24 @@ impl Sampler {
 
     /// Takes the rest of that row, and leaves it as it was.
     pub fn push(&mut self, record: &mut Vec<u8>) {
-        let len = record.len();
+        let (len, mut all) = (record.len(), 0u64);
+        let mut push = |sketch: &mut Sketch, value: u64| {
+            record.extend(value.to_le_bytes());
+            sketch.push(record, 1);
+            record.truncate(len);
+        };
         for column in &mut self.columns {
             let value = std::mem::take(&mut column.next);
-            record.extend(value.to_le_bytes());
-            column.sketch.push(record, 1);
+            push(&mut column.sketch, value);
             column.sum = column.sum.wrapping_add(value);
-            record.truncate(len);
+            all = all.wrapping_add(value);
         }
+        push(&mut self.whole, all);
         self.numbering = self.numbering.wrapping_add(hash_of_number(self.rows));
         self.rows += 1;
     }
 
-    /// There are no events if no column tells the rows apart.
+    /// There are no events if the columns do not tell the rows apart.
     pub fn finish(self) -> Option<Events> {
         let from_one =
             self.numbering.wrapping_add(hash_of_number(self.rows)).wrapping_sub(hash_of_number(0));
@@ -110,9 +129,17 @@ impl Sampler {
             events.sketch.merge(&column.sketch);
             events.has_identity |= ![self.numbering, from_one].contains(&column.sum);
         }
-        telling.first()?;
+        if telling.is_empty() {
+            if self.whole.has_repeats() {
+                return None;
+            }
+            telling.extend(self.columns.iter().map(|it| &*it.name).chain([""]));
+            events.sketch.clone_from(&self.whole);
+            // One that never varies may be the time of the export.
+            events.has_identity = self.columns.iter().all(|it| it.sum != it.first.wrapping_mul(self.rows));
+        }
         let columns = xxh3_64(Vec::from_iter(telling).join("\0").as_bytes()) as u32;
-        Some(Events { columns: Some(columns), ..events })
+        Some(Events { columns: Some(columns), whole: self.whole, ..events })
     }
 }
 
@@ -149,7 +176,7 @@ mod tests {
         assert!(text.len() <= 256);
         assert!(payments(5000..9000).differ_from(&stored));
         assert!(!payments(3000..9000).differ_from(&stored));
-        assert!(!payments(5000..5010).differ_from(&stored), "so few rows show nothing");
+        assert!(payments(5000..5200).differ_from(&stored));
     }
 
     #[test]

@@ -132,10 +132,10 @@ impl Sketch {
         self.shared_with(other) >= TELLING
     }
 
-    /// Whether they share no row, though each has enough that the other would have sampled.
+    /// Whether they share no row, though `other` has enough that this would have sampled.
     pub fn is_apart_from(&self, other: &Self) -> bool {
         self.shared_with(other) == 0
-            && self.known_to(other).count().min(other.known_to(self).count()) >= TELLING
+            && other.known_to(self).count() >= TELLING
     }
 
     fn shared_with(&self, other: &Self) -> usize {

@@ -194,9 +194,12 @@ impl Start<'_> {
             other
                 .sketch
                 .hashes()
-                .chain(other.events.sketch.hashes())
+                .chain(other.events.hashes())
                 .for_each(|hash| by_hash.entry(hash).or_default().push(place));
         }
+        // A load records all its files before it sends any, and may have been killed among those.
+        let ours = BTreeSet::from_iter(self.files.iter().map(|it| &*it.key));
+        let is_of_another_load = |key: &str| earlier.records.get(key).is_some_and(|it| it.batches > 0 || !ours.contains(key));
         let no_events = Events::default();
         for file in new() {
             let events = file.events.as_ref().unwrap_or(&no_events);
@@ -204,16 +207,16 @@ impl Start<'_> {
             let family = family.take_while(|it| it.key.starts_with(&file.family));
             let begin_alike = family.filter(|it| it.opening.is_like(&file.opening));
             let hashes =
-                file.sketch.hashes().chain(file.sketch.found()).chain(events.sketch.hashes());
+                file.sketch.hashes().chain(file.sketch.found()).chain(events.hashes());
             let sharing = hashes.filter_map(|hash| by_hash.get(&hash)).flatten();
             let sharing = BTreeSet::from_iter(sharing).into_iter().map(|&place| &others[place]);
             // Among the parts of one table, a large one may well hold every pair of a small one.
             let may_repeat = |it: &Other| {
-                earlier.records.contains_key(it.key)
+                is_of_another_load(it.key)
                     && (file.sketch.holds(&it.sketch)
                         || file.sketch.shares_most(&it.sketch) && !events.differ_from(&it.events))
             };
-            let overlaps = |it: &Other| events.sketch.overlaps(&it.events.sketch);
+            let overlaps = |it: &Other| events.overlap(&it.events);
             let alike = sharing
                 .filter(|it| it.sketch.is_like(&file.sketch) || may_repeat(it) || overlaps(it));
             if let Some(version) = begin_alike.chain(alike).find(|it| it.key != file.key) {
