@@ -150,7 +150,7 @@ def test_known_bug_overlapping_exports_of_bare_pairs_are_both_applied_by_one_com
 
 
 def test_a_date_and_a_time_tell_rows_apart_together(node: Loader) -> None:
-    lines = [f"{it // 1000},{it // 100 % 10},{it % 100},{it % 100 + 1}\n" for it in range(30_000)]
+    lines = [f"03-{it // 1000 + 1},{it // 100 % 10}:00,{it % 100},{it % 100 + 1}\n" for it in range(30_000)]
     lines = [it for it, draw in zip(lines, random.Random(1).randbytes(len(lines)), strict=True) if draw < 128]
     a, b, c = (
         node.write(f"{start}.csv", "date,time,from,to\n" + "".join(lines[start:end]))

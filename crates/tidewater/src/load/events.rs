@@ -53,7 +53,9 @@ impl Events {
 
     /// Whether they share more events than chance explains.
     pub fn overlap(&self, other: &Self) -> bool {
-        [&self.sketch, &self.whole].iter().any(|it| it.overlaps(&other.sketch) || it.overlaps(&other.whole))
+        [&self.sketch, &self.whole]
+            .iter()
+            .any(|it| it.overlaps(&other.sketch) || it.overlaps(&other.whole))
     }
 
     pub fn hashes(&self) -> impl Iterator<Item = u64> {
@@ -82,7 +84,13 @@ impl Events {
 
 impl Sampler {
     pub fn new(scope: &str) -> Self {
-        Self { empty: Sketch::new(scope), whole: Sketch::new(scope), columns: Vec::new(), rows: 0, numbering: 0 }
+        Self {
+            empty: Sketch::new(scope),
+            whole: Sketch::new(scope),
+            columns: Vec::new(),
+            rows: 0,
+            numbering: 0,
+        }
     }
 
     /// Takes the next row's ignored columns with their names, in the file's order.
@@ -92,7 +100,8 @@ impl Sampler {
                 self.columns.push(Column {
                     name: name.to_lowercase(),
                     sketch: self.empty.clone(),
-                    next: 0, first: hash_of(value),
+                    next: 0,
+                    first: hash_of(value),
                     sum: 0,
                 });
             }
@@ -136,7 +145,8 @@ impl Sampler {
             telling.extend(self.columns.iter().map(|it| &*it.name).chain([""]));
             events.sketch.clone_from(&self.whole);
             // One that never varies may be the time of the export.
-            events.has_identity = self.columns.iter().all(|it| it.sum != it.first.wrapping_mul(self.rows));
+            events.has_identity =
+                self.columns.iter().all(|it| it.sum != it.first.wrapping_mul(self.rows));
         }
         let columns = xxh3_64(Vec::from_iter(telling).join("\0").as_bytes()) as u32;
         Some(Events { columns: Some(columns), whole: self.whole, ..events })

@@ -134,8 +134,7 @@ impl Sketch {
 
     /// Whether they share no row, though `other` has enough that this would have sampled.
     pub fn is_apart_from(&self, other: &Self) -> bool {
-        self.shared_with(other) == 0
-            && other.known_to(self).count() >= TELLING
+        self.shared_with(other) == 0 && other.known_to(self).count() >= TELLING
     }
 
     fn shared_with(&self, other: &Self) -> usize {

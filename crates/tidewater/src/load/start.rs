@@ -199,15 +199,16 @@ impl Start<'_> {
         }
         // A load records all its files before it sends any, and may have been killed among those.
         let ours = BTreeSet::from_iter(self.files.iter().map(|it| &*it.key));
-        let is_of_another_load = |key: &str| earlier.records.get(key).is_some_and(|it| it.batches > 0 || !ours.contains(key));
+        let is_of_another_load = |key: &str| {
+            earlier.records.get(key).is_some_and(|it| it.batches > 0 || !ours.contains(key))
+        };
         let no_events = Events::default();
         for file in new() {
             let events = file.events.as_ref().unwrap_or(&no_events);
             let family = others[others.partition_point(|it| *it.key < *file.family)..].iter();
             let family = family.take_while(|it| it.key.starts_with(&file.family));
             let begin_alike = family.filter(|it| it.opening.is_like(&file.opening));
-            let hashes =
-                file.sketch.hashes().chain(file.sketch.found()).chain(events.hashes());
+            let hashes = file.sketch.hashes().chain(file.sketch.found()).chain(events.hashes());
             let sharing = hashes.filter_map(|hash| by_hash.get(&hash)).flatten();
             let sharing = BTreeSet::from_iter(sharing).into_iter().map(|&place| &others[place]);
             // Among the parts of one table, a large one may well hold every pair of a small one.
