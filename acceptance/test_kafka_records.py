@@ -3,7 +3,10 @@
 import json
 import subprocess
 import time
+from collections.abc import Callable
 
+from broker import Topic
+from cluster import Cluster
 from connector import Tally, leave_a_round_unsent, put, refusal, star
 
 LINK = b'{"from": "0", "to": %d, "delta": "1"}'
@@ -56,6 +59,23 @@ def test_a_round_of_the_first_format_gives_the_rows_that_it_gave_then(start_clus
     topic.connect(cluster)
     tally.reaches(2)
     assert [cluster.client().ring(it).id for it in (1, 2, 3)] == [0, 2, 0]
+    assert [it["offset"] for it in topic.read(".rejected")] == [1, 2]
+
+
+def test_a_round_of_format_4_still_rejects_a_zone_without_a_colon(
+    start_cluster: Callable[..., Cluster], topic: Topic
+) -> None:
+    tally = Tally(cluster := start_cluster(nodes=1))
+    topic.assurances += ["--input", "sightings"]
+    rows = [b"0,1,2099-01-01T00:00:00+01:00", b"0,2,2099-01-01T00:00:00+0100"]
+    leave_a_round_unsent(topic, cluster, rows)
+    *_, unsent = topic.read(".progress")
+    topic.delete(".progress")
+    topic.write([json.dumps(unsent | {"after": None, "format": 4}).encode()], ".progress", partition=0)
+
+    topic.write(rows, partition=0)
+    topic.connect(cluster)
+    tally.reaches(3)
     assert [it["offset"] for it in topic.read(".rejected")] == [1, 2]
 
 

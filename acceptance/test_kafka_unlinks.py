@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -110,6 +111,20 @@ def test_an_unlink_that_reaches_kafka_after_a_later_link_was_applied_is_refused(
     unlinks.connect(site, "--input", "unlinks", "--set-aside-before", "0:2")
     tally.reaches(3)
     assert (sums(site), [it["offset"] for it in unlinks.read(".rejected")]) == ({1: 1}, [1])
+    unlinks.disconnect()
+    unlinks.write([b"0,1"], partition=0, timestamp_ms=now)
+    unlinks.connect(site, "--input", "unlinks", "--apply-late-unlinks")
+    tally.reaches(4)
+    assert sums(site) == {}
+
+
+def test_a_backlog_of_large_unlinks_takes_one_round(sites: Sites, unlinks: Topic) -> None:
+    rows = [{"from": 0, "to": to, "note": os.urandom(2000).hex()} for to in range(1, 2001)]
+    unlinks.write([json.dumps(it).encode() for it in rows], partition=0)
+    unlinks.create(".progress")
+    unlinks.connect(sites(nodes=1), "--input", "unlinks")
+    wait_for_round(unlinks, start=2000, end=2000)
+    assert unlinks.read(".progress")[-1]["sequence"] == 1
 
 
 def test_unlinks_that_stopped_their_connector_keep_their_place_among_the_links(

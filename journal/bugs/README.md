@@ -270,6 +270,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kafka-unlinks-wait-for-other-pairs](kafka-unlinks-wait-for-other-pairs.md) | Unlinks from Kafka waited for links that had no bearing on them |
 | [kafka-unreadable-unlink-cleared-later-links](kafka-unreadable-unlink-cleared-later-links.md) | An unlink that had stopped its connector cleared later links |
 | [kafka-upgrade-loses-the-order-of-unlinks](kafka-upgrade-loses-the-order-of-unlinks.md) | The first start after an upgrade lost the order of links and unlinks, in silence |
+| [kafka-upgrade-read-a-rejected-zone](kafka-upgrade-read-a-rejected-zone.md) | An upgraded connector read a time that its old round had rejected |
 | [kafka-waits-for-a-replaced-leader](kafka-waits-for-a-replaced-leader.md) | The Kafka connector waited for records at a broker that had been replaced |
 | [kafka-word-for-one-election-excuses-the-next](kafka-word-for-one-election-excuses-the-next.md) | An operator's word for one Kafka election excused the next |
 | [kept-alerts-fill-the-memory](kept-alerts-fill-the-memory.md) | Kept alerts fill the memory and stop all input |

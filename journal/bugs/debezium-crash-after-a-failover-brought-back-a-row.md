@@ -20,7 +20,7 @@ Otherwise the connector stops, until `--no-failover-before` or `--set-aside-befo
 
 **Cost.** One more entry for each event that is repeated from another server. A MySQL transaction that makes one change
 twice stops the connector if Debezium stalls or restarts just before the second. The random test of retries and restarts
-has such a case, and no failovers, so it now gives that word.
+has such a case, and no failovers, so it now gives that word for the first new change after a restart.
 
 **Tests.** `a_crash_after_a_failover_within_a_transaction_brings_back_no_deleted_row`,
 `a_change_that_the_last_transaction_undid_is_refused_if_a_failover_may_have_repeated_it` and

@@ -15,7 +15,8 @@ Neither applying the unlink nor leaving it out gives the right sum. Applying it 
 would, but one connector would then write to another's input, and an epoch between the two would lack a true link.
 
 **Cost.** Each batch of unlinks asks Kafka one more question. A producer of unlinks whose clock is slow can stop the
-connector, and with it the links.
+connector, and with it the links. So can a broker's restart, if separate producers write the same pairs. Their records
+have no order but the one in which they arrive, which `--apply-late-unlinks` accepts.
 
 **Tests.** `test_an_unlink_that_reaches_kafka_after_a_later_link_was_applied_is_refused` and
 `an_unlink_that_lands_late_gives_the_right_sums_or_is_refused`.

@@ -19,6 +19,10 @@ them. The rule rests on what the peer does, so rounds have format 5, which an ol
 That also ended a lag without bound, which the same test found. Pairs that were linked, unlinked and linked again passed
 one in each epoch. After 30 s of two a second, an unrelated link took 34 s, and now takes 3.
 
+A second test found a lag that the fix had brought. A round took 1 MiB of a partition, and only one or two rounds of
+unlinks pass in an epoch, so 1,000 unlinks a second of 2.5 kB left all links behind. A round of unlinks now takes up to
+256 MiB. `test_a_backlog_of_large_unlinks_takes_one_round` shows that.
+
 **What is left.** An epoch can close between a batch of unlinks and the links that it passed. It then lacks links, which
 joins no strangers unless an account falls under its hub limit. To rule that out, two connectors' batches would have to
 join one epoch or neither, which the cluster does not offer. Taking strict turns would pass only a few unlinks a second.

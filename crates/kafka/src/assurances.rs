@@ -13,6 +13,9 @@ pub struct Assurances {
     /// An epoch may hold only some of a transaction's records. A topic with transactions needs this
     #[arg(long)]
     pub split_transactions: bool,
+    /// An unlink that reaches Kafka late may also clear the links of its pair that were applied meanwhile
+    #[arg(long)]
+    pub apply_late_unlinks: bool,
     /// Your word that Debezium has always had the settings that docs/kafka.md requires, so that it skips no
     /// truncation, takes its snapshot with one thread, and gives each row its own key. Its events need this
     #[arg(long)]

@@ -9,8 +9,8 @@ use arrow_array::{ArrayRef, ArrowPrimitiveType, PrimitiveArray, RecordBatch};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidewater::Job;
 use tidewater::rows::{Input, Value};
+use tidewater::{Job, Timestamp};
 use tidewater_client::Batch;
 
 use crate::keys::KeyColumn;
@@ -57,6 +57,8 @@ pub struct Rows<'a> {
     pub pairs: Option<Vec<Pair>>,
     /// The pairs whose rows are refused.
     pub cleared: Vec<Pair>,
+    /// Whether to refuse a time such as `…+0100`, as the job did when an old round was written.
+    pub needs_colon_in_zone: bool,
 }
 
 /// That of the formats whose rounds name none.
@@ -111,6 +113,7 @@ impl<'a> Rows<'a> {
             key: None,
             pairs: None,
             cleared: Vec::new(),
+            needs_colon_in_zone: false,
         }
     }
 
@@ -131,6 +134,21 @@ impl<'a> Rows<'a> {
         is_valid && self.input.check(&values).is_err()
     }
 
+    /// Whether the job reads any of these valid `fields` as a time whose zone has no colon.
+    fn has_zone_without_colon(&self, fields: &[Cow<str>]) -> bool {
+        fields.iter().enumerate().any(|(place, field)| {
+            let takes = |value| {
+                let mut values = Vec::from_iter(fields.iter().map(|it| Value::Text(it.as_bytes())));
+                values[place] = value;
+                self.input.check(&values).is_ok()
+            };
+            let zone = field.trim().rsplit(['+', '-', '−']).next().unwrap_or_default();
+            zone.len() == 4
+                && Timestamp::not_before(field.trim()).is_some_and(|it| takes(Value::Time(it)))
+                && !takes(Value::Text(b"no time"))
+        })
+    }
+
     /// The place of the column `delta`, if rows of this input can be taken back.
     pub fn delta(&self) -> Option<usize> {
         self.input.columns().iter().position(|&it| it == "delta")
@@ -149,6 +167,10 @@ impl<'a> Rows<'a> {
         let mut values =
             SmallVec::<[_; 4]>::from_iter(fields.iter().map(|it| Value::Text(it.as_bytes())));
         self.input.check(&values)?;
+        ensure!(
+            !(self.needs_colon_in_zone && self.has_zone_without_colon(fields)),
+            "its time's zone has no colon"
+        );
         self.key = self.key_column.map(|it| it.key(fields));
         if self.pairs.is_some() || !self.cleared.is_empty() {
             let mut with_number = values.clone();

@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 
 use crate::record::Record;
 
-/// A queue that holds this much is given no more.
+/// A queue that holds this much is given no more, unless it has extra room.
 const QUEUE_BYTES: usize = 1 << 20;
 /// Records of one millisecond go into one batch. If that has kept a partition waiting for this many
 /// polls, they are all there, or do not fit, or do not end, and go as they are.
@@ -29,6 +29,7 @@ const TIED_POLLS: u32 = 5;
 pub struct Queue {
     waiting: VecDeque<(Record, Moment)>,
     bytes: usize,
+    pub extra_bytes: usize,
     /// The offsets that these records cover, with any gaps between them.
     first: i64,
     next: i64,
@@ -74,7 +75,7 @@ impl Queue {
     /// Whether to fetch more, if a batch has room for `share` records of each partition.
     pub fn wants_more(&self, share: usize) -> bool {
         let [first, last] = [self.waiting.front(), self.waiting.back()].map(|it| Some(it?.1.time));
-        self.bytes < QUEUE_BYTES && (self.waiting.len() < share || first == last)
+        self.bytes < QUEUE_BYTES + self.extra_bytes && (self.waiting.len() < share || first == last)
     }
 
     pub fn note_end(&mut self, end: i64, poll: u64) {

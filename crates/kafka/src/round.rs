@@ -14,6 +14,8 @@ use crate::repeats::{Events, Latest, Repeats};
 pub const FORMAT: u32 = 5;
 /// The first format whose reading heeds Debezium's header.
 pub const HEADER_FORMAT: u32 = 5;
+/// The first format that reads a time whose zone has no colon.
+pub const ZONE_FORMAT: u32 = 5;
 /// The first format whose links wait for the unlinks of every pair.
 pub const WAITING_FORMAT: u32 = 5;
 /// The first format whose reading refuses whatever may be misread.

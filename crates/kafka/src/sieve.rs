@@ -21,7 +21,7 @@ use crate::pairs::Pair;
 use crate::record::{Found, Record, Records};
 use crate::registry::Registry;
 use crate::repeats::Repeats;
-use crate::round::{FIRST_FORMAT, FORMAT, HEADER_FORMAT, STRICT_FORMAT};
+use crate::round::{FIRST_FORMAT, FORMAT, HEADER_FORMAT, STRICT_FORMAT, ZONE_FORMAT};
 
 /// How much of a malformed record is copied. The rest is still at its offset.
 const REJECTED_BYTES: usize = 16 << 10;
@@ -124,6 +124,7 @@ impl Rules {
         let key_column = KeyColumn::of(&self.mapping.input, input);
         let read = |(partition, mut time, records): (usize, i64, &[Record])| {
             let mut rows = Rows::new(input).with_keys(key_column);
+            rows.needs_colon_in_zone = self.format < ZONE_FORMAT;
             rows.pairs = wants_pairs.then(Vec::new);
             let (mut decoder, mut notes) =
                 (Decoder::new(rows, fields, schemas, dialect), Notes::default());

@@ -28,6 +28,8 @@ pub struct Source<'a> {
     id: String,
     pub overrides: &'a Overrides,
     readers: Vec<Reader<'a>>,
+    /// How much more of a backlog a round may take, in all, than one fetch of each partition.
+    pub extra_bytes: usize,
     /// How many polls have reached every partition.
     polls: u64,
     /// The ends that the last of them found.
@@ -47,6 +49,7 @@ impl<'a> Source<'a> {
             id,
             overrides,
             readers,
+            extra_bytes: 0,
             polls,
             ends,
             next_poll,
@@ -270,6 +273,23 @@ impl<'a> Source<'a> {
         stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE).count().await;
     }
 
+    /// Fetches ahead until the partitions that have a backlog have used up the extra room.
+    async fn fill_extra_room(&mut self, most: usize) {
+        let nexts =
+            |it: &mut Self| Vec::from_iter(it.readers.iter_mut().map(|it| it.queue().next()));
+        let behind =
+            nexts(self).iter().zip(&self.ends).filter(|(next, end)| **next < end.offset).count();
+        let Some(each) = self.extra_bytes.checked_div(behind).filter(|&it| it > 0) else { return };
+        self.readers.iter_mut().for_each(|it| it.queue().extra_bytes = each);
+        loop {
+            let before = nexts(self);
+            self.fetch_ahead(most * self.readers.len() / behind).await;
+            if nexts(self) == before {
+                return;
+            }
+        }
+    }
+
     /// Takes back the `records` that were just read after `round`. If they were fetched again, the first
     /// fetch might end too soon for any to be taken.
     pub fn put_back(&mut self, round: &Round, records: Records) {
@@ -306,15 +326,17 @@ impl<'a> Source<'a> {
             )
         });
         let spans: Vec<Span> = stream::iter(fills).buffered(FETCHES_AT_ONCE).try_collect().await?;
+        (self.polls, self.ends) = (poll, ends);
+        self.fill_extra_room(most).await;
 
         let mut queues = Vec::from_iter(self.readers.iter_mut().map(Reader::queue));
         let counts = merge::cut(&mut queues, poll, most);
         let counts = merge::up_to(&queues, &counts, until);
         let taken: usize = counts.iter().sum();
-        let has_unfetched = queues.iter().zip(&ends).any(|(queue, end)| queue.next() < end.offset);
+        let has_unfetched =
+            queues.iter().zip(&self.ends).any(|(queue, end)| queue.next() < end.offset);
         let has_backlog = taken > most / 2 || taken > 0 && has_unfetched;
-        (self.polls, self.next_poll) = (poll, (!has_backlog).then_some(began + POLL_EVERY));
-        self.ends = ends;
+        self.next_poll = (!has_backlog).then_some(began + POLL_EVERY);
         let parts = self.readers.iter_mut().zip(spans).zip(counts);
         let (spans, records): (Vec<_>, _) =
             parts.map(|((reader, span), count)| reader.take(span, count)).collect();

@@ -9,6 +9,7 @@ use crate::batch_size::BatchSize;
 use crate::encoding::{Kind, Unreadable};
 use crate::input::Mapping;
 use crate::keys::KeyColumn;
+use crate::order::Cleared;
 use crate::pairs::UNLINKS;
 use crate::peers::{Order, Ours, Peers};
 use crate::recall::Recall;
@@ -20,6 +21,8 @@ use crate::source::Source;
 
 /// A round lists no more cleared rows than this, so that it fits in a record.
 const MOST_CLEARED: usize = 5000;
+/// An epoch may take only one round of unlinks, for which all later links wait. So that round is a large one.
+const EXTRA_UNLINK_BYTES: usize = 256 << 20;
 
 pub struct Supply<'a> {
     pub source: Source<'a>,
@@ -45,13 +48,16 @@ pub struct Contents {
 
 impl<'a> Supply<'a> {
     pub fn new(
-        source: Source<'a>,
+        mut source: Source<'a>,
         sieve: Sieve<'a>,
         mapping: Mapping,
         largest: BatchSize,
         assurances: Assurances,
         peers: Option<Peers<'a>>,
     ) -> Self {
+        if mapping.input == UNLINKS {
+            source.extra_bytes = EXTRA_UNLINK_BYTES;
+        }
         Self {
             source,
             sieve,
@@ -103,6 +109,9 @@ impl<'a> Supply<'a> {
                     (until, seen, too_many) = (allowed, order.seen, Some(records));
                     continue;
                 }
+                if self.assurances.apply_late_unlinks && self.mapping.input == UNLINKS {
+                    order.cleared = Cleared::default();
+                }
                 if order.cleared.len() > MOST_CLEARED {
                     self.room = count * MOST_CLEARED / order.cleared.len();
                     too_many = Some(records);
@@ -134,7 +143,7 @@ impl<'a> Supply<'a> {
             ensure!(
                 contents.repeats.contains(partition, offset)
                     || self.sieve.may_set_aside(partition, offset),
-                "stopped at offset {offset} of `{}` partition {partition}: this unlink reached Kafka after a link or sighting of its pair with a later timestamp had gone to the cluster, and would clear that too; check the producers' clocks, give --set-aside-before {partition}:{} to go on without it, and then unlink the pair again, and send again the links that it should keep",
+                "stopped at offset {offset} of `{}` partition {partition}: this unlink reached Kafka after a link or sighting of its pair with a later timestamp had gone to the cluster, and would clear that too; give --apply-late-unlinks if it may, and otherwise check the producers' clocks, give --set-aside-before {partition}:{} to go on without it, and then unlink the pair again, and send again the links that it should keep",
                 self.sieve.topic,
                 offset + 1
             );

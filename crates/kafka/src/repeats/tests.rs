@@ -105,9 +105,15 @@ fn each_change_to_a_keyed_table_counts_once_through_any_retries_and_restarts() {
             log.extend((values != [0, 0]).then(|| (key, source(transaction, place), values)));
         }
         let (mut topic, mut next, mut written, mut now) = (Topic::default(), 0, 0, 0);
-        topic.no_failover_before.push(Place { partition: 0, offset: i64::MAX });
+        let mut is_in_doubt = false;
         while let Some((key, source, values)) = log.get(next) {
             let (key, event) = (key.to_string(), change(source.clone(), *values, now));
+            // After a restart, events may look like a failover's repeats until a new one has changed a row.
+            if is_in_doubt && next == written {
+                is_in_doubt = values[0] == values[1];
+                let offset = topic.records.len() as i64 + 1;
+                topic.no_failover_before.push(Place { partition: 0, offset });
+            }
             assert_eq!(
                 topic.take(&key, &event),
                 if next < written { REPEAT } else { NEW },
@@ -115,7 +121,10 @@ fn each_change_to_a_keyed_table_counts_once_through_any_retries_and_restarts() {
             );
             (next, written, now) = (next + 1, written.max(next + 1), now + 1);
             match below(12) {
-                0 => (next, now) = (next.saturating_sub(below(12)), now + 5000),
+                0 => {
+                    (next, now) = (next.saturating_sub(below(12)), now + 5000);
+                    is_in_doubt = true;
+                }
                 1 => assert_eq!(topic.take(&key, &event), REPEAT, "{seed}"),
                 2 | 3 => topic.restart_connector(),
                 _ => {}
