@@ -12,10 +12,11 @@
 //! | The vocabulary | `change`, `ids`, `link`, `limits` |
 //! | A worker's state | `block`, `blocks`, `directory` |
 //! | An epoch's phases, each with its own messages | `compact`, `apply`, `load`, `solve`, `settle`, and `phase` for their outline |
-//! | Frontiers and capabilities | `dataflow`, which alone knows of them |
+//! | Frontiers and capabilities | `dataflow` and `agenda`, which alone know of them |
 //! | What other crates may do before solving and after it | `stage`, `present` |
 //! | Look-ups and the feed | `look_up`, `history`. The crate `fraud` serves them over HTTP. |
 
+mod agenda;
 mod apply;
 #[cfg(test)]
 mod audit;
