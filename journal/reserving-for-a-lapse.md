@@ -60,5 +60,8 @@ cluster that is fuller than this when it is upgraded refuses input until it has 
 lapsed.
 
 An epoch that follows one with the links stage has two more messages for each worker, and one more round, before its
-first change is applied. So has a generation's first epoch. Under a limit, each account with a cut sighting takes about
-30 bytes more, and a worker reads all its pairs once after a start or a change of limits. We timed none of that.
+first change is applied. So has the first epoch after a restore. Under a limit, each account with a cut sighting takes
+about 30 bytes more, and a worker reads all its pairs once after a start or a change of limits. We timed none of that.
+
+At first epoch 0 had that round too, though it can have no sightings. Two latency guards then missed their median of 355
+ms, which they meet without it. We did not trace why one early round moves later epochs.

@@ -160,7 +160,7 @@ impl Stage for Links {
             lapsing: Lapsing::default(),
         };
         // While any worker has a sighting, the stage runs on all.
-        let may_have_sightings = has_run != Some(false);
+        let may_have_sightings = has_run.unwrap_or(graph.epoch() > Epoch(0));
         self.surveyor.take(findings, may_have_sightings);
         may_have_sightings
     }
