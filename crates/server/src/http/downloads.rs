@@ -6,11 +6,12 @@ use axum::Extension;
 use axum::body::HttpBody;
 use axum::extract::{Request, State};
 use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use bytes::Bytes;
 
 use super::api::Api;
 use super::connections::Connection;
+use super::outbox::{Counted, counted};
 use crate::capacity::Lease;
 use crate::problem::Problem;
 
@@ -29,16 +30,6 @@ impl AsRef<[u8]> for Download {
     fn as_ref(&self) -> &[u8] {
         &self.body
     }
-}
-
-/// A response's room, which the connection keeps until the last byte has left.
-#[derive(Clone)]
-pub(super) struct Counted {
-    _room: Arc<Lease>,
-}
-
-fn counted(room: Lease, reply: impl IntoResponse) -> Response {
-    (Extension(Counted { _room: Arc::new(room) }), reply).into_response()
 }
 
 /// `body`, once the node has room to hold it. The caller's turn bounds how many wait here.

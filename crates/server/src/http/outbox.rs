@@ -10,15 +10,16 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
+use axum::Extension;
 use axum::body::{Body, HttpBody};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::sleep;
 
 use super::caller::Caller;
-use super::downloads::Counted;
+use crate::capacity::Lease;
 use crate::security::Stream;
 use crate::timings::KEEP_ALIVE;
 
@@ -31,6 +32,16 @@ struct Unsent {
     /// Whose read it answers.
     reader: Option<Arc<Caller>>,
     waiting: Option<Waker>,
+}
+
+/// A response's room, which the connection keeps until the last byte has left.
+#[derive(Clone)]
+pub(super) struct Counted {
+    _room: Arc<Lease>,
+}
+
+pub(super) fn counted(room: Lease, reply: impl IntoResponse) -> Response {
+    (Extension(Counted { _room: Arc::new(room) }), reply).into_response()
 }
 
 /// A stream that empties an [`Outbox`] whenever it has been flushed.
