@@ -76,6 +76,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-replaced-leader-passed-for-lost-records](a-replaced-leader-passed-for-lost-records.md) | A replaced Kafka leader passed for lost records |
 | [a-revoked-token-read-from-a-cut-off-node](a-revoked-token-read-from-a-cut-off-node.md) | A revoked token from `init` could read from a node that was cut off |
 | [a-revoked-token-read-metrics](a-revoked-token-read-metrics.md) | A node that had missed a revocation served its metrics to that token |
+| [a-revoked-tokens-waiting-reads-stayed-open](a-revoked-tokens-waiting-reads-stayed-open.md) | A revoked token's waiting reads stayed open |
 | [a-rolling-restart-passed-for-flapping](a-rolling-restart-passed-for-flapping.md) | A rolling restart passed for flapping |
 | [a-row-number-hides-an-overlap](a-row-number-hides-an-overlap.md) | A row number hides the overlap of two exports |
 | [a-search-never-ended](a-search-never-ended.md) | The rings solver could search for ever |
@@ -94,6 +95,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [an-expired-event-stopped-the-connector](an-expired-event-stopped-the-connector.md) | An expired event stopped the connector within a statement |
 | [an-upgrade-rewrites-a-final-alert](an-upgrade-rewrites-a-final-alert.md) | An upgrade from release b7f5093d rewrote a final alert |
 | [archive-filled-the-smallest-disk](archive-filled-the-smallest-disk.md) | An outage of the store filled the smallest disk |
+| [audit-log-missed-refusals-and-equal-actions](audit-log-missed-refusals-and-equal-actions.md) | The audit log missed a handler's refusals, and merged equal actions |
 | [backfill-on-the-grid-is-refused-for-long](backfill-on-the-grid-is-refused-for-long.md) | On the grid, a bare majority refuses the end of a backfill for over 30 s |
 | [backfill-on-the-grid-sends-too-much](backfill-on-the-grid-sends-too-much.md) | On the grid, a backfill sends more than its budget |
 | [backlog-is-gone-one-epoch-early](backlog-is-gone-one-epoch-early.md) | A backlog's look-ups are gone one epoch early |
@@ -168,6 +170,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [every-pod-can-read-every-key](every-pod-can-read-every-key.md) | On Kubernetes, every pod could read every node's key |
 | [evidence-hides-an-unfinished-load](evidence-hides-an-unfinished-load.md) | Evidence hides an unfinished load |
 | [export-of-a-forgotten-epoch-broke-off](export-of-a-forgotten-epoch-broke-off.md) | An export of a forgotten epoch broke off |
+| [exports-of-long-ids-got-input-refused](exports-of-long-ids-got-input-refused.md) | Exports of long text ids got input refused |
 | [failure-after-a-load-in-several-epochs](failure-after-a-load-in-several-epochs.md) | A load in several epochs is repeated by a much later failure |
 | [fault-makes-a-checkpoint-wait-for-a-close-again](fault-makes-a-checkpoint-wait-for-a-close-again.md) | On full disks, a fault makes the checkpoint wait for a close all over again |
 | [fetched-false-entries-leave-no-leader](fetched-false-entries-leave-no-leader.md) | False entries that were fetched left no leader |
@@ -434,8 +437,10 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [restore-from-a-pod-got-the-default-timer](restore-from-a-pod-got-the-default-timer.md) | A restore from a pod got the default timer |
 | [restore-hangs-if-the-archive-ends-before-the-backup](restore-hangs-if-the-archive-ends-before-the-backup.md) | A restore onto several nodes hung if the archive ended before its last backup |
 | [restore-lost-a-new-history](restore-lost-a-new-history.md) | A restore lost a new history, and halted |
+| [restore-of-many-batches-outgrew-the-memory](restore-of-many-batches-outgrew-the-memory.md) | A restore of many small batches outgrew the memory |
 | [restore-picked-another-cluster](restore-picked-another-cluster.md) | With two clusters at one URL, a restore picked the wrong one |
 | [restore-reports-success-before-its-replay](restore-reports-success-before-its-replay.md) | A restore reports success before it has computed or saved anything |
+| [restore-revived-a-finished-replay](restore-revived-a-finished-replay.md) | A restore revived a finished `replay` |
 | [restore-succeeded-just-before-its-job-halted](restore-succeeded-just-before-its-job-halted.md) | A restore reported success just before its job halted |
 | [restore-took-the-settings-of-the-last-backup](restore-took-the-settings-of-the-last-backup.md) | A restore took the settings of the last backup |
 | [restored-cluster-refused-a-later-session](restored-cluster-refused-a-later-session.md) | A restored cluster refused a session that began after its backup |
@@ -546,6 +551,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [unreadable-checkpoint-is-sealed](unreadable-checkpoint-is-sealed.md) | A checkpoint was sealed though its own chunks were unreadable |
 | [unrestorable-epochs-counted-no-gap](unrestorable-epochs-counted-no-gap.md) | Epochs could not be restored, and `status` said `gaps: 0` |
 | [unsaved-work-has-no-limit](unsaved-work-has-no-limit.md) | Unsaved work had no limit if epochs were punctual, or a save was slow |
+| [unsent-replies-were-not-counted](unsent-replies-were-not-counted.md) | Slow readers of alerts took a node to twice its memory |
 | [up-forms-an-empty-cluster-after-a-killed-salvage](up-forms-an-empty-cluster-after-a-killed-salvage.md) | `up` forms an empty cluster after a salvage that was killed |
 | [up-takes-another-cluster-for-its-own](up-takes-another-cluster-for-its-own.md) | `up` takes another cluster on its ports for its own |
 | [upgrade-changes-a-look-up](upgrade-changes-a-look-up.md) | A false upgrade that gives the same digests changes the answer to a look-up |

@@ -35,6 +35,7 @@ mod search;
 mod segments;
 mod sharing;
 mod store;
+mod tail;
 mod tasks;
 mod uncovered;
 

@@ -283,7 +283,7 @@ impl Parts {
         let to_node = (events.clone(), view.subscribe());
         let archive = ArchiveTasks::start(
             (id, &config.ids.describe(&job.name)),
-            &config,
+            (&config, memory),
             restorer.clone(),
             to_node,
         )?;

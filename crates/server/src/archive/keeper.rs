@@ -16,6 +16,7 @@ use super::fork::ensure_one_history;
 use super::layout::{self, LATEST, SETTINGS};
 use super::segments::report_trouble;
 use super::store::Unsound;
+use super::tail::Tail;
 use super::{backup, expiry};
 use crate::config::ArchiveSettings;
 use crate::metrics::Readings;
@@ -39,7 +40,11 @@ pub(super) fn place_in_line(ledger: &Ledger, node: NodeId) -> Option<u32> {
 }
 
 /// Keeps an archive going as `settings` say, and ends any other.
-pub(super) async fn keep_archive(copier: Arc<Copier>, settings: Option<ArchiveSettings>) {
+pub(super) async fn keep_archive(
+    copier: Arc<Copier>,
+    settings: Option<ArchiveSettings>,
+    mut tail: Tail,
+) {
     let Some(ArchiveSettings { url, keep, backup_every }) = settings else {
         loop {
             let unwanted = |ledger: &Ledger, node| {
@@ -53,10 +58,11 @@ pub(super) async fn keep_archive(copier: Arc<Copier>, settings: Option<ArchiveSe
             end_archive(&copier, copier.next_work(unwanted).await, false).await;
         }
     };
-    let (url, every, mut due_since) = (url.to_string(), backup_every.0.as_secs(), Instant::now());
+    let (url, mut due_since) = (url.to_string(), Instant::now());
     let mut deferral = Deferral::default();
     loop {
         sleep(LOOK_FOR_COPIES_EVERY).await;
+        let every = if tail.is_too_long(&copier).await { 0 } else { backup_every.0.as_secs() };
         let due = find_due(&copier, &url, every).await;
         if !matches!(due, Some(Due::Backup { .. })) {
             due_since = Instant::now();

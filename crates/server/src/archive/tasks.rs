@@ -10,6 +10,7 @@ use tokio::sync::watch;
 
 use super::copier::Copier;
 use super::restore::Restorer;
+use super::tail::Tail;
 use super::{attendance, audit, backup, keeper, segments, uncovered};
 use crate::config::Config;
 use crate::events::Events;
@@ -25,7 +26,7 @@ pub(crate) struct ArchiveTasks {
 impl ArchiveTasks {
     pub(crate) fn start(
         (node, job): (NodeId, &str),
-        config: &Config,
+        (config, memory_budget): (&Config, u64),
         restorer: Arc<Restorer>,
         (events, view): (Events, watch::Receiver<View>),
     ) -> Result<ArchiveTasks> {
@@ -42,7 +43,8 @@ impl ArchiveTasks {
         runtime.spawn(attendance::sign_stores(copier.clone(), configured));
         runtime.spawn(backup::copy_shares(copier.clone()));
         runtime.spawn(segments::copy_segments(copier.clone()));
-        runtime.spawn(keeper::keep_archive(copier.clone(), config.archive.clone()));
+        let tail = Tail::within(memory_budget);
+        runtime.spawn(keeper::keep_archive(copier.clone(), config.archive.clone(), tail));
         if let Some(settings) = config.archive.clone() {
             runtime.spawn(uncovered::count_gaps(copier.clone(), settings));
         }
