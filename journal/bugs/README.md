@@ -440,6 +440,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [restore-from-a-pod-got-the-default-timer](restore-from-a-pod-got-the-default-timer.md) | A restore from a pod got the default timer |
 | [restore-hangs-if-the-archive-ends-before-the-backup](restore-hangs-if-the-archive-ends-before-the-backup.md) | A restore onto several nodes hung if the archive ended before its last backup |
 | [restore-lost-a-new-history](restore-lost-a-new-history.md) | A restore lost a new history, and halted |
+| [restore-of-many-batches-outgrew-the-memory](restore-of-many-batches-outgrew-the-memory.md) | A restore of many small batches outgrew the memory |
 | [restore-picked-another-cluster](restore-picked-another-cluster.md) | With two clusters at one URL, a restore picked the wrong one |
 | [restore-reports-success-before-its-replay](restore-reports-success-before-its-replay.md) | A restore reports success before it has computed or saved anything |
 | [restore-revived-a-finished-replay](restore-revived-a-finished-replay.md) | A restore revived a finished `replay` |
