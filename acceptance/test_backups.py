@@ -85,10 +85,16 @@ def test_a_later_backup_copies_only_what_is_new_and_needs_the_admin_token(sites,
     old.pass_epochs(PAST_A_CHECKPOINT)
     eventually(lambda: old.status()["checkpoint"])
     assert "admin.token" in refusal_of(old.begin_backup(url, role="write"))
+    checkpoint = old.status()["checkpoint"]
     first = old.back_up(url)
     written = {file: file.stat().st_mtime_ns for file in folder.glob("*/blobs/*")}
-    [last] = old.pass_epochs(1)
-    second = old.back_up(url)
+    # A checkpoint that is sealed between two backups is new too, so that pair would show nothing.
+    for _ in range(3):
+        [last] = old.pass_epochs(1)
+        second = old.back_up(url)
+        if checkpoint == (checkpoint := old.status()["checkpoint"]):
+            break
+        old.back_up(url)
     assert first["new_bytes"] == first["bytes"] and 0 < second["new_bytes"] < second["bytes"] / 2
     assert written == {file: file.stat().st_mtime_ns for file in written}
     assert (folder / last.cluster).stat().st_mode & 0o077 == 0
@@ -364,7 +370,7 @@ def test_the_kafka_connector_writes_the_alerts_that_a_restored_cluster_raised_be
         return client.ring(100, client.wait_for(epoch).epoch).size == 2
 
     def alerted():
-        return [int(alert["ring"]) for alert in topic.alerts()]
+        return [None if "withdrawn" in alert else int(alert["ring"]) for alert in topic.alerts()]
 
     topic.connect(old := sites(), "--alerts")
     # The connector knows a restored cluster by a batch of its own.
@@ -379,7 +385,7 @@ def test_the_kafka_connector_writes_the_alerts_that_a_restored_cluster_raised_be
     flag(new, 6, 7, 8, 9)
     topic.connect(new, "--alerts")
     eventually(lambda: 9 in alerted())
-    assert alerted() == list(range(1, 10))
+    assert alerted() == [1, 2, 3, 4, 5, None, 6, 7, 8, 9]
 
 
 def test_a_store_that_hangs_holds_up_no_backup_to_another_once_its_own_has_ended(sites, s3, folder):

@@ -21,7 +21,7 @@ use crate::pairs::Pair;
 use crate::record::{Found, Record, Records};
 use crate::registry::Registry;
 use crate::repeats::Repeats;
-use crate::round::{FIRST_FORMAT, FORMAT, STRICT_FORMAT};
+use crate::round::{FIRST_FORMAT, FORMAT, HEADER_FORMAT, STRICT_FORMAT, ZONE_FORMAT};
 
 /// How much of a malformed record is copied. The rest is still at its offset.
 const REJECTED_BYTES: usize = 16 << 10;
@@ -54,6 +54,15 @@ pub struct Sifted {
     /// By partition and offset, also those that are left out.
     pub events: Vec<(Found, Event)>,
     rejects: Vec<Reject>,
+}
+
+/// What peers need to know of some records.
+pub struct Outline {
+    /// That of each row.
+    pub pairs: Vec<(Found, Pair)>,
+    pub events: Vec<(Found, Event)>,
+    /// The offsets of those whose encoding cannot be read.
+    pub unreadable: Vec<i64>,
 }
 
 /// What some records of one partition hold, besides their rows.
@@ -115,6 +124,7 @@ impl Rules {
         let key_column = KeyColumn::of(&self.mapping.input, input);
         let read = |(partition, mut time, records): (usize, i64, &[Record])| {
             let mut rows = Rows::new(input).with_keys(key_column);
+            rows.needs_colon_in_zone = self.format < ZONE_FORMAT;
             rows.pairs = wants_pairs.then(Vec::new);
             let (mut decoder, mut notes) =
                 (Decoder::new(rows, fields, schemas, dialect), Notes::default());
@@ -123,6 +133,7 @@ impl Rules {
                 if skipped.contains(&(partition, offset)) {
                     continue;
                 }
+                decoder.is_from_debezium = record.is_from_debezium && self.format >= HEADER_FORMAT;
                 decoder.rows.cleared.clear();
                 decoder.rows.cleared.extend(self.cleared.of(partition, offset));
                 let read = match self.format {
@@ -170,18 +181,19 @@ impl Sieve<'_> {
         Ok(spawn_blocking(move || rules.sift(&input, &schemas, &records)).await?)
     }
 
-    /// The pair of each row that these `records` give to an `input`, which may be a peer's, and their events.
-    pub async fn pairs(
+    /// The `input` and the `records` may be a peer's.
+    pub async fn outline(
         &mut self,
         input: &Input,
         mapping: &Mapping,
         records: Arc<Records>,
-    ) -> Result<(Vec<(Found, Pair)>, Vec<(Found, Event)>)> {
+    ) -> Result<Outline> {
         let rules = Rules::new(mapping);
         let (input, schemas) = (input.clone(), self.schemas(&rules, &records).await?);
         let read = move || rules.read(&input, &schemas, &records, &HashSet::new(), true).1;
-        let Notes { pairs, events, .. } = spawn_blocking(read).await?;
-        Ok((pairs, events))
+        let Notes { pairs, events, rejects, .. } = spawn_blocking(read).await?;
+        let unreadable = rejects.iter().filter(|it| it.why.is::<Unreadable>());
+        Ok(Outline { pairs, events, unreadable: unreadable.map(|it| it.record.offset).collect() })
     }
 
     async fn schemas(&mut self, rules: &Rules, records: &Records) -> Result<Schemas> {
@@ -208,10 +220,15 @@ impl Sieve<'_> {
         Ok(())
     }
 
+    /// Whether an operator lets this record be set aside, though it may hold a change.
+    pub fn may_set_aside(&self, partition: usize, offset: i64) -> bool {
+        self.set_aside_before.iter().any(|it| it.is_after(partition, offset))
+    }
+
     /// Fails unless an operator lets this record be set aside.
     pub fn refuse(&self, partition: usize, offset: i64, why: &Unreadable) -> Result<()> {
         ensure!(
-            self.set_aside_before.iter().any(|it| it.partition == partition && it.offset > offset),
+            self.may_set_aside(partition, offset),
             "stopped at offset {offset} of `{}` partition {partition}: {why}; docs/kafka.md lists what it reads, and to go on without this record, give --set-aside-before {partition}:{}",
             self.topic,
             offset + 1
