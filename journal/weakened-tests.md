@@ -52,7 +52,7 @@ The reader was a model that had written none of these changes.
 | The shim in `full_disk.rs` | As strict. It refuses `fsync` as well as `fdatasync`. |
 | `on_the_grid_a_bare_majority_takes_a_backfill_within_30_s` | Stricter. The same seeds also fail on waste. |
 | Two scripts about clocks that left `reproductions/open` | Each was run once more, unchanged, and passed. The first one's `--bare` was not run. |
-| The story of a hidden quota, which was expected to fail | Replaced by tests of the real disk and a script with a real quota, since the story's disk cannot show the fix. |
+| The story of a hidden quota, which was expected to fail | Replaced by tests of the real disk and a script with a real quota, since the story's disk cannot show the fix. A second reader had the probe ignore the limit that it finds, and all four tests failed. They are stricter about bytes, but **narrower**: they choose the reserve themselves, and run no cluster. That input resumes rests on the script, and on `a_limit_that_the_nodes_can_see_leaves_room_to_save_a_state`. The fourth would hang, and not fail, if a raised quota went unnoticed. |
 | The story of a bare majority with no room, which was expected to fail | **It now expects the refusal,** and checks that two remedies end it. That is a fair test of [a limit of capacity](bugs/bare-majority-has-no-room-for-a-checkpoint.md), but the stall is not fixed. |
 
 ## Flaky tests

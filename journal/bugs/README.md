@@ -275,6 +275,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [late-give-up-loses-every-feed](late-give-up-loses-every-feed.md) | Giving up an epoch a moment too late loses every earlier feed |
 | [late-heartbeats-depose-a-sound-leader](late-heartbeats-depose-a-sound-leader.md) | Late heartbeats from two lossy nodes deposed a sound leader |
 | [late-member-starts-from-no-digest](late-member-starts-from-no-digest.md) | A member that joins late halts the job with a digest of zero |
+| [late-request-to-go-back-after-a-late-take-over](late-request-to-go-back-after-a-late-take-over.md) | A late request to go back stood, if the take-over had ended the rollout |
 | [later-epochs-starve-the-open-one](later-epochs-starve-the-open-one.md) | A producer that runs ahead starves the open epoch for good |
 | [leader-out-of-reach-of-the-sound-holders](leader-out-of-reach-of-the-sound-holders.md) | An epoch stalls for good under a leader that cannot reach the holders of a batch |
 | [leaked-key-cannot-be-replaced-after-resize](leaked-key-cannot-be-replaced-after-resize.md) | A leaked key cannot be replaced once a node has been added |

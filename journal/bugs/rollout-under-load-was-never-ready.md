@@ -16,3 +16,5 @@ leaves that case open.
 
 **Test.** `reproductions/fixed/rolling_upgrade_under_load_is_never_ready.py`. It needs the release's program, since
 later builds put the seal off, and so runs only when named.
+`a_rollouts_first_node_is_ready_after_one_epoch_though_that_is_saved_at_once` always runs, and was seen to fail without
+the fix.

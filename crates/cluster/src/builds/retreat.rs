@@ -49,7 +49,10 @@ impl Retreat {
     /// the old build could start.
     fn for_the_format(&mut self, cx: &Context) -> Option<Build> {
         let (builds, format) = (cx.state().builds(), cx.state().format());
-        self.left = builds.succeeded().map(|it| (it, format)).or(self.left);
+        // If every node has arrived first, the take-over ends the rollout at once.
+        let is_on_trial = builds.candidate() == Some(cx.config.ledger.build);
+        let leaving = builds.succeeded().or(is_on_trial.then_some(builds.current));
+        self.left = leaving.map(|it| (it, format)).or(self.left);
         let (left, its_format) = self.left?;
         (builds.candidate() == Some(left) && its_format < format).then_some(builds.current)
     }

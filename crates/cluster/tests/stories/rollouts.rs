@@ -334,6 +334,20 @@ fn a_late_request_to_go_back_is_called_off_once_the_format_has_risen() {
 }
 
 #[test]
+#[cfg(feature = "planted-bugs")]
+fn so_it_is_if_the_new_build_took_over_only_once_every_node_ran_it() {
+    let mut roll = Roll::begin(3, 1, NEW);
+    roll.epoch();
+    (0..3).for_each(|node| roll.world.kill(node));
+    (0..3).for_each(|node| roll.start(node, NEW));
+    roll.expect_recovery_by(NEW);
+    roll.expect_only(NEW);
+    roll.ask_for(OLD);
+    roll.world.run_for(seconds(3));
+    roll.expect_only(NEW);
+}
+
+#[test]
 fn a_rollout_that_begins_with_every_epoch_saved_takes_no_second_node_until_it_has_one_to_match() {
     for lost in 0..3 {
         let mut roll = Roll::begin(3, 1, OLD);
@@ -352,6 +366,21 @@ fn a_rollout_that_begins_with_every_epoch_saved_takes_no_second_node_until_it_ha
         roll.restart(&roll.nodes_to_restart(), NEW);
         roll.expect_only(NEW);
     }
+}
+
+/// In format 17 a bulk load leaves no epoch to match, as any checkpoint of release b7f5093d can.
+#[test]
+fn a_rollouts_first_node_is_ready_after_one_epoch_though_that_is_saved_at_once() {
+    let world = World::of_format(17, 3, |config| config.checkpoints.every_bytes_per_node = 50);
+    let mut roll = Roll { world, nodes: 3, slowest_epoch: Duration::ZERO };
+    roll.ask_for(NEW);
+    roll.world.stop(0);
+    roll.start(0, NEW);
+    roll.world.run_for(seconds(10));
+    roll.epoch();
+    roll.world.run_for(seconds(10));
+    assert!(roll.status().rollout.unwrap().step.contains("no digest to match"));
+    assert!(roll.world.node(0).ready(roll.world.now).is_ok(), "the first node is not ready");
 }
 
 #[test]

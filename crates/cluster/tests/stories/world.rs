@@ -158,6 +158,12 @@ impl World {
         World::switched_off(job, nodes, tune).formed()
     }
 
+    /// A cluster of a release whose latest format is an earlier one.
+    pub fn of_format(format: u32, nodes: u32, tune: fn(&mut Config)) -> World {
+        let world = World::switched_off(job::counting_by(1), nodes, tune);
+        World { build: (ledger::Build(0), format), ..world }.formed()
+    }
+
     /// Another cluster of as many nodes, whose job gives other digests.
     pub fn rival(&self) -> World {
         let world = World::switched_off(job::counting_by(2), self.initial_nodes, self.tune);
