@@ -9,6 +9,7 @@ use crate::batch_size::BatchSize;
 use crate::encoding::{Kind, Unreadable};
 use crate::input::Mapping;
 use crate::keys::KeyColumn;
+use crate::pairs::UNLINKS;
 use crate::peers::{Order, Ours, Peers};
 use crate::recall::Recall;
 use crate::record::Records;
@@ -118,11 +119,27 @@ impl<'a> Supply<'a> {
                 let (events, repeats) = (round.events.clone(), Repeats::default());
                 let mut contents = Contents { spans, events, repeats, order, sifted };
                 self.leave_out_repeats(round, &mut contents, &records).await?;
+                self.refuse_late_unlinks(&contents)?;
                 rayon::spawn(|| drop(records));
                 return self.sieve.refuse_unreadable(&contents.sifted, |_| true).map(|()| contents);
             }
             too_many = Some(records);
         }
+    }
+
+    /// An unlink that a later link has overtaken can be neither applied nor left out with the right result.
+    fn refuse_late_unlinks(&self, contents: &Contents) -> Result<()> {
+        let late = contents.order.cleared.places().filter(|_| self.mapping.input == UNLINKS);
+        for (partition, offset) in late {
+            ensure!(
+                contents.repeats.contains(partition, offset)
+                    || self.sieve.may_set_aside(partition, offset),
+                "stopped at offset {offset} of `{}` partition {partition}: this unlink reached Kafka after a link or sighting of its pair with a later timestamp had gone to the cluster, and would clear that too; check the producers' clocks, give --set-aside-before {partition}:{} to go on without it, and then unlink the pair again, and send again the links that it should keep",
+                self.sieve.topic,
+                offset + 1
+            );
+        }
+        Ok(())
     }
 
     async fn leave_out_repeats(
@@ -131,6 +148,11 @@ impl<'a> Supply<'a> {
         contents: &mut Contents,
         records: &Arc<Records>,
     ) -> Result<()> {
+        ensure!(
+            self.assurances.debezium_set_up || contents.sifted.events.is_empty(),
+            "`{}` has Debezium's events, which cannot show a truncation that it skipped, a parallel snapshot, or keys that are not unique; give --debezium-set-up if it has always had skipped.operations=none (which is not its default; an outbox has `d`), snapshot.max.threads=1, no message.key.columns and, for MySQL or MariaDB, retriable.restart.connector.wait.ms over 1000; if not, see docs/kafka.md",
+            self.sieve.topic
+        );
         if self.assurances.never_repeats {
             contents.sifted.events.retain(|(_, it)| it.kind != Kind::Unplaced);
         }
@@ -141,7 +163,9 @@ impl<'a> Supply<'a> {
         let (mut events, seen) = recall.up_to(before, source, sieve, mapping).await?;
         let ends = Vec::from_iter(contents.spans.iter().map(|it| it.offsets.end));
         let sums = KeyColumn::of(&mapping.input, sieve.input).is_none();
-        let premises = Premises { sums, never_repeats: assurances.never_repeats };
+        let Assurances { never_repeats, reused_keys, .. } = *assurances;
+        let no_failover_before = &source.overrides.no_failover_before;
+        let premises = Premises { sums, never_repeats, reused_keys, no_failover_before };
         let Findings { new, repeats, doubts } =
             events.follow(seen, &contents.sifted.events, ends.clone(), premises);
         for (found, why) in &doubts {
