@@ -223,4 +223,5 @@ def test_a_zone_needs_no_colon_as_polars_and_pyarrow_write_it(node: Loader) -> N
     node.load(node.write("a.csv", "from,to,until\n" + rows), "--input", "sightings")
     untils = [row[2] for row in node.rows("sightings")]
     assert untils == [untils[0]] * 3
-    node.refuse("a time like", node.write("b.csv", "from,to,until\n0,1,00-01-01T12:30:00+0000\n"), "--input", "sightings")
+    short_year = node.write("b.csv", "from,to,until\n0,1,00-01-01T12:30:00+0000\n")
+    node.refuse("a time like", short_year, "--input", "sightings")

@@ -142,6 +142,15 @@ def test_a_wrapper_does_not_hide_that_its_iterator_is_used(node):
     assert [body for _, body in node.puts] == [BODY] * 3
 
 
+@pytest.mark.xfail(strict=True, reason="nothing shows what a wrapper holds")
+def test_known_bug_a_new_wrapper_hides_that_its_iterator_is_used(node):
+    node.replies, client, rows = [FORBIDDEN, SAVED], tidewater.Client(node.address), iter(ROWS)
+    with pytest.raises(tidewater.Refused):
+        client.send(ProgressBar(rows))
+    with pytest.raises(ValueError, match="give a new one"):
+        client.send(ProgressBar(rows))
+
+
 @pytest.fixture
 def cluster(start_cluster, monkeypatch):
     """A node, for which any table is large, and has pieces of ten rows."""

@@ -1,6 +1,6 @@
 # Two loads that began together missed their overlap
 
-**Fixed.**
+**Partly fixed.**
 
 **How it showed.** An independent test of `load` suspected it. A proxy then held one load's first write while another
 loaded a sorted copy. Both succeeded, and every row counted twice.
@@ -10,6 +10,10 @@ loaded a sorted copy. Both succeeded, and every row counted twice.
 **Fix.** A load compares again after it has recorded its files, so at least one of the two finds the other. It then
 takes back its records and marks, and sends nothing. If it is killed just before that, running it again takes the
 record for a load that has begun.
+
+**What is left.** A test of the fix began two loads of one file and one of its copy together. In 6 of 300 tries, one twin
+gave way and deleted the record that the other was using, so the copy passed too. Keeping a refused file's record would
+report it as loaded. Untried: a record that counts only once a bookmark of turns has been raised for it.
 
 **Cost.** One more reading of the bookmarks.
 
