@@ -16,7 +16,16 @@ them closed, and a failure had to wait for them all.
 **Tests.** `only_three_epochs_that_may_rework_the_state_wait_to_be_timed`, and `scripts/repeated-faults.py NODES:hub=LINKS`,
 which builds this backlog and then kills or freezes the largest minority, with the leader.
 
-TABLE
+These are single runs on six cores of a machine whose load varied. The fixed build had assertions on. Every run that
+ended had the right digests.
+
+| Cluster | Build | Faults | Epochs behind | Worst recovery |
+|---|---|--:|--:|--:|
+| `7:hub=300000` | b7f5093d | 1 | 18 | 25.0 s |
+| `7:hub=1000000` | b7f5093d | 2, then stopped | 17 and 4 | 141.5 s |
+| `7:hub=300000` | Fixed | 4 | 2 to 3 | 13.1 s |
+| `16:hub=300000` | Fixed | 4 | 3 | 12.5 s |
+| `64:hub=100000` | Fixed | 4 | 3 | 13.4 s |
 
 **Still open.** A row of any other input can be costly too, such as a link that takes an account over its limit. So can
 rows that are pinned to later epochs, which then close all at once. One bound for all inputs would stop acknowledgements
