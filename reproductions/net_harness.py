@@ -3,14 +3,13 @@
 The script's own namespace is their router, so run it as reproductions/run does.
 """
 
-import json
+import http.client
+import itertools
 import os
 import subprocess
 import tempfile
 import threading
 import time
-import http.client
-import itertools
 from pathlib import Path
 
 from harness import product, run
@@ -32,7 +31,17 @@ class Routed(Faulty):
         self.binary, self.size, self.forming, self.sequence = product(), nodes, (), itertools.count()
         self.folder, self.processes, self.machines = Path(tempfile.mkdtemp(prefix="repro-")), {}, {}
         self.addresses = ",".join(f"{host(node)}:{PORT}" for node in range(nodes))
-        run(self.binary, "init", self.folder / "c", "--hosts", self.addresses, "--insecure", "--epoch-every", every, *flags)
+        run(
+            self.binary,
+            "init",
+            self.folder / "c",
+            "--hosts",
+            self.addresses,
+            "--insecure",
+            "--epoch-every",
+            every,
+            *flags,
+        )
         (self.folder / "shim.c").write_text(SHIM)
         run("cc", "-O1", "-w", "-shared", "-fPIC", "-o", self.folder / "shim.so", self.folder / "shim.c", "-ldl")
         shell("echo 1 > /proc/sys/net/ipv4/ip_forward")
@@ -51,7 +60,13 @@ class Routed(Faulty):
         if node not in self.machines:
             self.plug(node)
         words = ["nsenter", "-t", self.machines[node], "-n", "env", f"LD_PRELOAD={self.folder}/shim.so"]
-        words += [f"DISK_RULE={self.folder}/{node}.rule", self.binary, "node", "--config", self.folder / "c/cluster.toml"]
+        words += [
+            f"DISK_RULE={self.folder}/{node}.rule",
+            self.binary,
+            "node",
+            "--config",
+            self.folder / "c/cluster.toml",
+        ]
         words += ["--id", node, "--data", self.data(node), "--threads", 2, "--memory", "3GiB"]
         with open(self.folder / f"{node}.log", "a") as log:
             self.processes[node] = subprocess.Popen(list(map(str, words)), stdout=log, stderr=log)

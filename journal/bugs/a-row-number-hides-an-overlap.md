@@ -25,8 +25,8 @@ does more than count from 0 or 1, in any order.
 those was tried, and refused the two independent files of the test of killed loads. No rule can tell the two cases
 apart, since the same bytes can be either.
 
-**Cost.** Daily files of bare pairs that mostly repeat need `--allow-overlap`.  The bookmark `load-each-` has a new form. One that release
-ba899a21 wrote is still read, but rules no overlap out.
+**Cost.** Daily files of bare pairs that mostly repeat need `--allow-overlap`. The bookmark `load-each-` has a new form.
+One that release ba899a21 wrote is still read, but rules no overlap out.
 
 **Tests.** `test_exports_of_repeated_pairs_are_refused_unless_a_column_tells_them_apart`,
 `test_columns_of_different_names_do_not_tell_two_exports_apart` and

@@ -5,7 +5,8 @@
 **Found by** an independent test of the core.
 
 **How it showed.** On six nodes with two replicas, one node's workers froze after a checkpoint was planned for their
-replica. The other announced on time, but nothing was saved, and at the limit on unsaved work all input was refused for good.
+replica. The other announced on time, but nothing was saved, and at the limit on unsaved work all input was refused for
+good.
 
 **Cause.** Checkups need an overdue epoch, and a saver reports being stuck only once it has reached its cut. Only one
 checkpoint may be pending.

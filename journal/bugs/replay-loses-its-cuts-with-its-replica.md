@@ -11,11 +11,12 @@ then replays from epoch 0. The digest is right. If the node is in the other repl
 **Cause.** Only the first generation is given cuts, and `replay_cuts` passes them on only to one that replaces it. A
 broken replica that has no spare is retired, so its successor replaces nothing.
 
-**Fix.** Before the leader retires a replica that has such cuts, it withdraws the pending one, and starts a sound replica
-again with them all. It does not if that one has passed them all, since it is then about to serve. No format changes.
+**Fix.** Before the leader retires a replica that has such cuts, it withdraws the pending one, and starts a sound
+replica again with them all. It does not if that one has passed them all, since it is then about to serve. No format
+changes.
 
 **Cost.** The sound replica goes back to the last save. If it is broken too at that moment, it inherits nothing.
 
-**Test.** `a_very_long_replay_keeps_its_cuts_if_the_replica_that_saves_is_retired`. It replaces the story that was expected
-to fail, in which the other replica had finished its tiny replay, and needed no cuts. The workers are now held, and the
-assertions are the same. It fails without the fix. We have not repeated the restore on real processes.
+**Test.** `a_very_long_replay_keeps_its_cuts_if_the_replica_that_saves_is_retired`. It replaces the story that was
+expected to fail, in which the other replica had finished its tiny replay, and needed no cuts. The workers are now held,
+and the assertions are the same. It fails without the fix. We have not repeated the restore on real processes.

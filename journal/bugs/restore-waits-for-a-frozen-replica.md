@@ -10,8 +10,8 @@ but nothing is announced until 29 s, in each of four runs. With one replica it t
 **Cause.** By reading, `Restorer::haste` has a new generation wait for `HEAD_START` whenever an older one exists and
 does not keep up. It takes that one to be restoring, and a member cannot tell that it is frozen instead.
 
-**Fix.** Every node hears when a replica completes an epoch, and one that has done so has restored. It gets no head start
-once it has completed none for 5 s. On real processes the pause fell from 29 s to 9 s.
+**Fix.** Every node hears when a replica completes an epoch, and one that has done so has restored. It gets no head
+start once it has completed none for 5 s. On real processes the pause fell from 29 s to 9 s.
 
 **Cost.** Two replicas restore and replay at once if the older one's epochs take over 5 s each. A node that has never
 heard the frozen replica complete an epoch still waits for it.

@@ -22,6 +22,6 @@ before a replay could end. Less work than that can be repeated in time, so it wa
 
 **Test.** `a_failure_does_not_repeat_a_load_that_has_rested_for_most_of_a_minute`, whose body is unchanged.
 
-**Still open.** `known_bug_a_failure_repeats_a_load_whose_cut_has_just_been_given_up`. Both stories set a failure timeout
-of 30 s, which lengthens their recovery. To close the window, an engine must keep a second cut, at its newest complete
-epoch, which [costs memory all the time](failure-after-a-load-in-several-epochs.md). We have not tried that.
+**Still open.** `known_bug_a_failure_repeats_a_load_whose_cut_has_just_been_given_up`. Both stories set a failure
+timeout of 30 s, which lengthens their recovery. To close the window, an engine must keep a second cut, at its newest
+complete epoch, which [costs memory all the time](failure-after-a-load-in-several-epochs.md). We have not tried that.

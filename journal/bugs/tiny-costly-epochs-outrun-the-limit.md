@@ -1,11 +1,11 @@
 # Tiny but costly epochs outrun the limit on unsaved work
 
-**Partly fixed:** for the inputs that a job declares as reworking, such as `ignored` and `hub_limits`.
+**Partly fixed.** The fix covers the inputs that a job declares as reworking, such as `ignored` and `hub_limits`.
 
 **Found by** an independent test of the core, as a lead.
 
-**How it showed.** Each epoch had one row, which cut an account of 400,000 links or brought it back. In half a second 19 of
-them closed, and a failure had to wait for them all.
+**How it showed.** Each epoch had one row, which cut an account of 400,000 links or brought it back. In half a second 19
+of them closed, and a failure had to wait for them all.
 
 **Cause.** An epoch counts by its bytes until it has been timed. Only the limit of 20 closed epochs held them back.
 
@@ -13,8 +13,9 @@ them closed, and a failure had to wait for them all.
 
 **Cost.** A producer that sends such rows in every epoch can be only three epochs ahead of the workers.
 
-**Tests.** `only_three_epochs_that_may_rework_the_state_wait_to_be_timed`, and `scripts/repeated-faults.py NODES:hub=LINKS`,
-which builds this backlog and then kills or freezes the largest minority, with the leader.
+**Tests.** `only_three_epochs_that_may_rework_the_state_wait_to_be_timed`, and
+`scripts/repeated-faults.py NODES:hub=LINKS`, which builds this backlog and then kills or freezes the largest minority,
+with the leader.
 
 These are single runs on six cores of a machine whose load varied. The fixed build had assertions on. Every run that
 ended had the right digests.

@@ -18,7 +18,7 @@ from harness import verdict
 from net_harness import Routed, between, spawn
 from recovery_harness import random_pairs
 
-RATE, QUEUE = ([word for word in sys.argv[1:] if word[0] != "-"] or ["1mbit", "5s"])
+RATE, QUEUE = [word for word in sys.argv[1:] if word[0] != "-"] or ["1mbit", "5s"]
 
 with Routed(5, "--workers", 10, every="1s") as cluster:
     cluster.put(random_pairs(0, 50_000, 10**7, delta=1).write_csv())
