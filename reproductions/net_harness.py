@@ -10,6 +10,7 @@ import subprocess
 import tempfile
 import threading
 import time
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from harness import product, run
@@ -18,16 +19,16 @@ from ledger_harness import SHIM, Faulty
 PORT = 21000
 
 
-def host(node):
+def host(node: int) -> str:
     return f"10.77.{node}.2"
 
 
-def shell(script):
+def shell(script: str) -> None:
     run("sh", "-ec", script)
 
 
 class Routed(Faulty):
-    def __init__(self, nodes, *flags, every="manual"):
+    def __init__(self, nodes: int, *flags: object, every: str = "manual") -> None:
         self.binary, self.size, self.forming, self.sequence = product(), nodes, (), itertools.count()
         self.folder, self.processes, self.machines = Path(tempfile.mkdtemp(prefix="repro-")), {}, {}
         self.addresses = ",".join(f"{host(node)}:{PORT}" for node in range(nodes))
@@ -46,7 +47,7 @@ class Routed(Faulty):
         run("cc", "-O1", "-w", "-shared", "-fPIC", "-o", self.folder / "shim.so", self.folder / "shim.c", "-ldl")
         shell("echo 1 > /proc/sys/net/ipv4/ip_forward")
 
-    def plug(self, node):
+    def plug(self, node: int) -> None:
         pid = self.machines[node] = subprocess.Popen(["unshare", "-n", "sleep", "infinity"]).pid
         while os.readlink(f"/proc/{pid}/ns/net") == os.readlink("/proc/self/ns/net"):
             time.sleep(0.005)
@@ -56,7 +57,7 @@ class Routed(Faulty):
                 ip link set eth0 up; ip route add default via 10.77.{node}.1'""")
         (self.folder / f"{node}.rule").write_bytes(bytes(128))
 
-    def start(self, node):
+    def start(self, node: int) -> None:
         if node not in self.machines:
             self.plug(node)
         words = ["nsenter", "-t", self.machines[node], "-n", "env", f"LD_PRELOAD={self.folder}/shim.so"]
@@ -71,27 +72,27 @@ class Routed(Faulty):
         with open(self.folder / f"{node}.log", "a") as log:
             self.processes[node] = subprocess.Popen(list(map(str, words)), stdout=log, stderr=log)
 
-    def connect(self, node, timeout):
+    def connect(self, node: int, timeout: float) -> http.client.HTTPConnection:
         return http.client.HTTPConnection(host(node), PORT, timeout=timeout)
 
-    def thin(self, node, rate, ways="in out", queue="100ms"):
+    def thin(self, node: int, rate: str, ways: str = "in out", queue: str = "100ms") -> None:
         rule = f"root tbf rate {rate} burst 16kb latency {queue}"
         if "in" in ways:
             shell(f"tc qdisc replace dev v{node} {rule}")
         if "out" in ways:
             shell(f"nsenter -t {self.machines[node]} -n tc qdisc replace dev eth0 {rule}")
 
-    def cut(self, pairs, how="drop"):
+    def cut(self, pairs: list[tuple[int, int]], how: str = "drop") -> None:
         """Treats the packets from a to b in that way, for each pair (a, b), and mends all other links."""
         rules = "".join(f"ip saddr {host(a)} ip daddr {host(b)} {how}\n" for a, b in pairs)
         script = f"flush ruleset\ntable ip cuts {{ chain cuts {{ type filter hook forward priority 0;\n{rules}}}\n}}\n"
         run("nft", "-f", "-", input=script)
 
 
-def between(these, those):
+def between(these: Sequence[int], those: Sequence[int]) -> list[tuple[int, int]]:
     return [pair for a in these for b in those if a != b for pair in [(a, b), (b, a)]]
 
 
-def spawn(work, *arguments):
+def spawn(work: Callable[..., object], *arguments: object) -> threading.Thread:
     (thread := threading.Thread(target=work, args=arguments, daemon=True)).start()
     return thread
