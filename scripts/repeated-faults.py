@@ -2,7 +2,7 @@
 """Times recoveries from repeated faults under a backlog, on nodes of this machine, and checks the answers.
 
     scripts/repeated-faults.py 7:0.04 16:0.02 64:0.004
-    scripts/repeated-faults.py 7:hub=300000 16:hub=300000 64:hub=100000
+    scripts/repeated-faults.py 7:hub=500000 16:hub=300000 64:hub=100000
 
 Each argument is a number of nodes and a scale. `bench` feeds that cluster without a pause. The largest minority, with
 the leader, is killed or frozen in turn, and comes back once the epochs that had closed are announced. The next fault

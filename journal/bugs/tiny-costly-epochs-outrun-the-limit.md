@@ -22,6 +22,8 @@ ended had the right digests.
 
 | Cluster | Build | Faults | Epochs behind | Worst recovery |
 |---|---|--:|--:|--:|
+| `7:hub=500000` | b7f5093d | 2 | 19 and 4 | 51.3 s |
+| `7:hub=500000` | Fixed | 4 | 3 | 18.4 s |
 | `7:hub=300000` | b7f5093d | 1 | 18 | 25.0 s |
 | `7:hub=1000000` | b7f5093d | 2, then stopped | 17 and 4 | 141.5 s |
 | `7:hub=300000` | Fixed | 4 | 2 to 3 | 13.1 s |
