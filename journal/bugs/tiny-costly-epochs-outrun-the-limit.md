@@ -1,11 +1,11 @@
 # Tiny but costly epochs outrun the limit on unsaved work
 
-**Partly fixed:** for the inputs that a job declares as reworking, such as `ignored` and `hub_limits`.
+**Partly fixed.** The fix covers the inputs that a job declares as reworking, such as `ignored` and `hub_limits`.
 
 **Found by** an independent test of the core, as a lead.
 
-**How it showed.** Each epoch had one row, which cut an account of 400,000 links or brought it back. In half a second 19 of
-them closed, and a failure had to wait for them all.
+**How it showed.** Each epoch had one row, which cut an account of 400,000 links or brought it back. In half a second 19
+of them closed, and a failure had to wait for them all.
 
 **Cause.** An epoch counts by its bytes until it has been timed. Only the limit of 20 closed epochs held them back.
 
@@ -13,10 +13,22 @@ them closed, and a failure had to wait for them all.
 
 **Cost.** A producer that sends such rows in every epoch can be only three epochs ahead of the workers.
 
-**Tests.** `only_three_epochs_that_may_rework_the_state_wait_to_be_timed`, and `scripts/repeated-faults.py NODES:hub=LINKS`,
-which builds this backlog and then kills or freezes the largest minority, with the leader.
+**Tests.** `only_three_epochs_that_may_rework_the_state_wait_to_be_timed`, and
+`scripts/repeated-faults.py NODES:hub=LINKS`, which builds this backlog and then kills or freezes the largest minority,
+with the leader.
 
-TABLE
+These are single runs on six cores of a machine whose load varied. The fixed build had assertions on. Every run that
+ended had the right digests.
+
+| Cluster | Build | Faults | Epochs behind | Worst recovery |
+|---|---|--:|--:|--:|
+| `7:hub=500000` | b7f5093d | 2 | 19 and 4 | 51.3 s |
+| `7:hub=500000` | Fixed | 4 | 3 | 18.4 s |
+| `7:hub=300000` | b7f5093d | 1 | 18 | 25.0 s |
+| `7:hub=1000000` | b7f5093d | 2, then stopped | 17 and 4 | 141.5 s |
+| `7:hub=300000` | Fixed | 4 | 2 to 3 | 13.1 s |
+| `16:hub=300000` | Fixed | 4 | 3 | 12.5 s |
+| `64:hub=100000` | Fixed | 4 | 3 | 13.4 s |
 
 **Still open.** A row of any other input can be costly too, such as a link that takes an account over its limit. So can
 rows that are pinned to later epochs, which then close all at once. One bound for all inputs would stop acknowledgements
