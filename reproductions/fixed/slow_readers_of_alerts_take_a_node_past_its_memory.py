@@ -4,6 +4,7 @@ A node of 512 MiB has a few epochs of alerts, about one small ring. 3,000 subscr
 about 2 KB a second each. With --control the subscribers have nothing left to read.
 """
 
+import resource
 import socket
 import ssl
 import sys
@@ -16,6 +17,7 @@ from harness import csv, verdict
 
 BUDGET_MIB, READERS, FIRST = 512, 3000, 10**15
 readers: list[ssl.SSLSocket] = []
+resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 
 
 def subscribe(_: int) -> None:
