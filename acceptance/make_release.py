@@ -26,10 +26,12 @@ import sys
 import tempfile
 import urllib.request
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 from broker import Broker, Topic
 from cluster import PROGRAM, Cluster, eventually
+from relay import Relay
 
 Rows = list[tuple[int, int, int]]
 HUB, LEAVES = 1, range(100_000, 134_000)
@@ -132,11 +134,12 @@ def read_from_kafka(story: Story, unreadable: bytes = b'"5000","5999","1"') -> N
     (story.folder / "kafka").mkdir()
     broker = Broker(story.folder / "kafka")
     broker.start()
+    topic = Topic(broker, "links")
     try:
-        topic = Topic(broker, "links")
         options = subprocess.check_output([PROGRAM, "kafka", "--help"], text=True)
         topic.assurances = [it for it in topic.assurances if it in options]
-        topic.connect(story.cluster)
+        relay = Relay(story.cluster.addresses[0])
+        topic.connect(SimpleNamespace(addresses=[relay.address]))
         for partition in range(3):
             rows = [(5000, 5001 + 10 * partition + at, 1) for at in range(10)]
             forms = [b"%d,%d,%d", b'{"from": "%d", "to": %d, "delta": %d}']
@@ -149,14 +152,14 @@ def read_from_kafka(story: Story, unreadable: bytes = b'"5000","5999","1"') -> N
                     break
             story.batches.append({"id": None, "epoch": story.open - 1, "rows": rows})
         eventually(lambda: any(it["epoch"] == story.open - 1 for it in topic.read(".announcements")))
-        for node in range(3):
-            story.cluster.pause(node)
+        relay.cut_at = b"/batches/"
         topic.write([unreadable, *(b"%d,%d,%d" % row for row in UNSENT)], partition=0)
         eventually(lambda: re.search(r'"end": 15|\[0, 15,', json.dumps(topic.read(".progress")[-1])))
         topic.close()
         story.cluster.stop()
         story.start()
     finally:
+        topic.disconnect()
         broker.process.terminate()
         broker.process.wait()
     shutil.copytree(broker.folder / "data", story.folder / "archive" / "kafka")

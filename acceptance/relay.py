@@ -7,6 +7,7 @@ from contextlib import suppress
 
 class Relay:
     """Passes connections on to `address`, but hangs up after `cut_after` bytes of reply, if set.
+    It also hangs up instead of passing on a request that has the bytes `cut_at`.
 
     `sent` and `received` have what each connection has carried to the node, and back.
     """
@@ -14,6 +15,7 @@ class Relay:
     def __init__(self, address, cut_after=None):
         host, port = address.split(":")
         self.cut_after = cut_after
+        self.cut_at: bytes | None = None
         self.sent, self.received = [], []
         self._target = host, int(port)
         self._listener = socket.create_server(("127.0.0.1", 0))
@@ -27,6 +29,9 @@ class Relay:
         self._listener.shutdown(socket.SHUT_RDWR)
         self._listener.close()
 
+    def _is_cut(self, data: bytes) -> bool:
+        return self.cut_at is not None and self.cut_at in data
+
     def _accept(self):
         with suppress(OSError):
             while True:
@@ -34,13 +39,13 @@ class Relay:
                 far = socket.create_connection(self._target)
                 self.sent.append(sent := bytearray())
                 self.received.append(received := bytearray())
-                for ends in [(near, far, None, sent), (far, near, self.cut_after, received)]:
+                for ends in [(near, far, None, sent, self._is_cut), (far, near, self.cut_after, received)]:
                     threading.Thread(target=_copy, args=ends, daemon=True).start()
 
 
-def _copy(source, sink, left, carried):
+def _copy(source, sink, left, carried, is_cut=lambda _: False):
     with suppress(OSError):
-        while data := source.recv(1 << 16)[:left]:
+        while (data := source.recv(1 << 16)[:left]) and not is_cut(data):
             carried += data
             sink.sendall(data)
             if left is not None and not (left := left - len(data)):

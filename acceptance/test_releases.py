@@ -170,7 +170,8 @@ def check_sums(cluster):
 
 
 @pytest.mark.parametrize(
-    ("moment", "written"), [("saved", 15), ("killed", 15), ("handed-over", 15), ("format-16/killed", 16)]
+    ("moment", "written"),
+    [("saved", 15), ("killed", 15), ("handed-over", 15), ("format-16/killed", 16), ("format-17/killed", 17)],
 )
 def test_a_stopped_cluster_is_upgraded_with_all_that_it_held(unpack, moment, written):
     cluster = unpack(moment)
@@ -187,7 +188,7 @@ def test_a_stopped_cluster_is_upgraded_with_all_that_it_held(unpack, moment, wri
     cluster.stop()
     for node in range(3):
         cluster.start(node)
-    eventually(lambda: min(cluster.formats()) > 16)
+    eventually(lambda: min(cluster.formats()) > 17)
     check_sums(cluster)
     check_history(cluster)
 
@@ -209,8 +210,9 @@ def test_links_that_a_release_stored_take_unlinks_limits_and_flags(unpack):
     assert next(client.alerts(epoch)).rings["joined"].to_pylist() == [members[:1000]]
 
 
-def test_text_ids_every_input_and_named_tokens_survive_an_upgrade(tmp_path, request):
-    extract("format-16-inputs", tmp_path)
+@pytest.mark.parametrize("release", ["format-16", "format-17"])
+def test_text_ids_every_input_and_named_tokens_survive_an_upgrade(tmp_path, request, release):
+    extract(f"{release}-inputs", tmp_path)
     pass_off(tmp_path)
     cluster = ReleasedCluster(tmp_path)
     cluster.secure, story = True, cluster.story
@@ -267,7 +269,7 @@ def test_a_migration_that_is_refused_changes_nothing(tmp_path):
     assert "docs/migration.md" in subprocess.run(node, stderr=subprocess.PIPE, text=True).stderr
 
 
-@pytest.mark.parametrize("moment", ["killed", "salvaged", "format-16/killed"])
+@pytest.mark.parametrize("moment", ["killed", "salvaged", "format-16/killed", "format-17/killed"])
 def test_the_kafka_connector_goes_on_from_where_the_released_one_stopped(unpack, tmp_path, moment):
     cluster = unpack(moment)
     suffix, flags = ("2", ["--name", "links2", "--continue-from", "links"]) if moment == "salvaged" else ("", [])

@@ -1,7 +1,7 @@
 """A rolling upgrade under load, between two programs whose disk and wire formats differ.
 
 The old one is the program as it ships. The new one is the tests' own build, which alone has the made-up next
-format of `crates/ledger/src/rehearsal.rs`. If `TIDEWATER_RELEASED` names the last release, that is upgraded instead.
+format of `crates/ledger/src/rehearsal.rs`. If `TIDEWATER_RELEASED` names a release, that is upgraded instead.
 """
 
 import itertools
@@ -13,13 +13,14 @@ import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
+from pathlib import Path
 
 import pytest
 import tidewater
 import urllib3
 from cluster import PROGRAM, Cluster, eventually
 
-OLD = [os.environ.get("TIDEWATER_SHIPPED", "target/release/tidewater")]
+OLD = SHIPPED = [os.environ.get("TIDEWATER_SHIPPED", "target/release/tidewater")]
 NEW = ["env", "TIDEWATER_NEXT_FORMAT=1", PROGRAM]
 if "TIDEWATER_RELEASED" in os.environ:
     OLD, NEW = [os.environ["TIDEWATER_RELEASED"]], [PROGRAM]
@@ -55,6 +56,13 @@ def is_ready(address):
 
 def await_readiness(cluster):
     eventually(lambda: all(map(is_ready, cluster.addresses)))
+
+
+def format_after(old_format: int) -> int:
+    """A release may be several formats behind."""
+    if "TIDEWATER_RELEASED" not in os.environ:
+        return old_format + 1
+    return max(int(it.name) for it in (Path(__file__).parents[1] / "crates/ledger/pins").glob("[0-9]*"))
 
 
 def formats(cluster):
@@ -110,7 +118,7 @@ def test_a_rolling_upgrade_to_another_format_loses_nothing_and_delays_no_epoch_p
                 stop(cluster, node)
                 start(cluster, node, NEW)
                 await_readiness(cluster)
-            eventually(lambda: formats(cluster) == {old_format + 1})
+            eventually(lambda: formats(cluster) == {format_after(old_format)})
             client.wait_for(client.status()["open_epoch"] + 5)
         finally:
             done.set()
@@ -131,7 +139,7 @@ def test_a_rolling_upgrade_to_another_format_loses_nothing_and_delays_no_epoch_p
 
     # The old program refuses its upgraded folder. With an empty one, its peers tell it why it must stop.
     stop(cluster, 0)
-    for why in (f"belongs to format {old_format + 1}", f"has been upgraded beyond format {old_format}"):
+    for why in (f"belongs to format {format_after(old_format)}", f"has been upgraded beyond format {old_format}"):
         assert why in start(cluster, 0, OLD, stderr=subprocess.PIPE, text=True).communicate(timeout=60)[1]
         shutil.rmtree(cluster.folder / "data-0")
     start(cluster, 0, NEW)
@@ -140,7 +148,7 @@ def test_a_rolling_upgrade_to_another_format_loses_nothing_and_delays_no_epoch_p
 
 def refusal_of_a_rollout(cluster: Cluster) -> str:
     ended = subprocess.run(
-        [*OLD, "upgrade", "--rolling", "--keep-open", cluster.folder], capture_output=True, text=True
+        [*SHIPPED, "upgrade", "--rolling", "--keep-open", cluster.folder], capture_output=True, text=True
     )
     assert ended.returncode == 1 and cluster.client().status()["rollout"] is None
     return ended.stderr
@@ -172,6 +180,8 @@ def test_a_sender_resumes_on_either_build_during_a_rollout_from_format_16(
     monkeypatch.setattr("cluster.PROGRAM", OLD[0])
     cluster = start_cluster("200ms", secure=True, nodes=NODES)
     admin, ca = cluster.client("admin"), cluster.folder / "ca.pem"
+    if formats(cluster) != {16}:
+        pytest.skip("TIDEWATER_RELEASED names a later release")
     token = admin.tokens.add("etl", send="links")
     senders = [tidewater.Client([it], ca=ca, token=token) for it in cluster.addresses]
     reply = json.loads(subprocess.check_output([*NEW, "upgrade", "--rolling", "--json", cluster.folder]))

@@ -435,3 +435,16 @@ fn known_bug_a_leap_while_every_node_is_down_is_believed() {
     restart_with_clocks(&mut world, ORIGIN + YEAR);
     assert!(world.close(0, 0).is_err(), "it closed");
 }
+
+/// No job here reads the time. See `journal/bugs/a-slow-clock-in-a-bare-majority-stops-time.md`.
+#[test]
+#[should_panic(expected = "no epoch closed")]
+fn known_bug_no_epoch_closes_while_a_bare_majority_has_a_slow_clock() {
+    let mut world = with_clocks(3, 0, Some(millis(500)));
+    set_clocks(&mut world, &[1], ORIGIN - seconds(30));
+    world.kill(2);
+    world.run_for(seconds(20));
+    let open = world.ledger(0).state().open_epoch();
+    world.run_for(seconds(30));
+    assert!(world.ledger(0).state().open_epoch() > open, "no epoch closed");
+}
