@@ -270,6 +270,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kafka-unlinks-wait-for-other-pairs](kafka-unlinks-wait-for-other-pairs.md) | Unlinks from Kafka waited for links that had no bearing on them |
 | [kafka-unreadable-unlink-cleared-later-links](kafka-unreadable-unlink-cleared-later-links.md) | An unlink that had stopped its connector cleared later links |
 | [kafka-upgrade-loses-the-order-of-unlinks](kafka-upgrade-loses-the-order-of-unlinks.md) | The first start after an upgrade lost the order of links and unlinks, in silence |
+| [kafka-upgrade-read-a-rejected-zone](kafka-upgrade-read-a-rejected-zone.md) | An upgraded connector read a time that its old round had rejected |
 | [kafka-waits-for-a-replaced-leader](kafka-waits-for-a-replaced-leader.md) | The Kafka connector waited for records at a broker that had been replaced |
 | [kafka-word-for-one-election-excuses-the-next](kafka-word-for-one-election-excuses-the-next.md) | An operator's word for one Kafka election excused the next |
 | [kept-alerts-fill-the-memory](kept-alerts-fill-the-memory.md) | Kept alerts fill the memory and stop all input |
@@ -284,6 +285,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [late-give-up-loses-every-feed](late-give-up-loses-every-feed.md) | Giving up an epoch a moment too late loses every earlier feed |
 | [late-heartbeats-depose-a-sound-leader](late-heartbeats-depose-a-sound-leader.md) | Late heartbeats from two lossy nodes deposed a sound leader |
 | [late-member-starts-from-no-digest](late-member-starts-from-no-digest.md) | A member that joins late halts the job with a digest of zero |
+| [late-request-to-go-back-after-a-late-take-over](late-request-to-go-back-after-a-late-take-over.md) | A late request to go back stood, if the take-over had ended the rollout |
 | [later-epochs-starve-the-open-one](later-epochs-starve-the-open-one.md) | A producer that runs ahead starves the open epoch for good |
 | [leader-out-of-reach-of-the-sound-holders](leader-out-of-reach-of-the-sound-holders.md) | An epoch stalls for good under a leader that cannot reach the holders of a batch |
 | [leaked-key-cannot-be-replaced-after-resize](leaked-key-cannot-be-replaced-after-resize.md) | A leaked key cannot be replaced once a node has been added |
@@ -439,6 +441,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [restore-from-a-pod-got-the-default-timer](restore-from-a-pod-got-the-default-timer.md) | A restore from a pod got the default timer |
 | [restore-hangs-if-the-archive-ends-before-the-backup](restore-hangs-if-the-archive-ends-before-the-backup.md) | A restore onto several nodes hung if the archive ended before its last backup |
 | [restore-lost-a-new-history](restore-lost-a-new-history.md) | A restore lost a new history, and halted |
+| [restore-of-many-batches-outgrew-the-memory](restore-of-many-batches-outgrew-the-memory.md) | A restore of many small batches outgrew the memory |
 | [restore-picked-another-cluster](restore-picked-another-cluster.md) | With two clusters at one URL, a restore picked the wrong one |
 | [restore-reports-success-before-its-replay](restore-reports-success-before-its-replay.md) | A restore reports success before it has computed or saved anything |
 | [restore-revived-a-finished-replay](restore-revived-a-finished-replay.md) | A restore revived a finished `replay` |
