@@ -195,7 +195,8 @@ impl Exposure {
         let has_sightings = self.found.lapsing.sightings() + sightings > 0;
         let unread_sightings = if has_sightings { unread / 2 } else { 0 };
         let all_sightings = self.found.lapsing.sightings() + sightings + unread.div_ceil(2);
-        let most_freed = (2 * all_sightings).saturating_mul(self.largest_limit(awaited)) / workers;
+        let [smallest, largest] = self.extreme_limits(awaited);
+        let most_freed = (2 * all_sightings).saturating_mul(largest) / workers;
         let newly_cut = (rework.cut - rework.beyond_limits).min(most_freed);
         let freed_awaited =
             ((links + sightings + 2 * unread_sightings) / workers).min(most_freed - newly_cut);
@@ -221,6 +222,7 @@ impl Exposure {
             sighted: (sightings + unread_sightings) / workers,
             freed: freed + newly_cut,
             freed_awaited,
+            freeing: freed_awaited / smallest.saturating_add(1),
             watched: lapse.watched + if flags + unread > 0 { flagged } else { 0 },
             may_have_flags: lapse.may_have_flags || flags + unread > 0,
             attached: self.attached(links / workers, unnamed.links),
@@ -270,11 +272,13 @@ impl Exposure {
         links.div_ceil(workers).max((links as f64 * part) as u64)
     }
 
-    /// Of the limits that are set or awaited. It is zero if there is none.
-    fn largest_limit(&self, awaited: &Awaited) -> u64 {
+    /// The smallest and the largest of the limits that are set or awaited, or zeros if there is none.
+    fn extreme_limits(&self, awaited: &Awaited) -> [u64; 2] {
         let offered = awaited.offered(HUB_LIMITS).map(|it: HubLimit| it.max_degree);
         let heard = self.new_limits.iter().map(|it| it.1.max_degree);
-        self.found.limits.values().copied().chain(heard).chain(offered).max().unwrap_or(0)
+        let all = self.found.limits.values().copied().chain(heard).chain(offered);
+        let all = Vec::from_iter(all.filter(|&it| it > 0));
+        [all.iter().min(), all.iter().max()].map(|it| it.copied().unwrap_or(0))
     }
 
     /// The links of closed epochs that no survey has seen, if the open one has a row that may cut them all.

@@ -48,6 +48,8 @@ pub struct Work {
     /// The links that lapses release: those that it has, and those that are awaited.
     pub freed: u64,
     pub freed_awaited: u64,
+    /// How many of the latter must instead lapse to release the others: one for each account that is cut.
+    pub freeing: u64,
     /// The accounts that it has, and how many may be in flagged rings.
     pub accounts: u64,
     pub watched: u64,
@@ -69,16 +71,16 @@ impl Work {
         let joining = released + attached + opened + (2 * sighted).max(freed_awaited);
         let watched = self.watched + if self.may_have_flags { joining } else { 0 };
         let lapsing = self.lapsed + self.lapsed_cut + sighted;
+        let freeing = sighted.min(self.freeing);
         // A link that goes makes one more ring at most, but may give both an alert.
-        let gone = lapsing + self.removed;
+        let gone = lapsing + self.removed - sighted.min(freed_awaited) + freeing;
         let joined = (released + 2 * sighted).min(accounts);
         let parted = (cut + gone).min(accounts + 2 * sighted - joined);
         let planned = (attached + self.released.min(joined)).min(MOST_PLANNED);
         // A new account is solved by itself either now, or when it is released.
         let joined = joined.max(released.min(accounts) + freed_awaited.saturating_sub(attached));
         // A cut link parts no account when it lapses, but takes more than one that connects.
-        let recounted =
-            parted.saturating_sub(cut + gone - self.lapsed_cut - sighted.min(freed_awaited));
+        let recounted = parted.saturating_sub(cut + gone - self.lapsed_cut - freeing);
         let unused = if self.has_text_ids { (2 * lapsing).min(accounts + 2 * sighted) } else { 0 };
         // A stage is done with a row before a later epoch can release its link.
         self.rows.saturating_sub(freed_awaited) * ROW
