@@ -17,7 +17,8 @@ showed that the last close's time must count too, since the log's may be slow fr
 make every sighting lapse for good. To hold closes whenever the clocks differ would also stop a cluster with one fast
 clock, whose answers are right.
 
-**Cost.** A slow clock and a lost node together stop all closes, even without sightings. `known_bug_no_epoch_closes_while_a_bare_majority_has_a_slow_clock` shows that.
+**Cost.** A slow clock and a lost node together stop all closes, even without sightings.
+`known_bug_no_epoch_closes_while_a_bare_majority_has_a_slow_clock` shows that.
 
 **What is left.** If all nodes are down for longer than the clock is slow, and only a bare majority comes back, nothing
 tells its slow clock from a fast one on the other node.

@@ -11,9 +11,9 @@ loaded a sorted copy. Both succeeded, and every row counted twice.
 takes back its records and marks, and sends nothing. If it is killed just before that, running it again takes the
 record for a load that has begun.
 
-**What is left.** A test of the fix began two loads of one file and one of its copy together. In 6 of 300 tries, one twin
-gave way and deleted the record that the other was using, so the copy passed too. Keeping a refused file's record would
-report it as loaded. Untried: a record that counts only once a bookmark of turns has been raised for it.
+**What is left.** A test of the fix began two loads of one file and one of its copy together. In 6 of 300 tries, one
+twin gave way and deleted the record that the other was using, so the copy passed too. Keeping a refused file's record
+would report it as loaded. Untried: a record that counts only once a bookmark of turns has been raised for it.
 
 **Cost.** One more reading of the bookmarks.
 
