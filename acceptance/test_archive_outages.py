@@ -112,6 +112,25 @@ def test_an_archive_that_moves_leaves_its_last_epochs_in_the_old_store_or_counts
         sites(nodes=1, empty=True).restore(store.url, pending, time_of(pending))
 
 
+def test_an_archive_that_once_had_a_gap_keeps_its_epochs_if_it_moves_to_an_unreachable_store(
+    sites: Sites, tmp_path: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
+    old = sites("--archive", (first := tmp_path / "first").as_uri(), nodes=1)
+    old.await_archive(old.pass_epochs(1)[0])
+    min(first.rglob("*.input")).unlink()
+    eventually(lambda: old.status()["archive"]["gaps"])
+    old.await_archive(old.pass_epochs(1)[0])
+    (new := tmp_path / "new").touch()
+    move_archive(old, first, new)
+    old.start_all()
+    await_deferred_backup(capfd)
+    during = old.pass_epochs(4)[1]
+    new.unlink()
+    await_backups(new, 2)
+    old.await_archive(old.pass_epochs(1)[0])
+    sites(nodes=1, empty=True).restore(new.as_uri(), during, time_of(during))
+
+
 @known_bug
 def test_known_bug_a_restart_loses_the_epochs_that_waited_for_an_archives_first_backup(
     sites: Sites, tmp_path: Path, capfd: pytest.CaptureFixture[str]

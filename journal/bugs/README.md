@@ -43,6 +43,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [old-disk-votes-while-leader-is-paused](old-disk-votes-while-leader-is-paused.md) | An old disk votes after 2 s, and an acknowledged batch is gone |
 | [one-replica-runs-though-all-nodes-are-ready](one-replica-runs-though-all-nodes-are-ready.md) | Only one replica runs, though every node is ready |
 | [open-epoch-outgrows-tight-disks](open-epoch-outgrows-tight-disks.md) | An open epoch that takes half of the disks, with the last checkpoint, never completes |
+| [progress-bar-hides-a-used-iterator](progress-bar-hides-a-used-iterator.md) | Python resent a wrapped iterator without its rows |
 | [resending-lost-the-order-of-rows](resending-lost-the-order-of-rows.md) | Resending undid unlinks and cleared flags |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
 | [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |
@@ -52,6 +53,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [stranded-load-makes-a-recovery-late](stranded-load-makes-a-recovery-late.md) | A load that rests unsaved makes a recovery late |
 | [tests-can-pass-without-testing](tests-can-pass-without-testing.md) | Three tests could pass without reaching their case |
 | [tiny-costly-epochs-outrun-the-limit](tiny-costly-epochs-outrun-the-limit.md) | Tiny but costly epochs outrun the limit on unsaved work |
+| [two-loads-at-once-miss-their-overlap](two-loads-at-once-miss-their-overlap.md) | Two loads that began together missed their overlap |
 | [two-resumed-nodes-elect-a-false-entry](two-resumed-nodes-elect-a-false-entry.md) | Two resumed nodes got a false entry elected |
 | [write-during-an-append-passes-for-our-own](write-during-an-append-passes-for-our-own.md) | Another program's write, during an append of fragments, passed for the node's own |
 | [wrong-guess-restarts-every-replica](wrong-guess-restarts-every-replica.md) | A wrong guess restarts every replica |
@@ -379,7 +381,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [planned-restart-costs-as-much-as-a-failure](planned-restart-costs-as-much-as-a-failure.md) | A planned restart costs as much as a failure, and can stop both replicas |
 | [power-cut-undoes-a-folder-that-was-just-copied](power-cut-undoes-a-folder-that-was-just-copied.md) | A power cut undid a folder that had just been copied |
 | [probe-under-a-removed-id-stops-elections](probe-under-a-removed-id-stops-elections.md) | A probe from another cluster, under a removed id, could stop elections |
-| [progress-bar-hides-a-used-iterator](progress-bar-hides-a-used-iterator.md) | Python resent a wrapped iterator without its rows |
 | [python-cannot-list-a-large-ring](python-cannot-list-a-large-ring.md) | Python's `members()` could not list a ring of two million before its epoch was gone |
 | [python-cannot-read-a-long-field](python-cannot-read-a-long-field.md) | Python's `changes()` could not read a feed with a long field |
 | [python-cannot-resend-after-salvage](python-cannot-resend-after-salvage.md) | Python's default `send` showed no id, so its batches could not be sent again after a salvage |
@@ -551,7 +552,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [two-admins-revoked-each-other](two-admins-revoked-each-other.md) | Two administrators revoked each other, and left none |
 | [two-disks-of-five-were-not-enough](two-disks-of-five-were-not-enough.md) | Two whole disks of five could not be salvaged |
 | [two-full-disks-of-five-stop-checkpoints](two-full-disks-of-five-stop-checkpoints.md) | Two full disks of five stopped all checkpoints |
-| [two-loads-at-once-miss-their-overlap](two-loads-at-once-miss-their-overlap.md) | Two loads that began together missed their overlap |
 | [two-slow-disks-hold-up-a-save](two-slow-disks-hold-up-a-save.md) | Two slow disks of five hold up a save for minutes |
 | [two-thin-links-hold-up-input](two-thin-links-hold-up-input.md) | Two nodes of five on thin links hold up all input |
 | [uneven-closes-hold-back-batches](uneven-closes-hold-back-batches.md) | Batches are held back for a cut if closes come unevenly |

@@ -21,5 +21,10 @@ though its epochs may prove restorable, since after a restart of every node none
 state as a blob, so that any node can write the manifest. It would also end
 `known_bug_a_request_for_a_backup_fails_if_only_its_node_cannot_use_the_store`. It was not tried.
 
+**Two finds by its tester.** An archive that had ever had a gap deferred nothing after a move, and counted no gap. Any
+earlier gap had passed for the reason that there was no archive. That is fixed:
+`test_an_archive_that_once_had_a_gap_keeps_its_epochs_if_it_moves_to_an_unreachable_store`. The other is open. The
+deferred backup fails at its first error once a periodic one has begun, as when the keeper's store is mended last.
+
 **Tests.** `test_an_archive_that_begins_without_its_store_gives_every_epoch_once_that_is_mended` and
 `test_a_change_of_build_without_the_store_loses_no_epoch_once_that_is_mended`.

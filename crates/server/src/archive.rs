@@ -11,6 +11,7 @@
 //! | `backup` | Begins a backup, copies this node's shares of any, and writes the manifest. |
 //! | `segments` | Copies this node's part of the archive's log and input. |
 //! | `keeper`, `expiry` | One node's duties: periodic backups, room on the disks, deleting old files. |
+//! | `line`, `coverage` | Who the keeper is, and whether the running build has a backup. |
 //! | `deferred` | Keeps a build's first backup until an unreachable store is mended. |
 //! | `ending` | Ends an archive that the settings no longer name. |
 //! | `audit` | The keeper's check that a restore would find what the ledger counts as archived. |
@@ -23,12 +24,14 @@ mod attendance;
 mod audit;
 mod backup;
 mod copier;
+mod coverage;
 mod deferred;
 mod ending;
 mod expiry;
 mod fork;
 mod keeper;
 mod layout;
+mod line;
 mod report;
 mod restore;
 mod search;

@@ -40,6 +40,7 @@ mod snapshot;
 mod terms;
 mod times;
 mod transition;
+mod trial_base;
 mod untrimmed;
 mod votes;
 

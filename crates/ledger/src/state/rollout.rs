@@ -14,10 +14,8 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::{Epoch, Generation};
 
-use super::State;
-use super::checkpoints::leaves_trial_no_epoch;
 use super::generations::Generations;
-use crate::{Build, Cut, NodeId};
+use crate::{Build, NodeId};
 
 /// A rollout that is under way.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,15 +42,5 @@ impl Rollout {
 
     pub(super) fn stop_shadows(self, generations: &mut Generations) {
         self.shadows.into_iter().for_each(|shadow| generations.stop(shadow));
-    }
-}
-
-impl State {
-    /// Where a trial would start, if that is before the sealed checkpoint: its first epoch, and its base.
-    pub fn kept_for_trial(&self) -> Option<(Epoch, Option<Cut>)> {
-        let unrecorded = self.announcements.unrecorded();
-        let is_needed =
-            leaves_trial_no_epoch(self.first_epoch(), unrecorded, &self.builds, self.format);
-        self.checkpoints.untrimmed().latest_start().filter(|_| is_needed)
     }
 }

@@ -13,8 +13,8 @@ use tokio::time::{Instant, sleep};
 
 use super::copier::Copier;
 use super::fork::ensure_one_history;
-use super::keeper::place_in_line;
 use super::layout::{BackupName, LATEST, SegmentName};
+use super::line::place_in_line;
 use super::search::{Found, OldCluster};
 use super::segments::report_failure;
 use super::store::Store;

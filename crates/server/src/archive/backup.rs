@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::copier::{Copier, node_in_turn};
-use super::deferred::awaits_store;
+use super::coverage::awaits_store;
 use super::fork::ensure_one_history;
 use super::layout::{self, BLOBS, BackupName, LATEST, Manifest, SETTINGS, blob_name};
 use crate::timings::{

@@ -6,23 +6,14 @@
 
 use std::sync::Arc;
 
-use tidewater_ledger::{Backup, BackupStep, Build, Ledger, State};
+use tidewater_ledger::{BackupStep, Build, Ledger};
 use tokio::time::sleep;
 use tracing::info;
 
 use super::backup::OwnBackup;
 use super::copier::Copier;
-use super::uncovered::is_uncovered;
+use super::coverage::{awaits_store, is_uncovered};
 use crate::timings::LOOK_FOR_COPIES_EVERY;
-
-/// Whether `backup` goes to the archive's store, which no node has yet been able to use for this build.
-pub(super) fn awaits_store(state: &State, backup: &Backup) -> bool {
-    let backups = state.backups();
-    backups.archive().is_some_and(|it| it.url == backup.url)
-        && backups.trouble().is_some()
-        && state.periodic_backup_age().is_none()
-        && !backups.running().values().any(|it| it.is_periodic)
-}
 
 #[derive(Default)]
 pub(super) struct Deferral {

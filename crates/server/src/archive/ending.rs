@@ -5,8 +5,8 @@ use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use super::copier::Copier;
-use super::keeper::is_keeper;
-use super::uncovered::COUNTED_SINCE_FORMAT;
+use super::coverage::COUNTED_SINCE_FORMAT;
+use super::line::is_keeper;
 use crate::timings::{LOOK_FOR_COPIES_EVERY, PASS_ON_COPYING_EVERY};
 
 /// So many nodes get a turn at what is left to write.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tidewater_cluster::Backpressure;
-use tidewater_ledger::{Availability, BackupStep, Ledger, NodeId, OLDEST_SPOKEN_FORMAT};
+use tidewater_ledger::{BackupStep, Ledger, NodeId, OLDEST_SPOKEN_FORMAT};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
@@ -14,6 +14,7 @@ use super::deferred::Deferral;
 use super::ending::end_archive;
 use super::fork::ensure_one_history;
 use super::layout::{self, LATEST, SETTINGS};
+use super::line::{is_keeper, place_in_line};
 use super::segments::report_trouble;
 use super::store::Unsound;
 use super::tail::Tail;
@@ -26,18 +27,6 @@ use crate::timings::{
 };
 
 const NO_ROOM: &str = "the disks have too little room to keep what the store has yet to take";
-
-pub(super) fn is_keeper(ledger: &Ledger, node: NodeId) -> bool {
-    place_in_line(ledger, node) == Some(0)
-}
-
-/// The keeper is first. The leader is last, since to begin a backup a node must encode the whole state.
-pub(super) fn place_in_line(ledger: &Ledger, node: NodeId) -> Option<u32> {
-    let mut line = ledger.reachable();
-    line.sort_by_key(|&it| Some(it) == ledger.leader());
-    let place = line.iter().position(|&it| it == node)?;
-    (ledger.availability() == Availability::Ready).then_some(place as u32)
-}
 
 /// Keeps an archive going as `settings` say, and ends any other.
 pub(super) async fn keep_archive(

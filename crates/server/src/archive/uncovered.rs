@@ -6,23 +6,15 @@
 
 use std::sync::Arc;
 
-use tidewater_ledger::{BackupStep, Ledger, State};
+use tidewater_ledger::{BackupStep, Ledger};
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use super::copier::Copier;
+use super::coverage::{COUNTED_SINCE_FORMAT, is_uncovered};
 use super::keeper::{Due, find_due};
 use crate::config::ArchiveSettings;
 use crate::timings::{LATE_FIRST_BACKUP, LOOK_FOR_COPIES_EVERY};
-
-/// An earlier format lacks the step.
-pub(super) const COUNTED_SINCE_FORMAT: u32 = 17;
-
-/// Whether the running build has no backup, other than because the archive has ended in a gap.
-pub(super) fn is_uncovered(state: &State) -> bool {
-    let has_ended_in_a_gap = state.backups().gaps() > 0 && state.backups().archive().is_none();
-    state.periodic_backup_age().is_none() && !has_ended_in_a_gap
-}
 
 /// The ledger at a moment when the running build has no backup.
 #[derive(Clone, Copy)]

@@ -109,6 +109,11 @@ impl Backups {
         self.segment_trouble.as_deref().or(self.backup_trouble.as_deref())
     }
 
+    /// Whether there is no archive because the last one has ended in a fault.
+    pub fn has_ended_in_a_gap(&self) -> bool {
+        self.archive.is_none() && self.backup_trouble.is_some()
+    }
+
     /// How often an archive has ended with entries that it had not written.
     pub fn gaps(&self) -> u64 {
         self.gaps
