@@ -116,6 +116,20 @@ def test_a_producer_belongs_to_its_first_token_and_its_successors_until_they_are
     feed.send([(5, 6, 1)], batch_id=("weekly", 1))
 
 
+def test_a_token_whose_name_only_begins_like_anothers_cannot_use_its_producer(node: Cluster) -> None:
+    own, other = (node.client("admin").tokens.add(it, send="links") for it in ["feed", "feed-partner"])
+    node.client(token=own).send([(1, 2, 1)], batch_id=("feed", 0))
+    assert reply(node, other, "PUT", "/v1/inputs/links/batches/feed/1", "from,to,delta\n").status == 403
+
+
+def test_a_successor_shares_the_producer_that_is_named_for_a_numbered_token(node: Cluster) -> None:
+    names = ["feed-2", "feed-3", "x"]
+    old, new, other = (node.client(token=node.client("admin").tokens.add(it, send="links")) for it in names)
+    assert [it.send([(1, 2, 1)], batch_id=("feed-2", 0)) for it in (old, new, old)] == [0] * 3
+    with pytest.raises(tidewater.Refused, match="belongs to the token `feed"):
+        other.send([], batch_id=("feed-2", 1))
+
+
 def test_a_node_that_missed_a_revocation_serves_nothing_to_that_token(start_cluster):
     cluster = start_cluster(secure=True)
     eventually(lambda: reply(cluster, cluster.token("read"), "GET", "/readyz", node=2).status == 200)

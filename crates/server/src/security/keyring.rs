@@ -133,16 +133,16 @@ impl Keyring {
         input: &str,
         producer: &str,
     ) -> Result<Option<Claim>, Problem> {
-        let is_namesake = |token: &str| {
-            token.strip_prefix(producer).is_some_and(|it| it.is_empty() || it.starts_with('-'))
-        };
+        let is_namesake = |token: &str| token == producer || Owners::behind(token) == producer;
         let tokens = &self.gateway.view.borrow().tokens;
         let owner = tokens.owners().and_then(|it| it.of(input, producer));
         let owns = |token: &str| is_namesake(token) || Some(Owners::behind(token)) == owner;
         if owns(sender) {
             return Ok(None);
         }
-        let other = self.named(tokens).find(|(hash, it)| {
+        let mut strangers =
+            self.named(tokens).filter(|(_, it)| Owners::behind(&it.name) != Owners::behind(sender));
+        let other = strangers.find(|(hash, it)| {
             owns(&it.name) && it.rights.send.contains(input) && tokens.revocation(hash).is_none()
         });
         let Some((_, Token { name, .. })) = other else {
