@@ -54,6 +54,17 @@ def test_known_bug_a_flattened_update_with_no_schema_or_key_keeps_its_old_link(s
     check(sums(site), right={2: 1}, known={1: 1, 2: 1})
 
 
+def test_known_bug_a_truncation_that_debezium_skips_leaves_every_link(sites: Sites, topic: Topic) -> None:
+    tally = Tally(site := sites(nodes=1))
+    # The table is truncated between the two inserts.
+    for to in 1, 2:
+        event = {"op": "c", "after": {"from": 0, "to": to}, "source": {"connector": "postgresql", "lsn": to}}
+        topic.write([json.dumps(event).encode()], partition=0, key=b'{"to":%d}' % to)
+    topic.connect(site, "--debezium-set-up")
+    tally.reaches(2)
+    check(sums(site), right={2: 1}, known={1: 1, 2: 1})
+
+
 def test_known_bug_a_sender_uses_up_the_ids_of_a_producer_with_no_named_token(
     start_cluster: Callable[..., Cluster],
 ) -> None:

@@ -55,6 +55,36 @@ The reader was a model that had written none of these changes.
 | The story of a hidden quota, which was expected to fail | Replaced by tests of the real disk and a script with a real quota, since the story's disk cannot show the fix. A second reader had the probe ignore the limit that it finds, and all four tests failed. They are stricter about bytes, but **narrower**: they choose the reserve themselves, and run no cluster. That input resumes rests on the script, and on `a_limit_that_the_nodes_can_see_leaves_room_to_save_a_state`. The fourth would hang, and not fail, if a raised quota went unnoticed. |
 | The story of a bare majority with no room, which was expected to fail | **It now expects the refusal,** and checks that two remedies end it. That is a fair test of [a limit of capacity](bugs/bare-majority-has-no-room-for-a-checkpoint.md), but the stall is not fixed. |
 
+## Tests that were altered between ba899a21 and a6da9d39
+
+Every edit that is proposed here has since been made. `crates/fraud/tests` and the pinned messages are not covered.
+
+| Test | Verdict |
+|---|---|
+| `each_change_to_a_keyed_table_counts_once…` | **Still weaker,** though its seeds, workload and assertions are the same. It no longer says for every event that there was no failover. But it says so after every restart of Debezium, even one that repeats its way back to the newest event, and should need no such word. To restore that, change `is_in_doubt = true;` to `is_in_doubt \|= next == written;`. The stop after a restart that repeats nothing is intended, and has its own test. |
+| `a_very_long_replay_keeps_its_cuts_if_the_replica_that_saves_is_retired` | **Its timing changed.** The same assertion must now pass, but every worker is held for good, so no test retires the saver while workers run. The old story was wrong to want cuts of a replica that had finished. Keep the new one, and add a test that calls `restart_a_node_during_a_very_long_replay(0, 1)`. Before the last assertion, put `if (replica, computes_every) == (0, 1) && has_announced(&world, Epoch(8)) { return; }`. The story in which the other replica fails is as strict. |
+| `test_a_later_backup_copies_only_what_is_new…` | As strict. The bound of half is always asserted. It tries up to three pairs, but goes on only if the checkpoint changed, and never because of the result. The first backup's files must stay untouched throughout. |
+| `rollouts.rs` and `space.rs` | As strict. The first only gains five stories, and the second is unchanged. |
+| `restore_waits_for_a_frozen_replica.py`, deleted | **Narrower.** Its story allows 15 s, and not 20, but has no real threads, no 100,000 links and no epochs of 100 ms. Put the script back, unchanged, in `reproductions/fixed`. |
+| `short_path_to_a_flag_in_a_dense_ring_is_too_far.py`, deleted | **Narrower.** `a_link_is_paid_for_from_one_of_its_ends` chooses its own limits for a small graph, so it cannot show that the real limit serves 810,000 links. Put the script back, unchanged, in `reproductions/fixed`. |
+| `sightings_of_one_cut_device_stop_all_input.py`, deleted | As strict. It ran only when named, and only passed `--limit` to a script that still takes it. That flag must now be given by hand. |
+| The story of a load that has rested for most of a minute | Stricter. With the same 50 s and 30 s, it must now pass. A failure with no rest is a new known bug. |
+| The salvage of two disks of five | Stricter. The same crash and wait must now pass. It declares 1 GiB free, which allows whole copies just as declaring nothing does. Tight disks are still expected to fail. |
+| `no_seeded_mix_of_rows_takes_a_node_past_its_memory.py`, `repeated-faults.py` | As strict. Each gains a mode, and keeps its old workload and limits. |
+| `test_releases.py`, `test_released_examples.py` | Stricter. They add format 17, and an upgrade must go beyond it. |
+| `test_rolling_upgrade.py` | As strict. The format is still exact, and the delay under 2 s. By default the same program refuses. The new skip is only for a release other than the format 16 that its test is about. |
+| `make_release.py`, `relay.py`, `bench_kafka.py` | As strict. A relay, and not a pause, keeps the last round unsent. The benchmark only adds a flag. |
+| `test_token_side_effects.py`, the stories in `memory.rs` and `limit.rs`, the tests in `audit.rs` and `checked.rs` | As strict. Only names, imports, visibility and one argument changed. |
+| The four tests of the rules for Kafka's peers | Three are stricter, with the same seeds. In the fourth only names changed. |
+| The two known bugs of failovers, and the restart within a second | Stricter. They must now pass, with exact verdicts. |
+| The deferrable key and the outbox | **Changed.** They pass only with `reused_keys`, and add repeats and restarts. The first has lost its snapshot row. |
+| The known bugs of a parallel snapshot, an equal row with the same key, and a truncation | **Removed, though the behaviour stays.** Only `--debezium-set-up` guards them, and that refusal is tested. The equal row now needs a stall of only 20 ms, and not 1 s. To restore them, put all three back as they were at ba899a21, with their known issues. |
+| `test_kafka_databases.py`, `test_kafka_tables.py`, and two scripts about Debezium | As strict. They only add that flag. |
+| `…holds_up_later_links_of_every_pair` | As strict. It asserts the opposite on purpose, and keeps the final sums. |
+| The alerts of a restored cluster, and the extract with a removal | Stricter. The first also requires a withdrawal. The second must now pass, and what is left is expected to fail. |
+| The known issues of a late unlink, a large sum and two overlaps | As strict. Each became a passing test, and the sum needs its flag. |
+| `live_files.py` | As strict. It reads again only if a file has vanished, skips none, and fails after 100 tries. |
+
 ## Flaky tests
 
 | Test | Cause and state |

@@ -838,7 +838,8 @@ fn restart_a_node_during_a_very_long_replay(replica: usize, computes_every: u64)
     world.run_for(seconds(5));
     world.start(node);
     world.run_until(|world| generations(world).len() == 2);
-    assert!(saves_early(&world), "the replay has lost its cuts");
+    let has_ended = (replica, computes_every) == (0, 1) && has_announced(&world, Epoch(8));
+    assert!(has_ended || saves_early(&world), "the replay has lost its cuts");
 }
 
 #[test]
@@ -850,4 +851,9 @@ fn a_very_long_replay_keeps_its_cuts_if_the_other_replica_fails() {
 fn a_very_long_replay_keeps_its_cuts_if_the_replica_that_saves_is_retired() {
     // The other replica must still be replaying, or it would need no cuts.
     restart_a_node_during_a_very_long_replay(0, u64::MAX);
+}
+
+#[test]
+fn with_running_workers_it_keeps_them_unless_the_other_replica_has_finished() {
+    restart_a_node_during_a_very_long_replay(0, 1);
 }

@@ -123,7 +123,7 @@ fn each_change_to_a_keyed_table_counts_once_through_any_retries_and_restarts() {
             match below(12) {
                 0 => {
                     (next, now) = (next.saturating_sub(below(12)), now + 5000);
-                    is_in_doubt = true;
+                    is_in_doubt |= next == written;
                 }
                 1 => assert_eq!(topic.take(&key, &event), REPEAT, "{seed}"),
                 2 | 3 => topic.restart_connector(),
@@ -367,4 +367,21 @@ fn an_event_from_a_database_whose_places_are_unknown_is_refused() {
     let source = json!({"connector": "mongodb", "ts_ms": 1000, "ord": 1});
     let event = json!({"op": "c", "after": r#"{"from": 7, "to": 9}"#, "source": source});
     assert_eq!(Topic::default().take(KEY, &event), UNPLACED.0);
+}
+
+#[test]
+#[should_panic = "assertion `left == right` failed"]
+fn known_bug_an_update_that_a_parallel_snapshot_had_counts_again_if_its_row_is_forgotten() {
+    let mut topic = Topic::default();
+    topic.take(KEY, &snapshot("first", 9, 10));
+    topic.forget_all();
+    assert_eq!(topic.take(KEY, &change(postgres(1, 200), [8, 9], 20)), OTHER_ROW.0);
+}
+
+#[test]
+#[should_panic = "assertion `left != right` failed"]
+fn known_bug_an_equal_row_with_the_same_key_passes_for_a_repeat_if_debezium_stalls_before_it() {
+    let mut topic = Topic::default();
+    topic.take(KEY, &insert(1, 100, None, 10));
+    assert_ne!(topic.take(KEY, &insert(1, 100, None, 5000)), REPEAT);
 }
