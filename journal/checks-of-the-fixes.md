@@ -250,4 +250,13 @@ These checks were made by testers who had also read the code, on three and five 
 | c0f16699 | 78 | 3,706 | No violation. The longest recovery took 10.8 s. Cut lists of flagged members were not checked. |
 | be490ec1 | 37 | 1,303 | No violation, with every field of the alerts checked |
 
-Only [one reserve of memory](bugs/sightings-of-one-device-stop-all-input.md) has changed since be490ec1.
+At ba899a21, 74 faults on 3 to 50 nodes showed no violation. The longest recovery took 17 s.
+
+## With format 18
+
+At f54f5c37, 32 faults over 762 epochs on five nodes showed no violation. The longest recovery took 8.1 s. A few small
+fixes to archives, tokens, one price and one reply came later.
+
+One earlier run, at 44cd33de, twice saw `status` report unreadable data for a moment, while a majority had faults.
+Nothing was lost. It was not repeated, and its cause is unknown. So is that of one overloaded soak of the Kafka
+connector, which had published only 6 of 116 alerts after 40 s. Fifteen more passed.

@@ -290,3 +290,33 @@ that `GET /v1/build/resume` gave.
 - The Kafka connector stops where it cannot prove what was applied. That includes
   [some elections](bugs/kafka-skips-records-that-replace-lost-ones-and-expire.md) that lost nothing, of a partition
   whose records have all expired.
+
+### At a6da9d39
+
+The same script ran a6da9d39 against b7f5093d, in turn, three times each and with no warm-up, on 32 cores (virtual, AMD
+EPYC). **The bulk load takes a fifth longer, with over twice the CPU and nearly twice the memory. The median ordinary
+epoch is 5 to 7% slower.** That is much as at 8427f616. The load took five epochs, where b7f5093d took one.
+
+The host's noise may be part of the epochs' cost: the cores waited 1.6, 0.8 and 3.7 s in the runs of b7f5093d, but 7.9,
+15.8 and 8.3 s in those of a6da9d39. The run with the longest waits had the worst epoch. But 8427f616 was slower too,
+and of the five rows of latency, the ranges overlap only for the p50 from when a close is due.
+
+`tidewater check` passed, and all six runs agreed on the 65 digests of the epochs and on the bulk load's last,
+`6a86189760e58b98`. Nothing was refused during the epochs, and no batch of the bulk load.
+
+| | b7f5093d | a6da9d39 | Ratio |
+|---|--:|--:|--:|
+| From the reply to a close to the announcement, p50 in ms | 55.0, 51.4, 54.7 | 59.2, 57.5, 55.2 | **1.05** |
+| The same, at worst | 63.3, 60.1, 63.1 | 69.3, 81.9, 65.5 | 1.10 |
+| From when a close is due to the announcement, p50 in ms | 71.1, 64.5, 69.2 | 75.9, 73.8, 69.9 | **1.07** |
+| The same, p90 | 75.8, 71.0, 74.9 | 81.8, 82.5, 79.1 | 1.09 |
+| The same, at worst | 79.7, 76.5, 79.2 | 85.2, 107.4, 81.9 | 1.08 |
+| Times that the checkpoint was seen to advance | 61, 61, 62 | 62, 61, 61 | |
+| The nodes' CPU during the epochs, s | 301.5, 287.9, 306.7 | 325.8, 323.4, 314.3 | 1.07 |
+| The sum of the 16 nodes' peak memory, MiB | 6,782, 6,999, 6,883 | 6,972, 6,972, 6,951 | 1.01 |
+| The initial graph, sent by `bench`, s | 9.3, 8.8, 9.0 | 9.3, 9.0, 9.2 | 1.02 |
+| Replies of `429` during the initial graph | 1, 7, 3 | 3, 7, 12 | |
+| The bulk load, s | 12.65, 11.70, 12.83 | 15.18, 15.18, 15.98 | **1.20** |
+| Its nodes' CPU, s | 71.6, 63.1, 71.8 | 152.4, 149.2, 161.6 | **2.13** |
+| Its largest node's peak memory, MiB | 829, 831, 830 | 1,536, 1,553, 1,459 | **1.85** |
+| The sum of its nodes' peak memory, MiB | 2,249, 2,237, 2,270 | 4,315, 4,443, 4,222 | **1.92** |

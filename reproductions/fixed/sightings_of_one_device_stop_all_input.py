@@ -24,6 +24,9 @@ with Cluster(5, "--workers", 10, environment={"TIDEWATER_MEMORY": "1GiB"}) as cl
     for sent in range(0, SIGHTINGS, ROWS):
         rows = polars.DataFrame({"from": range(sent, sent + ROWS), "to": DEVICE, "until": "2099-01-01T00:00:00Z"})
         if not offer(cluster, "sightings", rows.write_csv(), seconds=15):
+            # Refusing the last of them is how a cut device leaves room for other input.
+            if "--limit" in sys.argv and sent > SIGHTINGS // 2:
+                break
             cannot_tell(f"only {sent} sightings were taken")
     # The workers take some epochs to survey the new ring.
     if not all(cluster.finish(epoch)[0] for epoch in range(2, 28)):

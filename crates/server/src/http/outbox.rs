@@ -72,13 +72,13 @@ impl Outbox {
         })
     }
 
-    /// Returns once a read waits here whose token is no longer in force.
+    /// Returns once a read waits here whose token is revoked. A passing doubt may be over before its client reads on.
     pub(super) async fn reader_refused(&self) {
         let reader = || self.0.lock().as_ref().and_then(|it| it.reader.clone());
         loop {
             sleep(KEEP_ALIVE).await;
             if let Some(caller) = reader()
-                && Box::pin(caller.check()).await.is_err()
+                && Box::pin(caller.check()).await.is_err_and(|it| !it.may_pass())
                 && reader().is_some_and(|it| Arc::ptr_eq(&it, &caller))
             {
                 return;
