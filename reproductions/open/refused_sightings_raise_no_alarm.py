@@ -69,5 +69,5 @@ if codes[429] < 3 * codes[200]:
     cannot_tell(f"sightings got {dict(codes)}")
 verdict(
     sum(gauge) > len(gauge) / 2,
-    f"sightings got {dict(codes)}; tidewater_short_of_memory was 1 in {sum(gauge)} of {len(gauge)} samples, and its alert needs over half",
+    f"sightings got {dict(codes)}; tidewater_short_of_memory was 1 in {sum(gauge)} of {len(gauge)} samples",
 )
