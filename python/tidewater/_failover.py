@@ -54,7 +54,7 @@ class Upload:
     """A batch on its way."""
 
     producer: str
-    content_type: str
+    headers: dict[str, str]
     body: bytes
     #: Its place in the window.
     slot: Slot
@@ -104,7 +104,9 @@ class Nodes:
 
         def send(slot: Slot) -> Response:
             patience = max(self._stall_timeout, LEAST_PATIENCE)
-            upload = Upload(producer, content.content_type, content.body, slot, patience)
+            headers = {"content-type": content.content_type}
+            headers |= {} if content.begun is None else {"tidewater-begun": str(content.begun)}
+            upload = Upload(producer, headers, content.body, slot, patience)
             response = self.request("PUT", path, upload)
             self._window.acknowledged()
             return response
@@ -222,8 +224,7 @@ class Nodes:
         def send() -> None:
             try:
                 # Even a timeout for connecting would also apply to sending the whole body.
-                headers = {"content-type": upload.content_type}
-                reply.set_result(self._send(node, "PUT", path, None, upload.body, headers))
+                reply.set_result(self._send(node, "PUT", path, None, upload.body, upload.headers))
             except Exception as error:
                 reply.set_exception(error)
 

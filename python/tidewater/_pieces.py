@@ -20,6 +20,7 @@ from ._doubts import SentId
 from ._errors import Error, Refused, Rejected
 from ._failover import Nodes
 from ._rows import Content
+from ._session import is_made_up
 
 
 def check(nodes: Nodes, input: str, pieces: Sequence[Content]) -> None:
@@ -41,7 +42,11 @@ class LargeTable:
         self._empty = replace(content, pieces=())
         name = hashlib.sha256(f"{batch_id[0]}/{batch_id[1]}".encode())
         self._producer = f"table-{name.hexdigest()[:32]}"
-        self._mark_name = f"loading-{self._producer}@{batch_id.input}"
+        # The input's other senders can read the mark, and must learn no secret producer's name from it.
+        is_secret = is_made_up(batch_id[0])
+        label = f"table-{hashlib.sha256(name.digest()).hexdigest()[:32]}" if is_secret else self._producer
+        self._mark_name = f"loading-{label}@{batch_id.input}"
+        self._mark_text = "a table from Python" + ("" if is_secret else f", with the id {batch_id[0]}/{batch_id[1]}")
         for piece in self._pieces:
             name.update(hashlib.sha256(piece.body).digest())
         self._witness = f"table-{name.hexdigest()[:32]}"
@@ -58,7 +63,7 @@ class LargeTable:
         """
         is_own_mark = epoch is not None and not self._read_mark()["bookmarks"]
         if epoch is not None:
-            self._mark(1, f"a table from Python, with the id {self._id[0]}/{self._id[1]}")
+            self._mark(1, self._mark_text)
         try:
             joined = self._send_pieces(epoch)
         except Rejected as error:
@@ -71,8 +76,8 @@ class LargeTable:
         return joined
 
     def _send_pieces(self, epoch: int | None) -> int | None:
-        joined = None
-        for number, piece in enumerate(self._pieces):
+        joined, begun = None, self._nodes.request("GET", "/v1/status").json()["open_epoch"]
+        for number, piece in enumerate(replace(it, begun=begun) for it in self._pieces):
             try:
                 joined = self._step(number + 1, (self._producer, number), epoch, piece)
             except Rejected as error:

@@ -33,6 +33,8 @@ class Content:
     has_rows: bool
     #: The batches of a table that is too large for one. This batch then holds none of the rows.
     pieces: tuple["Content", ...] = ()
+    #: For one of those, the epoch that was open when the table was begun. It waits for no later epoch's close.
+    begun: int | None = None
 
 
 def encode(rows: Rows, columns: Sequence[str], ids: Collection[str] = ()) -> Content:

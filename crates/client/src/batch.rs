@@ -10,12 +10,18 @@ use bytes::Bytes;
 pub struct Batch {
     pub(crate) content_type: &'static str,
     pub(crate) body: Bytes,
+    pub(crate) begun: Option<u64>,
 }
 
 impl Batch {
     /// CSV, with a header that names the input's columns.
     pub fn csv(text: impl Into<Bytes>) -> Self {
-        Self { content_type: "text/csv", body: text.into() }
+        Self { content_type: "text/csv", body: text.into(), begun: None }
+    }
+
+    /// The body of a request that is not a batch.
+    pub(crate) fn json(text: impl Into<Bytes>) -> Self {
+        Self { content_type: "application/json", ..Self::csv(text) }
     }
 
     /// Arrow columns, which cost both sides much less than CSV does.
@@ -24,6 +30,13 @@ impl Batch {
         let mut writer = StreamWriter::try_new(Vec::with_capacity(room), rows.schema_ref())?;
         writer.write(rows)?;
         let body = writer.into_inner()?.into();
-        Ok(Self { content_type: "application/vnd.apache.arrow.stream", body })
+        Ok(Self { content_type: "application/vnd.apache.arrow.stream", body, begun: None })
+    }
+
+    /// Makes it part of a series whose batches need no order among themselves. `epoch` must be the open
+    /// epoch of a status that was read when the series began. Only that epoch's close can then hold it up.
+    #[must_use]
+    pub fn begun_in(self, epoch: u64) -> Self {
+        Self { begun: Some(epoch), ..self }
     }
 }

@@ -13,6 +13,7 @@ use crate::nodes::{BUSY_HEADER, CLUSTER_HEADER, MEMBERSHIP_HEADER, Nodes};
 use crate::timings::RETRY_AFTER;
 use crate::window::Slot;
 
+const BEGUN_HEADER: &str = "tidewater-begun";
 /// A smaller body costs little more to send than to ask about.
 const LARGE_BYTES: usize = 64 << 10;
 
@@ -87,7 +88,8 @@ impl Call<'_> {
                 if self.is_large_batch() && (is_retry || slot.is_congested()) {
                     offer(nodes, node, &self.path, producer, batch).await?;
                 }
-                with(Method::PUT, batch)
+                let begun = batch.begun.into_iter();
+                begun.fold(with(Method::PUT, batch), |put, it| put.header(BEGUN_HEADER, it))
             }
         };
         exchange(nodes, request).await

@@ -313,7 +313,7 @@ impl Client {
 
     /// Posts JSON to any path, such as `/v1/nodes`. It may arrive more than once.
     pub async fn post(&self, path: &str, json: &serde_json::Value) -> Result<Bytes, Error> {
-        let body = Batch { content_type: "application/json", body: json.to_string().into() };
+        let body = Batch::json(json.to_string());
         fetch(&self.nodes, Call { path: path.to_owned(), kind: Kind::Post(body) }).await
     }
 }

@@ -80,7 +80,7 @@ impl Tokens {
         let secret = format!("tw-named-{}", random.map(|byte| format!("{byte:02x}")).concat());
         let mut token = json!(rights);
         (token["name"], token["secret"]) = (json!(name), json!(secret));
-        let body = Batch { content_type: "application/json", body: token.to_string().into() };
+        let body = Batch::json(token.to_string());
         fetch(&self.0, Call { path: "/v1/tokens".into(), kind: Kind::Post(body) }).await?;
         Ok(secret)
     }
@@ -89,7 +89,7 @@ impl Tokens {
     pub async fn revoke(&self, name: &str) -> Result<(), Error> {
         const ESCAPED: &percent_encoding::AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
         let path = format!("/v1/tokens/{}/revoke", utf8_percent_encode(name, ESCAPED));
-        let nothing = Batch { content_type: "application/json", body: Default::default() };
+        let nothing = Batch::json("");
         fetch(&self.0, Call { path, kind: Kind::Post(nothing) }).await.map(drop)
     }
 

@@ -127,7 +127,7 @@ pub struct SalvageReport {
     /// The epoch that is open again, because a missing batch belongs in it, or may. Later ones keep
     /// their batches, and must be closed again too.
     pub reopened: Option<Epoch>,
-    /// Whether the results would be wrong for good if that epoch closed before its batches are back.
+    /// Whether the results would be wrong for good if that epoch, or else the open one, closed before its batches are back.
     pub must_stay_open: bool,
     /// If a later log was [passed over](Salvage::falls_back_from), the epoch that was open at its end.
     /// All that it had beyond this one is missing, and is not listed.
@@ -375,7 +375,16 @@ impl Salvage {
         let kept_in_doubt = batches().filter(|it| is_in_doubt(it) && !is_missing(it));
         let ends = holes().map(|it| it.epoch.next()).chain(kept_in_doubt.map(|it| it.epoch));
         let end = ends.fold(open, Epoch::max).min(logged_open);
-        let must_stay_open = lost_checkpoint.is_none() && holes().any(has_a_place);
+        // In a later epoch, such a batch of the open one would win over those that came after it.
+        let of_open = || batches().filter(|it| it.epoch == logged_open);
+        let last_kept = of_open().filter(|it| !is_missing(it)).last();
+        let is_overtaken = |it: &Batch| {
+            self.ordered_inputs.contains(&it.input)
+                && is_missing(it)
+                && last_kept.is_some_and(|kept| kept.index > it.index)
+        };
+        let must_stay_open =
+            lost_checkpoint.is_none() && (holes().any(has_a_place) || of_open().any(is_overtaken));
         let places = batches().filter(|it| is_missing(it)).map(|it| (it.epoch, it.index)).collect();
         let missing_batches =
             self.state.drop_batches(formation.cluster, is_missing, is_epoch_known);

@@ -418,6 +418,8 @@ impl Control {
         let before = self.view.borrow().health;
         self.view.send_if_modified(|view| {
             let mut changed = std::mem::replace(&mut view.health, health) != health;
+            let open = ledger.state().open_epoch();
+            changed |= std::mem::replace(&mut view.open_epoch, open) != open;
             self.node.bottlenecks().clone_into(&mut view.bottlenecks);
             view.is_slow = self.cpu.latest().stolen_percent >= SLOW_FROM_PERCENT
                 || self.node.has_idler_peers();

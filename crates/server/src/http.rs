@@ -20,6 +20,7 @@ mod metered;
 mod needs;
 mod nodes;
 mod oldest_epoch;
+mod order;
 mod other_sites;
 mod outbox;
 mod outputs;

@@ -219,7 +219,8 @@ fn write(
         "{} batches in this folder are damaged; `salvage` can make a new cluster without them",
         report.missing_batches.len()
     );
-    if let Some(epoch) = report.reopened.filter(|_| report.must_stay_open) {
+    if report.must_stay_open {
+        let epoch = report.reopened.unwrap_or(report.last_seen_open);
         ensure!(
             heir.epoch_every.0.is_none(),
             "epoch {epoch} lacks a batch that must come before later ones, and a timer would close it \

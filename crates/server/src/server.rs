@@ -307,6 +307,7 @@ impl Parts {
             trace_turn,
             recorder,
             batches_in_hand,
+            known_ranks: Arc::default(),
         });
         let listener = register(for_clients, &clients)?;
         clients.spawn(async move {

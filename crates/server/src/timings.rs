@@ -19,6 +19,9 @@ pub(crate) const ADMISSION_TIMEOUT: Duration = RETRY_AFTER;
 pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// How long a request may queue for its turn before it is told to come back.
 pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a batch waits for the timer to close an epoch that it must follow, before it closes that itself.
+/// Such closes are then no more frequent than those of the default timer.
+pub(crate) const LONGEST_HOLD: Duration = Duration::from_secs(1);
 /// How long a body may keep the node waiting before others can evict it. It is well under
 /// [`QUEUE_TIMEOUT`], so that a reply that queues behind slow readers outlasts their grace.
 pub(crate) const EVICTION_GRACE: Duration = Duration::from_secs(1);

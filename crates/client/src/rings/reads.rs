@@ -116,7 +116,7 @@ impl<I: AccountId> Rings<I> {
     }
 
     async fn lookup_page(&self, body: Vec<u8>) -> Result<Read<Vec<Account<I>>>, Error> {
-        let body = Batch { content_type: "application/json", body: body.into() };
+        let body = Batch::json(body);
         let reply = self.fetch("/v1/lookup?", Kind::Post(body)).await?;
         // The pages of one look-up share a task, which could parse only a million accounts a second.
         tokio::task::spawn_blocking(move || parse(&reply)).await.expect("parsing does not panic")

@@ -45,6 +45,11 @@ pub struct EpochRecord {
 }
 
 impl EpochRecord {
+    /// Each batch, with the [hash](crate::hash_of_contents) of its contents.
+    pub fn contents(&self) -> impl Iterator<Item = (&Batch, u64)> {
+        self.batches.iter().zip(self.ids.iter().map(|&(_, contents)| contents))
+    }
+
     fn batches_of(&self, producer: u128) -> u32 {
         self.ids.iter().filter(|(id, _)| id.producer == producer).count() as u32
     }

@@ -25,7 +25,7 @@ pub(crate) struct View {
     pub(crate) is_slow: bool,
     /// The oldest epochs that may be read.
     pub(crate) horizons: Horizons,
-    /// A close changes this, but wakes no watcher.
+    pub(crate) open_epoch: Epoch,
     pub(crate) rhythm: Rhythm,
     pub(crate) tokens: Arc<Tokens>,
     /// When those last changed here.

@@ -6,6 +6,7 @@ use tidewater_cluster::NodeId;
 use tidewater_trace::Recorder;
 use tokio::sync::watch;
 
+use super::order::KnownRanks;
 use crate::archive::{Copier, Restorer};
 use crate::config::Config;
 use crate::gateway::Gateway;
@@ -38,6 +39,7 @@ pub(crate) struct Api {
     pub(crate) recorder: Recorder,
     /// Every batch in hand holds a clone of this.
     pub(crate) batches_in_hand: Arc<()>,
+    pub(crate) known_ranks: Arc<KnownRanks>,
 }
 
 impl Api {

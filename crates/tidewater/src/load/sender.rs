@@ -71,8 +71,8 @@ impl Sender {
         let reading = spawn_blocking(move || {
             source.read(&columns, |batch, rows| Ok(give.blocking_send((batch, rows))?))
         });
-        let is_too_late =
-            record.is_ordered && Some(self.client.status().await?.open_epoch) > record.old_epoch;
+        let begun = self.client.status().await?.open_epoch;
+        let is_too_late = record.is_ordered && Some(begun) > record.old_epoch;
         let lane =
             |lane| Lane::new(&self.client, &self.columns.input_name, &file.id, lane, is_too_late);
         let mut flight = Flight { lanes: (0..LANES).map(lane).collect(), batches: VecDeque::new() };
@@ -88,7 +88,7 @@ impl Sender {
                 }
                 self.slice_began.get_or_insert_with(Instant::now);
                 let sending =
-                    flight.lanes[number as usize % LANES].clone().send(number, Batch::csv(batch));
+                    flight.lanes[number as usize % LANES].clone().send(number, Batch::csv(batch).begun_in(begun));
                 flight.batches.push_back((number, tokio::spawn(sending)));
             }
             self.progress.inc(rows);

@@ -1,0 +1,143 @@
+//! On a timer, a row that is sent after another was acknowledged wins over it.
+//!
+//! An epoch's rows have no order, and the job settles their conflicts by [rank](crate::Job::precedence). So a
+//! batch is *held* while the open epoch may have a row that outranks one of its own, and joins a later epoch.
+//! The timer could have put it there anyway, so the log needs no record of this. See `journal/order-of-rows.md`.
+
+use std::collections::HashMap;
+
+use axum::http::HeaderMap;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_cluster::ledger::{EpochRecord, hash_of_contents};
+use tidewater_progress::Epoch;
+use tokio::time::timeout;
+
+use super::api::Api;
+use super::connections::Connection;
+use crate::capacity::{Holder, Lease};
+use crate::gateway::{MAX_BODY_BYTES, overloaded};
+use crate::job::{HIGHEST_RANK, compute_in_turn};
+use crate::problem::Problem;
+use crate::timings::{LONGEST_HOLD, QUEUE_TIMEOUT};
+
+const BEGUN_HEADER: &str = "tidewater-begun";
+/// The control thread searches no more of an epoch's batches than this. The rest may hold any row.
+const MOST_SEARCHED: usize = 4096;
+
+/// The greatest rank in each batch that this node has lately read, by its input and the hash of its contents.
+/// The ledger records no ranks, so without these a sender's own clearings would hold up its next.
+#[derive(Default)]
+pub(crate) struct KnownRanks(Mutex<HashMap<String, HashMap<u64, u64>>>);
+
+impl KnownRanks {
+    fn note(&self, input: &str, contents: u64, greatest: u64) {
+        let mut inputs = self.0.lock();
+        let known = inputs.entry(input.to_owned()).or_default();
+        if known.len() >= MOST_SEARCHED {
+            known.clear();
+        }
+        known.insert(contents, greatest);
+    }
+
+    /// Whether `epoch` may hold a row of the `rivals` whose rank is above `rank`.
+    fn may_outrank(&self, epoch: &EpochRecord, rivals: &[String], rank: u64) -> bool {
+        let inputs = self.0.lock();
+        let greatest = |input, contents| inputs.get(input)?.get(&contents).copied();
+        epoch.batches.len() > MOST_SEARCHED
+            || epoch.contents().any(|(batch, contents)| {
+                batch.rows > 0
+                    && rivals.contains(&batch.input)
+                    && greatest(&batch.input, contents).unwrap_or(HIGHEST_RANK) > rank
+            })
+    }
+}
+
+/// The epoch that was open when the sender began the series of batches that this one is part of.
+pub(super) fn begun(headers: &HeaderMap) -> Result<Option<Epoch>, Problem> {
+    let Some(value) = headers.get(BEGUN_HEADER) else { return Ok(None) };
+    let epoch = value.to_str().ok().and_then(|it| it.parse().ok());
+    let epoch = epoch.ok_or_else(|| Problem::bad_request("`Tidewater-Begun` must be an epoch"))?;
+    Ok(Some(Epoch(epoch)))
+}
+
+/// The epoch that must close before an unpinned batch of these `records` may be submitted, if one must. The
+/// batch has to beat only what was acknowledged before its series had `begun`, if that is given.
+pub(super) async fn awaited_close(
+    api: &Api,
+    input: &str,
+    records: &Bytes,
+    begun: Option<Epoch>,
+) -> Result<Option<Epoch>, Problem> {
+    let on_timer = api.config.epoch_every.0.is_some();
+    let Some(precedence) = api.job.precedence.get(input).filter(|_| on_timer).cloned() else {
+        return Ok(None);
+    };
+    let (secret, open) = {
+        let view = api.gateway.view.borrow();
+        (view.health.secret, view.open_epoch)
+    };
+    if begun.is_some_and(|it| it < open) {
+        return Ok(None);
+    }
+    let (rivals, known) = (precedence.rivals.clone(), api.known_ranks.clone());
+    let (input, records) = (input.to_owned(), records.clone());
+    let least = compute_in_turn(api.gateway.limits.parser().await, move || {
+        let (least, greatest) = precedence.ranks(&records).into_inner();
+        let is_useful = greatest < HIGHEST_RANK && precedence.rivals.contains(&input);
+        if let Some(secret) = secret.filter(|_| is_useful) {
+            known.note(&input, hash_of_contents(secret, &records), greatest);
+        }
+        Ok(least)
+    });
+    let least = least.await?;
+    if least == HIGHEST_RANK {
+        return Ok(None);
+    }
+    // Another node may have acknowledged the rival a moment ago.
+    api.gateway.settle(None, |_| ()).await?;
+    let known = api.known_ranks.clone();
+    let awaited = api.gateway.events.read(move |node| {
+        let state = node.ledger().state();
+        let open = Some(state.open_epoch()).filter(|&open| begun.is_none_or(|it| it >= open))?;
+        known.may_outrank(state.epoch(open)?, &rivals, least).then_some(open)
+    });
+    awaited.await.ok_or_else(Problem::stopping)
+}
+
+/// Holds a batch of so many `bytes` until `epoch` has closed. Meanwhile it counts as a slow upload, so that
+/// held batches cannot keep others out.
+pub(super) async fn hold(
+    api: &Api,
+    connection: &Connection,
+    bytes: usize,
+    epoch: Epoch,
+) -> Result<Lease, Problem> {
+    let sender = Holder::at(connection.holder.address);
+    let room = api.gateway.limits.upload(&sender);
+    if !room.grow(bytes.min(MAX_BODY_BYTES)) {
+        return Err(overloaded("uploads"));
+    }
+    let closed = timeout(QUEUE_TIMEOUT, see_closed(api, epoch));
+    sender.unless_evicted(closed).await.ok_or_else(|| overloaded("uploads"))?.unwrap_or_else(|_| {
+        Err(Problem::unavailable(format!(
+            "this batch must follow the rows of epoch {epoch}, which has not closed; `status` says why"
+        )))
+    })?;
+    room.set_waiting(false);
+    Ok(room)
+}
+
+/// Closes `epoch` early if the timer is slow.
+async fn see_closed(api: &Api, epoch: Epoch) -> Result<(), Problem> {
+    let mut view = api.gateway.view.clone();
+    let closed = async { view.wait_for(|it| it.open_epoch > epoch).await.map(drop) };
+    let is_slow = api.config.epoch_every.0 > Some(LONGEST_HOLD);
+    tokio::select! {
+        closed = closed => closed.map_err(|_| Problem::stopping()),
+        () = tokio::time::sleep(LONGEST_HOLD), if is_slow => {
+            let close = api.gateway.request(move |node, now| node.close(epoch, None, now));
+            close.await.map(drop)
+        }
+    }
+}
