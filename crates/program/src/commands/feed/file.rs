@@ -174,7 +174,7 @@ impl Pieces<'_> {
 
 /// An epoch, and what a batch of that epoch would hold.
 #[derive(borsh::BorshSerialize)]
-struct WorkloadRow(u64, tidewater_rings::Change);
+struct WorkloadRow(u64, tidewater_fraud::NumberChange);
 
 impl Row for WorkloadRow {
     const COLUMNS: &[&str] = &COLUMNS;
