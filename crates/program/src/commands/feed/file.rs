@@ -108,7 +108,11 @@ fn read_pieces(file: impl Read, end: EndFlags, give: Yield) -> Result<u64> {
             ensure!(!may_be_cut || end.complete, Unfinished::Plain(pieces.epoch));
             return pieces.end_epoch();
         }
-        let Some(WorkloadRow(epoch, link)) = reader.take(CsvRow::read)? else { continue };
+        let Some(WorkloadRow(epoch, tidewater_fraud::NumberChange(link))) =
+            reader.take(CsvRow::read)?
+        else {
+            continue;
+        };
         let change = Change { from: link.from, to: link.to, delta: link.delta };
         let line = || format!("line {}", reader.row().line());
         if epoch != pieces.epoch {
