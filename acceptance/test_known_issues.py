@@ -4,7 +4,6 @@ import json
 from collections.abc import Callable
 from pathlib import Path
 
-import pyarrow
 import pytest
 from backup_sites import Site
 from broker import Topic
@@ -12,7 +11,6 @@ from cluster import Cluster
 from connector import Tally
 from test_kafka_unlinks import sums
 from test_tokens import reply
-from tidewater._pieces import LargeTable
 
 Sites = Callable[..., Site]
 
@@ -73,19 +71,3 @@ def test_known_bug_a_sender_uses_up_the_ids_of_a_producer_with_no_named_token(
     other = cluster.client("admin").tokens.add("other", send="links")
     taken = reply(cluster, other, "PUT", "/v1/inputs/links/batches/nightly/1", "from,to,delta\n")
     check(taken.status, right=403, known=200)
-
-
-def test_known_bug_a_pinned_table_shows_its_session_to_other_senders(
-    start_cluster: Callable[..., Cluster], monkeypatch: pytest.MonkeyPatch
-) -> None:
-    cluster = start_cluster(secure=True, nodes=1)
-    own, other = (cluster.client(token=cluster.client("admin").tokens.add(it, send="links")) for it in "ab")
-    send_pieces, seen = LargeTable._send_pieces, []
-
-    def look_and_send(table: LargeTable, epoch: int | None) -> int | None:
-        seen.append("session~" in json.dumps(other.get("/v1/bookmarks")))
-        return send_pieces(table, epoch)
-
-    monkeypatch.setattr(LargeTable, "_send_pieces", look_and_send)
-    own.send(pyarrow.table(dict.fromkeys(["from", "to", "delta"], [1] * 1_500_000)), epoch=0)
-    check(seen, right=[False], known=[True])

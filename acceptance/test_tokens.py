@@ -9,11 +9,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count
 
+import pyarrow
 import pytest
 import tidewater
 from cluster import PROGRAM, Cluster, eventually
 from connector import star, wait_until_applied
 from live_files import stored_bytes
+from tidewater._pieces import LargeTable
 
 LINKS, MARKS = "from,to,delta\n1,2,1\n", "account,value\n1,true\n"
 
@@ -335,3 +337,18 @@ def test_a_sender_of_links_cannot_use_up_the_batch_ids_of_another_inputs_sender(
                 links.send([(account, 9, 1)], batch_id=(name, sequence))
         epoch = flags.send([(account, True)], input="flags", batch_id=(producer, 0))
     assert admin.ring(9, admin.wait_for(epoch).epoch).flagged == 2
+
+
+def test_a_pinned_table_shows_no_producer_to_other_senders(start_cluster, monkeypatch):
+    cluster = start_cluster(secure=True, nodes=1)
+    own, other = (cluster.client(token=cluster.client("admin").tokens.add(it, send="links")) for it in "ab")
+    send_pieces, seen = LargeTable._send_pieces, []
+
+    def look_and_send(table, epoch):
+        shown = json.dumps(other.get("/v1/bookmarks"))
+        seen.append([it in shown for it in ("a table from Python", "session~", table._producer)])
+        return send_pieces(table, epoch)
+
+    monkeypatch.setattr(LargeTable, "_send_pieces", look_and_send)
+    own.send(pyarrow.table(dict.fromkeys(["from", "to", "delta"], [1] * 1_500_000)), epoch=0)
+    assert seen == [[True, False, False]]

@@ -484,6 +484,22 @@ fn disks_without(world: &mut World, epoch: u64) -> Vec<MemoryDisk> {
 }
 
 #[test]
+fn the_open_epoch_must_stay_open_for_a_lost_unlink_that_a_kept_link_has_followed() {
+    let with_order = |it: &mut Salvage| it.keep_order_of(["unlinks".to_owned()].into());
+    for (lost, is_followed) in [("unlinks", true), ("unlinks", false), ("links", true)] {
+        let mut old = with_history(5);
+        old.close(0, 3).unwrap();
+        old.submit(0, NewBatch { input: lost.into(), ..batch(4, None) }).unwrap();
+        if is_followed {
+            old.submit(0, batch(5, None)).unwrap();
+        }
+        let (_, report) =
+            salvage_with(with_order, 1, &disks_without(&mut old, 4), 3, false).unwrap();
+        assert_eq!(report.must_stay_open, lost == "unlinks" && is_followed);
+    }
+}
+
+#[test]
 fn there_is_no_deadline_for_sending_batches_again() {
     let mut old = with_short_memory(5, 5);
     // Batch 4 is overtaken, and acknowledged only after the survivors' logs end.

@@ -23,7 +23,8 @@ impl Precedence {
         let ranks = move |mut records: &[u8]| {
             let (mut least, mut greatest) = (HIGHEST_RANK, 0);
             while !records.is_empty() {
-                let rank = rank(&T::deserialize(&mut records).expect("rows are of the input's type"));
+                let rank =
+                    rank(&T::deserialize(&mut records).expect("rows are of the input's type"));
                 (least, greatest) = (least.min(rank), greatest.max(rank));
             }
             least..=greatest

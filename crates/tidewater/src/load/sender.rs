@@ -87,8 +87,9 @@ impl Sender {
                     self.end_slice(record).await?;
                 }
                 self.slice_began.get_or_insert_with(Instant::now);
-                let sending =
-                    flight.lanes[number as usize % LANES].clone().send(number, Batch::csv(batch).begun_in(begun));
+                let sending = flight.lanes[number as usize % LANES]
+                    .clone()
+                    .send(number, Batch::csv(batch).begun_in(begun));
                 flight.batches.push_back((number, tokio::spawn(sending)));
             }
             self.progress.inc(rows);
