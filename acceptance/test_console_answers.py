@@ -106,7 +106,7 @@ def test_a_large_ring_is_drawn_with_every_link_and_flag_and_can_be_explored(star
     expect(page.locator("#path a")).to_have_count(301)
 
 
-def test_it_shows_the_latest_50_alerts_however_old_and_says_what_it_omits(start_cluster: Start, page: Page) -> None:
+def test_it_shows_the_latest_alerts_however_old_and_offers_what_it_omits(start_cluster: Start, page: Page) -> None:
     client = start_cluster(nodes=1).client()
     alerts, covered = page.locator("#alerts a"), page.locator("#alerts-covered")
 
@@ -126,10 +126,19 @@ def test_it_shows_the_latest_50_alerts_however_old_and_says_what_it_omits(start_
     expect(alerts).to_have_text(second + first)
     expect(covered).to_have_text("28 alerts in epochs 0 to 71.")
     third = flag(range(200, 230), 1)
-    expect(alerts).to_have_text(third + second + first[:17])
-    expect(covered).to_contain_text("50 alerts in epochs 0 to 73. Epoch 0 has more.")
-    expect(alerts).to_have_text(flag(range(300, 400), 0)[:50])
-    expect(covered).to_contain_text("Epoch 74 has more.")
+    expect(alerts).to_have_text(third + second + first)
+    fourth = flag(range(300, 400), 0)
+    expect(alerts).to_have_text(fourth[:50] + third + second + first)
+    expect(covered).to_have_text("158 alerts in epochs 0 to 74.")
+
+    page.reload()
+    expect(alerts).to_have_text(fourth[:50])
+    expect(page.locator("#alerts")).to_contain_text("Epoch 74 has 50 more alerts of rings with a flagged account.")
+    expect(covered).to_have_text("100 alerts in epochs 74 to 74. Earlier epochs have yet to be read.")
+    page.get_by_role("button", name="Show more").click()
+    page.get_by_role("button", name="Show earlier alerts").click()
+    expect(alerts).to_have_text(fourth + third + second + first)
+    expect(page.get_by_role("button", name="Show")).to_have_count(0)
 
 
 def test_it_says_which_alerts_expired_before_it_could_read_them(start_cluster: Start, page: Page) -> None:

@@ -1,21 +1,35 @@
 // The latest alerts, and the lists of rings. Each says which epochs it is true of.
+//
+// No alert is passed over in silence: each is in the list, or behind a button that says what it will show.
 
-const MOST_ALERTS = 50;
+const PAGE = 50;
 const ALERT_MAX_SIZE = 1000;
 // A browser has six connections to a node, and the other panels need some.
 const EPOCHS_AT_A_TIME = 3;
 const NAMED_IN_ALERT = 5;
 const LISTED_RINGS = 10;
 
-// The runs of epochs that have been read, newest first. Each has its `first` and `last` epoch and its `alerts`,
-// also newest first, and `isOldest` if the epoch before it is no longer kept.
+// The runs of epochs that have been read, newest first. Each has its `first` and `last` epoch and its `parts`,
+// also newest first, and `isOldest` if the epoch before it is no longer kept. A part is some alerts of one epoch.
 const runs = [];
+// Every epoch from `readFrom` on is read, and then earlier ones until they have given so many alerts.
+let [readFrom, earlierWanted] = [null, PAGE];
+// Past so many rows, the oldest epochs go back behind the button for earlier alerts.
+let mostRows = 1000;
+// The list stops here while the pointer is over it, so that a click finds the row that it was meant for.
+let shownUpTo = -1;
 
-// Reads back from the `latest()` epoch until there are enough alerts, or no more. New epochs go first.
+const allParts = () => runs.flatMap((run) => run.parts);
+const rowsIn = (parts) => parts.reduce((sum, part) => sum + part.rows.length, 0);
+const goesOn = (run) => run.first > 0 && !run.isOldest;
+const isWanted = (epoch) => epoch >= readFrom || earlierWanted > 0;
+
+// Reads back from the `latest()` epoch for as long as alerts are wanted. New epochs go first.
 async function showAlerts(latest, get) {
+  readFrom ??= (latest() ?? -1) + 1;
   while (latest() !== null) {
-    if (latest() > (runs[0]?.last ?? -1)) runs.unshift({ first: latest() + 1, last: latest(), alerts: [] });
-    const place = runs.findIndex((run, at) => run.first > 0 && !run.isOldest && alertsUpTo(at) < MOST_ALERTS);
+    if (latest() > (runs[0]?.last ?? -1)) runs.unshift({ first: latest() + 1, last: latest(), parts: [] });
+    const place = runs.findIndex((run) => goesOn(run) && isWanted(run.first - 1));
     if (place < 0) return;
     try {
       await readBack(place, get);
@@ -23,64 +37,100 @@ async function showAlerts(latest, get) {
     } finally {
       if (runs[0].first > runs[0].last && !runs[0].isOldest) runs.shift();
     }
+    dropOldest();
     drawAlerts();
   }
 }
-
-const alertsUpTo = (place) => runs.slice(0, place + 1).flatMap((run) => run.alerts).length;
 
 // Adds a few earlier epochs to a run, and joins it to the run before if they meet.
 async function readBack(place, get) {
   const [run, before] = runs.slice(place);
   const length = Math.min(EPOCHS_AT_A_TIME, run.first - (before ? before.last + 1 : 0));
-  for (const alerts of await Promise.all(Array.from({ length }, (_, back) => alertsOf(run.first - 1 - back, get)))) {
-    if (alertsUpTo(place) >= MOST_ALERTS || (run.isOldest = !alerts)) break;
-    run.first--;
-    run.alerts.push(...alerts);
+  for (const parts of await Promise.all(Array.from({ length }, (_, back) => partsOf(run.first - 1 - back, get)))) {
+    if (!isWanted(run.first - 1) || (run.isOldest = !parts)) break;
+    if (--run.first < readFrom) earlierWanted -= rowsIn(parts);
+    run.parts.push(...parts);
   }
-  if (before?.last === run.first - 1) runs.splice(place, 2, { ...before, last: run.last, alerts: [...run.alerts, ...before.alerts] });
-
-  const full = runs.findIndex((_, at) => alertsUpTo(at) >= MOST_ALERTS);
-  if (full >= 0) {
-    const { alerts, first, isPartial } = runs[full];
-    const [dropped] = alerts.splice(MOST_ALERTS - alertsUpTo(full - 1));
-    const { epoch } = alerts.at(-1);
-    Object.assign(runs[full], { first: epoch, isPartial: dropped?.epoch === epoch || (isPartial && first === epoch) });
-    runs.length = full + 1;
-  }
+  if (before?.last === run.first - 1) runs.splice(place, 2, { ...before, last: run.last, parts: [...run.parts, ...before.parts] });
 }
 
-// One more of an epoch's alerts than can be shown, if it has so many, or null if they are no longer kept.
-async function alertsOf(epoch, get) {
-  const alerts = [];
+function dropOldest() {
+  let rows = 0;
+  const last = allParts().find((part) => (rows += part.rows.length) >= mostRows);
+  if (!last || last.epoch === runs.at(-1).first) return;
+  runs.length = runs.findIndex((run) => run.parts.includes(last)) + 1;
+  const run = runs.at(-1);
+  Object.assign(run, { first: last.epoch, isOldest: false, parts: run.parts.filter((part) => part.epoch >= last.epoch) });
+  [readFrom, earlierWanted] = [last.epoch, 0];
+}
+
+// An epoch's alerts of flagged rings and then its others, or null if they are no longer kept.
+async function partsOf(epoch, get) {
+  const read = (query) => get(`/v1/alerts/${epoch}?max_size=${ALERT_MAX_SIZE}&limit=${PAGE}${query}`);
   try {
-    for (let after = ""; after !== null && alerts.length <= MOST_ALERTS; ) {
-      const page = await get(`/v1/alerts/${epoch}?max_size=${ALERT_MAX_SIZE}&limit=${MOST_ALERTS + 1}${after}`);
-      alerts.push(...page.rings.map((alert) => ({ epoch, item: describeAlert(alert, page) })));
-      after = page.next && `&after=${page.next}`;
-    }
+    const all = await read("");
+    const parts = await Promise.all([true, false].map(async (flagged) => {
+      const readOn = (after) => read(`&flagged=${flagged}${after ? `&after=${after}` : ""}`);
+      const first = all.next ? await readOn() : { ...all, rings: all.rings.filter((it) => it.flagged > 0 === flagged) };
+      return makePart(first, `${flagged ? "with" : "without"} a flagged account`, readOn);
+    }));
+    return parts.filter((part) => part.rows.length);
   } catch (error) {
     if (error.status === 410) return null;
     throw error;
   }
-  return alerts;
+}
+
+// The `rows` of a `first` page, and a row that counts the rest and offers them.
+function makePart(first, which, readOn) {
+  const [words, button] = [html("span", {}), html("button", { type: "button" }, "Show more")];
+  const part = { epoch: first.epoch, rows: [], total: first.total ?? first.rings.length };
+  const add = (page) => {
+    part.rows.push(...page.rings.map((alert) => describeAlert(alert, page)));
+    const left = part.total - part.rows.length;
+    part.offer = left ? (part.offer ?? html("li", { class: "note" }, words, " ", button)) : null;
+    words.textContent = `Epoch ${part.epoch} has ${counted(left, "more alert")} of rings ${which}.`;
+    button.onclick = async () => {
+      button.disabled = true;
+      mostRows += PAGE;
+      await readOn(page.next).then(add, (error) => (words.textContent = error.message));
+      button.disabled = false;
+      drawAlerts();
+    };
+  };
+  add(first);
+  return part;
+}
+
+function showEarlierAlerts() {
+  earlierWanted = PAGE;
+  // They may end with a whole epoch, which has two parts.
+  mostRows = Math.max(mostRows, rowsIn(allParts()) + 3 * PAGE);
 }
 
 function drawAlerts() {
-  const items = runs.flatMap((run, place) => {
-    const gap = () => `The alerts of epochs ${runs[place + 1].last + 1} to ${run.first - 1} ${run.isOldest ? "are no longer kept" : "have yet to be read"}.`;
-    return [...run.alerts.map((it) => it.item), ...(runs[place + 1] ? [html("li", { class: "note" }, gap())] : [])];
-  });
-  // Replacing a row would lose a click or a selection in it.
-  const shown = byId("alerts").children;
-  if (items.length !== shown.length || items.some((item, place) => item !== shown[place])) byId("alerts").replaceChildren(...items);
+  if (!runs.length) return;
+  const list = byId("alerts");
+  if (!list.matches(":hover")) shownUpTo = runs[0].last;
+  const waiting = allParts().filter((part) => part.epoch > shownUpTo).reduce((sum, part) => sum + part.total, 0);
+  byId("alerts-waiting").textContent = waiting ? `${counted(waiting, "new alert")} will appear when the pointer leaves this list.` : "";
 
-  const [{ first, isOldest, isPartial }, count] = [runs.at(-1), alertsUpTo(runs.length)];
-  const rest = count === MOST_ALERTS ? `${isPartial ? `Epoch ${first} has more. ` : ""}The command “alerts” lists them all.`
-    : isOldest ? "Earlier ones are no longer kept."
-    : first > 0 ? "Earlier epochs have yet to be read." : "";
-  const covered = first > runs[0].last ? "No epoch's alerts can be read yet." : `${counted(count, "alert")} in epochs ${first} to ${runs[0].last}. ${rest}`;
-  byId("alerts-covered").textContent = covered;
+  const rows = runs.flatMap((run, place) => {
+    const parts = run.parts.filter((part) => part.epoch <= shownUpTo);
+    const gap = () => `The alerts of epochs ${runs[place + 1].last + 1} to ${run.first - 1} ${run.isOldest ? "are no longer kept" : "have yet to be read"}.`;
+    const hasGap = runs[place + 1] && run.first <= shownUpTo + 1;
+    return [...parts.flatMap((part) => [...part.rows, part.offer ?? []].flat()), ...(hasGap ? [html("li", { class: "note" }, gap())] : [])];
+  });
+  // Putting a row back would lose the focus or a selection in it, so those that stay are not touched.
+  const stays = new Set(rows);
+  [...list.children].filter((row) => !stays.has(row)).forEach((row) => row.remove());
+  rows.forEach((row, place) => row === list.children[place] || list.insertBefore(row, list.children[place] ?? null));
+
+  const [oldest, total] = [runs.at(-1), allParts().reduce((sum, part) => sum + part.total, 0)];
+  const rest = oldest.isOldest ? "Earlier ones are no longer kept." : goesOn(oldest) ? "Earlier epochs have yet to be read." : "";
+  byId("alerts-covered").textContent = oldest.first > runs[0].last ? "No epoch's alerts can be read yet."
+    : `${counted(total, "alert")} in epochs ${oldest.first} to ${runs[0].last}. ${rest}`;
+  byId("earlier-alerts").hidden = !goesOn(oldest) || isWanted(oldest.first - 1);
 }
 
 function describeAlert(alert, { epoch, closed_at, loading }) {

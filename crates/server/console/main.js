@@ -64,6 +64,8 @@ byId("latency").onpointerdown = async ({ target: { dataset: { epoch } } }) => {
 const requests = { ring: 0, list: 0 };
 // Whether the search box has been typed in since it was given the address's account.
 let isEdited = false;
+// Whether the address's ring could not be shown.
+let hasFailed = false;
 
 const inAddress = (name) => new URLSearchParams(location.hash.slice(1)).get(name);
 
@@ -72,7 +74,7 @@ async function showRing() {
   const [account, epoch, request] = [inAddress("account") ?? "", inAddress("epoch"), ++requests.ring];
   const show = (...parts) => request === requests.ring && byId("ring").replaceChildren(...parts);
   const getIfWanted = (...question) => (request === requests.ring ? get(...question) : Promise.reject(new Error()));
-  [byId("account").value, isEdited] = [account, false];
+  [byId("account").value, isEdited, hasFailed] = [account, false, false];
   if (!account) return show();
   show(html("p", { class: "note" }, "Looking up ", showId(account), "…"));
   try {
@@ -80,18 +82,25 @@ async function showRing() {
     if (request === requests.ring) history.replaceState(null, "", addressOf(account, ring.epoch));
     show(...(await describeRing(account, ring, getIfWanted)));
   } catch (error) {
+    hasFailed ||= request === requests.ring;
     show(note(error), inAddress("epoch") ? accountLink(account, null, "Show the latest epoch") : "");
   }
 }
 
 onhashchange = showRing;
+// A link to the present address changes nothing by itself, and is clicked to try again.
+onclick = ({ target }) => void (target.closest("a")?.href === location.href && showRing());
+
+byId("alerts").onpointerleave = drawAlerts;
+byId("earlier-alerts").onclick = showEarlierAlerts;
 
 byId("search").onsubmit = (event) => {
   event.preventDefault();
   const [typed, shown] = [byId("account").value, inAddress("account")];
   // The box drops the line breaks of an id that it is given. Spaces count in a text id.
   const account = isEdited || !shown ? typed : shown;
-  history.pushState(null, "", addressOf(hasNumericIds ? account.trim() : account));
+  // Trying again must not change the epoch.
+  if (isEdited || !hasFailed) history.pushState(null, "", addressOf(hasNumericIds ? account.trim() : account));
   showRing();
 };
 

@@ -21,7 +21,7 @@ async function ask(method, path, body) {
   };
   let text = "";
   try {
-    const response = await inTime(fetch(path, { method, headers, body, signal: silence.signal }));
+    const response = await inTime(fetch(path, { method, headers, body, cache: "no-store", signal: silence.signal }));
     hearOfNodes(response.headers);
     const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
     for (let part; reader && !(part = await inTime(reader.read())).done; ) text += part.value;

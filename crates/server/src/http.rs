@@ -35,7 +35,8 @@ mod upload;
 
 use std::sync::Arc;
 
-use axum::http::{Uri, header};
+use axum::http::{HeaderValue, Uri, header};
+use axum::response::Response;
 use axum::routing::get;
 use axum::{Router, middleware};
 use bytes::Bytes;
@@ -110,7 +111,14 @@ fn router(api: &Arc<Api>) -> Router {
         .layer(middleware::from_fn(framing::refuse_unframed))
         .layer(middleware::from_fn_with_state(api.clone(), downloads::count))
         .layer(middleware::from_fn_with_state(api.clone(), guard::guard))
+        .layer(middleware::map_response(forbid_caching))
         .with_state(api.clone())
+}
+
+/// Browsers and proxies would keep a `410` for good, though another cluster may come to this address.
+async fn forbid_caching(mut response: Response) -> Response {
+    response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    response
 }
 
 /// Completes the description that was gathered from the handlers.

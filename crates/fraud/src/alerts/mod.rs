@@ -10,7 +10,7 @@ mod remains;
 mod share;
 mod store;
 
-pub use read::{Alert, Alerts, alerts};
+pub use read::{Alert, Alerts, alerts, count_alerts};
 pub use remains::Remains;
 pub use share::{FLAG_NEWS_SINCE_FORMAT, LISTED, Share, keep_smallest};
-pub use store::Store;
+pub use store::{Store, Wanted};

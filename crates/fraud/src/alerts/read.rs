@@ -6,7 +6,7 @@ use tidewater::{AsOf, WorkerId};
 
 use super::remains::Remains;
 use super::share::{Body, LISTED, Notes, keep_smallest};
-use super::store::{ALERTS, Answer, Question};
+use super::store::{ALERTS, Answer, Question, Wanted};
 
 /// Some of an epoch's alerts, in ascending order of their rings.
 pub struct Alerts {
@@ -43,21 +43,29 @@ pub struct Alert {
     pub truncated: bool,
 }
 
-/// Up to `limit` alerts, of the rings above `after`. Those that only concern rings above `max_size` are
-/// left out. The page ends early once it holds about `most_ids`.
+/// How many of an epoch's alerts are `wanted`.
+pub async fn count_alerts<J: AsOf>(job: &J, wanted: Wanted) -> Result<u64, J::Error> {
+    Ok(ask_all(job, Question::Count(wanted)).await?.iter().map(|answer| answer.count).sum())
+}
+
+async fn ask_all<J: AsOf>(job: &J, question: Question) -> Result<Vec<Answer>, J::Error> {
+    // One question to all would have a node's workers answer in turn.
+    let questions = (0..job.router().workers()).map(|it| (WorkerId(it), question.clone()));
+    job.ask_many_retained(ALERTS, questions.collect()).await
+}
+
+/// Up to `limit` of the `wanted` alerts, of the rings above `after`. The page ends early once it holds
+/// about `most_ids`.
 pub async fn alerts<J: AsOf>(
     job: &J,
-    max_size: u64,
+    wanted: Wanted,
     after: Option<u64>,
     (limit, most_ids): (usize, usize),
 ) -> Result<Alerts, J::Error> {
     // Keepers are chosen by a secret hash, so each has little over its share.
     let workers = job.router().workers() as usize;
     let (rings, weight) = ((2 * limit / workers + 64) as u32, most_ids.div_ceil(workers) as u32);
-    let question = Question::Alerts { after, max_size, rings, weight };
-    // One question to all would have a node's workers answer in turn.
-    let questions = (0..workers as u32).map(|it| (WorkerId(it), question.clone())).collect();
-    let answers: Vec<Answer> = job.ask_many_retained(ALERTS, questions).await?;
+    let answers = ask_all(job, Question::Alerts { after, wanted, rings, weight }).await?;
     let mut next = answers.iter().filter_map(|answer| answer.complete_to).min();
     let (mut rings, mut bodies) = (Vec::new(), Vec::new());
     for (body, ids) in answers.into_iter().flat_map(|answer| answer.groups) {

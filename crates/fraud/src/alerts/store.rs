@@ -21,10 +21,28 @@ const MOST_WHOLE_BYTES: usize = if cfg!(debug_assertions) { 512 } else { 8 << 20
 /// Some alerts: each body, with the rings that have it.
 pub type Groups = Vec<(Body, Vec<u64>)>;
 
+/// Which alerts a reader wants.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct Wanted {
+    /// Leaves out those that only concern larger rings.
+    pub max_size: Option<u64>,
+    /// Only those whose ring has a flagged member, or only those whose ring has none.
+    pub flagged: Option<bool>,
+}
+
+impl Wanted {
+    fn includes(self, body: &Body) -> bool {
+        self.max_size.is_none_or(|most| body.least_max_size <= most)
+            && self.flagged.is_none_or(|flagged| flagged == (body.flagged > 0))
+    }
+}
+
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Question {
     /// The first alerts above `after`, until there are so many `rings` or they have that `weight`.
-    Alerts { after: Option<u64>, max_size: u64, rings: u32, weight: u32 },
+    Alerts { after: Option<u64>, wanted: Wanted, rings: u32, weight: u32 },
+    /// How many alerts there are.
+    Count(Wanted),
     /// The remains of these old rings, which are in ascending order.
     Remains(Vec<u64>),
 }
@@ -34,6 +52,7 @@ pub struct Answer {
     pub groups: Groups,
     /// If the worker has more alerts, they are all above this ring.
     pub complete_to: Option<u64>,
+    pub count: u64,
     pub remains: Vec<(u64, Remains)>,
 }
 
@@ -129,7 +148,7 @@ impl Store {
     fn answer(&self, epoch: Epoch, question: Question) -> Answer {
         let mut answer = Answer::default();
         match question {
-            Question::Alerts { after, max_size, rings, weight } => {
+            Question::Alerts { after, wanted, rings, weight } => {
                 let (mut room, mut read_to) = ((rings as usize, weight as usize), None);
                 for (last, mut groups) in self.alerts.read::<Groups>(epoch, after) {
                     if room.0 == 0 || room.1 == 0 {
@@ -137,9 +156,7 @@ impl Store {
                         break;
                     }
                     groups.iter_mut().for_each(|it| it.1.retain(|&ring| Some(ring) > after));
-                    groups.retain(|(body, rings)| {
-                        body.least_max_size <= max_size && !rings.is_empty()
-                    });
+                    groups.retain(|(body, rings)| wanted.includes(body) && !rings.is_empty());
                     for (body, rings) in &groups {
                         room = (
                             room.0.saturating_sub(rings.len()),
@@ -149,6 +166,11 @@ impl Store {
                     answer.groups.extend(groups);
                     read_to = Some(last);
                 }
+            }
+            Question::Count(wanted) => {
+                let groups = self.alerts.read::<Groups>(epoch, None).flat_map(|page| page.1);
+                let groups = groups.filter(|(body, _)| wanted.includes(body));
+                answer.count = groups.map(|(_, rings)| rings.len() as u64).sum();
             }
             Question::Remains(rings) => {
                 let before = rings.first().and_then(|first| first.checked_sub(1));

@@ -29,6 +29,8 @@ pub struct Filter {
     /// Leave out an alert if it comes only from larger flagged rings, no member's flag has changed, and its
     /// ring is larger too or has no flagged member.
     max_size: Option<u64>,
+    /// Give only the alerts whose ring has a flagged member, or if false, only the others.
+    flagged: Option<bool>,
 }
 
 /// One page of an epoch's alerts.
@@ -44,6 +46,9 @@ struct Alerts {
     loading: bool,
     /// The value of `after` for the next page, at `/v1/alerts/{epoch}`, or null on the last.
     next: Option<String>,
+    /// How many alerts all the pages have. Only the first of several pages says.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    total: Option<u64>,
     /// In ascending order.
     rings: Vec<Alert>,
 }
@@ -123,12 +128,17 @@ async fn gather(
     filter: Filter,
     (after, limit): (Option<[u64; 1]>, usize),
 ) -> Result<Gathered, Problem> {
-    let (job, max_size) = (workers.stored_in(epoch).await?, filter.max_size.unwrap_or(u64::MAX));
+    let job = workers.stored_in(epoch).await?;
+    let wanted = alerts::Wanted { max_size: filter.max_size, flagged: filter.flagged };
     let most_ids = if naming.0.are_numbers() { MOST_NUMBERS } else { MOST_TEXTS };
-    let found = alerts::alerts(&job, max_size, after.map(|[ring]| ring), (limit, most_ids)).await?;
+    let found = alerts::alerts(&job, wanted, after.map(|[ring]| ring), (limit, most_ids)).await?;
     if found.next.is_some() {
         job.hold_unless_recent();
     }
+    let total = match (after, found.next) {
+        (None, Some(_)) => Some(alerts::count_alerts(&job, wanted).await?),
+        _ => None,
+    };
     let ids = if naming.0.are_numbers() { Vec::new() } else { found.ids().collect() };
     let (names, heading) = (naming.names(&job, ids).await?, Heading::new(&job, &naming).await?);
     let start = before_last_list(&Alerts {
@@ -137,6 +147,7 @@ async fn gather(
         loading: heading.moment.loading,
         heading,
         next: found.next.map(|ring| ring.to_string()),
+        total,
         rings: Vec::new(),
     });
     let listed = (found.bytes() / size_of::<u64>()).min(MOST_IN_AN_ALERT);

@@ -45,7 +45,7 @@ fn ids_whose_sightings_have_lapsed_leave_memory_once_no_alert_names_them() {
         // This is the oldest alert that is promised, in which a card has left.
         if let old @ 2..42 = epoch - 300 {
             let job = TestSnapshot(&run, Epoch(old as u64));
-            let alerts = now(fraud::alerts(&job, u64::MAX, None, (10, 1000)));
+            let alerts = now(fraud::alerts(&job, fraud::Wanted::default(), None, (10, 1000)));
             let texts = now(fraud::texts_of(&job, &Vec::from_iter(alerts.ids())));
             assert!(!texts.contains(&None));
             assert!(texts.contains(&Some(format!("card {}", old - 2).into())));

@@ -191,10 +191,16 @@ impl Trial {
         let small = self.random.u64(..12);
         for (max_size, most_ids) in [(u64::MAX, 1 << 21), (small, 1 << 21), (small, 20)] {
             let right = self.models[epoch].alerts(before, max_size);
+            let wanted = fraud::Wanted { max_size: Some(max_size), flagged: None };
+            for flagged in [true, false] {
+                let some = fraud::Wanted { flagged: Some(flagged), ..wanted };
+                let count = fraud::count_alerts(&job, some).now_or_never().unwrap()? as usize;
+                assert_eq!(count, right.iter().filter(|it| (it.flagged > 0) == flagged).count());
+            }
             let (limit, mut found, mut after) =
                 (1 + right.len() / self.random.usize(1..4), Vec::new(), None);
             loop {
-                let page = fraud::alerts(&job, max_size, after, (limit, most_ids))
+                let page = fraud::alerts(&job, wanted, after, (limit, most_ids))
                     .now_or_never()
                     .unwrap()?;
                 assert_eq!(page.get(limit), None);

@@ -33,9 +33,8 @@ use crate::gateway::View;
 use crate::problem::{Code, Problem};
 use crate::timings::{DOUBT_TIMEOUT, KEEP_ALIVE};
 
-/// The second header stops proxies from holding events back.
-pub(super) const UNBUFFERED: [(&str, &str); 2] =
-    [("cache-control", "no-cache"), ("x-accel-buffering", "no")];
+/// It stops proxies from holding events back.
+pub(super) const UNBUFFERED: [(&str, &str); 1] = [("x-accel-buffering", "no")];
 
 /// Where a stream of events, one for each epoch, is to begin.
 #[derive(Deserialize, IntoParams)]
