@@ -28,7 +28,8 @@ def free_ports(count):
     A UDP socket on the first port of their block keeps other tests off them until this process ends.
     """
     assert count <= PORTS_IN_BLOCK
-    firsts = list(range(10_000, 16_384, PORTS_IN_BLOCK))
+    # Chromium refuses to connect to some ports, of which 10,080 is the highest.
+    firsts = list(range(10_096, 16_384, PORTS_IN_BLOCK))
     for first in random.SystemRandom().sample(firsts, len(firsts)):
         with ExitStack() as stack:
             try:

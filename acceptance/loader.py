@@ -30,6 +30,10 @@ def as_stream(table: pa.Table) -> bytes:
     return bytes(sink.getvalue())
 
 
+class NotRefused(AssertionError):
+    """A load that should have been refused was applied."""
+
+
 class Loader:
     """One node with manual epochs, and a folder for files."""
 
@@ -56,6 +60,8 @@ class Loader:
 
     def refuse(self, cause: str, *words: str, pipe: bytes = b"") -> None:
         done = self.run("load", *words, pipe=pipe)
+        if done.returncode == 0:
+            raise NotRefused(done)
         assert done.returncode == 1 and cause in done.stderr.decode(), done
 
     def request(self, method: str, path: str, body: bytes = b"", kind: str = "text/csv") -> urllib3.BaseHTTPResponse:

@@ -14,7 +14,7 @@ from urllib.parse import parse_qs, urlencode, urlsplit
 import pyarrow
 import pytest
 import urllib3
-from loader import PROGRAM, Loader, as_parquet
+from loader import PROGRAM, Loader, NotRefused, as_parquet
 
 EPOCHS_THAT_FORGET = 305
 
@@ -142,7 +142,7 @@ def test_exports_of_repeated_pairs_are_refused_unless_a_column_tells_them_apart(
     assert sum(row[2] for row in node.rows()) == 10_000
 
 
-@pytest.mark.xfail(strict=True, reason="they look just like two parts of one table")
+@pytest.mark.xfail(strict=True, raises=NotRefused, reason="they look just like two parts of one table")
 def test_known_bug_overlapping_exports_of_bare_pairs_are_both_applied_by_one_command(node: Loader) -> None:
     payments = random.Random(1).choices(range(500), k=7500)
     files = node.write("a.csv", links(payments[:5000])), node.write("b.csv", links(payments[2000:]))
@@ -199,7 +199,7 @@ def test_a_small_extract_with_a_removal_is_refused(node: Loader) -> None:
     node.load(node.write("c.csv", links([6]) + "9,10,-1\n"))
 
 
-@pytest.mark.xfail(strict=True, reason="the job cannot say whether a removal has been applied")
+@pytest.mark.xfail(strict=True, raises=NotRefused, reason="the job cannot say whether a removal has been applied")
 def test_known_bug_a_small_extract_is_applied_again_if_it_removes_a_pair_that_is_still_linked(node: Loader) -> None:
     node.load(node.write("a.csv", links([7, *range(5000)]) + "7,8,-1\n"))
     node.refuse("nothing was sent", node.write("b.csv", links([7], "-1")))
