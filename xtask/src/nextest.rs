@@ -10,6 +10,9 @@ const PACKAGE: &str = "cargo-nextest@0.9.132";
 const CORE: &str =
     "package(/^tidewater-(progress|dataflow|incremental|ledger|cluster|rings|sim|workload)$/)";
 
+/// The simulators, and the test programs that run many seeds or wait for real clusters.
+const SLOW: &str = "package(tidewater-sim) or binary(/^(algorithm|builds|operations|processes)$/)";
+
 /// These take every core that they can get, so they give way to all other steps.
 pub fn core_tests() -> Outcome {
     run_tests(CORE, 19, cores())
@@ -18,6 +21,11 @@ pub fn core_tests() -> Outcome {
 /// Many of these run a cluster of several processes each.
 pub fn other_tests() -> Outcome {
     run_tests(&format!("not {CORE}"), 0, (cores() / 4).max(2))
+}
+
+/// All but the slow ones.
+pub fn quick_tests() -> Outcome {
+    run_tests(&format!("not ({SLOW})"), 0, cores())
 }
 
 fn run_tests(filter: &str, niceness: u8, at_once: usize) -> Outcome {

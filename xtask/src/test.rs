@@ -32,33 +32,61 @@ const STAGES: [&[Step]; 3] = [
         ("prometheus", crate::prometheus::check),
         ("acceptance", acceptance),
         ("dependencies", crate::dependencies::check),
-        ("reproductions", reproductions),
+        ("reproductions", || reproductions(&[])),
     ],
     &[("documents", crate::documents::check), ("black-box", black_box)],
 ];
 
+/// What `--quick` runs: enough to catch most mistakes before a commit.
+const QUICK: [&[Step]; 2] = [
+    &[
+        ("format", format),
+        ("cycles", || crate::cycles::check(&[])),
+        ("lints", lints),
+        ("nextest", || crate::nextest::install().map(drop)),
+        ("build-tests", programs::build_tests),
+    ],
+    &[("quick-tests", crate::nextest::quick_tests)],
+];
+
+/// What `--all` adds. These take too long for every change.
+const SLOW: &[Step] = &[("all-reproductions", || reproductions(&["--all"]))];
+
 /// With fewer cores, real clusters that ran side by side would starve each other.
 const CORES_FOR_SIDE_BY_SIDE: usize = 24;
 
-/// Runs the named steps, or all of them if none is named, and stops after the first stage that fails.
-pub fn run_steps(names: &[String]) -> Outcome {
-    let known: Vec<&str> = STAGES.concat().iter().map(|&(name, _)| name).collect();
-    if let Some(name) = names.iter().find(|name| !known.contains(&name.as_str())) {
-        return Err(format!("there is no step `{name}`; choose from {}", known.join(", ")));
-    }
+/// Runs the steps that `arguments` ask for, and stops after the first stage that fails.
+pub fn run_steps(arguments: &[String]) -> Outcome {
     let xtask = std::env::current_exe().map_err(|error| format!("cannot find xtask: {error}"))?;
-    for stage in STAGES {
-        let is_wanted = |step: &&Step| names.is_empty() || names.iter().any(|it| it == step.0);
-        let steps: Vec<&Step> = stage.iter().filter(is_wanted).collect();
+    for steps in stages(arguments)? {
         if steps.len() > 1 && cores() >= CORES_FOR_SIDE_BY_SIDE {
             // Otherwise the nodes' first syncs would wait for the gigabytes that the compiler wrote.
             run(command("sync", &["--file-system"]).arg(programs::target_dir()))?;
             side_by_side(&xtask, &steps)?;
         } else {
-            steps.into_iter().try_for_each(run_step)?;
+            steps.iter().try_for_each(run_step)?;
         }
     }
     Ok(())
+}
+
+fn stages(arguments: &[String]) -> Outcome<Vec<Vec<Step>>> {
+    let usual = STAGES.map(<[Step]>::to_vec).to_vec();
+    let with_slow = [usual.clone(), vec![SLOW.to_vec()]].concat();
+    match Vec::from_iter(arguments.iter().map(String::as_str)).as_slice() {
+        [] => Ok(usual),
+        ["--all"] => Ok(with_slow),
+        ["--quick"] => Ok(QUICK.map(<[Step]>::to_vec).to_vec()),
+        names => {
+            let mut stages = [with_slow, vec![QUICK[1].to_vec()]].concat();
+            let known = Vec::from_iter(stages.iter().flatten().map(|&(name, _)| name));
+            if let Some(name) = names.iter().find(|name| !known.contains(name)) {
+                return Err(format!("there is no step `{name}`; choose from {}", known.join(", ")));
+            }
+            stages.iter_mut().for_each(|steps| steps.retain(|(name, _)| names.contains(name)));
+            Ok(stages)
+        }
+    }
 }
 
 fn run_step((name, step): &Step) -> Outcome {
@@ -68,9 +96,9 @@ fn run_step((name, step): &Step) -> Outcome {
     Ok(())
 }
 
-fn side_by_side(xtask: &Path, steps: &[&Step]) -> Outcome {
+fn side_by_side(xtask: &Path, steps: &[Step]) -> Outcome {
     let failures: Vec<String> = std::thread::scope(|scope| {
-        let start = |&&(name, _): &&Step| {
+        let start = |&(name, _): &Step| {
             scope.spawn(move || run_apart(xtask, name).map_err(|why| format!("== {name}: {why}")))
         };
         let threads: Vec<_> = steps.iter().map(start).collect();
@@ -130,8 +158,8 @@ fn black_box() -> Outcome {
 }
 
 /// The known bugs still show, and those that only real processes can show stay fixed.
-fn reproductions() -> Outcome {
-    run(&mut command("python3", &["reproductions/run"]))
+fn reproductions(arguments: &[&str]) -> Outcome {
+    run(command("python3", &["reproductions/run"]).args(arguments))
 }
 
 fn run_script(path: &str) -> Outcome {
