@@ -134,7 +134,7 @@ def test_the_later_row_wins_while_leaders_are_killed_and_paused(sites: Sites) ->
     assert in_force(client) == last_rows_of([step for steps in histories for step in steps])
     # Every epoch on the way is right too, not only the last.
     for epoch in sorted({it for it, _ in acknowledged}):
-        found = {name: {it["account"] for it in client.export(name, epoch).to_pylist()} for name in ("flags", "ignored")}
+        found = {it: set(client.export(it, epoch)["account"].to_pylist()) for it in ("flags", "ignored")}
         pairs = client.export("links", epoch).to_pylist() + client.export("sightings", epoch).to_pylist()
         found["links"] = {it["from"] for it in pairs}
         assert found == last_rows_of([step for at, step in acknowledged if at <= epoch]), epoch
