@@ -198,7 +198,7 @@ def test_the_pieces_of_a_table_do_not_depend_on_its_chunks(monkeypatch: pytest.M
         pyarrow.concat_tables(pyarrow.Table.from_pylist(rows[at : at + size]) for at in range(0, 50, size))
         for size in (50, 7, 1)
     ]
-    assert len({tuple(_tables.streams(it, list(rows[0]))) for it in tables}) == 1
+    assert len({tuple(_tables.streams(it, list(rows[0]))[0]) for it in tables}) == 1
 
 
 def test_another_table_under_a_used_id_fails_and_leaves_no_mark(cluster):

@@ -16,7 +16,7 @@ def put(
     """Send a batch until it is acknowledged, and return its epoch."""
     producer, sequence = batch_id
     path = f"/v1/inputs/{quote(input, safe='')}/batches/{quote(producer, safe='')}/{sequence}"
-    reply = nodes.put(with_query(path, epoch=epoch, follows=follows), producer, epoch, content)
+    reply = nodes.put(content.at(with_query(path, epoch=epoch, follows=follows)), producer, epoch, content)
     try:
         return int(json.loads(reply.data)["epoch"])
     except (KeyError, TypeError, ValueError) as error:

@@ -5,7 +5,7 @@ import io
 import os
 import sys
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -24,6 +24,7 @@ from ._rows import Content, Rows, encode
 from ._session import Session
 from ._signals import is_interruption
 from ._tokens import Tokens
+from ._values import as_field
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -109,6 +110,8 @@ class Client:
         batch_id: BatchId | None = None,
         input: str = "links",
         columns: Sequence[str] | None = None,
+        ignore: Collection[str] = (),
+        allow_ids: Collection[str] = (),
     ) -> Receipt:
         """Send one batch until it is acknowledged, and return the epoch that holds it.
 
@@ -117,7 +120,9 @@ class Client:
         program has crashed. Raises `Refused` or `Unknown`, or `ValueError` if the rows are plainly
         not those that were first sent under `batch_id`.
 
-        `columns` is needed only for an input of your own job.
+        `columns` is needed only for an input of your own job. A row is refused if another of its
+        columns marks it as deleted, unless you `ignore` that column. So is an id that looks like a
+        missing value or a rounded number, unless it is among the `allow_ids`.
 
         A table of over 32 MiB is checked whole, and then sent as several batches, which may join
         several epochs. The last of those is returned. Only if `epoch` closes between two of them
@@ -130,11 +135,12 @@ class Client:
         try:
             names, ids = columns or INPUTS.get(input, INPUTS["links"]), ID_COLUMNS if input in INPUTS else ()
             is_carried = isinstance(batch_id, SentId) and batch_id.content is not None
-            content = _sources.begin(rows, input, is_carried).finish(encode(rows, names, ids))
+            vouched = [[it] if isinstance(it, str) else it for it in (ignore, allow_ids)]
+            content = _sources.begin(rows, input, is_carried).finish(encode(rows, names, ids, *vouched))
             if batch_id:
                 content = self._doubts.recall(input, batch_id, content)
             if not (batch_id and self._doubts.has(input, batch_id)):
-                _pieces.check(self._nodes, input, content.pieces)
+                _pieces.check(self._nodes, input, content.shown or content.pieces)
             if not batch_id:
                 session = self._session(input)
                 batch_id = session.next_batch_id()
@@ -224,10 +230,11 @@ class Client:
     ) -> None:
         """Fix an epoch's contents. With ``part=(i, k)``, it closes once all `k` have asked.
 
-        To replay history, give its time as `at`. One with no zone is UTC, and "now" ends a replay.
+        To replay history, give its time as `at`, with its zone. "now" ends a replay.
         """
         query = f"?part={part[0]}/{part[1]}" if part else ""
         if at is not None:
+            as_field(at)
             text = at.isoformat() if isinstance(at, datetime) else at
             query += f"{'&' if part else '?'}at={quote(text)}"
         self._nodes.request("POST", f"/v1/epochs/{epoch}/close{query}")

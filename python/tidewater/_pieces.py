@@ -28,7 +28,7 @@ def check(nodes: Nodes, input: str, pieces: Sequence[Content]) -> None:
     for piece in pieces:
         path = f"/v1/inputs/{quote(input, safe='')}/check?rows_before={rows}"
         try:
-            rows += json.loads(nodes.put(path, "", None, piece).data)["rows"]
+            rows += json.loads(nodes.put(piece.at(path), "", None, piece).data)["rows"]
         except Error as error:
             raise Refused(str(error)) from error
 

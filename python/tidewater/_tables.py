@@ -2,13 +2,17 @@
 
 import io
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import suppress
 from typing import Any
 
-from ._columns import places
+from ._columns import DEFAULTS, defaulted, places, shown
+from ._errors import Refused
+from ._values import LONGEST_SHOWN, as_field, as_id, as_shown, refuse_local_time
 
 try:
     import pyarrow
+    import pyarrow.compute
 except ImportError as missing:
     raise ImportError("sending a table needs pyarrow: pip install pyarrow") from missing
 
@@ -19,28 +23,86 @@ PIECE_ROWS = 64_000
 PIECE_BYTES = 2 << 20
 
 
-def streams(rows: Any, columns: Sequence[str]) -> list[bytes]:
-    """Those columns as one stream, or as several if they are too large, or as none if empty."""
-    table = _select(rows, columns)
-    if table.num_rows == 0:
-        return []
-    table = pyarrow.table([_plain(column) for column in table.columns], names=list(columns))
+def streams(
+    rows: Any, columns: Sequence[str], ids: Collection[str] = (), ignore: Collection[str] = ()
+) -> tuple[list[bytes], list[bytes]]:
+    """Those columns as streams, and then with the table's other columns too, if a node is to judge any."""
+    frame = _Frame(rows)
+    lacking = defaulted(frame.names, columns, ignore) if ids else []
+    own = [name for name in columns if name not in lacking]
+    read = dict(zip(own, frame.places(own, ignore), strict=True))
+    if frame.length == 0:
+        return [], []
+    arrays = [
+        frame.read(read[name], name in ids) if name in read else pyarrow.repeat(DEFAULTS[name], frame.length)
+        for name in columns
+    ]
+    table = judged = pyarrow.table(arrays, names=list(columns))
+    for at in shown(frame.names, read.values(), ignore):
+        judged = judged.append_column(str(frame.names[at]), frame.show(at))
+    return _streams(table), [] if judged is table else _streams(judged)
+
+
+def _streams(table: Any) -> list[bytes]:
+    """One, or several if it is too large."""
     if table.nbytes <= LARGEST_BATCH_BYTES and len(whole := _stream(table)) <= LARGEST_BATCH_BYTES:
         return [whole]
     starts = range(0, table.num_rows, PIECE_ROWS)
     return [piece for start in starts for piece in _pieces(table.slice(start, PIECE_ROWS))]
 
 
-def _select(rows: Any, columns: Sequence[str]) -> Any:
-    # A frame's other columns may hold objects that Arrow cannot convert, so they go first.
-    pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")
-    if pandas is not None and isinstance(rows, pandas.DataFrame):
-        frame = rows.iloc[:, places(list(rows.columns), columns)]
-        return pyarrow.Table.from_pandas(frame, preserve_index=False)
-    if polars is not None and isinstance(rows, polars.DataFrame):
-        return pyarrow.table(rows[:, places(rows.columns, columns)])
-    table = pyarrow.table(rows)
-    return table.select(places(table.column_names, columns))
+class _Frame:
+    """Any table. Its columns are converted one by one, since some may hold objects that Arrow cannot take."""
+
+    def __init__(self, rows: Any) -> None:
+        pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")
+        self._is_pandas = pandas is not None and isinstance(rows, pandas.DataFrame)
+        self._is_polars = polars is not None and isinstance(rows, polars.DataFrame)
+        self._rows = rows if self._is_pandas or self._is_polars else pyarrow.table(rows)
+        self.names = list(self._rows.columns if self._is_pandas or self._is_polars else self._rows.column_names)
+        self.length = len(self._rows)
+
+    def places(self, columns: Sequence[str], ignore: Collection[str]) -> list[int]:
+        return places(self.names, columns, ignore)
+
+    def read(self, at: int, holds_ids: bool) -> Any:
+        """A column that the input reads."""
+        try:
+            if (column := self._column(at)) is None:
+                spell = as_id if holds_ids else as_field
+                return pyarrow.array([str(spell(it)) for it in self._objects(at)], pyarrow.large_string())
+            if pyarrow.types.is_timestamp((column := _plain(column)).type) and not column.type.tz:
+                refuse_local_time("its time")
+            return column
+        except TypeError as error:
+            raise Refused(f"column {self.names[at]!r}: {error}") from None
+
+    def show(self, at: int) -> Any:
+        """One that it does not read, as far as it could say whether a row counts."""
+        if (column := self._column(at)) is None:
+            return pyarrow.array([as_shown(it) for it in self._objects(at)], pyarrow.large_string())
+        with suppress(pyarrow.ArrowException):
+            column = _plain(column)
+            if pyarrow.types.is_integer(column.type) or pyarrow.types.is_timestamp(column.type):
+                return column
+            return pyarrow.compute.utf8_slice_codeunits(column.cast(pyarrow.large_string()), 0, LONGEST_SHOWN)
+        return pyarrow.nulls(self.length, pyarrow.bool_())
+
+    def _column(self, at: int) -> Any:
+        """None if it holds Python's objects, and Arrow would refuse or misread them."""
+        if self._is_polars:
+            return None if self._rows.dtypes[at].is_object() else pyarrow.table(self._rows[:, [at]]).column(0)
+        if not self._is_pandas:
+            return self._rows.column(at)
+        with suppress(pyarrow.ArrowException, OverflowError):
+            column = pyarrow.Table.from_pandas(self._rows.iloc[:, [at]], preserve_index=False).column(0)
+            # Arrow gives every time the zone of the first.
+            if self._rows.dtypes.iloc[at] != "object" or not pyarrow.types.is_timestamp(column.type):
+                return column
+        return None
+
+    def _objects(self, at: int) -> Any:
+        return self._rows.iloc[:, at] if self._is_pandas else self._rows.to_series(at)
 
 
 def _plain(column: Any) -> Any:

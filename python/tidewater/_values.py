@@ -5,11 +5,17 @@ Anything can be turned into text, and a cluster with text ids takes any text for
 """
 
 import operator
+import time
 from collections.abc import Collection
+from datetime import datetime
 from decimal import Decimal
+from enum import Enum
 from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network
 from typing import Any
 from uuid import UUID
+
+#: How many characters a node is shown of a field that it does not read.
+LONGEST_SHOWN = 40
 
 
 def as_id(value: Any) -> int | str:
@@ -40,7 +46,26 @@ def as_field(value: Any) -> object:
         raise TypeError(f"a {type(value).__name__} cannot be sent; give text instead")
     if _is_missing(value):
         raise TypeError(f"a value is missing: it is {value!r}")
+    if isinstance(value, datetime) and value.utcoffset() is None:
+        refuse_local_time(f"the time {value}")
     return value
+
+
+def as_shown(value: Any) -> str:
+    """A field that is not read, as far as it could say whether its row counts."""
+    value = value.as_py() if hasattr(value, "as_py") else value
+    if value is None or (isinstance(value, Collection) and not isinstance(value, str)) or _is_missing(value):
+        return ""
+    return str(value.value if isinstance(value, Enum) else value)[:LONGEST_SHOWN]
+
+
+def refuse_local_time(what: str) -> None:
+    """A time with no zone is local to Python, and UTC to a node. Raises `TypeError` unless those are the same."""
+    if time.timezone or time.altzone:
+        raise TypeError(
+            f"{what} has no zone, so it could be local time or UTC; give it one, as `astimezone()` "
+            'does for local time, and `tz_localize("UTC")` for a column in UTC'
+        )
 
 
 def _is_missing(value: Any) -> bool:

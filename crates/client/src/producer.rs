@@ -24,6 +24,7 @@ pub struct Producer {
     path: String,
     input: String,
     name: String,
+    allowed_ids: Arc<[String]>,
 }
 
 #[derive(Deserialize)]
@@ -38,7 +39,15 @@ impl Producer {
         segments.clear().extend(["v1", "inputs", input, "batches", name]);
         drop(segments);
         let (window, path) = (Arc::new(Window::new()), url.path().to_owned());
-        Self { nodes, doubts, window, path, input: input.to_owned(), name: name.to_owned() }
+        let (input, name) = (input.to_owned(), name.to_owned());
+        Self { nodes, doubts, window, path, input, name, allowed_ids: Arc::default() }
+    }
+
+    /// The same producer, but vouching that these `ids` are real, though they look like missing
+    /// values or rounded numbers. `*` stands for all.
+    #[must_use]
+    pub fn allowing_ids(&self, ids: &[String]) -> Self {
+        Self { allowed_ids: ids.into(), ..self.clone() }
     }
 
     /// The same producer, but preferring a node `steps` further down the list. Use several to
@@ -117,6 +126,12 @@ impl Producer {
     ) -> Result<u64, SendError> {
         let kind = Kind::Put { batch, producer: &self.name, slot: &self.window.join(epoch) };
         let id = format!("{}/{sequence}", self.path);
+        let mut url = self.nodes.any_url();
+        url.set_query(query.strip_prefix('?'));
+        for id in self.allowed_ids.iter() {
+            url.query_pairs_mut().append_pair("allow_id", id);
+        }
+        let query = url.query().map_or(String::new(), |it| format!("?{it}"));
         self.doubts.begin(&id, epoch);
         match persist(&self.nodes, &Call { path: format!("{id}{query}"), kind }).await {
             Ok(reply) => {

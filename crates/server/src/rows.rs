@@ -9,6 +9,7 @@ mod csv_record;
 mod header;
 mod ids;
 mod made_up;
+mod meaning;
 mod records;
 mod row;
 mod signature;
@@ -25,7 +26,8 @@ pub use self::csv_record::MAX_ROW_BYTES;
 pub use self::header::{Header, Wanted, WantedColumn};
 pub use self::ids::Ids;
 pub(crate) use self::made_up::MadeUp;
-use self::records::Reading;
+pub use self::meaning::{OtherColumn, Vouched, is_missing};
+use self::records::{Context, Reading};
 pub(crate) use self::records::Records;
 pub use self::records::{Malformed, Value};
 pub use self::row::{Fields, Invalid, Row};
@@ -39,7 +41,7 @@ pub(crate) enum Format {
 }
 
 type Parse = fn(Format, &[u8], Reading) -> Result<Records, Malformed>;
-type Encode = fn(&[String], &[Value], &mut Vec<u8>) -> Result<(), Malformed>;
+type Encode = fn(Context, &[Value], &mut Vec<u8>) -> Result<(), Malformed>;
 
 /// One of a job's inputs, whatever the type of its rows.
 #[derive(Clone)]
@@ -47,20 +49,22 @@ pub struct Input {
     pub(crate) columns: &'static [&'static str],
     pub(crate) kinds: Arc<[String]>,
     pub(crate) make_up: fn(&mut MadeUp) -> Option<Vec<u8>>,
+    is_setting: bool,
     parse: Parse,
     encode: Encode,
 }
 
 impl Input {
     pub(crate) fn of<T: Row>() -> Self {
-        let encode = |kinds: &[String], row: &[Value], record: &mut Vec<u8>| {
-            records::read_row::<T>(kinds, |column| row[column])
+        let encode = |context: Context, row: &[Value], record: &mut Vec<u8>| {
+            records::read_row::<T>(context, |column| row[column])
                 .and_then(|it| records::encode(&it, record))
         };
         Self {
             columns: T::COLUMNS,
             kinds: Arc::default(),
             make_up: MadeUp::row::<T>,
+            is_setting: T::IS_SETTING,
             parse: parse::<T>,
             encode,
         }
@@ -71,14 +75,51 @@ impl Input {
         self.columns
     }
 
-    /// Whether a node would take this `row`, which has a value for each column.
+    /// Whether its rows are [settings](Row::IS_SETTING).
+    pub fn is_setting(&self) -> bool {
+        self.is_setting
+    }
+
+    /// Whether this `row`, which has a value for each column, is valid. Its meaning is not [judged](Self::judge).
     pub fn check(&self, row: &[Value]) -> Result<(), Malformed> {
         self.encode(row, &mut Vec::new())
     }
 
     /// Checks the `row`, and adds it to `record` as the job gets it, however its values were written.
     pub fn encode(&self, row: &[Value], record: &mut Vec<u8>) -> Result<(), Malformed> {
-        (self.encode)(&self.kinds, row, record)
+        (self.encode)(Context { kinds: &self.kinds, vouched: None }, row, record)
+    }
+
+    /// The same, as a node reads a batch: a whole number may be a text id, and an id in doubt is refused.
+    pub fn read(
+        &self,
+        row: &[Value],
+        vouched: &Vouched,
+        record: &mut Vec<u8>,
+    ) -> Result<(), Malformed> {
+        (self.encode)(Context { kinds: &self.kinds, vouched: Some(vouched) }, row, record)
+    }
+
+    /// Whether a node would take this `row`, if it came with these `others`, which the input does not read.
+    pub fn judge<'a>(
+        &self,
+        row: &[Value],
+        others: impl IntoIterator<Item = (&'a str, Value<'a>)>,
+        vouched: &Vouched,
+    ) -> Result<(), Malformed> {
+        self.read(row, vouched, &mut Vec::new())?;
+        let mut others = others.into_iter();
+        let verdict = others.try_for_each(|(name, it)| meaning::judge_field(name, it, vouched));
+        verdict.or_else(|doubt| self.excuse(doubt, |column| row[column]))
+    }
+
+    /// Lets a row pass that another column marks as deleted, if it takes something back itself.
+    pub fn excuse<'a>(
+        &self,
+        doubt: Malformed,
+        value: impl Fn(usize) -> Value<'a>,
+    ) -> Result<(), Malformed> {
+        meaning::excuse(doubt, self.columns, value)
     }
 
     /// Checks and encodes every row of `body`. It gives up at the next row once `cancelled` is set.
@@ -86,9 +127,10 @@ impl Input {
         &self,
         format: Format,
         body: &[u8],
+        vouched: &Vouched,
         cancelled: &AtomicBool,
     ) -> Result<Records, Malformed> {
-        (self.parse)(format, body, (&self.kinds, cancelled))
+        (self.parse)(format, body, Reading { kinds: &self.kinds, vouched, cancelled })
     }
 }
 

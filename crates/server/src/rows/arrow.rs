@@ -41,8 +41,9 @@ pub(super) fn parse<T: Row>(mut body: &[u8], reading: Reading) -> Result<Records
     }
     let fields: Vec<Field> = schema.fields().into_iter().flatten().collect();
     let names = fields.iter().map(|it| it.name().unwrap_or("").as_bytes());
-    let positions =
-        Vec::from_iter(Wanted::named(T::COLUMNS).find(names)?.positions.into_iter().flatten());
+    let header = Wanted::named(T::COLUMNS).allowing(reading.vouched).find(names)?;
+    let others = header.others(reading.vouched);
+    let positions = Vec::from_iter(header.positions.into_iter().flatten());
     let kinds = fields.iter().map(Kind::of).collect::<Result<Vec<Kind>, _>>()?;
 
     while let Some((message, data)) = next_message(&mut body)? {
@@ -54,13 +55,15 @@ pub(super) fn parse<T: Row>(mut body: &[u8], reading: Reading) -> Result<Records
         let (rows, columns) = columns(&kinds, batch, data)
             .ok_or_else(|| broken("its buffers do not fit its rows"))?;
         for row in 0..rows {
-            records.push::<T>(reading, |column| {
-                let value = columns[positions[column]].value(row);
+            let value = |at: usize| {
+                let value = columns[at].value(row);
                 if let Value::Text(bytes) = value {
                     text.set(text.get() + bytes.len());
                 }
                 value
-            })?;
+            };
+            let judge = others.iter().map(|(at, it)| it.judge(value(*at)));
+            records.push::<T>(reading, |column| value(positions[column]), judge)?;
             if text.get() > most_text {
                 return Err(Malformed::new(
                     "too many rows point at the same text; send it as plain strings, not as views",

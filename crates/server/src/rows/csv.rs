@@ -9,7 +9,7 @@ use flate2::bufread::MultiGzDecoder;
 
 use super::csv_record::{MAX_ROW_BYTES, Record, open_quote, too_long};
 use super::header::{Header, Wanted};
-use super::records::{Malformed, Reading, Records, Value, read_row};
+use super::records::{Context, Malformed, Reading, Records, Value, read_row};
 use super::row::Row;
 use super::signature::Signature;
 
@@ -23,7 +23,9 @@ const SEPARATORS: &[u8] = b"\t,;|";
 const FILE_BUFFER_BYTES: usize = 1 << 18;
 
 pub(super) fn parse<T: Row>(body: &[u8], reading: Reading) -> Result<Records, Malformed> {
-    let mut reader = CsvReader::new(body, &Wanted::named(T::COLUMNS), None)?;
+    let wanted = Wanted::named(T::COLUMNS).allowing(reading.vouched);
+    let mut reader = CsvReader::new(body, &wanted, None)?;
+    let others = reader.row.header.others(reading.vouched);
     let mut records = Records { rows: 0, bytes: Vec::with_capacity(body.len() / 2) };
     // Programs send just the wanted columns, and their rows may hold any text.
     let may_be_joined = reader.row.header.ignored().next().is_some();
@@ -32,7 +34,8 @@ pub(super) fn parse<T: Row>(body: &[u8], reading: Reading) -> Result<Records, Ma
             if may_be_joined {
                 row.refuse_second_header()?;
             }
-            records.push::<T>(reading, |column| row.value(column))
+            let judge = others.iter().map(|(at, it)| it.judge(Value::Text(row.field(*at))));
+            records.push::<T>(reading, |column| row.value(column), judge)
         })?;
     }
     Ok(records)
@@ -160,7 +163,7 @@ impl CsvRow {
         // Quotes that are sound under the file's own separator are broken under the others.
         let (mut broken, mut is_split) = (None, false);
         for &separator in SEPARATORS {
-            let (mut record, mut rest) = (Record::new(separator), text);
+            let (mut record, mut rest) = (Record::new(separator, wanted.escape), text);
             if let Err(fault) = record.read(&mut rest) {
                 broken.get_or_insert(fault);
                 continue;
@@ -248,7 +251,7 @@ impl CsvRow {
     /// The row as a record, whose columns must be the wanted ones.
     #[inline]
     pub fn read<T: Row>(&self) -> Result<T, Malformed> {
-        read_row(&[], |column| self.value(column))
+        read_row(Context { kinds: &[], vouched: None }, |column| self.value(column))
     }
 
     /// Whether the row is this word, and then only empty cells.

@@ -18,6 +18,7 @@ pub(super) fn too_long() -> Malformed {
 pub(super) struct Record {
     splitter: csv_core::Reader,
     separator: u8,
+    escape: Option<u8>,
     /// Whether spaces follow each separator, and so are no part of the fields.
     pub is_spaced: bool,
     /// The fields lie end to end in the first `filled` bytes.
@@ -43,14 +44,16 @@ enum Place {
     Padding,
     Unquoted,
     Quoted,
+    Escaped,
     AfterQuote,
 }
 
 impl Record {
-    pub fn new(separator: u8) -> Self {
+    pub fn new(separator: u8, escape: Option<u8>) -> Self {
         Self {
-            splitter: ReaderBuilder::new().delimiter(separator).build(),
+            splitter: ReaderBuilder::new().delimiter(separator).escape(escape).build(),
             separator,
+            escape,
             is_spaced: false,
             text: vec![0; 256],
             filled: 0,
@@ -117,7 +120,7 @@ impl Record {
             input.consume(read);
             match result {
                 _ if self.filled + self.len > MAX_ROW_BYTES => return Err(too_long()),
-                ReadRecordResult::Record if place == Place::Quoted => return Err(open_quote()),
+                ReadRecordResult::Record if matches!(place, Place::Quoted | Place::Escaped) => return Err(open_quote()),
                 ReadRecordResult::Record => return Ok(true),
                 ReadRecordResult::End => return Ok(false),
                 ReadRecordResult::InputEmpty => {}
@@ -133,6 +136,8 @@ impl Record {
     fn after(&self, place: Place, byte: u8) -> Result<Place, Malformed> {
         match (place, byte) {
             (Place::Quoted, b'"') => Ok(Place::AfterQuote),
+            (Place::Quoted, _) if self.escape == Some(byte) => Ok(Place::Escaped),
+            (Place::Escaped, _) => Ok(Place::Quoted),
             (Place::Quoted, _) | (Place::FieldStart | Place::AfterQuote, b'"') => Ok(Place::Quoted),
             _ if [self.separator, b'\r', b'\n'].contains(&byte) => Ok(Place::FieldStart),
             (Place::AfterQuote, _) => Err(open_quote()),
@@ -147,5 +152,6 @@ impl Record {
 
 #[cold]
 pub(super) fn open_quote() -> Malformed {
-    Malformed::new("a quoted field must end with a quote, and any quote inside it be doubled")
+    Malformed::new("a quoted field must end with a quote, and any quote inside it be doubled; if a backslash \
+         comes before those, as Spark writes them, give `load --backslash-quotes`")
 }

@@ -3,6 +3,7 @@
 //! Names match whatever their order, their case and the spaces around them. Other columns are ignored,
 //! unless that would change what the rows mean.
 
+use super::meaning::{OtherColumn, Vouched};
 use super::records::{Malformed, excerpt};
 
 /// The columns to look for.
@@ -12,6 +13,8 @@ pub struct Wanted {
     pub columns: Vec<WantedColumn>,
     /// Names that may not be ignored, each with the reason.
     pub refused: Vec<(String, String)>,
+    /// In CSV, what may stand before a quote inside a quoted field, besides another quote.
+    pub escape: Option<u8>,
 }
 
 /// One column to look for.
@@ -41,7 +44,15 @@ impl Wanted {
         Self {
             columns: columns.iter().map(column).collect(),
             refused: vec![("epoch".into(), why.into())],
+            escape: None,
         }
+    }
+
+    /// Refuses none of the columns that the user has vouched for.
+    #[must_use]
+    pub fn allowing(mut self, vouched: &Vouched) -> Self {
+        self.refused.retain(|(name, _)| !vouched.has_column(name));
+        self
     }
 
     /// Looks for the columns among these `names`.
@@ -97,5 +108,12 @@ impl Header {
         names
             .filter(|(at, name)| !name.is_empty() && !self.positions.contains(&Some(*at)))
             .map(|it| &**it.1)
+    }
+
+    /// Those that the user has not vouched for, each with its place.
+    pub fn others(&self, vouched: &Vouched) -> Vec<(usize, OtherColumn)> {
+        let places = (0..self.names.len())
+            .filter(|&at| !self.names[at].is_empty() && !self.positions.contains(&Some(at)));
+        places.filter_map(|at| Some((at, OtherColumn::new(&self.names[at], vouched)?))).collect()
     }
 }

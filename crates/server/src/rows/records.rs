@@ -6,6 +6,7 @@ use std::{fmt, io};
 
 use tidewater_ledger::Timestamp;
 
+use super::meaning::{self, Vouched};
 use super::row::{Fields, Invalid, Row};
 
 /// The records of one batch, in borsh, end to end.
@@ -15,8 +16,22 @@ pub(crate) struct Records {
     pub(crate) bytes: Vec<u8>,
 }
 
-/// The cluster's kinds of id, and a flag that calls the reading off at the next row.
-pub(crate) type Reading<'a> = (&'a [String], &'a AtomicBool);
+/// How a body is read.
+#[derive(Clone, Copy)]
+pub(crate) struct Reading<'a> {
+    /// The cluster's kinds of id.
+    pub kinds: &'a [String],
+    pub vouched: &'a Vouched,
+    /// Calls the reading off at the next row.
+    pub cancelled: &'a AtomicBool,
+}
+
+/// How a row's ids are read. With no `vouched`, any text passes, and nothing else does.
+#[derive(Clone, Copy)]
+pub(super) struct Context<'a> {
+    pub kinds: &'a [String],
+    pub vouched: Option<&'a Vouched>,
+}
 
 /// What is wrong with a body, and where.
 #[derive(Debug)]
@@ -27,12 +42,22 @@ pub struct Malformed {
     pub(crate) line: Option<u64>,
     pub(crate) column: Option<&'static str>,
     pub(super) why: String,
+    pub(super) is_doubt: bool,
 }
 
 impl Malformed {
     /// A fault that has no place yet.
     pub fn new(why: impl Into<String>) -> Malformed {
-        Malformed { row: None, line: None, column: None, why: why.into() }
+        Malformed { row: None, line: None, column: None, why: why.into(), is_doubt: false }
+    }
+
+    pub(super) fn doubt(why: String) -> Malformed {
+        Malformed { is_doubt: true, ..Malformed::new(why) }
+    }
+
+    /// Whether the row is valid, and is refused only until the user [vouches](Vouched) for it.
+    pub fn is_doubt(&self) -> bool {
+        self.is_doubt
     }
 
     /// The same fault, in this row, counted from 1.
@@ -78,22 +103,30 @@ pub enum Value<'a> {
 
 /// One row, given as a function from an index into [`Row::COLUMNS`] to a value.
 struct Cursor<'a, 'k, F> {
-    kinds: &'k [String],
+    context: Context<'k>,
     value: F,
     taken: usize,
+    /// The first id that is in doubt: its column, and why.
+    doubt: Option<(usize, String)>,
     body: PhantomData<&'a [u8]>,
 }
 
 impl Records {
+    /// `verdicts` are those on the row's other columns.
     pub(super) fn push<'a, T: Row>(
         &mut self,
-        (kinds, cancelled): Reading,
+        Reading { kinds, vouched, cancelled }: Reading,
         value: impl Fn(usize) -> Value<'a>,
+        mut verdicts: impl Iterator<Item = Result<(), Malformed>>,
     ) -> Result<(), Malformed> {
         if cancelled.load(Ordering::Relaxed) {
             return Err(Malformed::new("the request was cancelled"));
         }
-        let row = read_row::<T>(kinds, value).and_then(|row| encode(&row, &mut self.bytes));
+        let row = read_row::<T>(Context { kinds, vouched: Some(vouched) }, &value).and_then(|row| {
+            let verdict = verdicts.try_for_each(|it| it);
+            verdict.or_else(|doubt| meaning::excuse(doubt, T::COLUMNS, &value))?;
+            encode(&row, &mut self.bytes)
+        });
         row.map_err(|it| it.in_row(self.rows + 1))?;
         self.rows += 1;
         Ok(())
@@ -108,14 +141,18 @@ pub(super) fn encode(row: &impl Row, to: &mut impl io::Write) -> Result<(), Malf
 
 #[inline]
 pub(super) fn read_row<'a, T: Row>(
-    kinds: &[String],
+    context: Context,
     value: impl Fn(usize) -> Value<'a>,
 ) -> Result<T, Malformed> {
-    let mut cursor = Cursor { kinds, value, taken: 0, body: PhantomData };
-    T::read(&mut cursor).map_err(|Invalid(why)| Malformed {
+    let mut cursor = Cursor { context, value, taken: 0, doubt: None, body: PhantomData };
+    let row = T::read(&mut cursor).map_err(|Invalid(why)| Malformed {
         column: cursor.taken.checked_sub(1).map(|last| T::COLUMNS[last]),
         ..Malformed::new(why)
-    })
+    })?;
+    match cursor.doubt {
+        None => Ok(row),
+        Some((at, why)) => Err(Malformed { column: Some(T::COLUMNS[at]), ..Malformed::doubt(why) }),
+    }
 }
 
 impl<'a, F: Fn(usize) -> Value<'a>> Cursor<'a, '_, F> {
@@ -173,6 +210,20 @@ impl<'a, F: Fn(usize) -> Value<'a>> Fields for Cursor<'a, '_, F> {
         }
     }
 
+    #[inline]
+    fn id(&mut self) -> Result<String, Invalid> {
+        let Some(vouched) = self.context.vouched else { return self.str().map(str::to_owned) };
+        let id = match self.take() {
+            Value::Text(text) => str::from_utf8(text).map_err(|_| Invalid::new("must be UTF-8"))?,
+            Value::Integer(number) => return Ok(number.to_string()),
+            other => return Err(other.is_not("text or a whole number")),
+        };
+        if self.doubt.is_none() {
+            self.doubt = vouched.doubt_about(id).map(|why| (self.taken - 1, why));
+        }
+        Ok(id.to_owned())
+    }
+
     fn bool(&mut self) -> Result<bool, Invalid> {
         let is_any = |text: &[u8], of: [&str; 3]| {
             of.iter().any(|it| text.eq_ignore_ascii_case(it.as_bytes()))
@@ -187,22 +238,44 @@ impl<'a, F: Fn(usize) -> Value<'a>> Fields for Cursor<'a, '_, F> {
 
     fn time(&mut self) -> Result<Timestamp, Invalid> {
         let value = self.take_number();
-        let time = match value {
-            Value::Time(time) => Some(time),
-            Value::Text(text) => str::from_utf8(text).ok().and_then(Timestamp::not_before),
-            // A number could be seconds or milliseconds.
-            Value::Integer(_) | Value::Float(_) | Value::Null => None,
-        };
-        let time = time.ok_or_else(|| value.is_not("a time like 2026-03-01T12:00:00Z"))?;
-        Ok(time.clamp(Timestamp::FIRST_WRITABLE, Timestamp::LAST_WRITABLE))
+        value.time().ok_or_else(|| value.is_not("a time like 2026-03-01T12:00:00Z"))
     }
 
     fn kinds(&self) -> &[String] {
-        self.kinds
+        self.context.kinds
+    }
+}
+
+impl fmt::Display for Value<'_> {
+    /// No more than the start of a text.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Value::Text(text) => f.write_str(&excerpt(text)),
+            Value::Integer(number) => number.fmt(f),
+            Value::Float(number) => write!(f, "{number:?}"),
+            Value::Time(time) => time.fmt(f),
+            Value::Null => f.write_str("null"),
+        }
     }
 }
 
 impl Value<'_> {
+    /// The time that it is, as [`Fields::time`] reads it.
+    #[inline]
+    pub fn time(self) -> Option<Timestamp> {
+        let time = match self {
+            Value::Time(time) => time,
+            Value::Text(text) => match text.trim_ascii() {
+                text if text.eq_ignore_ascii_case(b"infinity") => Timestamp::LAST_WRITABLE,
+                text if text.eq_ignore_ascii_case(b"-infinity") => Timestamp::FIRST_WRITABLE,
+                text => Timestamp::not_before(str::from_utf8(text).ok()?)?,
+            },
+            // A number could be seconds or milliseconds.
+            Value::Integer(_) | Value::Float(_) | Value::Null => return None,
+        };
+        Some(time.clamp(Timestamp::FIRST_WRITABLE, Timestamp::LAST_WRITABLE))
+    }
+
     #[cold]
     fn is_not(&self, wanted: &str) -> Invalid {
         Invalid(match self {

@@ -26,6 +26,10 @@ pub trait Row: BorshSerialize + Sized + 'static {
     /// The names of the columns. A batch must have these, in any order, and its others are ignored.
     const COLUMNS: &'static [&'static str];
 
+    /// Whether each row sets a value, in its last column, for the key in its others, and 0 takes the value
+    /// away. `load` then sends only a key's last row, and expects an output of the input's name and columns.
+    const IS_SETTING: bool = false;
+
     /// Reads the fields in the order of [`Row::COLUMNS`]. An error is blamed on the last one read.
     fn read(row: &mut impl Fields) -> Result<Self, Invalid>;
 
@@ -51,10 +55,15 @@ pub trait Fields {
     fn f64(&mut self) -> Result<f64, Invalid>;
     /// Text.
     fn str(&mut self) -> Result<&str, Invalid>;
+    /// Text that names something, or a whole number as its digits. Unless the sender vouches for it, it is
+    /// refused if it is a missing value, such as `\N`, or a rounded number.
+    fn id(&mut self) -> Result<String, Invalid> {
+        self.str().map(str::to_owned)
+    }
     /// `true` or `false`. In any case, and `t`, `f`, `1` and `0` too.
     fn bool(&mut self) -> Result<bool, Invalid>;
     /// A timestamp, or RFC 3339 with a `T` or a space. With no zone it is in UTC. It is rounded up to a
-    /// millisecond, and kept within the years 0 to 9999.
+    /// millisecond, and kept within the years 0 to 9999, which `-infinity` and `infinity` stand for.
     fn time(&mut self) -> Result<Timestamp, Invalid>;
     /// The kinds that the cluster's [ids](super::Ids) have. This takes no column.
     fn kinds(&self) -> &[String];

@@ -14,10 +14,11 @@ use serde_json::json;
 use crate::blocking::block_on;
 use crate::client::{Announcement, Client};
 use crate::load::{
-    CheckedFile, Closer, Columns, Earlier, Mark, Record, Sender, Slices, Start, announcement_from,
+    CheckedFile, Closer, Columns, Earlier, Mark, Record, Sender, Slices, Standing, Start, announcement_from,
 };
 use crate::output::unless_reader_left;
 use crate::progress_bar::progress_bar;
+use crate::rows::Vouched;
 use crate::target::ids_of;
 use crate::timing::FIRST_CONTACT_TIMEOUT;
 use crate::{Job, Target};
@@ -35,9 +36,18 @@ pub struct Load {
     /// What the files call the input's columns, such as from=src,to=dst
     #[arg(long, value_name = "COLUMN=NAME,…", value_delimiter = ',')]
     columns: Vec<String>,
+    /// With text ids, the kind to write before a column's ids, such as from=customer,to=device
+    #[arg(long, value_name = "COLUMN=KIND,…", value_delimiter = ',')]
+    kinds: Vec<String>,
     /// Columns of the files that mean nothing for this input, though they look as if they did
     #[arg(long, value_name = "NAME,…", value_delimiter = ',')]
     ignore: Vec<String>,
+    /// A real id, though it looks like a missing value or a rounded number. May be repeated, and `*` allows all
+    #[arg(long, value_name = "ID", allow_hyphen_values = true)]
+    allow_id: Vec<String>,
+    /// In CSV, a backslash comes before a quote or a backslash inside quotes, as Spark writes them
+    #[arg(long)]
+    backslash_quotes: bool,
     /// A file's rows are loaded once under each tag. Give a new one to load the same rows again
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     tag: String,
@@ -81,9 +91,14 @@ impl Load {
                 let input = self.input.as_deref();
                 return self.abandon(&client, |mark| input.is_none_or(|it| mark.is_of(it))).await;
             }
-            let job = job.for_ids(&ids_of(&client).await?)?;
-            let mut columns =
-                Columns::new(&job, self.input.as_deref(), &self.columns, &self.ignore)?;
+            let ids = ids_of(&client).await?;
+            let job = job.for_ids(&ids)?;
+            let vouched = Vouched { columns: self.ignore.clone(), ids: self.allow_id.clone() };
+            let mut columns = Columns::new(&job, self.input.as_deref(), &self.columns, vouched)?;
+            columns.give_kinds(&self.kinds, &ids)?;
+            if self.backslash_quotes {
+                columns.take_backslash_quotes();
+            }
             columns.allows_large_sums = self.allow_large_sums;
             let files =
                 self.check(&columns, &Earlier::read(&client, &columns.input_name).await?)?;
@@ -122,6 +137,10 @@ impl Load {
                     .map(|(it, value)| format!("with no column `{it}`, every row has {value}")),
             );
         }
+        let overruled: u64 = files.iter().map(|it| it.overruled).sum();
+        notes.extend((overruled > 0).then(|| {
+            format!("{overruled} rows are left out, since a later row of their file sets another value")
+        }));
         notes.iter().for_each(|note| eprintln!("note: {note}"));
         Ok(files)
     }
@@ -139,7 +158,8 @@ impl Load {
             input: &columns.input_name,
             files,
             at: self.at.as_deref(),
-            allows_overlap: self.allow_overlap,
+            // A setting that is applied twice is set once.
+            allows_overlap: self.allow_overlap || columns.is_setting(),
             has_tag: !self.tag.is_empty(),
         };
         let marks = start.mark().await?;
@@ -156,7 +176,7 @@ impl Load {
         };
         let mut sender = Sender {
             client: client.clone(),
-            columns,
+            columns: columns.clone(),
             slices,
             slice_began: None,
             has_closed: false,
@@ -166,16 +186,19 @@ impl Load {
             reached: None,
         };
         let (mut last_epoch, mut distinct) = (0, BTreeSet::new());
+        let mut standing = Standing::default();
         for file in files {
+            let overrules = standing.is_overruled_by(file);
             let mut record = Record::read(&client, file).await?;
             let was_loaded = record.batches == file.batches();
             match was_loaded {
                 true => sender.progress.inc(file.rows),
                 false => sender
-                    .send(file, &mut record)
+                    .send(file, &mut record, overrules)
                     .await
                     .with_context(|| file.path.display().to_string())?,
             }
+            standing.add(file, was_loaded || record.epoch < status.open_epoch);
             sender.reached = sender.reached.max((file.rows > 0).then_some(record.epoch));
             last_epoch = last_epoch.max(record.epoch);
             distinct.insert((&file.id, file.rows));
@@ -196,6 +219,7 @@ impl Load {
             .await
             .context("every row is saved, but not yet announced")?;
         sender.progress.finish_and_clear();
+        standing.confirm(&client, &columns, is_manual).await?;
         let rows: u64 = distinct.iter().map(|(_, rows)| rows).sum();
         let Announcement { epoch, digest, loading, .. } = &announcement;
         let but = match (loading, marks.is_empty()) {

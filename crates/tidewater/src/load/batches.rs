@@ -14,8 +14,9 @@ use super::columns::Columns;
 use super::defaults::{DELTA, Defaults, StandIns};
 use super::events::Sampler;
 use super::opening::Opening;
+use super::settings::Settings;
 use super::sketch::Sketch;
-use crate::rows::{Header, Input, MAX_ROW_BYTES, Malformed, Value};
+use crate::rows::{Header, Input, MAX_ROW_BYTES, Malformed, Value, Vouched};
 
 /// A batch ends at this many rows or bytes. A node with the smallest budget can take it.
 const BATCH: (u64, usize) = (64_000, 2 << 20);
@@ -36,12 +37,20 @@ pub struct Taken {
     pub sample: BTreeMap<u64, Vec<u8>>,
     /// Their ignored columns, if those were asked for.
     pub others: Option<Sampler>,
+    /// What they set, if they are settings.
+    pub settings: Settings,
 }
 
 /// Gives each batch to `give`, with its number of rows.
 pub struct Batcher<'a, F> {
     input: &'a Input,
-    allows_large_sums: bool,
+    columns: &'a Columns,
+    /// What goes unjudged.
+    vouched: Vouched,
+    /// Whether a folder marks every row as deleted.
+    is_in_doubt: bool,
+    /// What the whole file sets, if rows that say otherwise are to be left out.
+    outcome: Option<&'a Settings>,
     give: F,
     defaults: &'a Defaults,
     stand_ins: StandIns,
@@ -62,7 +71,10 @@ impl<'a, F: FnMut(Vec<u8>, u64) -> Result<()>> Batcher<'a, F> {
         let input = &columns.input;
         Self {
             input,
-            allows_large_sums: columns.allows_large_sums,
+            columns,
+            vouched: columns.vouched.clone(),
+            is_in_doubt: defaults.judge_folders().is_err(),
+            outcome: None,
             give,
             defaults,
             stand_ins: StandIns::default(),
@@ -79,6 +91,12 @@ impl<'a, F: FnMut(Vec<u8>, u64) -> Result<()>> Batcher<'a, F> {
     /// Has the ignored columns sampled too.
     pub fn with_other_columns(mut self, sampler: Sampler) -> Self {
         self.taken.others = Some(sampler);
+        self
+    }
+
+    /// For a file that has been checked, and sets this `outcome`.
+    pub fn again(mut self, outcome: &'a Settings) -> Self {
+        (self.vouched, self.outcome) = (Vouched::everything(), Some(outcome));
         self
     }
 
@@ -130,13 +148,13 @@ impl<'a, F: FnMut(Vec<u8>, u64) -> Result<()>> Batcher<'a, F> {
         record: &mut Vec<u8>,
     ) -> Result<u64, Malformed> {
         record.clear();
-        let Err(refusal) = self.input.encode(values, record) else { return Ok(1) };
+        let Err(refusal) = self.input.read(values, &self.vouched, record) else { return Ok(1) };
         // A job may take only deltas of 1 and -1. A sum then stands for so many of those.
         let Some((place, sum)) = self.sum(header, values) else { return Err(refusal) };
         values[place] = Value::Integer(if sum < 0 { -1 } else { 1 });
-        self.input.encode(values, record)?;
+        self.input.read(values, &self.vouched, record)?;
         let repeats = i64::try_from(sum).ok().map(i64::unsigned_abs);
-        repeats.filter(|&it| it <= MAX_REPEATS || self.allows_large_sums).ok_or_else(|| {
+        repeats.filter(|&it| it <= MAX_REPEATS || self.columns.allows_large_sums).ok_or_else(|| {
             Malformed::new(format!(
                 "a sum must be within {MAX_REPEATS} of zero, not {sum}; if it does count so many \
                  changes, give `--allow-large-sums`"
@@ -172,6 +190,20 @@ impl<F: FnMut(Vec<u8>, u64) -> Result<()>> EachRow for Batcher<'_, F> {
         &mut self.stand_ins
     }
 
+    fn vouched(&self) -> &Vouched {
+        &self.vouched
+    }
+
+    fn excuse<'v>(
+        &self,
+        doubt: Malformed,
+        header: &Header,
+        value: &impl Fn(usize) -> Value<'v>,
+    ) -> Result<(), Malformed> {
+        let values = with_defaults(self.defaults, header, value);
+        self.input.excuse(doubt, |column| values[column])
+    }
+
     fn others(&mut self) -> Option<&mut Sampler> {
         self.taken.others.as_mut()
     }
@@ -187,6 +219,8 @@ impl<F: FnMut(Vec<u8>, u64) -> Result<()>> EachRow for Batcher<'_, F> {
         let longer = [text, more.as_bytes()].concat();
         let mut values = with_defaults(self.defaults, header, value);
         values[column] = Value::Text(&longer);
+        let ids = with_kinds(&self.columns.prefixes, &values);
+        let mut values = replaced(values, &ids);
         self.encode(header, &mut values, &mut Vec::new()).is_ok()
     }
 
@@ -195,9 +229,22 @@ impl<F: FnMut(Vec<u8>, u64) -> Result<()>> EachRow for Batcher<'_, F> {
         header: &Header,
         value: &impl Fn(usize) -> Value<'v>,
     ) -> Result<(), Malformed> {
-        let mut values = with_defaults(self.defaults, header, value);
+        if self.is_in_doubt {
+            self.defaults.judge_folders().or_else(|doubt| self.excuse(doubt, header, value))?;
+        }
+        let values = with_defaults(self.defaults, header, value);
+        let ids = with_kinds(&self.columns.prefixes, &values);
+        let mut values = replaced(values, &ids);
         let mut record = std::mem::take(&mut self.record);
         let repeats = self.encode(header, &mut values, &mut record)?;
+        if self.input.is_setting() {
+            let setting = Settings::row(self.input, &values, &record)?;
+            match self.outcome {
+                Some(outcome) if outcome.overrules(setting) => return Ok(()),
+                Some(_) => {}
+                None => self.taken.settings.set(setting),
+            }
+        }
         if let Some(others) = &mut self.taken.others {
             others.push(&mut record);
         }
@@ -243,6 +290,30 @@ fn with_defaults<'a, 'v: 'a>(
         None => Value::Text(defaults.of(column).as_bytes()),
     };
     header.positions.iter().enumerate().map(of_column).collect()
+}
+
+/// Each id that is given a kind, with its place. What is no id is left for the job to refuse.
+#[inline]
+fn with_kinds(prefixes: &[Option<String>], values: &[Value]) -> Vec<(usize, Vec<u8>)> {
+    let with_kind = |(place, prefix): (usize, &Option<String>)| {
+        let prefix = prefix.as_ref()?.as_bytes();
+        match values[place] {
+            Value::Text(text) => Some((place, [prefix, text].concat())),
+            Value::Integer(it) => Some((place, [prefix, it.to_string().as_bytes()].concat())),
+            _ => None,
+        }
+    };
+    prefixes.iter().enumerate().filter_map(with_kind).collect()
+}
+
+#[inline]
+fn replaced<'a, 'v: 'a>(
+    values: SmallVec<[Value<'v>; 8]>,
+    ids: &'a [(usize, Vec<u8>)],
+) -> SmallVec<[Value<'a>; 8]> {
+    let mut values = SmallVec::<[Value<'a>; 8]>::from_slice(&values);
+    ids.iter().for_each(|(place, id)| values[*place] = Value::Text(id));
+    values
 }
 
 /// Written here, and not by a library, whose choice of what to quote might change.

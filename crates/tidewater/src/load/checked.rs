@@ -14,7 +14,9 @@ use super::batches::{Batcher, Taken};
 use super::columns::Columns;
 use super::defaults::Defaults;
 use super::events::{Events, Sampler};
+use super::lake::refuse_lake_table;
 use super::opening::Opening;
+use super::settings::Settings;
 use super::sketch::Sketch;
 use super::table::{self, Ending};
 use crate::rows::{END, Header, text_of};
@@ -42,6 +44,10 @@ pub struct CheckedFile {
     pub ignored: Vec<String>,
     /// The input's columns that the file lacks, each with its default.
     pub defaulted: Vec<(&'static str, String)>,
+    /// What it sets, if its rows are settings.
+    pub(super) settings: Settings,
+    /// How many rows are left out, since a later one sets their key to another value.
+    pub overruled: u64,
     defaults: Defaults,
     /// The hash of each batch.
     batches: Vec<u128>,
@@ -60,28 +66,37 @@ impl CheckedFile {
         loaded: &Arc<foldhash::HashSet<u64>>,
         progress: &ProgressBar,
     ) -> Result<Self> {
+        refuse_lake_table(path)?;
         let (mut file, mut copy) = (File::open(path)?, None);
         if !file.metadata()?.is_file() {
             let copy = copy.insert(tempfile::tempfile()?);
             progress.inc_length(std::io::copy(&mut file, copy)?);
             file = copy.try_clone()?;
         }
-        let (mut batches, mut rows) = (Vec::new(), 0);
         let (scope, defaults) = (
             format!("{}\0{tag}\0", columns.input_name),
-            Defaults::new(columns.input.columns(), &columns.wanted, &columns.dismissed, path),
+            Defaults::new(columns.input.columns(), &columns.wanted, &columns.vouched, path),
         );
-        let batcher = Batcher::new(
-            columns,
-            &defaults,
-            Sketch::new(&scope).seeking(loaded.clone()),
-            |batch, its_rows| {
+        let pass = |outcome: Option<&Settings>| {
+            let (mut batches, mut rows) = (Vec::new(), 0);
+            let sketch = Sketch::new(&scope).seeking(loaded.clone());
+            let mut batcher = Batcher::new(columns, &defaults, sketch, |batch, its_rows| {
                 batches.push(xxh3_128(&batch));
                 rows += its_rows;
                 Ok(())
-            },
-        );
-        let (header, ending, mut taken) = read(file.try_clone()?, columns, progress, batcher)?;
+            });
+            if let Some(outcome) = outcome {
+                progress.inc_length(file.metadata()?.len());
+                batcher = batcher.again(outcome);
+            }
+            let (header, ending, taken) = read(file.try_clone()?, columns, progress, batcher)?;
+            anyhow::Ok((header, ending, taken, batches, rows))
+        };
+        let (header, ending, mut taken, mut batches, mut rows) = pass(None)?;
+        let (settings, all_rows) = (std::mem::take(&mut taken.settings), rows);
+        if settings.has_history() {
+            (_, _, taken, batches, rows) = pass(Some(&settings))?;
+        }
         ensure!(
             is_complete || ending != Ending::InRow,
             "its last line has no line break, and so may have been cut off; if it is whole, add \
@@ -99,7 +114,7 @@ impl CheckedFile {
              {of_csv}"
         );
         let mut events = None;
-        if header.ignored().next().is_some() && taken.sketch.is_repetitive() {
+        if header.ignored().next().is_some() && !columns.input.is_setting() && taken.sketch.is_repetitive() {
             let batcher = Batcher::new(columns, &defaults, Sketch::new(&scope), |_, _| Ok(()))
                 .with_other_columns(Sampler::new(&scope));
             progress.inc_length(file.metadata()?.len());
@@ -130,6 +145,8 @@ impl CheckedFile {
             defaulted: missing
                 .map(|column| (columns.input.columns()[column], defaults.of(column).into()))
                 .collect(),
+            settings,
+            overruled: all_rows - rows,
             defaults,
             batches,
             copy,
@@ -154,7 +171,7 @@ impl CheckedFile {
             ensure!(checked.next() == Some(&xxh3_128(&batch)), CHANGED);
             give(batch, rows)
         });
-        read(file, columns, &ProgressBar::hidden(), batcher)?;
+        read(file, columns, &ProgressBar::hidden(), batcher.again(&self.settings))?;
         ensure!(checked.next().is_none(), CHANGED);
         Ok(())
     }
@@ -191,7 +208,7 @@ mod tests {
     crate::row! { struct Note { value: String, score: f64, delta: i64 } }
 
     fn columns() -> Columns {
-        Columns::new(&Job::new("notes", |_| {}).input::<Note>("notes"), None, &[], &[]).unwrap()
+        Columns::new(&Job::new("notes", |_| {}).input::<Note>("notes"), None, &[], Default::default()).unwrap()
     }
 
     fn check(file: &Path, text: &str) -> Result<CheckedFile> {

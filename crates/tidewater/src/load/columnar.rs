@@ -11,7 +11,7 @@ use arrow_schema::{DataType, Schema};
 
 use super::defaults::StandIns;
 use super::events::Sampler;
-use crate::rows::{Header, Malformed, Value, Wanted};
+use crate::rows::{Header, Malformed, OtherColumn, Value, Vouched, Wanted};
 
 pub const ROWS_AT_ONCE: usize = 4096;
 
@@ -22,6 +22,17 @@ pub trait EachRow {
 
     /// The ignored columns whose values it must be shown.
     fn stand_ins(&mut self) -> &mut StandIns;
+
+    /// What goes unjudged.
+    fn vouched(&self) -> &Vouched;
+
+    /// Lets this row pass, if it may, though an ignored column has put it in `doubt`.
+    fn excuse<'a>(
+        &self,
+        doubt: Malformed,
+        header: &Header,
+        value: &impl Fn(usize) -> Value<'a>,
+    ) -> Result<(), Malformed>;
 
     /// What takes the next row's ignored columns, if it wants those.
     fn others(&mut self) -> Option<&mut Sampler>;
@@ -57,6 +68,7 @@ pub fn read(
     rows: &mut u64,
     each: &mut impl EachRow,
 ) -> Result<()> {
+    let others = header.others(each.vouched());
     for start in (0..batch.num_rows()).step_by(ROWS_AT_ONCE) {
         let batch = batch.slice(start, ROWS_AT_ONCE.min(batch.num_rows() - start));
         let column = |at: usize| {
@@ -65,6 +77,11 @@ pub fn read(
         let columns = header.positions.iter().map(|at| at.map(column).transpose());
         let columns = columns.collect::<Result<Vec<_>>>()?;
         let values = Vec::from_iter(columns.iter().map(|column| column.as_deref().map(values)));
+        let first = *rows + 1;
+        judge(&batch, &others, |row, doubt| {
+            let value = |column: usize| values[column].as_ref().map_or(Value::Null, |it| it[row]);
+            each.excuse(doubt, header, &value).map_err(|it| it.in_row(first + row as u64))
+        })?;
         let ignored = (0..header.names.len())
             .filter(|&at| each.others().is_some() && !header.positions.contains(&Some(at)));
         let ignored =
@@ -84,6 +101,31 @@ pub fn read(
             let value = |column: usize| values[column].as_ref().map_or(Value::Null, |it| it[row]);
             each.take(header, &value).map_err(|it| it.in_row(*rows))?;
             each.flush()?;
+        }
+    }
+    Ok(())
+}
+
+/// Whether a column of this `kind` could put a row in doubt, and so must be decoded.
+pub fn is_judged(column: &OtherColumn, kind: &DataType) -> bool {
+    match kind {
+        DataType::Dictionary(_, kind) => is_judged(column, kind),
+        DataType::Binary | DataType::LargeBinary | DataType::BinaryView => true,
+        kind => kind.is_string() || column.has_telling_name() && !kind.is_nested(),
+    }
+}
+
+/// Shows `in_doubt` each row that one of these `others` marks as deleted.
+pub fn judge(
+    batch: &RecordBatch,
+    others: &[(usize, OtherColumn)],
+    mut in_doubt: impl FnMut(usize, Malformed) -> Result<(), Malformed>,
+) -> Result<(), Malformed> {
+    for (at, other) in others.iter().filter(|it| is_judged(&it.1, batch.column(it.0).data_type())) {
+        // What is neither a number, a time nor text says nothing.
+        let Ok(column) = plain(batch.column(*at)) else { continue };
+        for (row, value) in values(&column).into_iter().enumerate() {
+            other.judge(value).or_else(|doubt| in_doubt(row, doubt))?;
         }
     }
     Ok(())

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::defaults::{DELTA, SUM, has_default};
 use crate::Job;
-use crate::rows::{Input, Wanted, WantedColumn};
+use crate::rows::{Ids, Input, Vouched, Wanted, WantedColumn};
 
 /// The input that is loaded if none is named, in a job that has several.
 const USUAL_INPUT: &str = "links";
@@ -14,8 +14,9 @@ pub struct Columns {
     pub input_name: String,
     pub(super) input: Input,
     pub(super) wanted: Wanted,
-    /// The files' columns that, by the user's word, mean nothing for this input.
-    pub(super) dismissed: Vec<String>,
+    pub(super) vouched: Vouched,
+    /// For each of the input's columns, the `KIND:` that goes before its ids, if any.
+    pub(super) prefixes: Vec<Option<String>>,
     /// The user's word that even a very large sum counts changes.
     pub allows_large_sums: bool,
 }
@@ -26,7 +27,7 @@ impl Columns {
         job: &Job,
         chosen: Option<&str>,
         renames: &[String],
-        dismissed: &[String],
+        vouched: Vouched,
     ) -> Result<Self> {
         let names = Vec::from_iter(job.inputs().keys().map(String::as_str));
         let input_name = chosen.unwrap_or(if let [only] = names[..] { only } else { USUAL_INPUT });
@@ -36,7 +37,7 @@ impl Columns {
                 names.join("`, `")
             );
         };
-        let is_dismissed = |name: &str| dismissed.iter().any(|it| it.eq_ignore_ascii_case(name));
+        let is_dismissed = |name: &str| vouched.columns.iter().any(|it| it.eq_ignore_ascii_case(name));
         // A table with names of its own is no export, and its `sum` may be one of money.
         let takes_sums = renames.is_empty() && !is_dismissed(SUM);
         let mut wanted = Wanted::named(input.columns());
@@ -44,18 +45,11 @@ impl Columns {
             *is_optional = has_default(&names[0]);
             names.extend((names[0] == DELTA && takes_sums).then(|| SUM.to_owned()));
         }
-        for rename in renames {
-            let (column, name) =
-                rename.split_once('=').context("write `--columns` as COLUMN=NAME_IN_FILE,…")?;
-            let place =
-                input.columns().iter().position(|it| *it == column.trim()).with_context(|| {
-                    format!(
-                        "`{input_name}` has no column `{column}`, only `{}`",
-                        input.columns().join(",")
-                    )
-                })?;
-            wanted.columns[place] =
-                WantedColumn { names: vec![name.trim().into()], is_optional: false };
+        let names = by_column(input_name, &input, "--columns", "NAME_IN_FILE", renames)?;
+        for (column, name) in wanted.columns.iter_mut().zip(names) {
+            if let Some(name) = name {
+                *column = WantedColumn { names: vec![name.into()], is_optional: false };
+            }
         }
         for (place, column) in wanted.columns.iter().enumerate() {
             let is_shared = wanted.columns[..place]
@@ -82,13 +76,58 @@ impl Columns {
                 wanted.refused.extend(its.columns().iter().map(|&it| (it.into(), why.clone())));
             }
         }
-        wanted.refused.retain(|(name, _)| !is_dismissed(name));
         Ok(Self {
             input_name: input_name.into(),
+            prefixes: vec![None; input.columns().len()],
             input,
-            wanted,
-            dismissed: dismissed.into(),
+            wanted: wanted.allowing(&vouched),
+            vouched,
             allows_large_sums: false,
         })
     }
+
+    /// Whether the input's rows each set a key's value.
+    pub fn is_setting(&self) -> bool {
+        self.input.is_setting()
+    }
+
+    /// Has ids written as `KIND:VALUE`. `kinds` are written `COLUMN=KIND`.
+    pub fn give_kinds(&mut self, kinds: &[String], ids: &Ids) -> Result<()> {
+        ensure!(
+            kinds.is_empty() || !ids.are_numbers(),
+            "`--kinds` needs a cluster with `--ids text`, since a number has no kind"
+        );
+        let kinds = by_column(&self.input_name, &self.input, "--kinds", "KIND", kinds)?;
+        self.prefixes = kinds.into_iter().map(|kind| kind.map(|it| format!("{it}:"))).collect();
+        Ok(())
+    }
+
+    /// Has `\"` read as a quote inside a quoted field of CSV.
+    pub fn take_backslash_quotes(&mut self) {
+        self.wanted.escape = Some(b'\\');
+    }
+}
+
+/// What these `pairs`, which are written `COLUMN=VALUE`, give each of the input's columns.
+fn by_column<'a>(
+    input_name: &str,
+    input: &Input,
+    option: &str,
+    value: &str,
+    pairs: &'a [String],
+) -> Result<Vec<Option<&'a str>>> {
+    let mut values = vec![None; input.columns().len()];
+    for pair in pairs {
+        let (column, its) =
+            pair.split_once('=').with_context(|| format!("write `{option}` as COLUMN={value},…"))?;
+        let place = input.columns().iter().position(|it| *it == column.trim());
+        let place = place.with_context(|| {
+            format!("`{input_name}` has no column `{column}`, only `{}`", input.columns().join(","))
+        })?;
+        ensure!(
+            values[place].replace(its.trim()).is_none(),
+            "`{option}` gives `{column}` twice, but a row has only one"
+        );
+    }
+    Ok(values)
 }

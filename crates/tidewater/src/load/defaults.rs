@@ -9,15 +9,13 @@ use std::path::{Component, Path, PathBuf};
 use anyhow::{Error, Result, anyhow, ensure};
 use percent_encoding::percent_decode_str;
 
-use crate::rows::{Header, Value, Wanted, WantedColumn};
+use crate::rows::{Header, Malformed, OtherColumn, Value, Vouched, Wanted, WantedColumn, is_missing};
 
 pub const DELTA: &str = "delta";
 /// What an export has in its place.
 pub const SUM: &str = "sum";
 /// The names of folders that are numbered from 0.
 const COUNTERS: &str = "hour hr hh minute min second part partition shard bucket batch";
-/// How tools write that a value is missing.
-const NULLS: &str = r"na n/a #n/a <na> nan null none \N __HIVE_DEFAULT_PARTITION__";
 
 /// A column that a file may lack. The lists are words with spaces between them.
 struct Optional {
@@ -34,15 +32,14 @@ static OPTIONAL: [Optional; 2] = [
     Optional {
         column: DELTA,
         default: "1",
-        names: "delta deltas sum diff sign op operation change changetype deleted deletedat removed \
-                removedat active",
+        names: "delta deltas sum diff sign op operation change changetype",
         same: "1 +1 + i c r u add added insert inserted create created update updated link linked",
         opposite: "-1 - d del delete deleted remove removed unlink unlinked",
     },
     Optional {
         column: "value",
         default: "true",
-        names: "value values flag flagged ignored cleared clearedat label verdict deleted deletedat",
+        names: "value values flag flagged ignored cleared clearedat label verdict",
         same: "1 + true t yes y fraud flagged confirmed",
         opposite: "0 -1 - false no n f legit legitimate cleared",
     },
@@ -58,7 +55,7 @@ pub struct Defaults {
     columns: Vec<Option<(&'static Optional, Vec<String>)>>,
     /// Its other folders.
     folders: Vec<Partition>,
-    dismissed: Vec<String>,
+    vouched: Vouched,
 }
 
 /// A folder `NAME=VALUE`. It is a column of its table, whose other values are in the folders beside it.
@@ -81,8 +78,8 @@ pub struct StandIn {
 }
 
 impl Defaults {
-    /// `dismissed` names the columns and folders that mean nothing, by the user's word.
-    pub fn new(columns: &[&str], wanted: &Wanted, dismissed: &[String], path: &Path) -> Self {
+    /// The user may have `vouched` for a folder as for a column.
+    pub fn new(columns: &[&str], wanted: &Wanted, vouched: &Vouched, path: &Path) -> Self {
         let mut folders = partitions(path);
         let of_column = |(column, wanted): (&&str, &WantedColumn)| {
             let optional = OPTIONAL.iter().find(|it| it.column == *column)?;
@@ -90,7 +87,15 @@ impl Defaults {
             Some((optional, own.map(|it| it.value).collect()))
         };
         let columns = columns.iter().zip(&wanted.columns).map(of_column).collect();
-        Self { columns, folders, dismissed: dismissed.into() }
+        Self { columns, folders, vouched: vouched.clone() }
+    }
+
+    /// Fails if a folder says that all its rows are deleted.
+    pub fn judge_folders(&self) -> Result<(), Malformed> {
+        self.folders.iter().try_for_each(|Partition { name, value, .. }| {
+            let column = OtherColumn::new(name, &self.vouched);
+            column.map_or(Ok(()), |it| it.judge(Value::Text(value.as_bytes())))
+        })
     }
 
     /// Hashes of the names and of the values of its other folders, if it has any.
@@ -126,7 +131,7 @@ impl Defaults {
             }
             let stand_in =
                 |at, name: &str| StandIn { at, name: name.into(), missing, has_opposite: false };
-            for folder in self.folders.iter().filter(|it| !is_among(&self.dismissed, &it.name)) {
+            for folder in self.folders.iter().filter(|it| !self.vouched.has_column(&it.name)) {
                 let mut column = stand_in(0, &folder.name);
                 let is_doubt =
                     missing.may_be_called(&folder.name) || folder.contradicts(&mut column);
@@ -134,7 +139,7 @@ impl Defaults {
             }
             for (at, name) in header.names.iter().enumerate() {
                 let is_ignored = !name.is_empty() && !header.positions.contains(&Some(at));
-                if is_ignored && !is_among(&self.dismissed, name) {
+                if is_ignored && !self.vouched.has_column(name) {
                     ensure!(!missing.may_be_called(name), stand_in(at, name).refusal());
                     stand_ins.push(stand_in(at, name));
                 }
@@ -202,11 +207,9 @@ impl StandIn {
             Value::Null => b"",
         };
         let word = word.strip_suffix(b".0").unwrap_or(word);
-        if word.is_empty() || has_word(self.missing.same, word) || has_word(NULLS, word) {
-            return true;
-        }
-        self.has_opposite = has_word(self.missing.opposite, word);
-        self.has_opposite
+        let is_opposite = has_word(self.missing.opposite, word);
+        self.has_opposite |= is_opposite;
+        is_opposite || has_word(self.missing.same, word) || is_missing(word)
     }
 
     fn refusal(&self) -> Error {

@@ -9,6 +9,7 @@
 
 use anyhow::{Context, Error, Result, anyhow, bail};
 
+use super::columns::Columns;
 use crate::client::{self, Batch, Client, Producer, SendError};
 
 /// Part of every batch's id, so it must never change.
@@ -41,12 +42,13 @@ pub struct Lane {
 impl Lane {
     pub fn new(
         client: &Client,
-        input: &str,
+        columns: &Columns,
         file_id: &str,
         lane: usize,
         is_too_late: bool,
     ) -> Self {
-        let producer = client.producer(input, &format!("load-{file_id}-{lane}")).shifted(lane);
+        let producer = client.producer(&columns.input_name, &format!("load-{file_id}-{lane}"));
+        let producer = producer.allowing_ids(&columns.vouched.ids).shifted(lane);
         Self { producer, doubt: None, is_too_late }
     }
 

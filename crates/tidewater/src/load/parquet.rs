@@ -21,7 +21,7 @@ use crate::rows::{Header, Wanted};
 
 const MAGIC: &str = "PAR1";
 
-/// Decodes the columns that are wanted, and the others only if they are asked for, or may stand in for one.
+/// Decodes the columns that are wanted, and the others only if they are asked for, or may say what a row means.
 pub fn read(file: &File, wanted: &Wanted, each: &mut impl EachRow) -> Result<Header> {
     let mut footer = ArrowReaderMetadata::load(file, ArrowReaderOptions::new())?;
     let (stated, header) = (check(file, &footer)?, columnar::header(footer.schema(), wanted)?);
@@ -45,8 +45,11 @@ pub fn read(file: &File, wanted: &Wanted, each: &mut impl EachRow) -> Result<Hea
         })
     });
     let mut rows = 0;
+    let mut judged = header.others(each.vouched());
+    judged.retain(|(at, it)| columnar::is_judged(it, footer.schema().field(*at).data_type()));
     let is_read = |&at: &usize| {
         header.positions.contains(&Some(at))
+            || judged.iter().any(|it| it.0 == at)
             || each.others().is_some() && !footer.schema().field(at).data_type().is_nested()
     };
     let places = Vec::from_iter((0..header.names.len()).filter(is_read));

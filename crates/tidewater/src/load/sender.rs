@@ -65,7 +65,13 @@ impl Admission {
 
 impl Sender {
     /// Sends the batches that `record` does not vouch for, and brings it up to date.
-    pub async fn send(&mut self, file: &Arc<CheckedFile>, record: &mut Record) -> Result<()> {
+    /// If the file `overrules` an earlier one, it begins in a later epoch.
+    pub async fn send(
+        &mut self,
+        file: &Arc<CheckedFile>,
+        record: &mut Record,
+        mut overrules: bool,
+    ) -> Result<()> {
         let (give, mut batches) = mpsc::channel(LANES);
         let (source, columns) = (file.clone(), self.columns.clone());
         let reading = spawn_blocking(move || {
@@ -74,7 +80,7 @@ impl Sender {
         let is_too_late =
             record.is_ordered && Some(self.client.status().await?.open_epoch) > record.old_epoch;
         let lane =
-            |lane| Lane::new(&self.client, &self.columns.input_name, &file.id, lane, is_too_late);
+            |lane| Lane::new(&self.client, &self.columns, &file.id, lane, is_too_late);
         let mut flight = Flight { lanes: (0..LANES).map(lane).collect(), batches: VecDeque::new() };
         for number in 0.. {
             let Some((batch, rows)) = batches.recv().await else { break };
@@ -85,6 +91,12 @@ impl Sender {
                 }
                 if begins_slice {
                     self.end_slice(record).await?;
+                }
+                if let Some(epoch) = self.reached.filter(|_| std::mem::take(&mut overrules)) {
+                    match self.timer {
+                        Some(_) => _ = announcement_from(&self.client, epoch).await.context(UNFINISHED)?,
+                        None => self.closer.see_closed(epoch).await?,
+                    }
                 }
                 self.slice_began.get_or_insert_with(Instant::now);
                 let sending =

@@ -53,6 +53,7 @@ pub fn read(
 fn read_csv(file: impl Read, wanted: &Wanted, each: &mut impl EachRow) -> Result<(Header, Ending)> {
     let mut reader = CsvReader::new(text_of(file)?, wanted, None)?;
     each.begin(reader.row().header())?;
+    let judged = reader.row().header().others(each.vouched());
     let (mut ending, mut begins_with_text) = (Ending::AfterRow, None);
     while reader.advance()? {
         let is_unended = reader.row().is_unended();
@@ -65,7 +66,10 @@ fn read_csv(file: impl Read, wanted: &Wanted, each: &mut impl EachRow) -> Result
                     ignored.map(|at| (&*row.header().names[at], Value::Text(row.field(at)))),
                 );
             }
-            each.take(row.header(), &|column| row.value(column))
+            let value = |column| row.value(column);
+            each.take(row.header(), &value)?;
+            let verdict = judged.iter().try_for_each(|(at, it)| it.judge(Value::Text(row.field(*at))));
+            verdict.or_else(|doubt| each.excuse(doubt, row.header(), &value))
         });
         match taken {
             // To an input with one column of text, that line is a row.
@@ -83,8 +87,10 @@ fn read_csv(file: impl Read, wanted: &Wanted, each: &mut impl EachRow) -> Result
                 each.stand_ins().retain(|it| it.fits(Value::Text(row.field(it.at))));
                 begins_with_text.get_or_insert_with(|| may_go_on(row, 0, "x", each));
                 // A number or a text may have lost a digit, and a time its zone.
+                let last = row.fields() - 1;
                 if is_unended
-                    && ["0", "Z"].iter().any(|it| may_go_on(row, row.fields() - 1, it, each))
+                    && row.header().positions.contains(&Some(last))
+                    && ["0", "Z"].iter().any(|it| may_go_on(row, last, it, each))
                 {
                     ending = Ending::InRow;
                 }
