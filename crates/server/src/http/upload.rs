@@ -157,11 +157,10 @@ impl Upload {
         let cancelled = cancel_on_drop.0.clone();
         let parse = move || {
             let (Upload { bytes, room: _room, rows_before }, start) = (self, Instant::now());
-            let records = catch_job_panic(|| parser.parse(format, &bytes, &vouched, &cancelled)).map_err(
-                |message| {
+            let records = catch_job_panic(|| parser.parse(format, &bytes, &vouched, &cancelled))
+                .map_err(|message| {
                     Problem::bad_request(format!("the job panicked on reading a row: {message}"))
-                },
-            )?;
+                })?;
             timer.observe(start.elapsed().as_secs_f64());
             records.map_err(|mut malformed| {
                 malformed.row = malformed.row.map(|row| row.saturating_add(rows_before));

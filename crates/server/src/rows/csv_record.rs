@@ -120,7 +120,9 @@ impl Record {
             input.consume(read);
             match result {
                 _ if self.filled + self.len > MAX_ROW_BYTES => return Err(too_long()),
-                ReadRecordResult::Record if matches!(place, Place::Quoted | Place::Escaped) => return Err(open_quote()),
+                ReadRecordResult::Record if matches!(place, Place::Quoted | Place::Escaped) => {
+                    return Err(open_quote());
+                }
                 ReadRecordResult::Record => return Ok(true),
                 ReadRecordResult::End => return Ok(false),
                 ReadRecordResult::InputEmpty => {}
@@ -152,6 +154,8 @@ impl Record {
 
 #[cold]
 pub(super) fn open_quote() -> Malformed {
-    Malformed::new("a quoted field must end with a quote, and any quote inside it be doubled; if a backslash \
-         comes before those, as Spark writes them, give `load --backslash-quotes`")
+    Malformed::new(
+        "a quoted field must end with a quote, and any quote inside it be doubled; if a backslash \
+         comes before those, as Spark writes them, give `load --backslash-quotes`",
+    )
 }

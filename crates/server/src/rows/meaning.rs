@@ -48,7 +48,9 @@ impl Vouched {
         // Whoever puts a kind before each id puts it before a missing one too.
         let value = id.split_once(':').map_or(id, |(_, value)| value);
         let fault = match value.as_bytes().trim_ascii() {
-            text if is_missing(text) => "is how tools write that there is none; leave such rows out",
+            text if is_missing(text) => {
+                "is how tools write that there is none; leave such rows out"
+            }
             text if is_float(text) => {
                 "is a number written as a float, which may have lost digits; write ids as text"
             }
@@ -139,19 +141,23 @@ fn deleted(name: &str, value: Value) -> Malformed {
 impl Role {
     /// Tools put their own name before such a column's, so only its stem or its last word counts.
     fn of(name: &str) -> Self {
-        let letters = name.bytes().filter(u8::is_ascii_alphabetic).map(|it| it.to_ascii_lowercase());
+        let letters =
+            name.bytes().filter(u8::is_ascii_alphabetic).map(|it| it.to_ascii_lowercase());
         let letters = String::from_iter(letters.map(char::from));
         let has = |stems: &[&str]| stems.iter().any(|it| letters.contains(it));
         let last = last_word(name);
         let ends = |words: &[&str]| {
             words.iter().any(|it| {
-                last.eq_ignore_ascii_case(it) || letters.strip_prefix("is").unwrap_or(&letters) == *it
+                last.eq_ignore_ascii_case(it)
+                    || letters.strip_prefix("is").unwrap_or(&letters) == *it
             })
         };
-        let is_deletion = has(&["delete", "deletion", "removed", "retract", "tombstone", "unlinked"]);
+        let is_deletion =
+            has(&["delete", "deletion", "removed", "retract", "tombstone", "unlinked"]);
         if is_deletion && has(&["notdeleted", "undeleted"]) {
             Self::Liveness
-        } else if is_deletion || letters.ends_with("validto") || ends(&["del", "endat", "inactive"]) {
+        } else if is_deletion || letters.ends_with("validto") || ends(&["del", "endat", "inactive"])
+        {
             Self::Deletion
         } else if ends(&["active", "current", "live", "alive"]) {
             Self::Liveness
@@ -176,7 +182,8 @@ impl Role {
             Value::Text(text) => text.trim_ascii(),
             _ => b"",
         };
-        let is_any = |words: &[&str]| words.iter().any(|it| text.eq_ignore_ascii_case(it.as_bytes()));
+        let is_any =
+            |words: &[&str]| words.iter().any(|it| text.eq_ignore_ascii_case(it.as_bytes()));
         let is_no = || number(value) == Some(0.0) || is_any(&["false", "f", "no", "n"]);
         match self {
             Self::Deletion => !(is_no() || is_never(value)),
@@ -207,7 +214,13 @@ fn is_word_for_removal(text: &[u8]) -> bool {
                 let stem = word.strip_suffix(b"d").unwrap_or(word);
                 matches!(
                     stem.strip_suffix(b"e").unwrap_or(stem),
-                    b"delet" | b"remov" | b"retract" | b"unlink" | b"tombston" | b"updatebefor" | b"updatepreimag"
+                    b"delet"
+                        | b"remov"
+                        | b"retract"
+                        | b"unlink"
+                        | b"tombston"
+                        | b"updatebefor"
+                        | b"updatepreimag"
                 )
             })
 }
@@ -329,7 +342,8 @@ mod tests {
                 assert!(vouched.doubt_about(&id).is_none(), "{id}");
             }
         }
-        for id in ["12e5", "10.0.0.0", "::1", "2001:db8::", "anna", "null7", "né", "0", "N", "1.5"] {
+        for id in ["12e5", "10.0.0.0", "::1", "2001:db8::", "anna", "null7", "né", "0", "N", "1.5"]
+        {
             assert!(Vouched::default().doubt_about(id).is_none(), "{id}");
         }
     }

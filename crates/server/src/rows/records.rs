@@ -122,11 +122,12 @@ impl Records {
         if cancelled.load(Ordering::Relaxed) {
             return Err(Malformed::new("the request was cancelled"));
         }
-        let row = read_row::<T>(Context { kinds, vouched: Some(vouched) }, &value).and_then(|row| {
-            let verdict = verdicts.try_for_each(|it| it);
-            verdict.or_else(|doubt| meaning::excuse(doubt, T::COLUMNS, &value))?;
-            encode(&row, &mut self.bytes)
-        });
+        let row =
+            read_row::<T>(Context { kinds, vouched: Some(vouched) }, &value).and_then(|row| {
+                let verdict = verdicts.try_for_each(|it| it);
+                verdict.or_else(|doubt| meaning::excuse(doubt, T::COLUMNS, &value))?;
+                encode(&row, &mut self.bytes)
+            });
         row.map_err(|it| it.in_row(self.rows + 1))?;
         self.rows += 1;
         Ok(())

@@ -14,7 +14,8 @@ use serde_json::json;
 use crate::blocking::block_on;
 use crate::client::{Announcement, Client};
 use crate::load::{
-    CheckedFile, Closer, Columns, Earlier, Mark, Record, Sender, Slices, Standing, Start, announcement_from,
+    CheckedFile, Closer, Columns, Earlier, Mark, Record, Sender, Slices, Standing, Start,
+    announcement_from,
 };
 use crate::output::unless_reader_left;
 use crate::progress_bar::progress_bar;
@@ -139,7 +140,9 @@ impl Load {
         }
         let overruled: u64 = files.iter().map(|it| it.overruled).sum();
         notes.extend((overruled > 0).then(|| {
-            format!("{overruled} rows are left out, since a later row of their file sets another value")
+            format!(
+                "{overruled} rows are left out, since a later row of their file sets another value"
+            )
         }));
         notes.iter().for_each(|note| eprintln!("note: {note}"));
         Ok(files)

@@ -114,7 +114,10 @@ impl CheckedFile {
              {of_csv}"
         );
         let mut events = None;
-        if header.ignored().next().is_some() && !columns.input.is_setting() && taken.sketch.is_repetitive() {
+        if header.ignored().next().is_some()
+            && !columns.input.is_setting()
+            && taken.sketch.is_repetitive()
+        {
             let batcher = Batcher::new(columns, &defaults, Sketch::new(&scope), |_, _| Ok(()))
                 .with_other_columns(Sampler::new(&scope));
             progress.inc_length(file.metadata()?.len());
@@ -208,7 +211,13 @@ mod tests {
     crate::row! { struct Note { value: String, score: f64, delta: i64 } }
 
     fn columns() -> Columns {
-        Columns::new(&Job::new("notes", |_| {}).input::<Note>("notes"), None, &[], Default::default()).unwrap()
+        Columns::new(
+            &Job::new("notes", |_| {}).input::<Note>("notes"),
+            None,
+            &[],
+            Default::default(),
+        )
+        .unwrap()
     }
 
     fn check(file: &Path, text: &str) -> Result<CheckedFile> {

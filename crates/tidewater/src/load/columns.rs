@@ -37,7 +37,8 @@ impl Columns {
                 names.join("`, `")
             );
         };
-        let is_dismissed = |name: &str| vouched.columns.iter().any(|it| it.eq_ignore_ascii_case(name));
+        let is_dismissed =
+            |name: &str| vouched.columns.iter().any(|it| it.eq_ignore_ascii_case(name));
         // A table with names of its own is no export, and its `sum` may be one of money.
         let takes_sums = renames.is_empty() && !is_dismissed(SUM);
         let mut wanted = Wanted::named(input.columns());
@@ -118,8 +119,9 @@ fn by_column<'a>(
 ) -> Result<Vec<Option<&'a str>>> {
     let mut values = vec![None; input.columns().len()];
     for pair in pairs {
-        let (column, its) =
-            pair.split_once('=').with_context(|| format!("write `{option}` as COLUMN={value},…"))?;
+        let (column, its) = pair
+            .split_once('=')
+            .with_context(|| format!("write `{option}` as COLUMN={value},…"))?;
         let place = input.columns().iter().position(|it| *it == column.trim());
         let place = place.with_context(|| {
             format!("`{input_name}` has no column `{column}`, only `{}`", input.columns().join(","))

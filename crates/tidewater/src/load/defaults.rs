@@ -9,7 +9,9 @@ use std::path::{Component, Path, PathBuf};
 use anyhow::{Error, Result, anyhow, ensure};
 use percent_encoding::percent_decode_str;
 
-use crate::rows::{Header, Malformed, OtherColumn, Value, Vouched, Wanted, WantedColumn, is_missing};
+use crate::rows::{
+    Header, Malformed, OtherColumn, Value, Vouched, Wanted, WantedColumn, is_missing,
+};
 
 pub const DELTA: &str = "delta";
 /// What an export has in its place.

@@ -79,8 +79,7 @@ impl Sender {
         });
         let is_too_late =
             record.is_ordered && Some(self.client.status().await?.open_epoch) > record.old_epoch;
-        let lane =
-            |lane| Lane::new(&self.client, &self.columns, &file.id, lane, is_too_late);
+        let lane = |lane| Lane::new(&self.client, &self.columns, &file.id, lane, is_too_late);
         let mut flight = Flight { lanes: (0..LANES).map(lane).collect(), batches: VecDeque::new() };
         for number in 0.. {
             let Some((batch, rows)) = batches.recv().await else { break };
@@ -94,7 +93,9 @@ impl Sender {
                 }
                 if let Some(epoch) = self.reached.filter(|_| std::mem::take(&mut overrules)) {
                     match self.timer {
-                        Some(_) => _ = announcement_from(&self.client, epoch).await.context(UNFINISHED)?,
+                        Some(_) => {
+                            _ = announcement_from(&self.client, epoch).await.context(UNFINISHED)?
+                        }
                         None => self.closer.see_closed(epoch).await?,
                     }
                 }

@@ -39,7 +39,12 @@ impl<'a> Standing<'a> {
     }
 
     /// Fails unless the job still has what the skipped files set. It reads the output of the input's name.
-    pub async fn confirm(mut self, client: &Client, columns: &Columns, is_manual: bool) -> Result<()> {
+    pub async fn confirm(
+        mut self,
+        client: &Client,
+        columns: &Columns,
+        is_manual: bool,
+    ) -> Result<()> {
         self.0.retain(|_, it| it.skipped.is_some());
         let Some(any) = self.0.values().find_map(|it| it.skipped) else { return Ok(()) };
         let mut held = HashMap::default();
@@ -48,7 +53,9 @@ impl<'a> Standing<'a> {
         });
         read.await.with_context(|| {
             let path = any.path.display();
-            format!("{path} was loaded before, and its values may have been changed since; {ADVICE}")
+            format!(
+                "{path} was loaded before, and its values may have been changed since; {ADVICE}"
+            )
         })?;
         // A key that the job does not list has no value.
         self.0.retain(|key, last| held.get(key).unwrap_or(key) != &last.row);

@@ -68,7 +68,8 @@ fn read_csv(file: impl Read, wanted: &Wanted, each: &mut impl EachRow) -> Result
             }
             let value = |column| row.value(column);
             each.take(row.header(), &value)?;
-            let verdict = judged.iter().try_for_each(|(at, it)| it.judge(Value::Text(row.field(*at))));
+            let verdict =
+                judged.iter().try_for_each(|(at, it)| it.judge(Value::Text(row.field(*at))));
             verdict.or_else(|doubt| each.excuse(doubt, row.header(), &value))
         });
         match taken {
