@@ -236,7 +236,7 @@ fn is_never(value: Value) -> bool {
 /// Whether this is how a tool writes that a value is missing, whatever case and punctuation it uses.
 #[inline]
 pub fn is_missing(text: &[u8]) -> bool {
-    matches!(text, b"" | b"-" | b"?" | b"\\N" | b"\\\\N" | b"00000000-0000-0000-0000-000000000000")
+    matches!(text, b"" | b"-" | b"?" | b"\\N" | b"\\\\N")
         || with_letters(text, |word| match word {
             b"null" | b"nil" | b"none" | b"undefined" | b"na" | b"nan" | b"nat" => true,
             b"hivedefaultpartition" | b"debeziumunavailablevalue" | b"objectobject" => true,
