@@ -108,7 +108,7 @@ def test_the_later_of_two_files_wins(node: Loader) -> None:
     ("name", "old", "new", "kept"),
     [
         ("hub_limits", "kind,max_degree\n*,20\n", "kind,max_degree\n*,500\n", [("*", 20)]),
-        ("flags", "account,value\n1,t\n2,t\n3,t\n4,f\n", "account,value\n1,t\n2,t\n3,t\n4,t\n", [(1, 1), (2, 1), (3, 1)]),
+        ("flags", "account,value\n1,t\n2,t\n3,f\n", "account,value\n1,t\n2,t\n3,t\n", [(1, True), (2, True)]),
     ],
 )
 def test_an_older_file_of_settings_is_not_skipped_in_silence(
