@@ -36,7 +36,7 @@ def download(page: Page, what: str) -> Download:
 def test_it_answers_for_the_very_id_that_was_asked_about(start_cluster: Start, page: Page) -> None:
     client = start_cluster(nodes=1, more_flags=TEXT).client()
     odd = {"bob ": '"bob "', " bob": '" bob"', "bob\u00a0": r'"bob\u00a0"', ".": ".", "..": "..", "-": "-"}
-    client.send([(it, "mallory", 1) for it in [*odd, "b\nob"]] + [("bob", "alice", 1)])
+    client.send([(it, "mallory", 1) for it in [*odd, "b\nob"]] + [("bob", "alice", 1)], allow_ids=["-"])
     client.send([("mallory", f"mule{it}", 1) for it in range(130)])
     client.send([("mallory", True)], input="flags")
     finish(client)

@@ -238,7 +238,13 @@ fn is_never(value: Value) -> bool {
 pub fn is_missing(text: &[u8]) -> bool {
     matches!(text, b"" | b"-" | b"?" | b"\\N" | b"\\\\N")
         || with_letters(text, |word| match word {
-            b"null" | b"nil" | b"none" | b"undefined" | b"na" | b"nan" | b"nat" => true,
+            b"null" | b"none" | b"undefined" => true,
+            // People have these names too, so they count only as tools spell them.
+            b"na" | b"nan" | b"nat" | b"nil" => {
+                let has = |it: &&str| memchr::memmem::find(text, it.as_bytes()).is_some();
+                ["NaT", "NaN", "nan", "NAN", "nil", "N/A", "n/a"].iter().any(has)
+                    || word == b"na" && has(&"NA")
+            }
             b"hivedefaultpartition" | b"debeziumunavailablevalue" | b"objectobject" => true,
             // A spreadsheet's errors.
             _ => matches!(text, [b'#', .., b'!' | b'?']),
@@ -342,8 +348,23 @@ mod tests {
                 assert!(vouched.doubt_about(&id).is_none(), "{id}");
             }
         }
-        for id in ["12e5", "10.0.0.0", "::1", "2001:db8::", "anna", "null7", "né", "0", "N", "1.5"]
-        {
+        for id in [
+            "12e5",
+            "10.0.0.0",
+            "::1",
+            "2001:db8::",
+            "anna",
+            "Nan",
+            "nat",
+            "NAT",
+            "Nil",
+            "Na",
+            "null7",
+            "né",
+            "0",
+            "N",
+            "1.5",
+        ] {
             assert!(Vouched::default().doubt_about(id).is_none(), "{id}");
         }
     }
