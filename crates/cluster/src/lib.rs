@@ -70,7 +70,7 @@ pub use config::{CheckpointPolicy, Config};
 pub use driver::{BuildEngine, Effect, EngineHandle, Task, TaskDone};
 pub use health::{NotServing, Unready};
 pub use node::Node;
-pub use placement::{fewest_nodes, usual_workers};
+pub use placement::{fewest_nodes, usual_replicas, usual_workers};
 pub use protocol::{
     ArrivingAnswer, Ask, Backpressure, Blocker, Bottleneck, Failure, Lane, MemoryStatus, Message,
     Reply, Resource, Shortage, Timing, WrongBuild,

@@ -12,14 +12,14 @@
 
 use std::collections::BTreeSet;
 
-use crate::NodeId;
+use crate::{NodeId, Topology};
 
 /// The cluster's nodes, in rows and columns. The last row may be short.
 #[derive(Clone, Debug)]
 pub struct Grid {
     nodes: Vec<NodeId>,
     columns: usize,
-    is_sparse: bool,
+    topology: Topology,
     /// By column, the nodes that have no workers. Empty unless they are at least a third of all.
     spares: Vec<Vec<NodeId>>,
 }
@@ -29,7 +29,8 @@ impl Grid {
     pub fn new(nodes: impl Iterator<Item = NodeId>, mesh_up_to: u32) -> Self {
         let nodes: Vec<_> = nodes.collect();
         let columns = nodes.len().saturating_sub(1).isqrt() + 1;
-        Self { is_sparse: nodes.len() > mesh_up_to as usize, nodes, columns, spares: Vec::new() }
+        let topology = Topology { mesh_up_to, ..Topology::of(nodes.len()) };
+        Self { topology, nodes, columns, spares: Vec::new() }
     }
 
     /// The same grid, told which nodes have workers.
@@ -74,7 +75,7 @@ impl Grid {
 
     /// Whether there are so many nodes that each should talk only to its row and its column.
     pub fn is_sparse(&self) -> bool {
-        self.is_sparse
+        self.topology.is_sparse()
     }
 
     /// A node's row and column. One that is not on the grid gets the place of the next that is.

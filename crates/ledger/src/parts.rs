@@ -200,7 +200,7 @@ impl Parts {
 
     pub fn foresee(&mut self, is_wanted: bool) {
         let is_wanted = is_wanted || self.leader() == Some(self.config.node);
-        match is_wanted && self.config.nodes > self.config.relay_from {
+        match is_wanted && self.config.topology().has_relays() {
             true => self.foresight.follow(&self.state, self.consensus.log()),
             false => self.foresight = Foresight::default(),
         }

@@ -25,7 +25,7 @@ use self::slow::SlowRelays;
 use crate::message::{Body, Envelope, RelayMessage, Topic};
 use crate::node_set::NodeSet;
 use crate::timing::{SHARED_TICK_PER_HOLDER, SPARSE_RELAY_GATHER, STEADY_WRITER_PERIOD};
-use crate::{Config, Grid, NodeId, State};
+use crate::{Config, Grid, NodeId, State, Topology};
 
 /// A node that writes less uses the relays in its own row, and so needs no more connections.
 const BLOBS_OF_A_STEADY_WRITER: u32 = 5;
@@ -48,8 +48,7 @@ pub(crate) struct Relays {
     /// The leader, and how many nodes it reaches, as of the last poll.
     pub leader: Option<NodeId>,
     pub reachable: u32,
-    /// The fewest nodes that are worth relaying to.
-    threshold: usize,
+    topology: Topology,
     /// The relay that brought an origin's last envelope, if one did. Replies go back the same way.
     routes: BTreeMap<(NodeId, Topic), NodeId>,
     gatherings: BTreeMap<(NodeId, Topic), Gathering>,
@@ -70,7 +69,7 @@ impl Relays {
             choice: Choice::new(config.node, state, config.mesh_up_to),
             leader: None,
             reachable: 0,
-            threshold: config.relay_from as usize,
+            topology: config.topology(),
             routes: BTreeMap::new(),
             gatherings: BTreeMap::new(),
             held: BTreeMap::new(),
@@ -102,7 +101,7 @@ impl Relays {
 
     /// Addresses many envelopes at once. Those for nodes that are not `responsive` go directly.
     pub fn spread(&mut self, envelopes: Vec<(NodeId, Envelope)>, responsive: &NodeSet) -> Outgoing {
-        let is_worthwhile = envelopes.len() >= self.threshold;
+        let is_worthwhile = self.topology.relays_to(envelopes.len() as u32);
         let is_shared = envelopes.first().is_some_and(|it| self.choice.may_share(&it.1));
         self.recent_blobs.0 += u32::from(is_shared);
         let is_shared = is_shared && self.recent_blobs.0 >= BLOBS_OF_A_STEADY_WRITER;

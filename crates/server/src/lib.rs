@@ -66,7 +66,7 @@ pub use samples::digests_of_sample;
 pub use security::{NodeKey, certify, forming_ticket, random_bytes, secure};
 pub use server::{Options, Server, Stopper};
 pub use tidewater_cluster::ledger::{Build, BuildObjection};
-pub use tidewater_cluster::{fewest_nodes, usual_workers};
+pub use tidewater_cluster::{fewest_nodes, usual_replicas, usual_workers};
 pub use tidewater_ledger::{
     ANCESTOR_BOOKMARK, LostCheckpoint, MissingBatch, SALVAGE_BOOKMARK, SalvageReport,
 };

@@ -12,8 +12,6 @@ use tidewater_server::{
 use crate::permit::Permit;
 
 pub(crate) const DEFAULT_PORT: u16 = 7400;
-/// From this size, failures are frequent enough to be worth hiding: see `journal/replicas.md`.
-const HOSTS_FOR_TWO_REPLICAS: usize = 16;
 
 /// The flags that shape a cluster.
 #[derive(clap::Args, Default)]
@@ -91,7 +89,7 @@ impl Layout {
     /// Writes a configuration, and credentials if it needs them, into a folder that has none.
     pub(crate) fn create(&self, dir: &Path) -> Result<Config> {
         let nodes = self.addresses()?;
-        let usual_replicas = if self.hosts.len() >= HOSTS_FOR_TWO_REPLICAS { 2 } else { 1 };
+        let usual_replicas = tidewater_server::usual_replicas(self.hosts.len() as u32);
         let (count, replicas) = (nodes.len() as u32, self.replicas.unwrap_or(usual_replicas));
         let cores = std::thread::available_parallelism().map_or(1, usize::from) as u32;
         let usual_workers = match self.hosts.is_empty() {

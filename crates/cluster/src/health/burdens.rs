@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_ledger::{Cut, GenerationRecord, NodeId, State};
+use tidewater_ledger::{Cut, GenerationRecord, NodeId, State, Topology};
 use tidewater_progress::{Epoch, Generation, WorkerId};
 
 use crate::announce::Announcer;
 use crate::context::Context;
-use crate::placement::{FEWEST_WITH_SPARES, Threshold, placement};
+use crate::placement::{Threshold, placement};
 use crate::protocol::Signals;
 use crate::timing::{
     BURDEN_OF_SPARE_REMEMBERED, BURDEN_REMEMBERED, FIRST_SWAP_AFTER, LATE_WITH_SAVE,
@@ -60,7 +60,7 @@ impl Burdens {
     pub fn tick(&mut self, cx: &Context, signals: &[(NodeId, Signals)]) {
         self.seen_at.retain(|&generation, _| cx.generation(generation).is_some());
         cx.generations().for_each(|it| _ = self.seen_at.entry(it.generation).or_insert(cx.now));
-        if (cx.voters() as usize) < FEWEST_WITH_SPARES {
+        if !Topology::of(cx.voters()).has_spares() {
             return self.averages.clear();
         }
         // An idle machine shows nothing.

@@ -17,14 +17,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_ledger::NodeId;
+use tidewater_ledger::{NodeId, Topology};
 use tidewater_progress::Epoch;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::announce::Announcer;
 use crate::checkpoint::cost;
 use crate::context::Context;
-use crate::placement::FEWEST_WITH_SPARES;
 use crate::protocol::Body;
 use crate::timing::{
     CHECKUP_AWAITED, CHECKUP_EVERY, CHECKUP_PATIENCE, EPOCH_OVERDUE, FORGIVEN_AFTER,
@@ -226,7 +225,7 @@ impl Checkups {
 
     /// Most of a large cluster may be idle spares, which say nothing of what the load does to a member.
     fn has_sound_majority(&self, cx: &Context, majority: usize) -> bool {
-        let mut large = cx.generations().filter(|it| it.members.len() >= FEWEST_WITH_SPARES);
+        let mut large = cx.generations().filter(|it| Topology::of(it.members.len()).has_spares());
         self.records.values().filter(|it| it.is_sound()).count() >= majority
             && large.all(|generation| {
                 let tested = generation.members.iter().filter_map(|it| self.records.get(&it.node));

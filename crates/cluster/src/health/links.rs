@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_ledger::{Config, NodeId};
+use tidewater_ledger::{NodeId, Topology};
 
 use crate::context::Context;
 use crate::overlay::Neighbourhood;
@@ -73,7 +73,7 @@ impl LinkProber {
         // Where every answer is slow, a late one is no sign of a broken link.
         // Nor is it among hundreds of nodes, where a restore has each make many connections at once.
         let stalled = cx.timings.stalled;
-        let least = if cx.voters() > Config::MESH_UP_TO { 2 * stalled } else { stalled };
+        let least = if Topology::of(cx.voters()).is_sparse() { 2 * stalled } else { stalled };
         self.next_round = cx.now + (innocent_silence / 5).clamp(least, 4 * stalled);
         let (before, reachable) = (std::mem::take(&mut self.unanswered), cx.ledger.reachable());
         let is_there = |node: &NodeId| reachable.binary_search(node).is_ok();

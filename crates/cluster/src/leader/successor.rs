@@ -5,11 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_ledger::NodeId;
+use tidewater_ledger::{NodeId, Topology};
 
 use super::situation::Situation;
 use crate::health::recent_takers;
-use crate::placement::FEWEST_WITH_SPARES;
 use crate::protocol::Signals;
 
 /// Speeds, as parts of the median node's. The gap between them keeps the office from going to and fro.
@@ -23,7 +22,7 @@ pub(super) fn quicker_successor(situation: Situation) -> Option<NodeId> {
     let state = cx.state();
     let is_quiet = state.unannounced() == state.open_epoch()
         && announcer.idle.time_left(cx.now, &cx.timings, false).is_some();
-    if (cx.voters() as usize) < FEWEST_WITH_SPARES || !is_quiet {
+    if !Topology::of(cx.voters()).has_spares() || !is_quiet {
         return None;
     }
     let typical = Signals::median(&Vec::from_iter(detector.heartbeats().map(|it| it.1.signals)));

@@ -2,12 +2,9 @@
 //!
 //! They are its row and its column of the [`Grid`]. In a small cluster everyone is a neighbour.
 
-use tidewater_ledger::{Grid, NodeId};
+use tidewater_ledger::{Grid, NodeId, Topology};
 
 use crate::context::Context;
-
-/// Up to this size, a relay would save too few packets to be worth its hop.
-const MAX_SMALL_CLUSTER: usize = 32;
 
 pub(crate) struct Neighbourhood<'a> {
     grid: &'a Grid,
@@ -20,7 +17,7 @@ impl Neighbourhood<'_> {
     }
 
     pub fn has_relays(&self) -> bool {
-        self.grid.nodes().len() > MAX_SMALL_CLUSTER
+        Topology::of(self.grid.nodes().len()).gathers_heartbeats()
     }
 
     /// They do not include ourselves.

@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_ledger::{GenerationRecord, Member, NodeId, State};
+use tidewater_ledger::{GenerationRecord, Member, NodeId, State, Topology};
 use tidewater_progress::{Epoch, Rank};
 
 use super::dealing::{deal, deal_around, deal_what_is_lost};
-use super::spares::FEWEST_WITH_SPARES;
 use crate::config::Config;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -116,7 +115,7 @@ pub(crate) fn place_workers(
     let as_ranks =
         |nodes: &Vec<NodeId>| nodes.iter().filter_map(|it| ranks.get(it)).copied().collect();
     let held = Vec::from_iter(holders.iter().map(as_ranks));
-    if !is_urgent || members.len() < FEWEST_WITH_SPARES {
+    if !is_urgent || !Topology::of(members.len()).has_spares() {
         return nodes_of(deal_around(&limits, &held), members);
     }
     let mut order = Vec::from_iter(0..holders.len());

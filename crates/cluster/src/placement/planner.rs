@@ -10,15 +10,13 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use tidewater_ledger::{Incarnation, Member, NodeId};
+use tidewater_ledger::{Incarnation, Member, NodeId, Topology};
 
 use super::cover::BadLinks;
 use super::mixed::{Fit, Mixed};
 use super::plan::Cause;
 use super::size::fewest_in_home;
-use super::spares::{
-    FEWEST_WITH_SPARES, Incumbent, Threshold, choose_few, choose_members, most_spares,
-};
+use super::spares::{Incumbent, Threshold, choose_few, choose_members, most_spares};
 
 /// Even a bare majority does without a few nodes that have this much of their time stolen, in percent.
 const STARVED: u32 = 25;
@@ -327,7 +325,7 @@ impl Survey {
         let fit = self.ids().filter(|&node| self.is_fit(node, partitioned));
         // In a large cluster, a spare is as good as a member.
         let (members, out): (Vec<_>, Vec<_>) = fit.partition(|&node| {
-            (self.voters() >= FEWEST_WITH_SPARES && !self.health(node).is_suppressed)
+            (Topology::of(self.voters()).has_spares() && !self.health(node).is_suppressed)
                 || self.is_member(node)
         });
         let can_spare =
@@ -453,7 +451,7 @@ impl Survey {
         sound: Option<&Running>,
     ) -> BTreeSet<NodeId> {
         let (voters, replicas) = (self.voters(), self.replicas.len());
-        if voters < FEWEST_WITH_SPARES {
+        if !Topology::of(voters).has_spares() {
             return home;
         }
         // Nodes that are down use up the places for spares, and a merged replica keeps a majority.

@@ -6,14 +6,11 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use tidewater_ledger::{Member, NodeId};
+use tidewater_ledger::{Member, NodeId, Topology};
 use tidewater_progress::Tree;
 
 use super::plan::SlowNode;
 use super::spares::BEARABLE_BURDEN;
-
-/// Up to this size the root has little to do, and need only be neither the leader nor slow.
-const SMALL_REPLICA: usize = 16;
 
 /// The nodes that have less time for the job than others.
 pub(crate) struct Burdens<'a> {
@@ -35,7 +32,8 @@ pub(crate) fn assign_ranks(
 ) {
     let Burdens { leader, takers, slow, burden, slowness } = burdens;
     let is_slow = |node| slow.iter().any(|it| it.node == node);
-    if members.len() <= SMALL_REPLICA {
+    // A root with little to do need only be neither the leader nor slow.
+    if !Topology::of(members.len()).has_busy_root() {
         if let Some(place) = members.iter().position(|member| member.node == *leader) {
             members.swap(place, 1.min(members.len() - 1));
         }

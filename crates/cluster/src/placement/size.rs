@@ -4,24 +4,28 @@
 //! large cluster a replica's size follows its workers, which stand for the load, and the other nodes are
 //! [spares](super::spares). `journal/replica-size.md` has the figures.
 
+use tidewater_ledger::Topology;
+
 use crate::config::Config;
 
 const WORKERS_PER_MEMBER: u32 = 8;
 /// A replica may have so many members however few workers it has.
 const LEAST_LIMIT: u32 = 16;
-/// A cluster that was formed with up to so many nodes uses them all.
-const SMALL_CLUSTER: u32 = 128;
 
 const ASSUMED_CORES: u32 = 4;
 /// These carry two million changes a second. More would mean larger replicas, and so later announcements.
 const ENOUGH_WORKERS: u32 = 512;
-/// So many machines are taken to be small ones, of which only the quickest third should be members.
-const SMALL_MACHINES_FROM: u32 = 200;
+/// Of small machines, only the quickest third should be members.
 const WORKERS_ON_SMALL_MACHINES: u32 = 36 * WORKERS_PER_MEMBER;
+
+/// The replicas that suit so many machines: see `journal/replicas.md`.
+pub fn usual_replicas(hosts: u32) -> u32 {
+    if Topology::of(hosts).fails_often() { 2 } else { 1 }
+}
 
 /// The workers that suit so many machines, of which nothing else is known.
 pub fn usual_workers(hosts: u32, replicas: u32) -> u32 {
-    let are_small = replicas > 1 && hosts >= SMALL_MACHINES_FROM;
+    let are_small = replicas > 1 && Topology::of(hosts).has_small_machines();
     let enough = if are_small { WORKERS_ON_SMALL_MACHINES } else { ENOUGH_WORKERS };
     // When replicas have lost too many nodes, a single one runs on all the rest.
     (ASSUMED_CORES * hosts).min(enough).max(hosts)
@@ -34,7 +38,7 @@ pub(crate) fn most_members(voters: u32, config: &Config) -> u32 {
     let grown = (limit * voters).div_ceil(config.ledger.initial_nodes).max(limit);
     // A limit that left only a few nodes out would keep a replica from doing without its burdened ones.
     let is_limited = config.replicas > 1
-        && config.ledger.initial_nodes > SMALL_CLUSTER
+        && Topology::of(config.ledger.initial_nodes).is_sparse()
         && grown < fewest_in_home(voters, config.replicas);
     if is_limited { grown } else { voters.div_ceil(config.replicas) }
 }

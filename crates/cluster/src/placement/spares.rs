@@ -9,8 +9,6 @@ use std::collections::BTreeSet;
 
 use tidewater_ledger::NodeId;
 
-/// A cluster with fewer voters has no spares, since each node is a large part of its processors.
-pub(crate) const FEWEST_WITH_SPARES: usize = 24;
 /// A node with a greater burden is worth more as a spare than as a member.
 pub(super) const BEARABLE_BURDEN: u32 = 8;
 

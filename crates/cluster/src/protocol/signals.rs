@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_ledger::Topology;
 
-use crate::placement::FEWEST_WITH_SPARES;
 use crate::timing::ROUND_TRIP_JITTER;
 
 /// How many times worse than the others a node must be to stand out. It lies between the tenfold
@@ -59,7 +59,7 @@ impl Signals {
     fn ranked(all: &[Signals], rank: fn(usize) -> usize) -> Signals {
         // An idle machine looks better than it would at work, and most of a large cluster may be idle.
         let working = Vec::from_iter(all.iter().copied().filter(|it| it.workers > 0));
-        let all = if working.len() >= FEWEST_WITH_SPARES { &working } else { all };
+        let all = if Topology::of(working.len()).has_spares() { &working } else { all };
         let pick = |mut values: Vec<u64>| {
             values.sort_unstable();
             values.get(rank(values.len())).copied().unwrap_or(0)

@@ -184,7 +184,7 @@ impl Leader {
     /// Whether all that a follower lacks may still be on its way through a relay. Raft would chase
     /// it with a direct message, which overtakes it and has everything sent a second time.
     fn awaits_relay(&self, follower: NodeId, driver: &RaftDriver, config: &Config) -> bool {
-        self.responsive.len() >= config.relay_from
+        config.topology().relays_to(self.responsive.len())
             && driver.matched(follower) >= self.recent_ends[0]
     }
 
@@ -240,12 +240,12 @@ impl Leader {
         let is_needless = mem::replace(&mut self.told, (self.reachable.clone(), slack))
             == self.told
             && !entry_gap(config).is_zero()
-            && self.responsive.len() >= config.relay_from
+            && config.topology().relays_to(self.responsive.len())
             && self.recent_ends[0] < self.recent_ends[1]
             && !self.heartbeats_sent.is_multiple_of(HEARTBEATS_AMONG_ENTRIES);
         // Each heartbeat to a node that is gone is a packet of its own, and hundreds may be gone.
         let is_rationed = !entry_gap(config).is_zero()
-            && config.nodes > config.relay_from
+            && config.topology().has_relays()
             && membership.is_quorum(&self.reachable);
         let has_turn = |node: NodeId| {
             (self.heartbeats_sent + u64::from(node.0)).is_multiple_of(HEARTBEATS_TO_THE_GONE)
@@ -310,7 +310,7 @@ impl Leader {
         out: &mut Outbox,
     ) {
         let listeners = mem::take(&mut self.listeners);
-        if self.responsive.len() >= config.relay_from && listeners.len() <= MOST_LISTENERS {
+        if config.topology().relays_to(self.responsive.len()) && listeners.len() <= MOST_LISTENERS {
             let followers = listeners.iter().filter(|&node| node != config.node);
             self.tell(followers, Kind::Commit(driver.hashed_commit()), out);
         }
@@ -319,7 +319,7 @@ impl Leader {
         let lags = planted!(config, ExtraCommitRound);
         let most_in_flight = if lags { 1 } else { MOST_IN_FLIGHT };
         // The record of an entry that is hurried will do for this one too, and should find the disks idle.
-        let gives_way = config.nodes > config.relay_from && self.hurried > driver.commit().index;
+        let gives_way = config.topology().has_relays() && self.hurried > driver.commit().index;
         let owes_record =
             awaited > self.recorded && !gives_way && driver.in_flight() < most_in_flight;
         let due = match self.lacks_time {

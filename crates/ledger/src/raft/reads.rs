@@ -147,8 +147,9 @@ impl Prober {
             // The others cost a packet each, so a large cluster tries without them first.
             let mut quick = responsive.clone();
             quick.insert(config.node);
-            let is_enough =
-                is_new && quick.len() > config.relay_from && membership.is_quorum(&quick);
+            let is_enough = is_new
+                && config.topology().relays_to(quick.len() - 1)
+                && membership.is_quorum(&quick);
             let is_asked = |&node: &NodeId| {
                 !self.confirmed.contains(node) && (!is_enough || quick.contains(node))
             };

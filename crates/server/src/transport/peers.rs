@@ -20,10 +20,6 @@ use crate::metrics::Traffic;
 use crate::timings::IDLE_CONNECTION;
 use tidewater_cluster::Lane;
 
-/// Up to here, every pair stays connected, so that no message ever waits for a handshake. Beyond
-/// it a node talks to few of the others, and keeping the rest alive would be most of its work.
-pub(super) const FULL_MESH_NODES: usize = tidewater_ledger::Config::MESH_UP_TO as usize;
-
 /// Where messages from peers go. It is called on the transport's threads, and must not block.
 pub(crate) trait Inbox: Send + Sync + 'static {
     /// An error means that the message made no sense, and drops the connection.
@@ -205,7 +201,11 @@ impl Upkeep {
         Upkeep {
             ping_every: per_node(10, 2000),
             longest_pause: per_node(50, 6000),
-            close_idle_after: (nodes > FULL_MESH_NODES).then_some(IDLE_CONNECTION),
+            // In a mesh no message waits for a handshake. Beyond it, keeping every connection alive would
+            // be most of a node's work.
+            close_idle_after: tidewater_ledger::Topology::of(nodes)
+                .is_sparse()
+                .then_some(IDLE_CONNECTION),
         }
     }
 }

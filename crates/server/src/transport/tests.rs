@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::frame::MAX_LANE_BYTES;
 use super::handshake::is_refusal;
-use super::peers::{FULL_MESH_NODES, Upkeep};
+use super::peers::Upkeep;
 use super::{Identity, Inbox, Transport};
 use crate::Address;
 use crate::Config;
@@ -354,7 +354,7 @@ async fn a_foreign_node_does_not_disturb_a_connection() {
 
 #[tokio::test]
 async fn a_node_that_is_not_listed_can_call_and_be_answered() {
-    for nodes in [3, 2 * FULL_MESH_NODES] {
+    for nodes in [3, 2 * tidewater_ledger::Topology::MESH_UP_TO as usize] {
         let (listener, socket) = listen().await;
         let (old, _replies) = start(plain(0), listener, nowhere());
         let mut addresses = vec![address(nowhere()); nodes];

@@ -42,7 +42,8 @@ pub(super) struct Senders {
 
 impl Senders {
     pub(super) fn of(lane: Lane, nodes: u32) -> Senders {
-        let has_many_shares = lane == Lane::Bulk && nodes > tidewater_ledger::Config::MESH_UP_TO;
+        let has_many_shares =
+            lane == Lane::Bulk && tidewater_ledger::Topology::of(nodes).is_sparse();
         Senders { count: Arc::default(), has_many_shares }
     }
 }

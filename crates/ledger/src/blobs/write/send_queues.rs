@@ -362,7 +362,7 @@ impl SendQueues {
             }
         }
         // When most holders are late, this node or the whole cluster is busy, and probes would add to that.
-        let is_rationed = context.config.nodes > context.config.relay_from;
+        let is_rationed = context.config.topology().has_relays();
         let mut rations = if is_rationed { PROBES_PER_HEARTBEAT } else { [usize::MAX; 2] };
         due.sort_by_key(|&(since, ..)| is_rationed.then_some(since));
         for (_, holder, urgency, late, next_probe_at) in due {
