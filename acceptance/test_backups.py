@@ -20,7 +20,7 @@ from s3_server import KEY_ID, SECRET_KEY
 
 RELEASES = Path(__file__).parent / "releases"
 # The store that `REPIN=1` writes again. Those of released formats are never touched.
-UNRELEASED_STORE = RELEASES / "store-18.tar.xz"
+UNRELEASED_STORE = RELEASES / "store-19.tar.xz"
 
 
 def with_four_workers(site):

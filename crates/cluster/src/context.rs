@@ -231,6 +231,7 @@ impl Context {
         if to == self.node() {
             self.loopback.push_back(body);
         } else {
+            let body = body.in_format(self.ledger.state().format());
             let urgency = body.urgency();
             let message = Content::Node(self.ledger.credentials(), body.into()).into();
             self.effects.push(Effect::Send { to, message, urgency });

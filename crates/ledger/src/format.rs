@@ -9,13 +9,16 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The latest format of this release: of files, commands, snapshots, batches, checkpoints and messages.
-pub const FORMAT: u32 = 18;
+pub const FORMAT: u32 = 19;
 
 /// The earliest format that this build opens. A log that does not name its format is in this one.
 pub const OLDEST_FORMAT: u32 = 15;
 
 /// The earliest format in which this build writes snapshots and backups, and talks to other nodes.
 pub const OLDEST_SPOKEN_FORMAT: u32 = 16;
+
+/// The first format whose snapshots and heartbeats have [sections](crate::sections!).
+pub const SECTIONS_FORMAT: u32 = 19;
 
 /// The latest format that this process knows. In the product that is always [`FORMAT`].
 pub fn latest_format() -> u32 {

@@ -197,6 +197,7 @@ impl Monitor {
                 prepares_upgrade: self.prepares_upgrade,
                 is_stopping: self.farewell.is_some(),
                 prepared_workers: self.prepared_workers,
+                sections: Default::default(),
             };
             self.farewell.iter_mut().for_each(|it| it.told(cx));
             self.aggregator.send(cx, leader, heartbeat);

@@ -55,6 +55,7 @@ pub(super) fn gather(
         blocker: detector.blocker(cx),
         left_out: last.left_out.clone(),
         moves: last.moves.clone(),
+        sections: Default::default(),
     }
 }
 

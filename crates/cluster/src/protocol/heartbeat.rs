@@ -7,7 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::{Build, Incarnation, NodeId, Room, State};
 use tidewater_progress::{Epoch, Generation, WorkerId};
 
-use super::{Backpressure, Bottleneck, LinkLoss, Loss, MemoryStatus, Resource, Signals};
+use super::{
+    Backpressure, Bottleneck, HeartbeatSections, LinkLoss, Loss, MemoryStatus, ReplySections,
+    Resource, Signals,
+};
 
 /// How one node is doing.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -53,6 +56,9 @@ pub(crate) struct Heartbeat {
     pub is_stopping: bool,
     /// How many of its incoming workers it has fetched, if it fetches them ahead.
     pub prepared_workers: Option<u32>,
+    /// All that is new goes here. It travels [beside](super::Body::in_format) the rest.
+    #[borsh(skip)]
+    pub sections: HeartbeatSections,
 }
 
 impl Heartbeat {
@@ -146,6 +152,9 @@ pub(crate) struct HeartbeatReply {
     pub left_out: Vec<(NodeId, Incarnation)>,
     /// The workers that a planned generation will move, each with its next node.
     pub moves: Vec<(WorkerId, NodeId)>,
+    /// All that is new goes here. It travels [beside](super::Body::in_format) the rest.
+    #[borsh(skip)]
+    pub sections: ReplySections,
 }
 
 impl HeartbeatReply {

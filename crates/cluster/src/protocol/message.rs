@@ -2,10 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_ledger::{self as ledger, BlobId, Credentials, NodeId, Urgency};
+use tidewater_ledger::{self as ledger, BlobId, Credentials, NodeId, SECTIONS_FORMAT, Urgency};
 use tidewater_progress::{Epoch, Generation};
 
-use super::{Answer, Heartbeat, HeartbeatReply, Lane, Notice, Question, QuestionId};
+use super::{
+    Answer, Heartbeat, HeartbeatReply, HeartbeatSections, Lane, Notice, Question, QuestionId,
+    ReplySections,
+};
 
 /// A longer message is a payload, however urgent it is.
 const CONTROL_BYTES: usize = 64 << 10;
@@ -80,6 +83,10 @@ pub(crate) enum Body {
         lacking: Option<Vec<BlobId>>,
     } = 13,
     Detour(Detour) = 14,
+    /// The first three, as they travel from format 19 on. Only [`Body::in_format`] makes these.
+    HeartbeatToRelayWith(Box<Heartbeat>, Box<HeartbeatSections>) = 15,
+    HeartbeatsWith(Vec<(HeartbeatSections, NodeId, Heartbeat)>) = 16,
+    HeartbeatReplyWith(Box<HeartbeatReply>, bool, Box<ReplySections>) = 17,
     /// A long read is still using this epoch.
     Hold(Epoch) = 20,
     /// The same small test for every node, while an epoch is overdue. From format 17 on.
@@ -313,6 +320,46 @@ impl Content {
 }
 
 impl Body {
+    /// What is sent in a cluster of this `format`. Before format 19, that is without any sections.
+    pub fn in_format(self, format: u32) -> Body {
+        use std::mem::take;
+        match self {
+            plain if format < SECTIONS_FORMAT => plain,
+            Body::HeartbeatToRelay(mut heartbeat) => {
+                let sections = take(&mut heartbeat.sections).into();
+                Body::HeartbeatToRelayWith(heartbeat, sections)
+            }
+            Body::Heartbeats(all) => {
+                let all = all.into_iter().map(|(node, mut it)| (take(&mut it.sections), node, it));
+                Body::HeartbeatsWith(all.collect())
+            }
+            Body::HeartbeatReply { mut reply, is_relayed } => {
+                let sections = take(&mut reply.sections).into();
+                Body::HeartbeatReplyWith(reply, is_relayed, sections)
+            }
+            other => other,
+        }
+    }
+
+    /// Undoes that.
+    pub fn received(self) -> Body {
+        match self {
+            Body::HeartbeatToRelayWith(mut heartbeat, sections) => {
+                heartbeat.sections = *sections;
+                Body::HeartbeatToRelay(heartbeat)
+            }
+            Body::HeartbeatsWith(all) => {
+                let join = |(sections, node, it)| (node, Heartbeat { sections, ..it });
+                Body::Heartbeats(all.into_iter().map(join).collect())
+            }
+            Body::HeartbeatReplyWith(mut reply, is_relayed, sections) => {
+                reply.sections = *sections;
+                Body::HeartbeatReply { reply, is_relayed }
+            }
+            other => other,
+        }
+    }
+
     pub(crate) fn size(&self) -> usize {
         match self {
             Body::Ping { .. } | Body::Pong { .. } | Body::BypassRelay => 10,
@@ -321,7 +368,9 @@ impl Body {
             Body::ProbeReply { .. } | Body::ReadBack { .. } => 9,
             Body::ReadBackReply { lacking, .. } => 14 + lacking.as_deref().map_or(0, size_of_val),
             Body::HeartbeatToRelay(_) | Body::HeartbeatReply { .. } => 80,
+            Body::HeartbeatToRelayWith(..) | Body::HeartbeatReplyWith(..) => 80,
             Body::Heartbeats(heartbeats) => 80 * heartbeats.len(),
+            Body::HeartbeatsWith(heartbeats) => 80 * heartbeats.len(),
             Body::Completed(_) | Body::Hold(_) => 16,
             Body::Notice(_) => 18,
             Body::Detour(Detour::Hello { .. }) => 160,

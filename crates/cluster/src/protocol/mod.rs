@@ -12,6 +12,7 @@ mod message;
 mod question;
 mod refusal;
 mod request;
+mod sections;
 mod signals;
 
 pub use self::announcements::Timing;
@@ -27,4 +28,5 @@ pub(crate) use self::question::{Answer, Notice, NoticeKind, Question, QuestionId
 pub(crate) use self::refusal::limit_of;
 pub use self::refusal::{Backpressure, MemoryStatus, Shortage, WrongBuild};
 pub use self::request::{Ask, Failure, Reply};
+pub(crate) use self::sections::{HeartbeatSections, ReplySections};
 pub(crate) use self::signals::{Signals, Symptom};

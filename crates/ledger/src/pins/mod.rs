@@ -11,7 +11,7 @@ use crate::state::{Command, apply, fit_for_log};
 use crate::{Config, FORMAT, Message, OLDEST_FORMAT, State};
 
 /// The latest format that users may have on their disks. A release sets this to `FORMAT`.
-const RELEASED: u32 = 17;
+const RELEASED: u32 = 18;
 
 fn released(format: u32, name: &str) -> String {
     std::fs::read_to_string(format!("{}/pins/{format}/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap()
@@ -63,10 +63,19 @@ fn released_snapshots_can_be_read() {
             let hex = line.split(' ').next().unwrap();
             assert!(
                 borsh::from_slice::<State>(&unhex(hex)).is_ok(),
-                "A snapshot of format {format} can no longer be read. In `State::deserialize_reader`, \
-                 read your new field only from later formats."
+                "A snapshot of format {format} can no longer be read. Put what is new in a section."
             );
         }
+    }
+}
+
+/// A node of the last release may be sent one, until the format has risen.
+#[test]
+fn snapshots_of_the_last_release_are_written_as_it_wrote_them() {
+    for line in released(RELEASED, "snapshots.txt").lines() {
+        let bytes = unhex(line.split(' ').next().unwrap());
+        let state: State = borsh::from_slice(&bytes).unwrap();
+        assert!(borsh::to_vec(&state).unwrap() == bytes, "Put what is new in a section.");
     }
 }
 

@@ -94,6 +94,7 @@ pub fn assert_pinned<T>(name: &str, samples: &[Sample<T>], advice: &str) {
     let path = format!("{}/pins/{name}", env!("CARGO_MANIFEST_DIR"));
     let now: String = samples.iter().map(|sample| format!("{}\n", sample.line)).collect();
     if std::env::var_os("REPIN").is_some() {
+        std::fs::create_dir_all(std::path::Path::new(&path).parent().unwrap()).unwrap();
         return std::fs::write(path, now).unwrap();
     }
     let pinned = std::fs::read_to_string(&path).unwrap_or_default();

@@ -1,7 +1,7 @@
 //! What the log holds. Each entry is a list of commands: those that shared one commit.
 //!
 //! Old logs are replayed by new code. So a released command never changes its tag, its fields or what
-//! it does: add one with the next tag instead. See `docs/formats.md`.
+//! it does: add one with a tag from its subsystem's range instead. See `docs/formats.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -74,6 +74,8 @@ impl Command {
             &Self::UseFormat(format) => format.max(16),
             #[cfg(feature = "planted-bugs")]
             Self::Rehearsal => crate::FORMAT + 1,
+            #[allow(unreachable_patterns, reason = "there may be no new command")]
+            _ => crate::FORMAT,
         }
     }
 }
@@ -202,6 +204,23 @@ pub(crate) enum Action {
     Access(AccessStep) = 70,
     /// A step that is refused if the token that asked for it has been revoked by then.
     AccessBy(TokenHash, AccessStep) = 71,
+    // 32 to 39: order and time.
+
+    // 41 to 44: backups and the archive.
+
+    // 47 to 49: builds.
+
+    // 50 to 59: checkpoints.
+
+    // 60 to 69: admission.
+
+    // 72 to 79: tokens.
+
+    // 80 to 89: topology and health.
+
+    // 90 to 99: sources and keys.
+
+    // 100 to 109: views.
 }
 
 impl Action {
@@ -210,7 +229,8 @@ impl Action {
         matches!(self, Self::Close { .. } | Self::CloseAt { .. } | Self::CloseUnvoted { .. })
     }
 
-    /// The first format that has it. A new variant of a type inside an action needs an arm here too.
+    /// The first format that has it. A new action needs no arm until it is released, but a new variant of a
+    /// type inside a released action does.
     fn format(&self) -> u32 {
         match self {
             Self::Build(
@@ -264,6 +284,8 @@ impl Action {
             | Self::Shorten { .. }
             | Self::GiveUpKept(_) => 15,
             Self::SetBookmark(_) | Self::Access(_) => 16,
+            #[allow(unreachable_patterns, reason = "there may be no new action")]
+            _ => crate::FORMAT,
         }
     }
 }

@@ -35,6 +35,7 @@ pub(crate) mod resizing;
 mod rollout;
 mod runs;
 pub(crate) mod salvaged;
+mod sections;
 mod session;
 mod snapshot;
 mod terms;
@@ -86,6 +87,7 @@ pub use self::resending::Resending;
 pub use self::rollout::Rollout;
 use self::runs::Runs;
 pub(crate) use self::runs::Start;
+use self::sections::Sections;
 use self::terms::Terms;
 use self::times::Times;
 pub(crate) use self::transition::apply;
@@ -131,8 +133,7 @@ pub struct State {
     newcomer: Option<crate::Build>,
     /// Each format from 17 on that the cluster has taken up, with the epoch that was open then.
     formats_since: Vec<(u32, Epoch)>,
-    #[cfg(feature = "planted-bugs")]
-    rehearsals: Option<u64>,
+    sections: Sections,
     /// Set only by a restore, which will go back to the checkpoint before this epoch.
     restores_from: Option<Epoch>,
 }
@@ -166,8 +167,7 @@ impl State {
             holds: Holds::default(),
             newcomer: None,
             formats_since: Vec::new(),
-            #[cfg(feature = "planted-bugs")]
-            rehearsals: None,
+            sections: Sections::default(),
             restores_from: None,
         }
     }

@@ -1,4 +1,6 @@
 //! Writes the state as a snapshot of the cluster's format, and reads one of any format since the oldest.
+//!
+//! The layout here is fixed. Whatever is new goes in a [section](super::sections), which follows it.
 
 use std::io::{self, Read, Write};
 
@@ -6,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::checkpoints::Checkpoints15;
 use super::times::Times;
-use super::{Access, Backups, Bookmarks, Builds, State};
-use crate::format::{read, read_header, write_header};
+use super::{Access, Backups, Bookmarks, Builds, Sections, State};
+use crate::format::{SECTIONS_FORMAT, read, read_header, write_header};
 
 impl BorshSerialize for State {
     fn serialize<W: Write>(&self, to: &mut W) -> io::Result<()> {
@@ -27,8 +29,10 @@ impl BorshSerialize for State {
         if self.format >= 18 {
             self.epochs.after_alone.serialize(to)?;
         }
-        #[cfg(feature = "planted-bugs")]
-        crate::rehearsal::write_count(&self.rehearsals, to)?;
+        if self.format >= SECTIONS_FORMAT {
+            return self.sections.serialize(to);
+        }
+        assert_eq!(self.sections, Sections::default(), "format {} has no sections", self.format);
         Ok(())
     }
 }
@@ -68,8 +72,7 @@ impl BorshDeserialize for State {
             newcomer: None,
             formats_since: Vec::new(),
             holds: Default::default(),
-            #[cfg(feature = "planted-bugs")]
-            rehearsals: None,
+            sections: Sections::default(),
             restores_from: None,
         };
         if format >= 17 {
@@ -82,9 +85,8 @@ impl BorshDeserialize for State {
         if format >= 18 {
             state.epochs.after_alone = read(from)?;
         }
-        #[cfg(feature = "planted-bugs")]
-        if format > crate::FORMAT {
-            state.rehearsals = Some(read(from)?);
+        if format >= SECTIONS_FORMAT {
+            state.sections = read(from)?;
         }
         Ok(state)
     }

@@ -83,7 +83,7 @@ impl Transition<'_> {
             Command::Synced { through, nodes } => self.state.runs.note_synced(through, &nodes),
             #[cfg(feature = "planted-bugs")]
             Command::Rehearsal => {
-                *self.state.rehearsals.as_mut().expect("the format has risen") += 1
+                *self.state.sections.rehearsals.as_mut().expect("the format has risen") += 1
             }
             Command::UseFormat(format) => self.use_format(format),
             Command::Clock { now, keep_seconds } | Command::UnsharedClock { now, keep_seconds } => {
@@ -142,7 +142,7 @@ impl Transition<'_> {
         }
         #[cfg(feature = "planted-bugs")]
         if format > self.state.format.max(crate::FORMAT) {
-            self.state.rehearsals = Some(0);
+            self.state.sections.rehearsals = Some(0);
         }
         self.state.format = self.state.format.max(format);
     }

@@ -1,0 +1,28 @@
+//! The parts of the state that came with format 19 or later. Each is one line here, and a file of its own.
+
+crate::sections! {
+    /// Each must stay at its default until the cluster has the format that brought it.
+    pub(crate) struct Sections {
+        // 32 to 39: order and time.
+
+        // 41 to 44: backups and the archive.
+
+        // 47 to 49: builds.
+
+        // 50 to 59: checkpoints.
+
+        // 60 to 69: admission.
+
+        // 72 to 79: tokens.
+
+        // 80 to 89: topology and health.
+
+        // 90 to 99: sources and keys.
+
+        // 100 to 109: views.
+
+        // How many of the rehearsed format's commands have been applied.
+        #[cfg(feature = "planted-bugs")]
+        255 => rehearsals: Option<u64>,
+    }
+}
