@@ -14,7 +14,7 @@ use crate::batches::Batches;
 use crate::broker::{Brokers, Group, Partition, Properties};
 use crate::delivery::Delivery;
 use crate::epochs::{Epochs, rule_out_live_cluster};
-use crate::input::Mapping;
+use crate::mapping::{Hints, Mapping};
 use crate::intake::Intake;
 use crate::overrides::Overrides;
 use crate::pairs::{CLEARED, UNLINKS};
@@ -52,16 +52,6 @@ pub struct Kafka {
     /// What the records call the input's columns, such as from=payer,to=payee
     #[arg(long, value_name = "COLUMN=FIELD,…", value_delimiter = ',')]
     columns: Vec<String>,
-    /// Your word that the database logs whole old rows for Debezium, and always has
-    #[arg(long)]
-    whole_old_rows: bool,
-    /// Your word that rows with Debezium's header, or keys like a table's, are new changes, and no flattened events
-    #[arg(long)]
-    plain_rows: bool,
-    /// Your word that no column that is read is a decimal or bytes in Base64. Debezium's events need this
-    /// if they have no schema, and text that looks like that
-    #[arg(long)]
-    no_base64: bool,
     /// Where Avro's schemas are [default: `schema.registry.url` in --properties]
     #[arg(long, value_name = "URL")]
     schema_registry: Option<String>,
@@ -77,6 +67,8 @@ pub struct Kafka {
     /// Leave out alerts that are only about rings of more accounts than this, or unflagged parts that split off them
     #[arg(long, value_name = "N", requires = "alerts")]
     max_size: Option<u64>,
+    #[command(flatten)]
+    hints: Hints,
     #[command(flatten)]
     assurances: Assurances,
     #[command(flatten)]
@@ -111,12 +103,10 @@ impl Kafka {
         let client = &self.target.client()?;
         let status = client.status().await.context("cannot reach the Tidewater cluster")?;
         let job = job.for_ids(&tidewater::ids_of(client).await?)?;
-        let mapping = Mapping::new(&job, self.input.as_deref(), &self.columns, registry.is_some())?;
         let mapping = Mapping {
-            whole_old_rows: self.whole_old_rows,
-            plain_rows: self.plain_rows,
-            no_base64: self.no_base64,
-            ..mapping
+            registry: registry.is_some(),
+            hints: self.hints.clone(),
+            ..Mapping::new(&job, self.input.as_deref(), &self.columns)?
         };
         let input = &job.inputs()[&mapping.input];
 
@@ -141,7 +131,7 @@ impl Kafka {
             is_past_salvage: Cell::new(false),
             precedence: Precedence::new(brokers, &job, &self.peers.independent_of),
         };
-        let sieve = Sieve { input, topic, registry, set_aside_before: &overrides.set_aside_before };
+        let sieve = Sieve { input, topic, registry, overrides };
         let roster = Roster { client, name, input: &mapping.input, flags: &self.peers };
         let is_ordered = roster.input == UNLINKS || CLEARED.contains(&roster.input);
         let unlinks = job.inputs().get(UNLINKS).filter(|_| is_ordered);

@@ -10,17 +10,17 @@ mod csv;
 mod debezium;
 mod decoder;
 mod event;
+mod faults;
 pub mod first_format;
 mod object;
 mod old_row;
 mod row;
 #[cfg(test)]
 pub mod tests;
-mod unreadable;
 
 pub use self::avro::Avro;
 pub use self::debezium::DOUBTFUL_OLD_ROW;
 pub use self::decoder::{Decoder, Schema, Schemas, schema_id};
 pub use self::event::{Event, EventId, Kind, Reach, RowHash, Writing};
 pub use self::row::Dialect;
-pub use self::unreadable::Unreadable;
+pub use self::faults::{LeftOut, Unreadable};

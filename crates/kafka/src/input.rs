@@ -3,45 +3,25 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, ensure};
 use arrow_array::types::{Int8Type, Int64Type, UInt64Type};
 use arrow_array::{ArrayRef, ArrowPrimitiveType, PrimitiveArray, RecordBatch};
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidewater::rows::{Input, Value};
-use tidewater::{Job, Timestamp};
+use tidewater::Timestamp;
+use tidewater::rows::{Input, Value, Vouched};
 use tidewater_client::Batch;
 
+use crate::encoding::{Dialect, LeftOut};
 use crate::keys::KeyColumn;
 use crate::pairs::Pair;
+use crate::round::{JUDGING_FORMAT, ZONE_FORMAT};
 
-/// The input that is fed if none is named, in a job that has several.
-const USUAL_INPUT: &str = "links";
 /// A record gives at most two rows, which must fit in a batch even if every byte is a quote.
 const LONGEST_ROW: usize = 256 << 10;
 
 /// One row, as the text of each of the input's columns.
 pub type Fields<'a> = SmallVec<[Cow<'a, str>; 4]>;
-
-/// How records are read. Each round holds this, so that it gives the same rows whatever the flags are later.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Mapping {
-    pub input: String,
-    /// What the records call each of the input's columns.
-    pub fields: Vec<String>,
-    /// Whether a schema registry is asked.
-    pub registry: bool,
-    /// Whether an operator has said that the database logs whole old rows.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub whole_old_rows: bool,
-    /// Whether an operator has said that no record is a flattened Debezium event.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub plain_rows: bool,
-    /// Whether an operator has said that Debezium writes none of the `fields` in Base64.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub no_base64: bool,
-}
 
 /// Rows that the job has checked.
 pub struct Rows<'a> {
@@ -57,54 +37,13 @@ pub struct Rows<'a> {
     pub pairs: Option<Vec<Pair>>,
     /// The pairs whose rows are refused.
     pub cleared: Vec<Pair>,
-    /// Whether to refuse a time such as `…+0100`, as the job did when an old round was written.
-    pub needs_colon_in_zone: bool,
-}
-
-/// That of the formats whose rounds name none.
-impl Default for Mapping {
-    fn default() -> Self {
-        let fields = ["from", "to", "delta"].map(String::from).into();
-        Self {
-            input: USUAL_INPUT.into(),
-            fields,
-            registry: false,
-            whole_old_rows: false,
-            plain_rows: false,
-            no_base64: false,
-        }
-    }
-}
-
-impl Mapping {
-    /// `renames` are written `COLUMN=FIELD`.
-    pub fn new(job: &Job, input: Option<&str>, renames: &[String], registry: bool) -> Result<Self> {
-        let names = Vec::from_iter(job.inputs().keys().map(String::as_str));
-        let input = input.unwrap_or(if let [only] = names[..] { only } else { USUAL_INPUT });
-        let Some(columns) = job.inputs().get(input).map(Input::columns) else {
-            bail!(
-                "this job has no input `{input}`; give `--input` one of `{}`",
-                names.join("`, `")
-            );
-        };
-        let mut fields = Vec::from_iter(columns.iter().map(|&it| it.to_owned()));
-        for rename in renames {
-            let (column, field) =
-                rename.split_once('=').context("write `--columns` as COLUMN=FIELD,…")?;
-            let place = columns.iter().position(|&it| it == column.trim()).with_context(|| {
-                format!("`{input}` has no column `{column}`, only `{}`", columns.join(","))
-            })?;
-            fields[place] = field.trim().into();
-        }
-        for (place, field) in fields.iter().enumerate() {
-            ensure!(!fields[..place].contains(field), "`--columns` would read `{field}` twice");
-        }
-        Ok(Self { input: input.into(), fields, registry, ..Self::default() })
-    }
+    /// That of the round.
+    format: u32,
+    vouched: Vouched,
 }
 
 impl<'a> Rows<'a> {
-    pub fn new(input: &'a Input) -> Self {
+    pub fn new(input: &'a Input, Dialect { format, hints }: Dialect) -> Self {
         Self {
             input,
             lines: Vec::new(),
@@ -113,12 +52,17 @@ impl<'a> Rows<'a> {
             key: None,
             pairs: None,
             cleared: Vec::new(),
-            needs_colon_in_zone: false,
+            format,
+            vouched: Vouched { columns: hints.ignore.clone(), ids: hints.allow_id.clone() },
         }
     }
 
     pub fn with_keys(self, key_column: Option<KeyColumn>) -> Self {
         Self { key_column, ..self }
+    }
+
+    pub fn columns(&self) -> &'static [&'static str] {
+        self.input.columns()
     }
 
     pub fn has_keys(&self) -> bool {
@@ -134,8 +78,8 @@ impl<'a> Rows<'a> {
         is_valid && self.input.check(&values).is_err()
     }
 
-    /// Whether the job reads any of these valid `fields` as a time whose zone has no colon.
-    fn has_zone_without_colon(&self, fields: &[Cow<str>]) -> bool {
+    /// Whether the job reads any of these valid `fields` as a time that it refused when the round was written.
+    fn has_newer_time(&self, fields: &[Cow<str>]) -> bool {
         fields.iter().enumerate().any(|(place, field)| {
             let takes = |value| {
                 let mut values = Vec::from_iter(fields.iter().map(|it| Value::Text(it.as_bytes())));
@@ -143,8 +87,9 @@ impl<'a> Rows<'a> {
                 self.input.check(&values).is_ok()
             };
             let zone = field.trim().rsplit(['+', '-', '−']).next().unwrap_or_default();
-            zone.len() == 4
-                && Timestamp::not_before(field.trim()).is_some_and(|it| takes(Value::Time(it)))
+            let lacks_colon = zone.len() == 4 && self.format < ZONE_FORMAT;
+            (lacks_colon || !field.contains(|it: char| it.is_ascii_digit()))
+                && takes(Value::Time(Timestamp::LAST_WRITABLE))
                 && !takes(Value::Text(b"no time"))
         })
     }
@@ -154,8 +99,12 @@ impl<'a> Rows<'a> {
         self.input.columns().iter().position(|&it| it == "delta")
     }
 
-    /// Adds a row, or says why a node would refuse it, and with it the whole batch.
-    pub fn push(&mut self, fields: &[Cow<str>]) -> Result<()> {
+    /// Adds a row that came with these `others`, or says why a node would refuse it, and with it the whole batch.
+    pub fn push<'o>(
+        &mut self,
+        fields: &[Cow<str>],
+        others: impl IntoIterator<Item = (&'o str, Value<'o>)>,
+    ) -> Result<()> {
         let columns = self.input.columns();
         ensure!(
             fields.len() == columns.len(),
@@ -166,20 +115,18 @@ impl<'a> Rows<'a> {
         ensure!(bytes <= LONGEST_ROW, "its row has over {LONGEST_ROW} bytes");
         let mut values =
             SmallVec::<[_; 4]>::from_iter(fields.iter().map(|it| Value::Text(it.as_bytes())));
-        self.input.check(&values)?;
-        ensure!(
-            !(self.needs_colon_in_zone && self.has_zone_without_colon(fields)),
-            "its time's zone has no colon"
-        );
+        if self.format >= JUDGING_FORMAT {
+            self.input.judge(&values, others, &self.vouched)?;
+        } else {
+            self.input.check(&values)?;
+            ensure!(!self.has_newer_time(fields), "an earlier release could not read its time");
+        }
         self.key = self.key_column.map(|it| it.key(fields));
         if self.pairs.is_some() || !self.cleared.is_empty() {
             let mut with_number = values.clone();
             with_number[0] = Value::Integer(1);
             let pair = Pair::of(fields, self.input.check(&with_number).is_ok());
-            ensure!(
-                !self.cleared.contains(&pair),
-                "a later link or unlink of its pair has overtaken it"
-            );
+            ensure!(!self.cleared.contains(&pair), LeftOut::Overtaken);
             self.pairs.iter_mut().for_each(|it| it.push(pair));
         }
 
@@ -208,13 +155,15 @@ impl<'a> Rows<'a> {
 /// The batch that has all these rows in their order, and its size. Whole numbers go as Arrow, in which
 /// twice as many fit. A node takes either form for the same batch.
 pub fn batch(input: &Input, parts: &[Rows]) -> (Batch, usize) {
-    as_arrow(input.columns(), parts).unwrap_or_else(|| {
+    let (batch, bytes) = as_arrow(input.columns(), parts).unwrap_or_else(|| {
         let mut text = (input.columns().join(",") + "\n").into_bytes();
         let bytes = parts.iter().map(|it| it.lines.len()).sum();
         text.reserve(bytes);
         parts.iter().for_each(|it| text.extend_from_slice(&it.lines));
         (Batch::csv(text), bytes)
-    })
+    });
+    // The round has said which ids count, and the node must not judge otherwise.
+    (batch.allowing_ids(&Vouched::everything().ids), bytes)
 }
 
 fn as_arrow(names: &[&str], parts: &[Rows]) -> Option<(Batch, usize)> {

@@ -23,7 +23,7 @@
 //! TOPIC ──▶ intake ──▶ cluster ─┬▶ publisher ──▶ NAME.announcements
 //!            │  ▲               └▶ alerts ─────▶ NAME.alerts, NAME.alerted
 //!            │  └────▶ NAME.progress     which records make up each batch
-//!            └───────▶ NAME.rejected     records that are not rows
+//!            └───────▶ NAME.rejected     records that are set aside or left out
 //! ```
 //!
 //! The rule: skip nothing that is not proven to be applied, and send nothing under a new id that may
@@ -36,7 +36,7 @@
 //! | `broker`, `record` | Ask Kafka, through librdkafka, which no other module knows. |
 //! | `source`, `reader`, `merge` | Read the partitions in step, and notice records that Kafka has lost. |
 //! | `assurances`, `lookout` | Stop where a batch might end at a state that the topic was never in. |
-//! | `encoding`, `registry`, `input`, `sieve`, `batch_size`, `supply` | Turn records into a batch, and set aside the malformed. |
+//! | `mapping`, `encoding`, `registry`, `input`, `sieve`, `batch_size`, `supply` | Turn records into a batch, and stop at one that cannot be read. |
 //! | `keys`, `last_epoch`, `repeats`, `recall` | Keep the order of rows with one key, and leave out what Debezium repeats. |
 //! | `pairs`, `order`, `peers` | Keep links and unlinks in order, across two connectors. |
 //! | `round`, `progress`, `batches`, `delivery`, `intake` | Apply each batch exactly once. |
@@ -57,6 +57,7 @@ mod intake;
 mod keys;
 mod last_epoch;
 mod lookout;
+mod mapping;
 mod merge;
 mod offsets;
 mod offsets_only;

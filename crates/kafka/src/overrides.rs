@@ -1,5 +1,5 @@
-//! What an operator can say to get the connector past a stop. Each names the one case that it is for,
-//! so a flag that is left in a service's command line excuses nothing later.
+//! What an operator can say to get the connector past a stop. All but `--set-aside-unreadable` name the one
+//! case that they are for, so a flag that is left in a service's command line excuses nothing later.
 
 use std::str::FromStr;
 
@@ -11,8 +11,11 @@ pub struct Overrides {
     /// offset. The connector says what to give when it needs this.
     #[arg(long, value_name = "PARTITION:OFFSET:LEADER_EPOCH")]
     pub nothing_lost_before: Vec<Election>,
-    /// Before this offset, set aside records in an encoding that cannot be read, pass over those that
-    /// compaction has removed, and do not stop.
+    /// Set aside every record that cannot be read, and go on. Whatever change it holds is then lost.
+    #[arg(long)]
+    pub set_aside_unreadable: bool,
+    /// Before this offset, set aside the records at which the connector would stop, and pass over those that
+    /// compaction has removed.
     #[arg(long, value_name = "PARTITION:OFFSET")]
     pub set_aside_before: Vec<Place>,
     /// Your word that no MySQL failover made Debezium repeat a change before this offset. The connector says
@@ -28,6 +31,7 @@ pub struct Overrides {
 /// Those of an operator who has said nothing.
 pub static NO_OVERRIDES: Overrides = Overrides {
     nothing_lost_before: Vec::new(),
+    set_aside_unreadable: false,
     set_aside_before: Vec::new(),
     no_failover_before: Vec::new(),
     continue_from: None,

@@ -3,7 +3,7 @@
 
 use anyhow::Result;
 
-use crate::input::Mapping;
+use crate::mapping::Mapping;
 use crate::repeats::{Events, Seen};
 use crate::round::Round;
 use crate::sieve::{Rules, Sieve};

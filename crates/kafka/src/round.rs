@@ -5,13 +5,15 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::input::Mapping;
+use crate::mapping::Mapping;
 use crate::order::{Cleared, Seen};
 use crate::record::{self, Record};
 use crate::repeats::{Events, Latest, Repeats};
 
 /// Covers what a round holds, and how its records are read.
-pub const FORMAT: u32 = 5;
+pub const FORMAT: u32 = 6;
+/// The first format that judges what a row means, and reads a time of `infinity`.
+pub const JUDGING_FORMAT: u32 = 6;
 /// The first format whose reading heeds Debezium's header.
 pub const HEADER_FORMAT: u32 = 5;
 /// The first format that reads a time whose zone has no colon.

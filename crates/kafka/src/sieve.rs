@@ -1,7 +1,7 @@
 //! Sorts a round's records into its batch, and those that are set aside.
 
 use std::collections::HashSet;
-use std::fmt::Write;
+use std::fmt::{Display, Write};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -12,19 +12,22 @@ use tidewater_client::Batch;
 use tokio::task::spawn_blocking;
 
 use crate::broker::Partition;
-use crate::encoding::{Decoder, Dialect, Event, Schemas, Unreadable, first_format};
-use crate::input::{self, Mapping, Rows};
+use crate::encoding::{Decoder, Dialect, Event, LeftOut, Schemas, Unreadable, first_format};
+use crate::input::{self, Rows};
+use crate::mapping::Mapping;
 use crate::keys::{self, KeyColumn, Keys};
 use crate::order::Cleared;
-use crate::overrides::Place;
+use crate::overrides::Overrides;
 use crate::pairs::Pair;
 use crate::record::{Found, Record, Records};
 use crate::registry::Registry;
 use crate::repeats::Repeats;
-use crate::round::{FIRST_FORMAT, FORMAT, HEADER_FORMAT, STRICT_FORMAT, ZONE_FORMAT};
+use crate::round::{FIRST_FORMAT, FORMAT, HEADER_FORMAT, STRICT_FORMAT};
 
-/// How much of a malformed record is copied. The rest is still at its offset.
+/// How much of a record that gives no row is copied. The rest is still at its offset.
 const REJECTED_BYTES: usize = 16 << 10;
+/// In characters.
+const LONGEST_REASON: usize = 600;
 /// How many records a thread reads at a time.
 const CHUNK_RECORDS: usize = 1024;
 
@@ -32,8 +35,7 @@ pub struct Sieve<'a> {
     pub input: &'a Input,
     pub topic: &'a str,
     pub registry: Option<Registry>,
-    /// Before these places, an operator lets even records in an unreadable encoding be set aside.
-    pub set_aside_before: &'a [Place],
+    pub overrides: &'a Overrides,
 }
 
 /// All that a round says of how its records are read.
@@ -61,7 +63,7 @@ pub struct Outline {
     /// That of each row.
     pub pairs: Vec<(Found, Pair)>,
     pub events: Vec<(Found, Event)>,
-    /// The offsets of those whose encoding cannot be read.
+    /// The offsets of those that cannot be read.
     pub unreadable: Vec<i64>,
 }
 
@@ -114,17 +116,11 @@ impl Rules {
         skipped: &HashSet<(usize, i64)>,
         wants_pairs: bool,
     ) -> (Vec<Rows<'a>>, Notes) {
-        let Mapping { fields, whole_old_rows, plain_rows, no_base64, .. } = &self.mapping;
-        let dialect = Dialect {
-            is_strict: self.is_strict(),
-            whole_old_rows: *whole_old_rows,
-            plain_rows: *plain_rows,
-            no_base64: *no_base64,
-        };
+        let Mapping { fields, hints, .. } = &self.mapping;
+        let dialect = Dialect { format: self.format, hints };
         let key_column = KeyColumn::of(&self.mapping.input, input);
         let read = |(partition, mut time, records): (usize, i64, &[Record])| {
-            let mut rows = Rows::new(input).with_keys(key_column);
-            rows.needs_colon_in_zone = self.format < ZONE_FORMAT;
+            let mut rows = Rows::new(input, dialect).with_keys(key_column);
             rows.pairs = wants_pairs.then(Vec::new);
             let (mut decoder, mut notes) =
                 (Decoder::new(rows, fields, schemas, dialect), Notes::default());
@@ -192,7 +188,7 @@ impl Sieve<'_> {
         let (input, schemas) = (input.clone(), self.schemas(&rules, &records).await?);
         let read = move || rules.read(&input, &schemas, &records, &HashSet::new(), true).1;
         let Notes { pairs, events, rejects, .. } = spawn_blocking(read).await?;
-        let unreadable = rejects.iter().filter(|it| it.why.is::<Unreadable>());
+        let unreadable = rejects.iter().filter(|it| !it.why.is::<LeftOut>());
         Ok(Outline { pairs, events, unreadable: unreadable.map(|it| it.record.offset).collect() })
     }
 
@@ -206,14 +202,24 @@ impl Sieve<'_> {
         registry.schemas_of(records, rules.is_strict()).await
     }
 
-    /// Fails if a record that probably holds a change would be set aside, for a cause that `matters`.
-    pub fn refuse_unreadable(
-        &self,
-        sifted: &Sifted,
-        matters: impl Fn(&Unreadable) -> bool,
-    ) -> Result<()> {
+    /// Fails at a record that may hold a change, and gives no row. A tombstone holds none if it is `of_debezium`.
+    pub fn refuse_unreadable(&self, sifted: &Sifted, of_debezium: bool) -> Result<()> {
         for Reject { partition, record, why } in &sifted.rejects {
-            if let Some(why) = why.downcast_ref().filter(|it| matters(it)) {
+            let is_harmless =
+                why.downcast_ref().is_some_and(|it: &LeftOut| of_debezium || *it != LeftOut::Tombstone);
+            if !is_harmless && !self.overrides.set_aside_unreadable {
+                self.refuse(*partition, record.offset, why)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if this may be another registry, which lacks a schema that the records were first read with.
+    pub fn refuse_other_registry(&self, sifted: &Sifted) -> Result<()> {
+        for Reject { partition, record, why } in &sifted.rejects {
+            if why.downcast_ref().is_some_and(Unreadable::is_due_to_registry)
+                && !self.overrides.set_aside_unreadable
+            {
                 self.refuse(*partition, record.offset, why)?;
             }
         }
@@ -222,15 +228,16 @@ impl Sieve<'_> {
 
     /// Whether an operator lets this record be set aside, though it may hold a change.
     pub fn may_set_aside(&self, partition: usize, offset: i64) -> bool {
-        self.set_aside_before.iter().any(|it| it.is_after(partition, offset))
+        self.overrides.set_aside_before.iter().any(|it| it.is_after(partition, offset))
     }
 
     /// Fails unless an operator lets this record be set aside.
-    pub fn refuse(&self, partition: usize, offset: i64, why: &Unreadable) -> Result<()> {
+    pub fn refuse(&self, partition: usize, offset: i64, why: &impl Display) -> Result<()> {
         ensure!(
             self.may_set_aside(partition, offset),
-            "stopped at offset {offset} of `{}` partition {partition}: {why}; docs/kafka.md lists what it reads, and to go on without this record, give --set-aside-before {partition}:{}",
+            "stopped at offset {offset} of `{}` partition {partition}: {}; docs/kafka.md says what the connector reads, and to go on without this record, give --set-aside-before {partition}:{}",
             self.topic,
+            shortened(why),
             offset + 1
         );
         Ok(())
@@ -242,8 +249,7 @@ impl Sifted {
     pub async fn report(self, topic: &str, rejected: &Partition<'_>) -> Result<Batch> {
         let (mut lines, mut reports) = (String::new(), Vec::new());
         for Reject { partition, record: Record { offset, value, .. }, why } in self.rejects {
-            // A parser's complaint may quote the record, which may be huge.
-            let why = format!("{why:#}").chars().take(200).collect::<String>();
+            let why = shortened(&why);
             writeln!(lines, "set aside offset {offset} of `{topic}` partition {partition}: {why}")?;
             let value = String::from_utf8_lossy(&value[..value.len().min(REJECTED_BYTES)]);
             let report =
@@ -254,4 +260,9 @@ impl Sifted {
         rejected.append(reports).await?;
         Ok(self.batch)
     }
+}
+
+/// A parser's complaint may quote the record, which may be huge.
+fn shortened(why: &impl Display) -> String {
+    format!("{why:#}").chars().take(LONGEST_REASON).collect()
 }

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::advice::START_AFRESH;
 use crate::broker::{Brokers, Mark, Partition};
-use crate::input::Mapping;
+use crate::mapping::Mapping;
 use crate::merge;
 use crate::order::{Cleared, Seen};
 use crate::overrides::Overrides;

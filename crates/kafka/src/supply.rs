@@ -6,8 +6,8 @@ use anyhow::{Result, ensure};
 
 use crate::assurances::Assurances;
 use crate::batch_size::BatchSize;
-use crate::encoding::{Kind, Unreadable};
-use crate::input::Mapping;
+use crate::encoding::Kind;
+use crate::mapping::Mapping;
 use crate::keys::KeyColumn;
 use crate::order::Cleared;
 use crate::pairs::UNLINKS;
@@ -130,7 +130,11 @@ impl<'a> Supply<'a> {
                 self.leave_out_repeats(round, &mut contents, &records).await?;
                 self.refuse_late_unlinks(&contents)?;
                 rayon::spawn(|| drop(records));
-                return self.sieve.refuse_unreadable(&contents.sifted, |_| true).map(|()| contents);
+                // A topic whose first events have expired can begin with a tombstone.
+                let of_debezium = self.assurances.debezium_set_up
+                    && (contents.events.is_some() || round.next_sequence() == 0);
+                self.sieve.refuse_unreadable(&contents.sifted, of_debezium)?;
+                return Ok(contents);
             }
             too_many = Some(records);
         }
@@ -200,8 +204,7 @@ impl<'a> Supply<'a> {
         let sifted =
             self.sieve.sift(Rules { format, mapping, repeats, cleared }, records.into()).await?;
         if round.mapping.registry {
-            // This may be another registry, which lacks a schema that the round was read with.
-            self.sieve.refuse_unreadable(&sifted, Unreadable::is_due_to_registry)?;
+            self.sieve.refuse_other_registry(&sifted)?;
         }
         Ok(sifted)
     }

@@ -1,37 +1,38 @@
-//! Encodings that are recognized by their first bytes.
+//! Finds the text in a record's value. Whatever is not text is refused, since some binary encodings can pass for CSV.
 
-use super::unreadable::Unreadable;
+use super::faults::Unreadable;
 
-/// The text in `value`, without a schema registry's prefix.
-pub fn unwrap(value: &[u8]) -> Result<&[u8], Unreadable> {
-    let is_json = |rest: &[u8]| {
-        str::from_utf8(rest)
-            .is_ok_and(|it| it.trim_start_matches('\u{feff}').trim_start().starts_with('{'))
+/// The text in `value`, without a schema registry's prefix. Before `is_exact`, a round had a looser test.
+pub fn text_in(value: &[u8], is_exact: bool) -> Result<&str, Unreadable> {
+    let is_json = |it: &&str| it.trim_start_matches('\u{feff}').trim_start().starts_with('{');
+    // A zero, and then the schema's id in four bytes.
+    if let [0, _, _, _, _, rest @ ..] = value
+        && let Some(json) = str::from_utf8(rest).ok().filter(is_json)
+    {
+        return Ok(json);
+    }
+    let is_control = |it: &u8| *it < b' ' && !b"\t\r\n".contains(it);
+    let is_binary = match is_exact {
+        true => value.iter().fold(false, |any, it| any | is_control(it)),
+        false => was_binary(value),
     };
-    Err(Unreadable(match value {
-        // A zero, and then the schema's id in four bytes.
-        [0, _, _, _, _, rest @ ..] if is_json(rest) => return Ok(rest),
-        [0, 0, _, _, _, _, ..] => {
-            "Avro or Protobuf with a schema registry's prefix (for Avro, give --schema-registry)"
-        }
-        [3, 0 | 5, rest @ ..] if rest.len() > 16 => "in the format of the AWS Glue schema registry",
-        [b'O', b'b', b'j', 1, ..] | [0xc3, 1, ..] => "Avro",
-        [0xff, 0xfe, _, 0, ..]
-        | [0xfe, 0xff, 0, _, ..]
+    str::from_utf8(value).ok().filter(|_| !is_binary).ok_or(Unreadable(
+        "not plain UTF-8 text, and the only binary encoding that the connector reads is Avro after a schema's id, with --schema-registry",
+    ))
+}
+
+/// The beginnings of UTF-8 that gave no row in the earlier formats.
+fn was_binary(value: &[u8]) -> bool {
+    match value {
+        [3, 0 | 5, rest @ ..] => rest.len() > 16,
+        [0x0a, length, rest @ ..] => rest.get(usize::from(*length)) == Some(&0x12),
+        [0, 0, _, _, _, _, ..]
+        | [b'O', b'b', b'j', 1, ..]
         | [b' '..=b'~', 0, b'\n'..=b'~', 0, ..]
-        | [0, b' '..=b'~', 0, b'\n'..=b'~', ..] => "UTF-16 text",
-        [0x1f, 0x8b, 8, ..] => "a value that its producer compressed with gzip",
-        [0x28, 0xb5, 0x2f, 0xfd, ..] => "a value that its producer compressed with zstd",
-        [0x78, 0x01 | 0x5e | 0x9c | 0xda, ..] if str::from_utf8(value).is_err() => {
-            "a value that its producer compressed with zlib"
-        }
-        [0x04, 0x22, 0x4d, 0x18, ..] => "a value that its producer compressed with LZ4",
-        // A small map, and then a short key.
-        [0x81..=0x8f, 0xa1..=0xbf, b'A'..=b'z', ..] => "MessagePack",
-        [0xa1..=0xb7 | 0xbf, 0x61..=0x77, b'A'..=b'z', ..] => "CBOR",
-        // Field 1, as a number, as eight bytes, or as a short string that field 2 follows.
-        [0x08, _, _, _, ..] | [0x09, _, _, _, _, _, _, _, _, 0x11, ..] => "Protobuf",
-        [0x0a, length, rest @ ..] if rest.get(usize::from(*length)) == Some(&0x12) => "Protobuf",
-        _ => return Ok(value),
-    }))
+        | [0, b' '..=b'~', 0, b'\n'..=b'~', ..]
+        | [0x04, 0x22, 0x4d, 0x18, ..]
+        | [0x08, _, _, _, ..]
+        | [0x09, _, _, _, _, _, _, _, _, 0x11, ..] => true,
+        _ => false,
+    }
 }

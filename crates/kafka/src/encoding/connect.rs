@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use chrono::{DateTime, SecondsFormat};
 use serde_json::Value;
 
-use super::unreadable::Unreadable;
+use super::faults::Unreadable;
 use crate::input::Fields;
 
 /// Nanoseconds.
@@ -31,8 +31,8 @@ pub const TIMES: [(&str, &str, Unit); 6] = [
 pub struct Types {
     /// The unit of each field that is a time.
     units: Vec<Option<Unit>>,
-    /// The name and the default of each field that has one.
-    defaults: Vec<(String, String)>,
+    /// The name and the default of each field that has one, and whether it may be null.
+    defaults: Vec<(String, String, bool)>,
     /// The names of the fields whose bytes are written in Base64.
     binary: Vec<String>,
     /// Whether it is the row of a Debezium event, without the event.
@@ -42,14 +42,15 @@ pub struct Types {
 }
 
 impl Unit {
-    /// The time so many of these after 1970, in RFC 3339.
-    pub fn time(self, count: i64) -> Option<String> {
+    /// The time so many of these after 1970, in RFC 3339. Debezium writes `infinity` as a count beyond any date.
+    pub fn time(self, count: i64) -> String {
         let (all, second) = (i128::from(count) * i128::from(self.0), 1_000_000_000);
-        let time = DateTime::from_timestamp(
-            all.div_euclid(second).try_into().ok()?,
-            all.rem_euclid(second) as u32,
-        );
-        Some(time?.to_rfc3339_opts(SecondsFormat::AutoSi, true))
+        let seconds = all.div_euclid(second).try_into().ok();
+        match seconds.and_then(|it| DateTime::from_timestamp(it, all.rem_euclid(second) as u32)) {
+            Some(time) => time.to_rfc3339_opts(SecondsFormat::AutoSi, true),
+            None if count > 0 => "infinity".into(),
+            None => "-infinity".into(),
+        }
     }
 }
 
@@ -86,10 +87,12 @@ impl Types {
         for field in schema["fields"].as_array().into_iter().flatten() {
             let name = field["field"].as_str().or(field["name"].as_str()).unwrap_or_default();
             self.is_known = true;
+            let is_optional = field["optional"] == true
+                || field["type"].as_array().is_some_and(|it| it.contains(&"null".into()));
             match &field["default"] {
                 Value::Null => {}
-                Value::String(text) => self.defaults.push((name.into(), text.clone())),
-                other => self.defaults.push((name.into(), other.to_string())),
+                Value::String(text) => self.defaults.push((name.into(), text.clone(), is_optional)),
+                other => self.defaults.push((name.into(), other.to_string(), is_optional)),
             }
             if field["type"] == "bytes" && field["field"].is_string() {
                 self.binary.push(name.into());
@@ -106,6 +109,11 @@ impl Types {
         self.defaults.iter().any(|it| it.0.eq_ignore_ascii_case(name) && it.1 == value)
     }
 
+    /// Whether Connect may have written this `value` in place of a null.
+    pub fn may_stand_for_null(&self, name: &str, value: &str) -> bool {
+        self.defaults.iter().any(|it| it.2 && it.0.eq_ignore_ascii_case(name) && it.1 == value)
+    }
+
     pub fn is_binary(&self, name: &str) -> bool {
         self.binary.iter().any(|it| it.eq_ignore_ascii_case(name))
     }
@@ -113,7 +121,7 @@ impl Types {
     /// Writes the times among these `fields` in RFC 3339.
     pub fn convert(&self, fields: &mut Fields) {
         for (field, unit) in fields.iter_mut().zip(&self.units) {
-            if let Some(time) = unit.and_then(|it| it.time(field.parse().ok()?)) {
+            if let Some(time) = unit.zip(field.parse().ok()).map(|(unit, count)| unit.time(count)) {
                 *field = time.into();
             }
         }

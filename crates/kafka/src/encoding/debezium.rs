@@ -8,8 +8,8 @@ use serde_json::{Map, Value};
 
 use super::object::Object;
 use super::old_row::Columns;
-use super::row::{Dialect, RowReader};
-use super::unreadable::Unreadable;
+use super::row::RowReader;
+use super::faults::{LeftOut, Unreadable};
 use crate::input::Fields;
 
 const NO_OLD_ROW: Unreadable =
@@ -40,33 +40,28 @@ pub fn is_event(object: &Object) -> bool {
 
 /// Adds the rows of an `event` that Debezium's `connector` wrote.
 pub fn read(event: &Object, connector: Option<&str>, reader: &mut RowReader) -> Result<()> {
-    let Columns { names, delta, types, .. } = reader.columns;
-    let Dialect { is_strict, whole_old_rows, no_base64, .. } = reader.dialect;
+    let Columns { names, delta, .. } = reader.columns;
     let (before, after) = (event.text("before")?, event.text("after")?);
     let [before, after] =
         [&before, &after].map(|it| it.as_deref().map(serde_json::from_str::<Object>));
     let (before, after) = (before.transpose()?, after.transpose()?);
-    if is_strict && connector.is_some() && !types.is_known && !no_base64 {
-        let has_base64 =
-            |row: &Object| names.iter().filter_map(|it| row.json(it).ok()?).any(may_be_base64);
-        ensure!(!before.iter().chain(&after).any(has_base64), MAY_BE_BASE64);
+    if connector.is_some() {
+        before.iter().chain(&after).try_for_each(|it| refuse_base64(it, reader))?;
     }
-    let new = after.as_ref().context("it has no `after`").and_then(|it| reader.fields(it, true));
+    let add = |reader: &mut RowReader| match after.as_ref().context("it has no `after`")? {
+        row if reader.has_null_id(row) => Ok(()),
+        row => reader.push(row, &reader.fields(row, true)?),
+    };
     match (&*event.field("op")?, delta) {
-        ("c" | "r", _) => reader.rows.push(&new?),
+        ("c" | "r", _) => add(reader),
         ("u", None) => {
-            let (new, before) =
-                (new?, before.filter(|it| whole_old_rows || !reader.columns.is_filler_in(it, 0)));
-            let old = before.and_then(|it| it.field(&names[0]).ok());
-            ensure!(
-                !(is_strict && reader.rows.has_keys() && old.is_some_and(|it| it != new[0])),
-                Unreadable(
-                    "a Debezium update that moves a value to another key, for an input that has no `delta`"
-                )
-            );
-            reader.rows.push(&new)
+            if let Some((before, after)) = before.as_ref().zip(after.as_ref()) {
+                refuse_move(before, after, reader)?;
+            }
+            add(reader)
         }
         (op @ ("u" | "d"), Some(place)) => {
+            let is_strict = reader.dialect.is_strict();
             let may_lack_delta =
                 !is_strict || after.as_ref().is_none_or(|it| !it.has(&names[place]));
             let has_all = |row: &Object| {
@@ -75,20 +70,53 @@ pub fn read(event: &Object, connector: Option<&str>, reader: &mut RowReader) -> 
             let before = before.filter(has_all).ok_or(NO_OLD_ROW)?;
             ensure!(
                 !is_strict
-                    || whole_old_rows
+                    || reader.dialect.hints.whole_old_rows
                     || !reader.columns.may_be_filled_in(&before, connector),
                 DOUBTFUL_OLD_ROW
             );
-            // Each half stands alone, since an old row that is malformed was never added.
-            let old =
-                reader.fields(&before, true).and_then(|it| reader.rows.push(&negated(it, place)?));
-            let new = if op == "u" { new.and_then(|it| reader.rows.push(&it)) } else { Ok(()) };
-            new.context("its new row is left out").and(old.context("its old row is left out"))
+            // Each half stands alone, since an old row that cannot be read was never added.
+            let old = match reader.has_null_id(&before) {
+                true => Ok(()),
+                false => (reader.fields(&before, true))
+                    .and_then(|it| reader.push(&before, &negated(it, place)?)),
+            };
+            let new = if op == "u" { add(reader) } else { Ok(()) };
+            let (old, new) = (old.context("in its old row"), new.context("in its new row"));
+            if new.as_ref().is_err_and(|it| it.is::<LeftOut>()) { old.and(new) } else { new.and(old) }
         }
         ("d", None) => bail!(Unreadable("a Debezium delete for an input that has no `delta`")),
         ("t", _) => bail!(Unreadable("a Debezium truncation")),
-        (other, _) => bail!("it is a Debezium event whose `op`, {other:?}, changes no row"),
+        (other, _) => bail!("it is a Debezium event whose `op`, {other:?}, is unknown"),
     }
+}
+
+/// An input without `delta` would keep what the row said of its old key, or its old pair.
+fn refuse_move(before: &Object, after: &Object, reader: &RowReader) -> Result<()> {
+    let RowReader { rows, columns, dialect } = reader;
+    let naming = match rows.columns() {
+        ["from", "to", "until"] if dialect.judges() => 2,
+        _ => usize::from(rows.has_keys() && dialect.is_strict()),
+    };
+    let has_moved = |place: usize| {
+        let [old, new] = [before, after].map(|it| it.field(&columns.names[place]).ok());
+        (dialect.hints.whole_old_rows || !columns.is_filler_in(before, place))
+            && old.is_some_and(|it| Some(it) != new)
+    };
+    ensure!(
+        !(0..naming).any(has_moved),
+        Unreadable(
+            "a Debezium update that moves a row to another key or pair, for an input that cannot take a row back"
+        )
+    );
+    Ok(())
+}
+
+/// Without a schema, nothing shows that a column is a decimal or bytes.
+pub fn refuse_base64(row: &Object, RowReader { columns, dialect, .. }: &RowReader) -> Result<()> {
+    let is_known = !dialect.is_strict() || columns.types.is_known || dialect.hints.no_base64;
+    let mut texts = columns.names.iter().filter_map(|it| row.json(it).ok()?);
+    ensure!(is_known || !texts.any(may_be_base64), MAY_BE_BASE64);
+    Ok(())
 }
 
 /// Digits alone are taken for a number. In Base64, no decimal that is not negative begins with one.

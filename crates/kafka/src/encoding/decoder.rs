@@ -11,7 +11,7 @@ use super::event::Event;
 use super::object::Object;
 use super::old_row::Columns;
 use super::row::{Dialect, RowReader};
-use super::unreadable::Unreadable;
+use super::faults::{LeftOut, Unreadable};
 use super::{binary, csv, debezium};
 use crate::input::Rows;
 
@@ -34,7 +34,7 @@ pub struct Decoder<'a> {
     schemas: &'a Schemas,
     /// The schema in the last envelope, which the next is likely to repeat.
     envelope: (String, Arc<Types>),
-    dialect: Dialect,
+    dialect: Dialect<'a>,
     /// Whether the next record has Debezium's header.
     pub is_from_debezium: bool,
     /// The last record, if it was a Debezium event that has a place in a log.
@@ -61,7 +61,7 @@ impl<'a> Decoder<'a> {
         rows: Rows<'a>,
         names: &'a [String],
         schemas: &'a Schemas,
-        dialect: Dialect,
+        dialect: Dialect<'a>,
     ) -> Self {
         Self {
             rows,
@@ -77,25 +77,24 @@ impl<'a> Decoder<'a> {
     /// Adds the rows of one record, unless it is an event that `is_repeat`.
     pub fn read(&mut self, key: &[u8], value: &[u8], is_repeat: bool) -> Result<()> {
         let outer = Outer { key, is_repeat, types: &Types::default(), is_payload: false };
-        let schemas = self.schemas;
+        let (schemas, is_exact) = (self.schemas, self.dialect.judges());
         let text = match schema_id(value).and_then(|id| schemas.get(&id)).map(|it| &**it) {
             Some(Schema::Avro(avro)) => {
                 return self
                     .read_text(&avro.to_text(&value[5..])?, Outer { types: &avro.types, ..outer });
             }
             Some(&Schema::Unreadable(what)) => bail!(Unreadable(what)),
-            Some(Schema::Json) => &value[5..],
-            Some(Schema::Unknown) => binary::unwrap(value)
+            Some(Schema::Json) => str::from_utf8(&value[5..]).context("it is not UTF-8 text")?,
+            Some(Schema::Unknown) => binary::text_in(value, is_exact)
                 .map_err(|_| Unreadable("written with a schema that the registry does not have"))?,
-            None => binary::unwrap(value)?,
+            None => binary::text_in(value, is_exact)?,
         };
-        let text = str::from_utf8(text).context("it is not UTF-8 text")?;
         self.read_text(text.trim_start_matches('\u{feff}'), outer)
     }
 
     fn read_text(&mut self, text: &str, outer: Outer) -> Result<()> {
         let (line, text) = (text.trim_matches(['\r', '\n']), text.trim());
-        if self.dialect.is_strict && csv::begins_with_bracketed_id(text) {
+        if self.dialect.is_strict() && csv::begins_with_bracketed_id(text) {
             return self.read_csv(line);
         }
         if text.starts_with('{') {
@@ -104,7 +103,7 @@ impl<'a> Decoder<'a> {
             let (Some(object), None) = (next()?, next()?) else { bail!(SEVERAL_ROWS) };
             return self.read_object(&object, outer);
         }
-        ensure!(!text.is_empty(), "it is empty, or a tombstone");
+        ensure!(!text.is_empty(), LeftOut::Tombstone);
         ensure!(
             !text.starts_with("Struct{"),
             Unreadable("a struct from Connect's StringConverter")
@@ -114,10 +113,7 @@ impl<'a> Decoder<'a> {
         {
             return self.read_text(&inner, outer);
         }
-        if let Some(items) = text.strip_prefix('[') {
-            ensure!(!items.contains(['{', '[']), SEVERAL_ROWS);
-            bail!("it is a JSON array, and a record holds one object");
-        }
+        ensure!(!text.starts_with('['), "it is a JSON array, and a record holds one object");
         self.read_csv(line)
     }
 
@@ -126,10 +122,10 @@ impl<'a> Decoder<'a> {
         let is_row = |line: &&str| csv::fields(line).is_ok_and(|it| it.len() == self.names.len());
         ensure!(!text.contains('\n') || text.lines().filter(is_row).count() < 2, SEVERAL_ROWS);
         // Spaces are part of a column of text.
-        let mut push = |separator| self.rows.push(&csv::split(line, separator)?);
+        let mut push = |separator| self.rows.push(&csv::split(line, separator)?, []);
         let mut separators = csv::separators(line);
         match push(separators.next()) {
-            Err(_) if self.dialect.is_strict && separators.any(|it| push(Some(it)).is_ok()) => {
+            Err(_) if self.dialect.is_strict() && separators.any(|it| push(Some(it)).is_ok()) => {
                 Ok(())
             }
             pushed => pushed,
@@ -157,20 +153,18 @@ impl<'a> Decoder<'a> {
             // `__deleted` alone does not tell an update from an insert.
             let hides_updates = delta.is_some() && object.has("__deleted") && !object.has("__op");
             ensure!(
-                !(self.dialect.is_strict && (types.is_flattened || hides_updates)),
+                !(self.dialect.is_strict() && (types.is_flattened || hides_updates)),
                 debezium::FLATTENED
             );
-            let Dialect { is_strict, plain_rows, .. } = self.dialect;
             ensure!(
-                !is_strict
-                    || plain_rows
+                !self.dialect.is_strict()
+                    || self.dialect.hints.plain_rows
                     || delta.is_none()
                     || object.has("__op")
                     || !(self.is_from_debezium || debezium::is_keyed_like_a_table(key, object)),
                 debezium::MAY_BE_FLATTENED
             );
-            let fields = reader.fields(object, false)?;
-            return self.rows.push(&fields);
+            return reader.push(object, &reader.fields(object, false)?);
         }
         let source = object
             .json("source")
@@ -178,14 +172,11 @@ impl<'a> Decoder<'a> {
             .flatten()
             .and_then(|it| serde_json::from_str::<Object>(it).ok());
         self.event = source.as_ref().and_then(|it| Event::of(object, it, &reader));
-        ensure!(
-            !(outer.is_repeat && self.event.is_some()),
-            "it repeats what Debezium has written before"
-        );
+        ensure!(!(outer.is_repeat && self.event.is_some()), LeftOut::Repeat);
         let connector = source.and_then(|it| it.field("connector").ok());
         let read = debezium::read(object, connector.as_deref(), &mut reader);
         if let Some(event) = &mut self.event
-            && read.as_ref().is_err_and(|it| it.is::<Unreadable>())
+            && read.as_ref().is_err_and(|it| !it.is::<LeftOut>())
         {
             // That error names the cause better than a comparison of rows would.
             (event.before, event.may_have_defaults) = (None, false);

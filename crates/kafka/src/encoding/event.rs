@@ -144,7 +144,7 @@ impl Event {
             after: after.filter(|_| op != "d").unwrap_or(NO_ROW),
             may_have_defaults: op == "d"
                 && key.is_some()
-                && !reader.dialect.whole_old_rows
+                && !reader.dialect.hints.whole_old_rows
                 && text("connector").is_some_and(|it| columns.may_hide_defaults(&it)),
             reach,
             kind,

@@ -20,7 +20,7 @@ pub fn read(value: &[u8], rows: &mut Rows) -> Result<()> {
     let pushed = fields(value).and_then(|fields| {
         let [from, to, delta] = &fields[..] else { bail!("it is not one row of `from,to,delta`") };
         let id = |text: &str| text.trim().parse::<u64>().map(|it| it.to_string().into());
-        rows.push(&[id(from)?, id(to)?, delta.trim().parse::<i64>()?.to_string().into()])
+        rows.push(&[id(from)?, id(to)?, delta.trim().parse::<i64>()?.to_string().into()], [])
     });
     pushed.context("an earlier release fetched it, and could not read it")
 }

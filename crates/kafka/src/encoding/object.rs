@@ -22,6 +22,11 @@ impl<'a> Object<'a> {
         self.0.iter().any(|(key, _)| key.0.eq_ignore_ascii_case(name))
     }
 
+    /// Each field's name, and its value as it was written.
+    pub fn fields(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.0.iter().map(|(key, value)| (&*key.0, value.get()))
+    }
+
     /// A value as it was written.
     pub fn json(&self, name: &str) -> Result<Option<&'a str>> {
         // The last value and the count, of the fields in another case and of those with exactly this name.
@@ -51,7 +56,13 @@ impl<'a> Object<'a> {
     }
 
     pub fn field(&self, name: &str) -> Result<Cow<'a, str>> {
-        self.text(name)?.with_context(|| format!("it has no `{name}`"))
+        self.text(name)?.with_context(|| match self.has(name) {
+            true => format!("its `{name}` is null"),
+            false => {
+                let names = Vec::from_iter(self.fields().map(|it| it.0)).join(",");
+                format!("it has no `{name}` (--columns names the fields to read), only `{names}`")
+            }
+        })
     }
 }
 

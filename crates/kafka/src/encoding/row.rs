@@ -1,32 +1,64 @@
 //! Takes a row's fields out of a JSON object.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use tidewater::rows::Value;
 
+use super::faults::Unreadable;
 use super::object::Object;
 use super::old_row::Columns;
-use super::unreadable::Unreadable;
 use crate::input::{Fields, Rows};
+use crate::mapping::Hints;
+use crate::round::{JUDGING_FORMAT, STRICT_FORMAT};
 
 /// What Debezium writes for a large value that the database did not log.
 const UNAVAILABLE: &str = "__debezium_unavailable_value";
+/// The columns that name an account.
+const IDS: [&str; 3] = ["from", "to", "account"];
 
 /// The choices that a round makes about how its records are read.
 #[derive(Clone, Copy)]
-pub struct Dialect {
-    /// False for the formats before [`STRICT_FORMAT`](crate::round::STRICT_FORMAT).
-    pub is_strict: bool,
-    pub whole_old_rows: bool,
-    pub plain_rows: bool,
-    pub no_base64: bool,
+pub struct Dialect<'a> {
+    pub format: u32,
+    pub hints: &'a Hints,
 }
 
 pub struct RowReader<'a, 'r> {
     pub rows: &'a mut Rows<'r>,
     pub columns: Columns<'a>,
-    pub dialect: Dialect,
+    pub dialect: Dialect<'a>,
+}
+
+impl Dialect<'_> {
+    pub fn is_strict(self) -> bool {
+        self.format >= STRICT_FORMAT
+    }
+
+    pub fn judges(self) -> bool {
+        self.format >= JUDGING_FORMAT
+    }
 }
 
 impl RowReader<'_, '_> {
+    /// Adds a `row` that has these `fields`.
+    pub fn push(&mut self, row: &Object, fields: &Fields) -> Result<()> {
+        let is_read = |name: &str| self.columns.names.iter().any(|it| it.eq_ignore_ascii_case(name));
+        let others = row.fields().filter(|it| !is_read(it.0));
+        let pushed = self.rows.push(fields, others.map(|(name, json)| (name, value_of(json))));
+        match pushed.is_err() && self.ids().any(|it| wrapped(&fields[it]).is_some()) {
+            true => pushed.context(
+                "it has a negative id (if Debezium wrote that for MySQL's BIGINT UNSIGNED, give --unsigned-ids)",
+            ),
+            false => pushed,
+        }
+    }
+
+    /// Whether a table's `row` has NULL for an id, and so is about nobody.
+    pub fn has_null_id(&self, row: &Object) -> bool {
+        let names = self.columns.names;
+        self.ids().all(|it| row.has(&names[it]))
+            && self.ids().any(|it| matches!(row.json(&names[it]), Ok(Some("null"))))
+    }
+
     /// A row `of_table` counts once if it has no `delta`.
     pub fn fields<'o>(&self, row: &Object<'o>, of_table: bool) -> Result<Fields<'o>> {
         let Columns { names, delta, types, .. } = self.columns;
@@ -34,7 +66,7 @@ impl RowReader<'_, '_> {
         for (place, name) in names.iter().enumerate() {
             if of_table && Some(place) == delta && !row.has(name) {
                 ensure!(
-                    !self.dialect.is_strict || name == "delta",
+                    !self.dialect.is_strict() || name == "delta",
                     Unreadable("a row without the field that --columns gives for `delta`")
                 );
                 fields.push("1".into());
@@ -43,10 +75,27 @@ impl RowReader<'_, '_> {
             }
         }
         types.convert(&mut fields);
-        if self.dialect.is_strict {
+        if self.dialect.is_strict() {
             self.refuse_false_text(row, &fields)?;
         }
+        let &Hints { nulls_kept, unsigned_ids, .. } = self.dialect.hints;
+        for place in self.ids().filter(|_| self.dialect.judges()) {
+            let (name, id) = (&names[place], &mut fields[place]);
+            ensure!(
+                nulls_kept || !types.may_stand_for_null(name, id),
+                "its `{name}` is the column's default, which Connect also writes for a null (set the converter's replace.null.with.default=false, or for Avro ignore.default.for.nullables=true, and give --nulls-kept if this record was written so)"
+            );
+            if let Some(number) = wrapped(id).filter(|_| unsigned_ids) {
+                *id = number.to_string().into();
+            }
+        }
         Ok(fields)
+    }
+
+    /// The places of the columns that name an account.
+    fn ids(&self) -> impl Iterator<Item = usize> + use<> {
+        let columns = self.rows.columns().iter().enumerate();
+        columns.filter(|it| IDS.contains(it.1)).map(|it| it.0)
     }
 
     /// Only a string or a whole number has one spelling, and so can be an id.
@@ -65,7 +114,7 @@ impl RowReader<'_, '_> {
                 )),
                 [b'"', ..] => ensure!(
                     fields[place] != UNAVAILABLE,
-                    Unreadable("a Debezium event that lacks a value (set REPLICA IDENTITY FULL)")
+                    "the database did not log its `{name}` (in PostgreSQL set REPLICA IDENTITY FULL, and in others give the column a limited length)"
                 ),
                 json => ensure!(
                     json != fields[place].as_bytes() || !self.rows.takes_as_text(fields, place),
@@ -74,5 +123,18 @@ impl RowReader<'_, '_> {
             }
         }
         Ok(())
+    }
+}
+
+/// The number of 2^63 or more that has the same bits as a negative `id`.
+fn wrapped(id: &str) -> Option<u64> {
+    id.starts_with('-').then(|| id.parse().ok().filter(|&it| it < 0).map(i64::cast_unsigned))?
+}
+
+/// No mark of deletion has an escape, so a string is only unquoted.
+pub fn value_of(json: &str) -> Value<'_> {
+    match json {
+        "null" => Value::Null,
+        _ => Value::Text(json.trim_matches('"').as_bytes()),
     }
 }

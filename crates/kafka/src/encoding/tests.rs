@@ -4,11 +4,12 @@ use anyhow::Result;
 use tidewater::rows::Input;
 use tidewater::{Fields, Invalid, Job, Row};
 
-use super::{Avro, Decoder, Dialect, Schema, Schemas, Unreadable, first_format};
+use super::{Avro, Decoder, Dialect, LeftOut, Schema, Schemas, first_format};
 use crate::input::Rows;
+use crate::mapping::Hints;
+use crate::round::{FIRST_FORMAT, FORMAT, STRICT_FORMAT};
 
-const STRICT: Dialect =
-    Dialect { is_strict: true, whole_old_rows: false, plain_rows: false, no_base64: false };
+static NO_HINTS: LazyLock<Hints> = LazyLock::new(Hints::default);
 
 #[derive(borsh::BorshSerialize)]
 struct Link(u64, u64, i64);
@@ -32,9 +33,20 @@ impl Row for Note {
     }
 }
 
+#[derive(borsh::BorshSerialize)]
+struct Sighting(String, String, i64);
+
+impl Row for Sighting {
+    const COLUMNS: &[&str] = &["from", "to", "until"];
+
+    fn read(row: &mut impl Fields) -> Result<Self, Invalid> {
+        Ok(Self(row.id()?.into(), row.id()?.into(), row.time()?.0))
+    }
+}
+
 fn input(name: &str) -> &'static Input {
     static JOB: LazyLock<Job> =
-        LazyLock::new(|| Job::new("test", |_| {}).input::<Link>("links").input::<Note>("notes"));
+        LazyLock::new(|| Job::new("test", |_| {}).input::<Link>("links").input::<Note>("notes").input::<Sighting>("sightings"));
     &JOB.inputs()[name]
 }
 
@@ -49,17 +61,42 @@ fn read_as(
     schema: Option<Avro>,
     value: &[u8],
 ) -> (String, Result<()>) {
-    let names = Vec::from_iter(input(name).columns().iter().map(|&it| it.to_owned()));
+    let format = if is_strict { FORMAT } else { STRICT_FORMAT - 1 };
     let schemas = Schemas::from_iter(schema.map(|it| (7, Arc::new(Schema::Avro(it.into())))));
-    let mut decoder =
-        Decoder::new(Rows::new(input(name)), &names, &schemas, Dialect { is_strict, ..STRICT });
-    let result = decoder.read(br#"{"id":1}"#, value, false);
+    decode(Dialect { format, hints: &NO_HINTS }, name, &schemas, br#"{"id":1}"#, value)
+}
+
+fn decode(
+    dialect: Dialect,
+    name: &str,
+    schemas: &Schemas,
+    key: &[u8],
+    value: &[u8],
+) -> (String, Result<()>) {
+    let names = Vec::from_iter(input(name).columns().iter().map(|&it| it.to_owned()));
+    let mut decoder = Decoder::new(Rows::new(input(name), dialect), &names, schemas, dialect);
+    let result = decoder.read(key, value, false);
     (String::from_utf8(decoder.rows.lines).unwrap(), result)
+}
+
+/// The rows of a record with no key, or why the connector stops at it.
+fn rows_with(hints: &Hints, name: &str, value: &str) -> Result<String, String> {
+    let (rows, result) = decode(today(hints), name, &Schemas::new(), b"", value.as_bytes());
+    result.map(|()| rows).map_err(|why| format!("{why:#}"))
+}
+
+fn today(hints: &Hints) -> Dialect<'_> {
+    Dialect { format: FORMAT, hints }
+}
+
+fn stops(result: Result<()>) -> bool {
+    result.is_err_and(|it| !it.is::<LeftOut>())
 }
 
 pub fn event_of(key: &str, value: &serde_json::Value) -> super::Event {
     let (names, schemas) = (["from", "to", "delta"].map(String::from), Schemas::default());
-    let mut decoder = Decoder::new(Rows::new(input("links")), &names, &schemas, STRICT);
+    let dialect = today(&NO_HINTS);
+    let mut decoder = Decoder::new(Rows::new(input("links"), dialect), &names, &schemas, dialect);
     decoder.read(key.as_bytes(), value.to_string().as_bytes(), false).unwrap();
     decoder.event.unwrap()
 }
@@ -97,7 +134,8 @@ fn common_encodings_give_the_same_row_but_not_in_a_round_of_the_first_format() {
     for value in plain.iter().chain(&others) {
         let (links, result) = outcome(value);
         assert_eq!((links, result.ok()), (vec![(7, 9, -1)], Some(())), "{}", value.escape_ascii());
-        let was_read = first_format::read(value, &mut Rows::new(input("links"))).is_ok();
+        let mut rows = Rows::new(input("links"), Dialect { format: FIRST_FORMAT, hints: &NO_HINTS });
+        let was_read = first_format::read(value, &mut rows).is_ok();
         assert_eq!(was_read, plain.contains(value), "{}", value.escape_ascii());
     }
 }
@@ -108,49 +146,54 @@ fn an_update_takes_back_the_old_row_unless_that_was_never_added() {
     assert_eq!(links, [(1, 2, -1), (1, 3, 1)]);
     let (links, result) =
         outcome(br#"{"before":{"from":1,"to":null},"after":{"from":1,"to":3},"op":"u"}"#);
-    assert_eq!(links, [(1, 3, 1)]);
-    assert_eq!(result.unwrap_err().to_string(), "its old row is left out");
+    assert_eq!((links, result.ok()), (vec![(1, 3, 1)], Some(())));
+    let (links, result) =
+        outcome(br#"{"before":{"from":1,"to":"x"},"after":{"from":1,"to":3},"op":"u"}"#);
+    assert!(links == [(1, 3, 1)] && stops(result));
 }
 
 #[test]
-fn a_record_that_gives_no_row_is_told_its_cause() {
-    let cases: [(&[u8], &str, bool); _] = [
-        (b"\0\0\0\0\x07\x0e\x12\x02", "Avro or Protobuf", true),
-        (b"Obj\x01\x04", "Avro", true),
-        (b"\xff\xfe7\0,\0", "UTF-16", true),
-        (b"\x1f\x8b\x08\0", "gzip", true),
-        (b"Struct{from=7,to=9,delta=1}", "StringConverter", true),
-        (br#"{"before":null,"after":{"from":1,"to":3},"op":"u"}"#, "old row", true),
-        (br#"{"before":{"id":4,"from":null,"to":null},"op":"d"}"#, "old row", true),
-        (br#"{"source":{},"op":"t"}"#, "truncation", true),
-        (br#"{"from":7,"to":9,"delta":1,"__deleted":"true"}"#, "flattened", true),
+fn any_record_that_gives_no_row_stops_the_connector_and_is_told_its_cause() {
+    let cases: [(&[u8], &str); _] = [
+        (b"\0\0\0\0\x07\x0e\x12\x02", "not plain UTF-8"),
+        (b"Obj\x01\x04", "not plain UTF-8"),
+        (b"\xff\xfe7\0,\0", "not plain UTF-8"),
+        (b"\x1f\x8b\x08\0", "not plain UTF-8"),
+        (b"Struct{from=7,to=9,delta=1}", "StringConverter"),
+        (br#"{"before":null,"after":{"from":1,"to":3},"op":"u"}"#, "old row"),
+        (br#"{"before":{"id":4,"from":null,"to":null},"op":"d"}"#, "old row"),
+        (br#"{"source":{},"op":"t"}"#, "truncation"),
+        (br#"{"from":7,"to":9,"delta":1,"__deleted":"true"}"#, "flattened"),
         (
             br#"{"schema":{"fields":[{"field":"to","name":"a.Decimal"}]},"payload":{}}"#,
-            "Decimal",
-            true,
-        ),
-        (b"", "tombstone", false),
-        (br#"{"schema":null,"payload":null}"#, "tombstone", false),
-        (b"\xff\xfe", "UTF-8", false),
-        (br#"7,"1"2,1"#, "stray quote", false),
-        (br#""7","9","1"#, "stray quote", false),
-        (b"7,9,1\n7,8,1", "list of rows", true),
-        (br#"[{"from":7,"to":9,"delta":1}]"#, "list of rows", true),
-        (br#"{"from":7,"to":9,"delta":1} {"from":7,"to":8,"delta":1}"#, "list of rows", true),
-        (b"\x83\xa4from\x07\xa2to\x09\xa5delta\x01", "MessagePack", true),
-        (b"\xa3\x64from\x07\x62to\x09\x65delta\x01", "CBOR", true),
-        (b"\x08\x07\x10\x09\x18\x01", "Protobuf", true),
-        (b"\x0a\x017\x12\x019\x18\x01", "Protobuf", true),
-        (b"7,9", "one row", false),
-        (br#"{"from":7,"from":8,"to":9,"delta":1}"#, "`from` twice", false),
-        (br#"{"from":7,"to":9}"#, "no `delta`", false),
-        (br#"{"from":7,"to":9,"delta":1"#, "not valid JSON", false),
+            "Decimal"),
+        (b"", "tombstone"),
+        (br#"{"schema":null,"payload":null}"#, "tombstone"),
+        (b"\xff\xfe", "UTF-8"),
+        (br#"7,"1"2,1"#, "stray quote"),
+        (br#""7","9","1"#, "stray quote"),
+        (b"7,9,1\n7,8,1", "list of rows"),
+        (br#"[{"from":7,"to":9,"delta":1}]"#, "JSON array"),
+        (br#"{"from":7,"to":9,"delta":1} {"from":7,"to":8,"delta":1}"#, "list of rows"),
+        (b"\x83\xa4from\x07\xa2to\x09\xa5delta\x01", "not plain UTF-8"),
+        (b"\xa3\x64from\x07\x62to\x09\x65delta\x01", "not plain UTF-8"),
+        (b"\x08\x07\x10\x09\x18\x01", "not plain UTF-8"),
+        (b"\x0a\x017\x12\x019\x18\x01", "not plain UTF-8"),
+        (br#"{"from":7,"target":9,"delta":-1}"#, "only `from,target,delta`"),
+        (br#"{"from":7,"to":null,"delta":-1}"#, "`to` is null"),
+        (br#"{"op":"c","after":{"from":null,"target":9}}"#, "`from` is null"),
+        (br#"{"type":"insert","data":{"from":3,"to":4}}"#, "no `from`"),
+        (b"\0\x02\x01", "not plain UTF-8"),
+        (b"7,9", "one row"),
+        (br#"{"from":7,"from":8,"to":9,"delta":1}"#, "`from` twice"),
+        (br#"{"from":7,"to":9}"#, "no `delta`"),
+        (br#"{"from":7,"to":9,"delta":1"#, "not valid JSON"),
     ];
-    for (value, cause, stops) in cases {
+    for (value, cause) in cases {
         let (links, result) = outcome(value);
         let why = result.unwrap_err();
         assert!(links.is_empty() && why.to_string().contains(cause), "{cause}: {why}");
-        assert_eq!(why.is::<Unreadable>(), stops, "{why}");
+        assert_eq!(why.is::<LeftOut>(), cause == "tombstone", "{why}");
     }
 }
 
@@ -170,7 +213,7 @@ fn text_and_times_reach_any_input_unchanged() {
         assert_eq!(read("notes", None, value.as_bytes()).0, line);
     }
     let (_, deleted) = read("notes", None, br#"{"op":"d","before":{"text":"a","at":"b"}}"#);
-    assert!(deleted.unwrap_err().is::<Unreadable>());
+    assert!(stops(deleted));
 }
 
 #[test]
@@ -187,7 +230,7 @@ fn avro_is_read_by_its_logical_types_and_only_if_it_fits_its_schema() {
     let whole = value.len() - 1;
     assert_eq!(read(&value[..whole]).0, "2.56,1970-01-01T00:00:00.003Z\n");
     for length in (6..=value.len()).filter(|&it| it != whole) {
-        assert!(read(&value[..length]).1.unwrap_err().is::<Unreadable>(), "{length} bytes");
+        assert!(stops(read(&value[..length]).1), "{length} bytes");
     }
 }
 
@@ -215,15 +258,16 @@ fn what_may_be_misread_stops_the_connector_but_an_old_round_keeps_its_rows() {
     ];
     for (name, value, old_rows) in cases {
         let (rows, result) = read(name, None, value.as_bytes());
-        assert!(rows.is_empty() && result.unwrap_err().is::<Unreadable>(), "{value}");
+        assert!(rows.is_empty() && stops(result), "{value}");
         assert_eq!(read_as(false, name, None, value.as_bytes()).0, old_rows);
     }
 }
 
 #[test]
-fn the_delete_of_a_whole_row_with_a_null_is_only_set_aside() {
+fn the_delete_of_a_whole_row_with_a_null_changes_nothing() {
     let delete = br#"{"op":"d","before":{"from":5,"to":null},"source":{"connector":"postgresql"}}"#;
-    assert!(!outcome(delete).1.unwrap_err().is::<Unreadable>());
+    let (links, result) = outcome(delete);
+    assert!(links.is_empty() && result.is_ok());
 }
 
 #[test]
@@ -247,49 +291,92 @@ fn ids_keep_their_spelling_but_an_old_round_keeps_its_rows() {
 #[test]
 fn a_delta_that_was_named_has_no_default() {
     let (names, schemas) = (["from", "to", "change"].map(String::from), Schemas::new());
-    let mut decoder = Decoder::new(Rows::new(input("links")), &names, &schemas, STRICT);
+    let dialect = today(&NO_HINTS);
+    let mut decoder = Decoder::new(Rows::new(input("links"), dialect), &names, &schemas, dialect);
     let read = decoder.read(b"", br#"{"op":"c","after":{"from":7,"to":9,"chnage":-1}}"#, false);
-    assert!(read.unwrap_err().is::<Unreadable>() && decoder.rows.lines.is_empty());
+    assert!(stops(read) && decoder.rows.lines.is_empty());
 }
 
 #[test]
 fn a_row_with_a_tables_key_may_be_a_flattened_update_unless_rows_are_said_to_be_plain() {
-    let (names, schemas) = (["from", "to", "delta"].map(String::from), Schemas::new());
     for (key, is_tables) in
         [(r#"{"id":1}"#, true), ("Struct{id=1}", true), ("1", false), (r#"{"shard":1}"#, false)]
     {
         for plain_rows in [false, true] {
-            let dialect = Dialect { plain_rows, ..STRICT };
-            let mut decoder = Decoder::new(Rows::new(input("links")), &names, &schemas, dialect);
-            let read =
-                decoder.read(key.as_bytes(), br#"{"id":1,"from":7,"to":9,"delta":1}"#, false);
-            assert_eq!(
-                read.is_err_and(|it| it.is::<Unreadable>()),
-                is_tables && !plain_rows,
-                "{key}"
-            );
+            let (hints, row) = (Hints { plain_rows, ..Hints::default() }, br#"{"id":1,"from":7,"to":9,"delta":1}"#);
+            let (_, read) = decode(today(&hints), "links", &Schemas::new(), key.as_bytes(), row);
+            assert_eq!(stops(read), is_tables && !plain_rows, "{key}");
         }
     }
 }
 
 #[test]
 fn an_events_text_that_may_be_base64_needs_a_schema_or_a_word() {
-    let (names, schemas) = (["text", "at"].map(String::from), Schemas::new());
     let typed = r#"{"fields":[{"field":"text","type":"string"}]}"#;
     for (text, may_be) in [("Bw==", true), ("AYag", true), ("1234", false), ("phone", false)] {
         for (schema, no_base64) in [("null", false), ("null", true), (typed, false)] {
             let value = format!(
                 r#"{{"schema":{schema},"payload":{{"op":"c","after":{{"text":"{text}","at":"b"}},"source":{{"connector":"mysql"}}}}}}"#
             );
-            let dialect = Dialect { no_base64, ..STRICT };
-            let mut decoder = Decoder::new(Rows::new(input("notes")), &names, &schemas, dialect);
-            let stops =
-                decoder.read(b"", value.as_bytes(), false).err().map(|it| it.is::<Unreadable>());
-            assert_eq!(
-                stops,
-                (may_be && schema == "null" && !no_base64).then_some(true),
-                "{value}"
-            );
+            let rows = rows_with(&Hints { no_base64, ..Hints::default() }, "notes", &value);
+            let stops = rows.err().map(|it| it.contains("Base64"));
+            assert_eq!(stops, (may_be && schema == "null" && !no_base64).then_some(true), "{value}");
         }
+    }
+}
+
+#[test]
+fn a_row_whose_meaning_is_in_doubt_needs_a_word_in_every_encoding() {
+    let word = |hints: &mut Hints, word: &str| match word {
+        "--ignore" => hints.ignore = vec!["deleted_at".into()],
+        "--allow-id" => hints.allow_id = vec!["NULL".into()],
+        "--nulls-kept" => hints.nulls_kept = true,
+        _ => hints.unsigned_ids = true,
+    };
+    let deleted = r#"{"from":"a","to":"b","until":"infinity","deleted_at":5}"#;
+    let defaulted = r#"{"schema":{"fields":[{"field":"to","optional":true,"default":9}]},"payload":{"op":"c","after":{"from":1,"to":9}}}"#;
+    for (name, value, flag, rows) in [
+        ("sightings", deleted, "--ignore", "a,b,infinity\n"),
+        ("sightings", &format!(r#"{{"op":"c","after":{deleted}}}"#), "--ignore", "a,b,infinity\n"),
+        ("sightings", "a,NULL,infinity", "--allow-id", "a,NULL,infinity\n"),
+        ("sightings", r#"{"from":"NULL","to":"b","until":"infinity"}"#, "--allow-id", "NULL,b,infinity\n"),
+        ("links", defaulted, "--nulls-kept", "1,9,1\n"),
+        ("links", r#"{"op":"c","after":{"from":1,"to":-2}}"#, "--unsigned-ids", "1,18446744073709551614,1\n"),
+    ] {
+        let mut hints = Hints::default();
+        assert!(rows_with(&hints, name, value).unwrap_err().contains(flag), "{value}");
+        word(&mut hints, flag);
+        assert_eq!(rows_with(&hints, name, value).unwrap(), rows);
+    }
+}
+
+#[test]
+fn a_sighting_until_infinity_never_lapses_but_an_old_round_keeps_its_rows() {
+    let schema = r#"{"fields":[{"field":"until","name":"io.debezium.time.MicroTimestamp"}]}"#;
+    for until in [r#""infinity""#, "9223372036825200000"] {
+        let value = format!(r#"{{"schema":{schema},"payload":{{"from":"a","to":"infinity","until":{until}}}}}"#);
+        assert_eq!(rows_with(&NO_HINTS, "sightings", &value).unwrap(), "a,infinity,infinity\n");
+        let old = Dialect { format: 5, hints: &NO_HINTS };
+        assert_eq!(decode(old, "sightings", &Schemas::new(), b"", value.as_bytes()).0, "");
+    }
+}
+
+#[test]
+fn a_round_of_format_5_keeps_the_rows_that_are_now_in_doubt_and_gains_none() {
+    let (old, time) = (Dialect { format: 5, hints: &NO_HINTS }, "2100-01-01T00:00:00Z");
+    for (ids, was_read) in [("infinity,NULL", true), ("a\x01,b", true), ("Obj\x01,b", false)] {
+        let value = format!("{ids},{time}\n");
+        let (rows, _) = decode(old, "sightings", &Schemas::new(), b"", value.as_bytes());
+        assert_eq!(rows, if was_read { &value } else { "" });
+        assert!(rows_with(&NO_HINTS, "sightings", &value).is_err());
+    }
+}
+
+#[test]
+fn an_update_may_prolong_a_sighting_that_has_no_key_but_not_move_it() {
+    for (to, moves) in [(r#""b""#, false), (r#""c""#, true), ("null", true)] {
+        let row = |to| format!(r#"{{"from":"a","to":{to},"until":"infinity"}}"#);
+        let update = format!(r#"{{"op":"u","before":{},"after":{}}}"#, row(r#""b""#), row(to));
+        assert_eq!(rows_with(&NO_HINTS, "sightings", &update).is_err(), moves);
     }
 }

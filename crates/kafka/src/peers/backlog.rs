@@ -10,7 +10,7 @@ use super::passed::Passed;
 use super::pending::{Extent, Pending};
 use super::rules::{self, Candidate, Ruling};
 use crate::broker::Brokers;
-use crate::input::Mapping;
+use crate::mapping::Mapping;
 use crate::order::{Cleared, Seen};
 use crate::overrides::NO_OVERRIDES;
 use crate::pairs::{UNLINKS, are_opposed};

@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater::rows::Input;
 
 use crate::encoding::schema_id;
-use crate::input::Mapping;
+use crate::mapping::Mapping;
 use crate::pairs::Pair;
 use crate::record::Records;
 use crate::repeats::Events;

@@ -1,0 +1,96 @@
+//! How records are read. Each round holds this, so that it gives the same rows whatever the flags are later.
+
+use std::ops::Not;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use tidewater::Job;
+use tidewater::rows::Input;
+
+/// The input that is fed if none is named, in a job that has several.
+const USUAL_INPUT: &str = "links";
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Mapping {
+    pub input: String,
+    /// What the records call each of the input's columns.
+    pub fields: Vec<String>,
+    /// Whether a schema registry is asked.
+    pub registry: bool,
+    #[serde(flatten)]
+    pub hints: Hints,
+}
+
+// What only an operator can say of what the records mean.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize, clap::Args)]
+#[serde(default)]
+pub struct Hints {
+    /// Fields that seem to mark a row as deleted, but mean nothing here
+    #[arg(long, value_name = "FIELD,…", value_delimiter = ',')]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub ignore: Vec<String>,
+    /// A real id that looks like a missing value or a rounded number, such as NULL
+    #[arg(long, value_name = "WORD")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub allow_id: Vec<String>,
+    /// Read a negative id as one of 2^63 or more, which is how Debezium writes MySQL's BIGINT UNSIGNED
+    #[arg(long)]
+    #[serde(skip_serializing_if = "Not::not")]
+    pub unsigned_ids: bool,
+    /// Your word that the converter writes a null as one, and never its column's default in its place
+    #[arg(long)]
+    #[serde(skip_serializing_if = "Not::not")]
+    pub nulls_kept: bool,
+    /// Your word that the database logs whole old rows for Debezium, and always has
+    #[arg(long)]
+    #[serde(skip_serializing_if = "Not::not")]
+    pub whole_old_rows: bool,
+    /// Your word that rows with Debezium's header, or keys like a table's, are new changes, and no flattened events
+    #[arg(long)]
+    #[serde(skip_serializing_if = "Not::not")]
+    pub plain_rows: bool,
+    /// Your word that no column that is read is a decimal or bytes in Base64. Debezium's events need this
+    /// if they have no schema, and text that looks like that
+    #[arg(long)]
+    #[serde(skip_serializing_if = "Not::not")]
+    pub no_base64: bool,
+}
+
+/// That of the formats whose rounds name none.
+impl Default for Mapping {
+    fn default() -> Self {
+        let fields = ["from", "to", "delta"].map(String::from).into();
+        Self { input: USUAL_INPUT.into(), fields, registry: false, hints: Hints::default() }
+    }
+}
+
+impl Mapping {
+    /// `renames` are written `COLUMN=FIELD`.
+    pub fn new(job: &Job, input: Option<&str>, renames: &[String]) -> Result<Self> {
+        let names = Vec::from_iter(job.inputs().keys().map(String::as_str));
+        let input = input.unwrap_or(if let [only] = names[..] { only } else { USUAL_INPUT });
+        let Some(columns) = job.inputs().get(input).map(Input::columns) else {
+            bail!(
+                "this job has no input `{input}`; give `--input` one of `{}`",
+                names.join("`, `")
+            );
+        };
+        let mut renamed = vec![None; columns.len()];
+        for rename in renames {
+            let (column, field) =
+                rename.split_once('=').context("write `--columns` as COLUMN=FIELD,…")?;
+            let place = columns.iter().position(|&it| it == column.trim()).with_context(|| {
+                format!("`{input}` has no column `{column}`, only `{}`", columns.join(","))
+            })?;
+            if let Some(other) = renamed[place].replace(field.trim()) {
+                bail!("`--columns` gives `{column}` both `{other}` and `{field}`, but a record is one row");
+            }
+        }
+        let fields = renamed.iter().zip(columns).map(|(it, column)| it.unwrap_or(column).to_owned());
+        let fields = Vec::from_iter(fields);
+        for (place, field) in fields.iter().enumerate() {
+            ensure!(!fields[..place].contains(field), "`--columns` would read `{field}` twice");
+        }
+        Ok(Self { input: input.into(), fields, ..Self::default() })
+    }
+}
