@@ -10,6 +10,8 @@ import pytest
 from broker import Broker, Topic
 from cluster import eventually
 
+SET_ASIDE = "--set-aside-unreadable"
+
 
 @pytest.fixture(scope="session")
 def broker(tmp_path_factory):
@@ -121,7 +123,7 @@ def leave_a_round_unsent(topic, cluster, values):
     """A connector writes down a round of `values`, and dies before sending it, at a failed report."""
     topic.create(".rejected", **{"max.message.bytes": "1"})
     topic.write([*values, b"malformed"], partition=0)
-    assert ".rejected" in refusal(topic, cluster)
+    assert ".rejected" in refusal(topic, cluster, SET_ASIDE)
     topic.delete(".rejected")
 
 

@@ -137,7 +137,7 @@ def read_from_kafka(story: Story, unreadable: bytes = b'"5000","5999","1"') -> N
     topic = Topic(broker, "links")
     try:
         options = subprocess.check_output([PROGRAM, "kafka", "--help"], text=True)
-        topic.assurances = [it for it in topic.assurances if it in options]
+        topic.assurances = [it for it in [*topic.assurances, "--set-aside-unreadable"] if it in options]
         relay = Relay(story.cluster.addresses[0])
         topic.connect(SimpleNamespace(addresses=[relay.address]))
         for partition in range(3):

@@ -20,6 +20,7 @@ import pytest
 from broker import Broker, SecondBroker, Topic
 from cluster import PROGRAM, Cluster, eventually
 from connector import (
+    SET_ASIDE,
     Tally,
     expire,
     feed_in_rounds,
@@ -101,7 +102,7 @@ def test_malformed_records_are_reported_and_set_aside(start_cluster, topic):
     cluster = start_cluster(epoch_every="500ms")
     malformed = [b"0,9,2", b'{"from": -1, "to": 2, "delta": 1}', b"\xff" * 500_000, b"", b"0,9,1,1"]
     topic.write([*star(1, 1), *malformed, *star(2, 1)], partition=1)
-    connector = topic.connect(cluster, stderr=subprocess.PIPE, text=True)
+    connector = topic.connect(cluster, SET_ASIDE, stderr=subprocess.PIPE, text=True)
 
     assert sum(it.changes for it in wait_until_applied(cluster, 3)) == 2
     rejected = topic.read(".rejected")
@@ -354,7 +355,7 @@ def test_the_connector_can_write_its_own_topics_with_snappy(start_cluster, topic
         f"bootstrap.servers={topic.broker.address}\ncompression.type=snappy\n"
     )
     topic.write([b"malformed " * 100, *star(1, 1)], partition=0)
-    topic.connect(cluster := start_cluster(), properties=properties)
+    topic.connect(cluster := start_cluster(), SET_ASIDE, properties=properties)
     Tally(cluster).reaches(1)
     batch = topic.segment(".rejected").read_bytes()
     assert batch[22] & 7 == 2
@@ -466,7 +467,7 @@ def test_a_lagging_copy_cannot_hide_a_restore_by_sending_the_last_batch_again(st
 
     # This copy writes down the next round, and is then held up by its reports, which nobody reads.
     topic.write([*star(3, 1), *[b"malformed"] * 100], partition=0)
-    lagging = topic.connect(cluster, stderr=subprocess.PIPE, text=True, pipesize=4096)
+    lagging = topic.connect(cluster, SET_ASIDE, stderr=subprocess.PIPE, text=True, pipesize=4096)
     wait_for_round(topic, start=2, end=103)
     ahead = topic.connect(cluster)
     wait_for_round(topic, start=103, end=103)

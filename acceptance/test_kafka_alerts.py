@@ -25,7 +25,7 @@ def test_text_ids_times_and_booleans_go_in_and_an_alert_comes_out(start_cluster,
     ]
     with contextlib.closing(Topic(broker, "logins")) as logins, contextlib.closing(Topic(broker, "cases")) as cases:
         logins.write([json.dumps(it).encode() for it in seen], partition=0)
-        logins.connect(cluster, "--input", "sightings")
+        logins.connect(cluster, "--input", "sightings", "--set-aside-before", "0:4")
         tally.reaches(3)
         cases.write([json.dumps({"account": it, "value": it == bob}).encode() for it in (bob, cy)])
         cases.connect(cluster, "--input", "flags", "--alerts", "--max-size", "50")

@@ -6,7 +6,7 @@ import ssl
 import subprocess
 
 from cluster import eventually
-from connector import Tally, refusal, star
+from connector import SET_ASIDE, Tally, refusal, star
 from registry import Registry, record
 from secure_broker import certify
 
@@ -77,7 +77,7 @@ def test_an_unsent_round_gives_the_same_rows_whatever_the_flags_are_later(start_
     tally, url = Tally(cluster := start_cluster()), Registry(SCHEMAS).url
     topic.create(".rejected", **{"max.message.bytes": "1"})
     topic.write([avro(1, 0, 1, 1), b"malformed"], partition=0)
-    assert ".rejected" in refusal(topic, cluster, *COLUMNS, "--schema-registry", url)
+    assert ".rejected" in refusal(topic, cluster, *COLUMNS, "--schema-registry", url, SET_ASIDE)
     topic.delete(".rejected")
 
     assert "--schema-registry" in refusal(topic, cluster)

@@ -130,7 +130,7 @@ def test_a_round_is_read_again_from_the_new_leader_while_the_old_one_still_answe
         topic.open()
         # This copy writes down a round, and is then held up by its reports, which nobody reads.
         topic.write([*star(3, 1), *[b"malformed"] * 100])
-        topic.connect(cluster, stderr=subprocess.PIPE, pipesize=4096)
+        topic.connect(cluster, "--set-aside-unreadable", stderr=subprocess.PIPE, pipesize=4096)
         wait_for_round(topic, start=1, end=103)
         sleeper.send_signal(signal.SIGCONT)
         tally.reaches(3)

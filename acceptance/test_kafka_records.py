@@ -5,10 +5,13 @@ import subprocess
 import time
 from collections.abc import Callable
 
+import pytest
+from backup_sites import Site
 from broker import Topic
 from cluster import Cluster
-from connector import Tally, leave_a_round_unsent, put, refusal, star
+from connector import SET_ASIDE, Tally, leave_a_round_unsent, put, refusal, star
 
+Sites = Callable[..., Site]
 LINK = b'{"from": "0", "to": %d, "delta": "1"}'
 
 
@@ -43,6 +46,49 @@ def test_avro_stops_the_connector_until_that_very_record_is_set_aside(start_clus
     topic.connect(cluster, "--set-aside-before", "1:4")
     tally.reaches(3)
     assert {it["offset"] for it in topic.read(".rejected") if "Avro" in it["reason"]} == {1, 3}
+
+
+def test_records_that_a_misspelt_column_stopped_are_applied_once_it_is_corrected(
+    start_cluster: Callable[..., Cluster], topic: Topic
+) -> None:
+    tally = Tally(cluster := start_cluster(nodes=1))
+    topic.write([b'{"payer": 0, "to": %d, "delta": 1}' % to for to in range(1, 1001)], partition=0)
+    assert "both `payer` and `to`" in refusal(topic, cluster, "--columns", "from=payer,from=to")
+    said = refusal(topic, cluster, "--columns", "from=payor")
+    assert "offset 0 " in said and "no `payor`" in said and "only `payer,to,delta`" in said
+    assert (tally.count(), topic.committed(), topic.read(".rejected")) == (0, [0, 0, 0], [])
+    topic.connect(cluster, "--columns", "from=payer")
+    tally.reaches(1000)
+
+
+@pytest.mark.parametrize(
+    ("input", "value", "cause"),
+    [
+        ("links", b'{"from": 0, "target": 1, "delta": -1}', "no `to`"),
+        ("links", b"\x00\x02\x01", "not plain UTF-8"),
+        ("links", None, "tombstone"),
+        ("flags", b'{"account": 8, "value": true, "diff": -1}', "--ignore diff"),
+    ],
+    ids=["renamed", "bare-avro", "tombstone", "retracted"],
+)
+def test_the_connector_does_not_pass_a_removal_that_it_cannot_read(
+    start_cluster: Callable[..., Cluster], topic: Topic, input: str, value: bytes | None, cause: str
+) -> None:
+    topic.write([(value, b"a key")], partition=0)
+    assert cause in refusal(topic, start_cluster(nodes=1), "--input", input)
+
+
+def test_an_id_that_looks_missing_is_applied_only_on_a_word_or_in_a_round_of_format_5(sites: Sites, topic: Topic) -> None:
+    tally = Tally(site := sites("--ids", "text", nodes=1))
+    leave_a_round_unsent(topic, site, [b"a,NULL,1"])
+    *_, unsent = topic.read(".progress")
+    topic.delete(".progress")
+    topic.write([json.dumps(unsent | {"after": None, "format": 5}).encode()], ".progress", partition=0)
+    topic.write([b"b,NULL,1"], partition=0)
+    assert "--allow-id 'NULL'" in refusal(topic, site)
+    assert tally.count() == 1
+    topic.connect(site, "--allow-id", "NULL")
+    tally.reaches(2)
 
 
 def test_a_round_of_the_first_format_gives_the_rows_that_it_gave_then(start_cluster, topic):
@@ -82,7 +128,7 @@ def test_a_round_of_format_4_still_rejects_a_zone_without_a_colon(
 def test_a_burst_of_malformed_records_is_reported_in_a_few_writes(start_cluster, topic):
     topic.write([None] * 5000, key=b"5,6", partition=0)
     topic.write(star(1, 1), partition=0)
-    topic.connect(cluster := start_cluster())
+    topic.connect(cluster := start_cluster(), SET_ASIDE)
     Tally(cluster).reaches(1)
 
     assert [it["offset"] for it in topic.read(".rejected")] == list(range(5000))
@@ -97,7 +143,7 @@ def test_a_burst_of_malformed_records_holds_up_a_valid_one_for_only_seconds(star
     topic.write([None] * 30_000, key=b"5,6")
     topic.write(star(1, 1))
     began = time.monotonic()
-    topic.connect(cluster, stderr=subprocess.DEVNULL)
+    topic.connect(cluster, SET_ASIDE, stderr=subprocess.DEVNULL)
     tally.reaches(1)
     # A write for each took 94 s.
     assert time.monotonic() - began < 20

@@ -10,7 +10,7 @@
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use siphasher::sip::SipHasher13;
-use tidewater::rows::Input;
+use tidewater::rows::{Input, Vouched};
 use tidewater_client::{Batch, Client, Error, Producer, SendError};
 use tokio::time::{Instant, sleep};
 
@@ -143,7 +143,9 @@ impl Batches<'_> {
     }
 
     fn producer(&self, round: &Round, sequence: u64) -> Producer {
-        self.client.producer(self.input_name, &self.producer_name(round, sequence))
+        let producer = self.client.producer(self.input_name, &self.producer_name(round, sequence));
+        // The round has said which ids count, and a node must not judge otherwise.
+        producer.allowing_ids(&Vouched::everything().ids)
     }
 
     /// The first name is the same for every log, so a new log can tell that there was another. The

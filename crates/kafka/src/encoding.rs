@@ -22,5 +22,5 @@ pub use self::avro::Avro;
 pub use self::debezium::DOUBTFUL_OLD_ROW;
 pub use self::decoder::{Decoder, Schema, Schemas, schema_id};
 pub use self::event::{Event, EventId, Kind, Reach, RowHash, Writing};
-pub use self::row::Dialect;
 pub use self::faults::{LeftOut, Unreadable};
+pub use self::row::Dialect;

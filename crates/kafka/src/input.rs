@@ -155,15 +155,13 @@ impl<'a> Rows<'a> {
 /// The batch that has all these rows in their order, and its size. Whole numbers go as Arrow, in which
 /// twice as many fit. A node takes either form for the same batch.
 pub fn batch(input: &Input, parts: &[Rows]) -> (Batch, usize) {
-    let (batch, bytes) = as_arrow(input.columns(), parts).unwrap_or_else(|| {
+    as_arrow(input.columns(), parts).unwrap_or_else(|| {
         let mut text = (input.columns().join(",") + "\n").into_bytes();
         let bytes = parts.iter().map(|it| it.lines.len()).sum();
         text.reserve(bytes);
         parts.iter().for_each(|it| text.extend_from_slice(&it.lines));
         (Batch::csv(text), bytes)
-    });
-    // The round has said which ids count, and the node must not judge otherwise.
-    (batch.allowing_ids(&Vouched::everything().ids), bytes)
+    })
 }
 
 fn as_arrow(names: &[&str], parts: &[Rows]) -> Option<(Batch, usize)> {

@@ -83,10 +83,13 @@ impl Mapping {
                 format!("`{input}` has no column `{column}`, only `{}`", columns.join(","))
             })?;
             if let Some(other) = renamed[place].replace(field.trim()) {
-                bail!("`--columns` gives `{column}` both `{other}` and `{field}`, but a record is one row");
+                bail!(
+                    "`--columns` gives `{column}` both `{other}` and `{field}`, but a record is one row"
+                );
             }
         }
-        let fields = renamed.iter().zip(columns).map(|(it, column)| it.unwrap_or(column).to_owned());
+        let fields =
+            renamed.iter().zip(columns).map(|(it, column)| it.unwrap_or(column).to_owned());
         let fields = Vec::from_iter(fields);
         for (place, field) in fields.iter().enumerate() {
             ensure!(!fields[..place].contains(field), "`--columns` would read `{field}` twice");

@@ -14,8 +14,8 @@ use tokio::task::spawn_blocking;
 use crate::broker::Partition;
 use crate::encoding::{Decoder, Dialect, Event, LeftOut, Schemas, Unreadable, first_format};
 use crate::input::{self, Rows};
-use crate::mapping::Mapping;
 use crate::keys::{self, KeyColumn, Keys};
+use crate::mapping::Mapping;
 use crate::order::Cleared;
 use crate::overrides::Overrides;
 use crate::pairs::Pair;
@@ -205,8 +205,9 @@ impl Sieve<'_> {
     /// Fails at a record that may hold a change, and gives no row. A tombstone holds none if it is `of_debezium`.
     pub fn refuse_unreadable(&self, sifted: &Sifted, of_debezium: bool) -> Result<()> {
         for Reject { partition, record, why } in &sifted.rejects {
-            let is_harmless =
-                why.downcast_ref().is_some_and(|it: &LeftOut| of_debezium || *it != LeftOut::Tombstone);
+            let is_harmless = why
+                .downcast_ref()
+                .is_some_and(|it: &LeftOut| of_debezium || *it != LeftOut::Tombstone);
             if !is_harmless && !self.overrides.set_aside_unreadable {
                 self.refuse(*partition, record.offset, why)?;
             }

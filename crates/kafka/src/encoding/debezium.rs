@@ -6,10 +6,10 @@
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Map, Value};
 
+use super::faults::{LeftOut, Unreadable};
 use super::object::Object;
 use super::old_row::Columns;
 use super::row::RowReader;
-use super::faults::{LeftOut, Unreadable};
 use crate::input::Fields;
 
 const NO_OLD_ROW: Unreadable =
@@ -82,7 +82,11 @@ pub fn read(event: &Object, connector: Option<&str>, reader: &mut RowReader) -> 
             };
             let new = if op == "u" { add(reader) } else { Ok(()) };
             let (old, new) = (old.context("in its old row"), new.context("in its new row"));
-            if new.as_ref().is_err_and(|it| it.is::<LeftOut>()) { old.and(new) } else { new.and(old) }
+            if new.as_ref().is_err_and(|it| it.is::<LeftOut>()) {
+                old.and(new)
+            } else {
+                new.and(old)
+            }
         }
         ("d", None) => bail!(Unreadable("a Debezium delete for an input that has no `delta`")),
         ("t", _) => bail!(Unreadable("a Debezium truncation")),
@@ -91,7 +95,7 @@ pub fn read(event: &Object, connector: Option<&str>, reader: &mut RowReader) -> 
 }
 
 /// An input without `delta` would keep what the row said of its old key, or its old pair.
-fn refuse_move(before: &Object, after: &Object, reader: &RowReader) -> Result<()> {
+fn refuse_move<'a>(before: &Object<'a>, after: &Object<'a>, reader: &RowReader) -> Result<()> {
     let RowReader { rows, columns, dialect } = reader;
     let naming = match rows.columns() {
         ["from", "to", "until"] if dialect.judges() => 2,

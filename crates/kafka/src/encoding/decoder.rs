@@ -8,10 +8,10 @@ use anyhow::{Context, Result, bail, ensure};
 use super::avro::Avro;
 use super::connect::Types;
 use super::event::Event;
+use super::faults::{LeftOut, Unreadable};
 use super::object::Object;
 use super::old_row::Columns;
 use super::row::{Dialect, RowReader};
-use super::faults::{LeftOut, Unreadable};
 use super::{binary, csv, debezium};
 use crate::input::Rows;
 

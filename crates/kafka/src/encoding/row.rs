@@ -41,7 +41,8 @@ impl Dialect<'_> {
 impl RowReader<'_, '_> {
     /// Adds a `row` that has these `fields`.
     pub fn push(&mut self, row: &Object, fields: &Fields) -> Result<()> {
-        let is_read = |name: &str| self.columns.names.iter().any(|it| it.eq_ignore_ascii_case(name));
+        let is_read =
+            |name: &str| self.columns.names.iter().any(|it| it.eq_ignore_ascii_case(name));
         let others = row.fields().filter(|it| !is_read(it.0));
         let pushed = self.rows.push(fields, others.map(|(name, json)| (name, value_of(json))));
         match pushed.is_err() && self.ids().any(|it| wrapped(&fields[it]).is_some()) {

@@ -45,8 +45,12 @@ impl Row for Sighting {
 }
 
 fn input(name: &str) -> &'static Input {
-    static JOB: LazyLock<Job> =
-        LazyLock::new(|| Job::new("test", |_| {}).input::<Link>("links").input::<Note>("notes").input::<Sighting>("sightings"));
+    static JOB: LazyLock<Job> = LazyLock::new(|| {
+        Job::new("test", |_| {})
+            .input::<Link>("links")
+            .input::<Note>("notes")
+            .input::<Sighting>("sightings")
+    });
     &JOB.inputs()[name]
 }
 
@@ -134,7 +138,8 @@ fn common_encodings_give_the_same_row_but_not_in_a_round_of_the_first_format() {
     for value in plain.iter().chain(&others) {
         let (links, result) = outcome(value);
         assert_eq!((links, result.ok()), (vec![(7, 9, -1)], Some(())), "{}", value.escape_ascii());
-        let mut rows = Rows::new(input("links"), Dialect { format: FIRST_FORMAT, hints: &NO_HINTS });
+        let mut rows =
+            Rows::new(input("links"), Dialect { format: FIRST_FORMAT, hints: &NO_HINTS });
         let was_read = first_format::read(value, &mut rows).is_ok();
         assert_eq!(was_read, plain.contains(value), "{}", value.escape_ascii());
     }
@@ -164,9 +169,7 @@ fn any_record_that_gives_no_row_stops_the_connector_and_is_told_its_cause() {
         (br#"{"before":{"id":4,"from":null,"to":null},"op":"d"}"#, "old row"),
         (br#"{"source":{},"op":"t"}"#, "truncation"),
         (br#"{"from":7,"to":9,"delta":1,"__deleted":"true"}"#, "flattened"),
-        (
-            br#"{"schema":{"fields":[{"field":"to","name":"a.Decimal"}]},"payload":{}}"#,
-            "Decimal"),
+        (br#"{"schema":{"fields":[{"field":"to","name":"a.Decimal"}]},"payload":{}}"#, "Decimal"),
         (b"", "tombstone"),
         (br#"{"schema":null,"payload":null}"#, "tombstone"),
         (b"\xff\xfe", "UTF-8"),
@@ -303,7 +306,10 @@ fn a_row_with_a_tables_key_may_be_a_flattened_update_unless_rows_are_said_to_be_
         [(r#"{"id":1}"#, true), ("Struct{id=1}", true), ("1", false), (r#"{"shard":1}"#, false)]
     {
         for plain_rows in [false, true] {
-            let (hints, row) = (Hints { plain_rows, ..Hints::default() }, br#"{"id":1,"from":7,"to":9,"delta":1}"#);
+            let (hints, row) = (
+                Hints { plain_rows, ..Hints::default() },
+                br#"{"id":1,"from":7,"to":9,"delta":1}"#,
+            );
             let (_, read) = decode(today(&hints), "links", &Schemas::new(), key.as_bytes(), row);
             assert_eq!(stops(read), is_tables && !plain_rows, "{key}");
         }
@@ -320,7 +326,11 @@ fn an_events_text_that_may_be_base64_needs_a_schema_or_a_word() {
             );
             let rows = rows_with(&Hints { no_base64, ..Hints::default() }, "notes", &value);
             let stops = rows.err().map(|it| it.contains("Base64"));
-            assert_eq!(stops, (may_be && schema == "null" && !no_base64).then_some(true), "{value}");
+            assert_eq!(
+                stops,
+                (may_be && schema == "null" && !no_base64).then_some(true),
+                "{value}"
+            );
         }
     }
 }
@@ -339,9 +349,19 @@ fn a_row_whose_meaning_is_in_doubt_needs_a_word_in_every_encoding() {
         ("sightings", deleted, "--ignore", "a,b,infinity\n"),
         ("sightings", &format!(r#"{{"op":"c","after":{deleted}}}"#), "--ignore", "a,b,infinity\n"),
         ("sightings", "a,NULL,infinity", "--allow-id", "a,NULL,infinity\n"),
-        ("sightings", r#"{"from":"NULL","to":"b","until":"infinity"}"#, "--allow-id", "NULL,b,infinity\n"),
+        (
+            "sightings",
+            r#"{"from":"NULL","to":"b","until":"infinity"}"#,
+            "--allow-id",
+            "NULL,b,infinity\n",
+        ),
         ("links", defaulted, "--nulls-kept", "1,9,1\n"),
-        ("links", r#"{"op":"c","after":{"from":1,"to":-2}}"#, "--unsigned-ids", "1,18446744073709551614,1\n"),
+        (
+            "links",
+            r#"{"op":"c","after":{"from":1,"to":-2}}"#,
+            "--unsigned-ids",
+            "1,18446744073709551614,1\n",
+        ),
     ] {
         let mut hints = Hints::default();
         assert!(rows_with(&hints, name, value).unwrap_err().contains(flag), "{value}");
@@ -354,7 +374,9 @@ fn a_row_whose_meaning_is_in_doubt_needs_a_word_in_every_encoding() {
 fn a_sighting_until_infinity_never_lapses_but_an_old_round_keeps_its_rows() {
     let schema = r#"{"fields":[{"field":"until","name":"io.debezium.time.MicroTimestamp"}]}"#;
     for until in [r#""infinity""#, "9223372036825200000"] {
-        let value = format!(r#"{{"schema":{schema},"payload":{{"from":"a","to":"infinity","until":{until}}}}}"#);
+        let value = format!(
+            r#"{{"schema":{schema},"payload":{{"from":"a","to":"infinity","until":{until}}}}}"#
+        );
         assert_eq!(rows_with(&NO_HINTS, "sightings", &value).unwrap(), "a,infinity,infinity\n");
         let old = Dialect { format: 5, hints: &NO_HINTS };
         assert_eq!(decode(old, "sightings", &Schemas::new(), b"", value.as_bytes()).0, "");
