@@ -78,7 +78,7 @@ def test_the_connector_does_not_pass_a_removal_that_it_cannot_read(
     assert cause in refusal(topic, start_cluster(nodes=1), "--input", input)
 
 
-def test_an_id_that_looks_missing_is_applied_only_on_a_word_or_in_a_round_of_format_5(sites: Sites, topic: Topic) -> None:
+def test_an_id_that_looks_missing_needs_a_word_but_not_in_a_round_of_format_5(sites: Sites, topic: Topic) -> None:
     tally = Tally(site := sites("--ids", "text", nodes=1))
     leave_a_round_unsent(topic, site, [b"a,NULL,1"])
     *_, unsent = topic.read(".progress")

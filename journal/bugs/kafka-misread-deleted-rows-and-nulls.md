@@ -13,4 +13,4 @@ Without a schema nothing shows that, so the converter's setting is part of `--de
 words, and tells the node to allow every id, so that it gives the same batch later.
 
 **Tests.** `a_row_whose_meaning_is_in_doubt_needs_a_word_in_every_encoding` and
-`test_an_id_that_looks_missing_is_applied_only_on_a_word_or_in_a_round_of_format_5`.
+`test_an_id_that_looks_missing_needs_a_word_but_not_in_a_round_of_format_5`.

@@ -40,7 +40,7 @@ impl Row for Sighting {
     const COLUMNS: &[&str] = &["from", "to", "until"];
 
     fn read(row: &mut impl Fields) -> Result<Self, Invalid> {
-        Ok(Self(row.id()?.into(), row.id()?.into(), row.time()?.0))
+        Ok(Self(row.id()?, row.id()?, row.time()?.0))
     }
 }
 
