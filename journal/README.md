@@ -161,7 +161,9 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [bookmarks](bookmarks.md) | Record a fingerprint of the input in the ledger before sending it. |
 | [job-gauges](job-gauges.md) | The leader takes a census that reads vertices and no links, and only while it is scraped. |
 | [load](load.md) | Name batches by the file's rows, and send each producer's in order. |
+| [meaning](meaning.md) | One function judges each cell by itself, for every reader, and the user can vouch for a word or a column. |
 | [named-tokens](named-tokens.md) | A node takes a named token only within 5 s of hearing from a majority. |
+| [order-of-rows](order-of-rows.md) | On a timer, a batch that could lose to an acknowledged row is held until that row's epoch has closed. |
 | [time-of-a-close](time-of-a-close.md) | The leader begins each entry with the latest time that a majority's clocks have reached. |
 
 ## Measuring and testing

@@ -69,8 +69,10 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-confirmed-action-was-not-in-the-audit-log](a-confirmed-action-was-not-in-the-audit-log.md) | An administrator's action was confirmed, and was not in the audit log |
 | [a-job-change-kept-stale-collections](a-job-change-kept-stale-collections.md) | A job change kept collections that the old functions had made |
 | [a-large-sum-cannot-be-loaded-back](a-large-sum-cannot-be-loaded-back.md) | An export with a sum of over a million cannot be loaded back |
+| [a-later-row-lost-to-an-earlier-one](a-later-row-lost-to-an-earlier-one.md) | An unlink or a clearing lost to a row that was acknowledged before it |
 | [a-leaders-own-uploads-depose-it](a-leaders-own-uploads-depose-it.md) | A leader's own uploads can depose it |
 | [a-leaders-racing-clock-stopped-all-commits](a-leaders-racing-clock-stopped-all-commits.md) | A leader's racing clock stopped all commits |
+| [a-pinned-table-showed-its-session](a-pinned-table-showed-its-session.md) | A pinned table showed its session to other senders |
 | [a-plan-miscounted-its-probes](a-plan-miscounted-its-probes.md) | A segment could believe that it had probed all its links out |
 | [a-probe-was-left-behind](a-probe-was-left-behind.md) | A probe was withdrawn twice, and another never |
 | [a-quote-in-a-header-drops-the-rows](a-quote-in-a-header-drops-the-rows.md) | A quote inside a name of a CSV header dropped the rows of an acknowledged batch |
@@ -156,6 +158,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [debezium-skips-a-truncation](debezium-skips-a-truncation.md) | A truncation that Debezium skips leaves every link |
 | [debezium-sound-events-stop-the-connector](debezium-sound-events-stop-the-connector.md) | Three kinds of sound Debezium events stopped the connector |
 | [default-load-makes-a-recovery-late](default-load-makes-a-recovery-late.md) | A failure during a default `load` makes the recovery late |
+| [deleted-rows-are-applied](deleted-rows-are-applied.md) | Rows that were marked as deleted were applied |
 | [device-that-drops-out-at-a-start-costs-its-log](device-that-drops-out-at-a-start-costs-its-log.md) | A device that dropped out for a moment at a start cost its node the log |
 | [devices-near-their-limit-refuse-links](devices-near-their-limit-refuse-links.md) | Devices near their limit get unrelated links refused, and any higher limit |
 | [differing-digests-contradict-an-announcement](differing-digests-contradict-an-announcement.md) | After two digests differ, the cluster contradicts itself |
@@ -245,8 +248,10 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kafka-loses-records-after-broker-power-loss](kafka-loses-records-after-broker-power-loss.md) | After a broker's power cut, the Kafka connector dropped new records in silence |
 | [kafka-malformed-records-hold-up-the-rest](kafka-malformed-records-hold-up-the-rest.md) | Malformed Kafka records held up the rest |
 | [kafka-merges-avro-numeric-ids](kafka-merges-avro-numeric-ids.md) | All values of an Avro `NUMERIC` column became one account |
+| [kafka-misread-deleted-rows-and-nulls](kafka-misread-deleted-rows-and-nulls.md) | The connector applied deleted rows, and joined strangers through nulls |
 | [kafka-misses-restore-from-copy](kafka-misses-restore-from-copy.md) | The Kafka connector carried on over a cluster that was restored from a copy |
 | [kafka-never-commits-a-large-epochs-alerts](kafka-never-commits-a-large-epochs-alerts.md) | The alerts of a large epoch were never committed |
+| [kafka-passed-records-that-it-could-not-read](kafka-passed-records-that-it-could-not-read.md) | The connector passed records that it could not read |
 | [kafka-peers-stall-after-an-election](kafka-peers-stall-after-an-election.md) | The connectors of links and unlinks stalled for good after a broker's restart |
 | [kafka-progress-gets-too-few-replicas](kafka-progress-gets-too-few-replicas.md) | The Kafka connector's topics got too few replicas while a broker was down |
 | [kafka-progress-outgrows-the-topic](kafka-progress-outgrows-the-topic.md) | The Kafka connector's progress outgrew its input |
@@ -310,18 +315,22 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [load-closes-another-producers-epoch](load-closes-another-producers-epoch.md) | `load` closed an epoch that a `replay` was still filling |
 | [load-defaults-a-column-that-the-table-has](load-defaults-a-column-that-the-table-has.md) | `load` added the removals of a partitioned table, and flagged its cleared accounts |
 | [load-doubles-the-rows-of-a-cut-off-file](load-doubles-the-rows-of-a-cut-off-file.md) | `load` took cut-off input for the whole, and then applied its rows twice |
+| [load-drops-a-column-named-twice](load-drops-a-column-named-twice.md) | `--columns to=device,to=card` dropped the devices |
 | [load-flags-a-partition-of-innocents](load-flags-a-partition-of-innocents.md) | `load` flagged the accounts in a folder `is_fraud=0` |
 | [load-ignores-page-checksums](load-ignores-page-checksums.md) | `load` ignored Parquet's page checksums |
+| [load-keeps-a-cleared-flag](load-keeps-a-cleared-flag.md) | A history of flags kept cleared accounts flagged |
 | [load-misjudged-escaped-folders](load-misjudged-escaped-folders.md) | `load` misjudged escaped folders, and refused the first hour |
 | [load-misplaced-slices-after-a-salvage](load-misplaced-slices-after-a-salvage.md) | `load` misplaced its slices after a salvage |
 | [load-misses-other-producers](load-misses-other-producers.md) | `load` still closed another producer's epoch, in three ways |
 | [load-names-an-epoch-without-its-rows](load-names-an-epoch-without-its-rows.md) | A repeated `load` named an epoch that had none of its rows |
 | [load-never-closes-a-refused-epoch](load-never-closes-a-refused-epoch.md) | `load` waited for ever for a close that only it would make |
 | [load-on-many-machines-is-not-saved](load-on-many-machines-is-not-saved.md) | A load on many machines is too small to be saved |
+| [load-reads-a-lake-tables-retired-files](load-reads-a-lake-tables-retired-files.md) | `load` read a Delta table's retired files |
 | [load-reads-one-of-joined-tables](load-reads-one-of-joined-tables.md) | `load` read only the first of several joined Arrow or Parquet files |
 | [load-refuses-an-id-with-a-byte-order-mark](load-refuses-an-id-with-a-byte-order-mark.md) | `load` refused an id that begins with U+FEFF |
 | [load-skips-a-later-partition](load-skips-a-later-partition.md) | `load` skipped a partition whose rows an earlier one had |
 | [load-skips-another-file-with-the-same-pairs](load-skips-another-file-with-the-same-pairs.md) | `load` skipped a file whose wanted columns equalled another's |
+| [load-skips-older-limits](load-skips-older-limits.md) | Loading older limits again did nothing, with exit 0 |
 | [load-stops-at-its-100000th-file](load-stops-at-its-100000th-file.md) | `load` stopped for good at its 100,000th file, and left every epoch marked `loading` |
 | [load-swaps-big-endian-bytes](load-swaps-big-endian-bytes.md) | `load` linked other accounts if an Arrow stream was big-endian |
 | [load-takes-a-cut-file-for-whole](load-takes-a-cut-file-for-whole.md) | `load` took a gzipped pipe, or a file that was cut inside a row, for whole |
@@ -345,6 +354,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [memory-budget-ignores-memory-high](memory-budget-ignores-memory-high.md) | The memory budget ignored `memory.high` |
 | [merged-replica-shrinks-during-its-restore](merged-replica-shrinks-during-its-restore.md) | A merged replica is halved in the middle of its restore |
 | [mislaid-disks-that-are-put-back-count-as-lost](mislaid-disks-that-are-put-back-count-as-lost.md) | A majority's disks that were only mislaid counted as lost once they were put back |
+| [missing-values-join-strangers](missing-values-join-strangers.md) | Missing values and rounded numbers joined strangers |
 | [moving-an-archive-dropped-its-last-epochs](moving-an-archive-dropped-its-last-epochs.md) | Changing an archive's URL dropped the epochs that it had yet to write |
 | [much-lost-input-hides-lost-chunks](much-lost-input-hides-lost-chunks.md) | Much lost input hid the loss of a checkpoint's chunks, and their return |
 | [named-backup-gave-a-later-epoch](named-backup-gave-a-later-epoch.md) | A backup that was named came back as a later epoch |
@@ -403,6 +413,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [python-swallows-a-handlers-timeout](python-swallows-a-handlers-timeout.md) | Python swallows a signal handler's `TimeoutError` |
 | [python-takes-a-longer-table-under-a-used-id](python-takes-a-longer-table-under-a-used-id.md) | Python took a shorter or longer table under a used id |
 | [python-takes-forgotten-pieces-for-its-own](python-takes-forgotten-pieces-for-its-own.md) | Python takes another table's forgotten pieces for its own |
+| [python-takes-local-time-for-utc](python-takes-local-time-for-utc.md) | Python took a local time for UTC |
 | [queues-on-the-grid-outgrow-their-bound](queues-on-the-grid-outgrow-their-bound.md) | A machine's queues outgrow their bound |
 | [quota-defeats-the-ballast](quota-defeats-the-ballast.md) | A quota, or a lack of inodes, defeated the log's ballast |
 | [quota-leaves-no-room-for-a-checkpoint](quota-leaves-no-room-for-a-checkpoint.md) | Under a quota, input takes the room for a checkpoint, and is then refused for good |
@@ -546,6 +557,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [tests-of-the-disk-find-their-folder-in-use](tests-of-the-disk-find-their-folder-in-use.md) | The disk's tests now and then found their own folder in use |
 | [tests-of-the-server-draw-the-same-port](tests-of-the-server-draw-the-same-port.md) | Two of the server's tests now and then drew the same port |
 | [text-ids-are-never-freed](text-ids-are-never-freed.md) | Text ids are never freed |
+| [the-console-hid-alerts](the-console-hid-alerts.md) | The console hid alerts, and opened the wrong one |
 | [the-readmes-first-commands-failed](the-readmes-first-commands-failed.md) | The README's first commands failed |
 | [thin-link-holds-up-a-large-epoch](thin-link-holds-up-a-large-epoch.md) | A member on a thin link holds up a large epoch |
 | [tight-disks-stall-a-bare-majority](tight-disks-stall-a-bare-majority.md) | On tight disks, a bare majority refuses input for good though a checkpoint would fit |
