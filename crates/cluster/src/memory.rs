@@ -416,6 +416,12 @@ impl Forecast {
         Forecast { reserved: reserved_for(self.most_workers, reserve), ..self.unreserved() }
     }
 
+    /// The same if the batch on offer and others make this `reserve`. The last to commit answers for all, so it keeps
+    /// its own margin.
+    pub fn in_company(&self, reserve: Reserve) -> Forecast {
+        Forecast { standing_margin: self.standing_margin, ..self.reserving(reserve) }
+    }
+
     /// What the node would need with so many `more` bytes of input.
     pub fn needed(&self, more: u64) -> u64 {
         let Basis { settled, size, buffers, growth, computed, expansion, .. } = self.basis;

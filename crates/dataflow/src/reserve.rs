@@ -4,6 +4,8 @@
 //! until the close, and the work that follows the size of the state and not that of the input. A job
 //! [reserves](crate::Scope::reserve_memory) for those, and the node takes no batch that leaves no room for it.
 
+use std::any::Any;
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use crate::{Epoch, Record};
@@ -49,6 +51,19 @@ pub struct Offer<'a> {
     pub rows: u64,
     /// Those records, encoded end to end.
     pub payload: &'a [u8],
+    /// Empty at first; see [`Offer::read_once`].
+    pub reading: &'a OnceCell<Box<dyn Any>>,
+}
+
+impl<'a> Offer<'a> {
+    /// What `read` finds in the batch. Every worker is asked about it several times, and all get the first result.
+    ///
+    /// # Panics
+    /// If the job reads one batch as two types.
+    pub fn read_once<T: Any>(self, read: impl FnOnce() -> T) -> &'a T {
+        let reading = self.reading.get_or_init(|| Box::new(read()));
+        reading.downcast_ref().expect("a job reads each batch in one way")
+    }
 }
 
 /// Bytes of memory, beyond what the workers hold now.

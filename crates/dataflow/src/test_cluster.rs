@@ -37,6 +37,7 @@ pub struct TestCluster {
     /// The batches that a failure would have to replay, each with its epoch and its input.
     unsaved: Vec<(Epoch, String, Bytes)>,
     completed: Vec<Completion>,
+    horizons: fn(Epoch) -> Horizons,
     max_steps: u64,
     checkpoints: Checkpoints,
 }
@@ -71,6 +72,7 @@ impl TestCluster {
             formats: Vec::new(),
             unsaved: Vec::new(),
             completed: Vec::new(),
+            horizons: Horizons::behind,
             max_steps: u64::MAX,
             checkpoints: Checkpoints::new(seed),
         };
@@ -114,6 +116,12 @@ impl TestCluster {
     pub fn set_short_of_memory(&mut self, is_short: bool) {
         self.checkpoints.may_lack_undo |= is_short;
         self.engines.iter().for_each(|engine| engine.set_short_of_memory(is_short));
+    }
+
+    /// Has the workers keep the past epochs that `horizons` gives for the latest complete one. By default they keep
+    /// those that are promised.
+    pub fn set_horizons(&mut self, horizons: fn(Epoch) -> Horizons) {
+        self.horizons = horizons;
     }
 
     /// Gives the open epoch [its time](Scope::closed_at).
@@ -329,7 +337,8 @@ impl TestCluster {
         let completed = self.engines[0].take_completed();
         let acted = acted || !completed.is_empty();
         if let Some(last) = completed.last() {
-            self.engines.iter().for_each(|it| it.set_horizons(Horizons::behind(last.epoch)));
+            let horizons = (self.horizons)(last.epoch);
+            self.engines.iter().for_each(|it| it.set_horizons(horizons));
         }
         self.completed.extend(completed);
         acted || self.engines.iter().any(|engine| engine.busy_workers() > 0)

@@ -18,7 +18,7 @@ pub const FLAG_NEWS_SINCE_FORMAT: u32 = 17;
 type Flagged = (u64, u64);
 
 /// What some of a ring's accounts contribute to its alert.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Share {
     /// That of the whole ring.
     pub size: u64,

@@ -1,4 +1,4 @@
-//! One worker's alerts of past epochs. They are kept for all of `--keep`, unless they are large and
+//! One worker's alerts of past epochs. They are kept for all of `--keep`, unless they and their text ids are large and
 //! memory stays short once all other history has given way.
 
 use std::collections::BTreeMap;
@@ -77,8 +77,12 @@ impl Store {
         &self.retention
     }
 
-    pub fn expire(&self) {
-        for epoch in self.retention.expire().chain(self.retention.give_way(|| self.bytes())) {
+    /// `kept_for_alerts` gives the bytes of anything else that lasts as long as they do. Returns how many epochs have
+    /// given way before their time.
+    pub fn expire(&self, kept_for_alerts: impl FnOnce() -> usize) -> usize {
+        let expired = self.retention.expire();
+        let early = self.retention.give_way(|| self.bytes() + kept_for_alerts());
+        for epoch in expired.chain(early.iter().copied()) {
             for (_, page) in self.differences.read::<Vec<(u64, Based)>>(epoch, None) {
                 page.iter().for_each(|it| self.bases.release(it.0, epoch));
             }
@@ -87,6 +91,7 @@ impl Store {
                 (0..).map_while(|number| pages.remove(&(epoch, number))).for_each(drop);
             }
         }
+        early.len()
     }
 
     fn all_pages(&self) -> [&Pages; 3] {

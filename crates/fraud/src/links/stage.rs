@@ -12,7 +12,7 @@ use super::pairs::{Cause, Pairs, Reason, Sweep, Touched};
 use crate::dated::Dated;
 use crate::inputs::{Fact, HUB_LIMITS, HubLimit, Says};
 use crate::pair::{HELD_WHILE_CUT, Pair};
-use crate::reserve::{Findings, Lapsing, MOST_MARKS_READ, Note, SharedExposure, Survey, Surveyor};
+use crate::reserve::{Findings, Lapsing, MOST_MARKS_HEARD, Note, SharedExposure, Survey, Surveyor};
 
 /// How many pairs are handled with the locks taken once, and their records fetched together.
 const AT_A_TIME: usize = 64;
@@ -98,7 +98,7 @@ impl Links {
                     }
                     _ => None,
                 });
-                let marks = Vec::from_iter(marks.take(MOST_MARKS_READ as usize - copied.1));
+                let marks = Vec::from_iter(marks.take(MOST_MARKS_HEARD - copied.1));
                 copied.1 += marks.len();
                 output.send(&capability, marks);
             }

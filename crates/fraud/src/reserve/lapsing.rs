@@ -22,8 +22,7 @@ pub struct Lapsing {
     /// The most sightings that one worker keeps, and the most that another does.
     pub most_kept: [u64; 2],
     pub accounts: u64,
-    /// How many of those may be in rings that are not small, and how many in flagged ones.
-    pub in_large_rings: u64,
+    /// How many of those are [watched](super::MOST_WATCHED).
     pub watched: u64,
     /// How many accounts are over their limits and have links that only a sighting holds.
     pub over_limits: BTreeMap<Excess, u64>,
@@ -51,7 +50,6 @@ impl Lapsing {
         self.connecting += other.connecting;
         self.cut += other.cut;
         self.accounts += other.accounts;
-        self.in_large_rings += other.in_large_rings;
         self.watched += other.watched;
         let ([a, b], [c, d]) = (self.most_kept, other.most_kept);
         self.most_kept = [a.max(c), a.min(c).max(b).max(d)];

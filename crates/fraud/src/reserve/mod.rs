@@ -13,8 +13,9 @@ mod survey;
 mod surveyor;
 mod tally;
 
-pub use exposure::{Findings, MOST_MARKS_READ, SharedExposure, Unnamed};
+pub use exposure::{Findings, MOST_MARKS_HEARD, SharedExposure, Unnamed};
 pub use lapsing::{Lapsing, OverLimits};
+pub use prices::MOST_WATCHED;
 pub use survey::Survey;
 pub use surveyor::{Note, Surveyor};
 pub use tally::Tally;

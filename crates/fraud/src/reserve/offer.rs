@@ -4,24 +4,42 @@ use tidewater::{Awaited, Ids, Record};
 use tidewater_rings::{Change, LINKS};
 
 use crate::code::first_choice;
-use crate::inputs::{SIGHTINGS, Sighting, TextChange, UNLINKS, Unlink};
+use crate::inputs::{IGNORED, Mark, SIGHTINGS, Sighting, TextChange, UNLINKS, Unlink};
 
-/// The accounts that it may give a link, or take one from, in ascending order.
-pub fn linked_accounts(awaited: &Awaited, ids: &Ids) -> Vec<u64> {
-    let code = |id: String| first_choice(&id, ids.kinds()).ok();
-    let mut accounts: Vec<u64> = match ids.are_numbers() {
-        true => ends(awaited).collect(),
-        false => ends(awaited).filter_map(code).collect(),
-    };
-    accounts.sort_unstable();
-    accounts
+/// Its lists are in ascending order.
+pub struct Reading {
+    /// The accounts that it may give a link, or take one from.
+    pub linked: Vec<u64>,
+    /// Its rows of `ignored`.
+    pub marks: Vec<(u64, bool)>,
+    /// Whether it has a row of `links` with a negative delta.
+    pub removes_a_link: bool,
 }
 
-/// Whether it has a row of `links` with a negative delta.
-pub fn removes_a_link(awaited: &Awaited, ids: &Ids) -> bool {
-    match ids.are_numbers() {
-        true => awaited.offered(LINKS).any(|it: Change| it.delta < 0),
-        false => awaited.offered(LINKS).any(|it: TextChange| it.delta < 0),
+/// `None` if no batch is on offer.
+pub fn read<'a>(awaited: &Awaited<'a>, ids: &Ids) -> Option<&'a Reading> {
+    Some(awaited.offer?.read_once(|| match ids.are_numbers() {
+        true => Reading::of(awaited, Some, awaited.offered(LINKS).any(|it: Change| it.delta < 0)),
+        false => Reading::of(
+            awaited,
+            |id: String| first_choice(&id, ids.kinds()).ok(),
+            awaited.offered(LINKS).any(|it: TextChange| it.delta < 0),
+        ),
+    }))
+}
+
+impl Reading {
+    fn of<A: Record>(
+        awaited: &Awaited,
+        code: impl Fn(A) -> Option<u64>,
+        removes_a_link: bool,
+    ) -> Self {
+        let mark = |it: Mark<A>| Some((code(it.account)?, it.value));
+        let mut marks = Vec::from_iter(awaited.offered(IGNORED).filter_map(mark));
+        let mut linked = Vec::from_iter(ends(awaited).filter_map(&code));
+        marks.sort_unstable();
+        linked.sort_unstable();
+        Self { linked, marks, removes_a_link }
     }
 }
 

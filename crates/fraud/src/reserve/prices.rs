@@ -8,10 +8,15 @@ const RELEASED_LINK: u64 = 300;
 pub const KEPT_LINK: u64 = 100;
 /// For a sighting that lapses, on its keeper.
 pub const LAPSED_LINK: u64 = 80;
-/// For an account that is parted from its ring, or joined to one, and on top if that ring is flagged.
+/// For an account that is parted from its ring, or joined to one, and on top if it is watched.
 const PARTED_ACCOUNT: u64 = 400;
 const JOINED_ACCOUNT: u64 = 700;
 const WATCHED_ACCOUNT: u64 = 600;
+/// So many of a flagged ring's accounts are *watched*, and priced for an alert of their own. The parts that a larger
+/// ring sheds have nearly all the same alert.
+pub const MOST_WATCHED: u64 = 64;
+/// On top for any parted account, once there are flags. One link can bring a flag into any ring.
+const SHED_ACCOUNT: u64 = 100;
 /// For an account that only loses a cut link.
 const RECOUNTED_ACCOUNT: u64 = 250;
 /// For an old ring that gains a link out, and so is solved as a segment.
@@ -50,7 +55,7 @@ pub struct Work {
     pub freed_awaited: u64,
     /// How many of the latter must instead lapse to release the others: one for each account that is cut.
     pub freeing: u64,
-    /// The accounts that it has, and how many may be in flagged rings.
+    /// The accounts that it has, and how many may be watched.
     pub accounts: u64,
     pub watched: u64,
     /// Whether an account that joins a ring may find it flagged.
@@ -94,6 +99,7 @@ impl Work {
             + joined * JOINED_ACCOUNT
             + (parted + gone.min(parted) + joined + attached + opened).min(watched)
                 * WATCHED_ACCOUNT
+            + if self.may_have_flags { parted * SHED_ACCOUNT } else { 0 }
             + opened * OPENED_RING
             + attached * ATTACHED_ACCOUNT
             + planned * PLANNED_ACCOUNT

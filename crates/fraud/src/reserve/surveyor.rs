@@ -58,7 +58,6 @@ impl Surveyor {
         Note::Part(Box::new(Lapsing {
             most_kept: [sightings.sightings(), 0],
             accounts: groups.accounts,
-            in_large_rings: groups.in_large_rings,
             watched: self.exposure.lock().watched,
             ..sightings
         }))

@@ -12,6 +12,7 @@ use tidewater_rings::{BlockId, Present, Ring, SegmentId, Settled};
 
 use super::message::{Fate, Flag, Message, ToHolder, ToKeeper};
 use crate::alerts::{LISTED, Remains, Share, keep_smallest};
+use crate::reserve::MOST_WATCHED;
 
 /// A smaller ring is unlikely to have [`LISTED`] segments, which a bound on its smallest members takes.
 const GIANT: u64 = 4 * LISTED as u64;
@@ -22,40 +23,49 @@ pub struct Holder {
     places: HashMap<SegmentId, u32, SecretHasher>,
     /// The id of each segment's old ring and the segment's place, in ascending order.
     by_old_ring: Vec<(u64, u32)>,
-    watched: BTreeMap<u64, Watched>,
+    /// At the place of each ring's first segment. Every account of a giant ring can become a watched ring.
+    watched: Vec<Watched>,
+    flags: BTreeMap<u64, Flags>,
     flagged_old_rings: BTreeSet<u64>,
     /// The flags in segments that were not solved, being the very rings that they were.
     quiet: Vec<(SegmentId, Flag)>,
-    /// The rings that are all on this worker, and whose alerts have yet to be sent.
+    /// The rings that are all on this worker and have an alert, until their round begins, and then until it is sent.
+    due: Vec<u64>,
     unsent: Vec<u64>,
-    /// At most so many of this worker's accounts are in flagged rings.
+    /// How many accounts its flagged rings have, counting at most [`MOST_WATCHED`] for each.
     pub watched_accounts: u64,
     /// Whether this epoch's alerts [tell which flags have changed](crate::alerts::FLAG_NEWS_SINCE_FORMAT).
     pub tells_news: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Watched {
+    No,
+    Yes,
+    WithChangedFlag,
+}
+
 #[derive(Default)]
-struct Watched {
+struct Flags {
     /// Each with the size of its account's ring in the last epoch.
     flags: Vec<(Flag, u64)>,
     /// The flagged accounts that were alone, and in no segment.
     were_alone: Vec<u64>,
-    /// Whether other workers have some of the ring, so that its keeper decides on an alert.
-    is_shared: bool,
-    has_changed_flag: bool,
 }
 
 impl Holder {
     pub fn new(hasher: SecretHasher) -> Self {
-        let (segments, by_old_ring, watched, flagged_old_rings, quiet) = Default::default();
+        let (segments, by_old_ring, watched, flags, flagged_old_rings, quiet) = Default::default();
         let places = HashMap::with_hasher(hasher);
         Self {
             segments,
             places,
             by_old_ring,
             watched,
+            flags,
             flagged_old_rings,
             quiet,
+            due: Vec::new(),
             unsent: Vec::new(),
             watched_accounts: 0,
             tells_news: false,
@@ -102,21 +112,25 @@ impl Holder {
                 out.push(Message::ToKeeper(parts[0].0, ToKeeper::Stayed(sample.into())));
             }
         }
+        self.watched = vec![Watched::No; segments.len()];
         self.segments = segments;
     }
 
     pub fn flag(&mut self, block: BlockId, flag: Flag, graph: &Present, out: &mut Vec<Message>) {
         let segment = graph.segment_of(block, flag.account);
         let Some(&place) = self.places.get(&segment) else {
-            self.watched_accounts += graph.most_accounts(segment);
+            self.watched_accounts += graph.most_accounts(segment).min(MOST_WATCHED);
             return self.quiet.push((segment, flag));
         };
         let Settled { old, ring, .. } = self.segments[place as usize];
         self.flagged_old_rings.extend(old.filter(|_| flag.was).map(|old| old.id));
-        let watched = self.watch(ring.id, flag.was != flag.is, out);
-        watched.flags.push((flag, old.map_or(1, |old| old.size)));
+        self.watch(ring.id, flag.was != flag.is, out);
+        let of_ring = self.flags.entry(ring.id).or_default();
+        self.watched_accounts +=
+            if of_ring.flags.is_empty() { ring.size.min(MOST_WATCHED) } else { 0 };
+        of_ring.flags.push((flag, old.map_or(1, |old| old.size)));
         if flag.was && old.is_none() {
-            watched.were_alone.push(flag.account);
+            of_ring.were_alone.push(flag.account);
             out.push(Message::ToKeeper(
                 flag.account,
                 ToKeeper::Had(graph.worker(), Fate::In(ring.id)),
@@ -156,8 +170,7 @@ impl Holder {
 
     /// Whether [`Self::send_whole_rings`] may have anything to send.
     pub fn may_have_alerts(&self) -> bool {
-        let has_alert = |(&id, watched)| self.has_own_alert(id, watched);
-        self.watched.iter().any(has_alert) || self.quiet.iter().any(|(_, it)| it.was != it.is)
+        !self.due.is_empty() || self.quiet.iter().any(|(_, it)| it.was != it.is)
     }
 
     /// Sends one more of the alerts that [`Self::send_whole_rings`] has left, if there is one.
@@ -168,8 +181,7 @@ impl Holder {
     /// Begins to send the alerts of the rings that are all on this worker. Those of the rings that were solved
     /// can be one for each account, so they go a step at a time.
     pub fn send_whole_rings(&mut self, graph: &mut Present, out: &mut Vec<Message>) {
-        let own = self.watched.iter().filter(|&(&id, watched)| self.has_own_alert(id, watched));
-        self.unsent = own.map(|it| *it.0).collect();
+        self.unsent = std::mem::take(&mut self.due);
         let mut quiet = std::mem::take(&mut self.quiet);
         let changed = quiet.iter().filter(|(_, flag)| flag.was != flag.is);
         let changed = BTreeSet::from_iter(changed.map(|it| it.0));
@@ -182,26 +194,25 @@ impl Holder {
         }
     }
 
-    fn has_own_alert(&self, id: u64, watched: &Watched) -> bool {
-        !watched.is_shared
-            && (watched.has_changed_flag || is_changed(&self.segments[self.places_of(id)]))
-    }
-
-    fn watch(&mut self, id: u64, has_changed_flag: bool, out: &mut Vec<Message>) -> &mut Watched {
-        let is_new = !self.watched.contains_key(&id);
-        let parts = if is_new { &self.segments[self.places_of(id)] } else { &[] };
-        let is_shared = is_new && is_shared(parts);
-        self.watched_accounts += parts.iter().map(|part| part.accounts).sum::<u64>();
-        let watched = self.watched.entry(id).or_insert(Watched { is_shared, ..Watched::default() });
-        if watched.is_shared && (is_new || has_changed_flag && !watched.has_changed_flag) {
-            out.push(Message::ToKeeper(id, ToKeeper::IsWatched(has_changed_flag)));
+    fn watch(&mut self, id: u64, has_changed_flag: bool, out: &mut Vec<Message>) {
+        let now = if has_changed_flag { Watched::WithChangedFlag } else { Watched::Yes };
+        let first = self.segments.partition_point(|it| it.ring.id < id);
+        if now <= self.watched[first] {
+            return;
         }
-        watched.has_changed_flag |= has_changed_flag;
-        watched
+        let is_new = std::mem::replace(&mut self.watched[first], now) == Watched::No;
+        let parts = &self.segments[self.places_of(id)];
+        let is_due = if is_changed(parts) { is_new } else { has_changed_flag };
+        if is_shared(parts) {
+            // Other workers have some of the ring, so its keeper decides on an alert.
+            out.push(Message::ToKeeper(id, ToKeeper::IsWatched(has_changed_flag)));
+        } else if is_due {
+            self.due.push(id);
+        }
     }
 
     fn share(&mut self, id: u64, graph: &mut Present) -> Message {
-        let Watched { flags, mut were_alone, .. } = self.watched.remove(&id).unwrap_or_default();
+        let Flags { flags, mut were_alone } = self.flags.remove(&id).unwrap_or_default();
         let parts = &self.segments[self.places_of(id)];
         let (mut share, mut others) =
             (share_of_flags(parts[0].ring, &flags, self.tells_news), Vec::new());

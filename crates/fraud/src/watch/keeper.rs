@@ -19,7 +19,10 @@ pub struct Keeper {
     holdings: Vec<(u64, WorkerId, bool)>,
     /// Those of them that are watched, and whether a flag has changed.
     watched: BTreeMap<u64, bool>,
-    alerts: BTreeMap<u64, Share>,
+    /// Each different share, with its number. The parts that a giant ring sheds have few between them.
+    shares: BTreeMap<Share, u32>,
+    /// A ring that has an alert, and the number of one of its shares.
+    alerts: Vec<(u64, u32)>,
     remains: BTreeMap<u64, Remains>,
 }
 
@@ -41,7 +44,10 @@ impl Keeper {
             ToKeeper::Stayed(accounts) => self.stayed.entry(id).or_default().extend(accounts),
             ToKeeper::Has(holder, is_changed) => self.holdings.push((id, holder, is_changed)),
             ToKeeper::IsWatched(has_changed) => *self.watched.entry(id).or_default() |= has_changed,
-            ToKeeper::Share(share) => self.alerts.entry(id).or_default().add(*share),
+            ToKeeper::Share(share) => {
+                let next = self.shares.len() as u32;
+                self.alerts.push((id, *self.shares.entry(*share).or_insert(next)));
+            }
             ToKeeper::Remains(remains) => self.remains.entry(id).or_default().absorb(remains),
         }
     }
@@ -77,26 +83,34 @@ impl Keeper {
 
     /// Once every share has come: counts the flags anew, and stores the alerts.
     pub fn finish(
-        self,
+        mut self,
         epoch: Epoch,
         flagged_rings: &Dated<u64, (u64, u64)>,
         kinds_of: impl Fn(u64) -> KindCounts,
         store: &Store,
     ) {
+        let mut shares = Vec::from_iter(self.shares);
+        shares.sort_unstable_by_key(|it| it.1);
+        let share = |it: &(u64, u32)| &shares[it.1 as usize].0;
+        self.alerts.sort_unstable();
+        let by_ring = || self.alerts.chunk_by(|a, b| a.0 == b.0);
+
         let mut counts = flagged_rings.write(epoch);
         for (id, (fate, _)) in self.old_rings {
-            if fate != Fate::Same && !self.alerts.contains_key(&id) {
+            if fate != Fate::Same && self.alerts.binary_search_by_key(&id, |it| it.0).is_err() {
                 counts.set(id, None);
             }
         }
-        for (&id, share) in &self.alerts {
-            counts.set(id, (share.flagged > 0).then_some((share.size, share.flagged)));
+        for parts in by_ring() {
+            let flagged = parts.iter().map(|it| share(it).flagged).sum();
+            counts.set(parts[0].0, (flagged > 0).then_some((share(&parts[0]).size, flagged)));
         }
         drop(counts);
-        let alerts = self
-            .alerts
-            .into_iter()
-            .map(|(id, share)| (id, share.finish(kinds_of(id).0[..].into())));
+        let alerts = by_ring().map(|parts| {
+            let (id, mut all) = (parts[0].0, share(&parts[0]).clone());
+            parts[1..].iter().for_each(|it| all.add(share(it).clone()));
+            (id, all.finish(kinds_of(id).0[..].into()))
+        });
         store.add(epoch, alerts, self.remains.into_iter().map(|(id, it)| (id, it.trimmed())));
     }
 }

@@ -8,6 +8,7 @@
 //!  new, or a mark cleared ─────────┴▶ owner ─▶ each of its blocks' homes in turn ─▶ registrar
 //! ```
 
+use tidewater::{Epoch, SegmentSet};
 use tidewater_rings::{BlockId, Present};
 
 use super::message::{Check, Message};
@@ -30,9 +31,17 @@ impl Unused {
         Self { registrar, marks, blocks: Vec::new(), candidates: Vec::new() }
     }
 
-    pub fn begin_epoch(&mut self, epoch: tidewater::Epoch) {
+    /// So many epochs have just `given_way` for want of memory. The register is swept as if they had passed.
+    pub fn begin_epoch(&mut self, epoch: Epoch, given_way: usize) {
         self.candidates = Vec::new();
-        self.registrar.register.lock().sweep(epoch);
+        for turn in (epoch.0..).take(SegmentSet::COUNT.min(1 + given_way)) {
+            self.registrar.register.lock().sweep(turn);
+        }
+    }
+
+    /// About what the ids take that only past epochs have.
+    pub fn released_bytes(&self, epoch: Epoch) -> usize {
+        self.registrar.register.lock().released_bytes(epoch.0)
     }
 
     pub fn start(&mut self, graph: &Present) {

@@ -138,7 +138,8 @@ fn only_sightings_are_denied_the_margin_of_a_standing_reserve() {
     let (link, sighting) = (encode_batch(&[(1u64, 2u64, 1i8)]), encode_batch(&sighted([(1, 2)])));
     let [link, sighting] =
         [(LINKS, &link[..]), (SIGHTINGS, &sighting[..])].map(|(input, payload)| {
-            let offer = Some(Offer { input, rows: 1, payload });
+            let reading = &Default::default();
+            let offer = Some(Offer { input, rows: 1, payload, reading });
             run.reserve(&Awaited { offer, ..awaited(&RowCounts::new()) }).standing
         });
     assert!(link > MUCH && sighting == 0, "{link} and {sighting}");

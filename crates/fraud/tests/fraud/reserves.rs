@@ -38,7 +38,8 @@ pub fn reserved<T: Record>(run: &TestCluster, input: &str, rows: &[T]) -> u64 {
 
 fn reserved_if<T: Record>(vetting: Vetting, run: &TestCluster, input: &str, rows: &[T]) -> u64 {
     let payload = &encode_batch(rows)[..];
-    let offer = Some(Offer { input, rows: rows.len() as u64, payload });
+    let reading = &Default::default();
+    let offer = Some(Offer { input, rows: rows.len() as u64, payload, reading });
     let reserve = run.reserve(&Awaited { offer, vetting, ..awaited(&RowCounts::new()) });
     reserve.own + reserve.on_one_worker
 }
@@ -180,7 +181,8 @@ fn links_reserve_for_devices_that_they_can_take_across_the_limit_from_far_away()
 #[test]
 fn a_new_limit_reserves_for_devices_that_recent_links_take_over_it() {
     let limit = encode_batch(&[("*".to_owned(), 20u64)]);
-    let offer = Some(Offer { input: HUB_LIMITS, rows: 1, payload: &limit });
+    let reading = &Default::default();
+    let offer = Some(Offer { input: HUB_LIMITS, rows: 1, payload: &limit, reading });
     let links = Vec::from_iter((0..LINKED).map(|it| (it, LINKED + it / 20, 1i8)));
     let one_more = Vec::from_iter((1..LINKED / 20).map(|it| (it, LINKED + it, 1i8)));
     let acknowledged = [(Epoch(2), [(LINKS.to_owned(), one_more.len() as u64)].into())].into();
@@ -227,6 +229,37 @@ fn an_acknowledged_mark_is_priced_by_the_account_that_it_names() {
         let acknowledged = &[(Epoch(2), [(IGNORED.to_owned(), 1)].into())].into();
         assert_eq!(run.reserve(&awaited(acknowledged)).own > MUCH, is_much);
     }
+}
+
+#[test]
+fn a_long_list_of_marks_is_priced_by_the_accounts_that_it_names() {
+    for (last, is_much) in [(0u64, true), (1, false)] {
+        let marks = Vec::from_iter((2 * LINKED..).take(1000).chain([last]).map(|it| (it, true)));
+        let mut run = after(|run| run.feed(LINKS, &star()));
+        assert_eq!(reserved(&run, IGNORED, &marks) > MUCH, is_much);
+        run.feed(IGNORED, &marks);
+        run.cut_off();
+        let acknowledged = &[(Epoch(2), [(IGNORED.to_owned(), 1001)].into())].into();
+        assert_eq!(run.reserve(&awaited(acknowledged)).own > MUCH, is_much);
+    }
+}
+
+#[test]
+fn a_flag_adds_little_to_the_lapse_of_a_giant_ring_whether_or_not_it_is_in_that_ring() {
+    let sightings = Vec::from_iter((1..=LINKED).map(|to| (0u64, to, Timestamp(DAY))));
+    let run = after(|run| run.feed(SIGHTINGS, &sightings));
+    let unflagged = run.reserve(&awaited(&RowCounts::new())).own;
+    assert!(reserved(&run, FLAGS, &[(2 * LINKED, true)]) < unflagged + unflagged / 4);
+
+    let [apart, inside] = [2 * LINKED, 1].map(|account| {
+        let mut run = after(|run| {
+            run.feed(SIGHTINGS, &sightings);
+            run.feed(FLAGS, &[(account, true)]);
+        });
+        run.finish_epoch();
+        run.reserve(&awaited(&RowCounts::new())).own
+    });
+    assert!(apart > unflagged && inside < apart + apart / 100, "{apart}, and {inside} inside");
 }
 
 #[test]
@@ -323,7 +356,8 @@ fn a_mark_or_a_limit_reserves_for_the_links_of_a_closed_epoch_that_is_not_yet_su
     assert_eq!(run.reserve(&unoffered).own, 0);
     let (mark, limit) = (encode_batch(&[(0u64, true)]), encode_batch(&[("*".to_owned(), 9u64)]));
     for (input, payload) in [(IGNORED, &mark[..]), (HUB_LIMITS, &limit[..])] {
-        let offer = Some(Offer { input, rows: 1, payload });
+        let reading = &Default::default();
+        let offer = Some(Offer { input, rows: 1, payload, reading });
         assert!(run.reserve(&Awaited { offer, ..unoffered }).own > 5 * MUCH);
     }
 }

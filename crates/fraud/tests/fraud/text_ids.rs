@@ -2,6 +2,7 @@
 
 use futures_util::FutureExt;
 use tidewater::{Epoch, Ids, TestCluster, TestSnapshot, Timestamp};
+use tidewater_dataflow::Horizons;
 use tidewater_fraud::{self as fraud, Mark, Sighting};
 use tidewater_rings::{Limits, ring_of};
 
@@ -52,6 +53,30 @@ fn ids_whose_sightings_have_lapsed_leave_memory_once_no_alert_names_them() {
         }
     }
     assert_eq!(now(fraud::texts_kept(&TestSnapshot(&run, Epoch(499)))), 1);
+}
+
+#[test]
+fn lapsed_ids_give_way_when_memory_stays_short_though_there_is_no_alert() {
+    fn keeping_all(latest: Epoch) -> Horizons {
+        let mut horizons = Horizons::behind(latest);
+        horizons.wanted = Some((Epoch(0), 0));
+        horizons
+    }
+    let (mut run, names) = (cluster(), Vec::from_iter((0..4000).map(|it| format!("card {it}"))));
+    run.set_horizons(keeping_all);
+    sight(&mut run, 0, &Vec::from_iter(names.iter().map(|it| ("shop", &**it, 1))));
+    (1..700).for_each(|epoch| sight(&mut run, epoch, &[]));
+    assert_eq!(now(fraud::texts_kept(&TestSnapshot(&run, Epoch(699)))), 4001);
+
+    run.set_horizons(|latest| {
+        let mut horizons = keeping_all(latest);
+        horizons.last_resort = Some(1000);
+        horizons
+    });
+    (700..710).for_each(|epoch| sight(&mut run, epoch, &[]));
+    assert!(now(fraud::texts_kept(&TestSnapshot(&run, Epoch(709)))) < 4001);
+    (710..1000).for_each(|epoch| sight(&mut run, epoch, &[]));
+    assert_eq!(now(fraud::texts_kept(&TestSnapshot(&run, Epoch(999)))), 0);
 }
 
 #[test]
