@@ -1,8 +1,7 @@
 //! Text ids that go out of use.
 
 use futures_util::FutureExt;
-use tidewater::{Epoch, Ids, TestCluster, TestSnapshot, Timestamp};
-use tidewater_dataflow::Horizons;
+use tidewater::{Epoch, Horizons, Ids, TestCluster, TestSnapshot, Timestamp};
 use tidewater_fraud::{self as fraud, Mark, Sighting};
 use tidewater_rings::{Limits, ring_of};
 
