@@ -59,7 +59,13 @@ impl Accounts {
         match self.shape {
             // A time of opening above a few random bits, as in a Snowflake id.
             Shape::Payments | Shape::Ageing => ((1 << 38) + number) << 22 | random >> 42,
-            Shape::Identity | Shape::IdentitySkewed if number < FIRST_RESIDENT => number + 1,
+            // Half of the seeds have ids that count up.
+            Shape::Ordinary if self.salt.is_multiple_of(2) => number + 1,
+            Shape::Identity | Shape::IdentitySkewed | Shape::Ordinary
+                if number < FIRST_RESIDENT =>
+            {
+                number + 1
+            }
             Shape::CollidingIds => number.reverse_bits(),
             _ => random,
         }

@@ -20,7 +20,7 @@ use crate::{Recipe, Shape};
 
 pub(crate) fn traffic(recipe: Recipe, accounts: Accounts) -> Traffic {
     let build = match recipe.shape {
-        Shape::Payments | Shape::Identity | Shape::IdentitySkewed => {
+        Shape::Payments | Shape::Identity | Shape::IdentitySkewed | Shape::Ordinary => {
             unreachable!("{} is not awkward", recipe.shape)
         }
         Shape::Twins => giants::twins,

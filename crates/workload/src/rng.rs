@@ -45,6 +45,16 @@ impl Rng {
         (self.roll() >> 11) as f64 / (1u64 << 53) as f64
     }
 
+    /// Uniform in `low..high`.
+    pub fn even(&mut self, low: f64, high: f64) -> f64 {
+        low + (high - low) * self.fraction()
+    }
+
+    /// In `low..high`, and as likely to be of one power of ten as of another.
+    pub fn wide(&mut self, low: f64, high: f64) -> f64 {
+        low * libm::pow(high / low, self.fraction())
+    }
+
     pub fn chance(&mut self, probability: f64) -> bool {
         self.fraction() < probability
     }

@@ -78,6 +78,7 @@ shapes! {
     CollidingIds "colliding-ids" "One giant ring with hubs, whose ids all end in 32 zero bits."
 
     IdentitySkewed "identity-skewed" "As `identity`, but the hot account holds millions of small groups together, and a quarter of the new chains arrive in an epoch's last rows."
+    Ordinary "ordinary" "A graph whose structure is drawn from the seed: small groups, strangers, hubs, floods, repeats and new accounts, at a rate that ramps."
 }
 
 /// Text that does not name a shape.
@@ -88,7 +89,7 @@ pub struct BadShape;
 impl Shape {
     /// Whether this shape models real traffic.
     pub fn is_ordinary(self) -> bool {
-        matches!(self, Self::Payments | Self::Identity | Self::IdentitySkewed)
+        matches!(self, Self::Payments | Self::Identity | Self::IdentitySkewed | Self::Ordinary)
     }
 }
 

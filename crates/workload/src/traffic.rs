@@ -2,6 +2,7 @@
 
 mod base;
 mod chains;
+mod drawn;
 mod hot;
 mod identity;
 mod payments;
@@ -22,6 +23,7 @@ pub(crate) fn ordinary(recipe: Recipe, accounts: Accounts) -> Traffic {
         Shape::Identity | Shape::IdentitySkewed => {
             identity::base(recipe, accounts, rng.named("identity"))
         }
+        Shape::Ordinary => drawn::base(recipe, accounts, rng.named("drawn")),
         shape => unreachable!("{shape} is not ordinary"),
     };
     windows.extend(hot::windows(recipe, accounts, partners, rng.named("hot")));

@@ -41,7 +41,7 @@ impl Workload {
     /// [`pieces`](Self::pieces).
     ///
     /// Later epochs are shuffled, so that the hardest changes are as likely as any to come last.
-    /// Only `identity-skewed` puts some last on purpose.
+    /// Only `identity-skewed` and `ordinary` put some last on purpose.
     pub fn changes(&self, epoch: u64, part: Part) -> Vec<Change> {
         let mut changes = Vec::with_capacity(self.rough_size(epoch, part) as usize);
         let (mut last, mut roundings) = (Vec::new(), Rng::new(epoch));

@@ -13,5 +13,5 @@ pub(super) struct Base {
     /// An account that is always in the largest ring.
     pub capital: u64,
     /// A bound on the number of newcomers that have appeared by the end of an epoch.
-    pub newcomers: fn(Recipe, u64) -> u64,
+    pub newcomers: Box<dyn Fn(Recipe, u64) -> u64 + Send + Sync>,
 }

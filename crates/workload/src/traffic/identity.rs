@@ -64,7 +64,12 @@ pub(super) fn base(recipe: Recipe, accounts: Accounts, rng: Rng) -> Base {
         let link = move |_, emit: Emit| emit(accounts.resident(0), accounts.hot());
         windows.push(Window::new(Clock::Steady { zero: 0 }, cohort, link));
     }
-    Base { windows, partners, capital: accounts.resident(0), newcomers: chains::newcomers }
+    Base {
+        windows,
+        partners,
+        capital: accounts.resident(0),
+        newcomers: Box::new(chains::newcomers),
+    }
 }
 
 /// Each cohort owns a random set of residents, and gives them new ties in rotation.

@@ -52,7 +52,7 @@ pub(super) fn base(recipe: Recipe, accounts: Accounts, rng: Rng) -> Base {
         let merchant = payments.any_merchant(&mut rng.numbered(-1).numbered(item));
         emit(accounts.newcomer((item - oldest) as u64), merchant);
     }));
-    Base { windows, partners: 0..accounts.population, capital, newcomers }
+    Base { windows, partners: 0..accounts.population, capital, newcomers: Box::new(newcomers) }
 }
 
 fn newcomers(recipe: Recipe, epoch: u64) -> u64 {
