@@ -303,18 +303,25 @@ fn links_reserve_for_the_old_rings_that_they_join_but_not_for_those_that_they_re
     assert_eq!(reserved_once_fed(with_pairs(), &pairs(1)), 0);
 }
 
+/// Each part of a small ring has an alert of its own. Those of a giant ring share theirs.
 #[test]
 fn removals_reserve_for_the_rings_that_they_may_split_and_more_if_those_are_flagged() {
-    let removals = Vec::from_iter(star().into_iter().map(|(from, to, _)| (from, to, -1i8)));
-    let [plain, flagged, kept] = [(1, false), (1, true), (2, false)].map(|(times, is_flagged)| {
-        let run = after(|run| {
-            run.feed(LINKS, &star().repeat(times));
-            run.feed(FLAGS, &[(1u64, true)][..is_flagged.into()]);
+    let small_stars = Vec::from_iter((0..LINKED).map(|it| (LINKED + it / 10, it, 1i8)));
+    for (links, least_percent) in [(small_stars, 200), (star(), 120)] {
+        let removals = Vec::from_iter(links.iter().map(|&(from, to, _)| (from, to, -1i8)));
+        let mut flags = Vec::from_iter(links.iter().map(|it| (it.0, true)));
+        flags.dedup();
+        let [plain, flagged, kept] = [(1, false), (1, true), (2, false)].map(|(times, is_flagged)| {
+            let run = after(|run| {
+                run.feed(LINKS, &links.repeat(times));
+                run.feed(FLAGS, if is_flagged { &flags } else { &flags[..0] });
+            });
+            reserved_once_fed(run, &removals)
         });
-        reserved_once_fed(run, &removals)
-    });
-    assert!(plain > 3 * MUCH && flagged > 2 * plain, "{plain}, and {flagged} if flagged");
-    assert_eq!(kept, 0, "no link has gone");
+        assert!(plain > 3 * MUCH, "{plain}");
+        assert!(100 * flagged > least_percent * plain, "{plain}, and {flagged} if flagged");
+        assert_eq!(kept, 0, "no link has gone");
+    }
 }
 
 #[test]
