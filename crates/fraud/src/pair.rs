@@ -1,7 +1,7 @@
 //! A pair of accounts, and the truth about its link where the rings' own sum does not tell it.
 //!
 //! The rings connect a pair while the sum that they *hold* for it is above zero. That is the sum of its
-//! deltas, except for a pair that has been sighted, or whose link exists but may not connect. Only those
+//! deltas, except for a pair that has been sighted, that a key holds, or whose link exists but may not connect. Only those
 //! pairs have a record here.
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -22,20 +22,44 @@ pub fn keeper(router: &Router, pair: &Pair) -> WorkerId {
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Record {
     pub sum: i64,
-    /// Twice `until`, plus one if the link is cut. There may be a record for every link, so it is small.
+    /// Twice `until`, plus one if the link is cut, and with [`KEYED`] flipped if a key holds it. There may be a record for every link, so it is small.
     packed: i64,
 }
 
 /// In place of `until`. No time that can be read is so early.
 const NEVER_SIGHTED: i64 = i64::MIN / 2;
 
+/// Without that flip, this bit equals the one below it for every time.
+const KEYED: i64 = 1 << 62;
+
 impl Record {
     pub fn new(sum: i64, until: Option<Timestamp>, is_cut: bool) -> Self {
         Self { sum, packed: 2 * until.map_or(NEVER_SIGHTED, |it| it.0) + i64::from(is_cut) }
     }
 
+    pub fn keyed(self, is_keyed: bool) -> Self {
+        let flip = if is_keyed == self.is_keyed() { 0 } else { KEYED };
+        Self { packed: self.packed ^ flip, ..self }
+    }
+
+    /// Whether any key holds the pair.
+    pub fn is_keyed(self) -> bool {
+        (self.packed ^ self.packed << 1) & KEYED != 0
+    }
+
+    /// Whether it has a sighting or a key. Either links the pair whatever its sum, and can go with no row that
+    /// names the pair.
+    pub fn is_upheld(self) -> bool {
+        self.is_keyed() || self.until().is_some()
+    }
+
+    /// Whether the link would outlast its sighting.
+    pub fn lasts(self) -> bool {
+        self.sum > 0 || self.is_keyed()
+    }
+
     pub fn until(self) -> Option<Timestamp> {
-        Some(self.packed >> 1).filter(|&it| it != NEVER_SIGHTED).map(Timestamp)
+        Some(self.keyed(false).packed >> 1).filter(|&it| it != NEVER_SIGHTED).map(Timestamp)
     }
 
     /// Whether the link exists, but one of its accounts connects nothing.
@@ -49,20 +73,20 @@ impl Record {
     }
 
     pub fn exists(self) -> bool {
-        self.sum > 0 || self.until().is_some()
+        self.sum > 0 || self.is_upheld()
     }
 
     /// The sum that the rings are to hold.
     pub fn held(self) -> i64 {
-        match self.until() {
+        match self.is_upheld() {
             _ if self.is_cut() => HELD_WHILE_CUT,
-            Some(_) => self.sum.max(1),
-            None => self.sum,
+            true => self.sum.max(1),
+            false => self.sum,
         }
     }
 
     /// Itself, unless the held sum says it all.
     pub fn if_needed(self) -> Option<Self> {
-        (self.is_cut() || self.until().is_some()).then_some(self)
+        (self.is_cut() || self.is_upheld()).then_some(self)
     }
 }

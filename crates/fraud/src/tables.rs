@@ -20,6 +20,8 @@ pub const FLAGGED_RINGS: Table<u64, (u64, u64)> = Table::new("flagged rings", ow
 pub const KINDS: Table<u64, KindCounts> = Table::new("kinds in rings", owner);
 
 pub const PAIRS: Table<Pair, Record> = Table::new("pairs", pair::keeper);
+/// By pair, how many keys hold it, if several do.
+pub const KEY_COUNTS: Table<Pair, u64> = Table::new("keys of pairs", pair::keeper);
 pub const IGNORED_ACCOUNTS: Table<u64, ()> = Table::new("ignored accounts", owner);
 /// The accounts that connect nothing, because they are ignored or have too many links.
 pub const MUTED: Table<u64, ()> = Table::new("muted accounts", owner);

@@ -1,7 +1,7 @@
 //! The messages that decide which links connect.
 //!
 //! ```text
-//!  ─ Touched, or Recheck ─▶ the smaller account's owner ─ Read ─▶ its home ─ Found ─▶ the pair's keeper
+//!  ─ Touched, Keyed or Recheck ─▶ the smaller account's owner ─ Read ─▶ its home ─ Found ─▶ the pair's keeper
 //! ```
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,6 +14,8 @@ use crate::pair::{Pair, keeper};
 pub enum Message {
     /// A pair, and a part of what this epoch's changes have added to its sum.
     Touched(Pair, i64),
+    /// One more key holds a pair, or one fewer.
+    Keyed(Pair, i8),
     /// A pair and its held sum, which need only to learn whether the smaller account is muted.
     Recheck(Pair, i64),
     Read(BlockId, Finding),
@@ -34,6 +36,7 @@ pub struct Finding {
     pub pair: Pair,
     pub delta: i64,
     pub held: i64,
+    pub more_keys: i8,
     pub is_smaller_muted: bool,
 }
 
@@ -41,6 +44,7 @@ impl Routed for Message {
     fn worker(&self, router: &Router) -> WorkerId {
         match self {
             Self::Touched((account, _), _)
+            | Self::Keyed((account, _), _)
             | Self::Recheck((account, _), _)
             | Self::Degree(account, _)
             | Self::Cut(account, _)

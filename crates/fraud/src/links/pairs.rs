@@ -8,15 +8,15 @@ use std::ops::Range;
 
 use hashbrown::HashMap;
 use hashbrown::hash_map::{Entry, IntoIter};
-use tidewater::{Epoch, Retention, Scope, SecretHasher, SegmentSet, Timestamp};
+use tidewater::{Epoch, Keyed, Retention, Scope, SecretHasher, SegmentSet, Timestamp};
 use tidewater_rings::Present;
 
-use super::lapses::Lapses;
 use super::message::{Finding, Message};
 use super::muting::Counting;
 use crate::dated::Dated;
+use crate::lapses::Lapses;
 use crate::pair::{Pair, Record};
-use crate::tables::PAIRS;
+use crate::tables::{KEY_COUNTS, PAIRS};
 
 /// Why a keeper looks a pair up.
 #[derive(Clone, Copy)]
@@ -53,13 +53,15 @@ pub struct Touched {
     delta: i64,
     held: i64,
     until: Option<Timestamp>,
+    more_keys: i32,
     is_unlinked: bool,
     is_smaller_muted: bool,
 }
 
 pub struct Pairs {
     records: Dated<Pair, Record>,
-    lapses: Lapses,
+    key_counts: Dated<Pair, u64>,
+    lapses: Lapses<Pair, Record>,
     /// These are not stored, but counted when first asked for.
     sightings: Option<[u64; 2]>,
     touched: HashMap<Pair, Touched, SecretHasher>,
@@ -69,7 +71,7 @@ pub struct Pairs {
     counting: Counting,
 }
 
-/// Whether it is a cut link that will go when its sighting lapses.
+/// Whether it is a cut link that will go with its sighting and its keys.
 fn is_passing(record: Record) -> bool {
     record.is_cut() && record.sum <= 0
 }
@@ -78,7 +80,8 @@ impl Pairs {
     pub fn new(scope: &Scope, retention: &Retention) -> Self {
         Self {
             records: PAIRS.open(scope, retention),
-            lapses: Lapses::default(),
+            key_counts: KEY_COUNTS.open(scope, retention),
+            lapses: Lapses::new(|record: &Record| record.until()),
             sightings: None,
             touched: HashMap::with_hasher(scope.hasher()),
             sweep: Sweep::default(),
@@ -90,6 +93,7 @@ impl Pairs {
     /// Forgets old epochs, and returns whether any pair has a record.
     pub fn begin_epoch(&self) -> bool {
         self.records.expire();
+        self.key_counts.expire();
         !self.records.now().is_empty()
     }
 
@@ -102,12 +106,12 @@ impl Pairs {
         links
     }
 
-    /// How many sightings connect, and how many are cut.
+    /// How many sighted or keyed pairs connect, and how many are cut.
     pub fn sightings(&mut self) -> [u64; 2] {
         *self.sightings.get_or_insert_with(|| {
             let mut counts = [0; 2];
             for (_, record) in self.records.now().iter() {
-                counts[usize::from(record.is_cut())] += u64::from(record.until().is_some());
+                counts[usize::from(record.is_cut())] += u64::from(record.is_upheld());
             }
             counts
         })
@@ -145,7 +149,8 @@ impl Pairs {
                     // Most sightings repeat one that has not lapsed, which is nothing to the rings.
                     if let Some(old) = old.filter(|old| old.until() > Some(self.now)) {
                         let until = old.until().max(Some(until));
-                        records.set(pair, Some(Record::new(old.sum, until, old.is_cut())));
+                        let new = Record::new(old.sum, until, old.is_cut());
+                        records.set(pair, Some(new.keyed(old.is_keyed())));
                         continue;
                     } else if until <= self.now {
                         continue;
@@ -164,12 +169,14 @@ impl Pairs {
     /// Unless it `matters`, a finding about an ordinary pair is dropped.
     pub fn note(
         &mut self,
-        Finding { pair, delta, held, is_smaller_muted }: Finding,
+        Finding { pair, delta, held, more_keys, is_smaller_muted }: Finding,
         matters: bool,
     ) {
         if matters || self.touched.contains_key(&pair) || self.records.now().contains_key(&pair) {
             let touched = self.touched.entry(pair).or_default();
-            *touched = Touched { delta: touched.delta + delta, held, is_smaller_muted, ..*touched };
+            let (delta, more_keys) =
+                (touched.delta + delta, touched.more_keys + i32::from(more_keys));
+            *touched = Touched { delta, held, more_keys, is_smaller_muted, ..*touched };
         }
     }
 
@@ -183,29 +190,29 @@ impl Pairs {
 
     /// Tells both owners of each touched link that has come or gone. Returns the others to count.
     pub fn count_touched(&self, counting: Counting, out: &mut Vec<Message>) -> Sweep {
-        let records = self.records.now();
+        let (records, keys) = (self.records.now(), self.key_counts.now());
         for (&pair, touched) in &self.touched {
-            touched.count((pair, records.get(&pair)), counting, self.now, out);
+            touched.count((pair, records.get(&pair)), &keys, counting, self.now, out);
         }
         self.sweep.clone()
     }
 
     /// The same, for some of those.
     pub fn count_swept(&self, pairs: &[Pair], counting: Counting, out: &mut Vec<Message>) {
-        let records = self.records.now();
+        let (records, keys) = (self.records.now(), self.key_counts.now());
         records.prefetch(pairs);
         for &pair in pairs.iter().filter(|&&pair| !self.is_touched(pair)) {
             let record = records.get(&pair).expect("no record goes before the links are counted");
             let untouched = Touched { held: record.held(), ..Touched::default() };
-            untouched.count((pair, Some(record)), counting, self.now, out);
+            untouched.count((pair, Some(record)), &keys, counting, self.now, out);
         }
     }
 
     /// Asks again about the links that the rings do not show, and so would not list for a muted account.
     pub fn recheck(&self, out: &mut Vec<Message>) {
-        let records = self.records.now();
+        let (records, keys) = (self.records.now(), self.key_counts.now());
         for (pair, touched) in self.touched.iter().filter(|it| it.1.held <= 0) {
-            if touched.after(touched.before(records.get(pair)), self.now).exists() {
+            if touched.after((*pair, touched.before(records.get(pair))), &keys, self.now).exists() {
                 out.push(Message::Recheck(*pair, touched.held));
             }
         }
@@ -226,18 +233,22 @@ impl Pairs {
         out: &mut Vec<Message>,
     ) {
         let mut records = self.records.write(graph.epoch());
+        let mut keys = self.key_counts.write(graph.epoch());
         records.present.prefetch(&Vec::from_iter(some.iter().map(|it| it.0)));
         for &(pair @ (from, to), reason) in some {
             let record = records.present.get(&pair);
             let Some(touched) = reason.as_touched(record, self.now) else { continue };
             let old = touched.before(record);
-            let new = touched.after(old, self.now);
+            let new = touched.after((pair, old), &keys.present, self.now);
+            if let Some(count) = touched.keys_after((pair, old), &keys.present) {
+                keys.set(pair, (count > 1).then_some(count));
+            }
             let is_cut = new.exists() && (touched.is_smaller_muted || is_muted(to));
-            let new = Record::new(new.sum, new.until(), is_cut);
+            let new = Record::new(new.sum, new.until(), is_cut).keyed(new.is_keyed());
             records.set(pair, new.if_needed());
             if let Some(counts) = &mut self.sightings {
-                counts[usize::from(old.is_cut())] -= u64::from(old.until().is_some());
-                counts[usize::from(is_cut)] += u64::from(new.until().is_some());
+                counts[usize::from(old.is_cut())] -= u64::from(old.is_upheld());
+                counts[usize::from(is_cut)] += u64::from(new.is_upheld());
             }
             if let Some(until) = new.until().filter(|_| new.until() != old.until()) {
                 self.lapses.note(pair, until);
@@ -260,7 +271,7 @@ impl Reason {
         let (held, is_smaller_muted) = match self {
             Self::Touched(touched) => return Some(touched),
             // Without its record, a second recheck would take what the rings still hold for its sum.
-            Self::Rechecked { .. } if lapsed.is_some_and(|it| it.sum <= 0) => return None,
+            Self::Rechecked { .. } if lapsed.is_some_and(|it| !it.lasts()) => return None,
             Self::Rechecked { held, is_smaller_muted } => {
                 (record.map_or(held, |it| it.held()), is_smaller_muted)
             }
@@ -275,13 +286,14 @@ impl Touched {
     fn count(
         &self,
         (pair, record): (Pair, Option<&Record>),
+        keys: &Keyed<Pair, u64>,
         counting: Counting,
         now: Timestamp,
         out: &mut Vec<Message>,
     ) {
         let old = self.before(record);
         let is_counted = if counting == Counting::Afresh { self.held > 0 } else { old.exists() };
-        let more = i64::from(self.after(old, now).exists()) - i64::from(is_counted);
+        let more = i64::from(self.after((pair, old), keys, now).exists()) - i64::from(is_counted);
         if more != 0 {
             out.extend([pair.0, pair.1].map(|account| Message::Degree(account, more)));
         }
@@ -292,9 +304,26 @@ impl Touched {
         record.copied().unwrap_or(Record::new(self.held - self.delta, None, false))
     }
 
+    /// How many keys hold the pair when this epoch ends, if that is a change.
+    fn keys_after(&self, (pair, old): (Pair, Record), keys: &Keyed<Pair, u64>) -> Option<u64> {
+        (self.more_keys != 0).then(|| {
+            let before = if old.is_keyed() { keys.get(&pair).copied().unwrap_or(1) } else { 0 };
+            before
+                .checked_add_signed(self.more_keys.into())
+                .expect("only a key that was counted can go")
+        })
+    }
+
     /// The pair when this epoch ends, if it is not cut.
-    fn after(&self, old: Record, now: Timestamp) -> Record {
+    fn after(
+        &self,
+        (pair, old): (Pair, Record),
+        keys: &Keyed<Pair, u64>,
+        now: Timestamp,
+    ) -> Record {
         let (sum, until) = if self.is_unlinked { (0, None) } else { (old.sum, old.until()) };
+        let is_keyed = self.keys_after((pair, old), keys).map_or(old.is_keyed(), |it| it > 0);
         Record::new(sum + self.delta, until.max(self.until).filter(|&it| it > now), false)
+            .keyed(is_keyed)
     }
 }

@@ -11,6 +11,7 @@ use super::muting::{Counting, Muting};
 use super::pairs::{Cause, Pairs, Reason, Sweep, Touched};
 use crate::dated::Dated;
 use crate::inputs::{Fact, HUB_LIMITS, HubLimit, Says};
+use crate::keyed::Keys;
 use crate::pair::{HELD_WHILE_CUT, Pair};
 use crate::reserve::{Findings, Lapsing, MOST_MARKS_READ, Note, SharedExposure, Survey, Surveyor};
 
@@ -37,6 +38,7 @@ pub struct Links {
     closed_at: Box<dyn Fn(Epoch) -> Option<i64> + Send>,
     muting: Muting,
     pairs: Pairs,
+    keys: Keys,
     survey: Survey,
     surveyor: Surveyor,
     exposure: SharedExposure,
@@ -64,6 +66,7 @@ impl Links {
             closed_at: Box::new(scope.closed_at()),
             muting: Muting::new(scope, retention, kinds),
             pairs: Pairs::new(scope, retention),
+            keys: Keys::new(scope, retention),
             survey: Survey::default(),
             surveyor: Surveyor::new(exposure.clone(), scope.workers()),
             exposure,
@@ -83,11 +86,19 @@ impl Links {
         self.muting.ignored.clone()
     }
 
-    /// Sends a pair's rows to its keeper, an account's to its owner, and limits to every worker.
-    pub fn rows(scope: &Scope, facts: &Stream<Fact<u64>>) -> Stream<Row> {
-        let own =
-            facts.filter(|it| matches!(it.says, Says::Until(_) | Says::Unlink | Says::Ignore(_)));
-        let own = own.exchange(|it| it.account.max(it.other.unwrap_or(0))).map(Row::Fact);
+    /// Sends a pair's rows to its keeper, an account's or a key's to its owner, and limits to every worker.
+    pub fn rows(
+        scope: &Scope,
+        facts: &Stream<Fact<u64>>,
+        without_accounts: &Stream<Fact<u64>>,
+    ) -> Stream<Row> {
+        let own = facts.filter(|it| !matches!(it.says, Says::Delta(_) | Says::Flag(_)));
+        let router = scope.router();
+        let own = own.concat(without_accounts).send_to(move |it| match &it.says {
+            Says::Keyed(update) => update.worker(&router),
+            _ => router.worker_for(&it.account.max(it.other.unwrap_or(0))),
+        });
+        let own = own.map(Row::Fact);
         let mut copied = (Epoch(0), 0);
         let marked = own.unary("marks", Watch::Nothing, move |input, output, _| {
             for (capability, rows) in input {
@@ -128,7 +139,13 @@ impl Links {
     }
 
     fn finding(&self, pair: Pair, delta: i64, held: i64) -> Finding {
-        Finding { pair, delta, held, is_smaller_muted: self.muting.is_muted(pair.0) }
+        Finding { pair, delta, held, more_keys: 0, is_smaller_muted: self.muting.is_muted(pair.0) }
+    }
+
+    /// Sends a finding on by way of the block that has its pair, if any does.
+    fn look_up(finding: Finding, graph: &Present, out: &mut Vec<Message>) {
+        let block = graph.block_of_end(finding.pair.0, finding.pair.1);
+        out.push(block.map_or(Message::Found(finding), |it| Message::Read(it, finding)));
     }
 }
 
@@ -137,7 +154,8 @@ impl Stage for Links {
     type Message = Message;
     type Note = Note;
 
-    fn begin_epoch(&mut self, _: Epoch) -> bool {
+    fn begin_epoch(&mut self, epoch: Epoch) -> bool {
+        self.keys.begin_epoch(epoch);
         (self.causes, self.rechecks, self.sweep) = Default::default();
         self.muting.begin_epoch() | self.pairs.begin_epoch()
     }
@@ -208,6 +226,9 @@ impl Stage for Links {
         for row in rows {
             match row {
                 Row::Limit(limit) => limits.push(*limit),
+                Row::Fact(fact @ Fact { says: Says::Keyed(_), .. }) => {
+                    self.keys.take(graph.epoch(), fact)
+                }
                 Row::Fact(Fact { account, says: Says::Ignore(value), .. }) => {
                     marks.push((account, value))
                 }
@@ -226,6 +247,7 @@ impl Stage for Links {
         let now = Timestamp((self.closed_at)(graph.epoch()).unwrap_or(i64::MIN));
         self.has_run = Some(true);
         self.pairs.start(now, self.counting);
+        self.keys.start(now);
         (self.step, self.blocks) = (Step::Gather, graph.blocks());
     }
 
@@ -264,6 +286,8 @@ impl Stage for Links {
             self.correct(graph, out);
         } else if let Some(block) = self.blocks.pop() {
             self.gather_from(block, graph, out);
+        } else if self.step == Step::Gather {
+            self.keys.work(graph.epoch(), |pair, more| out.push(Message::Keyed(pair, more)))?;
         } else if let Some((block, account)) = self.rechecks.pop() {
             let ends = graph.ends(block, Some(account));
             let links = ends.filter(|end| end.2 > 0 || end.2 == HELD_WHILE_CUT);
@@ -289,7 +313,7 @@ impl Stage for Links {
 
     fn reads(message: &Message) -> Option<Reading> {
         match *message {
-            Message::Touched(pair, _) => Some(Reading::Blocks(pair.0)),
+            Message::Touched(pair, _) | Message::Keyed(pair, _) => Some(Reading::Blocks(pair.0)),
             Message::Read(block, Finding { pair, .. }) => Some(Reading::Sum(block, pair.0, pair.1)),
             _ => None,
         }
@@ -298,9 +322,10 @@ impl Stage for Links {
     fn handle(&mut self, message: Message, graph: &mut Present, out: &mut Vec<Message>) {
         match message {
             Message::Touched(pair, delta) => {
-                let (finding, block) =
-                    (self.finding(pair, delta, 0), graph.block_of_end(pair.0, pair.1));
-                out.push(block.map_or(Message::Found(finding), |it| Message::Read(it, finding)));
+                Self::look_up(self.finding(pair, delta, 0), graph, out)
+            }
+            Message::Keyed(pair, more_keys) => {
+                Self::look_up(Finding { more_keys, ..self.finding(pair, 0, 0) }, graph, out)
             }
             Message::Read(block, it) => {
                 let held = graph.sum(block, it.pair.0, it.pair.1);
@@ -317,6 +342,7 @@ impl Stage for Links {
             }
             Message::Found(finding) => {
                 let matters = self.counting != Counting::Off
+                    || finding.more_keys != 0
                     || finding.is_smaller_muted
                     || self.muting.is_muted(finding.pair.1);
                 self.pairs.note(finding, matters);

@@ -3,13 +3,24 @@
 use std::io::Write;
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use tidewater::{ExportValue, Job, Problem, Snapshot};
+use tidewater::{ExportValue, Job, Problem, Snapshot, Timestamp};
 use tidewater_rings::{Feed, LINKS, all_rings, feed};
 
 use super::stride::Stride;
 use crate::inputs::{FLAGS, HUB_LIMITS, IGNORED, SIGHTINGS};
+use crate::keyed::{KEYED_LINKS, KeyedLink, Op};
 use crate::names::texts_of;
-use crate::reads::{all_flagged, all_ignored, all_limits, all_links, all_sightings};
+use crate::reads::{
+    all_flagged, all_horizons, all_ignored, all_keyed, all_limits, all_links, all_sightings,
+};
+
+/// Horizons are apart from the other keyed rows, since they must be loaded after those.
+const KEYED_HORIZONS: &str = "keyed_horizons";
+const KEYED_COLUMNS: [&str; 7] = ["source", "key", "version", "op", "from", "to", "until"];
+
+/// A version is text, since Arrow has no whole number so wide.
+type KeyedRow<A> =
+    (String, Option<String>, String, String, Option<A>, Option<A>, Option<Timestamp>);
 
 /// How an export names an account.
 pub trait Exported: ExportValue {
@@ -81,6 +92,37 @@ pub fn add<A: Exported>(job: Job) -> Job {
         .export(FLAGS, ["account", "value"], |job| of_marks::<A>(all_flagged(job.clone()), job))
         .export(IGNORED, ["account", "value"], |job| of_marks::<A>(all_ignored(job.clone()), job))
         .export(HUB_LIMITS, ["kind", "max_degree"], all_limits)
+        .export(KEYED_LINKS, KEYED_COLUMNS, |job| keyed::<A>(all_keyed(job.clone()), job))
+        .export(KEYED_HORIZONS, KEYED_COLUMNS, |job| {
+            keyed::<A>(stream::once(all_horizons(job.clone())), job)
+        })
+}
+
+fn keyed<A: Exported>(
+    parts: impl Stream<Item = Result<Vec<KeyedLink<u64>>, Problem>>,
+    job: Snapshot,
+) -> impl Stream<Item = Result<Vec<KeyedRow<A>>, Problem>> {
+    fn pair(row: &KeyedLink<u64>) -> Option<[u64; 2]> {
+        if let Op::Link { pair, .. } = row.op { Some(pair.into()) } else { None }
+    }
+    fn cells<A>(row: KeyedLink<u64>, [from, to]: [Option<A>; 2]) -> KeyedRow<A> {
+        let op = row.op.name().to_owned();
+        let (key, until) = match row.op {
+            Op::Link { key, until, .. } | Op::Delete { key, until } => (Some(key.into()), until),
+            Op::Floor | Op::Horizon => (None, None),
+        };
+        (row.source.into(), key, row.version.to_string(), op, from, to, until)
+    }
+    let of_part = move |rows: Vec<KeyedLink<u64>>| {
+        let (links, others): (Vec<_>, Vec<_>) = rows.into_iter().partition(|it| pair(it).is_some());
+        let others = Vec::from_iter(others.into_iter().map(|it| cells(it, [None, None])));
+        let codes = |row: &_| pair(row).expect("it is a link");
+        let links = named(stream::iter([Ok(links)]), job.clone(), codes, |row, ids| {
+            cells(row, ids.map(Some))
+        });
+        stream::iter([Ok(others)]).chain(links)
+    };
+    parts.map_ok(of_part).try_flatten()
 }
 
 fn changes<A: Exported>(job: Snapshot) -> impl Stream<Item = Result<Vec<u8>, Problem>> {
@@ -116,14 +158,14 @@ fn both_named<A: Exported>(
     parts: impl Stream<Item = Result<Vec<(u64, u64)>, Problem>>,
     job: Snapshot,
 ) -> impl Stream<Item = Result<Vec<(A, A)>, Problem>> {
-    named(parts, job, Into::into, |_, ids| ids.into())
+    named(parts, job, |&row| row.into(), |_, ids| ids.into())
 }
 
 /// Gives each row's `codes` their ids, from which it `makes` a new row.
-fn named<A: Exported, R: Copy + Send + Sync, T, const N: usize>(
+fn named<A: Exported, R: Send + Sync, T, const N: usize>(
     parts: impl Stream<Item = Result<Vec<R>, Problem>>,
     job: Snapshot,
-    codes: fn(R) -> [u64; N],
+    codes: fn(&R) -> [u64; N],
     makes: fn(R, [A; N]) -> T,
 ) -> impl Stream<Item = Result<Vec<T>, Problem>> {
     let start = (Box::pin(parts), Vec::new().into_iter(), Stride::default());
@@ -136,7 +178,7 @@ fn named<A: Exported, R: Copy + Send + Sync, T, const N: usize>(
             }
             let count = if A::IS_TEXT { stride.ids() / N } else { usize::MAX };
             let rows = Vec::from_iter(left.by_ref().take(count));
-            let all = Vec::from_iter(rows.iter().copied().flat_map(codes));
+            let all = Vec::from_iter(rows.iter().flat_map(codes));
             let ids = A::of(&job, all).await?;
             stride.note(ids.iter().map(A::text_bytes).max());
             let mut ids = ids.into_iter();

@@ -40,11 +40,14 @@ struct Kinds(Naming, Box<[u32]>);
 pub struct Link {
     from: Id,
     to: Id,
-    /// The sum of the link's deltas. It is above zero, unless the link has a sighting.
+    /// The sum of the link's deltas. It is above zero, unless the link has a sighting or a key.
     sum: i64,
     /// When its sighting lapses, in RFC 3339, or null if it has none.
     #[schema(value_type = Option<String>)]
     until: Option<Timestamp>,
+    /// How many keys of `keyed_links` hold it, if any do.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    keys: Option<u64>,
 }
 
 /// Some rings, with all that replies say of them.
@@ -134,11 +137,12 @@ impl Link {
     ) -> Result<Vec<Self>, Problem> {
         let names = naming.names(job, Vec::from_iter(links.iter().flat_map(|it| [it.from, it.to])));
         let names = names.await?;
-        let named = |&reads::Link { from, to, sum, until }| Self {
+        let named = |&reads::Link { from, to, sum, until, keys }| Self {
             from: names.of(from),
             to: names.of(to),
             sum,
             until,
+            keys: Some(keys).filter(|&it| it > 0),
         };
         Ok(links.iter().map(named).collect())
     }

@@ -8,7 +8,7 @@ use crate::model::Row;
 use crate::trial::{TICK, Trial};
 
 /// `FRAUD_SEEDS`, or a few hundred, divided by how slow the test is.
-fn seeds(slowness: u64) -> std::ops::Range<u64> {
+pub fn seeds(slowness: u64) -> std::ops::Range<u64> {
     let seeds = std::env::var("FRAUD_SEEDS").map_or(200, |seeds| seeds.parse().unwrap());
     0..(seeds / slowness).max(1)
 }

@@ -3,6 +3,8 @@
 //! `FRAUD_SEEDS=10000 cargo test --test fraud` searches for longer.
 
 mod histories;
+mod keyed;
+mod keyed_model;
 mod lapses;
 mod model;
 mod paths;

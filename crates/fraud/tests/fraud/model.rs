@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tidewater_fraud::Alert;
+use tidewater_fraud::{Alert, KeyedLink, Op};
+
+use crate::keyed_model::KeyedModel;
 
 #[derive(Clone, Debug)]
 pub enum Row {
@@ -12,6 +14,7 @@ pub enum Row {
     Flag(u64, bool),
     Ignore(u64, bool),
     Limit(String, u64),
+    Keyed(KeyedLink<u64>),
 }
 
 /// The job when an epoch has ended.
@@ -21,6 +24,9 @@ pub struct Model {
     pub kinds: Vec<String>,
     pub sums: BTreeMap<(u64, u64), i64>,
     pub sightings: BTreeMap<(u64, u64), i64>,
+    pub keyed: KeyedModel,
+    /// By pair, how many keys hold it.
+    pub keys: BTreeMap<(u64, u64), u64>,
     pub flagged: BTreeSet<u64>,
     pub ignored: BTreeSet<u64>,
     pub limits: BTreeMap<String, u64>,
@@ -29,6 +35,7 @@ pub struct Model {
     /// The rings of several accounts, and the ring of each of those.
     pub rings: BTreeMap<u64, Vec<u64>>,
     pub ring_of: BTreeMap<u64, u64>,
+    pub closed_at: i64,
     /// Whether the epoch closed in format 16.
     pub is_before_upgrade: bool,
 }
@@ -43,6 +50,7 @@ impl Model {
         rows.sort_by_key(|row| match *row {
             Row::Unlink(..) | Row::Flag(_, false) | Row::Ignore(_, false) => 0,
             Row::Limit(_, limit) => limit,
+            Row::Keyed(KeyedLink { op: Op::Horizon, .. }) => 2,
             _ => 1,
         });
         for row in rows {
@@ -62,14 +70,21 @@ impl Model {
                 Row::Ignore(account, true) => _ = next.ignored.insert(account),
                 Row::Ignore(account, false) => _ = next.ignored.remove(&account),
                 Row::Limit(kind, limit) => _ = next.limits.insert(kind, limit),
+                Row::Keyed(row) => next.keyed.apply(row),
             }
         }
         next.sums.retain(|(a, b), sum| a != b && *sum != 0);
         next.sightings.retain(|(a, b), until| a != b && closed_at < *until);
         next.limits.retain(|_, limit| *limit > 0);
-        (next.links, next.rings, next.ring_of) = Default::default();
+        (next.links, next.rings, next.ring_of, next.keys) = Default::default();
+        for row in next.keyed.rows(closed_at) {
+            if let Op::Link { pair, .. } = row.op {
+                *next.keys.entry(pair).or_default() += 1;
+            }
+        }
+        next.closed_at = closed_at;
         let summed = next.sums.iter().filter(|it| *it.1 > 0).map(|it| it.0);
-        for &(a, b) in summed.chain(next.sightings.keys()) {
+        for &(a, b) in summed.chain(next.sightings.keys()).chain(next.keys.keys()) {
             next.links.entry(a).or_default().insert(b);
             next.links.entry(b).or_default().insert(a);
         }

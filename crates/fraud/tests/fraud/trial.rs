@@ -8,7 +8,7 @@ use futures_util::{FutureExt, Stream, TryStreamExt};
 use sha2::{Digest, Sha256};
 use tidewater::{Epoch, Forgotten, Ids, Record, TestCluster, TestSnapshot, Timestamp};
 use tidewater_fraud::reads::{self, Hub, Link};
-use tidewater_fraud::{self as fraud, HubLimit, Mark, Sighting, Unlink};
+use tidewater_fraud::{self as fraud, HubLimit, KeyedLink, Mark, Sighting, Unlink};
 use tidewater_rings::{self as rings, Limits, Ring, Search, mix};
 
 use crate::model::{Model, Row, pair};
@@ -57,6 +57,12 @@ impl Trial {
 
     pub fn model(&self) -> &Model {
         self.models.last().unwrap_or(&self.blank)
+    }
+
+    /// How many keys are in memory, deleted or not.
+    pub fn keys_kept(&self) -> usize {
+        let job = TestSnapshot(&self.run, Epoch(self.models.len() as u64 - 1));
+        reads::keys_kept(&job).now_or_never().unwrap().unwrap()
     }
 
     /// When the open epoch will close.
@@ -112,7 +118,7 @@ impl Trial {
     /// Exactly the ids that are in use take their codes into the open epoch.
     fn check_releases(&self) {
         let (Some(texts), model) = (&self.texts, self.model()) else { return };
-        let pairs = model.sums.keys().chain(model.sightings.keys());
+        let pairs = model.sums.keys().chain(model.sightings.keys()).chain(model.keys.keys());
         let marked = model.flagged.iter().chain(&model.ignored).copied();
         let in_use = BTreeSet::from_iter(pairs.flat_map(|it| [it.0, it.1]).chain(marked));
         let (open, codes) =
@@ -125,8 +131,12 @@ impl Trial {
     fn feed<A: Record>(&mut self, rows: &[Row], id: impl Fn(u64) -> A) {
         let (mut changes, mut sightings, mut unlinks) = (Vec::new(), Vec::new(), Vec::new());
         let (mut flags, mut ignored, mut limits) = (Vec::new(), Vec::new(), Vec::new());
+        let mut keyed = Vec::new();
         for row in rows {
             match row.clone() {
+                Row::Keyed(KeyedLink { source, version, op }) => {
+                    keyed.push(KeyedLink { source, version, op: op.map(&id) })
+                }
                 Row::Change(from, to, delta) => changes.push((id(from), id(to), delta)),
                 Row::Sighting(from, to, until) => {
                     sightings.push(Sighting {
@@ -147,6 +157,7 @@ impl Trial {
         self.run.feed(fraud::FLAGS, &flags);
         self.run.feed(fraud::IGNORED, &ignored);
         self.run.feed(fraud::HUB_LIMITS, &limits);
+        self.run.feed(fraud::KEYED_LINKS, &keyed);
         self.run.feed(rings::LINKS, last);
         self.run.feed(fraud::UNLINKS, &unlinks);
     }
@@ -237,6 +248,9 @@ async fn check_exports(model: &Model, job: TestSnapshot<'_>) -> Result<(), Forgo
     assert_eq!(sorted(reads::all_flagged(job)).await?, flagged);
     assert_eq!(sorted(reads::all_ignored(job)).await?, ignored);
     assert_eq!(sorted(reads::all_limits(job)).await?, Vec::from_iter(model.limits.clone()));
+    assert_eq!(sorted(reads::all_keyed(job)).await?, model.keyed.rows(model.closed_at));
+    let horizons = futures_util::stream::once(reads::all_horizons(job));
+    assert_eq!(sorted(horizons).await?, model.keyed.horizons());
     Ok(())
 }
 
@@ -284,6 +298,7 @@ async fn check_account(model: &Model, job: TestSnapshot<'_>, from: u64) -> Resul
         to,
         sum: model.sums.get(&pair(from, to)).copied().unwrap_or(0),
         until: model.sightings.get(&pair(from, to)).copied().map(Timestamp),
+        keys: model.keys.get(&pair(from, to)).copied().unwrap_or(0),
     }));
     let (limit, mut after) = (links.len() / 2 + 1, None);
     for page in links.chunks(limit).chain([&[][..]]) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow_array::{ArrayRef, RecordBatch};
+use arrow_array::{ArrayRef, RecordBatch, UInt64Array};
 use arrow_ipc::writer::StreamWriter;
 use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::stream::{self, BoxStream};
@@ -28,14 +28,20 @@ pub(crate) type LookUp = Arc<
     dyn Fn(Snapshot, &str, Format) -> BoxFuture<'static, Result<Vec<u8>, Problem>> + Send + Sync,
 >;
 
-/// One value in a row of an export: an integer, `f64`, `bool`, `String` or [`Timestamp`].
+/// One value in a row of an export: an integer, `f64`, `bool`, `String` or [`Timestamp`], or an `Option` of one.
 pub trait ExportValue: Serialize + Send + Sized + 'static {
+    /// Whether its column is nullable.
+    const MAY_BE_NULL: bool = false;
+
     /// One column of an Arrow table.
     fn column(values: Vec<Self>) -> ArrayRef;
 }
 
 /// A row of an export: a tuple of `N` values, up to eight.
 pub trait ExportRow<const N: usize>: Serialize + Send + Sized + 'static {
+    /// Which of its columns are nullable.
+    const MAY_BE_NULL: [bool; N] = [false; N];
+
     /// The columns of an Arrow table.
     fn columns(rows: Vec<Self>) -> [ArrayRef; N];
 }
@@ -63,9 +69,23 @@ impl ExportValue for Timestamp {
     }
 }
 
+impl<T: ExportValue> ExportValue for Option<T> {
+    fn column(values: Vec<Self>) -> ArrayRef {
+        let mut next = 0..;
+        let places =
+            UInt64Array::from_iter(values.iter().map(|it| it.as_ref().and_then(|_| next.next())));
+        let present = T::column(values.into_iter().flatten().collect());
+        arrow_select::take::take(&present, &places, None).expect("each place is of a value")
+    }
+
+    const MAY_BE_NULL: bool = true;
+}
+
 macro_rules! row {
     ($width:literal: $($value:ident $index:tt),*) => {
         impl<$($value: ExportValue),*> ExportRow<$width> for ($($value,)*) {
+            const MAY_BE_NULL: [bool; $width] = [$($value::MAY_BE_NULL),*];
+
             fn columns(rows: Vec<Self>) -> [ArrayRef; $width] {
                 let columns: ($(Vec<$value>,)*) = rows.into_iter().collect();
                 [$($value::column(columns.$index)),*]
@@ -140,7 +160,9 @@ fn arrow<R: ExportRow<N>, const N: usize>(
     names: [&str; N],
     rows: Vec<R>,
 ) -> anyhow::Result<[Vec<u8>; 3]> {
-    let table = RecordBatch::try_from_iter(names.into_iter().zip(R::columns(rows)))?;
+    let columns = names.into_iter().zip(R::columns(rows)).zip(R::MAY_BE_NULL);
+    let columns = columns.map(|((name, values), may_be_null)| (name, values, may_be_null));
+    let table = RecordBatch::try_from_iter_with_nullable(columns)?;
     let mut writer = StreamWriter::try_new(Vec::new(), &table.schema())?;
     let start = std::mem::take(writer.get_mut());
     writer.write(&table)?;

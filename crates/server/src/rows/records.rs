@@ -189,6 +189,16 @@ impl<'a, F: Fn(usize) -> Value<'a>> Fields for Cursor<'a, '_, F> {
         self.integer("a whole number from 0 to 18446744073709551615")
     }
 
+    fn u128(&mut self) -> Result<u128, Invalid> {
+        let value = self.take_number();
+        let number = match value {
+            Value::Integer(number) => number.try_into().ok(),
+            Value::Text(text) => str::from_utf8(text).ok().and_then(|text| text.parse().ok()),
+            Value::Float(_) | Value::Time(_) | Value::Null => None,
+        };
+        number.ok_or_else(|| value.is_not("a whole number that fits 128 bits with no sign"))
+    }
+
     fn i64(&mut self) -> Result<i64, Invalid> {
         self.integer("a whole number that fits 64 bits with a sign")
     }
@@ -240,6 +250,21 @@ impl<'a, F: Fn(usize) -> Value<'a>> Fields for Cursor<'a, '_, F> {
     fn time(&mut self) -> Result<Timestamp, Invalid> {
         let value = self.take_number();
         value.time().ok_or_else(|| value.is_not("a time like 2026-03-01T12:00:00Z"))
+    }
+
+    fn unless_blank<T>(
+        &mut self,
+        read: impl FnOnce(&mut Self) -> Result<T, Invalid>,
+    ) -> Result<Option<T>, Invalid> {
+        match (self.value)(self.taken) {
+            Value::Null | Value::Text([]) => self.skip(1),
+            _ => return read(self).map(Some),
+        }
+        Ok(None)
+    }
+
+    fn skip(&mut self, fields: usize) {
+        self.taken += fields;
     }
 
     fn kinds(&self) -> &[String] {

@@ -49,6 +49,10 @@ pub trait Row: BorshSerialize + Sized + 'static {
 pub trait Fields {
     /// A whole number from 0 to 2⁶⁴ − 1.
     fn u64(&mut self) -> Result<u64, Invalid>;
+    /// A whole number from 0 to 2¹²⁸ − 1.
+    fn u128(&mut self) -> Result<u128, Invalid> {
+        self.u64().map(u128::from)
+    }
     /// A whole number, with or without a sign.
     fn i64(&mut self) -> Result<i64, Invalid>;
     /// Any number.
@@ -65,6 +69,15 @@ pub trait Fields {
     /// A timestamp, or RFC 3339 with a `T` or a space. With no zone it is in UTC. It is rounded up to a
     /// millisecond, and kept within the years 0 to 9999, which `-infinity` and `infinity` stand for.
     fn time(&mut self) -> Result<Timestamp, Invalid>;
+    /// Nothing if the field is null or empty, and otherwise what `read` makes of it.
+    fn unless_blank<T>(
+        &mut self,
+        read: impl FnOnce(&mut Self) -> Result<T, Invalid>,
+    ) -> Result<Option<T>, Invalid> {
+        read(self).map(Some)
+    }
+    /// Passes over so many fields, whatever they hold.
+    fn skip(&mut self, _fields: usize) {}
     /// The kinds that the cluster's [ids](super::Ids) have. This takes no column.
     fn kinds(&self) -> &[String];
 }

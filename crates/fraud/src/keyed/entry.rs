@@ -1,0 +1,103 @@
+//! What is stored of keys and sources, and the updates that rows make to it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use compact_str::CompactString;
+use tidewater::{Router, Timestamp, WorkerId};
+
+use super::row::Op;
+use crate::pair::Pair;
+
+/// In place of a pair and of a time. Each is greater than any real one, and so wins a tie.
+const NO_PAIR: Pair = (u64::MAX, u64::MAX);
+const NEVER: Timestamp = Timestamp(i64::MAX);
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Key {
+    /// A hash of the source's name.
+    pub source: u64,
+    pub text: CompactString,
+}
+
+/// A key's greatest row. The order of the fields decides which that is.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Entry {
+    /// In halves, since a `u128` would have every key padded.
+    version: [u64; 2],
+    until: Timestamp,
+    pair: Pair,
+}
+
+/// The versions below which a source's rows do not count.
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Bounds {
+    pub floor: u128,
+    pub horizon: u128,
+}
+
+/// What a row asks of one worker.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Update {
+    /// The entry has no pair until its accounts have codes.
+    Key(Key, Entry),
+    Source(u64, CompactString),
+    Bounds(WorkerId, u64, Bounds),
+}
+
+impl Entry {
+    /// One that holds no pair.
+    pub fn new(version: u128, until: Option<Timestamp>) -> Self {
+        let version = [(version >> 64) as u64, version as u64];
+        Self { version, until: until.unwrap_or(NEVER), pair: NO_PAIR }
+    }
+
+    pub fn holding(self, a: u64, b: u64) -> Self {
+        Self { pair: if a == b { NO_PAIR } else { (a.min(b), a.max(b)) }, ..self }
+    }
+
+    pub fn version(self) -> u128 {
+        u128::from(self.version[0]) << 64 | u128::from(self.version[1])
+    }
+
+    pub fn pair(self) -> Option<Pair> {
+        Some(self.pair).filter(|&it| it != NO_PAIR)
+    }
+
+    /// When it will let go of its pair.
+    pub fn lapses_at(self) -> Option<Timestamp> {
+        self.pair().and(self.until())
+    }
+
+    /// What is left of it in an epoch that closes `now`. A lapsed pair is not kept, since its codes may go to
+    /// other ids.
+    pub fn within(self, bounds: Bounds, now: Timestamp) -> Option<Self> {
+        let pair = if self.until > now { self.pair } else { NO_PAIR };
+        (self.version() >= bounds.floor).then_some(Self { pair, ..self })
+    }
+
+    /// Whether it holds nothing, and every row that it would beat is ignored anyway.
+    pub fn is_needless(self, bounds: Bounds) -> bool {
+        self.pair().is_none() && self.version() < bounds.horizon
+    }
+
+    /// The row that would make it.
+    pub fn op(self, key: CompactString) -> Op<u64> {
+        match self.pair() {
+            Some(pair) => Op::Link { key, pair, until: self.until() },
+            None => Op::Delete { key, until: self.until() },
+        }
+    }
+
+    fn until(self) -> Option<Timestamp> {
+        Some(self.until).filter(|&it| it != NEVER)
+    }
+}
+
+impl Update {
+    pub fn worker(&self, router: &Router) -> WorkerId {
+        match self {
+            Self::Key(key, _) => router.worker_for(key),
+            Self::Source(source, _) => router.worker_for(source),
+            Self::Bounds(worker, ..) => *worker,
+        }
+    }
+}

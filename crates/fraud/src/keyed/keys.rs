@@ -1,0 +1,152 @@
+//! The keys that one worker owns. Each change of the pair that a key holds is told once.
+
+use std::ops::Range;
+
+use compact_str::CompactString;
+use tidewater::{Epoch, Keyed, Retention, Scope, SegmentSet, Timestamp, WorkerId};
+
+use super::entry::{Bounds, Entry, Key, Update};
+use crate::dated::{Dated, Table};
+use crate::inputs::{Fact, Says};
+use crate::lapses::Lapses;
+use crate::pair::Pair;
+use crate::tables::owner;
+
+pub const KEYS: Table<Key, Entry> = Table::new("keys", |router, key| router.worker_for(key));
+/// By the hash of a source, its name.
+pub const SOURCES: Table<u64, CompactString> = Table::new("sources", owner);
+/// By the hash of a source, its floor and horizon. Every worker has a copy.
+pub const BOUNDS: Table<u64, Bounds> = Table::new("bounds of sources", |_, _| WorkerId(0));
+
+pub const KEYS_KEPT: &str = "keys kept";
+
+/// How many keys are fetched from memory together.
+const AT_A_TIME: usize = 64;
+
+pub struct Keys {
+    entries: Dated<Key, Entry>,
+    sources: Dated<u64, CompactString>,
+    bounds: Dated<u64, Bounds>,
+    lapses: Lapses<Key, Entry>,
+    /// When the epoch closed.
+    now: Timestamp,
+    /// What the epoch has yet to get through: rows, keys that may have to go, and parts to search for more.
+    rows: Vec<(Key, Entry)>,
+    listed: Vec<Key>,
+    parts: Range<usize>,
+    /// These hold only once the epoch's rows have been applied.
+    horizons: Vec<(u64, u128)>,
+}
+
+fn bounds_of(source: u64, all: &Keyed<u64, Bounds>) -> Bounds {
+    all.get(&source).copied().unwrap_or_default()
+}
+
+impl Keys {
+    pub fn new(scope: &Scope, retention: &Retention) -> Self {
+        let entries = KEYS.open(scope, retention);
+        let all = entries.clone();
+        scope.answer(KEYS_KEPT, move |_, (): ()| all.now().len());
+        Self {
+            entries,
+            sources: SOURCES.open(scope, retention),
+            bounds: BOUNDS.open(scope, retention),
+            lapses: Lapses::new(|entry: &Entry| entry.lapses_at()),
+            now: Timestamp(i64::MIN),
+            rows: Vec::new(),
+            listed: Vec::new(),
+            parts: 0..0,
+            horizons: Vec::new(),
+        }
+    }
+
+    /// Forgets old epochs, and the needless keys in the part of the table whose turn it is.
+    pub fn begin_epoch(&mut self, epoch: Epoch) {
+        (self.rows, self.listed) = Default::default();
+        self.entries.expire();
+        self.sources.expire();
+        self.bounds.expire();
+        let bounds = self.bounds.now();
+        if bounds.iter().any(|it| it.1.horizon > 0) {
+            let mut entries = self.entries.write(epoch);
+            let part = entries.present.part(epoch.0 as usize % SegmentSet::COUNT);
+            let needless = part.filter(|(key, it)| it.is_needless(bounds_of(key.source, &bounds)));
+            for key in Vec::from_iter(needless.map(|it| it.0.clone())) {
+                entries.set(key, None);
+            }
+        }
+    }
+
+    /// Takes one of the epoch's rows, before [`Self::start`].
+    pub fn take(&mut self, epoch: Epoch, Fact { account, other, says }: Fact<u64>) {
+        let Says::Keyed(update) = says else { return };
+        match *update {
+            Update::Key(key, entry) => {
+                self.rows.push((key, entry.holding(account, other.unwrap_or(account))));
+            }
+            Update::Source(source, name) => _ = self.sources.write(epoch).set(source, Some(name)),
+            Update::Bounds(_, source, Bounds { floor, horizon }) => {
+                let mut all = self.bounds.write(epoch);
+                let old = bounds_of(source, &all.present);
+                if floor > old.floor {
+                    all.set(source, Some(Bounds { floor, ..old }));
+                    self.parts = 0..SegmentSet::COUNT;
+                }
+                self.horizons.extend((horizon > old.horizon).then_some((source, horizon)));
+            }
+        }
+    }
+
+    pub fn start(&mut self, now: Timestamp) {
+        self.now = now;
+        match self.lapses.due(now, &self.entries.now()) {
+            Some(due) => self.listed = due,
+            None => self.parts = 0..SegmentSet::COUNT,
+        }
+    }
+
+    /// Does a little of the epoch's work, and `tells` of each pair that gains a key or loses one. Returns how
+    /// many keys it has looked at, unless all is done.
+    pub fn work(&mut self, epoch: Epoch, mut tell: impl FnMut(Pair, i8)) -> Option<usize> {
+        let (mut entries, mut all) = (self.entries.write(epoch), self.bounds.write(epoch));
+        let (mut keys, mut offered) = (Vec::new(), Vec::new());
+        if !self.rows.is_empty() {
+            (keys, offered) = self.rows.drain(self.rows.len().saturating_sub(AT_A_TIME)..).unzip();
+        } else if !self.listed.is_empty() {
+            keys = self.listed.split_off(self.listed.len().saturating_sub(AT_A_TIME));
+        } else if let Some(part) = self.parts.next() {
+            let changing = entries.present.part(part).filter(|&(key, &entry)| {
+                entry.within(bounds_of(key.source, &all.present), self.now) != Some(entry)
+            });
+            self.listed.extend(changing.map(|it| it.0.clone()));
+        } else {
+            for (source, horizon) in self.horizons.drain(..) {
+                let old = bounds_of(source, &all.present);
+                all.set(source, Some(Bounds { horizon: horizon.max(old.horizon), ..old }));
+            }
+            return None;
+        }
+        entries.present.prefetch(&keys);
+        let mut offered = offered.into_iter();
+        for key in keys {
+            let (bounds, old) =
+                (bounds_of(key.source, &all.present), entries.present.get(&key).copied());
+            let row = offered.next().filter(|it: &Entry| it.version() >= bounds.horizon);
+            let new = old.max(row).and_then(|it| it.within(bounds, self.now));
+            if new == old {
+                continue;
+            }
+            let [before, after] = [old, new].map(|it| it.and_then(Entry::pair));
+            if before != after {
+                before.into_iter().for_each(|pair| tell(pair, -1));
+                after.into_iter().for_each(|pair| tell(pair, 1));
+            }
+            let [before, after] = [old, new].map(|it| it.and_then(Entry::lapses_at));
+            if let Some(until) = after.filter(|&after| before.is_none_or(|it| after < it)) {
+                self.lapses.note(key.clone(), until);
+            }
+            entries.set(key, new);
+        }
+        Some(AT_A_TIME)
+    }
+}

@@ -1,0 +1,71 @@
+//! Finds the sightings or the keys that lapse in an epoch, without reading all of a worker's table each time.
+//!
+//! It is a cache of the soonest to lapse. One pass over the table refills it, once a share of them are due.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::hash::Hash;
+
+use tidewater::{Keyed, Record, Timestamp};
+
+/// A pass keeps about one sighting in this many, and in tests fewer than otherwise.
+const KEPT_ONE_IN: usize = 8;
+const FEWEST_KEPT: usize = if cfg!(debug_assertions) { 2 } else { 4096 };
+
+pub struct Lapses<K, V> {
+    until_of: fn(&V) -> Option<Timestamp>,
+    /// A key may have been sighted again since, or unlinked.
+    soonest: BinaryHeap<Reverse<(Timestamp, K)>>,
+    /// Every sighting that lapses before this time is in the heap.
+    horizon: Option<Timestamp>,
+}
+
+impl<K: Record + Hash + Ord, V: Record> Lapses<K, V> {
+    pub fn new(until_of: fn(&V) -> Option<Timestamp>) -> Self {
+        Self { until_of, soonest: BinaryHeap::new(), horizon: None }
+    }
+
+    /// Call it when a key gains a sighting. One that is only extended needs no call.
+    pub fn note(&mut self, key: K, until: Timestamp) {
+        if Some(until) < self.horizon {
+            self.soonest.push(Reverse((until, key)));
+        }
+    }
+
+    /// The keys whose sightings have lapsed by `now`, unless they are too many to list.
+    pub fn due(&mut self, now: Timestamp, records: &Keyed<K, V>) -> Option<Vec<K>> {
+        let kept = FEWEST_KEPT.max(records.len() / KEPT_ONE_IN);
+        if Some(now) >= self.horizon || self.soonest.len() > 2 * kept {
+            self.refill(now, kept, records)?;
+        }
+        let mut due = Vec::new();
+        while self.soonest.peek().is_some_and(|it| it.0.0 <= now) {
+            let Reverse((_, key)) = self.soonest.pop().expect("it was seen");
+            match records.get(&key).and_then(self.until_of) {
+                Some(until) if until > now => self.note(key, until),
+                until => due.extend(until.map(|_| key)),
+            }
+        }
+        due.sort_unstable();
+        due.dedup();
+        Some(due)
+    }
+
+    /// Returns `None` if over `kept` have lapsed, and leaves those out.
+    fn refill(&mut self, now: Timestamp, kept: usize, records: &Keyed<K, V>) -> Option<()> {
+        let sightings = || records.iter().filter_map(|(key, it)| Some(((self.until_of)(it)?, key)));
+        let (mut later, mut lapsed) = (Vec::new(), 0);
+        sightings()
+            .for_each(|(until, _)| if until > now { later.push(until) } else { lapsed += 1 });
+        let horizon = if later.len() > kept {
+            *later.select_nth_unstable(kept).1
+        } else {
+            Timestamp(i64::MAX)
+        };
+        let is_kept = |until| until < horizon && (until > now || lapsed <= kept);
+        let soonest = sightings().filter(|it| is_kept(it.0));
+        self.soonest = soonest.map(|(until, key)| Reverse((until, key.clone()))).collect();
+        self.horizon = Some(horizon);
+        (lapsed <= kept).then_some(())
+    }
+}

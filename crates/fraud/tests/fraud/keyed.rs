@@ -1,0 +1,106 @@
+//! Keyed rows that come shuffled, repeated and stale, beside every other input.
+
+use tidewater::{Ids, Timestamp};
+use tidewater_fraud::{KeyedLink, Op};
+use tidewater_rings::Limits;
+
+use crate::histories::seeds;
+use crate::model::Row;
+use crate::trial::{TICK, Trial};
+
+fn keyed(version: u128, op: Op<u64>) -> Row {
+    Row::Keyed(KeyedLink { source: "cards".into(), version, op })
+}
+
+fn link(key: &str, version: u128, pair: (u64, u64)) -> Row {
+    keyed(version, Op::Link { key: key.into(), pair, until: None })
+}
+
+fn delete(key: &str, version: u128) -> Row {
+    keyed(version, Op::Delete { key: key.into(), until: None })
+}
+
+/// Few accounts, keys and versions, so that keys share pairs and rows tie.
+fn churn(mut trial: Trial, more_accounts: &[u64]) {
+    let mut random = trial.random.fork();
+    let mut ids = Vec::from_iter((0..random.usize(2..24)).map(|_| trial.new_account()));
+    ids.extend(more_accounts);
+    let (keys, shift, others) = (random.u32(1..40), random.u32(..120), random.u8(..8));
+    let mut sent = Vec::new();
+    for epoch in 0..24 {
+        let (mut rows, now) = (Vec::new(), trial.time());
+        for _ in 0..random.u32(..=keys) >> random.u8(..3) {
+            let [a, b] = [(); 2].map(|()| ids[random.usize(..ids.len())]);
+            let key =
+                format!("{:0>1$}", random.u32(..keys), random.choice([1, 40]).unwrap()).into();
+            let until = random.bool().then(|| Timestamp(now + random.i64(-2..12) * TICK / 2));
+            let (op, age) = match random.u8(..40) {
+                0 => (Op::Floor, 8),
+                1 => (Op::Horizon, 8),
+                2..10 => (Op::Delete { key, until }, 4),
+                _ => (Op::Link { key, pair: (a, b), until }, 4),
+            };
+            let version = (epoch / 2u128).saturating_sub(random.u128(..age)) << shift;
+            let source = random.choice(["cards", "devices"]).unwrap().into();
+            sent.push(Row::Keyed(KeyedLink { source, version, op }));
+            rows.extend([sent.last(), random.choice(&sent)].into_iter().flatten().cloned());
+            rows.extend(match random.u8(..8) {
+                _ if random.u8(..8) >= others => None,
+                0..3 => Some(Row::Change(a, b, if random.bool() { 1 } else { -1 })),
+                3 => Some(Row::Sighting(a, b, now + random.i64(0..3) * TICK)),
+                4 => Some(Row::Unlink(a, b)),
+                5 => Some(Row::Flag(a, random.bool())),
+                6 => Some(Row::Ignore(a, random.u8(..4) == 0)),
+                _ => Some(Row::Limit("*".into(), random.u64(..7))),
+            });
+        }
+        trial.epoch(rows);
+    }
+    trial.finish();
+}
+
+#[test]
+fn keyed_rows_match_the_model_however_they_come() {
+    for seed in seeds(2) {
+        churn(Trial::new(seed, Ids::Numbers, Limits::tiny), &[0, u64::MAX]);
+    }
+}
+
+#[test]
+fn keyed_rows_match_it_with_text_ids_too() {
+    for seed in seeds(4) {
+        let kinds = ["customer", "card"].map(String::from)[..seed as usize % 3].to_vec();
+        churn(Trial::new(seed, Ids::Text { kinds }, Limits::tiny), &[]);
+    }
+}
+
+#[test]
+fn an_unlink_and_then_a_delete_leave_no_debt() {
+    let mut trial = Trial::new(0, Ids::Numbers, |_| Limits::default());
+    let steps = [
+        (link("a", 1, (1, 2)), 1),
+        (Row::Unlink(1, 2), 1),
+        (delete("a", 2), 2),
+        (link("a", 1, (1, 2)), 2),
+        (Row::Change(1, 2, 1), 1),
+        (keyed(9, Op::Floor), 1),
+    ];
+    for (row, ring) in steps {
+        trial.epoch(vec![row]);
+        trial.finish();
+        assert_eq!(trial.model().ring(2), ring);
+    }
+}
+
+#[test]
+fn a_key_that_was_forgotten_behind_the_horizon_does_not_come_back() {
+    let mut trial = Trial::new(0, Ids::Numbers, |_| Limits::default());
+    let links = || (0..50).map(|it| link(&it.to_string(), 1, (it, it + 1)));
+    let deletions = (0..40).map(|it| delete(&it.to_string(), 2));
+    trial.epoch(links().chain(deletions).chain([keyed(3, Op::Horizon)]).collect());
+    (0..130).for_each(|_| trial.epoch(Vec::new()));
+    trial.epoch(links().collect());
+    trial.finish();
+    assert_eq!((trial.model().ring(40), trial.model().ring(50)), (40, 40));
+    assert_eq!(trial.keys_kept(), 10);
+}
