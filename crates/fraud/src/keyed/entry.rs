@@ -43,6 +43,13 @@ pub enum Update {
     Bounds(WorkerId, u64, Bounds),
 }
 
+impl Key {
+    /// What it takes beyond its place in a table.
+    pub fn heap_bytes(&self) -> u64 {
+        if self.text.len() > size_of::<CompactString>() { self.text.len() as u64 } else { 0 }
+    }
+}
+
 impl Entry {
     /// One that holds no pair.
     pub fn new(version: u128, until: Option<Timestamp>) -> Self {

@@ -28,6 +28,8 @@ pub struct Keys {
     sources: Dated<u64, CompactString>,
     bounds: Dated<u64, Bounds>,
     lapses: Lapses<Key, Entry>,
+    /// Those of all the keys. They are not stored, but counted when first asked for.
+    heap_bytes: Option<u64>,
     /// When the epoch closed.
     now: Timestamp,
     /// What the epoch has yet to get through: rows, keys that may have to go, and parts to search for more.
@@ -52,6 +54,7 @@ impl Keys {
             sources: SOURCES.open(scope, retention),
             bounds: BOUNDS.open(scope, retention),
             lapses: Lapses::new(|entry: &Entry| entry.lapses_at()),
+            heap_bytes: None,
             now: Timestamp(i64::MIN),
             rows: Vec::new(),
             listed: Vec::new(),
@@ -72,9 +75,17 @@ impl Keys {
             let part = entries.present.part(epoch.0 as usize % SegmentSet::COUNT);
             let needless = part.filter(|(key, it)| it.is_needless(bounds_of(key.source, &bounds)));
             for key in Vec::from_iter(needless.map(|it| it.0.clone())) {
+                self.heap_bytes.iter_mut().for_each(|it| *it -= key.heap_bytes());
                 entries.set(key, None);
             }
         }
+    }
+
+    /// How many keys it has, and the bytes that they take on the heap.
+    pub fn size(&mut self) -> (u64, u64) {
+        let entries = self.entries.now();
+        let count = || entries.iter().map(|it| it.0.heap_bytes()).sum();
+        (entries.len() as u64, *self.heap_bytes.get_or_insert_with(count))
     }
 
     /// Takes one of the epoch's rows, before [`Self::start`].
@@ -142,8 +153,12 @@ impl Keys {
                 after.into_iter().for_each(|pair| tell(pair, 1));
             }
             let [before, after] = [old, new].map(|it| it.and_then(Entry::lapses_at));
-            if let Some(until) = after.filter(|&after| before.is_none_or(|it| after < it)) {
+            if let Some(until) = after.filter(|_| after != before) {
                 self.lapses.note(key.clone(), until);
+            }
+            if let Some(bytes) = &mut self.heap_bytes {
+                *bytes = *bytes + new.map_or(0, |_| key.heap_bytes())
+                    - old.map_or(0, |_| key.heap_bytes());
             }
             entries.set(key, new);
         }

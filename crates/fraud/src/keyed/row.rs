@@ -46,6 +46,12 @@ pub enum Op<A> {
     Horizon,
 }
 
+impl<A> KeyedLink<A> {
+    pub(crate) fn into_pair(self) -> Option<[A; 2]> {
+        if let Op::Link { pair, .. } = self.op { Some(pair.into()) } else { None }
+    }
+}
+
 impl<A> Op<A> {
     /// What the column `op` calls it.
     pub fn name(&self) -> &'static str {

@@ -175,6 +175,7 @@ impl Stage for Links {
             limits,
             with_cut_links: self.muting.accounts_with_cut_links(),
             kept_sightings: self.pairs.sightings().iter().sum(),
+            keys: self.keys.size(),
             lapsing: Lapsing::default(),
         };
         // While any worker has a sighting, the stage runs on all.

@@ -29,5 +29,6 @@ fn ends<A: Record>(awaited: &Awaited) -> impl Iterator<Item = A> {
     let links = awaited.offered(LINKS).map(|(from, to, _): (A, A, i8)| [from, to]);
     let sightings = awaited.offered(SIGHTINGS).map(|Sighting { from, to, .. }| [from, to]);
     let unlinks = awaited.offered(UNLINKS).map(|Unlink { from, to }| [from, to]);
-    links.chain(sightings).chain(unlinks).flatten()
+    let keyed = awaited.offered(crate::KEYED_LINKS).filter_map(crate::KeyedLink::into_pair);
+    links.chain(sightings).chain(unlinks).chain(keyed).flatten()
 }

@@ -29,12 +29,20 @@ const UNUSED_ID: u64 = 125;
 const COUNTED_ACCOUNT: u64 = 40;
 /// For a row that a stage handles, beyond what it takes before the close.
 const ROW: u64 = 300;
+/// On top for a keyed row, whose key may be of any length.
+const KEYED_ROW: u64 = 600;
+/// For a key that a floor or a lapse makes let go of its pair, beyond the key's own bytes.
+const DROPPED_KEY: u64 = 250;
 
 /// What one worker may have to do.
 #[derive(Clone, Copy, Default)]
 pub struct Work {
     /// The rows that its stages handle.
     pub rows: u64,
+    /// How many of those are keyed.
+    pub keyed_rows: u64,
+    /// The keys that it owns, and the bytes of the long ones.
+    pub keys: (u64, u64),
     /// The links that rows cut, release or remove.
     pub cut: u64,
     pub released: u64,
@@ -84,6 +92,9 @@ impl Work {
         let unused = if self.has_text_ids { (2 * lapsing).min(accounts + 2 * sighted) } else { 0 };
         // A stage is done with a row before a later epoch can release its link.
         self.rows.saturating_sub(freed_awaited) * ROW
+            + self.keyed_rows * KEYED_ROW
+            + self.keys.0 * DROPPED_KEY
+            + self.keys.1
             + cut * CUT_LINK
             + (released + freed_awaited) * RELEASED_LINK
             + lapsing * LAPSED_LINK
