@@ -8,7 +8,8 @@ use tidewater::{AsOf, Timestamp};
 use tidewater_rings::{self as rings, EndFilter, Ring, Search};
 
 pub use crate::hubs::{Hub, hubs};
-use crate::keyed::{BOUNDS, Bounds, KEYS, KEYS_KEPT, KeyedLink, Op, SOURCES};
+use crate::key::Bounds;
+use crate::keyed::{BOUNDS, KEYS, KEYS_KEPT, KeyedLink, Op, SOURCES};
 use crate::pair::HELD_WHILE_CUT;
 use crate::tables::{FLAGGED, FLAGGED_RINGS, IGNORED_ACCOUNTS, KEY_COUNTS, LIMITS, PAIRS};
 
@@ -142,8 +143,9 @@ pub fn all_keyed<J: AsOf + Clone>(
             entries.retain(|(key, entry)| {
                 !bounds.get(&key.source).is_some_and(|&it| entry.is_needless(it))
             });
-            let rows =
-                entries.into_iter().map(|(key, it)| (key.source, it.version(), it.op(key.text)));
+            let rows = entries
+                .into_iter()
+                .map(|(key, it)| (key.source, it.version(), Op::of(key.text, it)));
             async move { with_sources(&job, rows.collect()).await }
         });
         Ok(stream::iter([Ok(floors)]).chain(keys))

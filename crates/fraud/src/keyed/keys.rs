@@ -5,9 +5,9 @@ use std::ops::Range;
 use compact_str::CompactString;
 use tidewater::{Epoch, Keyed, Retention, Scope, SegmentSet, Timestamp, WorkerId};
 
-use super::entry::{Bounds, Entry, Key, Update};
 use crate::dated::{Dated, Table};
 use crate::inputs::{Fact, Says};
+use crate::key::{Bounds, Entry, Key, Update};
 use crate::lapses::Lapses;
 use crate::pair::Pair;
 use crate::tables::owner;

@@ -7,12 +7,10 @@
 //! A key keeps the greatest of its rows. A lapse and a floor only move it further in that order, so what
 //! it holds does not depend on the order in which rows come. `journal/keyed-rows.md` has the choices.
 
-mod entry;
 mod keys;
 mod row;
 mod split;
 
-pub use entry::{Bounds, Update};
 pub use keys::{BOUNDS, KEYS, KEYS_KEPT, Keys, SOURCES};
 pub use row::{KEYED_LINKS, KeyedLink, Op};
 pub use split::split;

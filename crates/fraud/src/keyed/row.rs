@@ -6,6 +6,7 @@ use tidewater::{Fields, Invalid, Row, Timestamp};
 
 use crate::code::LONGEST_ID;
 use crate::inputs::AccountId;
+use crate::key::Entry;
 
 /// The input of [`KeyedLink`]s.
 pub const KEYED_LINKS: &str = "keyed_links";
@@ -49,6 +50,16 @@ pub enum Op<A> {
 impl<A> KeyedLink<A> {
     pub(crate) fn into_pair(self) -> Option<[A; 2]> {
         if let Op::Link { pair, .. } = self.op { Some(pair.into()) } else { None }
+    }
+}
+
+impl Op<u64> {
+    /// The one that would give a key this `entry`.
+    pub(crate) fn of(key: CompactString, entry: Entry) -> Self {
+        match entry.pair() {
+            Some(pair) => Self::Link { key, pair, until: entry.until() },
+            None => Self::Delete { key, until: entry.until() },
+        }
     }
 }
 

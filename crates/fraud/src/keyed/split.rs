@@ -6,9 +6,9 @@ use compact_str::CompactString;
 use sha2::{Digest, Sha256};
 use tidewater::{Scope, Stream, Watch, WorkerId};
 
-use super::entry::{Bounds, Entry, Key, Update};
 use super::row::{KEYED_LINKS, KeyedLink, Op};
 use crate::inputs::{AccountId, Fact, Says};
+use crate::key::{Bounds, Entry, Key, Update};
 
 /// The facts of the links, and those of the other rows, whose accounts mean nothing.
 pub fn split<A: AccountId>(scope: &Scope) -> (Stream<Fact<A>>, Stream<Fact<u64>>) {

@@ -18,7 +18,8 @@ use crate::target::Target;
 
 #[derive(clap::Args)]
 pub struct Export {
-    /// The output. The rings job has `rings`, `links`, `sightings`, `flags`, `ignored` and `hub_limits`
+    /// The output. The rings job has `rings`, `links`, `sightings`, `keyed_links`, `keyed_horizons`, `flags`,
+    /// `ignored` and `hub_limits`
     name: String,
     /// An announced epoch [default: the latest]
     #[arg(long)]

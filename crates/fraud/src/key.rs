@@ -4,7 +4,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use compact_str::CompactString;
 use tidewater::{Router, Timestamp, WorkerId};
 
-use super::row::Op;
 use crate::pair::Pair;
 
 /// In place of a pair and of a time. Each is greater than any real one, and so wins a tie.
@@ -86,15 +85,7 @@ impl Entry {
         self.pair().is_none() && self.version() < bounds.horizon
     }
 
-    /// The row that would make it.
-    pub fn op(self, key: CompactString) -> Op<u64> {
-        match self.pair() {
-            Some(pair) => Op::Link { key, pair, until: self.until() },
-            None => Op::Delete { key, until: self.until() },
-        }
-    }
-
-    fn until(self) -> Option<Timestamp> {
+    pub fn until(self) -> Option<Timestamp> {
         Some(self.until).filter(|&it| it != NEVER)
     }
 }
