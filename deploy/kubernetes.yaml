@@ -1,4 +1,4 @@
-# Five nodes. README.md, beside this file, says how to make the secret that they mount.
+# Six nodes, two in each of three zones. README.md, beside this file, says how to make the secret that they mount.
 apiVersion: v1
 kind: Service
 metadata:
@@ -28,7 +28,7 @@ metadata:
 spec:
   serviceName: tidewater
   # As many as cluster.toml names. Scaling this does not resize the cluster.
-  replicas: 5
+  replicas: 6
   # No pod is ready until the cluster has formed, and `form` needs them all to be up.
   podManagementPolicy: Parallel
   minReadySeconds: 30
@@ -52,6 +52,13 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: tidewater}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          minDomains: 3
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app: tidewater}
       containers:
         - name: node
           image: tidewater:0.1.0
@@ -116,6 +123,10 @@ spec:
               - {key: ca.pem, path: 4/ca.pem}
               - {key: node-4.pem, path: 4/node-4.pem}
               - {key: node-4.key, path: 4/node-4.key}
+              - {key: cluster.toml, path: 5/cluster.toml}
+              - {key: ca.pem, path: 5/ca.pem}
+              - {key: node-5.pem, path: 5/node-5.pem}
+              - {key: node-5.key, path: 5/node-5.key}
   volumeClaimTemplates:
     - metadata:
         name: data

@@ -1,4 +1,4 @@
-# List every node under `targets`. Beside this file, put ca.pem, and a token that can read no account:
+# List every node under `targets`, by zone. Beside this file, put ca.pem, and a token that can read no account:
 #   tidewater token add prometheus --out prometheus.token
 global:
   scrape_interval: 5s
@@ -15,4 +15,6 @@ scrape_configs:
     authorization:
       credentials_file: prometheus.token
     static_configs:
-      - targets: [a.example:7400, b.example:7400, c.example:7400]
+      - {targets: [a.example:7400], labels: {zone: zone-a}}
+      - {targets: [b.example:7400], labels: {zone: zone-b}}
+      - {targets: [c.example:7400], labels: {zone: zone-c}}

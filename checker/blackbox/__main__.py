@@ -15,7 +15,7 @@ from . import record
 from .clients.connection import Target
 from .clients.crowd import crowd
 from .local.cluster import Cluster
-from .local.faults import FAULTS, HARDER, USUAL
+from .local.faults import FAULTS, HARDER, USUAL, ZONAL
 from .local.faults.nemesis import Nemesis
 from .local.firewall import Firewall
 from .local.machines import Machines
@@ -28,7 +28,9 @@ from .verify.history import History
 def local(options: argparse.Namespace) -> bool:
     """Runs a cluster on this machine through faults, and checks what its clients saw."""
     folder = options.out or Path(tempfile.mkdtemp(prefix="tidewater-checker-"))
-    flags = ["--workers", str(options.nodes + 2), "--replicas", str(options.replicas)]
+    replicas = options.replicas or options.zones or 1
+    flags = ["--workers", str(options.nodes + 2), "--replicas", str(replicas)]
+    flags += ["--zones", str(options.zones)] if options.zones else []
     flags += ["--epoch-every", f"{round(options.period * 1000)}ms" if options.timer else "manual"]
     cluster = _cluster(options, folder, flags)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -40,7 +42,8 @@ def local(options: argparse.Namespace) -> bool:
             _crash_while_forming(cluster, random.Random(options.seed))
         cluster.form()
         run = _run(options, options.nodes)
-        names = [*options.faults, *(HARDER if options.harder else [])] * options.rounds
+        names = [*options.faults, *(HARDER if options.harder else [])]
+        names = [*names, *(ZONAL if options.zones else [])] * options.rounds
         with crowd(run, cluster.target, folder, options.program, options.load) as session:
             Nemesis(cluster, session).run([(name, FAULTS[name]) for name in names])
     finally:
@@ -148,10 +151,12 @@ def _parser() -> argparse.ArgumentParser:
         closer = command.add_mutually_exclusive_group().add_argument
         closer("--timer", action="store_true", help="the cluster closes epochs on its own timer")
         closer("--load", type=str.split, default=[], help="`tidewater bench`'s workload flags")
-    here.add_argument("--replicas", type=int, default=1)
+    here.add_argument("--replicas", type=int, help="by default 1, or one in each zone")
+    here.add_argument("--zones", type=int, help=f"3 or more; adds {', '.join(ZONAL)}")
     here.add_argument("--kernel", type=_absolute, help="run each node in a virtual machine")
     here.add_argument("--tls", action="store_true", help="with TLS and tokens")
-    here.add_argument("--faults", nargs="*", choices=FAULTS, default=sorted(USUAL))
+    named = [name for name in FAULTS if name not in ZONAL]
+    here.add_argument("--faults", nargs="*", choices=named, default=sorted(USUAL))
     here.add_argument("--harder", action="store_true", help=f"add {', '.join(HARDER)}")
     here.add_argument("--rounds", type=int, default=1, help="how often to inflict each fault")
     there.add_argument("--to", required=True, help="every node's HOST:PORT, in order of id")

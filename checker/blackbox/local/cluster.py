@@ -31,6 +31,8 @@ class Cluster:
         """`flags` go to `tidewater init`."""
         self.nodes = list(range(nodes))
         self.network = network
+        #: How many zones the nodes are dealt to in turn. It is 0 if they have none.
+        self.zones = int(flags[flags.index("--zones") + 1]) if "--zones" in flags else 0
         #: Nodes that exited without being told to.
         self.crashes: list[str] = []
         self._program, self._folder = program, folder
@@ -68,13 +70,17 @@ class Cluster:
     def add_guests(self, count: int, meanwhile: Callable[[], None]) -> list[int]:
         """Adds nodes that the usual clients ignore, and returns once they are full members."""
         addresses = [f"127.0.0.1:{port}" for port in self._ports.take(2 * count)[::2]]
-        self._operate("add-node", *addresses, "--no-wait")
+        zones = ["--zones", str(self.zones)] if self.zones else []
+        self._operate("add-node", *addresses, *zones, "--no-wait")
         guests = self._take_in(count)
         self.target.addresses += addresses
         self.start(guests)
         meanwhile()
         self._operate("add-node", *addresses)
         return guests
+
+    def set_replicas(self, count: int) -> None:
+        self._operate("set-replicas", str(count))
 
     def remove(self, guests: list[int]) -> None:
         self.dismiss(guests)

@@ -52,6 +52,7 @@ pub(crate) enum Waiter {
 }
 
 pub(crate) struct Context {
+    /// With `replicas` kept up to date.
     pub config: Config,
     pub timings: Timings,
     pub ledger: Ledger,
@@ -177,7 +178,7 @@ impl Context {
     }
 
     pub fn position(&self) -> Position {
-        Position::of(self.state(), self.config.replicas)
+        Position::of(self.state(), self.config.replicas.max(self.places_in_use()))
     }
 
     /// Present if the cluster refuses this node's build. Only a state that is as new as the node's
@@ -194,9 +195,24 @@ impl Context {
         ours != builds.current && builds.allows(ours)
     }
 
-    /// How many generations may run at once. A rollout's trial needs a second.
+    /// Takes up the ledger's number of replicas.
+    pub fn follow_arrangement(&mut self) {
+        self.config.replicas = self.state().arrangement().replicas().unwrap_or(self.config.replicas);
+    }
+
+    /// How many generations may be running.
     pub fn places(&self) -> u32 {
+        self.wanted_places().max(self.places_in_use())
+    }
+
+    /// How many should be. A rollout's trial needs a second.
+    pub fn wanted_places(&self) -> u32 {
         self.config.replicas.max(1 + u32::from(self.state().builds().rollout.is_some()))
+    }
+
+    /// Once the number of replicas has changed, how many places have ever had a generation.
+    pub fn places_in_use(&self) -> u32 {
+        self.state().arrangement().replicas().map_or(0, |_| self.state().places_in_use())
     }
 
     /// The generation of each replica that is running the current build.

@@ -25,6 +25,7 @@ use self::proposal::Proposal;
 use self::situation::Situation;
 use self::tenure::Tenure;
 use crate::announce::Announcer;
+use crate::arrangement::untold_zones;
 use crate::checkpoint::{Pace, Scheduler, Trimming, UnsavedWork};
 use crate::context::{Context, Waiter};
 use crate::health::{FailureDetector, Monitor, Stragglers};
@@ -135,6 +136,12 @@ impl Leader {
             return;
         }
 
+        // Before any generation, which would otherwise be laid out as though there were no zones.
+        if let Some(zones) = untold_zones(cx) {
+            self.is_proposing = true;
+            cx.request(Waiter::Leader, |ledger, now| ledger.rearrange(zones, now));
+            return;
+        }
         let change = next_change(&survey);
         self.pending = PendingChange::follow(self.pending.take(), change.as_ref(), situation);
         self.news.left_out = news::left_out(situation, change.is_some());

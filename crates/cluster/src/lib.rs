@@ -40,6 +40,7 @@
 
 mod admission;
 mod announce;
+mod arrangement;
 mod awaited;
 mod builds;
 mod checkpoint;
@@ -65,6 +66,7 @@ mod timing;
 mod upkeep;
 
 pub use admission::Verdict;
+pub use arrangement::{IfLost, ZoneStatus};
 pub use builds::{BuildStatus, RolloutStatus};
 pub use config::{CheckpointPolicy, Config};
 pub use driver::{BuildEngine, Effect, EngineHandle, Task, TaskDone};

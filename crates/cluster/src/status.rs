@@ -6,6 +6,7 @@ use tidewater_ledger::{Chain, GenerationRecord, NodeId, Role, Stage, State};
 use tidewater_progress::{Epoch, Generation};
 
 use crate::announce::Announcer;
+use crate::arrangement::ZoneStatus;
 use crate::builds::{BuildStatus, RolloutStatus};
 use crate::checkpoint::UnsavedWork;
 use crate::context::Context;
@@ -37,6 +38,10 @@ pub struct Status {
     pub generations: Vec<GenerationStatus>,
     /// Every node.
     pub nodes: Vec<NodeStatus>,
+    /// Every zone.
+    pub zones: Vec<ZoneStatus>,
+    /// How many replicas are to run.
+    pub replicas: u32,
     /// What a change of membership is doing, if one is under way.
     pub resizing: Option<String>,
     /// The job's build, its failure, and any handover to another.
@@ -174,6 +179,8 @@ impl Status {
                 .map_or(0, |runtime| runtime.handle.engine.backlog_bytes() as u64),
             retained_batch_bytes: state.retained_batch_bytes(),
             memory: cx.memory_status(),
+            zones: ZoneStatus::all(cx),
+            replicas: cx.config.replicas,
             resizing: resizing(state, &nodes),
             nodes,
         }

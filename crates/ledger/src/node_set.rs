@@ -28,6 +28,11 @@ impl NodeSet {
         self.words().zip(other.words()).map(|(ours, theirs)| (ours & theirs).count_ones()).sum()
     }
 
+    /// Those that are also in `other`.
+    pub fn among(&self, other: &Self) -> Self {
+        Self(self.0.iter().zip(&other.0).map(|(ours, theirs)| ours & theirs).collect())
+    }
+
     /// Sets are counted at every poll, and a byte at a time that shows in a large cluster.
     fn words(&self) -> impl Iterator<Item = u64> {
         let (whole, rest) = self.0.as_chunks();

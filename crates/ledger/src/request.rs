@@ -303,7 +303,7 @@ pub enum TokenObjection {
     AskerRevoked,
 }
 
-/// Why the cluster will not be resized.
+/// Why the cluster will not be resized or rearranged.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Objection {
     /// The id is out of range, has been used before, or is at another address.
@@ -349,4 +349,27 @@ pub enum Objection {
     /// An earlier change is past the point of no return.
     #[error("another change of membership is finishing; ask again when it has")]
     Busy,
+    /// A zone was given for a node that the cluster does not have.
+    #[error("the cluster has no node {0}")]
+    NotANode(NodeId),
+    /// No replicas were asked for, or more than there are nodes.
+    #[error("there can be 1 to {nodes} replicas, since each needs a node of its own")]
+    Replicas {
+        /// How many there are.
+        nodes: u32,
+    },
+    /// The job might not fit in the memory of so small a replica.
+    #[error(
+        "with so many replicas a node could need {} MiB of memory, and may use {}; raise --memory or \
+         add nodes first", needed >> 20, limit >> 20
+    )]
+    TooManyReplicas {
+        /// The forecast, in bytes.
+        needed: u64,
+        /// What it may reach.
+        limit: u64,
+    },
+    /// Nodes of two builds may be at work.
+    #[error("zones and replicas cannot change during an upgrade; ask again when it has finished")]
+    Upgrading,
 }

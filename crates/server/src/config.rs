@@ -9,12 +9,13 @@ mod keep;
 mod store_url;
 mod timing;
 mod tokens;
+mod zone;
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -28,6 +29,7 @@ pub use self::store_url::StoreUrl;
 pub use self::timing::{Time, Timing};
 pub(crate) use self::tokens::Role;
 pub use self::tokens::TokenHashes;
+pub use self::zone::Zone;
 use crate::durable;
 use crate::rows::Ids;
 
@@ -71,6 +73,9 @@ pub struct Config {
     /// How many nodes the cluster was formed with, once others have been added.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub initial_nodes: Option<u32>,
+    /// How many replicas it was formed with, once that number has changed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub initial_replicas: Option<u32>,
     /// Where the ledger's log had come to when the nodes last changed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub committed: Option<Committed>,
@@ -99,6 +104,9 @@ pub struct NodeAddresses {
     pub http: Address,
     /// For the other nodes.
     pub peer: Address,
+    /// Its zone. The cluster takes this only for a node that has none yet: `set-zones` changes it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<Zone>,
     /// Whether it has been removed. It stays in the list, since its place there is its id.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub removed: bool,
@@ -157,6 +165,10 @@ impl Config {
         {
             ensure!(seen.insert(address), "{address} is used twice; give each its own port");
         }
+        let mut zoneless = (0..).zip(&self.nodes).filter(|(_, it)| !it.removed && it.zone.is_none());
+        if let Some((id, node)) = zoneless.next().filter(|_| !self.zones().is_empty()) {
+            bail!("node {id}, at {}, has no zone though others have; give every node one", node.http);
+        }
         self.archive.iter().try_for_each(ArchiveSettings::check)?;
         self.timing.check()
     }
@@ -164,6 +176,25 @@ impl Config {
     /// How many nodes the cluster was formed with.
     pub fn initial_nodes(&self) -> u32 {
         self.initial_nodes.unwrap_or(self.nodes.len() as u32)
+    }
+
+    /// How many nodes each zone has.
+    pub fn zones(&self) -> BTreeMap<&Zone, usize> {
+        let mut sizes = BTreeMap::new();
+        let zones = self.nodes.iter().filter(|it| !it.removed).flat_map(|it| &it.zone);
+        zones.for_each(|zone| *sizes.entry(zone).or_default() += 1);
+        sizes
+    }
+
+    /// Says so if the cluster could not do without some zone.
+    pub fn zone_warning(&self) -> Option<String> {
+        let zones = self.zones();
+        let nodes: usize = zones.values().sum();
+        let (zone, size) = zones.into_iter().find(|&(_, size)| 2 * size >= nodes)?;
+        Some(format!(
+            "zone {zone} holds {size} of the {nodes} nodes, so the cluster stops while it is lost; use \
+             three zones or more, each with under half of the nodes"
+        ))
     }
 
     /// Where [`Config::save`] writes.
@@ -210,7 +241,8 @@ impl Config {
 
     /// A hash of everything that must match on all nodes, for the cluster's life.
     pub(crate) fn fingerprint(&self, job: &str) -> u64 {
-        let Config { name, workers, replicas, .. } = self;
+        let Config { name, workers, .. } = self;
+        let replicas = self.initial_replicas.unwrap_or(self.replicas);
         let job = self.ids.describe(job);
         let hash = Sha256::digest(format!(
             "{name:?} {job:?} {workers} {replicas} {}",
@@ -245,7 +277,7 @@ macro_rules! kept_as_text {
         }
     )*};
 }
-kept_as_text!(Address, Committed, EpochEvery, StoreUrl, Time);
+kept_as_text!(Address, Committed, EpochEvery, StoreUrl, Time, Zone);
 
 #[cfg(test)]
 impl Config {
@@ -272,6 +304,7 @@ impl Config {
             insecure: false,
             tokens: None,
             initial_nodes: None,
+            initial_replicas: None,
             committed: None,
             ids: Ids::Numbers,
             keep: None,
@@ -279,7 +312,7 @@ impl Config {
             timing: Timing::default(),
             archive: None,
             nodes: (0..nodes)
-                .map(|_| NodeAddresses { http: free(), peer: free(), removed: false })
+                .map(|_| NodeAddresses { http: free(), peer: free(), zone: None, removed: false })
                 .collect(),
             dir: dir.into(),
         }
@@ -334,6 +367,8 @@ mod tests {
             ("[[node]]", "[timing]\nlatency_target = '300'\n[[node]]", "is not a time from"),
             ("[[node]]", "[timing]\nelection_timeout = '3s'\n[[node]]", "must be at least 6s"),
             ("localhost:2", "localhost", "is not HOST:PORT"),
+            ("peer =", "zone = 'a b'\npeer =", "is no zone's name"),
+            ("[[node]]", "[[node]]\nhttp = 'a:1'\npeer = 'a:2'\nzone = 'z'\n[[node]]", "has no zone"),
         ] {
             let error = Config::parse(&GOOD.replace(from, to)).unwrap_err().to_string();
             assert!(error.contains(expected) && !error.contains('\n'), "{error}");

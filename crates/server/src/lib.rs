@@ -46,7 +46,7 @@ mod timings;
 mod transport;
 
 pub use archive::{RestorePoint, RestoreProgress, RestoreRequest};
-pub use config::{
+pub use config::{Zone, 
     Address, ArchiveSettings, CONFIG_FORMAT, Committed, Config, EpochEvery, Inherited, Keep,
     NodeAddresses, StoreUrl, Time, Timing, TokenHashes,
 };

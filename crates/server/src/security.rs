@@ -75,7 +75,7 @@ mod tests {
     #[test]
     fn each_pod_is_given_what_its_node_needs_and_no_other_key() {
         let (secret, volume) = (TempDir::new().unwrap(), TempDir::new().unwrap());
-        secure(&mut Config::for_tests(5, secret.path())).unwrap();
+        secure(&mut Config::for_tests(6, secret.path())).unwrap();
         fs::write(secret.path().join("cluster.toml"), "").unwrap();
         let mounts = Vec::from_iter(MANIFEST.lines().filter(|it| it.contains("{name: config,")));
         assert!(matches!(mounts[..], [mount] if mount.contains("subPathExpr: $(ID)")));
@@ -85,7 +85,7 @@ mod tests {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::copy(secret.path().join(key), path).unwrap();
         }
-        for id in 0..5 {
+        for id in 0..6 {
             let folder = volume.path().join(id.to_string());
             assert!(Tls::load(&folder, NodeId(id)).is_ok() && folder.join("cluster.toml").exists());
             assert_eq!(fs::read_dir(folder).unwrap().count(), 4);

@@ -103,6 +103,15 @@ fn every_promise_holds_when_batches_that_were_forecast_are_held_up() {
 }
 
 #[test]
+fn every_promise_holds_when_zones_fail_together_and_are_rearranged() {
+    let (failures, coverage) = explore(&Arguments { zones: true, ..first_seeds(80) }, None);
+    assert_eq!(failures, []);
+    for what in ["faults aimed at a zone", "rearrangements", "resizes finished"] {
+        assert!(coverage.runs_with(what) > 0, "no run had any {what}");
+    }
+}
+
+#[test]
 fn every_promise_holds_while_a_straggler_is_being_relieved() {
     let (failures, coverage) = explore(&Arguments { straggler: true, ..first_seeds(100) }, None);
     assert_eq!(failures, []);

@@ -1,5 +1,6 @@
 //! The commands that every job's program has.
 
+mod arrange;
 mod audit;
 mod backup;
 mod export;
@@ -70,6 +71,10 @@ pub enum Command {
     Grow(grow::Grow),
     /// Remove nodes, dead or alive, from a running cluster
     RemoveNode(resize::RemoveNode),
+    /// Tell a running cluster which zone each node is in
+    SetZones(arrange::SetZones),
+    /// Change how many replicas a running cluster has
+    SetReplicas(arrange::SetReplicas),
     /// Write a cluster's configuration again, with new keys and tokens
     ReplaceKeys(replace_keys::ReplaceKeys),
     /// Add, revoke or list a running cluster's tokens
@@ -118,6 +123,8 @@ impl Command {
             Command::AddNode(add) => block_on(add.run()),
             Command::Grow(grow) => grow.run(job),
             Command::RemoveNode(remove) => block_on(remove.run()),
+            Command::SetZones(set) => block_on(set.run()),
+            Command::SetReplicas(set) => block_on(set.run()),
             Command::ReplaceKeys(replace) => replace.run(),
             Command::Token(token) => block_on(token.run()),
             Command::Audit(audit) => unless_reader_left(block_on(audit.run())),

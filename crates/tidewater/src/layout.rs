@@ -1,12 +1,13 @@
 //! From a few flags to a whole configuration, for `init`, `up`, `grow`, `add-node` and local clusters.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tidewater_server::{
     Address, ArchiveSettings, CONFIG_FORMAT, Config, EpochEvery, Ids, Keep, NodeAddresses, Timing,
-    durable, random_bytes,
+    Zone, durable, random_bytes,
 };
 
 use crate::permit::Permit;
@@ -19,9 +20,12 @@ pub(crate) struct Layout {
     /// Nodes on this machine. Node I serves HTTP on 127.0.0.1:PORT+I, without credentials
     #[arg(long, value_name = "N", conflicts_with = "hosts")]
     pub(crate) nodes: Option<u16>,
-    /// One node on each HOST or HOST:PORT, with TLS and tokens. Each also uses the next port up
+    /// One node on each HOST[:PORT][@ZONE], with TLS and tokens. Each also uses the next port up
     #[arg(long, value_name = "A,B,…", value_delimiter = ',')]
     pub(crate) hosts: Vec<String>,
+    /// Deal the nodes in turn to so many zones, named z1, z2 and so on
+    #[arg(long, value_name = "Z")]
+    pub(crate) zones: Option<u16>,
     /// The first port [default: 7400]
     #[arg(long, value_name = "P")]
     pub(crate) port: Option<u16>,
@@ -30,7 +34,8 @@ pub(crate) struct Layout {
     /// with several replicas, 288; and at least 1 a host]
     #[arg(long, value_name = "W")]
     pub(crate) workers: Option<u32>,
-    /// Copies of the computation that race on separate nodes [default: 1, or 2 from 16 hosts]
+    /// Copies of the computation that race on separate nodes [default: one in each zone; or 1, or 2
+    /// from 16 hosts]
     #[arg(long, value_name = "R")]
     pub(crate) replicas: Option<u32>,
     /// Close epochs on a timer, or only on request [default: 1s]
@@ -89,7 +94,8 @@ impl Layout {
     /// Writes a configuration, and credentials if it needs them, into a folder that has none.
     pub(crate) fn create(&self, dir: &Path) -> Result<Config> {
         let nodes = self.addresses()?;
-        let usual_replicas = tidewater_server::usual_replicas(self.hosts.len() as u32);
+        let zones = BTreeSet::from_iter(nodes.iter().flat_map(|it| &it.zone)).len() as u32;
+        let usual_replicas = tidewater_server::usual_replicas(self.hosts.len() as u32, zones);
         let (count, replicas) = (nodes.len() as u32, self.replicas.unwrap_or(usual_replicas));
         let cores = std::thread::available_parallelism().map_or(1, usize::from) as u32;
         let usual_workers = match self.hosts.is_empty() {
@@ -111,6 +117,7 @@ impl Layout {
             insecure: self.insecure,
             tokens: None,
             initial_nodes: None,
+            initial_replicas: None,
             committed: None,
             timing: self.timing,
             archive: self.archive_settings()?,
@@ -130,6 +137,7 @@ impl Layout {
             tidewater_server::secure(&mut config)?;
         }
         config.save()?;
+        config.zone_warning().into_iter().for_each(|it| eprintln!("warning: {it}"));
         Ok(config)
     }
 
@@ -143,7 +151,20 @@ impl Layout {
         Ok(config)
     }
 
+    /// Each node, with its zone.
     pub(crate) fn addresses(&self) -> Result<Vec<NodeAddresses>> {
+        let hosts = self.hosts.iter().map(|it| split_zone(it)).collect::<Result<Vec<_>>>()?;
+        let (hosts, mut zones): (Vec<_>, Vec<_>) = hosts.into_iter().unzip();
+        let mut nodes = self.on_hosts(&hosts)?;
+        if let Some(count) = self.zones {
+            ensure!(zones.iter().all(Option::is_none), "give either --zones or HOST@ZONE, not both");
+            zones = deal_zones(count, nodes.len())?.map(Some).collect();
+        }
+        nodes.iter_mut().zip(zones).for_each(|(node, zone)| node.zone = zone);
+        Ok(nodes)
+    }
+
+    fn on_hosts(&self, hosts: &[&str]) -> Result<Vec<NodeAddresses>> {
         let first = self.port.unwrap_or(DEFAULT_PORT);
         let node = |host: &str, base: u16, http: usize, peer: usize| {
             let address = |offset| {
@@ -151,13 +172,13 @@ impl Layout {
                 let port = port.context("ports run from 1 to 65535; choose another --port")?;
                 anyhow::Ok(Address { host: host.to_owned(), port })
             };
-            Ok(NodeAddresses { http: address(http)?, peer: address(peer)?, removed: false })
+            Ok(NodeAddresses { http: address(http)?, peer: address(peer)?, zone: None, removed: false })
         };
-        if self.hosts.is_empty() {
+        if hosts.is_empty() {
             let count = usize::from(self.nodes.unwrap_or(3));
             return (0..count).map(|id| node("127.0.0.1", first, id, count + id)).collect();
         }
-        let on_host = |(id, host): (usize, &String)| {
+        let on_host = |(id, &host): (usize, &&str)| {
             if let Ok(Address { host, port }) = host.parse() {
                 return node(&host, port, 0, 1);
             }
@@ -165,10 +186,10 @@ impl Layout {
             let is_name = !name.is_empty() && !name.contains([':', '/', ' ']);
             let is_ipv6 = name.parse::<std::net::Ipv6Addr>().is_ok();
             ensure!(is_name || is_ipv6, "`{host}` in --hosts is neither HOST nor HOST:PORT");
-            let earlier = self.hosts[..id].iter().filter(|other| *other == host).count();
+            let earlier = hosts[..id].iter().filter(|&&other| other == host).count();
             node(name, first, 2 * earlier, 2 * earlier + 1)
         };
-        self.hosts.iter().enumerate().map(on_host).collect()
+        hosts.iter().enumerate().map(on_host).collect()
     }
 
     fn archive_settings(&self) -> Result<Option<ArchiveSettings>> {
@@ -181,9 +202,14 @@ impl Layout {
     /// The first flag that was given and that an existing configuration contradicts.
     fn conflict_with(&self, config: &Config) -> Option<&'static str> {
         let count = config.nodes.len();
+        let has_other_zone = |(host, node): (&String, &NodeAddresses)| {
+            !split_zone(host).is_ok_and(|(_, zone)| zone.is_none() || zone == node.zone)
+        };
         let flags = [
             ("--nodes", self.nodes.is_some_and(|it| usize::from(it) != count)),
             ("--hosts", !self.hosts.is_empty() && self.hosts.len() != count),
+            ("--zones", self.zones.is_some_and(|it| usize::from(it) != config.zones().len())),
+            ("a zone in --hosts", self.hosts.iter().zip(&config.nodes).any(has_other_zone)),
             ("--port", self.port.is_some_and(|it| it != config.nodes[0].http.port)),
             ("--workers", self.workers.is_some_and(|it| it != config.workers)),
             ("--replicas", self.replicas.is_some_and(|it| it != config.replicas)),
@@ -200,6 +226,19 @@ impl Layout {
         ];
         flags.into_iter().find_map(|(flag, differs)| differs.then_some(flag))
     }
+}
+
+/// Parts `NODE@ZONE`, in which the zone may be left out.
+pub(crate) fn split_zone(text: &str) -> Result<(&str, Option<Zone>)> {
+    let Some((node, zone)) = text.split_once('@') else { return Ok((text, None)) };
+    Ok((node, Some(zone.parse().map_err(|why: String| anyhow!(why))?)))
+}
+
+/// The zones of so many `nodes`, which are dealt in turn to `count` of them.
+pub(crate) fn deal_zones(count: u16, nodes: usize) -> Result<impl Iterator<Item = Zone>> {
+    ensure!((1..=nodes).contains(&count.into()), "--zones must be 1 to {nodes}, the number of nodes");
+    let name = |zone| format!("z{zone}").parse().expect("that is a zone's name");
+    Ok((1..=count).cycle().take(nodes).map(name))
 }
 
 /// Deletes the secrets of a command that was killed before it wrote `cluster.toml`. Its permit, which is

@@ -1,6 +1,6 @@
 """The faults, by name. Each returns once a majority can talk and nothing more will be done."""
 
-from . import damage, disks, network, processes, resizing, snapshots
+from . import damage, disks, network, processes, resizing, snapshots, zones
 from .nemesis import Harm
 
 #: Run by default. A seed's order of faults depends on this list, so new ones go in `HARDER`.
@@ -39,4 +39,12 @@ SPECIAL: dict[str, Harm] = {
     "rot": damage.rot,
 }
 
-FAULTS = USUAL | HARDER | SPECIAL
+#: Added by `--zones`.
+ZONAL: dict[str, Harm] = {
+    "change-replicas": zones.change_replicas,
+    "lose-zone": zones.lose_zone,
+    "partition-zone": zones.partition_zone,
+    "pause-zone": zones.pause_zone,
+}
+
+FAULTS = USUAL | HARDER | SPECIAL | ZONAL

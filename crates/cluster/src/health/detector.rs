@@ -344,6 +344,7 @@ impl FailureDetector {
             slowness: self.slowness(cx, node),
             holds_workers: is_state_kept && holders.contains(&node),
             is_voter: cx.state().membership().is_voter(node),
+            zone: cx.state().arrangement().zone_of(node).map(|it| it.0),
             presence: entry.presence(cx, self.timeout),
             lacks_disks: entry.lacks_disks(cx),
             penalty: damping.penalty(node, cx.now),
@@ -366,7 +367,7 @@ impl FailureDetector {
         let damaged = self.damaged().filter(|&it| cx.state().membership().is_voter(it)).count();
         let may_have_lost = 2 * damaged >= cx.state().membership().voter_count() as usize;
         let mixed = mixed_builds(cx, self.heartbeats().map(|(node, it)| (node, it.build)));
-        let places = if mixed.is_some() { cx.places() } else { cx.config.replicas };
+        let wanted = if mixed.is_some() { cx.wanted_places() } else { cx.config.replicas };
         Survey {
             leader: cx.node(),
             nodes: cx.ids().zip(&self.entries).map(health).collect(),
@@ -375,7 +376,8 @@ impl FailureDetector {
             straggler,
             failed_checkups,
             has_unreadable: may_have_lost || cx.state().unreadable_blobs() > 0,
-            replicas: (0..places).map(running).collect(),
+            wanted: wanted as usize,
+            replicas: (0..wanted.max(cx.places_in_use())).map(running).collect(),
             mixed,
             most_members: most_members(cx.voters(), &cx.config) as usize,
         }

@@ -33,6 +33,8 @@ pub(super) struct Fit {
     pub node: NodeId,
     /// The replica that lists it now, even if that is broken.
     pub replica: Option<usize>,
+    /// The replica that it is to be in when the rollout is over.
+    pub home: usize,
     /// Whether it has been sound for long enough, and whether for long enough to stand by.
     pub is_trusted: bool,
     pub may_stand_by: bool,
@@ -86,7 +88,7 @@ impl Mixed {
         }));
         (free.len() >= least).then_some(())?;
         let places = if is_aside && self.replicas == 1 { 1..2 } else { 0..self.replicas };
-        let is_home = |it: &Fit, place| it.node.index() % self.replicas == place;
+        let is_home = |it: &Fit, place| it.home % self.replicas == place;
         let place = places.filter(|&it| layout[it].is_empty()).min_by_key(|&place| {
             let members = free.iter().filter(|it| it.replica == Some(place)).count();
             Reverse((members, free.iter().filter(|it| is_home(it, place)).count()))
@@ -106,7 +108,7 @@ mod tests {
     #[test]
     fn some_build_gets_workers_on_any_majority_if_half_of_it_can_hold_the_state() {
         for majority in 2..8u32 {
-            let fit = |node| Fit { node, replica: None, is_trusted: true, may_stand_by: true };
+            let fit = |node| Fit { node, replica: None, home: 0, is_trusted: true, may_stand_by: true };
             let fit = Vec::from_iter((0..majority).map(NodeId).map(fit));
             for upgraded in 0..=majority {
                 let mixed = Mixed {

@@ -6,6 +6,7 @@
 
 mod cover;
 mod dealing;
+mod homes;
 mod mixed;
 mod plan;
 mod planner;

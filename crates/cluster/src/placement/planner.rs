@@ -1,9 +1,9 @@
 //! Decides which nodes should be members. A pure function, from a survey of the cluster to one change.
 //!
-//! Each replica has a *home*: its share of the nodes. At first, that of replica `r` of `R` is the nodes
-//! whose id is `r` modulo `R`. A replica that has lost too much of its home stops, and the others carry on
+//! Each replica has a *home*: its share of the nodes. That is [its zone](super::homes). Without zones, that of
+//! replica `r` of `R` is at first the nodes whose id is `r` modulo `R`. A replica that has lost too much of its home stops, and the others carry on
 //! undisturbed. If none is left, a single replica runs on every node that remains. With one replica, only
-//! that applies. When it is split up again, it keeps as many of its members as it can.
+//! that applies. When it is split up again without zones, it keeps as many of its members as it can.
 //!
 //! In a large cluster a replica takes [only some](super::size) of the nodes that it could have.
 
@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 use tidewater_ledger::{Incarnation, Member, NodeId, Topology};
 
 use super::cover::BadLinks;
+use super::homes::{homes_by_zone, match_to_replicas};
 use super::mixed::{Fit, Mixed};
 use super::plan::Cause;
 use super::size::fewest_in_home;
@@ -39,6 +40,7 @@ pub(crate) struct NodeHealth {
     pub stopped: Option<Incarnation>,
     /// Only a voter is given workers. One that is being removed keeps its own until the next change.
     pub is_voter: bool,
+    pub zone: Option<usize>,
     pub presence: Presence,
     /// It reaches too few disks to read what it needs, or to store its part of a checkpoint.
     pub lacks_disks: bool,
@@ -82,6 +84,8 @@ pub(crate) struct Survey {
     /// works may then hold the last copy, and no successor could be started, so it is not ended for
     /// any gain in speed or balance.
     pub has_unreadable: bool,
+    /// How many replicas there are to be. Any further `replicas` are left from a time when there were more.
+    pub wanted: usize,
     pub replicas: Vec<Running>,
     /// The most members that each of several replicas has.
     pub most_members: usize,
@@ -112,7 +116,8 @@ struct Fault {
 pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
     let partitioned = survey.partitioned();
     let faults: Vec<_> = survey.replicas.iter().map(|it| survey.fault(it, &partitioned)).collect();
-    let layout = survey.layout(&partitioned)?;
+    let mut layout = survey.layout(&partitioned)?;
+    layout.resize(survey.replicas.len(), BTreeSet::new());
     let is_divided = layout.iter().filter(|wanted| !wanted.is_empty()).count() > 1;
     let (mut changes, mut stops) = (Vec::new(), Vec::new());
     for (replica, (home, fault)) in layout.into_iter().zip(faults).enumerate() {
@@ -162,7 +167,8 @@ pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
     // An optional change never stops the last replica that works: another must have started.
     let running = survey.replicas.iter().filter(|running| !running.members.is_empty()).count();
     changes.append(&mut stops);
-    changes.retain(|change| change.is_urgent || !change.members.is_empty() || running > 1);
+    let is_surplus = |change: &Change| change.replica as usize >= survey.wanted;
+    changes.retain(|it| it.is_urgent || !it.members.is_empty() || running > 1 || is_surplus(it));
     changes.retain(|change| change.is_urgent || !survey.has_unreadable);
     changes.into_iter().min_by_key(|change| !change.is_urgent)
 }
@@ -409,8 +415,10 @@ impl Survey {
         suppressed.sort_by_key(|&node| self.health(node).penalty);
         if let Some(mixed) = &self.mixed {
             self.to_spare()?;
+            let by_zone = self.home_of_each_by_zone();
             let fit = |&node: &NodeId| Fit {
                 node,
+                home: by_zone.as_ref().map_or(node.index(), |it| it[node.index()]),
                 replica: self.replica_of(node),
                 is_trusted: !suppressed.contains(&node),
                 may_stand_by: self.health(node).may_stand_by,
@@ -450,13 +458,14 @@ impl Survey {
         is_divided: bool,
         sound: Option<&Running>,
     ) -> BTreeSet<NodeId> {
-        let (voters, replicas) = (self.voters(), self.replicas.len());
+        let (voters, replicas) = (self.voters(), self.wanted);
         if !Topology::of(voters).has_spares() {
             return home;
         }
         // Nodes that are down use up the places for spares, and a merged replica keeps a majority.
         let share = voters / replicas;
-        let is_merged = replicas > 1 && home.len() > voters.div_ceil(replicas);
+        let largest = self.homes_by_zone().and_then(|homes| homes.iter().map(Vec::len).max());
+        let is_merged = replicas > 1 && home.len() > largest.unwrap_or(voters.div_ceil(replicas));
         let fewest = if is_merged { voters / 2 + 1 } else { share - most_spares(share) };
         let fewest = self.mixed.as_ref().map_or(fewest, |it| it.fewest.max(fewest));
         let spares = most_spares(home.len()).min(home.len().saturating_sub(fewest));
@@ -491,35 +500,61 @@ impl Survey {
     fn is_merged(&self) -> bool {
         let (first, others) = self.replicas.split_first().expect("a cluster has a replica");
         let voters = first.members.iter().filter(|it| self.health(it.node).is_voter).count();
-        voters > self.most_members
-            && others.iter().all(|it| it.members.is_empty())
-            && !self.has_homes_by_id()
+        let is_at_home = || match self.home_of_each_by_zone() {
+            Some(homes) => first.members.iter().all(|it| homes[it.node.index()] == 0),
+            None => self.has_homes_by_id(),
+        };
+        voters > self.most_members && others.iter().all(|it| it.members.is_empty()) && !is_at_home()
+    }
+
+    /// By replica, if there are zones.
+    fn homes_by_zone(&self) -> Option<Vec<Vec<NodeId>>> {
+        let homes = homes_by_zone(self.ids().map(|it| (it, self.health(it).zone)), self.wanted)?;
+        let running_in = self.running_in();
+        Some(match_to_replicas(homes, |node| running_in[node.index()]))
+    }
+
+    /// The same by id.
+    fn home_of_each_by_zone(&self) -> Option<Vec<usize>> {
+        let (homes, mut home_of_each) = (self.homes_by_zone()?, vec![0; self.nodes.len()]);
+        for (home, nodes) in homes.iter().enumerate() {
+            nodes.iter().for_each(|node| home_of_each[node.index()] = home);
+        }
+        Some(home_of_each)
+    }
+
+    /// The replica that lists each node, by id, unless that is to stop for good.
+    fn running_in(&self) -> Vec<Option<usize>> {
+        let mut running_in = vec![None; self.nodes.len()];
+        for (replica, running) in self.replicas.iter().enumerate().take(self.wanted) {
+            running.members.iter().for_each(|it| running_in[it.node.index()] = Some(replica));
+        }
+        running_in
     }
 
     /// Whether ids can decide the homes, which moves nobody when others come and go. They cannot once a
     /// node runs in another replica, or removals have left one too few.
     fn has_homes_by_id(&self) -> bool {
-        let replicas = self.replicas.len();
-        self.replicas.iter().enumerate().all(|(home, running)| {
+        let replicas = self.wanted;
+        self.replicas.iter().enumerate().take(replicas).all(|(home, running)| {
             let size = self.ids().filter(|it| it.index() % replicas == home).count();
             4 * size >= 3 * (self.voters() / replicas)
                 && running.members.iter().all(|it| it.node.index() % replicas == home)
         })
     }
 
-    /// Each voter's home, by id. Members stay where they are as far as there is room. The first replica
+    /// Each voter's home, by id. Without zones, members stay where they are as far as there is room. The first replica
     /// keeps the steadiest nodes, so that the damped ones share the others.
     fn home_of_each(&self) -> Vec<usize> {
-        let replicas = self.replicas.len();
+        if let Some(homes) = self.home_of_each_by_zone() {
+            return homes;
+        }
+        let replicas = self.wanted;
         let mut homes = Vec::from_iter((0..self.nodes.len()).map(|id| id % replicas));
         if self.has_homes_by_id() {
             return homes;
         }
-        let mut running_in = vec![None; self.nodes.len()];
-        for (replica, running) in self.replicas.iter().enumerate() {
-            running.members.iter().for_each(|it| running_in[it.node.index()] = Some(replica));
-        }
-        let is_merged = self.is_merged();
+        let (running_in, is_merged) = (self.running_in(), self.is_merged());
         let mut nodes = Vec::from_iter(self.ids().filter(|&it| !is_merged || self.is_there(it)));
         // The others' members come first, so that to start one of them moves nobody else's home.
         nodes.sort_by_key(|&node| {
@@ -540,7 +575,7 @@ impl Survey {
     /// Each replica on its own home, if at least one has three quarters of it. A single replica on all
     /// nodes is split up again only when all of them have.
     fn homes(&self, trusted: &[NodeId], suppressed: &[NodeId]) -> Option<Vec<BTreeSet<NodeId>>> {
-        let (replicas, home_of_each) = (self.replicas.len(), self.home_of_each());
+        let (replicas, home_of_each) = (self.wanted, self.home_of_each());
         let home_of = |node: NodeId| home_of_each[node.index()];
         let mut homes = vec![BTreeSet::new(); replicas];
         for &node in trusted {

@@ -14,6 +14,7 @@ fn settled_on(nodes: usize, replicas: usize, most_members: usize) -> Survey {
         incarnation: Some(Incarnation(1)),
         stopped: None,
         is_voter: true,
+        zone: None,
         presence: Presence::Present,
         lacks_disks: false,
         burden: 0,
@@ -34,6 +35,7 @@ fn settled_on(nodes: usize, replicas: usize, most_members: usize) -> Survey {
         has_unreadable: false,
         most_members,
         mixed: None,
+        wanted: replicas,
         replicas: vec![Running::default(); replicas],
     };
     assert_eq!(settle(&mut survey).len(), replicas);
@@ -451,4 +453,101 @@ fn while_data_is_unreadable_only_a_generation_that_cannot_go_on_is_ended() {
     assert_eq!(settle(&mut survey), [(0, vec![0, 1, 2, 3])]);
     set(&mut survey, &[4], Presence::Present);
     assert_eq!(settle(&mut survey), []);
+}
+
+/// A cluster that has settled without zones, and is then told these, by id.
+fn told_zones(zones: &[usize], replicas: usize) -> Survey {
+    let mut survey = settled(zones.len(), replicas);
+    survey.nodes.iter_mut().zip(zones).for_each(|(node, &zone)| node.zone = Some(zone));
+    settle(&mut survey);
+    survey
+}
+
+/// The nodes of each running replica, in order.
+fn members_of(survey: &Survey) -> Vec<Vec<u32>> {
+    let nodes = |it: &Running| Vec::from_iter(it.members.iter().map(|member| member.node.0));
+    BTreeSet::from_iter(survey.replicas.iter().map(nodes).filter(|it| !it.is_empty()))
+        .into_iter()
+        .collect()
+}
+
+fn want_replicas(survey: &mut Survey, replicas: usize) {
+    (survey.wanted, survey.most_members) = (replicas, survey.voters().div_ceil(replicas));
+    survey.replicas.resize(survey.replicas.len().max(replicas), Running::default());
+}
+
+#[test]
+fn each_zone_gets_a_replica_and_its_loss_disturbs_no_other() {
+    let mut survey = told_zones(&[0, 0, 0, 1, 1, 1, 2, 2, 2], 3);
+    assert_eq!(members_of(&survey), [[0, 1, 2], [3, 4, 5], [6, 7, 8]]);
+    set(&mut survey, &[3, 4, 5], Presence::Gone);
+    assert!(matches!(&settle(&mut survey)[..], [(_, stopped)] if stopped.is_empty()));
+    set(&mut survey, &[3, 4, 5], Presence::Present);
+    assert!(matches!(&settle(&mut survey)[..], [(_, back)] if *back == [3, 4, 5]));
+}
+
+#[test]
+fn replicas_that_are_in_their_zones_already_stay_there_whatever_those_are_called() {
+    let mut survey = settled(9, 3);
+    (0..9).for_each(|node| survey.nodes[node].zone = Some([2, 0, 1][node % 3]));
+    assert_eq!(settle(&mut survey), []);
+}
+
+#[test]
+fn a_replacement_joins_the_replica_of_its_zone_whatever_its_id() {
+    let mut survey = told_zones(&[0, 1, 2, 0, 1, 2], 3);
+    survey.nodes.push(survey.nodes[2].clone());
+    survey.nodes[2].is_voter = false;
+    assert_eq!(settle(&mut survey), [(2, vec![5, 6])]);
+}
+
+#[test]
+fn replicas_that_have_merged_go_back_to_their_zones() {
+    let mut survey = just_back(told_zones(&[0, 0, 0, 1, 1, 1, 2, 2, 2], 3), &[0, 3, 6]);
+    assert_eq!(members_of(&survey), [[1, 2, 4, 5, 7, 8]]);
+    settle(&mut survey);
+    assert_eq!(members_of(&survey), [[0, 1, 2], [3, 4, 5], [6, 7, 8]]);
+}
+
+#[test]
+fn a_zone_that_is_too_small_for_the_state_borrows_nodes() {
+    let survey = told_zones(&[0, 0, 0, 0, 1, 1, 1, 2, 2], 3);
+    assert_eq!(members_of(&survey), [[0, 1, 2], [3, 7, 8], [4, 5, 6]]);
+}
+
+#[test]
+fn spares_are_taken_from_a_replicas_own_zone_though_that_is_the_largest() {
+    let mut survey = told_zones(&Vec::from_iter((0..56).map(|it| (it % 7 / 2).min(2))), 3);
+    survey.nodes[4].burden = 90;
+    let [(_, members)] = &settle(&mut survey)[..] else { panic!("{survey:?}") };
+    assert!(members.len() == 23 && members.iter().all(|it| it % 7 >= 4 && *it != 4));
+}
+
+#[test]
+fn whatever_the_zones_and_however_replicas_change_any_majority_gets_a_working_one() {
+    for (nodes, seed) in (3..=12).flat_map(|nodes| (0..200).map(move |seed| (nodes, seed))) {
+        let mut survey = settled(nodes, 1);
+        for step in 0..12_u8 {
+            let random = |what: u8| xxh3_64_with_seed(&[step, what], seed) as usize;
+            let zones = 1 + random(100) % 4;
+            for (id, node) in (0..).zip(&mut survey.nodes) {
+                node.zone = if step % 4 == 1 { Some(random(id) % zones) } else { node.zone };
+                let is_gone = step % 3 > 0 && id > 0 && random(id + 20) % 3 == 0;
+                node.presence = if is_gone { Presence::Gone } else { Presence::Present };
+            }
+            if step % 2 == 0 {
+                want_replicas(&mut survey, 1 + random(101) % 3);
+            }
+            settle(&mut survey);
+            let running = || (0..).zip(&survey.replicas).filter(|it| !it.1.members.is_empty());
+            let works = running().any(|(replica, _)| !survey.is_broken(replica));
+            assert!(works || survey.to_spare().is_none(), "{seed}: {survey:?}");
+            if step % 3 == 0 {
+                let fewest = fewest_in_home(nodes as u32, survey.wanted as u32) as usize;
+                let sizes = Vec::from_iter(running().map(|it| it.1.members.len()));
+                assert_eq!((sizes.len(), sizes.iter().sum()), (survey.wanted, nodes), "{survey:?}");
+                assert!(sizes.iter().all(|&it| it >= fewest), "{survey:?}");
+            }
+        }
+    }
 }

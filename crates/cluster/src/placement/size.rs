@@ -18,9 +18,9 @@ const ENOUGH_WORKERS: u32 = 512;
 /// Of small machines, only the quickest third should be members.
 const WORKERS_ON_SMALL_MACHINES: u32 = 36 * WORKERS_PER_MEMBER;
 
-/// The replicas that suit so many machines: see `journal/replicas.md`.
-pub fn usual_replicas(hosts: u32) -> u32 {
-    if Topology::of(hosts).fails_often() { 2 } else { 1 }
+/// The replicas that suit so many machines in so many zones: see `journal/replicas.md`.
+pub fn usual_replicas(hosts: u32, zones: u32) -> u32 {
+    zones.max(if Topology::of(hosts).fails_often() { 2 } else { 1 })
 }
 
 /// The workers that suit so many machines, of which nothing else is known.

@@ -31,6 +31,7 @@ mod strangers;
 mod thin_links;
 mod unsaved_work;
 mod world;
+mod zones;
 
 use std::time::Duration;
 

@@ -150,6 +150,11 @@ impl Membership {
         self.electorates().any(|set| set.contains(node))
     }
 
+    /// Whether the nodes that are `counted` are enough to commit.
+    pub fn has_majority(&self, is_counted: impl Fn(NodeId) -> bool) -> bool {
+        self.is_quorum(&self.nodes().filter(|&node| is_counted(node)).collect())
+    }
+
     pub(crate) fn is_quorum(&self, nodes: &NodeSet) -> bool {
         self.electorates().all(|set| nodes.is_majority_of(set))
     }

@@ -1,8 +1,8 @@
 //! Divides the nodes into groups, and chooses each group's relay.
 //!
-//! On a sparse [`Grid`] the groups are its columns. Otherwise nodes are grouped by their ids modulo a
-//! power of two. Two or four replicas divide the nodes in the same way, so a paused relay holds up only
-//! one of them.
+//! On a sparse [`Grid`] the groups are its columns. Otherwise each zone has groups of its own, or without
+//! zones, nodes are grouped by their ids modulo a power of two. Replicas divide the nodes in the same way, so
+//! a paused relay holds up only one of them.
 //!
 //! Nodes need not agree on any of this. If they do not, it only costs packets.
 
@@ -34,6 +34,10 @@ pub(super) struct Choice {
     node: NodeId,
     pub grid: Grid,
     duties: BTreeMap<NodeId, Duty>,
+    /// At least 1.
+    zones: usize,
+    /// With several zones, each node's zone and its place there.
+    seats: BTreeMap<NodeId, (usize, usize)>,
 }
 
 impl Choice {
@@ -49,19 +53,32 @@ impl Choice {
             duties.extend(members.iter().enumerate().map(|(rank, it)| (it.node, duty(rank))));
         }
         let members = state.replicas().flatten().map(|it| it.node).collect();
-        let grid = Grid::new(state.membership().nodes(), mesh_up_to).with_members(&members);
-        Self { node, grid, duties }
+        let (mut grid, mut seats) = (Grid::new(state.membership().nodes(), mesh_up_to), BTreeMap::new());
+        let zones = state.arrangement().nodes_by_zone();
+        if zones.len() > 1 {
+            for (zone, nodes) in zones.clone().enumerate() {
+                seats.extend(nodes.iter().enumerate().map(|(place, node)| (node, (zone, place))));
+            }
+            grid = grid.with_zones(|node| seats.get(&node).map(|it| it.0));
+        }
+        Self { node, grid: grid.with_members(&members), duties, zones: zones.len().max(1), seats }
     }
 
     pub fn groups(&self, responsive: &NodeSet) -> usize {
+        let usual = (responsive.len() as usize).isqrt().next_power_of_two().min(MOST_GROUPS);
         match self.grid.is_sparse() {
             true => self.grid.columns(),
-            false => (responsive.len() as usize).isqrt().next_power_of_two().min(MOST_GROUPS),
+            false => usual.next_multiple_of(self.zones.min(usual)),
         }
     }
 
     pub fn group_of(&self, node: NodeId, groups: usize) -> usize {
-        if self.grid.is_sparse() { self.grid.place_of(node).1 } else { node.index() % groups }
+        match self.seats.get(&node) {
+            _ if self.grid.is_sparse() => self.grid.place_of(node).1,
+            Some(&(zone, _)) if self.zones > groups => zone % groups,
+            Some(&(zone, place)) => (zone + self.zones * place) % groups,
+            None => node.index() % groups,
+        }
     }
 
     /// Whether such an envelope is worth holding, to share a packet with those of other origins.
@@ -119,5 +136,24 @@ impl Choice {
         };
         let (before, after) = group.split_at(first % group.len());
         after.iter().chain(before).map(|&(node, _)| node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_group_has_nodes_of_two_zones() {
+        let zone_of = |node: NodeId| node.0 * 7 % 11 % 3;
+        let nodes: NodeSet = (0..100).map(NodeId).collect();
+        let state = State::new(100).with_zones(nodes.iter().map(|it| (it, zone_of(it).to_string())));
+        let choice = Choice::new(NodeId(0), &state, 128);
+        let (groups, mut zones) = (choice.groups(&nodes), BTreeMap::new());
+        for node in nodes.iter() {
+            let group = choice.group_of(node, groups);
+            assert_eq!(*zones.entry(group).or_insert(zone_of(node)), zone_of(node));
+        }
+        assert_eq!(zones.len(), 9);
     }
 }

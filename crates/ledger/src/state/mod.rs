@@ -7,6 +7,7 @@
 
 mod access;
 mod announcements;
+mod arrangement;
 mod backup_step;
 mod backups;
 mod batch_ids;
@@ -52,6 +53,7 @@ pub use self::access::{
     Access, AccessStep, Attribution, AuditEntry, Rights, Token, TokenHash, Tokens,
 };
 pub use self::announcements::{Announcement, Announcements};
+pub use self::arrangement::{Arrangement, Rearrange};
 pub use self::backup_step::{BackupStep, Transfer};
 pub use self::backups::{Archive, Backup, Backups, Ending, LoggedEntry, Segment, Shares};
 pub(crate) use self::batch_ids::BatchId;

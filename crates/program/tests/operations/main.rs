@@ -21,3 +21,4 @@ mod resizing;
 mod salvage;
 mod security;
 mod snapshots;
+mod zones;

@@ -248,7 +248,7 @@ impl Owner {
         let format = check_format(found)?;
         let advice = [
             "give each cluster its own folders",
-            "the job, its ids, and the numbers of initial nodes, workers and replicas are fixed for a cluster's life",
+            "the job, its ids, and the numbers of initial nodes and workers are fixed for a cluster's life, and only `set-replicas` may change `replicas`",
             "check --id and --data",
         ];
         let ours = self.describe(format);

@@ -1,4 +1,4 @@
-//! Adding and removing nodes.
+//! Adding and removing nodes, and changing their zones or the number of replicas.
 
 use std::sync::Arc;
 
@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_cluster::ledger::{Ledger, MAX_NODES, Resize};
+use tidewater_cluster::ledger::{Ledger, MAX_NODES, Rearrange, Resize};
 use tidewater_cluster::{NodeId, Reply};
 use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
@@ -14,9 +14,9 @@ use utoipa::ToSchema;
 use super::api::Api;
 use crate::problem::Problem;
 use crate::timings::LOOK_FOR_MEMBERS_EVERY;
-use crate::{Address, Committed};
+use crate::{Address, Committed, Zone};
 
-/// Nodes to add and to remove.
+/// Nodes to add and to remove, and how to arrange them.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Change {
@@ -25,6 +25,20 @@ pub(super) struct Change {
     /// Ids. The nodes may be dead.
     #[serde(default)]
     remove: Vec<u32>,
+    /// The zones of these nodes from now on. They may be among those that are added.
+    #[serde(default)]
+    zones: Vec<NodeInZone>,
+    /// How many replicas are to run from now on.
+    replicas: Option<u32>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NodeInZone {
+    id: u32,
+    /// 1 to 64 letters, digits, `-`, `_` or `.`.
+    #[schema(value_type = String)]
+    zone: Zone,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -46,10 +60,10 @@ pub(super) struct Begun {
     committed: Committed,
 }
 
-/// Add or remove nodes
+/// Add, remove or arrange nodes
 ///
-/// Safe to repeat. The commands `add-node` and `remove-node` call this, and also keep
-/// `cluster.toml` and the certificates in step.
+/// Safe to repeat. The commands `add-node`, `remove-node`, `set-zones` and `set-replicas` call this, and
+/// also keep `cluster.toml` and the certificates in step.
 #[utoipa::path(
     post, path = "/v1/nodes", operation_id = "change_nodes", request_body = Change,
     responses(
@@ -61,23 +75,42 @@ pub(super) async fn change(
     State(api): State<Arc<Api>>,
     body: Bytes,
 ) -> Result<Json<Begun>, Problem> {
-    let Change { add, remove } = serde_json::from_slice(&body)
+    let Change { add, remove, zones, replicas } = serde_json::from_slice(&body)
         .map_err(|error| Problem::bad_request(format!("this is not a change of nodes: {error}")))?;
     let is_too_long = add.iter().any(|node| node.address.host.len() > 255);
-    if add.len().max(remove.len()) > MAX_NODES as usize || is_too_long {
+    if add.len().max(remove.len()).max(zones.len()) > MAX_NODES as usize || is_too_long {
         return Err(Problem::bad_request("there are too many nodes, or a host name is too long"));
     }
     let resize = Resize {
         add: add.iter().map(|node| (NodeId(node.id), node.address.to_string())).collect(),
         remove: remove.into_iter().map(NodeId).collect(),
     };
+    // The zones of new nodes can be taken only after the nodes. So all else that could be refused comes first,
+    // and one request does not both change the nodes and depend on their number.
+    if replicas.is_some() && resize != Resize::default() {
+        return Err(Problem::bad_request("change `replicas` and the nodes in separate requests"));
+    }
+    let zones = zones.into_iter().map(|it| (NodeId(it.id), it.zone.to_string()));
+    let (of_new, zones): (Vec<_>, _) = zones.partition(|it| resize.add.iter().any(|new| new.0 == it.0));
+    if !zones.is_empty() || !of_new.is_empty() || replicas.is_some() {
+        rearrange(&api, Rearrange { zones, replicas }).await?;
+    }
     if !resize.add.is_empty() {
         call_roll(&api, &resize.remove).await?;
     }
-    match api.gateway.request(move |node, now| node.resize(resize, now)).await? {
-        Reply::Resizing(known) => Ok(Json(Begun { begun: true, committed: Committed(known) })),
+    let known = match api.gateway.request(move |node, now| node.resize(resize, now)).await? {
+        Reply::Resizing(known) => known,
         other => unreachable!("a change of nodes was answered with {other:?}"),
+    };
+    if !of_new.is_empty() {
+        rearrange(&api, Rearrange { zones: of_new, replicas: None }).await?;
     }
+    Ok(Json(Begun { begun: true, committed: Committed(known) }))
+}
+
+async fn rearrange(api: &Api, change: Rearrange) -> Result<(), Problem> {
+    api.gateway.request(move |node, now| node.rearrange(change, now)).await?;
+    Ok(())
 }
 
 /// A growth is judged by which members are reachable, and one that has just crashed still counts as that. So

@@ -59,6 +59,8 @@ pub(super) struct Status {
     epoch_every_ms: Option<u64>,
     /// The workers of one replica.
     workers: u32,
+    /// How many replicas are to run.
+    replicas: u32,
     /// The node that orders the ledger.
     leader: Option<u32>,
     /// The newest of `generations`.
@@ -66,6 +68,8 @@ pub(super) struct Status {
     /// One for each replica that is running.
     generations: Vec<Generation>,
     nodes: Vec<Node>,
+    /// Empty unless the nodes have zones.
+    zones: Vec<Zone>,
     /// The lowest id that no node has ever had.
     next_node_id: u32,
     /// What a change of nodes is doing, if one is under way.
@@ -131,6 +135,15 @@ struct Node {
     role: &'static str,
     replica: Option<u32>,
     workers: u32,
+}
+
+/// Nodes that may fail together.
+#[derive(Serialize, ToSchema)]
+struct Zone {
+    name: String,
+    nodes: Vec<u32>,
+    /// What the cluster would do if it lost this zone now: `carries_on`, `pauses` while workers move, or `stops`.
+    if_lost: &'static str,
 }
 
 /// What the oldest unfinished epoch is waiting for.
@@ -322,6 +335,15 @@ fn describe(api: &Api, status: cluster::Status, next_node_id: u32, producer_name
         replica: it.replica,
         workers: it.workers,
     };
+    let zone = |it: cluster::ZoneStatus| Zone {
+        name: it.name,
+        nodes: ids(it.nodes),
+        if_lost: match it.if_lost {
+            cluster::IfLost::CarriesOn => "carries_on",
+            cluster::IfLost::Pauses => "pauses",
+            cluster::IfLost::Stops => "stops",
+        },
+    };
     let blocker = |it: cluster::Blocker| Blocker {
         epoch: it.epoch.0,
         reason: it.reason,
@@ -351,6 +373,8 @@ fn describe(api: &Api, status: cluster::Status, next_node_id: u32, producer_name
         generation: status.generations.iter().map(|it| it.generation.0).max(),
         generations: status.generations.into_iter().map(generation).collect(),
         nodes: status.nodes.into_iter().map(node).collect(),
+        zones: status.zones.into_iter().map(zone).collect(),
+        replicas: status.replicas,
         next_node_id,
         producer_names,
         resizing: status.resizing,

@@ -155,7 +155,8 @@ impl Audit {
 
 impl Outline {
     fn of(state: &State, replicas: u32) -> Outline {
-        let generations = (0..replicas).filter_map(|replica| state.generation(replica));
+        let places = state.arrangement().replicas().map_or(replicas, |_| state.places_in_use());
+        let generations = (0..places).filter_map(|replica| state.generation(replica));
         Outline {
             open: state.open_epoch(),
             blobs: state.fragments_needed().len(),

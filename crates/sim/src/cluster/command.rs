@@ -49,6 +49,9 @@ pub struct Arguments {
     /// Bring in new builds by rolling upgrades during every run, so that two builds and formats are mixed
     #[arg(long, conflicts_with_all = ["overload", "releases", "resume"])]
     pub rollouts: bool,
+    /// Put the machines in zones that fail together, and change the zones and the replicas meanwhile
+    #[arg(long, conflicts_with = "overload")]
+    pub zones: bool,
     /// Keep to the grid at any size, as clusters of over 128 do
     #[arg(long)]
     pub sparse: bool,
@@ -150,6 +153,9 @@ impl Arguments {
         if self.sparse {
             drawn.config.ledger.mesh_up_to = 0;
         }
+        if self.zones {
+            drawn.add_zones();
+        }
         Scenario { bug, trace: self.trace, ending: self.ending.unwrap_or(drawn.ending), ..drawn }
     }
 
@@ -159,6 +165,7 @@ impl Arguments {
             self.ending.map(|ending| format!(" --ending {ending}")),
             self.edition.map(|edition| format!(" --edition {edition}")),
             self.sparse.then(|| " --sparse".to_owned()),
+            self.zones.then(|| " --zones".to_owned()),
             self.await_leader.then(|| " --await-leader".to_owned()),
             self.resize.then(|| " --resize".to_owned()),
             self.vet_growth.then(|| " --vet-growth".to_owned()),

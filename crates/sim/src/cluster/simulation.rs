@@ -115,7 +115,10 @@ impl Simulation {
                 self.operator.forming.read_folders(world, self.audit.has_seen_a_cluster())
             }
             Event::Form(folders) => Forming::ask_to_form(world, folders),
-            Event::ChooseFault => self.nemesis.choose_fault(world),
+            Event::ChooseFault => {
+                self.nemesis.choose_fault(world);
+                self.operator.arranging.take_turn(world);
+            }
             Event::Inject(fault) => {
                 if self.nemesis.inject_if_allowed(world, *fault) {
                     self.check_disks()?;
@@ -278,6 +281,9 @@ impl Simulation {
             }
             Effect::Run(task) => self.world.run_task(id, task),
             Effect::Answer { ticket, result } => {
+                if self.operator.arranging.answered(&mut self.world, id, ticket, result.is_ok()) {
+                    return Ok(());
+                }
                 let call = self.world.process(id).calls.remove(&ticket);
                 // The clients of a resumed process's old requests are long gone.
                 if call.is_none() && self.world.machines[id.index()].is_resumed {

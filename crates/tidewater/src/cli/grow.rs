@@ -57,6 +57,7 @@ impl Grow {
             replicas: _,
             insecure: _,
             initial_nodes: _,
+            initial_replicas: _,
             committed: _,
             nodes: _,
             dir: _,

@@ -5,12 +5,12 @@
 //! hours, while others or the operator edit the file.
 
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::json;
-use tidewater_server::{Committed, Config, NodeAddresses};
+use tidewater_server::{Committed, Config, NodeAddresses, Zone};
 
 use super::program::program;
 use crate::Target;
@@ -27,8 +27,11 @@ pub struct AddNode {
     #[command(flatten)]
     resizing: Resizing,
     /// One new node on each. It also uses the next port up
-    #[arg(value_name = "HOST[:PORT]", required = true)]
+    #[arg(value_name = "HOST[:PORT][@ZONE]", required = true)]
     hosts: Vec<String>,
+    /// Put each in whichever of the cluster's Z zones has the fewest nodes
+    #[arg(long, value_name = "Z")]
+    zones: Option<usize>,
 }
 
 #[derive(clap::Args)]
@@ -74,7 +77,7 @@ struct Node {
 impl AddNode {
     pub(super) async fn run(self) -> Result<()> {
         // The new nodes' ids are their places in the file.
-        let lock = self.resizing.lock()?;
+        let lock = lock(&self.resizing.dir)?;
         let (mut config, client) = self.resizing.open()?;
         config.initial_nodes = Some(config.initial_nodes());
         let nodes = (Layout { hosts: self.hosts, ..Layout::default() }).addresses()?;
@@ -84,8 +87,9 @@ impl AddNode {
             status => list_used_up_ids(&mut config, &status?, &nodes[0]),
         }
         let (listed, mut ids) = (config.nodes.len(), Vec::new());
-        for node in nodes {
+        for mut node in nodes {
             let known = config.nodes.iter().position(|it| it.http == node.http && !it.removed);
+            node.zone = zone_of_new_node(&config, &node, known, self.zones)?;
             ids.push(known.unwrap_or_else(|| {
                 config.nodes.push(node);
                 config.nodes.len() - 1
@@ -101,14 +105,47 @@ impl AddNode {
         let keys = keys.collect::<Result<Vec<_>>>()?;
         let describe = |&id: &usize| json!({ "id": id, "address": config.nodes[id].http });
         let add = Vec::from_iter(ids.iter().map(describe));
-        config.committed = Some(change_patiently(&client, &json!({ "add": add })).await?);
+        let mut request = json!({ "add": add });
+        let in_zone = |&id: &usize| Some(json!({ "id": id, "zone": config.nodes[id].zone.as_ref()? }));
+        if let Some(zones) = ids.iter().map(in_zone).collect::<Option<serde_json::Value>>() {
+            request["zones"] = zones;
+        }
+        config.committed = Some(change_patiently(&client, &request).await?);
         keys.into_iter().try_for_each(|key| key.save(&config))?;
         config.save()?;
         drop(lock);
+        config.zone_warning().into_iter().for_each(|it| eprintln!("warning: {it}"));
         self.resizing.tell(&json!({ "adding": ids }), &instructions(&config, &ids));
         let added = Vec::from_iter(ids.iter().map(|&id| id as u32));
         self.resizing.see_through(&client, &added, &[]).await
     }
+}
+
+/// The zone of a `node` that may be `known` from an earlier run of the command. `count` is its `--zones`.
+fn zone_of_new_node(
+    config: &Config,
+    node: &NodeAddresses,
+    known: Option<usize>,
+    count: Option<usize>,
+) -> Result<Option<Zone>> {
+    let (zones, address, program) = (config.zones(), &node.http, program());
+    if zones.is_empty() {
+        let has_none = node.zone.is_none() && count.is_none();
+        ensure!(has_none, "the cluster has no zones yet; run `{program} set-zones` first");
+        return Ok(None);
+    }
+    ensure!(node.zone.is_none() || count.is_none(), "give either --zones or HOST@ZONE, not both");
+    let has = zones.len();
+    ensure!(count.is_none_or(|it| it == has), "--zones must be {has}, as many as the cluster has");
+    if let Some(id) = known {
+        let is_same = node.zone.is_none() || node.zone == config.nodes[id].zone;
+        ensure!(is_same, "{address} is node {id}, in another zone; `{program} set-zones` moves it");
+        return Ok(config.nodes[id].zone.clone());
+    }
+    let smallest = count.and(zones.iter().min_by_key(|it| it.1)).map(|it| (*it.0).clone());
+    let names = Vec::from_iter(zones.keys().map(ToString::to_string)).join(", ");
+    let zone = node.zone.clone().or(smallest);
+    zone.map(Some).with_context(|| format!("the cluster has zones ({names}); add {address}@ZONE"))
 }
 
 /// Lists, as removed, the nodes that have come and gone without the file's hearing of it, as when an
@@ -120,7 +157,7 @@ fn list_used_up_ids(config: &mut Config, status: &Status, stand_in: &NodeAddress
 }
 
 /// Asks for a change, and returns an entry of the ledger's log that is no earlier than it.
-async fn change(client: &Client, change: &serde_json::Value) -> Result<Committed> {
+pub(super) async fn change(client: &Client, change: &serde_json::Value) -> Result<Committed> {
     Ok(serde_json::from_slice::<Begun>(&client.post("/v1/nodes", change).await?)?.committed)
 }
 
@@ -152,7 +189,7 @@ fn instructions(config: &Config, ids: &[usize]) -> String {
 
 impl RemoveNode {
     pub(super) async fn run(self) -> Result<()> {
-        let lock = self.resizing.lock()?;
+        let lock = lock(&self.resizing.dir)?;
         let (config, client) = self.resizing.open()?;
         if !self.resizing.no_wait {
             let (path, advice) =
@@ -166,14 +203,14 @@ impl RemoveNode {
     }
 }
 
-impl Resizing {
-    /// Waits until no other command is changing `cluster.toml`, and keeps them out until dropped.
-    /// The file is replaced at each change, so it is its folder that is locked.
-    fn lock(&self) -> Result<File> {
-        let locked = File::open(&self.dir).and_then(|folder| folder.lock().map(|()| folder));
-        locked.with_context(|| format!("cannot lock {}, which `init` writes", self.dir.display()))
-    }
+/// Waits until no other command is changing `cluster.toml`, and keeps them out until dropped.
+/// The file is replaced at each change, so it is its folder that is locked.
+pub(super) fn lock(dir: &Path) -> Result<File> {
+    let locked = File::open(dir).and_then(|folder| folder.lock().map(|()| folder));
+    locked.with_context(|| format!("cannot lock {}, which `init` writes", dir.display()))
+}
 
+impl Resizing {
     fn open(&self) -> Result<(Config, Client)> {
         let config = Config::load(&self.dir.join("cluster.toml"))?;
         let client = Target::admin_of_all(&config)?;
@@ -197,7 +234,7 @@ impl Resizing {
                 && !removed.iter().any(|id| nodes.contains(id))
         };
         self.wait(client, is_done).await?;
-        let _lock = self.lock()?;
+        let _lock = lock(&self.dir)?;
         let committed = change(client, &json!({})).await?;
         let mut config = Config::load(&self.dir.join("cluster.toml"))?;
         config.committed = Some(committed);
@@ -206,6 +243,8 @@ impl Resizing {
             node.removed |= removed.contains(&id);
         }
         config.save()?;
+        let warning = config.zone_warning().filter(|_| !removed.is_empty());
+        warning.into_iter().for_each(|it| eprintln!("warning: {it}"));
         if !self.json {
             println!(
                 "Copy {} to every machine now. No node needs a restart.",

@@ -40,6 +40,9 @@ struct Summary {
     epoch_every_ms: Option<u64>,
     leader: Option<u32>,
     nodes: Vec<Node>,
+    /// A node of the release before, which may answer during an upgrade, gives none.
+    #[serde(default)]
+    zones: Vec<Zone>,
     holding_back: Option<Blocker>,
     node: u32,
     not_ready: Option<String>,
@@ -72,6 +75,13 @@ struct Node {
     role: String,
     replica: Option<u32>,
     workers: u32,
+}
+
+#[derive(Deserialize)]
+struct Zone {
+    name: String,
+    nodes: Vec<u32>,
+    if_lost: String,
 }
 
 #[derive(Deserialize)]
@@ -184,6 +194,7 @@ impl Summary {
             )?;
         }
         self.print_memory(out)?;
+        self.print_zones(out)?;
         self.print_nodes(out)
     }
 
@@ -221,16 +232,37 @@ impl Summary {
         writeln!(out)
     }
 
+    fn print_zones(&self, out: &mut impl Write) -> io::Result<()> {
+        for Zone { name, if_lost, .. } in &self.zones {
+            let outcome = match &if_lost[..] {
+                "carries_on" => "would survive, and another replica would carry on",
+                "pauses" => "would survive, after a pause in which workers move",
+                _ => "would STOP, since no majority would be left",
+            };
+            writeln!(out, "Without zone {name} the cluster {outcome}.")?;
+        }
+        Ok(())
+    }
+
+    /// A node's zone, or the heading, with the gap that follows. Nothing if there are no zones.
+    fn zone_cell(&self, node: Option<u32>) -> String {
+        let widths = self.zones.iter().map(|it| it.name.chars().count().max(4));
+        let zone_of = |node| self.zones.iter().find(|it| it.nodes.contains(&node));
+        let text = node.map_or("ZONE", |node| zone_of(node).map_or("-", |it| &it.name));
+        widths.max().map_or(String::new(), |width| format!("{text:width$}  "))
+    }
+
     fn print_nodes(&self, out: &mut impl Write) -> io::Result<()> {
         let width = self.nodes.iter().map(|node| node.address.len()).fold(7, usize::max);
-        writeln!(out, "\nNODE  {:width$}  STATE  REPLICA  WORKERS", "ADDRESS")?;
+        writeln!(out, "\nNODE  {:width$}  {}STATE  REPLICA  WORKERS", "ADDRESS", self.zone_cell(None))?;
         for Node { id, address, state, role, replica, workers } in &self.nodes {
             let replica = replica.map_or("-".into(), |replica| replica.to_string());
+            let zone = self.zone_cell(Some(*id));
             let mut note = if role == "member" { String::new() } else { format!("  {role}") };
             note += if self.leader == Some(*id) { "  leads the ledger" } else { "" };
             writeln!(
                 out,
-                "{id:>4}  {address:width$}  {state:5}  {replica:>7}  {workers:>7}{note}"
+                "{id:>4}  {address:width$}  {zone}{state:5}  {replica:>7}  {workers:>7}{note}"
             )?;
         }
         Ok(())

@@ -29,10 +29,10 @@ impl Content {
         }
     }
 
-    pub fn placement(&self, membership: &Membership, usable: &NodeSet) -> Placement {
+    pub fn placement(&self, state: &State, usable: &NodeSet) -> Placement {
         match self {
-            Self::Replacement(..) => Placement::for_replacement(membership, usable),
-            _ => Placement::for_new_data(membership, usable, self.urgency()),
+            Self::Replacement(..) => Placement::for_replacement(state.membership(), usable),
+            _ => Placement::for_new_data(state, usable, self.urgency()),
         }
     }
 

@@ -57,6 +57,12 @@ fn choose_survivors(world: &mut World, random: &mut Random) -> Vec<NodeId> {
     let is_sound = |node: &NodeId| world.machines[node.index()].disk.damage.is_none();
     let mut sound: Vec<NodeId> = world.members.all().into_iter().filter(is_sound).collect();
     random.shuffle(&mut sound);
+    // With zones, the machines that are left broken begin with a whole one.
+    if let Some(&lost) = sound.first().filter(|&&it| world.scenario.share_a_zone(it, it))
+        && random.bool()
+    {
+        sound.sort_by_key(|&node| world.scenario.share_a_zone(lost, node));
+    }
     let leader = world.leader();
     if world.scenario.ending == Ending::LeaderDestroyed {
         sound.sort_by_key(|&node| Some(node) == leader);

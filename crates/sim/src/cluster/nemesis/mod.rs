@@ -142,8 +142,12 @@ impl Nemesis {
         random.shuffle(&mut victims);
         victims.sort_by_key(|&node| Some(node) != target);
         let minority = world.members.minority().max(1);
+        let (first, zones) = (victims[0], &world.scenario);
+        let hits_a_zone = zones.share_a_zone(first, first) && random.bool();
+        victims.retain(|&node| !hits_a_zone || zones.share_a_zone(first, node));
+        world.coverage.add("faults aimed at a zone", hits_a_zone.into());
         victims.truncate(match random.u32(..10) {
-            _ if kind == FaultKind::Blackout => usize::MAX,
+            _ if kind == FaultKind::Blackout || hits_a_zone => usize::MAX,
             0..5 => 1,
             5..7 => random.usize(1..=minority),
             7..9 => minority,

@@ -1,7 +1,8 @@
-//! The operator, who forms the cluster, adds and removes machines, and rolls out new builds.
+//! The operator, who forms the cluster, adds, removes and arranges machines, and rolls out new builds.
 //!
-//! Each of the three goes on regardless of the others, and of the faults.
+//! Each of these goes on regardless of the others, and of the faults.
 
+mod arranging;
 mod forming;
 mod releases;
 mod resizing;
@@ -9,6 +10,7 @@ mod rollouts;
 
 use tidewater_cluster::NodeId;
 
+use self::arranging::Arranging;
 pub use self::forming::Forming;
 use self::releases::Releases;
 use self::resizing::Resizing;
@@ -19,6 +21,7 @@ use super::world::{Installation, World};
 pub struct Operator {
     pub forming: Forming,
     pub resizing: Resizing,
+    pub arranging: Arranging,
     pub releases: Releases,
     /// If present, it brings in the builds in place of `releases`.
     pub rollouts: Option<Rollouts>,
@@ -29,6 +32,7 @@ impl Operator {
         Operator {
             forming: Forming::new(scenario),
             resizing: Resizing::new(scenario),
+            arranging: Arranging::new(scenario),
             releases: Releases::new(scenario),
             rollouts: scenario.faults.has_rollouts.then(|| Rollouts::new(scenario)),
         }

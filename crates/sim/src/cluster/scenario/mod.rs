@@ -8,6 +8,7 @@ mod faults;
 mod overload;
 mod prices;
 mod settings;
+mod zones;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use tidewater_dataflow::Pacing;
 pub use self::faults::{Damage, Ending, FaultKind, FaultPlan};
 pub use self::overload::{NANOS_PER_RECORD_BYTE, Overload, Overrides, RECORD_BYTES, Speeds};
 pub use self::prices::Prices;
+pub use self::zones::BETWEEN_ZONES;
 use super::bugs::Bug;
 use super::job::{TimesSeen, Variant};
 use super::random::{Random, micros, millis, seconds};
@@ -110,6 +112,8 @@ pub(in crate::cluster) struct Hardware {
     pub starved: Option<NodeId>,
     /// The room for fragments on each disk, if it is tight. Batches and the state are then padded.
     pub disk_room: Option<u64>,
+    /// Each machine's zone, by id. Empty in a run without zones.
+    pub zones: Vec<u32>,
 }
 
 impl Scenario {
@@ -282,6 +286,7 @@ impl Scenario {
             straggler: None,
             starved: None,
             disk_room: None,
+            zones: Vec::new(),
         };
         let (ending, faults) = (Ending::Destroyed, FaultPlan::default());
         Scenario {
@@ -430,6 +435,7 @@ impl Hardware {
             straggler: None,
             starved: None,
             disk_room: None,
+            zones: Vec::new(),
         }
     }
 }

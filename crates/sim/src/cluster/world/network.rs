@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewater_cluster::NodeId;
 
 use crate::cluster::random::{Random, millis, seconds};
-use crate::cluster::scenario::{Hardware, Scenario};
+use crate::cluster::scenario::{BETWEEN_ZONES, Hardware, Scenario};
 
 /// Enough to make every epoch slow, and too little to look like a failure.
 const STRAGGLER_LAG: Duration = Duration::from_millis(150);
@@ -61,7 +61,8 @@ impl Network {
         }
         let delay = self.hardware.latency + self.random.up_to(self.hardware.jitter);
         let lag = STRAGGLER_LAG * u32::from(self.hardware.straggler == Some(from));
-        let mut arrival = now.max(path.stalled_until) + delay + lag;
+        let crosses = self.hardware.zones.get(from.index()) != self.hardware.zones.get(to.index());
+        let mut arrival = now.max(path.stalled_until) + delay + lag + BETWEEN_ZONES * crosses.into();
         if self.hardware.is_ordered {
             arrival = arrival.max(path.last_arrival);
             path.last_arrival = arrival;
