@@ -52,7 +52,7 @@ impl Arrangement {
         self.zones.values()
     }
 
-    pub(super) fn change(&mut self, change: Rearrange) {
+    fn change(&mut self, change: Rearrange) {
         let moved = BTreeMap::from_iter(change.zones);
         self.keep_only(|node| !moved.contains_key(&node));
         moved.into_iter().for_each(|(node, zone)| self.zones.entry(zone).or_default().insert(node));
@@ -87,6 +87,12 @@ impl State {
     /// Whether the arrangement can change at all. It cannot while an earlier release may still come back.
     pub fn may_rearrange(&self) -> Result<(), Objection> {
         if self.format() >= FIRST_FORMAT { Ok(()) } else { Err(Objection::Upgrading) }
+    }
+
+    pub(super) fn rearrange(&mut self, change: Rearrange) -> Result<(), Objection> {
+        self.vet_rearrangement(&change)?;
+        self.sections.arrangement.change(change);
+        Ok(())
     }
 
     /// Whether it can change in this way.

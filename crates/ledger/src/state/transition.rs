@@ -277,6 +277,7 @@ impl Transition<'_> {
                 Ok(())
             }
             Action::Resize(resize) => self.resize(resize),
+            Action::Rearrange(change) => self.state.rearrange(change).map_err(Failure::from),
             Action::Build(step) if self.state.builds.is_called_off(&step) => {
                 Err(Failure::CalledOff)
             }
@@ -598,6 +599,7 @@ impl Transition<'_> {
     fn note_new_membership(&mut self) {
         self.state.read_back.start_over(self.state.applied);
         self.state.runs.keep_only(self.state.members.membership());
+        self.state.sections.arrangement.keep_only(|it| self.state.members.membership().contains(it));
         self.changes.events.push(StateEvent::Membership(self.state.membership().stage()));
     }
 }

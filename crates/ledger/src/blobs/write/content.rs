@@ -8,7 +8,7 @@ use crate::code::Coding;
 use crate::node_set::NodeSet;
 use crate::placement::Placement;
 use crate::state::{Action, BatchHeader, BatchId, Descriptor, SavedChunk};
-use crate::{BlobId, Cut, Membership, NewBatch, NewChunk, Ticket, Urgency};
+use crate::{BlobId, Cut, NewBatch, NewChunk, State, Ticket, Urgency};
 
 /// With the time at which it came.
 pub(super) type Submitted = (Ticket, NewBatch, Duration);
