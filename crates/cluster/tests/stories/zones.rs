@@ -21,7 +21,7 @@ fn three_zones(config: &mut Config) {
 fn rearrange(world: &mut World, change: Rearrange) -> Result<(), Objection> {
     match world.request(0, |node, now| node.rearrange(change, now)) {
         Err(Failure::Ledger(ledger::Failure::Resize(objection))) => Err(objection),
-        reply => Ok(drop(reply.unwrap())),
+        reply => reply.map(drop).map_err(|failure| panic!("{failure}")),
     }
 }
 
