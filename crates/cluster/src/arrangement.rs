@@ -63,7 +63,11 @@ pub(crate) fn untold_zones(cx: &Context) -> Option<Rearrange> {
 }
 
 /// Refuses so many replicas that the job might not fit in the memory of one.
-pub(crate) fn vet(cx: &Context, change: &Rearrange, news: &HeartbeatReply) -> Result<(), Objection> {
+pub(crate) fn vet(
+    cx: &Context,
+    change: &Rearrange,
+    news: &HeartbeatReply,
+) -> Result<(), Objection> {
     let voters = cx.voters().min(cx.state().membership().target_nodes().count() as u32);
     // The ledger refuses a number that is out of range.
     let Some(replicas) = change.replicas.filter(|it| (1..=voters).contains(it)) else {

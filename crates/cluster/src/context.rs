@@ -197,7 +197,8 @@ impl Context {
 
     /// Takes up the ledger's number of replicas.
     pub fn follow_arrangement(&mut self) {
-        self.config.replicas = self.state().arrangement().replicas().unwrap_or(self.config.replicas);
+        self.config.replicas =
+            self.state().arrangement().replicas().unwrap_or(self.config.replicas);
     }
 
     /// How many generations may be running.

@@ -137,9 +137,13 @@ mod tests {
     fn nodes_of_two_zones_have_a_corner_outside_the_third() {
         let zone_of = |node: NodeId| node.index() % 3;
         let grid = Grid::new((0..144).map(NodeId), 0).with_zones(|it| Some(zone_of(it)));
-        for (&from, &to) in grid.nodes().iter().flat_map(|it| std::iter::repeat(it).zip(grid.nodes())) {
+        for (&from, &to) in
+            grid.nodes().iter().flat_map(|it| std::iter::repeat(it).zip(grid.nodes()))
+        {
             assert!(grid.column_of(from).all(|it| zone_of(it) == zone_of(from)));
-            assert!(grid.corners(from, to).all(|it| [from, to].map(zone_of).contains(&zone_of(it))));
+            assert!(
+                grid.corners(from, to).all(|it| [from, to].map(zone_of).contains(&zone_of(it)))
+            );
         }
     }
 

@@ -165,9 +165,13 @@ impl Config {
         {
             ensure!(seen.insert(address), "{address} is used twice; give each its own port");
         }
-        let mut zoneless = (0..).zip(&self.nodes).filter(|(_, it)| !it.removed && it.zone.is_none());
+        let mut zoneless =
+            (0..).zip(&self.nodes).filter(|(_, it)| !it.removed && it.zone.is_none());
         if let Some((id, node)) = zoneless.next().filter(|_| !self.zones().is_empty()) {
-            bail!("node {id}, at {}, has no zone though others have; give every node one", node.http);
+            bail!(
+                "node {id}, at {}, has no zone though others have; give every node one",
+                node.http
+            );
         }
         self.archive.iter().try_for_each(ArchiveSettings::check)?;
         self.timing.check()
@@ -368,7 +372,11 @@ mod tests {
             ("[[node]]", "[timing]\nelection_timeout = '3s'\n[[node]]", "must be at least 6s"),
             ("localhost:2", "localhost", "is not HOST:PORT"),
             ("peer =", "zone = 'a b'\npeer =", "is no zone's name"),
-            ("[[node]]", "[[node]]\nhttp = 'a:1'\npeer = 'a:2'\nzone = 'z'\n[[node]]", "has no zone"),
+            (
+                "[[node]]",
+                "[[node]]\nhttp = 'a:1'\npeer = 'a:2'\nzone = 'z'\n[[node]]",
+                "has no zone",
+            ),
         ] {
             let error = Config::parse(&GOOD.replace(from, to)).unwrap_err().to_string();
             assert!(error.contains(expected) && !error.contains('\n'), "{error}");

@@ -46,9 +46,9 @@ mod timings;
 mod transport;
 
 pub use archive::{RestorePoint, RestoreProgress, RestoreRequest};
-pub use config::{Zone, 
+pub use config::{
     Address, ArchiveSettings, CONFIG_FORMAT, Committed, Config, EpochEvery, Inherited, Keep,
-    NodeAddresses, StoreUrl, Time, Timing, TokenHashes,
+    NodeAddresses, StoreUrl, Time, Timing, TokenHashes, Zone,
 };
 pub use disk::{
     DISK_FORMAT, accept_vote, grant_vote, pass_off_as_original, read_log, release,

@@ -363,7 +363,8 @@ fn node_settings(
     settings.upgrades = options.upgrades;
     settings.replicas = config.replicas;
     let zones = (0..).map(NodeId).zip(&config.nodes);
-    settings.zones = zones.filter_map(|(id, it)| Some((id, it.zone.as_ref()?.to_string()))).collect();
+    settings.zones =
+        zones.filter_map(|(id, it)| Some((id, it.zone.as_ref()?.to_string()))).collect();
     config.timing.apply_to(&mut settings);
     settings.memory_budget = memory;
     settings.reworking_inputs.clone_from(&job.reworking_inputs);

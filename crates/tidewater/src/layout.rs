@@ -157,7 +157,10 @@ impl Layout {
         let (hosts, mut zones): (Vec<_>, Vec<_>) = hosts.into_iter().unzip();
         let mut nodes = self.on_hosts(&hosts)?;
         if let Some(count) = self.zones {
-            ensure!(zones.iter().all(Option::is_none), "give either --zones or HOST@ZONE, not both");
+            ensure!(
+                zones.iter().all(Option::is_none),
+                "give either --zones or HOST@ZONE, not both"
+            );
             zones = deal_zones(count, nodes.len())?.map(Some).collect();
         }
         nodes.iter_mut().zip(zones).for_each(|(node, zone)| node.zone = zone);
@@ -172,7 +175,12 @@ impl Layout {
                 let port = port.context("ports run from 1 to 65535; choose another --port")?;
                 anyhow::Ok(Address { host: host.to_owned(), port })
             };
-            Ok(NodeAddresses { http: address(http)?, peer: address(peer)?, zone: None, removed: false })
+            Ok(NodeAddresses {
+                http: address(http)?,
+                peer: address(peer)?,
+                zone: None,
+                removed: false,
+            })
         };
         if hosts.is_empty() {
             let count = usize::from(self.nodes.unwrap_or(3));
@@ -236,7 +244,10 @@ pub(crate) fn split_zone(text: &str) -> Result<(&str, Option<Zone>)> {
 
 /// The zones of so many `nodes`, which are dealt in turn to `count` of them.
 pub(crate) fn deal_zones(count: u16, nodes: usize) -> Result<impl Iterator<Item = Zone>> {
-    ensure!((1..=nodes).contains(&count.into()), "--zones must be 1 to {nodes}, the number of nodes");
+    ensure!(
+        (1..=nodes).contains(&count.into()),
+        "--zones must be 1 to {nodes}, the number of nodes"
+    );
     let name = |zone| format!("z{zone}").parse().expect("that is a zone's name");
     Ok((1..=count).cycle().take(nodes).map(name))
 }

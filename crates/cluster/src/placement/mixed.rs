@@ -108,7 +108,8 @@ mod tests {
     #[test]
     fn some_build_gets_workers_on_any_majority_if_half_of_it_can_hold_the_state() {
         for majority in 2..8u32 {
-            let fit = |node| Fit { node, replica: None, home: 0, is_trusted: true, may_stand_by: true };
+            let fit =
+                |node| Fit { node, replica: None, home: 0, is_trusted: true, may_stand_by: true };
             let fit = Vec::from_iter((0..majority).map(NodeId).map(fit));
             for upgraded in 0..=majority {
                 let mixed = Mixed {

@@ -32,7 +32,8 @@ fn replicas(count: u32) -> Rearrange {
 /// The nodes of each running replica, in order.
 fn layout(world: &World, according_to: u32) -> Vec<Vec<u32>> {
     let generations = world.node(according_to).status().generations.into_iter();
-    let mut all = Vec::from_iter(generations.map(|it| Vec::from_iter(it.nodes.iter().map(|it| it.0))));
+    let mut all =
+        Vec::from_iter(generations.map(|it| Vec::from_iter(it.nodes.iter().map(|it| it.0))));
     all.iter_mut().for_each(|nodes| nodes.sort());
     all.sort();
     all
@@ -115,7 +116,8 @@ fn a_node_that_replaces_another_works_in_its_own_zone() {
     let change = Resize { add: vec![world.add_machine()], remove: vec![NodeId(4)] };
     world.run_for(seconds(3));
     world.request(0, |node, now| node.resize(change, now)).unwrap();
-    rearrange(&mut world, Rearrange { zones: vec![(NodeId(9), "z1".into())], replicas: None }).unwrap();
+    rearrange(&mut world, Rearrange { zones: vec![(NodeId(9), "z1".into())], replicas: None })
+        .unwrap();
     world.run_until(|it| it.node(0).ledger().state().membership().stage() == Stage::Stable);
     settle_on(&mut world, &[&[0, 1, 2], &[3, 5, 9], &[6, 7, 8]]);
     assert_eq!(world.node(0).status().zones[1].nodes, [3, 5, 9].map(NodeId));

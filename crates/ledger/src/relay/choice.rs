@@ -53,7 +53,8 @@ impl Choice {
             duties.extend(members.iter().enumerate().map(|(rank, it)| (it.node, duty(rank))));
         }
         let members = state.replicas().flatten().map(|it| it.node).collect();
-        let (mut grid, mut seats) = (Grid::new(state.membership().nodes(), mesh_up_to), BTreeMap::new());
+        let (mut grid, mut seats) =
+            (Grid::new(state.membership().nodes(), mesh_up_to), BTreeMap::new());
         let zones = state.arrangement().nodes_by_zone();
         if zones.len() > 1 {
             for (zone, nodes) in zones.clone().enumerate() {
@@ -147,7 +148,8 @@ mod tests {
     fn no_group_has_nodes_of_two_zones() {
         let zone_of = |node: NodeId| node.0 * 7 % 11 % 3;
         let nodes: NodeSet = (0..100).map(NodeId).collect();
-        let state = State::new(100).with_zones(nodes.iter().map(|it| (it, zone_of(it).to_string())));
+        let state =
+            State::new(100).with_zones(nodes.iter().map(|it| (it, zone_of(it).to_string())));
         let choice = Choice::new(NodeId(0), &state, 128);
         let (groups, mut zones) = (choice.groups(&nodes), BTreeMap::new());
         for node in nodes.iter() {

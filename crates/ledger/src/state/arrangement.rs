@@ -103,7 +103,9 @@ impl State {
         }
         let nodes = self.membership().voter_count().min(self.membership().target().len());
         match change.replicas {
-            Some(replicas) if !(1..=nodes).contains(&replicas) => Err(Objection::Replicas { nodes }),
+            Some(replicas) if !(1..=nodes).contains(&replicas) => {
+                Err(Objection::Replicas { nodes })
+            }
             // A rollout's trial has the place of a replica.
             Some(_) if self.builds().rollout.is_some() => Err(Objection::Upgrading),
             _ => Ok(()),

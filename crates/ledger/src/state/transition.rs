@@ -599,7 +599,10 @@ impl Transition<'_> {
     fn note_new_membership(&mut self) {
         self.state.read_back.start_over(self.state.applied);
         self.state.runs.keep_only(self.state.members.membership());
-        self.state.sections.arrangement.keep_only(|it| self.state.members.membership().contains(it));
+        self.state
+            .sections
+            .arrangement
+            .keep_only(|it| self.state.members.membership().contains(it));
         self.changes.events.push(StateEvent::Membership(self.state.membership().stage()));
     }
 }

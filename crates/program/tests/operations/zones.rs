@@ -64,7 +64,9 @@ fn a_running_cluster_takes_zones_and_replicas_and_keeps_them_through_a_replaceme
     assert!(said.contains("set-replicas c 3"), "{said}");
     site.run("set-replicas c 3");
     wait_for_replicas(&site, &[&[0], &[1], &[2]]);
-    assert!(site.run(&format!("status {to}")).contains("Without zone west the cluster would survive"));
+    assert!(
+        site.run(&format!("status {to}")).contains("Without zone west the cluster would survive")
+    );
 
     site.refuse(&format!("add-node c {}", host(3)), "has zones (east, north, west)");
     let add = format!("add-node c {}@west", host(3));

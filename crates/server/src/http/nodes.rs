@@ -91,7 +91,8 @@ pub(super) async fn change(
         return Err(Problem::bad_request("change `replicas` and the nodes in separate requests"));
     }
     let zones = zones.into_iter().map(|it| (NodeId(it.id), it.zone.to_string()));
-    let (of_new, zones): (Vec<_>, _) = zones.partition(|it| resize.add.iter().any(|new| new.0 == it.0));
+    let (of_new, zones): (Vec<_>, _) =
+        zones.partition(|it| resize.add.iter().any(|new| new.0 == it.0));
     if !zones.is_empty() || !of_new.is_empty() || replicas.is_some() {
         rearrange(&api, Rearrange { zones, replicas }).await?;
     }

@@ -71,7 +71,9 @@ impl SetZones {
             named.extend(meant.into_iter().map(|id| (id, zone.clone())));
         }
         named.iter().for_each(|(id, zone)| config.nodes[*id].zone = Some(zone.clone()));
-        if let Some((id, _)) = named.iter().find(|it| config.nodes[it.0].zone.as_ref() != Some(&it.1)) {
+        if let Some((id, _)) =
+            named.iter().find(|it| config.nodes[it.0].zone.as_ref() != Some(&it.1))
+        {
             bail!("node {id} is given two zones");
         }
         let describe = |&id: &usize| json!({ "id": id, "zone": config.nodes[id].zone });

@@ -31,7 +31,10 @@ impl Init {
         let program = super::program::program();
         println!("Wrote {}: {} nodes, {} workers.", path.display(), last + 1, config.workers);
         if let zones @ 2.. = config.zones().len() {
-            println!("They are in {zones} zones, and the number of replicas is {}.", config.replicas);
+            println!(
+                "They are in {zones} zones, and the number of replicas is {}.",
+                config.replicas
+            );
         }
         if config.is_loopback() {
             println!("Start them all with: {program} up {dir}");

@@ -106,7 +106,8 @@ impl AddNode {
         let describe = |&id: &usize| json!({ "id": id, "address": config.nodes[id].http });
         let add = Vec::from_iter(ids.iter().map(describe));
         let mut request = json!({ "add": add });
-        let in_zone = |&id: &usize| Some(json!({ "id": id, "zone": config.nodes[id].zone.as_ref()? }));
+        let in_zone =
+            |&id: &usize| Some(json!({ "id": id, "zone": config.nodes[id].zone.as_ref()? }));
         if let Some(zones) = ids.iter().map(in_zone).collect::<Option<serde_json::Value>>() {
             request["zones"] = zones;
         }

@@ -254,7 +254,12 @@ impl Summary {
 
     fn print_nodes(&self, out: &mut impl Write) -> io::Result<()> {
         let width = self.nodes.iter().map(|node| node.address.len()).fold(7, usize::max);
-        writeln!(out, "\nNODE  {:width$}  {}STATE  REPLICA  WORKERS", "ADDRESS", self.zone_cell(None))?;
+        writeln!(
+            out,
+            "\nNODE  {:width$}  {}STATE  REPLICA  WORKERS",
+            "ADDRESS",
+            self.zone_cell(None)
+        )?;
         for Node { id, address, state, role, replica, workers } in &self.nodes {
             let replica = replica.map_or("-".into(), |replica| replica.to_string());
             let zone = self.zone_cell(Some(*id));

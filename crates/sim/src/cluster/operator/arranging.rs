@@ -31,7 +31,8 @@ impl Arranging {
         let change = if random.bool() {
             Rearrange { zones: Vec::new(), replicas: Some(random.u32(1..=4)) }
         } else {
-            let mut zone_of = |it: NodeId| if is_wrong { random.u32(..3) } else { zones[it.index()] };
+            let mut zone_of =
+                |it: NodeId| if is_wrong { random.u32(..3) } else { zones[it.index()] };
             let zones = voters.iter().map(|&node| (node, zone_of(node).to_string())).collect();
             Rearrange { zones, replicas: None }
         };
@@ -47,7 +48,13 @@ impl Arranging {
     }
 
     /// Returns whether the answer was to one of its requests.
-    pub fn answered(&mut self, world: &mut World, node: NodeId, ticket: Ticket, is_ok: bool) -> bool {
+    pub fn answered(
+        &mut self,
+        world: &mut World,
+        node: NodeId,
+        ticket: Ticket,
+        is_ok: bool,
+    ) -> bool {
         let is_ours = self.unanswered.remove(&(node, world.machines[node.index()].starts, ticket));
         world.coverage.add("rearrangements", (is_ours && is_ok).into());
         is_ours

@@ -62,7 +62,8 @@ impl Network {
         let delay = self.hardware.latency + self.random.up_to(self.hardware.jitter);
         let lag = STRAGGLER_LAG * u32::from(self.hardware.straggler == Some(from));
         let crosses = self.hardware.zones.get(from.index()) != self.hardware.zones.get(to.index());
-        let mut arrival = now.max(path.stalled_until) + delay + lag + BETWEEN_ZONES * crosses.into();
+        let mut arrival =
+            now.max(path.stalled_until) + delay + lag + BETWEEN_ZONES * crosses.into();
         if self.hardware.is_ordered {
             arrival = arrival.max(path.last_arrival);
             path.last_arrival = arrival;
