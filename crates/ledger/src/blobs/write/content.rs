@@ -8,7 +8,7 @@ use crate::code::Coding;
 use crate::node_set::NodeSet;
 use crate::placement::Placement;
 use crate::state::{Action, BatchHeader, BatchId, Descriptor, SavedChunk};
-use crate::{BlobId, Cut, Membership, NewBatch, NewChunk, Ticket, Urgency};
+use crate::{BlobId, Cut, NewBatch, NewChunk, State, Ticket, Urgency};
 
 /// With the time at which it came.
 pub(super) type Submitted = (Ticket, NewBatch, Duration);
@@ -29,10 +29,10 @@ impl Content {
         }
     }
 
-    pub fn placement(&self, membership: &Membership, usable: &NodeSet) -> Placement {
+    pub fn placement(&self, state: &State, usable: &NodeSet) -> Placement {
         match self {
-            Self::Replacement(..) => Placement::for_replacement(membership, usable),
-            _ => Placement::for_new_data(membership, usable, self.urgency()),
+            Self::Replacement(..) => Placement::for_replacement(state.membership(), usable),
+            _ => Placement::for_new_data(state, usable, self.urgency()),
         }
     }
 
