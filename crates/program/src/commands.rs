@@ -12,6 +12,7 @@ mod record;
 mod replay;
 mod ring;
 mod runtime;
+mod team;
 
 use std::process::ExitCode;
 

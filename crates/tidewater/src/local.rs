@@ -9,13 +9,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use tempfile::TempDir;
+use tidewater_server::rows::Ids;
 use tidewater_server::{Config, EpochEvery};
 
 use self::node::{Launcher, LocalNode};
 pub use self::ports::free_ports;
 use crate::blocking::block_on;
 use crate::formation::{Attempt, Formation, FormedNote};
-use crate::layout::Layout;
+use crate::layout::{IdType, Layout};
 use crate::timing::{LOCAL_POLL, PROBE_TIMEOUT, READY_WITHIN, STOP_WITHIN};
 use crate::{Job, Target};
 
@@ -37,6 +38,8 @@ pub struct Plan {
     pub epoch_every: Option<Duration>,
     /// For how long past epochs can be read, or `None` for the default.
     pub keep: Option<Duration>,
+    /// What its accounts are.
+    pub ids: Ids,
     /// A folder for the cluster, or `None` for a temporary one that goes when the cluster does.
     pub dir: Option<PathBuf>,
 }
@@ -51,6 +54,7 @@ impl Plan {
             replicas: 1,
             epoch_every: None,
             keep: None,
+            ids: Ids::Numbers,
             dir: None,
         }
     }
@@ -96,6 +100,8 @@ impl LocalCluster {
             replicas: Some(plan.replicas),
             epoch_every: Some(EpochEvery(plan.epoch_every)),
             keep: plan.keep.map(tidewater_server::Keep),
+            ids: Some(if plan.ids.are_numbers() { IdType::Numbers } else { IdType::Text }),
+            kinds: plan.ids.kinds().into(),
             ..Layout::default()
         };
         let mut cluster = LocalCluster::launch(launcher, layout.create(&dir)?)?;

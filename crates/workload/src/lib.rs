@@ -24,6 +24,7 @@ mod part;
 mod recipe;
 mod rng;
 mod shape;
+pub mod team;
 mod traffic;
 mod window;
 mod workload;

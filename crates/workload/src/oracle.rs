@@ -10,4 +10,5 @@ mod plain;
 mod spans;
 
 pub use blocks::{TooLarge, digests, digests_with_progress};
+pub(crate) use forest::Forest;
 pub use plain::{Graph, Rings};

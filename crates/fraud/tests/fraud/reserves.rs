@@ -311,13 +311,14 @@ fn removals_reserve_for_the_rings_that_they_may_split_and_more_if_those_are_flag
         let removals = Vec::from_iter(links.iter().map(|&(from, to, _)| (from, to, -1i8)));
         let mut flags = Vec::from_iter(links.iter().map(|it| (it.0, true)));
         flags.dedup();
-        let [plain, flagged, kept] = [(1, false), (1, true), (2, false)].map(|(times, is_flagged)| {
-            let run = after(|run| {
-                run.feed(LINKS, &links.repeat(times));
-                run.feed(FLAGS, if is_flagged { &flags } else { &flags[..0] });
+        let [plain, flagged, kept] =
+            [(1, false), (1, true), (2, false)].map(|(times, is_flagged)| {
+                let run = after(|run| {
+                    run.feed(LINKS, &links.repeat(times));
+                    run.feed(FLAGS, if is_flagged { &flags } else { &flags[..0] });
+                });
+                reserved_once_fed(run, &removals)
             });
-            reserved_once_fed(run, &removals)
-        });
         assert!(plain > 3 * MUCH, "{plain}");
         assert!(100 * flagged > least_percent * plain, "{plain}, and {flagged} if flagged");
         assert_eq!(kept, 0, "no link has gone");

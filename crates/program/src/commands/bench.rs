@@ -1,9 +1,9 @@
 //! `tidewater bench`: generates, feeds and times a workload, and only then checks the answers.
 
 use anyhow::{Result, ensure};
-use tidewater::Target;
 use tidewater::client::Client;
 use tidewater::local::{LocalCluster, Plan};
+use tidewater::{Ids, Target};
 use tidewater_workload::{Part, Workload};
 
 use super::check;
@@ -11,6 +11,7 @@ use super::feed::{Feeder, Pace, ProducerFlags, Source};
 use super::recipe::RecipeFlags;
 use super::record::{self, EpochLine, Heading, Summary};
 use super::runtime::block_on;
+use super::team::{self, TeamRun};
 
 #[derive(clap::Args)]
 pub struct Bench {
@@ -48,6 +49,9 @@ pub struct Bench {
     /// Leave the answers unchecked, for `tidewater check` to check from the JSON lines.
     #[arg(long)]
     no_check: bool,
+    /// With the shape `team`, how many epochs to check against its model. Planted rings are always checked.
+    #[arg(long, default_value_t = 3, conflicts_with = "no_check")]
+    check_epochs: usize,
     /// Print JSON lines.
     #[arg(long)]
     json: bool,
@@ -57,29 +61,51 @@ pub struct Bench {
 
 impl Bench {
     pub fn run(self) -> Result<()> {
+        if let Some(team) = self.recipe.team()? {
+            let Self { part, json, .. } = self;
+            let (pace, last_epoch) = (self.pace(), self.recipe.epochs);
+            let run = TeamRun { team: team.into(), part, pace, last_epoch, json };
+            let seen = self.on_cluster(team::ids(), async |clients| run.measure(&clients).await)?;
+            return run.conclude(&seen, if self.no_check { 0 } else { self.check_epochs });
+        }
         let workload = self.recipe.workload()?;
-        let lines = if !self.target.to.is_empty() {
-            block_on(self.measure(self.producers.clients(|| self.target.client())?, &workload))?
-        } else {
-            let Self { port, workers, replicas, .. } = self;
-            let plan = Plan { port, workers, replicas, ..Plan::nodes(self.nodes) };
-            let cluster = LocalCluster::processes(&std::env::current_exe()?, &plan)?;
-            let clients = self.producers.clients(|| Ok(Client::new(cluster.addresses())?))?;
-            block_on(self.measure(clients, &workload))?
-        };
+        let lines = self.on_cluster(Ids::Numbers, async |it| self.measure(it, &workload).await)?;
         if self.no_check {
             return record::print(&Summary::of(&lines), self.json);
         }
         check::conclude(&workload, &lines, self.json)
     }
 
-    async fn measure(&self, clients: Vec<Client>, workload: &Workload) -> Result<Vec<EpochLine>> {
-        ensure!(
-            clients[0].status().await?.open_epoch == 0,
-            "this cluster has been used; a benchmark needs a new one, with empty data folders"
-        );
+    /// Does some `work` on the cluster that was named, or else on a new one with those `ids`.
+    fn on_cluster<T>(
+        &self,
+        ids: Ids,
+        work: impl AsyncFnOnce(Vec<Client>) -> Result<T>,
+    ) -> Result<T> {
+        let Self { port, workers, replicas, .. } = *self;
+        let plan = Plan { port, workers, replicas, ids, ..Plan::nodes(self.nodes) };
+        let start = || LocalCluster::processes(&std::env::current_exe()?, &plan);
+        let own = self.target.to.is_empty().then(start).transpose()?;
+        let clients = self.producers.clients(|| match &own {
+            Some(cluster) => Ok(Client::new(cluster.addresses())?),
+            None => self.target.client(),
+        })?;
+        block_on(async {
+            ensure!(
+                clients[0].status().await?.open_epoch == 0,
+                "this cluster has been used; a benchmark needs a new one, with empty data folders"
+            );
+            work(clients).await
+        })
+    }
+
+    fn pace(&self) -> Pace {
         let batches = if self.burst { 0 } else { self.batches };
-        let pace = Pace { period: *self.epoch_every, batches, settle: *self.settle };
+        Pace { period: *self.epoch_every, batches, settle: *self.settle }
+    }
+
+    async fn measure(&self, clients: Vec<Client>, workload: &Workload) -> Result<Vec<EpochLine>> {
+        let pace = self.pace();
         let heading = Heading {
             recipe: *workload.recipe(),
             last_epoch: self.recipe.epochs,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use indicatif::HumanCount;
 use serde::{Deserialize, Serialize};
+use tidewater::client::Announcement;
 use tidewater_workload::{Recipe, Upheaval};
 
 use super::feed::Timing;
@@ -61,17 +62,43 @@ pub fn milliseconds(duration: Duration) -> f64 {
 }
 
 impl From<Timing> for EpochLine {
-    fn from(timing: Timing) -> Self {
+    fn from(Timing { announcement, latency, acknowledged, closed, .. }: Timing) -> Self {
+        Self::new(announcement, [acknowledged, closed, latency])
+    }
+}
+
+impl EpochLine {
+    /// With the times until its batches were acknowledged, its close was, and it was announced.
+    pub fn new(announcement: Announcement, times: [Duration; 3]) -> Self {
+        let Announcement { epoch, digest, changes, iterations, .. } = announcement;
+        let [acknowledged_ms, closed_ms, latency_ms] = times.map(milliseconds);
+        let upheaval = None;
         Self {
-            epoch: timing.announcement.epoch,
-            digest: timing.announcement.digest,
-            latency_ms: milliseconds(timing.latency),
-            acknowledged_ms: milliseconds(timing.acknowledged),
-            closed_ms: milliseconds(timing.closed),
-            changes: timing.announcement.changes,
-            iterations: timing.announcement.iterations,
-            upheaval: None,
+            epoch,
+            digest,
+            latency_ms,
+            acknowledged_ms,
+            closed_ms,
+            changes,
+            iterations,
+            upheaval,
         }
+    }
+}
+
+/// Times in ascending order.
+pub struct Latencies(Vec<f64>);
+
+impl Latencies {
+    pub fn new(times: impl Iterator<Item = f64>) -> Self {
+        let mut times = Vec::from_iter(times);
+        times.sort_by(f64::total_cmp);
+        Self(times)
+    }
+
+    /// By nearest rank, so that each figure is a latency that really occurred.
+    pub fn percentile(&self, percent: usize) -> f64 {
+        (self.0.len() * percent).div_ceil(100).checked_sub(1).map_or(0.0, |place| self.0[place])
     }
 }
 
@@ -79,19 +106,13 @@ impl Summary {
     /// Sums up the epochs from 0, none of them checked yet.
     pub fn of(lines: &[EpochLine]) -> Self {
         let timed = || lines.iter().skip(1);
-        let mut latencies: Vec<f64> = timed().map(|line| line.latency_ms).collect();
-        latencies.sort_by(f64::total_cmp);
-        // By nearest rank, so that each figure is a latency that really occurred.
-        let percentile = |percent: usize| match (latencies.len() * percent).div_ceil(100) {
-            0 => 0.0,
-            rank => latencies[rank - 1],
-        };
+        let latencies = Latencies::new(timed().map(|line| line.latency_ms));
         let upheavals = timed().filter(|line| line.upheaval.is_some());
         Self {
-            p50_ms: percentile(50),
-            p99_ms: percentile(99),
-            max_ms: percentile(100),
-            epochs: latencies.len(),
+            p50_ms: latencies.percentile(50),
+            p99_ms: latencies.percentile(99),
+            max_ms: latencies.percentile(100),
+            epochs: timed().count(),
             checked: 0,
             wrong: 0,
             upheaval_max_ms: upheavals.map(|line| line.latency_ms).reduce(f64::max),

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use rayon::prelude::*;
 
-pub(super) struct Forest {
+pub(crate) struct Forest {
     parents: Vec<AtomicU32>,
 }
 
