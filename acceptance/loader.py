@@ -37,10 +37,10 @@ class NotRefused(AssertionError):
 class Loader:
     """One node with manual epochs, and a folder for files."""
 
-    def __init__(self, folder: Path, ids: str = "numbers") -> None:
+    def __init__(self, folder: Path, ids: str = "numbers", kinds: str = "") -> None:
         self.folder, self.pool = folder, urllib3.PoolManager(timeout=120, retries=False)
         self.client = tidewater.local(
-            folder / "cluster", nodes=1, workers=2, epoch_every="manual", ids=ids, program=PROGRAM
+            folder / "cluster", nodes=1, workers=2, epoch_every="manual", ids=ids, kinds=kinds, program=PROGRAM
         )
         self.address = self.client.addresses[0]
 

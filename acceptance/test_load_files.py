@@ -192,7 +192,7 @@ def test_a_file_of_a_kind_that_is_not_read_is_called_by_its_name(node):
     node.refuse("in other files", "_metadata")
     node.refuse("compressed with Brotli", "-", pipe=as_parquet(chain(0), compression="brotli"))
     node.refuse("bzip2", "-", pipe=b"BZh91AY&SY")
-    node.refuse("JSON", "-", pipe=b'{"from":1,"to":2}\n')
+    node.refuse("one object on each line", "-", pipe=b'[{"from":1,"to":2}]\n')
 
 
 def test_a_list_of_loaded_rings_says_when_it_is_cut_short(node):

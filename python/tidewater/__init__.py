@@ -11,6 +11,7 @@ from ._announcements import Announcement
 from ._client import Client, Receipt, Ring
 from ._doubts import BatchId
 from ._errors import ClusterChanged, Error, HistoryChanged, Refused, Rejected, Unavailable, Unknown
+from ._events import Events
 from ._local import LocalCluster, local
 from ._outputs import Update
 from ._tokens import Tokens
@@ -22,6 +23,7 @@ __all__ = [
     "Client",
     "ClusterChanged",
     "Error",
+    "Events",
     "HistoryChanged",
     "LocalCluster",
     "Receipt",

@@ -17,6 +17,7 @@ from ._announcements import Announcement, History, parse_time
 from ._batches import put
 from ._doubts import BatchId, Doubt, Doubts, SentId, sent_id
 from ._errors import Error, Refused, Rejected, Unavailable, Unknown
+from ._events import Events, encode_events
 from ._failover import Nodes
 from ._lists import LARGEST_PAGE, escaped, spelled, with_query
 from ._process import PerProcess
@@ -53,6 +54,8 @@ class Receipt(int):
 
     #: What to send the same rows under, if the cluster ever has to be salvaged.
     batch_id: BatchId
+    #: What became of the events, if the rows were those.
+    counts: dict[str, Any] | None = None
 
 
 @dataclass(frozen=True)
@@ -112,6 +115,7 @@ class Client:
         columns: Sequence[str] | None = None,
         ignore: Collection[str] = (),
         allow_ids: Collection[str] = (),
+        events: Events | None = None,
     ) -> Receipt:
         """Send one batch until it is acknowledged, and return the epoch that holds it.
 
@@ -122,7 +126,8 @@ class Client:
 
         `columns` is needed only for an input of your own job. A row is refused if another of its
         columns marks it as deleted, unless you `ignore` that column. So is an id that looks like a
-        missing value or a rounded number, unless it is among the `allow_ids`.
+        missing value or a rounded number, unless it is among the `allow_ids`. With `events`, the rows
+        are dicts or a table of any shape, and go to ``sightings`` as that says.
 
         A table of over 32 MiB is checked whole, and then sent as several batches, which may join
         several epochs. The last of those is returned. Only if `epoch` closes between two of them
@@ -131,16 +136,18 @@ class Client:
         Whatever interrupts the call, such as a `KeyboardInterrupt`, is given a `batch_id` as
         `Unknown` is. That is `None` if the batch had no id yet, and so was not sent.
         """
-        handled, session = sys.exc_info()[1], None
+        handled, session, counts = sys.exc_info()[1], None, None
         try:
+            input = "sightings" if events and input == "links" else input
             names, ids = columns or INPUTS.get(input, INPUTS["links"]), ID_COLUMNS if input in INPUTS else ()
             is_carried = isinstance(batch_id, SentId) and batch_id.content is not None
-            vouched = [[it] if isinstance(it, str) else it for it in (ignore, allow_ids)]
-            content = _sources.begin(rows, input, is_carried).finish(encode(rows, names, ids, *vouched))
+            reading, vouched = _sources.begin(rows, input, is_carried), (_listed(ignore), _listed(allow_ids))
+            content = encode_events(rows, events, *vouched) if events else encode(rows, names, ids, *vouched)
+            content = reading.finish(content)
             if batch_id:
                 content = self._doubts.recall(input, batch_id, content)
             if not (batch_id and self._doubts.has(input, batch_id)):
-                _pieces.check(self._nodes, input, content.shown or content.pieces)
+                counts = _pieces.check(self._nodes, input, content.shown or content.pieces)
             if not batch_id:
                 session = self._session(input)
                 batch_id = session.next_batch_id()
@@ -148,6 +155,7 @@ class Client:
             batch_id = sent_id(input, batch_id, doubt, content)
             _sources.let_rows_go(rows)
             receipt = self._put(batch_id, epoch, content)
+            receipt.counts = counts or receipt.counts
             _sources.forget(rows)
             if session:
                 session.note_acknowledgement(sent_at, receipt)
@@ -164,6 +172,13 @@ class Client:
                 first.__dict__["batch_id"] = batch_id
                 raise first from None
             raise
+
+    def count_events(
+        self, rows: Rows, events: Events, *, ignore: Collection[str] = (), allow_ids: Collection[str] = ()
+    ) -> dict[str, Any] | None:
+        """A dry run of `send`: it raises the same `Refused`, or returns the same `counts`, and applies nothing."""
+        content = encode_events(rows, events, _listed(ignore), _listed(allow_ids))
+        return _pieces.check(self._nodes, "sightings", content.pieces or [content])
 
     def _session(self, input: str) -> Session:
         """A session that is far from its end."""
@@ -194,7 +209,8 @@ class Client:
             if table:
                 table.take_id(epoch)
             else:
-                receipt = Receipt(put(self._nodes, input, batch_id, epoch, content))
+                receipt = Receipt(acknowledged := put(self._nodes, input, batch_id, epoch, content))
+                receipt.counts = acknowledged.counts
         except Error as error:
             raise self._failure(error, batch_id, epoch) from error
         if table:
@@ -369,6 +385,10 @@ class Client:
     def get(self, path: str) -> Any:
         """The JSON at any path, such as a look-up of another job's."""
         return self._nodes.request("GET", path).json()
+
+
+def _listed(words: Collection[str]) -> Collection[str]:
+    return [words] if isinstance(words, str) else words
 
 
 def _ids(reply: dict[str, Any], ids: list[str]) -> list[Id]:

@@ -11,8 +11,10 @@ A forgotten batch counts as applied only if it has its witness, or the cluster s
 
 import hashlib
 import json
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import Any
 from urllib.parse import quote, urlencode
 
 from ._batches import put
@@ -22,15 +24,20 @@ from ._failover import Nodes
 from ._rows import Content
 
 
-def check(nodes: Nodes, input: str, pieces: Sequence[Content]) -> None:
-    """Raise `Refused` unless the cluster would take every row."""
-    rows = 0
+def check(nodes: Nodes, input: str, pieces: Sequence[Content]) -> dict[str, Any] | None:
+    """Raise `Refused` unless the cluster would take every row. If they are events, says what would become of them."""
+    rows, totals, missing = 0, Counter[str](), Counter[str]()
     for piece in pieces:
         path = f"/v1/inputs/{quote(input, safe='')}/check?rows_before={rows}"
         try:
-            rows += json.loads(nodes.put(piece.at(path), "", None, piece).data)["rows"]
+            reply = json.loads(nodes.put(piece.at(path), "", None, piece).data)
         except Error as error:
             raise Refused(str(error)) from error
+        counts = reply.get("counts", {})
+        rows += counts.get("events", reply["rows"])
+        missing.update(counts.pop("missing_ids", {}))
+        totals.update(counts)
+    return {**totals, "missing_ids": dict(missing)} if totals else None
 
 
 class LargeTable:
@@ -43,7 +50,7 @@ class LargeTable:
         self._producer = f"table-{name.hexdigest()[:32]}"
         self._mark_name = f"loading-{self._producer}@{batch_id.input}"
         for piece in self._pieces:
-            name.update(hashlib.sha256(piece.body).digest())
+            name.update(hashlib.sha256(piece.body + piece.query.encode()).digest())
         self._witness = f"table-{name.hexdigest()[:32]}"
 
     def take_id(self, epoch: int | None) -> None:
@@ -87,7 +94,8 @@ class LargeTable:
 
     def _step(self, step: int, batch_id: tuple[str, int], epoch: int | None, content: Content) -> int | None:
         """Have these very rows applied under this id. Returns their epoch, unless that is forgotten."""
-        joined, follows = None, None
+        joined: int | None = None
+        follows = None
         try:
             joined = put(self._nodes, self._id.input, batch_id, epoch, content)
         except Rejected as error:

@@ -66,8 +66,7 @@ def encode(
         if len(pieces) == 1:
             return replace(pieces[0], shown=judged)
         return replace(encode([], columns), has_rows=bool(pieces), pieces=pieces, shown=judged)
-    if hasattr(rows, "collect") and not hasattr(rows, "__iter__"):
-        raise Refused(f"a {type(rows).__name__} holds no rows yet; send what its `collect()` gives")
+    refuse_lazy(rows)
     text, others = io.StringIO(), _Others(columns, query)
     # With any other ending of lines, some versions of Python leave a carriage return unquoted.
     writer = csv.writer(text, lineterminator="\r\n")
@@ -75,6 +74,12 @@ def encode(
     header_ends = text.tell()
     writer.writerows(_checked(rows, columns, ids, ignore, others))
     return Content("text/csv", text.getvalue().encode(), text.tell() > header_ends, shown=others.end(), query=query)
+
+
+def refuse_lazy(rows: object) -> None:
+    """Raise `Refused` for a frame that is only a plan."""
+    if hasattr(rows, "collect") and not hasattr(rows, "__iter__"):
+        raise Refused(f"a {type(rows).__name__} holds no rows yet; send what its `collect()` gives")
 
 
 class _Others:

@@ -2,13 +2,13 @@
 
 import io
 import sys
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from typing import Any
 
 from ._columns import DEFAULTS, defaulted, places, shown
 from ._errors import Refused
-from ._values import LONGEST_SHOWN, as_field, as_id, as_shown, refuse_local_time
+from ._values import LONGEST_SHOWN, as_field, as_id, as_shown, is_missing, refuse_local_time
 
 try:
     import pyarrow
@@ -21,6 +21,8 @@ LARGEST_BATCH_BYTES = 32 << 20
 #: A larger table is cut into pieces that even a node with little memory can take.
 PIECE_ROWS = 64_000
 PIECE_BYTES = 2 << 20
+#: An event gives several sightings, so a piece has fewer of those.
+PIECE_EVENTS = 8000
 
 
 def streams(
@@ -41,6 +43,25 @@ def streams(
     for at in shown(frame.names, read.values(), ignore):
         judged = judged.append_column(str(frame.names[at]), frame.show(at))
     return _streams(table), [] if judged is table else _streams(judged)
+
+
+def event_streams(rows: Any, is_read: Callable[[str], bool | None]) -> list[bytes]:
+    """A table of events in pieces, with each struct's fields as columns of their own."""
+    arrays, names = [], []
+
+    def add(frame: _Frame) -> None:
+        for at, name in enumerate(map(str, frame.names)):
+            if fields := frame.fields(at):
+                add(fields)
+            elif (read := is_read(name)) is not None:
+                arrays.append(frame.read(at, False, takes_nulls=True) if read else frame.show(at))
+                names.append(name)
+
+    add(_Frame(rows))
+    if not arrays:
+        raise Refused("the table has none of the columns that `events` names")
+    table = pyarrow.table(arrays, names=names)
+    return [piece for at in range(0, table.num_rows, PIECE_EVENTS) for piece in _pieces(table.slice(at, PIECE_EVENTS))]
 
 
 def _streams(table: Any) -> list[bytes]:
@@ -65,12 +86,24 @@ class _Frame:
     def places(self, columns: Sequence[str], ignore: Collection[str]) -> list[int]:
         return places(self.names, columns, ignore)
 
-    def read(self, at: int, holds_ids: bool) -> Any:
+    def fields(self, at: int) -> "_Frame | None":
+        """Those of a column of structs, named as in ``device.id``."""
+        if (column := self._column(at)) is None or not pyarrow.types.is_struct(column.type):
+            return None
+        return _Frame(pyarrow.table([column], names=[str(self.names[at])]).flatten())
+
+    def read(self, at: int, holds_ids: bool, takes_nulls: bool = False) -> Any:
         """A column that the input reads."""
         try:
             if (column := self._column(at)) is None:
                 spell = as_id if holds_ids else as_field
-                return pyarrow.array([str(spell(it)) for it in self._objects(at)], pyarrow.large_string())
+                texts = (
+                    None if it is None or (takes_nulls and is_missing(it)) else str(spell(it))
+                    for it in self._objects(at)
+                )
+                return pyarrow.array(texts, pyarrow.large_string())
+            if pyarrow.types.is_null(column.type) or pyarrow.types.is_date(column.type):
+                return column.cast(pyarrow.large_string())
             if pyarrow.types.is_timestamp((column := _plain(column)).type) and not column.type.tz:
                 refuse_local_time("its time")
             return column

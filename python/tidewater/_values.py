@@ -31,7 +31,7 @@ def as_id(value: Any) -> int | str:
         return int(value)
     if hasattr(value, "as_py"):
         return as_id(value.as_py())
-    if value is None or _is_missing(value):
+    if value is None or is_missing(value):
         raise TypeError(f"an id is missing: it is {value!r}")
     raise TypeError(f"an id must be a string or a whole number, not the {type(value).__name__} {value!r}")
 
@@ -44,7 +44,7 @@ def as_field(value: Any) -> object:
         return as_field(value.as_py())
     if isinstance(value, Collection):
         raise TypeError(f"a {type(value).__name__} cannot be sent; give text instead")
-    if _is_missing(value):
+    if is_missing(value):
         raise TypeError(f"a value is missing: it is {value!r}")
     if isinstance(value, datetime) and value.utcoffset() is None:
         refuse_local_time(f"the time {value}")
@@ -54,7 +54,7 @@ def as_field(value: Any) -> object:
 def as_shown(value: Any) -> str:
     """A field that is not read, as far as it could say whether its row counts."""
     value = value.as_py() if hasattr(value, "as_py") else value
-    if value is None or (isinstance(value, Collection) and not isinstance(value, str)) or _is_missing(value):
+    if value is None or (isinstance(value, Collection) and not isinstance(value, str)) or is_missing(value):
         return ""
     return str(value.value if isinstance(value, Enum) else value)[:LONGEST_SHOWN]
 
@@ -68,7 +68,7 @@ def refuse_local_time(what: str) -> None:
         )
 
 
-def _is_missing(value: Any) -> bool:
+def is_missing(value: Any) -> bool:
     """NaN and NaT differ from themselves, and pandas' NA will not say."""
     try:
         return bool(value != value)

@@ -16,6 +16,7 @@ mod extract;
 mod formation;
 mod framing;
 mod guard;
+mod meaning;
 mod metered;
 mod needs;
 mod nodes;

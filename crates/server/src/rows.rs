@@ -8,11 +8,14 @@ mod csv;
 mod csv_record;
 mod header;
 mod ids;
+mod json;
 mod made_up;
+mod mapping;
 mod meaning;
 mod records;
 mod row;
 mod signature;
+mod sink;
 #[cfg(test)]
 mod tests;
 
@@ -25,22 +28,33 @@ pub use self::csv::{CsvReader, CsvRow, END, text_of};
 pub use self::csv_record::MAX_ROW_BYTES;
 pub use self::header::{Header, Wanted, WantedColumn};
 pub use self::ids::Ids;
+pub use self::json::JsonRow;
 pub(crate) use self::made_up::MadeUp;
+pub use self::mapping::{EventCounts, EventRules, Mapper, Mapping, SIGHTING};
 pub use self::meaning::{OtherColumn, Vouched, is_missing};
 pub(crate) use self::records::Records;
 use self::records::{Context, Reading};
 pub use self::records::{Malformed, Value};
 pub use self::row::{Fields, Invalid, Row};
 pub use self::signature::Signature;
+use self::sink::{Mapped, Plain, Sink};
 
-/// The encodings of a batch.
+/// The encodings of an export.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Format {
     Csv,
     Arrow,
 }
 
-type Parse = fn(Format, &[u8], Reading) -> Result<Records, Malformed>;
+/// The encodings of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum BodyFormat {
+    Csv,
+    Arrow,
+    JsonLines,
+}
+
+type Parse = fn(BodyFormat, &[u8], Reading) -> Result<Records, Malformed>;
 type Encode = fn(Context, &[Value], &mut Vec<u8>) -> Result<(), Malformed>;
 
 /// One of a job's inputs, whatever the type of its rows.
@@ -122,21 +136,56 @@ impl Input {
         meaning::excuse(doubt, self.columns, value)
     }
 
-    /// Checks and encodes every row of `body`. It gives up at the next row once `cancelled` is set.
+    /// Fails unless this input takes the sightings that the `mapping` makes.
+    pub fn check_mapping(&self, mapping: &Mapping) -> Result<(), Malformed> {
+        if self.columns != SIGHTING {
+            return Err(Malformed::new("events give `from,to,until`, so they go to `sightings`"));
+        }
+        mapping.kinds().try_for_each(|kind| {
+            let id = format!("{kind}:1");
+            let (id, time) = (Value::Text(id.as_bytes()), Value::Time(Timestamp::LAST_WRITABLE));
+            self.check(&[id, id, time]).map_err(|it| {
+                Malformed::new(format!(
+                    "`--link` gives the kind `{kind}`, but in this cluster an id {}",
+                    it.why
+                ))
+            })
+        })
+    }
+
+    /// Checks and encodes every row of `body`, or the sightings that a `mapping` makes of those. It gives up at the next row once `cancelled` is set.
     pub(crate) fn parse(
         &self,
-        format: Format,
+        format: BodyFormat,
         body: &[u8],
         vouched: &Vouched,
+        mapping: Option<&Mapping>,
         cancelled: &AtomicBool,
     ) -> Result<Records, Malformed> {
-        (self.parse)(format, body, Reading { kinds: &self.kinds, vouched, cancelled })
+        let reading = Reading { kinds: &self.kinds, vouched, cancelled };
+        let Some(mapping) = mapping else { return (self.parse)(format, body, reading) };
+        self.check_mapping(mapping)?;
+        let mut sink = Mapped::new(self, mapping, reading);
+        read(format, body, &mut sink, mapping.first_ids().collect()).map(|()| sink.finish())
     }
 }
 
-fn parse<T: Row>(format: Format, body: &[u8], reading: Reading) -> Result<Records, Malformed> {
+fn parse<T: Row>(format: BodyFormat, body: &[u8], reading: Reading) -> Result<Records, Malformed> {
+    let room = if format == BodyFormat::Arrow { body.len() } else { body.len() / 2 };
+    let mut sink = Plain::<T>::new(reading, room);
+    read(format, body, &mut sink, Vec::new()).map(|()| sink.records)
+}
+
+/// Where there is no header, some row must have each of the `needed` columns.
+fn read(
+    format: BodyFormat,
+    body: &[u8],
+    sink: &mut impl Sink,
+    needed: Vec<usize>,
+) -> Result<(), Malformed> {
     match format {
-        Format::Csv => csv::parse::<T>(body, reading),
-        Format::Arrow => arrow::parse::<T>(body, reading),
+        BodyFormat::Csv => csv::read(body, sink),
+        BodyFormat::Arrow => arrow::read(body, sink),
+        BodyFormat::JsonLines => sink::read_json(body, sink, needed),
     }
 }

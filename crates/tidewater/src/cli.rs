@@ -2,6 +2,7 @@
 
 mod audit;
 mod backup;
+mod events;
 mod export;
 mod form;
 mod grow;
@@ -29,6 +30,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Parser;
 
+pub use self::events::EventOptions;
 use crate::Job;
 use crate::blocking::block_on;
 use crate::output::unless_reader_left;

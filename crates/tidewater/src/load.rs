@@ -7,19 +7,26 @@
 //!                                               └─▶ record: bookmarks in the ledger
 //! ```
 //!
+//! `sources` finds the files. One of events takes `chunks ─▶ sightings` in place of `table ─▶ batches`.
+//!
 //! A file's id is a hash of its rows, and a batch's id is made from that and its number. So any run
 //! gives the same rows the same ids, whatever the file is called and however it is saved.
 
 mod arrow;
 mod batches;
+mod bucket;
+mod cells;
 mod checked;
+mod chunks;
 mod closer;
 mod columnar;
 mod columns;
 mod defaults;
 mod events;
+mod folders;
 mod lake;
 mod lane;
+mod lines;
 mod linked;
 mod opening;
 mod parquet;
@@ -27,10 +34,14 @@ mod record;
 mod seam;
 mod sender;
 mod settings;
+mod shared;
+mod sightings;
 mod sketch;
 mod slices;
+mod sources;
 mod standing;
 mod start;
+mod survey;
 mod table;
 
 pub(crate) use checked::CheckedFile;
@@ -38,6 +49,9 @@ pub(crate) use closer::{Closer, announcement_from};
 pub(crate) use columns::Columns;
 pub(crate) use record::{Earlier, Mark, Record};
 pub(crate) use sender::Sender;
+pub(crate) use sightings::Tally;
 pub(crate) use slices::Slices;
+pub(crate) use sources::Source;
 pub(crate) use standing::Standing;
 pub(crate) use start::Start;
+pub(crate) use survey::{Findings, Survey};

@@ -76,3 +76,6 @@ pub(crate) const BACKUP_POLL: Duration = Duration::from_millis(200);
 
 /// How long another program may take to start, or over one sample of a few rows, before it counts as hung.
 pub(crate) const SAMPLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Often enough to tell a slow load from a stuck one, and seldom enough that a log stays short.
+pub(crate) const PROGRESS_LINE_EVERY: Duration = Duration::from_secs(10);

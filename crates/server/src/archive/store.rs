@@ -4,26 +4,26 @@
 //! here holds a credential, since errors are logged and put in the ledger.
 
 use std::fs::{DirBuilder, File};
+use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
-use std::{env, io};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
-use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{Error, ObjectStore, ObjectStoreExt};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::config::StoreUrl;
 use crate::durable::private;
+use crate::s3::{bucket, without_reply};
 use crate::threads::on_spare_thread;
-use crate::timings::{RETRY_STORE_FOR, STORE_TIMEOUT};
+use crate::timings::STORE_TIMEOUT;
 
 const MAGIC: &[u8; 8] = b"TWBACKUP";
 /// Covers this framing, and the names and contents in `layout`. See `docs/formats.md`.
@@ -31,15 +31,6 @@ const BACKUP_FORMAT: u32 = 1;
 const HEADER_BYTES: usize = MAGIC.len() + size_of::<u32>();
 const CHECKSUM_BYTES: usize = 16;
 const LOOKS_AT_ONCE: usize = 16;
-
-/// Without one of these, the library would ask a cloud's metadata address that nobody has named.
-const SOURCES_OF_CREDENTIALS: [&str; 5] = [
-    "AWS_ACCESS_KEY_ID",
-    "AWS_WEB_IDENTITY_TOKEN_FILE AWS_ROLE_ARN",
-    "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
-    "AWS_CONTAINER_CREDENTIALS_FULL_URI AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE",
-    "AWS_METADATA_ENDPOINT",
-];
 
 /// The store has answered, and does not hold what it should. To ask again would not help.
 #[derive(Debug, thiserror::Error)]
@@ -195,32 +186,6 @@ fn create_private(folder: &std::path::Path) -> io::Result<()> {
         folder.ancestors().for_each(|it| _ = File::open(it).and_then(|it| it.sync_all()));
     }
     Ok(())
-}
-
-fn bucket(name: &str) -> Result<impl ObjectStore + use<>> {
-    let is_set = |names: &&str| names.split(' ').all(|name| env::var(name).is_ok());
-    ensure!(
-        SOURCES_OF_CREDENTIALS.iter().any(is_set),
-        "this node has no credentials for S3; start every node with AWS_ACCESS_KEY_ID and \
-         AWS_SECRET_ACCESS_KEY, or see docs/backups.md for the other ways"
-    );
-    #[allow(deprecated, reason = "it lacks post-quantum ciphers, but builds in seconds")]
-    rustls::crypto::ring::default_provider().install_default().ok();
-    let client = object_store::aws::AmazonS3ConfigKey::Client;
-    let builder = AmazonS3Builder::from_env()
-        .with_bucket_name(name)
-        // Only an endpoint that the operator has given as `http://` is reached in that way.
-        .with_allow_http(true)
-        .with_config(client(ClientConfigKey::Timeout), format!("{}s", STORE_TIMEOUT.as_secs()))
-        .with_retry(RetryConfig { retry_timeout: RETRY_STORE_FOR, ..RetryConfig::default() });
-    Ok(builder.build()?)
-}
-
-/// S3's reply to a request that it refuses may repeat the request's key and token. This keeps its code.
-fn without_reply(error: &str) -> String {
-    let code = error.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<'));
-    let before = error.split(['<', '\n']).next().unwrap_or_default();
-    before.chars().chain(code.map_or("", |(code, _)| code).chars()).take(600).collect()
 }
 
 fn contents_len(file_len: u64) -> u64 {

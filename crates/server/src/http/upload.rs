@@ -5,21 +5,19 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use axum::body::Body;
-use axum::extract::FromRequestParts;
-use axum::http::request::Parts;
 use futures_util::StreamExt;
 use tidewater_dataflow::catch_job_panic;
 use tokio::time::timeout;
-use utoipa::IntoParams;
 
 use super::api::Api;
 use super::connections::Connection;
+use super::meaning::Meaning;
 use crate::capacity::{Holder, Lease};
 use crate::events::{Event, Events};
 use crate::gateway::{Limits, MAX_BODY_BYTES, overloaded};
 use crate::job::compute_in_turn;
 use crate::problem::{Code, Problem};
-use crate::rows::{Format, Input, Records, Vouched};
+use crate::rows::{BodyFormat, Input, Records};
 use crate::timings::{CLIENT_IDLE, LATE_UPLOAD};
 
 /// A client that sends a byte at a time does not wake the control thread for each.
@@ -37,42 +35,6 @@ pub(super) fn check_size(bytes: usize) -> Result<(), Problem> {
 
 fn too_slow() -> Problem {
     Problem::new(Code::TooSlow, "the body stopped arriving; send it again")
-}
-
-/// What the sender says that a body means. Each parameter may be repeated.
-#[derive(Clone, Default, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct Meaning {
-    /// A column that means nothing for this input, though it looks as if it did. `*` stands for all.
-    #[param(required = false)]
-    ignore: Vec<String>,
-    /// A real id, though it looks like a missing value or a rounded number. `*` stands for all.
-    #[param(required = false)]
-    allow_id: Vec<String>,
-}
-
-impl<S: Sync> FromRequestParts<S> for Meaning {
-    type Rejection = Problem;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
-        let mut meaning = Self::default();
-        for (name, value) in form_urlencoded::parse(parts.uri.query().unwrap_or("").as_bytes()) {
-            match &*name {
-                "ignore" => meaning.ignore.push(value.into()),
-                "allow_id" => meaning.allow_id.push(value.into()),
-                _ => {}
-            }
-        }
-        Ok(meaning)
-    }
-}
-
-impl Meaning {
-    /// A batch that `was_applied` is not judged again, since an earlier release may have taken it.
-    pub(super) fn of_batch(self, was_applied: bool) -> Self {
-        let Vouched { columns, ids } = Vouched::everything();
-        if was_applied { Self { ignore: columns, allow_id: ids } } else { self }
-    }
 }
 
 type Check = fn(usize) -> Result<(), Problem>;
@@ -148,19 +110,23 @@ impl Upload {
         self,
         api: &Api,
         parser: Input,
-        format: Format,
+        format: BodyFormat,
         meaning: Meaning,
     ) -> Result<Records, Problem> {
-        let (small, timer) = (self.bytes.len() <= PARSE_IN_PLACE_BYTES, api.metrics.parse.clone());
-        let vouched = Vouched { columns: meaning.ignore, ids: meaning.allow_id };
+        let (small, timer) = (
+            self.bytes.len() <= PARSE_IN_PLACE_BYTES && meaning.mapping.is_none(),
+            api.metrics.parse.clone(),
+        );
         let cancel_on_drop = CancelOnDrop::default();
         let cancelled = cancel_on_drop.0.clone();
         let parse = move || {
             let (Upload { bytes, room: _room, rows_before }, start) = (self, Instant::now());
-            let records = catch_job_panic(|| parser.parse(format, &bytes, &vouched, &cancelled))
-                .map_err(|message| {
-                    Problem::bad_request(format!("the job panicked on reading a row: {message}"))
-                })?;
+            let records = catch_job_panic(|| {
+                parser.parse(format, &bytes, &meaning.vouched, meaning.mapping.as_ref(), &cancelled)
+            })
+            .map_err(|message| {
+                Problem::bad_request(format!("the job panicked on reading a row: {message}"))
+            })?;
             timer.observe(start.elapsed().as_secs_f64());
             records.map_err(|mut malformed| {
                 malformed.row = malformed.row.map(|row| row.saturating_add(rows_before));

@@ -13,10 +13,9 @@ use arrow_ipc::{Endianness, Field, Message, Precision, RecordBatch, TimeUnit, Ty
 use flatbuffers::VerifierOptions;
 use tidewater_ledger::Timestamp;
 
-use super::header::Wanted;
-use super::records::{Malformed, Reading, Records, Value};
-use super::row::Row;
+use super::records::{Malformed, Value};
 use super::signature::Signature;
+use super::sink::Sink;
 
 /// The most that a body may decode to, and the most text that its rows may hold between them.
 const MAX_DECODED_BYTES: usize = 96 << 20;
@@ -28,12 +27,11 @@ const METADATA_PER_BYTE: usize = 8;
 /// Enough for tens of thousands of buffers.
 const MAX_METADATA_BYTES: usize = 1 << 20;
 
-pub(super) fn parse<T: Row>(mut body: &[u8], reading: Reading) -> Result<Records, Malformed> {
+pub(super) fn read(mut body: &[u8], sink: &mut impl Sink) -> Result<(), Malformed> {
     if let Some(kind) = Signature::of(body).filter(|&it| it != Signature::ArrowStream) {
         return Err(broken(&format!("it is {kind}; write a stream, or use the command `load`")));
     }
     let (text, most_text) = (Cell::new(0), MAX_DECODED_BYTES.min(body.len() * TEXT_PER_BYTE));
-    let mut records = Records { rows: 0, bytes: Vec::with_capacity(body.len()) };
     let schema = next_message(&mut body)?.and_then(|(message, _)| message.header_as_schema());
     let schema = schema.ok_or_else(|| broken("it does not start with a schema"))?;
     if schema.endianness() != Endianness::Little {
@@ -41,8 +39,8 @@ pub(super) fn parse<T: Row>(mut body: &[u8], reading: Reading) -> Result<Records
     }
     let fields: Vec<Field> = schema.fields().into_iter().flatten().collect();
     let names = fields.iter().map(|it| it.name().unwrap_or("").as_bytes());
-    let header = Wanted::named(T::COLUMNS).allowing(reading.vouched).find(names)?;
-    let others = header.others(reading.vouched);
+    let header = sink.wanted().find(names)?;
+    let others = header.others(sink.reading().vouched);
     let positions = Vec::from_iter(header.positions.into_iter().flatten());
     let kinds = fields.iter().map(Kind::of).collect::<Result<Vec<Kind>, _>>()?;
 
@@ -62,19 +60,19 @@ pub(super) fn parse<T: Row>(mut body: &[u8], reading: Reading) -> Result<Records
                 }
                 value
             };
-            let judge = others.iter().map(|(at, it)| it.judge(value(*at)));
-            records.push::<T>(reading, |column| value(positions[column]), judge)?;
+            let judge = || others.iter().try_for_each(|(at, it)| it.judge(value(*at)));
+            sink.take(|column| value(positions[column]), judge)?;
             if text.get() > most_text {
                 return Err(Malformed::new(
                     "too many rows point at the same text; send it as plain strings, not as views",
                 ));
             }
-            if records.bytes.len() > MAX_DECODED_BYTES {
+            if sink.bytes() > MAX_DECODED_BYTES {
                 return Err(Malformed::new("the rows are too large; send fewer in each batch"));
             }
         }
     }
-    Ok(records)
+    Ok(())
 }
 
 fn broken(why: &str) -> Malformed {

@@ -9,9 +9,10 @@ use flate2::bufread::MultiGzDecoder;
 
 use super::csv_record::{MAX_ROW_BYTES, Record, open_quote, too_long};
 use super::header::{Header, Wanted};
-use super::records::{Context, Malformed, Reading, Records, Value, read_row};
+use super::records::{Context, Malformed, Value, read_row};
 use super::row::Row;
 use super::signature::Signature;
+use super::sink::Sink;
 
 /// CSV that is cut off between two rows looks whole. As its last line, this says that a file is whole.
 pub const END: &str = "end";
@@ -20,13 +21,13 @@ const MAX_COLUMNS: usize = 1 << 14;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// The tab is tried first, since under another it would pass for a space around a name.
 const SEPARATORS: &[u8] = b"\t,;|";
+/// The first read of a file gives at least so much, which shows what kind of text it is.
+const START_BYTES: u64 = 4096;
 const FILE_BUFFER_BYTES: usize = 1 << 18;
 
-pub(super) fn parse<T: Row>(body: &[u8], reading: Reading) -> Result<Records, Malformed> {
-    let wanted = Wanted::named(T::COLUMNS).allowing(reading.vouched);
-    let mut reader = CsvReader::new(body, &wanted, None)?;
-    let others = reader.row.header.others(reading.vouched);
-    let mut records = Records { rows: 0, bytes: Vec::with_capacity(body.len() / 2) };
+pub(super) fn read(body: &[u8], sink: &mut impl Sink) -> Result<(), Malformed> {
+    let mut reader = CsvReader::new(body, &sink.wanted(), None)?;
+    let others = reader.row.header.others(sink.reading().vouched);
     // Programs send just the wanted columns, and their rows may hold any text.
     let may_be_joined = reader.row.header.ignored().next().is_some();
     while reader.advance()? {
@@ -34,17 +35,18 @@ pub(super) fn parse<T: Row>(body: &[u8], reading: Reading) -> Result<Records, Ma
             if may_be_joined {
                 row.refuse_second_header()?;
             }
-            let judge = others.iter().map(|(at, it)| it.judge(Value::Text(row.field(*at))));
-            records.push::<T>(reading, |column| row.value(column), judge)
+            let judge =
+                || others.iter().try_for_each(|(at, it)| it.judge(Value::Text(row.field(*at))));
+            sink.take(|column| row.value(column), judge)
         })?;
     }
-    Ok(records)
+    Ok(())
 }
 
 /// The text of a CSV file, which may be gzipped.
 pub fn text_of<'a>(mut file: impl Read + 'a) -> io::Result<impl BufRead + 'a> {
     let mut start = Vec::new();
-    file.by_ref().take(2).read_to_end(&mut start)?;
+    file.by_ref().take(START_BYTES).read_to_end(&mut start)?;
     let is_gzipped = Signature::of(&start) == Some(Signature::Gzip);
     let file = Cursor::new(start).chain(file);
     let text: Box<dyn Read> = match is_gzipped {
@@ -193,9 +195,9 @@ impl CsvRow {
             return Ok(Self { record, header, padded });
         }
         Err(match broken {
-            _ if text.starts_with(b"{\"") || text.starts_with(b"[{") => {
-                Malformed::new("this is JSON, not CSV")
-            }
+            _ if text.starts_with(b"{\"") || text.starts_with(b"[{") => Malformed::new(
+                "this is JSON, not CSV; JSON must have one object on each line, and as a batch the type application/x-ndjson",
+            ),
             Some(fault) if !is_split => fault,
             _ => wanted.are_not_in(text.trim_ascii()),
         })
@@ -252,6 +254,12 @@ impl CsvRow {
     #[inline]
     pub fn read<T: Row>(&self) -> Result<T, Malformed> {
         read_row(Context { kinds: &[], vouched: None }, |column| self.value(column))
+    }
+
+    /// Whether all its cells are empty.
+    #[inline]
+    pub fn is_blank(&self) -> bool {
+        self.is_only("")
     }
 
     /// Whether the row is this word, and then only empty cells.

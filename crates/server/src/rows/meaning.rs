@@ -44,7 +44,7 @@ impl Vouched {
 
     /// Says why a text id is in doubt, if it is.
     #[inline]
-    pub(super) fn doubt_about(&self, id: &str) -> Option<String> {
+    pub fn doubt_about(&self, id: &str) -> Option<String> {
         // Whoever puts a kind before each id puts it before a missing one too.
         let value = id.split_once(':').map_or(id, |(_, value)| value);
         let fault = match value.as_bytes().trim_ascii() {

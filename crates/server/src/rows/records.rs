@@ -6,6 +6,7 @@ use std::{fmt, io};
 
 use tidewater_ledger::Timestamp;
 
+use super::mapping::EventCounts;
 use super::meaning::{self, Vouched};
 use super::row::{Fields, Invalid, Row};
 
@@ -14,6 +15,8 @@ use super::row::{Fields, Invalid, Row};
 pub(crate) struct Records {
     pub(crate) rows: u64,
     pub(crate) bytes: Vec<u8>,
+    /// What became of the events, if the body held those.
+    pub(crate) events: Option<EventCounts>,
 }
 
 /// How a body is read.
@@ -24,6 +27,16 @@ pub(crate) struct Reading<'a> {
     pub vouched: &'a Vouched,
     /// Calls the reading off at the next row.
     pub cancelled: &'a AtomicBool,
+}
+
+impl Reading<'_> {
+    #[inline]
+    pub(super) fn go_on(&self) -> Result<(), Malformed> {
+        match self.cancelled.load(Ordering::Relaxed) {
+            true => Err(Malformed::new("the request was cancelled")),
+            false => Ok(()),
+        }
+    }
 }
 
 /// How a row's ids are read. With no `vouched`, any text passes, and nothing else does.
@@ -38,7 +51,7 @@ pub(super) struct Context<'a> {
 pub struct Malformed {
     /// Counted from 1, without the header.
     pub(crate) row: Option<u64>,
-    /// Counted from 1, with the header. Only CSV has lines.
+    /// Counted from 1, with the header. Only CSV and JSON have lines.
     pub(crate) line: Option<u64>,
     pub(crate) column: Option<&'static str>,
     pub(super) why: String,
@@ -64,6 +77,12 @@ impl Malformed {
     #[must_use]
     pub fn in_row(self, row: u64) -> Malformed {
         Malformed { row: Some(row), ..self }
+    }
+
+    /// The same fault, in this line, counted from 1.
+    #[must_use]
+    pub fn in_line(self, line: u64) -> Malformed {
+        Malformed { line: Some(line), ..self }
     }
 }
 
@@ -112,20 +131,18 @@ struct Cursor<'a, 'k, F> {
 }
 
 impl Records {
-    /// `verdicts` are those on the row's other columns.
+    /// `judge` judges the row's other columns.
     pub(super) fn push<'a, T: Row>(
         &mut self,
-        Reading { kinds, vouched, cancelled }: Reading,
+        reading: Reading,
         value: impl Fn(usize) -> Value<'a>,
-        mut verdicts: impl Iterator<Item = Result<(), Malformed>>,
+        judge: impl FnOnce() -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
-        if cancelled.load(Ordering::Relaxed) {
-            return Err(Malformed::new("the request was cancelled"));
-        }
+        reading.go_on()?;
+        let Reading { kinds, vouched, .. } = reading;
         let row =
             read_row::<T>(Context { kinds, vouched: Some(vouched) }, &value).and_then(|row| {
-                let verdict = verdicts.try_for_each(|it| it);
-                verdict.or_else(|doubt| meaning::excuse(doubt, T::COLUMNS, &value))?;
+                judge().or_else(|doubt| meaning::excuse(doubt, T::COLUMNS, &value))?;
                 encode(&row, &mut self.bytes)
             });
         row.map_err(|it| it.in_row(self.rows + 1))?;
@@ -226,15 +243,8 @@ impl<'a, F: Fn(usize) -> Value<'a>> Fields for Cursor<'a, '_, F> {
     }
 
     fn bool(&mut self) -> Result<bool, Invalid> {
-        let is_any = |text: &[u8], of: [&str; 3]| {
-            of.iter().any(|it| text.eq_ignore_ascii_case(it.as_bytes()))
-        };
-        match self.take_number() {
-            Value::Integer(number @ (0 | 1)) => Ok(number == 1),
-            Value::Text(text) if is_any(text, ["true", "t", "1"]) => Ok(true),
-            Value::Text(text) if is_any(text, ["false", "f", "0"]) => Ok(false),
-            other => Err(other.is_not("`true` or `false`")),
-        }
+        let value = self.take_number();
+        value.truth().ok_or_else(|| value.is_not("`true` or `false`"))
     }
 
     fn time(&mut self) -> Result<Timestamp, Invalid> {
@@ -261,6 +271,20 @@ impl fmt::Display for Value<'_> {
 }
 
 impl Value<'_> {
+    /// The truth value that it is, as [`Fields::bool`] reads it.
+    #[inline]
+    pub fn truth(self) -> Option<bool> {
+        let is_any = |text: &[u8], of: [&str; 3]| {
+            of.iter().any(|it| text.trim_ascii().eq_ignore_ascii_case(it.as_bytes()))
+        };
+        match self {
+            Value::Integer(number @ (0 | 1)) => Some(number == 1),
+            Value::Text(text) if is_any(text, ["true", "t", "1"]) => Some(true),
+            Value::Text(text) if is_any(text, ["false", "f", "0"]) => Some(false),
+            _ => None,
+        }
+    }
+
     /// The time that it is, as [`Fields::time`] reads it.
     #[inline]
     pub fn time(self) -> Option<Timestamp> {

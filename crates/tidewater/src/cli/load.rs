@@ -4,41 +4,42 @@ use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
 use rayon::prelude::*;
 use serde_json::json;
 
+use super::events::{self, EventOptions};
 use crate::blocking::block_on;
 use crate::client::{Announcement, Client};
 use crate::load::{
-    CheckedFile, Closer, Columns, Earlier, Mark, Record, Sender, Slices, Standing, Start,
-    announcement_from,
+    CheckedFile, Closer, Columns, Earlier, Mark, Record, Sender, Slices, Source, Standing, Start,
+    Survey, Tally, announcement_from,
 };
 use crate::output::unless_reader_left;
-use crate::progress_bar::progress_bar;
-use crate::rows::Vouched;
+use crate::progress_bar::logged_progress_bar;
+use crate::rows::{Ids, Mapping, Value, Vouched};
 use crate::target::ids_of;
 use crate::timing::FIRST_CONTACT_TIMEOUT;
-use crate::{Job, Target};
+use crate::{Job, Target, Timestamp};
 
 #[derive(clap::Args)]
 pub struct Load {
-    /// CSV (which may be gzipped), Parquet or Arrow. `-` is standard input
+    /// Files, folders or s3:// URLs of Parquet, Arrow, CSV or JSON lines. The last two may be gzipped. `-` is standard input
     #[arg(required_unless_present_any = ["abandon", "abandon_replay"])]
     files: Vec<PathBuf>,
     #[command(flatten)]
     target: Target,
-    /// The input to load into [default: the job's only one, or `links`]
+    /// The input to load into [default: the job's only one, or `links`, or for events `sightings`]
     #[arg(long, value_name = "NAME")]
     input: Option<String>,
     /// What the files call the input's columns, such as from=src,to=dst
-    #[arg(long, value_name = "COLUMN=NAME,…", value_delimiter = ',')]
+    #[arg(long, value_name = "COLUMN=NAME,…", value_delimiter = ',', conflicts_with = "link")]
     columns: Vec<String>,
     /// With text ids, the kind to write before a column's ids, such as from=customer,to=device
-    #[arg(long, value_name = "COLUMN=KIND,…", value_delimiter = ',')]
+    #[arg(long, value_name = "COLUMN=KIND,…", value_delimiter = ',', conflicts_with = "link")]
     kinds: Vec<String>,
     /// Columns of the files that mean nothing for this input, though they look as if they did
     #[arg(long, value_name = "NAME,…", value_delimiter = ',')]
@@ -77,10 +78,19 @@ pub struct Load {
     /// Print JSON lines: one for each file, and then the announcement
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    events: EventOptions,
+    /// Send nothing, and ask no cluster. Show the first links, the counts, likely placeholders and the memory needed
+    #[arg(long, requires = "link", conflicts_with_all = ["abandon", "abandon_replay"], help_heading = "Events")]
+    dry_run: bool,
 }
 
 impl Load {
     pub(super) fn run(self, job: &Job) -> Result<()> {
+        let mapping = self.events.rules().map(|it| Mapping::new(&it)).transpose()?;
+        if self.dry_run {
+            return self.dry_run(job, mapping);
+        }
         block_on(async {
             let client = self.target.client()?;
             // Checking can take minutes, which a mistyped address should not cost.
@@ -92,17 +102,9 @@ impl Load {
                 let input = self.input.as_deref();
                 return self.abandon(&client, |mark| input.is_none_or(|it| mark.is_of(it))).await;
             }
-            let ids = ids_of(&client).await?;
-            let job = job.for_ids(&ids)?;
-            let vouched = Vouched { columns: self.ignore.clone(), ids: self.allow_id.clone() };
-            let mut columns = Columns::new(&job, self.input.as_deref(), &self.columns, vouched)?;
-            columns.give_kinds(&self.kinds, &ids)?;
-            if self.backslash_quotes {
-                columns.take_backslash_quotes();
-            }
-            columns.allows_large_sums = self.allow_large_sums;
+            let columns = self.columns(job, &ids_of(&client).await?, mapping)?;
             let files =
-                self.check(&columns, &Earlier::read(&client, &columns.input_name).await?)?;
+                self.check(&columns, &Earlier::read(&client, &columns.input_name).await?, None)?;
             match self.abandon {
                 true => {
                     self.abandon(&client, |mark| files.iter().any(|it| it.key == mark.key)).await
@@ -112,20 +114,93 @@ impl Load {
         })
     }
 
-    fn check(&self, columns: &Columns, earlier: &Earlier) -> Result<Vec<Arc<CheckedFile>>> {
-        let loaded = Arc::new(earlier.sampled_rows());
-        let bytes = self.files.iter().filter_map(|it| Some(it.metadata().ok()?.len())).sum();
-        let progress = progress_bar("checking", Some(bytes));
-        let check = |path: &PathBuf| {
-            let path = if path.as_os_str() == "-" { "/dev/stdin".as_ref() } else { path.as_path() };
-            let checked =
-                CheckedFile::check(path, columns, &self.tag, self.complete, &loaded, &progress)
-                    .map(Arc::new);
-            checked.with_context(|| format!("nothing was sent, because of {}", path.display()))
+    fn columns(&self, job: &Job, ids: &Ids, mapping: Option<Mapping>) -> Result<Columns> {
+        let (job, input) = (job.for_ids(ids)?, self.input.as_deref());
+        let mut columns = match mapping {
+            Some(mapping) => Columns::of_events(&job, input, mapping, self.vouched())?,
+            None => Columns::new(&job, input, &self.columns, self.vouched())?,
         };
-        let files = self.files.par_iter().map(check).collect::<Result<Vec<_>>>()?;
+        columns.give_kinds(&self.kinds, ids)?;
+        if self.backslash_quotes {
+            columns.take_backslash_quotes();
+        }
+        columns.allows_large_sums = self.allow_large_sums;
+        Ok(columns)
+    }
+
+    fn vouched(&self) -> Vouched {
+        Vouched { columns: self.ignore.clone(), ids: self.allow_id.clone() }
+    }
+
+    /// About when the load's epochs close.
+    fn now(&self) -> Timestamp {
+        let now = || Timestamp(UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() as i64));
+        self.at.as_deref().and_then(Timestamp::not_before).unwrap_or_else(now)
+    }
+
+    fn dry_run(&self, job: &Job, mapping: Option<Mapping>) -> Result<()> {
+        let any_text = Ids::Text { kinds: Vec::new() };
+        let ids = if job.for_ids(&any_text).is_ok() { any_text } else { Ids::Numbers };
+        let (columns, survey) =
+            (self.columns(job, &ids, mapping)?, Survey::new(self.now(), self.vouched()));
+        let files = self.check(&columns, &Earlier::default(), Some(&survey))?;
+        let first =
+            files.iter().map(|it| &it.sample).find(|it| !it.is_empty()).into_iter().flatten();
+        let first =
+            Vec::from_iter(first.map(|it| String::from_utf8_lossy(it).trim_end().to_owned()));
+        let found = survey.finish();
+        let (json, words) = events::dry_run(&first, &tally(&files).counts, &found);
+        self.print(json, words)?;
+        ensure!(
+            found.ids_in_doubt.is_empty(),
+            "a load would be refused, since some ids would join strangers"
+        );
+        Ok(())
+    }
+
+    fn check(
+        &self,
+        columns: &Columns,
+        earlier: &Earlier,
+        survey: Option<&Survey>,
+    ) -> Result<Vec<Arc<CheckedFile>>> {
+        let (loaded, (sources, skipped)) =
+            (Arc::new(earlier.sampled_rows()), Source::all(&self.files)?);
+        let progress = logged_progress_bar("checking", sources.iter().map(|it| it.bytes).sum());
+        let check = |source: &Source| {
+            let (tag, complete) = (&self.tag, self.complete);
+            let checked = match &columns.mapping {
+                Some(it) => CheckedFile::check_events(
+                    source,
+                    (columns, it),
+                    tag,
+                    complete,
+                    survey,
+                    &progress,
+                ),
+                None => CheckedFile::check(source, columns, tag, complete, &loaded, &progress),
+            };
+            checked
+                .map(Arc::new)
+                .with_context(|| format!("nothing was sent, because of {}", source.path.display()))
+        };
+        let files = sources.par_iter().map(check).collect::<Result<Vec<_>>>()?;
         progress.finish_and_clear();
+        Standing::refuse_unordered(&files)?;
         let mut notes = BTreeSet::new();
+        notes.extend(
+            (skipped > 0).then(|| {
+                format!("{skipped} files are passed over, as empty or no part of a table")
+            }),
+        );
+        if let Some(mapping) = &columns.mapping {
+            events::refuse_misfit(mapping, &tally(&files))?;
+            notes.extend(events::warning(&tally(&files), self.now()));
+        } else if columns.input_name == "sightings" && have_lapsed(&files, self.now()) {
+            notes.insert(
+                "every sighting of a sample has lapsed already; `until` is when one ends".into(),
+            );
+        }
         for file in &files {
             notes.extend(
                 file.ignored
@@ -161,9 +236,9 @@ impl Load {
             input: &columns.input_name,
             files,
             at: self.at.as_deref(),
-            // A setting that is applied twice is set once.
-            allows_overlap: self.allow_overlap || columns.is_setting(),
+            allows_overlap: self.allow_overlap || columns.are_repeats_harmless(),
             has_tag: !self.tag.is_empty(),
+            are_events: columns.mapping.is_some(),
         };
         let marks = start.mark().await?;
 
@@ -185,7 +260,7 @@ impl Load {
             has_closed: false,
             timer: status.epoch_every_ms.map(Duration::from_millis),
             closer: Closer { client: client.clone(), at: self.at.clone() },
-            progress: progress_bar("loading", Some(rows)),
+            progress: logged_progress_bar("loading", rows),
             reached: None,
         };
         let (mut last_epoch, mut distinct) = (0, BTreeSet::new());
@@ -234,10 +309,14 @@ impl Load {
         let digest = if digest.is_empty() { String::new() } else { format!(": digest {digest}") };
         let mut line = json!(announcement);
         line["rows"] = rows.into();
-        self.print(
-            line,
-            format!("epoch {epoch} is final, with all {} rows{but}{digest}", HumanCount(rows)),
-        )
+        let mut words =
+            format!("epoch {epoch} is final, with all {} rows{but}{digest}", HumanCount(rows));
+        if columns.mapping.is_some() {
+            let counts = tally(files).counts;
+            (words, line["counts"]) =
+                (format!("{}\n{words}", events::describe(&counts)), json!(counts));
+        }
+        self.print(line, words)
     }
 
     async fn abandon(&self, client: &Client, is_chosen: impl Fn(&Mark) -> bool) -> Result<()> {
@@ -283,4 +362,18 @@ impl Load {
         let line = if self.json { json.to_string() } else { words };
         unless_reader_left(writeln!(io::stdout(), "{line}").map_err(Into::into))
     }
+}
+
+/// What the events of all these files gave.
+fn tally(files: &[Arc<CheckedFile>]) -> Tally {
+    let mut all = Tally::default();
+    files.iter().for_each(|it| all.add(&it.tally));
+    all
+}
+
+/// Whether every sampled row ends with a time that has passed.
+fn have_lapsed(files: &[Arc<CheckedFile>], now: Timestamp) -> bool {
+    let mut rows = files.iter().flat_map(|it| &it.sample).peekable();
+    let until = |row: &[u8]| Value::Text(row.rsplit(|&it| it == b',').next()?).time();
+    rows.peek().is_some() && rows.all(|it| until(it).is_some_and(|until| until <= now))
 }

@@ -14,7 +14,7 @@ use crate::rows::{Header, Wanted};
 
 const MAGIC: &str = "ARROW1";
 
-pub fn read_file(file: &File, wanted: &Wanted, each: &mut impl EachRow) -> Result<Header> {
+pub fn open_file(file: &File) -> Result<impl RecordBatchReader> {
     let reader = FileReader::try_new_buffered(file, None)?;
     let place = seam::footer(file, MAGIC)?;
     let footer = seam::bytes_at(file, place.start, place.end - place.start)?;
@@ -22,15 +22,14 @@ pub fn read_file(file: &File, wanted: &Wanted, each: &mut impl EachRow) -> Resul
     let end = |it: &Block| it.offset() + i64::from(it.metaDataLength()) + it.bodyLength();
     let end = footer.recordBatches().into_iter().flatten().map(end).max().unwrap_or(0);
     seam::refuse_joined(file, MAGIC, place.start.saturating_sub(end.try_into()?))?;
-    read(reader, wanted, each)
+    Ok(reader)
 }
 
-/// Also says whether the stream has the mark that its writer puts last.
-pub fn read_stream(
+/// Has `read` take all of a stream. Also says whether that has the mark that its writer puts last.
+pub fn with_stream<T>(
     file: &File,
-    wanted: &Wanted,
-    each: &mut impl EachRow,
-) -> Result<(Header, bool)> {
+    read: impl FnOnce(&mut dyn RecordBatchReader) -> Result<T>,
+) -> Result<(T, bool)> {
     let first = seam::bytes_at(file, 8, seam::length_at(file, 4)?)?;
     let schema = root_as_message(&first).ok().and_then(|it| it.header_as_schema());
     ensure!(
@@ -38,13 +37,14 @@ pub fn read_stream(
         "it is big-endian; write it as little-endian, or as Parquet"
     );
     let (mut stream, mut is_marked) = (BufReader::new(file), true);
-    let reader = StreamReader::try_new((&mut stream).chain(PastTheEnd(&mut is_marked)), None)?;
-    let header = read(reader, wanted, each)?;
+    let mut reader = StreamReader::try_new((&mut stream).chain(PastTheEnd(&mut is_marked)), None)?;
+    let outcome = read(&mut reader)?;
+    drop(reader);
     ensure!(
         stream.read(&mut [0])? == 0,
         "more follows the end of its Arrow stream, as if several were joined; give each by itself"
     );
-    Ok((header, is_marked))
+    Ok((outcome, is_marked))
 }
 
 /// Notes that Arrow's reader, which stops at a stream's last mark, has found none.
@@ -57,8 +57,8 @@ impl Read for PastTheEnd<'_> {
     }
 }
 
-fn read(
-    reader: impl RecordBatchReader,
+pub fn read(
+    reader: &mut dyn RecordBatchReader,
     wanted: &Wanted,
     each: &mut impl EachRow,
 ) -> Result<Header> {

@@ -19,7 +19,7 @@ use super::sketch::Sketch;
 use crate::rows::{Header, Input, MAX_ROW_BYTES, Malformed, Value, Vouched};
 
 /// A batch ends at this many rows or bytes. A node with the smallest budget can take it.
-const BATCH: (u64, usize) = (64_000, 2 << 20);
+pub const BATCH: (u64, usize) = (64_000, 2 << 20);
 /// A larger sum needs the user's word, since it would be sent as so many rows.
 const MAX_REPEATS: u64 = 1_000_000;
 
@@ -317,7 +317,7 @@ fn replaced<'a, 'v: 'a>(
 }
 
 /// Written here, and not by a library, whose choice of what to quote might change.
-fn write_field(row: &mut Vec<u8>, value: Value) {
+pub fn write_field(row: &mut Vec<u8>, value: Value) {
     // With no early exit, the search runs on many bytes at once.
     let needs_quotes = |text: &[u8]| {
         text.iter().fold(text.is_empty(), |any, it| any | matches!(it, b',' | b'"' | b'\r' | b'\n'))

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{BufRead, Seek};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -14,15 +14,23 @@ use super::batches::{Batcher, Taken};
 use super::columns::Columns;
 use super::defaults::Defaults;
 use super::events::{Events, Sampler};
-use super::lake::refuse_lake_table;
+use super::folders::Folders;
 use super::opening::Opening;
 use super::settings::Settings;
+use super::sightings::{Sightings, Tally};
 use super::sketch::Sketch;
+use super::sources::Source;
+use super::survey::Survey;
 use super::table::{self, Ending};
-use crate::rows::{END, Header, text_of};
+use crate::rows::{END, Header, Mapping, Vouched, text_of};
 
+/// How many of a file's first sightings are kept, to be shown.
+const FIRST_SIGHTINGS: usize = 10;
+
+#[derive(Default)]
 pub struct CheckedFile {
     pub path: PathBuf,
+    pub source: Source,
     /// A hash of the input's name, the tag and the first row. All versions of a file have the same.
     pub family: String,
     /// That, and then a hash of all the rows.
@@ -33,7 +41,7 @@ pub struct CheckedFile {
     pub sketch: Sketch,
     /// Its rows with their ignored columns, if only those tell them apart.
     pub events: Option<Events>,
-    /// Some of its rows, as they are sent.
+    /// Some of its rows, as they are sent. Of events, these are the first.
     pub sample: Vec<Vec<u8>>,
     /// Hashes of the names and of the values of the folders `NAME=VALUE` that it lies in, and that are ignored.
     pub folders: Option<(u16, u32)>,
@@ -48,6 +56,8 @@ pub struct CheckedFile {
     pub(super) settings: Settings,
     /// How many rows are left out, since a later one sets their key to another value.
     pub overruled: u64,
+    /// What its events gave, if it has those.
+    pub tally: Tally,
     defaults: Defaults,
     /// The hash of each batch.
     batches: Vec<u128>,
@@ -59,20 +69,14 @@ impl CheckedFile {
     /// Reads all of the file. `is_complete` is the user's word that it has not been cut off.
     /// `loaded` has the sampled rows of the files that the cluster knows.
     pub fn check(
-        path: &Path,
+        source: &Source,
         columns: &Columns,
         tag: &str,
         is_complete: bool,
         loaded: &Arc<foldhash::HashSet<u64>>,
         progress: &ProgressBar,
     ) -> Result<Self> {
-        refuse_lake_table(path)?;
-        let (mut file, mut copy) = (File::open(path)?, None);
-        if !file.metadata()?.is_file() {
-            let copy = copy.insert(tempfile::tempfile()?);
-            progress.inc_length(std::io::copy(&mut file, copy)?);
-            file = copy.try_clone()?;
-        }
+        let (path, (file, copy)) = (&source.path, open(source, progress)?);
         let (scope, defaults) = (
             format!("{}\0{tag}\0", columns.input_name),
             Defaults::new(columns.input.columns(), &columns.wanted, &columns.vouched, path),
@@ -97,22 +101,9 @@ impl CheckedFile {
         if settings.has_history() {
             (_, _, taken, batches, rows) = pass(Some(&settings))?;
         }
-        ensure!(
-            is_complete || ending != Ending::InRow,
-            "its last line has no line break, and so may have been cut off; if it is whole, add \
-             `--complete`"
-        );
-        let is_doubtful =
-            ending == Ending::MarkMissing || (copy.is_some() && ending != Ending::Marked);
-        let of_csv = match header.names.len() {
-            1 => format!("and no line `{END}`, which a single column of text takes for a row"),
-            _ => format!("or end CSV with a line `{END}`"),
-        };
-        ensure!(
-            is_complete || !is_doubtful,
-            "it has no mark at its end, and so may have been cut off; if it is whole, add `--complete`, \
-             {of_csv}"
-        );
+        if !is_complete {
+            refuse_if_cut(ending, copy.is_some(), header.names.len())?;
+        }
         let mut events = None;
         if header.ignored().next().is_some()
             && !columns.input.is_setting()
@@ -126,14 +117,11 @@ impl CheckedFile {
             events = whole.and_then(|it| it.2.others?.finish());
         }
         taken.opening.truncate(taken.rows - u64::from(ending == Ending::InRow));
-        let family = Sha256::new_with_prefix(scope).chain_update(taken.first_row);
-        let id =
-            batches.iter().map(|it| it.to_le_bytes()).fold(family.clone(), Digest::chain_update);
-        let family = hex::encode(&family.finalize()[..8]);
-        let id = family.clone() + &hex::encode(&id.finalize()[..16]);
+        let (family, id) = family_and_id(&scope, &taken.first_row, &batches);
         let missing = (0..header.positions.len()).filter(|&it| header.positions[it].is_none());
         Ok(Self {
             path: path.into(),
+            source: source.clone(),
             key: format!("{id}@{}", columns.input_name),
             id,
             family,
@@ -150,9 +138,57 @@ impl CheckedFile {
                 .collect(),
             settings,
             overruled: all_rows - rows,
+            tally: Tally::default(),
             defaults,
             batches,
             copy,
+        })
+    }
+
+    /// The same for a file of events. A `survey` is shown its sightings, and judges their ids.
+    pub fn check_events(
+        source: &Source,
+        (columns, mapping): (&Columns, &Mapping),
+        tag: &str,
+        is_complete: bool,
+        survey: Option<&Survey>,
+        progress: &ProgressBar,
+    ) -> Result<Self> {
+        let (file, copy) = open(source, progress)?;
+        let (mut batches, mut rows, mut sample) = (Vec::new(), 0, Vec::new());
+        let ids =
+            if survey.is_some() { Vouched::everything().ids } else { columns.vouched.ids.clone() };
+        let (vouched, folders) =
+            (Vouched { ids, ..columns.vouched.clone() }, Folders::of(&source.path));
+        let sightings = Sightings { survey, ..sightings(columns, mapping, &vouched, &folders) };
+        let (tally, ending) = sightings.read(file, progress, |batch, its_rows| {
+            if batches.is_empty() {
+                let lines = batch.split_inclusive(|&it| it == b'\n').skip(1);
+                sample.extend(lines.take(FIRST_SIGHTINGS).map(<[u8]>::to_vec));
+            }
+            batches.push(xxh3_128(&batch));
+            rows += its_rows;
+            Ok(())
+        })?;
+        if !is_complete {
+            refuse_if_cut(ending, copy.is_some(), mapping.fields().len())?;
+        }
+        let scope = format!("{}\0{tag}\0", columns.input_name);
+        let (family, id) = family_and_id(&scope, sample.first().map_or(&[], |it| it), &batches);
+        let (path, source, key) =
+            (source.path.clone(), source.clone(), format!("{id}@{}", columns.input_name));
+        Ok(Self {
+            path,
+            source,
+            family,
+            id,
+            key,
+            sample,
+            rows,
+            tally,
+            batches,
+            copy,
+            ..Self::default()
         })
     }
 
@@ -168,15 +204,73 @@ impl CheckedFile {
     ) -> Result<()> {
         const CHANGED: &str =
             "the file has changed since it was checked; put it back as it was, and run this again";
-        let file = self.copy.as_ref().map_or_else(|| File::open(&self.path), File::try_clone)?;
+        let file =
+            self.copy.as_ref().map_or_else(|| self.source.open(), |it| Ok(it.try_clone()?))?;
         let mut checked = self.batches.iter();
-        let batcher = Batcher::new(columns, &self.defaults, Sketch::default(), |batch, rows| {
+        let give = |batch: Vec<u8>, rows| {
             ensure!(checked.next() == Some(&xxh3_128(&batch)), CHANGED);
             give(batch, rows)
-        });
-        read(file, columns, &ProgressBar::hidden(), batcher.again(&self.settings))?;
+        };
+        let progress = ProgressBar::hidden();
+        if let Some(mapping) = &columns.mapping {
+            let (vouched, folders) = (Vouched::everything(), Folders::of(&self.path));
+            sightings(columns, mapping, &vouched, &folders).read(file, &progress, give)?;
+        } else {
+            let batcher = Batcher::new(columns, &self.defaults, Sketch::default(), give);
+            read(file, columns, &progress, batcher.again(&self.settings))?;
+        }
         ensure!(checked.next().is_none(), CHANGED);
         Ok(())
+    }
+}
+
+/// The file, and again if it is the copy of a pipe.
+fn open(source: &Source, progress: &ProgressBar) -> Result<(File, Option<File>)> {
+    let mut file = source.open()?;
+    if file.metadata()?.is_file() {
+        return Ok((file, None));
+    }
+    let mut copy = tempfile::tempfile()?;
+    progress.inc_length(std::io::copy(&mut file, &mut copy)?);
+    Ok((copy.try_clone()?, Some(copy)))
+}
+
+fn refuse_if_cut(ending: Ending, is_pipe: bool, columns: usize) -> Result<()> {
+    ensure!(
+        ending != Ending::InRow,
+        "its last line has no line break, and so may have been cut off; if it is whole, add `--complete`"
+    );
+    let of_text = match columns {
+        1 => format!("and no line `{END}`, which a single column of text takes for a row"),
+        _ => format!("or end CSV or JSON with a line `{END}`"),
+    };
+    ensure!(
+        ending == Ending::Marked || ending == Ending::AfterRow && !is_pipe,
+        "it has no mark at its end, and so may have been cut off; if it is whole, add `--complete`, {of_text}"
+    );
+    Ok(())
+}
+
+fn family_and_id(scope: &str, first_row: &[u8], batches: &[u128]) -> (String, String) {
+    let family = Sha256::new_with_prefix(scope).chain_update(first_row);
+    let id = batches.iter().map(|it| it.to_le_bytes()).fold(family.clone(), Digest::chain_update);
+    let family = hex::encode(&family.finalize()[..8]);
+    (family.clone(), family + &hex::encode(&id.finalize()[..16]))
+}
+
+fn sightings<'a>(
+    columns: &'a Columns,
+    mapping: &'a Mapping,
+    vouched: &'a Vouched,
+    folders: &'a Folders,
+) -> Sightings<'a> {
+    Sightings {
+        mapping,
+        input: &columns.input,
+        vouched,
+        folders,
+        escape: columns.wanted.escape,
+        survey: None,
     }
 }
 
@@ -204,6 +298,8 @@ fn hash_of_contents(mut file: File) -> Result<u32> {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
     use super::*;
     use crate::rows::{CsvReader, CsvRow, Wanted};
     use crate::{self as tidewater, Job, Row};
@@ -222,7 +318,14 @@ mod tests {
 
     fn check(file: &Path, text: &str) -> Result<CheckedFile> {
         std::fs::write(file, text).unwrap();
-        CheckedFile::check(file, &columns(), "", false, &Arc::default(), &ProgressBar::hidden())
+        CheckedFile::check(
+            &Source::file(file),
+            &columns(),
+            "",
+            false,
+            &Arc::default(),
+            &ProgressBar::hidden(),
+        )
     }
 
     #[test]

@@ -139,8 +139,9 @@ pub fn all_values(column: &ArrayRef, mut test: impl FnMut(Value) -> bool) -> boo
     })
 }
 
-/// The column in one of the types that [`values`] reads. Times become text in RFC 3339, in UTC.
-fn plain(column: &ArrayRef) -> Result<ArrayRef> {
+/// The column in one of the types that [`values`] reads. Times become text in RFC 3339, in UTC,
+/// and 16 bytes a UUID.
+pub fn plain(column: &ArrayRef) -> Result<ArrayRef> {
     let strict = CastOptions { safe: false, ..CastOptions::default() };
     let cast = |column: &ArrayRef, to: &DataType| cast_with_options(column, to, &strict);
     Ok(match column.data_type() {
@@ -157,6 +158,12 @@ fn plain(column: &ArrayRef) -> Result<ArrayRef> {
             let in_utc = DataType::Timestamp(unit, Some(Arc::from("+00:00")));
             cast(&cast(&cast(column, &DataType::Int64)?, &in_utc)?, &DataType::Utf8View)?
         }
+        DataType::FixedSizeBinary(16) => {
+            let uuid = |bytes| uuid::Uuid::from_slice(bytes).expect("it has 16 bytes").to_string();
+            Arc::new(StringViewArray::from_iter(
+                column.as_fixed_size_binary().iter().map(|it| it.map(uuid)),
+            ))
+        }
         // As text it would have a time of day, which it does not mean.
         DataType::Date64 => plain(&cast(column, &DataType::Date32)?)?,
         DataType::Null
@@ -168,6 +175,7 @@ fn plain(column: &ArrayRef) -> Result<ArrayRef> {
         | DataType::Binary
         | DataType::LargeBinary
         | DataType::BinaryView => cast(column, &DataType::Utf8View)?,
+        DataType::Struct(_) => bail!("has fields of its own, which only `--link` reads"),
         other => bail!("must hold numbers, text or times, not {other}"),
     })
 }

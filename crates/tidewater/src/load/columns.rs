@@ -4,10 +4,12 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::defaults::{DELTA, SUM, has_default};
 use crate::Job;
-use crate::rows::{Ids, Input, Vouched, Wanted, WantedColumn};
+use crate::rows::{Ids, Input, Mapping, Vouched, Wanted, WantedColumn};
 
 /// The input that is loaded if none is named, in a job that has several.
 const USUAL_INPUT: &str = "links";
+/// The one that events are loaded into.
+const INPUT_OF_EVENTS: &str = "sightings";
 
 /// An input, and the names that its columns have in the files.
 pub struct Columns {
@@ -15,6 +17,8 @@ pub struct Columns {
     pub(super) input: Input,
     pub(super) wanted: Wanted,
     pub(super) vouched: Vouched,
+    /// If the files hold events, and not the input's own columns.
+    pub mapping: Option<Mapping>,
     /// For each of the input's columns, the `KIND:` that goes before its ids, if any.
     pub(super) prefixes: Vec<Option<String>>,
     /// The user's word that even a very large sum counts changes.
@@ -83,13 +87,26 @@ impl Columns {
             input,
             wanted: wanted.allowing(&vouched),
             vouched,
+            mapping: None,
             allows_large_sums: false,
         })
     }
 
-    /// Whether the input's rows each set a key's value.
-    pub fn is_setting(&self) -> bool {
-        self.input.is_setting()
+    /// For files of events.
+    pub fn of_events(
+        job: &Job,
+        chosen: Option<&str>,
+        mapping: Mapping,
+        vouched: Vouched,
+    ) -> Result<Self> {
+        let columns = Self::new(job, chosen.or(Some(INPUT_OF_EVENTS)), &[], Vouched::default())?;
+        columns.input.check_mapping(&mapping)?;
+        Ok(Self { mapping: Some(mapping), vouched, ..columns })
+    }
+
+    /// Whether a row that is applied twice does no more than once, so that files may overlap.
+    pub fn are_repeats_harmless(&self) -> bool {
+        self.mapping.is_some() || self.input.is_setting()
     }
 
     /// Has ids written as `KIND:VALUE`. `kinds` are written `COLUMN=KIND`.
@@ -128,7 +145,7 @@ fn by_column<'a>(
         })?;
         ensure!(
             values[place].replace(its.trim()).is_none(),
-            "`{option}` gives `{column}` twice, but a row has only one"
+            "`{option}` gives `{column}` twice, but a row has only one; to make several links of each, use `--link`"
         );
     }
     Ok(values)

@@ -4,14 +4,12 @@
 //! place. So the value is taken from a folder such as `delta=-1`, where a partitioned table keeps it,
 //! and a file is refused if an ignored column seems to *stand in* for the missing one.
 
-use std::path::{Component, Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Error, Result, anyhow, ensure};
-use percent_encoding::percent_decode_str;
 
-use crate::rows::{
-    Header, Malformed, OtherColumn, Value, Vouched, Wanted, WantedColumn, is_missing,
-};
+use super::folders::{Folders, Partition};
+use crate::rows::{Header, Malformed, Value, Vouched, Wanted, WantedColumn, is_missing};
 
 pub const DELTA: &str = "delta";
 /// What an export has in its place.
@@ -52,19 +50,13 @@ pub fn has_default(column: &str) -> bool {
 }
 
 /// The defaults of one file.
+#[derive(Default)]
 pub struct Defaults {
     /// For each of the input's columns that it may lack: its rules, and the values that folders give it.
     columns: Vec<Option<(&'static Optional, Vec<String>)>>,
     /// Its other folders.
-    folders: Vec<Partition>,
+    folders: Folders,
     vouched: Vouched,
-}
-
-/// A folder `NAME=VALUE`. It is a column of its table, whose other values are in the folders beside it.
-struct Partition {
-    name: String,
-    value: String,
-    parent: PathBuf,
 }
 
 /// The ignored columns that, by their values so far, may stand in for a missing one.
@@ -82,10 +74,10 @@ pub struct StandIn {
 impl Defaults {
     /// The user may have `vouched` for a folder as for a column.
     pub fn new(columns: &[&str], wanted: &Wanted, vouched: &Vouched, path: &Path) -> Self {
-        let mut folders = partitions(path);
+        let mut folders = Folders::of(path);
         let of_column = |(column, wanted): (&&str, &WantedColumn)| {
             let optional = OPTIONAL.iter().find(|it| it.column == *column)?;
-            let own = folders.extract_if(.., |it| is_among(&wanted.names, &it.name));
+            let own = folders.0.extract_if(.., |it| is_among(&wanted.names, &it.name));
             Some((optional, own.map(|it| it.value).collect()))
         };
         let columns = columns.iter().zip(&wanted.columns).map(of_column).collect();
@@ -94,20 +86,17 @@ impl Defaults {
 
     /// Fails if a folder says that all its rows are deleted.
     pub fn judge_folders(&self) -> Result<(), Malformed> {
-        self.folders.iter().try_for_each(|Partition { name, value, .. }| {
-            let column = OtherColumn::new(name, &self.vouched);
-            column.map_or(Ok(()), |it| it.judge(Value::Text(value.as_bytes())))
-        })
+        self.folders.judge(&[], &self.vouched)
     }
 
     /// Hashes of the names and of the values of its other folders, if it has any.
     pub fn hash_of_folders(&self) -> Option<(u16, u32)> {
         let hash = |part: fn(&Partition) -> &str| {
             xxhash_rust::xxh3::xxh3_64(
-                Vec::from_iter(self.folders.iter().map(part)).join("/").as_bytes(),
+                Vec::from_iter(self.folders.0.iter().map(part)).join("/").as_bytes(),
             )
         };
-        (!self.folders.is_empty())
+        (!self.folders.0.is_empty())
             .then(|| (hash(|it| &it.name) as u16, hash(|it| &it.value) as u32))
     }
 
@@ -133,10 +122,10 @@ impl Defaults {
             }
             let stand_in =
                 |at, name: &str| StandIn { at, name: name.into(), missing, has_opposite: false };
-            for folder in self.folders.iter().filter(|it| !self.vouched.has_column(&it.name)) {
+            for folder in self.folders.0.iter().filter(|it| !self.vouched.has_column(&it.name)) {
                 let mut column = stand_in(0, &folder.name);
                 let is_doubt =
-                    missing.may_be_called(&folder.name) || folder.contradicts(&mut column);
+                    missing.may_be_called(&folder.name) || column.is_contradicted_by(folder);
                 ensure!(!is_doubt, column.refusal());
             }
             for (at, name) in header.names.iter().enumerate() {
@@ -148,30 +137,6 @@ impl Defaults {
             }
         }
         Ok(StandIns(stand_ins))
-    }
-}
-
-impl Partition {
-    /// Whether it seems to give its rows the opposite of the default.
-    fn contradicts(&self, column: &mut StandIn) -> bool {
-        if !column.fits(Value::Text(self.value.as_bytes())) || !column.has_opposite {
-            return false;
-        }
-        // One character says little: `region=0` is no verdict, as `region=2` beside it shows.
-        let beside = self.parent.read_dir().into_iter().flatten().flatten();
-        let mut beside = beside.filter_map(|it| Partition::of(&it.path()));
-        self.value.len() > 1
-            || !has_word(COUNTERS, self.name.as_bytes())
-                && beside
-                    .all(|it| it.name != self.name || column.fits(Value::Text(it.value.as_bytes())))
-    }
-
-    /// Writers escape a value as in a URL.
-    fn of(folder: &Path) -> Option<Self> {
-        let (name, value) = folder.file_name()?.to_str()?.split_once('=')?;
-        let [name, value] =
-            [name, value].map(|it| percent_decode_str(it).decode_utf8_lossy().into());
-        folder.is_dir().then_some(Self { name, value, parent: folder.parent()?.into() })
     }
 }
 
@@ -214,6 +179,17 @@ impl StandIn {
         is_opposite || has_word(self.missing.same, word) || is_missing(word)
     }
 
+    /// Whether the `folder` seems to give its rows the opposite of the default.
+    fn is_contradicted_by(&mut self, folder: &Partition) -> bool {
+        if !self.fits(Value::Text(folder.value.as_bytes())) || !self.has_opposite {
+            return false;
+        }
+        // One character says little: `region=0` is no verdict, as `region=2` beside it shows.
+        folder.value.len() > 1
+            || !has_word(COUNTERS, folder.name.as_bytes())
+                && folder.values_beside().all(|it| self.fits(Value::Text(it.as_bytes())))
+    }
+
     fn refusal(&self) -> Error {
         let (Optional { column, default, .. }, name) = (self.missing, self.name.escape_debug());
         anyhow!(
@@ -231,12 +207,4 @@ fn has_word(words: &str, word: &[u8]) -> bool {
 
 fn is_among(names: &[String], name: &str) -> bool {
     names.iter().any(|it| it.eq_ignore_ascii_case(name))
-}
-
-/// The folders `NAME=VALUE` that the file lies in, both as it was named and behind any links.
-fn partitions(path: &Path) -> Vec<Partition> {
-    let is_direct = !path.components().any(|it| it == Component::ParentDir);
-    let paths = [std::path::absolute(path).ok().filter(|_| is_direct), path.canonicalize().ok()];
-    let folders = paths.iter().flatten().flat_map(|it| it.ancestors().skip(1));
-    folders.filter_map(Partition::of).collect()
 }

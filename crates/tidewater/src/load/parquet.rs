@@ -17,6 +17,7 @@ use parquet::file::metadata::ColumnChunkMetaData;
 
 use super::columnar::{self, EachRow, ROWS_AT_ONCE};
 use super::seam;
+use super::shared::Shared;
 use crate::rows::{Header, Wanted};
 
 const MAGIC: &str = "PAR1";
@@ -57,8 +58,61 @@ pub fn read(file: &File, wanted: &Wanted, each: &mut impl EachRow) -> Result<Hea
         let batch = batch?;
         columnar::read(&batch, &columnar::header(&batch.schema(), wanted)?, &mut rows, each)?;
     }
+    refuse_miscount(stated, rows).map(|()| header)
+}
+
+pub fn refuse_miscount(stated: u64, rows: u64) -> Result<()> {
     ensure!(rows == stated, "its footer counts {stated} rows, but it holds {rows}; write it again");
-    Ok(header)
+    Ok(())
+}
+
+/// The columns that have one value for each row, even within structs, each to be read by itself.
+pub struct Leaves {
+    file: Shared,
+    footer: ArrowReaderMetadata,
+    /// Each with its place among all of the file's, its dotted name and its type.
+    leaves: Vec<(usize, String, DataType)>,
+    pub rows: u64,
+}
+
+impl Leaves {
+    pub fn of(file: &File) -> Result<Self> {
+        let mut footer = ArrowReaderMetadata::load(file, ArrowReaderOptions::new())?;
+        let rows = check(file, &footer)?;
+        for (at, column) in
+            footer.clone().parquet_schema().root_schema().get_fields().iter().enumerate()
+        {
+            if column.is_primitive() && column.get_physical_type() == Type::INT96 {
+                footer = with_unit(&footer, at, TimeUnit::Microsecond)?;
+            }
+        }
+        let mut leaves = Vec::new();
+        footer.schema().fields().filter_leaves(|at, field| {
+            let column = footer.parquet_schema().column(at);
+            let leaf = (at, column.path().string(), field.data_type().clone());
+            leaves.extend((column.max_rep_level() == 0).then_some(leaf));
+            false
+        });
+        Ok(Self { file: Shared::new(file)?, footer, leaves, rows })
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.leaves.iter().map(|it| &*it.1)
+    }
+
+    pub fn kind(&self, at: usize) -> &DataType {
+        &self.leaves[at].2
+    }
+
+    /// Gives that one, so many `rows` at a time. Threads may read several at once.
+    pub fn reader(&self, at: usize, rows: usize) -> Result<ParquetRecordBatchReader> {
+        let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(
+            self.file.clone(),
+            self.footer.clone(),
+        );
+        let mask = ProjectionMask::leaves(self.footer.parquet_schema(), [self.leaves[at].0]);
+        Ok(builder.with_projection(mask).with_batch_size(rows).build()?)
+    }
 }
 
 /// Checks that the footer describes all of this file, and no other. Returns the rows that it counts.

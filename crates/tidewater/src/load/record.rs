@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::checked::CheckedFile;
 use super::events::Events;
+use super::folders::whole_path;
 use super::opening::Opening;
 use super::sketch::Sketch;
 use crate::client::{Bookmark, Client};
@@ -67,7 +68,7 @@ pub struct Earlier {
 
 impl Mark {
     pub fn new(key: &str, path: &std::path::Path) -> Result<Self> {
-        let path = std::path::absolute(path)?.display().to_string();
+        let path = whole_path(path)?.display().to_string();
         let start = path.ceil_char_boundary(path.len().saturating_sub(PATH_BYTES));
         Ok(Self { key: key.into(), path: path[start..].into() })
     }
@@ -159,7 +160,10 @@ impl Earlier {
         if let Some(events) = &file.events {
             overwrite(client, &format!("{EVENTS}{}", file.key), &events.to_text()).await?;
         }
-        overwrite(client, &format!("{SKETCH}{}", file.key), &file.sketch.to_text()).await
+        match file.sketch.to_text() {
+            text if text.is_empty() => Ok(()),
+            text => overwrite(client, &format!("{SKETCH}{}", file.key), &text).await,
+        }
     }
 
     /// The file's rows still cannot be applied twice, but those of an edited copy now can.

@@ -4,6 +4,7 @@
 //! failure, and wrong if today's have replaced them. Only the job can tell which, so it is asked.
 
 use std::io::{BufReader, Seek};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
@@ -31,6 +32,25 @@ impl<'a> Standing<'a> {
     /// Whether the file gives some key another value than an earlier file did.
     pub fn is_overruled_by(&self, file: &CheckedFile) -> bool {
         file.settings.iter().any(|it| self.0.get(&it.key).is_some_and(|last| last.row != it.row))
+    }
+
+    /// Fails if two files of one folder give a key two values. Neither comes after the other.
+    pub fn refuse_unordered(files: &'a [Arc<CheckedFile>]) -> Result<()> {
+        for folder in files.chunk_by(|one, other| {
+            one.source.folder.is_some() && one.source.folder == other.source.folder
+        }) {
+            let mut standing = Self::default();
+            for file in folder {
+                ensure!(
+                    !standing.is_overruled_by(file),
+                    "nothing was sent, because {} gives a key another value than another file of its folder \
+                     does; name the files in their order, or export only each key's last row",
+                    file.path.display()
+                );
+                standing.add(file, false);
+            }
+        }
+        Ok(())
     }
 
     pub fn add(&mut self, file: &'a CheckedFile, was_skipped: bool) {

@@ -33,6 +33,8 @@ pub struct Start<'a> {
     pub allows_overlap: bool,
     /// Whether they have a tag, under which rows count again.
     pub has_tag: bool,
+    /// Whether they hold events. Two files may well give the same sightings, and one is then enough.
+    pub are_events: bool,
 }
 
 /// A file that a new one may be a version of.
@@ -73,7 +75,9 @@ impl Start<'_> {
                 unfinished.push((&**file, mark, record));
             }
         }
-        self.refuse_twins()?;
+        if !self.are_events {
+            self.refuse_twins()?;
+        }
         if !self.allows_overlap {
             self.refuse_versions(&earlier)?;
             self.refuse_extracts(&earlier).await?;

@@ -1,22 +1,22 @@
 //! The rows of a file, whichever kind it is. Its first bytes decide that, and its name does not.
 
 use std::fs::File;
-use std::io::{Read, Seek};
+use std::io::{BufRead, Read, Seek};
 
 use anyhow::{Result, anyhow, ensure};
 use indicatif::ProgressBar;
 
 use super::columnar::EachRow;
-use super::{arrow, parquet};
+use super::{arrow, lines, parquet};
 use crate::catch_job_panic;
-use crate::rows::{CsvReader, CsvRow, Header, Signature, Value, Wanted, text_of};
+use crate::rows::{CsvReader, CsvRow, Header, JsonRow, Signature, Value, Wanted, text_of};
 
 /// What a file's end says about whether it has been cut off.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Ending {
     /// It has not: it ends with its format's own mark, or with the line `end`.
     Marked,
-    /// CSV that ends after a whole row.
+    /// CSV or JSON that ends after a whole row.
     AfterRow,
     /// CSV whose last row has no line break, and may have been longer.
     InRow,
@@ -24,34 +24,73 @@ pub enum Ending {
     MarkMissing,
 }
 
+/// A file, by its kind.
+pub enum Opened {
+    Parquet(File),
+    ArrowFile(File),
+    ArrowStream(File),
+    Json(Box<dyn BufRead>),
+    Csv(Box<dyn BufRead>),
+}
+
+/// `progress` counts the bytes of a text as they are read.
+pub fn open(mut file: File, progress: &ProgressBar) -> Result<Opened> {
+    let mut start = Vec::new();
+    file.rewind()?;
+    (&file).take(8).read_to_end(&mut start)?;
+    file.rewind()?;
+    Ok(match Signature::of(&start) {
+        Some(Signature::Parquet) => Opened::Parquet(file),
+        Some(Signature::ArrowFile) => Opened::ArrowFile(file),
+        Some(Signature::ArrowStream) => Opened::ArrowStream(file),
+        // The end of a gzip stream is no mark: gzip writes it even if its input broke off.
+        _ => {
+            let mut text = Box::new(text_of(progress.wrap_read(file))?);
+            let is_json = JsonRow::begins(text.fill_buf()?);
+            if is_json { Opened::Json(text) } else { Opened::Csv(text) }
+        }
+    })
+}
+
+/// Both the job's check of a row and Arrow's readers may panic at bad input.
+pub fn catching_panics<T>(read: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_job_panic(read).unwrap_or_else(|why| Err(anyhow!("it cannot be read: {why}")))
+}
+
 /// Shows every row to `each`. `progress` counts the file's bytes.
 pub fn read(
-    mut file: File,
+    file: File,
     wanted: &Wanted,
     progress: &ProgressBar,
     each: &mut impl EachRow,
 ) -> Result<(Header, Ending)> {
-    let (mut start, len) = (Vec::new(), file.metadata()?.len());
-    file.rewind()?;
-    (&file).take(8).read_to_end(&mut start)?;
-    file.rewind()?;
-    let read = || {
-        let (header, is_marked) = match Signature::of(&start) {
-            Some(Signature::Parquet) => (parquet::read(&file, wanted, each)?, true),
-            Some(Signature::ArrowFile) => (arrow::read_file(&file, wanted, each)?, true),
-            Some(Signature::ArrowStream) => arrow::read_stream(&file, wanted, each)?,
-            // The end of a gzip stream is no mark: gzip writes it even if its input broke off.
-            _ => return read_csv(progress.wrap_read(file), wanted, each),
+    let len = file.metadata()?.len();
+    catching_panics(|| {
+        let (header, is_marked) = match open(file, progress)? {
+            Opened::Parquet(file) => (parquet::read(&file, wanted, each)?, true),
+            Opened::ArrowFile(file) => {
+                (arrow::read(&mut arrow::open_file(&file)?, wanted, each)?, true)
+            }
+            Opened::ArrowStream(file) => {
+                arrow::with_stream(&file, |it| arrow::read(it, wanted, each))?
+            }
+            Opened::Csv(text) => return read_csv(text, wanted, each),
+            Opened::Json(text) => {
+                let (header, is_marked) = lines::read(text, wanted, each)?;
+                return Ok((header, if is_marked { Ending::Marked } else { Ending::AfterRow }));
+            }
         };
         progress.inc(len);
         Ok((header, if is_marked { Ending::Marked } else { Ending::MarkMissing }))
-    };
-    // Both the job's check of a row and Arrow's readers may panic at bad input.
-    catch_job_panic(read).unwrap_or_else(|why| Err(anyhow!("it cannot be read: {why}")))
+    })
 }
 
-fn read_csv(file: impl Read, wanted: &Wanted, each: &mut impl EachRow) -> Result<(Header, Ending)> {
-    let mut reader = CsvReader::new(text_of(file)?, wanted, None)?;
+fn read_csv(
+    text: impl BufRead,
+    wanted: &Wanted,
+    each: &mut impl EachRow,
+) -> Result<(Header, Ending)> {
+    let mut reader = CsvReader::new(text, wanted, None)?;
     each.begin(reader.row().header())?;
     let judged = reader.row().header().others(each.vouched());
     let (mut ending, mut begins_with_text) = (Ending::AfterRow, None);
@@ -111,15 +150,17 @@ fn may_go_on(row: &CsvRow, at: usize, more: &str, each: &impl EachRow) -> bool {
 /// Spaces mean nothing around a number, but make a text another id.
 fn refuse_padded_text(row: &CsvRow, each: &impl EachRow) -> Result<()> {
     for at in row.padded_fields() {
-        ensure!(
-            !may_go_on(row, at, "x", each),
-            "line {}: the spaces around `{}` may be padding, like those around its column's name; \
-             save the file without padding, or if they are part of the text, take them from the name",
-            row.line(),
-            row.field(at).escape_ascii()
-        );
+        ensure!(!may_go_on(row, at, "x", each), "line {}: {}", row.line(), padding(row.field(at)));
     }
     Ok(())
+}
+
+pub fn padding(field: &[u8]) -> String {
+    format!(
+        "the spaces around `{}` may be padding, like those around its column's name; save the file \
+         without padding, or if they are part of the text, take them from the name",
+        field.escape_ascii()
+    )
 }
 
 /// A header of one name is taken to mean commas. Another separator would become part of the text.

@@ -1,0 +1,102 @@
+//! Files in S3, with the credentials that backups use.
+
+use std::fs::File;
+use std::io::{Seek, Write};
+use std::sync::{Arc, LazyLock};
+
+use anyhow::{Result, anyhow, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
+use tidewater_server::s3;
+use tokio::runtime::{Builder, Runtime};
+
+use super::lake;
+
+pub const SCHEME: &str = "s3://";
+/// An object is fetched in pieces, so that no request is long, and several connections share the work.
+const PIECE_BYTES: u64 = 4 << 20;
+const PIECES_AT_ONCE: usize = 4;
+
+#[derive(Clone)]
+pub struct Object {
+    store: Arc<dyn ObjectStore>,
+    bucket: Arc<str>,
+    listed: ObjectMeta,
+}
+
+/// The object that `url` names, or else those below it, in order. Also says whether it is a folder.
+pub fn list(url: &str) -> Result<(Vec<Object>, bool)> {
+    let rest = &url[SCHEME.len()..];
+    let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
+    ensure!(!bucket.is_empty(), "write it as s3://BUCKET/FOLDER/ or s3://BUCKET/FILE");
+    ensure!(
+        s3::has_credentials(),
+        "there are no credentials for S3; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or see \
+         docs/backups.md for the other ways"
+    );
+    let (store, path) = (Arc::new(s3::bucket(bucket)?), Path::parse(key)?);
+    let (mut found, is_folder) = wait(async {
+        if !key.is_empty() && !key.ends_with('/') {
+            match store.head(&path).await {
+                Err(Error::NotFound { .. }) => {}
+                head => return Ok((vec![head?], false)),
+            }
+        }
+        Ok((store.list(Some(&path)).try_collect().await?, true))
+    })?;
+    ensure!(!found.is_empty(), "there is no such file or folder, and `*` stands only for itself");
+    found.sort_by(|one, other| one.location.cmp(&other.location));
+    found.iter().try_for_each(|it| lake::refuse_log(it.location.as_ref()))?;
+    let parts = Vec::from_iter(path.parts());
+    for above in (0..parts.len()).map(|len| Path::from_iter(parts[..len].iter().cloned())) {
+        for log in lake::log_folders().map(|it| above.clone().join(it)) {
+            // Whoever may read only this folder cannot be shown a log above it.
+            if let Ok(Some(first)) = wait(async { store.list(Some(&log)).try_next().await }) {
+                lake::refuse_log(first.location.as_ref())?;
+            }
+        }
+    }
+    let bucket = Arc::<str>::from(bucket);
+    let object = |listed| Object { store: store.clone(), bucket: bucket.clone(), listed };
+    Ok((found.into_iter().map(object).collect(), is_folder))
+}
+
+impl Object {
+    pub fn url(&self) -> String {
+        format!("{SCHEME}{}/{}", self.bucket, self.listed.location)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.listed.size
+    }
+
+    /// Fails if the object is no longer the one that was listed.
+    pub fn download(&self) -> Result<File> {
+        let ObjectMeta { location, size, e_tag, .. } = &self.listed;
+        let piece = async |start: u64| {
+            let range = Some((start..(start + PIECE_BYTES).min(*size)).into());
+            let options = GetOptions { range, if_match: e_tag.clone(), ..GetOptions::default() };
+            self.store.get_opts(location, options).await?.bytes().await
+        };
+        let mut file = tempfile::tempfile()?;
+        let starts = (0..*size).step_by(PIECE_BYTES as usize);
+        let mut pieces =
+            Box::pin(stream::iter(starts).map(|it| piece(it)).buffered(PIECES_AT_ONCE));
+        while let Some(bytes) = wait(pieces.try_next())? {
+            file.write_all(&bytes)?;
+        }
+        file.rewind()?;
+        Ok(file)
+    }
+}
+
+/// Connections outlive a request, so all share one runtime. The caller may itself be inside another.
+fn wait<T: Send>(request: impl Future<Output = Result<T, Error>> + Send) -> Result<T> {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        Builder::new_multi_thread().enable_all().build().expect("threads can be started")
+    });
+    let reply = std::thread::scope(|scope| scope.spawn(|| RUNTIME.block_on(request)).join());
+    let reply = reply.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+    reply.map_err(|it| anyhow!("S3 cannot be read: {}", s3::without_reply(&it.to_string())))
+}

@@ -1,0 +1,72 @@
+//! One column of events, read cell by cell. The usual types are read in place.
+
+use anyhow::Result;
+use arrow_array::cast::AsArray;
+use arrow_array::{ArrayRef, BinaryArray, BinaryViewArray, Float64Array, Int64Array, UInt64Array};
+use arrow_buffer::NullBuffer;
+use arrow_cast::cast;
+use arrow_schema::{DataType, TimeUnit};
+
+use super::columnar::plain;
+use crate::Timestamp;
+use crate::rows::Value;
+
+pub struct Cells {
+    nulls: Option<NullBuffer>,
+    values: Values,
+}
+
+enum Values {
+    Signed(Int64Array),
+    Unsigned(UInt64Array),
+    Float(Float64Array),
+    /// With the nanoseconds in each unit.
+    Time(Int64Array, i128),
+    Text(BinaryArray),
+    Views(BinaryViewArray),
+}
+
+impl Cells {
+    pub fn of(column: &ArrayRef) -> Result<Self> {
+        let values = match column.data_type() {
+            DataType::Int64 => Values::Signed(column.as_primitive().clone()),
+            DataType::UInt64 => Values::Unsigned(column.as_primitive().clone()),
+            DataType::Float64 => Values::Float(column.as_primitive().clone()),
+            // Widened as a number, the float 0.1 would no longer equal 0.1.
+            DataType::Float32 => {
+                return Self::of(&cast(&cast(column, &DataType::Utf8)?, &DataType::Float64)?);
+            }
+            DataType::Binary => Values::Text(column.as_binary().clone()),
+            DataType::Utf8 => Values::Text(column.as_string::<i32>().clone().into()),
+            DataType::Utf8View => Values::Views(column.as_string_view().clone().to_binary_view()),
+            DataType::Timestamp(unit, _) => {
+                let nanoseconds = match unit {
+                    TimeUnit::Second => 1_000_000_000,
+                    TimeUnit::Millisecond => 1_000_000,
+                    TimeUnit::Microsecond => 1000,
+                    TimeUnit::Nanosecond => 1,
+                };
+                Values::Time(cast(column, &DataType::Int64)?.as_primitive().clone(), nanoseconds)
+            }
+            _ => return Self::of(&plain(column)?),
+        };
+        Ok(Self { nulls: column.logical_nulls(), values })
+    }
+
+    #[inline]
+    pub fn get(&self, row: usize) -> Value<'_> {
+        if self.nulls.as_ref().is_some_and(|it| it.is_null(row)) {
+            return Value::Null;
+        }
+        match &self.values {
+            Values::Signed(it) => Value::Integer(it.value(row).into()),
+            Values::Unsigned(it) => Value::Integer(it.value(row).into()),
+            Values::Float(it) => Value::Float(it.value(row)),
+            Values::Time(it, unit) => {
+                Value::Time(Timestamp::rounded_up(i128::from(it.value(row)) * unit))
+            }
+            Values::Text(it) => Value::Text(it.value(row)),
+            Values::Views(it) => Value::Text(it.value(row)),
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! The files that a command names: by themselves, as a folder, or in a bucket.
+
+use std::fs::File;
+use std::io::BufRead;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use walkdir::WalkDir;
+
+use super::bucket::{self, Object};
+use super::lake::refuse_lake_table;
+use crate::rows::text_of;
+
+/// Even gzipped, a file with nothing in it is no longer than this.
+const EMPTY_BYTES: u64 = 256;
+/// Where Spark and Hadoop keep the parts that they are still writing.
+const UNFINISHED: &str = "_temporary";
+
+/// One file.
+#[derive(Clone, Default)]
+pub struct Source {
+    /// Its path, or its URL.
+    pub path: PathBuf,
+    /// Its size, unless it is a pipe.
+    pub bytes: u64,
+    /// If it was found in a folder, the place of that among those named. A folder's files have no order.
+    pub folder: Option<usize>,
+    object: Option<Object>,
+}
+
+impl Source {
+    pub fn file(path: &Path) -> Self {
+        Self {
+            path: path.into(),
+            bytes: path.metadata().map_or(0, |it| it.len()),
+            ..Self::default()
+        }
+    }
+
+    /// The files with rows that these `names` stand for, and how many others are passed over.
+    pub fn all(names: &[PathBuf]) -> Result<(Vec<Self>, usize)> {
+        let (mut sources, mut skipped) = (Vec::new(), 0);
+        for (place, name) in names.iter().enumerate() {
+            let blame = || format!("nothing was sent, because of {}", name.display());
+            let (found, is_folder) = Self::under(name).with_context(blame)?;
+            let before = sources.len();
+            for source in found {
+                let is_skipped = match is_folder {
+                    true => source.is_aside_in(name).with_context(blame)?,
+                    // A shell's `*` takes in a table's markers and its empty parts.
+                    false => names.len() > 1 && source.is_named_aside().with_context(blame)?,
+                };
+                skipped += usize::from(is_skipped);
+                sources.extend(
+                    (!is_skipped).then_some(Self { folder: is_folder.then_some(place), ..source }),
+                );
+            }
+            ensure!(
+                !is_folder || sources.len() > before,
+                "{}: it has no file with anything in it",
+                blame()
+            );
+        }
+        ensure!(!sources.is_empty(), "nothing was sent, because no file has anything in it");
+        Ok((sources, skipped))
+    }
+
+    /// Also says whether `name` is a folder.
+    fn under(name: &Path) -> Result<(Vec<Self>, bool)> {
+        if let Some(url) = name.to_str().filter(|it| it.starts_with(bucket::SCHEME)) {
+            let (objects, is_folder) = bucket::list(url)?;
+            let source = |it: Object| Self {
+                path: it.url().into(),
+                bytes: it.bytes(),
+                folder: None,
+                object: Some(it),
+            };
+            return Ok((objects.into_iter().map(source).collect(), is_folder));
+        }
+        if !name.is_dir() {
+            let path = if name.as_os_str() == "-" { "/dev/stdin".as_ref() } else { name };
+            return Ok((vec![Self::file(path)], false));
+        }
+        let mut files = Vec::new();
+        for entry in WalkDir::new(name).follow_links(true).sort_by_file_name() {
+            let entry = entry?;
+            ensure!(entry.file_name() != UNFINISHED, unfinished());
+            files.extend(entry.file_type().is_file().then(|| Self::file(entry.path())));
+        }
+        Ok((files, true))
+    }
+
+    /// By Hadoop's custom, what begins with `_` or a dot is no part of a table, unless it is a partition.
+    fn is_aside_in(&self, folder: &Path) -> Result<bool> {
+        let below = self.path.strip_prefix(folder).unwrap_or(&self.path);
+        let names = Vec::from_iter(below.iter().map(|it| it.to_string_lossy()));
+        ensure!(names.iter().all(|it| it != UNFINISHED), unfinished());
+        let is_hidden =
+            names.iter().any(|it| it.starts_with('.') || it.starts_with('_') && !it.contains('='));
+        Ok(is_hidden || self.is_empty()?)
+    }
+
+    fn is_named_aside(&self) -> Result<bool> {
+        let name = self.path.file_name().unwrap_or_default().to_string_lossy();
+        Ok(name.starts_with('_') && !name.contains('.')
+            || name.starts_with("part-") && self.is_empty()?)
+    }
+
+    fn is_empty(&self) -> Result<bool> {
+        Ok(match self.bytes {
+            _ if self.object.is_none() && !self.path.is_file() => false,
+            0 => true,
+            1..=EMPTY_BYTES => text_of(self.open()?)?.fill_buf().is_ok_and(|it| it.is_empty()),
+            _ => false,
+        })
+    }
+
+    /// An object is first copied to a temporary file, which goes when it is closed.
+    pub fn open(&self) -> Result<File> {
+        match &self.object {
+            Some(object) => object.download(),
+            None => refuse_lake_table(&self.path).and_then(|()| Ok(File::open(&self.path)?)),
+        }
+    }
+}
+
+fn unfinished() -> String {
+    format!(
+        "it has a folder `{UNFINISHED}`, so its writer has not finished; wait for that, or write it again"
+    )
+}
