@@ -36,6 +36,8 @@ class Content:
     has_rows: bool
     #: The batches of a table that is too large for one. This batch then holds none of the rows.
     pieces: tuple["Content", ...] = ()
+    #: For one of those, the epoch that was open when the table was begun. It waits for no later epoch's close.
+    begun: int | None = None
     #: The same rows with their other columns, if they have any, which a node judges and does not store.
     shown: tuple["Content", ...] = field(default=(), compare=False)
     #: What the sender says that the rows mean, as a URL's query.
