@@ -40,7 +40,6 @@ mod samples;
 mod saturation;
 mod security;
 mod server;
-pub mod sql;
 mod stalls;
 mod strangers;
 mod threads;

@@ -10,14 +10,17 @@ mod header;
 mod ids;
 mod json;
 mod made_up;
+mod malformed;
 mod mapping;
 mod meaning;
 mod records;
 mod row;
 mod signature;
 mod sink;
+pub mod sql;
 #[cfg(test)]
 mod tests;
+mod value;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -30,14 +33,15 @@ pub use self::header::{Header, Wanted, WantedColumn};
 pub use self::ids::Ids;
 pub use self::json::JsonRow;
 pub(crate) use self::made_up::MadeUp;
+pub use self::malformed::Malformed;
 pub use self::mapping::{EventCounts, EventRules, Mapper, Mapping, SIGHTING};
 pub use self::meaning::{OtherColumn, Vouched, is_missing};
 pub(crate) use self::records::Records;
-use self::records::{Context, Reading};
-pub use self::records::{Malformed, Value};
+use self::records::{Context, Encode, Reading};
 pub use self::row::{Fields, Invalid, Row};
 pub use self::signature::Signature;
 use self::sink::{Mapped, Plain, Sink};
+pub use self::value::Value;
 
 /// The encodings of an export.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,7 +59,6 @@ pub(crate) enum BodyFormat {
 }
 
 type Parse = fn(BodyFormat, &[u8], Reading) -> Result<Records, Malformed>;
-type Encode = fn(Context, &[Value], &mut Vec<u8>) -> Result<(), Malformed>;
 
 /// One of a job's inputs, whatever the type of its rows.
 #[derive(Clone)]
@@ -165,7 +168,7 @@ impl Input {
         let reading = Reading { kinds: &self.kinds, vouched, cancelled };
         let Some(mapping) = mapping else { return (self.parse)(format, body, reading) };
         self.check_mapping(mapping)?;
-        let mut sink = Mapped::new(self, mapping, reading);
+        let mut sink = Mapped::new(self.encode, mapping, reading);
         read(format, body, &mut sink, mapping.first_ids().collect()).map(|()| sink.finish())
     }
 }

@@ -13,9 +13,10 @@ use arrow_ipc::{Endianness, Field, Message, Precision, RecordBatch, TimeUnit, Ty
 use flatbuffers::VerifierOptions;
 use tidewater_ledger::Timestamp;
 
-use super::records::{Malformed, Value};
+use super::malformed::Malformed;
 use super::signature::Signature;
 use super::sink::Sink;
+use super::value::Value;
 
 /// The most that a body may decode to, and the most text that its rows may hold between them.
 const MAX_DECODED_BYTES: usize = 96 << 20;

@@ -9,10 +9,12 @@ use flate2::bufread::MultiGzDecoder;
 
 use super::csv_record::{MAX_ROW_BYTES, Record, open_quote, too_long};
 use super::header::{Header, Wanted};
-use super::records::{Context, Malformed, Value, read_row};
+use super::malformed::Malformed;
+use super::records::{Context, read_row};
 use super::row::Row;
 use super::signature::Signature;
 use super::sink::Sink;
+use super::value::Value;
 
 /// CSV that is cut off between two rows looks whole. As its last line, this says that a file is whole.
 pub const END: &str = "end";

@@ -4,7 +4,7 @@ use std::io::BufRead;
 
 use csv_core::{ReadRecordResult, ReaderBuilder};
 
-use super::records::Malformed;
+use super::malformed::Malformed;
 
 /// Each field of a row costs the reader a word of memory, so it is given only so much for each row.
 /// Bounding lines would not do, because a quoted field may hold line breaks.

@@ -3,8 +3,9 @@
 //! Names match whatever their order, their case and the spaces around them. Other columns are ignored,
 //! unless that would change what the rows mean.
 
+use super::malformed::Malformed;
 use super::meaning::{OtherColumn, Vouched};
-use super::records::{Malformed, excerpt};
+use super::value::excerpt;
 
 /// The columns to look for.
 #[derive(Clone)]

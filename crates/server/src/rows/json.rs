@@ -11,8 +11,9 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use super::csv_record::{MAX_ROW_BYTES, too_long};
+use super::malformed::Malformed;
 use super::meaning::{self, Vouched};
-use super::records::{Malformed, Value};
+use super::value::Value;
 
 /// Each level is read twice, by its parent and by itself.
 const MAX_DEPTH: usize = 8;

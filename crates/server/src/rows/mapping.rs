@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 use tidewater_ledger::Timestamp;
 
 use super::header::{Wanted, WantedColumn};
+use super::malformed::Malformed;
 use super::meaning::Vouched;
-use super::records::{Malformed, Value};
-use crate::sql::{self, Condition, Mismatch};
+use super::sql::{self, Condition, Mismatch};
+use super::value::Value;
 
 /// The columns of an input that takes events.
 pub const SIGHTING: [&str; 3] = ["from", "to", "until"];

@@ -10,7 +10,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::records::{Malformed, Value, excerpt};
+use super::malformed::Malformed;
+use super::value::{Value, excerpt};
 
 /// Vouches for every column, or every id.
 const ALL: &str = "*";

@@ -1,14 +1,16 @@
-//! What both formats share: turning fields into a job's records, and saying what is wrong.
+//! What all formats share: turning fields into a job's records.
 
+use std::io;
 use std::marker::PhantomData;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{fmt, io};
 
 use tidewater_ledger::Timestamp;
 
+use super::malformed::Malformed;
 use super::mapping::EventCounts;
 use super::meaning::{self, Vouched};
 use super::row::{Fields, Invalid, Row};
+use super::value::Value;
 
 /// The records of one batch, in borsh, end to end.
 #[derive(Debug, Default, PartialEq)]
@@ -39,85 +41,14 @@ impl Reading<'_> {
     }
 }
 
+/// Checks a row of some input, and adds it to the job's records.
+pub(super) type Encode = fn(Context, &[Value], &mut Vec<u8>) -> Result<(), Malformed>;
+
 /// How a row's ids are read. With no `vouched`, any text passes, and nothing else does.
 #[derive(Clone, Copy)]
 pub(super) struct Context<'a> {
     pub kinds: &'a [String],
     pub vouched: Option<&'a Vouched>,
-}
-
-/// What is wrong with a body, and where.
-#[derive(Debug)]
-pub struct Malformed {
-    /// Counted from 1, without the header.
-    pub(crate) row: Option<u64>,
-    /// Counted from 1, with the header. Only CSV and JSON have lines.
-    pub(crate) line: Option<u64>,
-    pub(crate) column: Option<&'static str>,
-    pub(super) why: String,
-    pub(super) is_doubt: bool,
-}
-
-impl Malformed {
-    /// A fault that has no place yet.
-    pub fn new(why: impl Into<String>) -> Malformed {
-        Malformed { row: None, line: None, column: None, why: why.into(), is_doubt: false }
-    }
-
-    pub(super) fn doubt(why: String) -> Malformed {
-        Malformed { is_doubt: true, ..Malformed::new(why) }
-    }
-
-    /// Whether the row is valid, and is refused only until the user [vouches](Vouched) for it.
-    pub fn is_doubt(&self) -> bool {
-        self.is_doubt
-    }
-
-    /// The same fault, in this row, counted from 1.
-    #[must_use]
-    pub fn in_row(self, row: u64) -> Malformed {
-        Malformed { row: Some(row), ..self }
-    }
-
-    /// The same fault, in this line, counted from 1.
-    #[must_use]
-    pub fn in_line(self, line: u64) -> Malformed {
-        Malformed { line: Some(line), ..self }
-    }
-}
-
-impl std::error::Error for Malformed {}
-
-impl From<io::Error> for Malformed {
-    fn from(error: io::Error) -> Malformed {
-        Malformed::new(format!("cannot be read: {error}"))
-    }
-}
-
-impl fmt::Display for Malformed {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let row = self.row.map(|row| format!("row {row}"));
-        let line = self.line.map(|line| format!("line {line}"));
-        let column = self.column.map(|column| format!("column `{column}`"));
-        let place: Vec<String> = [row, line, column].into_iter().flatten().collect();
-        let colon = if place.is_empty() { "" } else { ": " };
-        write!(f, "{}{colon}{}", place.join(", "), self.why)
-    }
-}
-
-/// A field as its format holds it, before the job says what it wants.
-#[derive(Clone, Copy)]
-pub enum Value<'a> {
-    /// Text, which may yet prove not to be UTF-8.
-    Text(&'a [u8]),
-    /// A whole number.
-    Integer(i128),
-    /// A float, which is never taken for a whole number, since it may have been rounded.
-    Float(f64),
-    /// A time of day.
-    Time(Timestamp),
-    /// No value.
-    Null,
 }
 
 /// One row, given as a function from an index into [`Row::COLUMNS`] to a value.
@@ -257,69 +188,8 @@ impl<'a, F: Fn(usize) -> Value<'a>> Fields for Cursor<'a, '_, F> {
     }
 }
 
-impl fmt::Display for Value<'_> {
-    /// No more than the start of a text.
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Value::Text(text) => f.write_str(&excerpt(text)),
-            Value::Integer(number) => number.fmt(f),
-            Value::Float(number) => write!(f, "{number:?}"),
-            Value::Time(time) => time.fmt(f),
-            Value::Null => f.write_str("null"),
-        }
-    }
-}
-
-impl Value<'_> {
-    /// The truth value that it is, as [`Fields::bool`] reads it.
-    #[inline]
-    pub fn truth(self) -> Option<bool> {
-        let is_any = |text: &[u8], of: [&str; 3]| {
-            of.iter().any(|it| text.trim_ascii().eq_ignore_ascii_case(it.as_bytes()))
-        };
-        match self {
-            Value::Integer(number @ (0 | 1)) => Some(number == 1),
-            Value::Text(text) if is_any(text, ["true", "t", "1"]) => Some(true),
-            Value::Text(text) if is_any(text, ["false", "f", "0"]) => Some(false),
-            _ => None,
-        }
-    }
-
-    /// The time that it is, as [`Fields::time`] reads it.
-    #[inline]
-    pub fn time(self) -> Option<Timestamp> {
-        let time = match self {
-            Value::Time(time) => time,
-            Value::Text(text) => match text.trim_ascii() {
-                text if text.eq_ignore_ascii_case(b"infinity") => Timestamp::LAST_WRITABLE,
-                text if text.eq_ignore_ascii_case(b"-infinity") => Timestamp::FIRST_WRITABLE,
-                text => Timestamp::not_before(str::from_utf8(text).ok()?)?,
-            },
-            // A number could be seconds or milliseconds.
-            Value::Integer(_) | Value::Float(_) | Value::Null => return None,
-        };
-        Some(time.clamp(Timestamp::FIRST_WRITABLE, Timestamp::LAST_WRITABLE))
-    }
-
-    #[cold]
-    fn is_not(&self, wanted: &str) -> Invalid {
-        Invalid(match self {
-            Value::Text(text) => format!("must be {wanted}, not `{}`", excerpt(text)),
-            Value::Integer(number) => format!("must be {wanted}, not {number}"),
-            Value::Float(number) => format!("must be {wanted}, not the float {number:?}"),
-            Value::Time(time) => format!("must be {wanted}, not the time {time}"),
-            Value::Null => format!("must be {wanted}, not null"),
-        })
-    }
-}
-
 /// Like `str::parse`, without first checking the bytes for UTF-8.
 #[inline]
 fn whole_number(digits: &[u8]) -> Option<u64> {
     atoi_simd::parse_pos::<u64, true>(digits).ok()
-}
-
-pub(super) fn excerpt(text: &[u8]) -> String {
-    let more = if text.len() > 60 { "…" } else { "" };
-    format!("{}{more}", String::from_utf8_lossy(&text[..text.len().min(60)]))
 }

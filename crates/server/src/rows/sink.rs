@@ -2,13 +2,14 @@
 
 use std::marker::PhantomData;
 
-use super::Input;
 use super::header::Wanted;
 use super::json::JsonRow;
+use super::malformed::Malformed;
 use super::mapping::{Mapper, Mapping};
 use super::meaning::Vouched;
-use super::records::{Malformed, Reading, Records, Value};
+use super::records::{Context, Encode, Reading, Records};
 use super::row::Row;
+use super::value::Value;
 
 /// The most that a body's events may give, as the job's records.
 const MAX_MAPPED_BYTES: usize = 32 << 20;
@@ -39,7 +40,7 @@ pub(super) struct Plain<'r, T> {
 
 /// For events.
 pub(super) struct Mapped<'r> {
-    input: &'r Input,
+    encode: Encode,
     mapping: &'r Mapping,
     mapper: Mapper<'r>,
     reading: Reading<'r>,
@@ -80,9 +81,9 @@ impl<T: Row> Sink for Plain<'_, T> {
 }
 
 impl<'r> Mapped<'r> {
-    pub fn new(input: &'r Input, mapping: &'r Mapping, reading: Reading<'r>) -> Self {
+    pub fn new(encode: Encode, mapping: &'r Mapping, reading: Reading<'r>) -> Self {
         let (mapper, taken) = (mapping.mapper(reading.vouched), Vouched::everything());
-        Self { input, mapping, mapper, reading, taken, events: 0, records: Records::default() }
+        Self { encode, mapping, mapper, reading, taken, events: 0, records: Records::default() }
     }
 
     pub fn finish(self) -> Records {
@@ -108,7 +109,8 @@ impl Sink for Mapped<'_> {
         self.events += 1;
         let mapped = self.mapper.map(value, judge, |row| {
             self.records.rows += 1;
-            self.input.read(row, &self.taken, &mut self.records.bytes)
+            let context = Context { kinds: self.reading.kinds, vouched: Some(&self.taken) };
+            (self.encode)(context, row, &mut self.records.bytes)
         });
         mapped.map_err(|it| it.in_row(self.events))?;
         match self.bytes() {

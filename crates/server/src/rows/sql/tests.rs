@@ -1,7 +1,7 @@
 use tidewater_ledger::Timestamp;
 
 use super::*;
-use crate::rows::Value;
+use crate::rows::value::Value;
 
 const NAMES: [&str; 8] = ["status", "cents", "from", "device.id", "ts", "is_test", "gone", "big"];
 

@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use tidewater_ledger::Timestamp;
 
 use super::tree::{Condition, Number, Operand, time_of};
-use crate::rows::Value;
+use crate::rows::value::Value;
 
 /// A cell that cannot be read as what it is compared with.
 #[derive(Debug, PartialEq)]

@@ -1,0 +1,83 @@
+//! One field of a row, in any format.
+
+use std::fmt;
+
+use tidewater_ledger::Timestamp;
+
+use super::row::Invalid;
+
+/// A field as its format holds it, before the job says what it wants.
+#[derive(Clone, Copy)]
+pub enum Value<'a> {
+    /// Text, which may yet prove not to be UTF-8.
+    Text(&'a [u8]),
+    /// A whole number.
+    Integer(i128),
+    /// A float, which is never taken for a whole number, since it may have been rounded.
+    Float(f64),
+    /// A time of day.
+    Time(Timestamp),
+    /// No value.
+    Null,
+}
+
+impl fmt::Display for Value<'_> {
+    /// No more than the start of a text.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Value::Text(text) => f.write_str(&excerpt(text)),
+            Value::Integer(number) => number.fmt(f),
+            Value::Float(number) => write!(f, "{number:?}"),
+            Value::Time(time) => time.fmt(f),
+            Value::Null => f.write_str("null"),
+        }
+    }
+}
+
+impl Value<'_> {
+    /// The truth value that it is, as a job reads it.
+    #[inline]
+    pub fn truth(self) -> Option<bool> {
+        let is_any = |text: &[u8], of: [&str; 3]| {
+            of.iter().any(|it| text.trim_ascii().eq_ignore_ascii_case(it.as_bytes()))
+        };
+        match self {
+            Value::Integer(number @ (0 | 1)) => Some(number == 1),
+            Value::Text(text) if is_any(text, ["true", "t", "1"]) => Some(true),
+            Value::Text(text) if is_any(text, ["false", "f", "0"]) => Some(false),
+            _ => None,
+        }
+    }
+
+    /// The time that it is, as a job reads it.
+    #[inline]
+    pub fn time(self) -> Option<Timestamp> {
+        let time = match self {
+            Value::Time(time) => time,
+            Value::Text(text) => match text.trim_ascii() {
+                text if text.eq_ignore_ascii_case(b"infinity") => Timestamp::LAST_WRITABLE,
+                text if text.eq_ignore_ascii_case(b"-infinity") => Timestamp::FIRST_WRITABLE,
+                text => Timestamp::not_before(str::from_utf8(text).ok()?)?,
+            },
+            // A number could be seconds or milliseconds.
+            Value::Integer(_) | Value::Float(_) | Value::Null => return None,
+        };
+        Some(time.clamp(Timestamp::FIRST_WRITABLE, Timestamp::LAST_WRITABLE))
+    }
+
+    #[cold]
+    pub(super) fn is_not(&self, wanted: &str) -> Invalid {
+        Invalid(match self {
+            Value::Text(text) => format!("must be {wanted}, not `{}`", excerpt(text)),
+            Value::Integer(number) => format!("must be {wanted}, not {number}"),
+            Value::Float(number) => format!("must be {wanted}, not the float {number:?}"),
+            Value::Time(time) => format!("must be {wanted}, not the time {time}"),
+            Value::Null => format!("must be {wanted}, not null"),
+        })
+    }
+}
+
+pub(super) fn excerpt(text: &[u8]) -> String {
+    let more = if text.len() > 60 { "…" } else { "" };
+    format!("{}{more}", String::from_utf8_lossy(&text[..text.len().min(60)]))
+}
