@@ -1,5 +1,6 @@
 """Rows as other tools write them give their right result, or a refusal that names the cause, in every reader."""
 
+import json
 import time
 import warnings
 from collections.abc import Iterator
@@ -61,6 +62,19 @@ def test_no_reader_applies_a_row_that_is_marked_as_deleted(node: Loader) -> None
         node.refuse("may be deleted", node.write("a.csv", text))
     node.refuse("may be deleted", node.write("is_deleted=true/a.csv", "from,to,delta\n1,2,1\n"))
     assert node.finish().changes == 0
+
+
+def test_a_mark_is_found_in_a_nested_field(node: Loader) -> None:
+    table = pa.table({"from": [1], "to": [2], "delta": [1], "meta": [{"sync": {"deleted": True}}]})
+    for saved in as_parquet(table), as_feather(table), json.dumps(table.to_pylist()[0]):
+        node.refuse("`--ignore meta.sync.deleted`", node.write("a", saved))
+    for rows in table, table.to_pylist(), table.to_pandas():
+        with warnings.catch_warnings(action="ignore"):
+            with pytest.raises(tidewater.Refused, match="may be deleted"):
+                node.client.send(rows)
+            node.client.send(rows, ignore="meta.sync.deleted")
+    node.load("a", "--ignore", "meta")
+    assert node.rows() == [(1, 2, 4)]
 
 
 def test_marks_pass_if_they_say_live_or_agree_with_the_delta_or_are_vouched_for(node: Loader) -> None:

@@ -22,7 +22,21 @@ A cell is read as the type of the literal that it meets. Guessing a type for eac
 
 ## Speed
 
-SPEED
+The aim was 2M events a second from Parquet on 8 cores. The data was 2M generated payments of 12 columns, in 220 MB that DuckDB wrote, with UUIDs as ids. The mapping had four links and a condition, and gave 7.0M sightings. These are single runs on a machine with over twice as much work as cores, so CPU time says more than the clock.
+
+| Step | CPU time for each event | By the clock |
+|---|--:|--:|
+| A dry run of 91 Parquet files | 3.1 µs | 1.8 s |
+| The same events in one file | 2.7 µs | 1.9 s |
+| 300,000 of them as CSV | 5.6 µs | 0.7 s |
+| 300,000 of them as JSON | 7.7 µs | 0.7 s |
+| Both passes of a load, into one node of 4 cores | 5.1 µs | 21.6 s |
+
+So 8 free cores would read and map about 2.7M events a second, but **the load as a whole ran at 93,000.** The job sets that pace: its 4 cores took 325,000 sightings a second. `load` used 340 MB.
+
+A row group can be of any size, and its sightings are larger than it is. To map eight at once and still send them in order would need gigabytes. So each column has a reader of its own, which decodes 65,536 rows while the others do, and threads then map 4,096 rows each. Decompression is only 2% of the profile. Most is the checking of ids.
+
+Only a third of the sightings were of distinct pairs. Sending only each pair's latest would spare the job the rest, but would need memory for every pair, and would make a file's batches depend on the other files. It was not tried.
 
 ## JSON
 
@@ -34,4 +48,12 @@ Each object is copied to a temporary file once for each pass, and then read as a
 
 ## The dry run's memory
 
-MEMORY
+The estimate is 400 bytes for each pair, and 310 for each id besides its own. Those come from the first two loads below, each run once on a node that took 80 MiB when empty. The third is a check.
+
+| Load | Pairs | Ids | Estimated | Taken at its end |
+|---|--:|--:|--:|--:|
+| Dense | 2.0M | 40,000 | 780 MiB | 770 MiB |
+| Sparse | 1.0M | 2.0M | 1,050 MiB | 1,050 MiB |
+| The payments | 2.4M | 1.9M | 1,520 MiB | 1,560 MiB |
+
+The payments could have needed 3.7 GiB after a failure, and input stops at three quarters of the budget. So the advice is a budget of three times the estimate.

@@ -31,7 +31,9 @@ def places(names: Sequence[object], columns: Sequence[str], ignore: Collection[s
 def others(names: Sequence[object], read: Collection[int], ignore: Collection[str]) -> list[int]:
     """The places of the columns that are not `read`, and that the user has not said to `ignore`."""
     vouched = {_plain(name) for name in ignore}
-    return [at for at, name in enumerate(names) if at not in read and not vouched & {"*", _plain(name)}]
+    # A struct's name stands for its fields.
+    prefixes = tuple("" if name == "*" else f"{name}." for name in vouched)
+    return [at for at, name in enumerate(names) if at not in read and not f"{_plain(name)}.".startswith(prefixes)]
 
 
 def shown(names: Sequence[object], read: Collection[int], ignore: Collection[str]) -> list[int]:

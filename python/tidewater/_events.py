@@ -13,7 +13,7 @@ from urllib.parse import urlencode
 from ._columns import others
 from ._errors import Refused
 from ._rows import ARROW, Content, encode, refuse_lazy
-from ._values import as_field, as_id, as_shown, is_missing
+from ._values import as_field, as_id, as_shown, flattened, is_missing
 
 #: The columns of the input that events go to.
 SIGHTING = ("from", "to", "until")
@@ -71,7 +71,7 @@ def _lines(rows: Iterable[Any], is_read: Callable[[str], bool | None]) -> Iterat
         try:
             fields = {
                 name: _spelled(value) if read else as_shown(value)
-                for name, value in _flattened(event, "")
+                for name, value in flattened(event)
                 if (read := is_read(name)) is not None
             }
             yield json.dumps(fields, allow_nan=False) + "\n"
@@ -79,24 +79,17 @@ def _lines(rows: Iterable[Any], is_read: Callable[[str], bool | None]) -> Iterat
             raise Refused(f"event {number}: {error}") from None
 
 
-def _flattened(event: Mapping[Any, Any], prefix: str) -> Iterator[tuple[str, Any]]:
-    for key, value in event.items():
-        if isinstance(value, Mapping):
-            yield from _flattened(value, f"{prefix}{key}.")
-        else:
-            yield f"{prefix}{key}", value
-
-
 def _spelled(value: Any) -> object:
     """A float stays one, so that a node can refuse it as an id."""
     value = value.as_py() if hasattr(value, "as_py") else value
     if value is None or (not isinstance(value, Collection) and is_missing(value)):
         return None
-    if isinstance(value := as_field(value), (bool, float)):
+    as_field(value)
+    if isinstance(value, (bool, float)):
         return value
     if isinstance(value, date):
         return value.isoformat()
     if isinstance(value, Decimal) and value != value.to_integral_value():
         return float(value)
     kind = getattr(getattr(value, "dtype", None), "kind", "")
-    return value.item() if kind in ("b", "f") else as_id(value)
+    return str(value) if kind == "M" else value.item() if kind in ("b", "f") else as_id(value)

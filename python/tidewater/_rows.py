@@ -9,7 +9,7 @@ from urllib.parse import urlencode
 
 from ._columns import places, shown
 from ._errors import Refused
-from ._values import as_field, as_id, as_shown
+from ._values import as_field, as_id, as_shown, flattened
 
 ARROW = "application/vnd.apache.arrow.stream"
 #: Any column takes these types as they are.
@@ -118,7 +118,10 @@ def _checked(
                     keys_by_names[shape] = read, shown(names, read, ignore)
                 values = list(row.values() if isinstance(row, Mapping) else row)
                 read, judged = keys_by_names[shape]
-                row, unread = [values[at] for at in read], {str(names[at]): as_shown(values[at]) for at in judged}
+                if judged:
+                    fields = flattened({names[at]: values[at] for at in judged})
+                    unread = {name: as_shown(it) for name, it in fields if "." not in name or shown([name], (), ignore)}
+                row = [values[at] for at in read]
             elif isinstance(row, (str, bytes, set, frozenset)) or not isinstance(row, (Iterable, Sized)):
                 raise Refused(f"row {number} must be a tuple or a dict, not the {type(row).__name__} {row!r}")
             else:

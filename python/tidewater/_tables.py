@@ -2,7 +2,7 @@
 
 import io
 import sys
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -40,24 +40,19 @@ def streams(
         for name in columns
     ]
     table = judged = pyarrow.table(arrays, names=list(columns))
-    for at in shown(frame.names, read.values(), ignore):
-        judged = judged.append_column(str(frame.names[at]), frame.show(at))
+    for name, owner, at in frame.leaves(shown(frame.names, read.values(), ignore)):
+        if shown([name], (), ignore):
+            judged = judged.append_column(name, owner.show(at))
     return _streams(table), [] if judged is table else _streams(judged)
 
 
 def event_streams(rows: Any, is_read: Callable[[str], bool | None]) -> list[bytes]:
     """A table of events in pieces, with each struct's fields as columns of their own."""
-    arrays, names = [], []
-
-    def add(frame: _Frame) -> None:
-        for at, name in enumerate(map(str, frame.names)):
-            if fields := frame.fields(at):
-                add(fields)
-            elif (read := is_read(name)) is not None:
-                arrays.append(frame.read(at, False, takes_nulls=True) if read else frame.show(at))
-                names.append(name)
-
-    add(_Frame(rows))
+    arrays, names, frame = [], [], _Frame(rows)
+    for name, owner, at in frame.leaves(range(len(frame.names))):
+        if (read := is_read(name)) is not None:
+            arrays.append(owner.read(at, False, takes_nulls=True) if read else owner.show(at))
+            names.append(name)
     if not arrays:
         raise Refused("the table has none of the columns that `events` names")
     table = pyarrow.table(arrays, names=names)
@@ -86,11 +81,14 @@ class _Frame:
     def places(self, columns: Sequence[str], ignore: Collection[str]) -> list[int]:
         return places(self.names, columns, ignore)
 
-    def fields(self, at: int) -> "_Frame | None":
-        """Those of a column of structs, named as in ``device.id``."""
-        if (column := self._column(at)) is None or not pyarrow.types.is_struct(column.type):
-            return None
-        return _Frame(pyarrow.table([column], names=[str(self.names[at])]).flatten())
+    def leaves(self, places: Iterable[int]) -> Iterator[tuple[str, "_Frame", int]]:
+        """The columns in these places, with a struct's fields instead of it: each one's name, frame and place."""
+        for at in places:
+            if (column := self._column(at)) is not None and pyarrow.types.is_struct(column.type):
+                fields = _Frame(pyarrow.table([column], names=[str(self.names[at])]).flatten())
+                yield from fields.leaves(range(len(fields.names)))
+            else:
+                yield str(self.names[at]), self, at
 
     def read(self, at: int, holds_ids: bool, takes_nulls: bool = False) -> Any:
         """A column that the input reads."""

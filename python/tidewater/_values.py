@@ -6,7 +6,7 @@ Anything can be turned into text, and a cluster with text ids takes any text for
 
 import operator
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Iterator, Mapping
 from datetime import datetime
 from decimal import Decimal
 from enum import Enum
@@ -46,7 +46,7 @@ def as_field(value: Any) -> object:
         raise TypeError(f"a {type(value).__name__} cannot be sent; give text instead")
     if is_missing(value):
         raise TypeError(f"a value is missing: it is {value!r}")
-    if isinstance(value, datetime) and value.utcoffset() is None:
+    if type(value).__name__ == "datetime64" or (isinstance(value, datetime) and value.utcoffset() is None):
         refuse_local_time(f"the time {value}")
     return value
 
@@ -57,6 +57,15 @@ def as_shown(value: Any) -> str:
     if value is None or (isinstance(value, Collection) and not isinstance(value, str)) or is_missing(value):
         return ""
     return str(value.value if isinstance(value, Enum) else value)[:LONGEST_SHOWN]
+
+
+def flattened(row: Mapping[Any, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
+    """Its fields, with those of a nested dict named as in ``device.id``."""
+    for key, value in row.items():
+        if isinstance(value, Mapping):
+            yield from flattened(value, f"{prefix}{key}.")
+        else:
+            yield f"{prefix}{key}", value
 
 
 def refuse_local_time(what: str) -> None:

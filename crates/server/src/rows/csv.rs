@@ -197,9 +197,14 @@ impl CsvRow {
             return Ok(Self { record, header, padded });
         }
         Err(match broken {
-            _ if text.starts_with(b"{\"") || text.starts_with(b"[{") => Malformed::new(
-                "this is JSON, not CSV; JSON must have one object on each line, and as a batch the type application/x-ndjson",
-            ),
+            _ if text.starts_with(b"{\"")
+                || text.starts_with(b"[{")
+                || text.trim_ascii() == b"[" =>
+            {
+                Malformed::new(
+                    "this is JSON, not CSV; JSON must have one object on each line, and as a batch the type application/x-ndjson",
+                )
+            }
             Some(fault) if !is_split => fault,
             _ => wanted.are_not_in(text.trim_ascii()),
         })

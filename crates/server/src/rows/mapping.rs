@@ -292,7 +292,10 @@ impl Mapper<'_> {
         self.counts.events += 1;
         let test = mapping.condition.as_ref().map_or(Ok(Some(true)), |it| it.test(&event));
         let test = test.map_err(|Mismatch { column, wanted }| {
-            let why = format!("must be {wanted} for `--where`, not `{}`", event(column));
+            let why = format!(
+                "must be {wanted} for `--where`, not `{}`; if that means none, give it to `--null`",
+                event(column)
+            );
             Malformed::new(mapping.fault(column, why))
         });
         if test? != Some(true) {

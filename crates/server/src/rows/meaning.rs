@@ -38,14 +38,20 @@ impl Vouched {
         self.columns.is_empty() && self.ids.is_empty()
     }
 
-    /// Whether it vouches for the column of this name.
+    /// Whether it vouches for the column of this name, or for a struct that it is a field of.
     pub fn has_column(&self, name: &str) -> bool {
-        self.columns.iter().any(|it| it == ALL || it.trim().eq_ignore_ascii_case(name))
+        let mut names = name.match_indices('.').map(|it| &name[..it.0]).chain([name]);
+        names.any(|name| {
+            self.columns.iter().any(|it| it == ALL || it.trim().eq_ignore_ascii_case(name))
+        })
     }
 
     /// Says why a text id is in doubt, if it is.
     #[inline]
     pub fn doubt_about(&self, id: &str) -> Option<String> {
+        if self.ids.first().is_some_and(|it| it == ALL) {
+            return None;
+        }
         // Whoever puts a kind before each id puts it before a missing one too.
         let value = id.split_once(':').map_or(id, |(_, value)| value);
         let fault = match value.as_bytes().trim_ascii() {

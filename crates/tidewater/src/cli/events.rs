@@ -122,7 +122,7 @@ pub(super) fn dry_run(
         lines.extend(found.ids_in_doubt.iter().map(line));
     }
     lines.push(format!(
-        "With text ids, each replica would use about {} for these, and so needs a budget of {}, and 1 GiB more a node.",
+        "With text ids, each replica would use about {} for these, and so needs a budget of {}.",
         ByteSize(found.memory_bytes),
         ByteSize(found.memory_bytes * BUDGET_PER_USE)
     ));

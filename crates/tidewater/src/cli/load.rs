@@ -8,7 +8,6 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
-use rayon::prelude::*;
 use serde_json::json;
 
 use super::events::{self, EventOptions};
@@ -184,7 +183,7 @@ impl Load {
                 .map(Arc::new)
                 .with_context(|| format!("nothing was sent, because of {}", source.path.display()))
         };
-        let files = sources.par_iter().map(check).collect::<Result<Vec<_>>>()?;
+        let files = Source::read_each(&sources, check)?;
         progress.finish_and_clear();
         Standing::refuse_unordered(&files)?;
         let mut notes = BTreeSet::new();

@@ -74,15 +74,14 @@ impl Object {
     /// Fails if the object is no longer the one that was listed.
     pub fn download(&self) -> Result<File> {
         let ObjectMeta { location, size, e_tag, .. } = &self.listed;
-        let piece = async |start: u64| {
+        let piece = |start: u64| async move {
             let range = Some((start..(start + PIECE_BYTES).min(*size)).into());
             let options = GetOptions { range, if_match: e_tag.clone(), ..GetOptions::default() };
             self.store.get_opts(location, options).await?.bytes().await
         };
         let mut file = tempfile::tempfile()?;
         let starts = (0..*size).step_by(PIECE_BYTES as usize);
-        let mut pieces =
-            Box::pin(stream::iter(starts).map(|it| piece(it)).buffered(PIECES_AT_ONCE));
+        let mut pieces = Box::pin(stream::iter(starts).map(piece).buffered(PIECES_AT_ONCE));
         while let Some(bytes) = wait(pieces.try_next())? {
             file.write_all(&bytes)?;
         }

@@ -16,12 +16,11 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use arrow_array::builder::BinaryBuilder;
 use arrow_array::cast::AsArray;
-use arrow_array::{Array, ArrayRef, RecordBatch, RecordBatchReader, make_array};
-use arrow_buffer::NullBuffer;
+use arrow_array::{Array, ArrayRef, RecordBatch, RecordBatchReader};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 
-use super::columnar::{ROWS_AT_ONCE, is_judged};
+use super::columnar::{ROWS_AT_ONCE, flatten, is_judged};
 use super::lines::Lines;
 use super::table::{self, Ending, Opened};
 use super::{arrow, parquet};
@@ -30,6 +29,8 @@ use crate::rows::{CsvReader, Header, Malformed, OtherColumn, Vouched, Wanted};
 /// So many are read before any is mapped.
 const CHUNKS_AT_ONCE: usize = 32;
 const LINES_BYTES: usize = 1 << 19;
+/// Fewer rows of Parquet are decoded at once if they are long.
+const PARQUET_BYTES: usize = 32 << 20;
 /// A chunk of CSV ends early if its rows are long.
 const CSV_BYTES: usize = 1 << 20;
 
@@ -88,7 +89,9 @@ impl<F: FnMut(Vec<Chunk>) -> Result<()>> Reader<'_, F> {
         let leaves = parquet::Leaves::of(file)?;
         let header = self.wanted.find(leaves.names().map(str::as_bytes))?;
         let choice = self.choose(&header, |at, column| is_judged(column, leaves.kind(at)));
-        let reader = |at| anyhow::Ok((at, leaves.reader(at, ROWS_AT_ONCE * CHUNKS_AT_ONCE / 2)?));
+        let step =
+            (PARQUET_BYTES / leaves.bytes_per_row()).clamp(1, ROWS_AT_ONCE * CHUNKS_AT_ONCE / 2);
+        let reader = |at| anyhow::Ok((at, leaves.reader(at, step)?));
         let mut readers = choice.places().map(reader).collect::<Result<Vec<_>>>()?;
         let (mut rows, mut counted) = (0, 0);
         loop {
@@ -213,31 +216,4 @@ impl Choice {
         };
         (0..rows).step_by(ROWS_AT_ONCE).map(chunk).collect()
     }
-}
-
-/// Its columns, with each struct's fields in place of that, named as in `device.id`.
-fn flatten(batch: &RecordBatch) -> Vec<(String, ArrayRef)> {
-    fn add(
-        name: String,
-        column: &ArrayRef,
-        above: Option<&NullBuffer>,
-        flat: &mut Vec<(String, ArrayRef)>,
-    ) {
-        let nulls = NullBuffer::union(above, column.nulls());
-        if let Some(parent) = column.as_struct_opt() {
-            for (field, child) in parent.fields().iter().zip(parent.columns()) {
-                add(format!("{name}.{}", field.name()), child, nulls.as_ref(), flat);
-            }
-        } else {
-            // Some types can have no nulls of their own, and none of those is read.
-            let with_nulls =
-                above.and_then(|_| column.to_data().into_builder().nulls(nulls).build().ok());
-            flat.push((name, with_nulls.map_or_else(|| column.clone(), make_array)));
-        }
-    }
-    let mut flat = Vec::new();
-    for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
-        add(field.name().clone(), column, None, &mut flat);
-    }
-    flat
 }

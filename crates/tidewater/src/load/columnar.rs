@@ -5,7 +5,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Float64Type, Int64Type, UInt64Type};
-use arrow_array::{Array, ArrayRef, RecordBatch, StringViewArray};
+use arrow_array::{Array, ArrayRef, RecordBatch, StringViewArray, make_array};
+use arrow_buffer::NullBuffer;
 use arrow_cast::{CastOptions, cast_with_options};
 use arrow_schema::{DataType, Schema};
 
@@ -68,7 +69,6 @@ pub fn read(
     rows: &mut u64,
     each: &mut impl EachRow,
 ) -> Result<()> {
-    let others = header.others(each.vouched());
     for start in (0..batch.num_rows()).step_by(ROWS_AT_ONCE) {
         let batch = batch.slice(start, ROWS_AT_ONCE.min(batch.num_rows() - start));
         let column = |at: usize| {
@@ -78,7 +78,7 @@ pub fn read(
         let columns = columns.collect::<Result<Vec<_>>>()?;
         let values = Vec::from_iter(columns.iter().map(|column| column.as_deref().map(values)));
         let first = *rows + 1;
-        judge(&batch, &others, |row, doubt| {
+        judge(&batch, header, each.vouched(), |row, doubt| {
             let value = |column: usize| values[column].as_ref().map_or(Value::Null, |it| it[row]);
             each.excuse(doubt, header, &value).map_err(|it| it.in_row(first + row as u64))
         })?;
@@ -110,25 +110,60 @@ pub fn read(
 pub fn is_judged(column: &OtherColumn, kind: &DataType) -> bool {
     match kind {
         DataType::Dictionary(_, kind) => is_judged(column, kind),
-        DataType::Binary | DataType::LargeBinary | DataType::BinaryView => true,
+        DataType::Binary | DataType::LargeBinary | DataType::BinaryView | DataType::Struct(_) => {
+            true
+        }
         kind => kind.is_string() || column.has_telling_name() && !kind.is_nested(),
     }
 }
 
-/// Shows `in_doubt` each row that one of these `others` marks as deleted.
-pub fn judge(
+/// Shows `in_doubt` each row that a column which is not read marks as deleted.
+fn judge(
     batch: &RecordBatch,
-    others: &[(usize, OtherColumn)],
+    header: &Header,
+    vouched: &Vouched,
     mut in_doubt: impl FnMut(usize, Malformed) -> Result<(), Malformed>,
-) -> Result<(), Malformed> {
-    for (at, other) in others.iter().filter(|it| is_judged(&it.1, batch.column(it.0).data_type())) {
+) -> Result<()> {
+    let others = Vec::from_iter(header.others(vouched).into_iter().map(|it| it.0));
+    for (name, column) in flatten(&batch.project(&others)?) {
+        let other =
+            OtherColumn::new(name.trim(), vouched).filter(|it| is_judged(it, column.data_type()));
         // What is neither a number, a time nor text says nothing.
-        let Ok(column) = plain(batch.column(*at)) else { continue };
+        let Some((other, column)) = other.and_then(|it| Some((it, plain(&column).ok()?))) else {
+            continue;
+        };
         for (row, value) in values(&column).into_iter().enumerate() {
             other.judge(value).or_else(|doubt| in_doubt(row, doubt))?;
         }
     }
     Ok(())
+}
+
+/// Its columns, with each struct's fields in place of that, named as in `device.id`.
+pub fn flatten(batch: &RecordBatch) -> Vec<(String, ArrayRef)> {
+    fn add(
+        name: String,
+        column: &ArrayRef,
+        above: Option<&NullBuffer>,
+        flat: &mut Vec<(String, ArrayRef)>,
+    ) {
+        let nulls = NullBuffer::union(above, column.nulls());
+        if let Some(parent) = column.as_struct_opt() {
+            for (field, child) in parent.fields().iter().zip(parent.columns()) {
+                add(format!("{name}.{}", field.name()), child, nulls.as_ref(), flat);
+            }
+        } else {
+            // Some types can have no nulls of their own, and none of those is read.
+            let with_nulls =
+                above.and_then(|_| column.to_data().into_builder().nulls(nulls).build().ok());
+            flat.push((name, with_nulls.map_or_else(|| column.clone(), make_array)));
+        }
+    }
+    let mut flat = Vec::new();
+    for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
+        add(field.name().clone(), column, None, &mut flat);
+    }
+    flat
 }
 
 /// Whether the column holds plain values, of which all pass the `test`.

@@ -100,6 +100,12 @@ impl Leaves {
         self.leaves.iter().map(|it| &*it.1)
     }
 
+    /// In the row group whose rows are longest, before compression.
+    pub fn bytes_per_row(&self) -> usize {
+        let groups = self.footer.metadata().row_groups().iter();
+        groups.map(|it| it.total_byte_size() / it.num_rows().max(1)).fold(1, i64::max) as usize
+    }
+
     pub fn kind(&self, at: usize) -> &DataType {
         &self.leaves[at].2
     }

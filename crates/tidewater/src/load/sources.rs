@@ -1,10 +1,13 @@
 //! The files that a command names: by themselves, as a folder, or in a bucket.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::BufRead;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use walkdir::WalkDir;
 
 use super::bucket::{self, Object};
@@ -63,6 +66,25 @@ impl Source {
         }
         ensure!(!sources.is_empty(), "nothing was sent, because no file has anything in it");
         Ok((sources, skipped))
+    }
+
+    /// What `read` makes of each, a few at a time. Rayon would begin another whenever one waits for its own tasks.
+    pub fn read_each<T: Send>(
+        sources: &[Self],
+        read: impl Fn(&Self) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
+        let (next, done) = (AtomicUsize::new(0), Mutex::new(BTreeMap::new()));
+        let work = || {
+            while let place = next.fetch_add(1, Relaxed)
+                && let Some(source) = sources.get(place)
+            {
+                let outcome = read(source).inspect_err(|_| next.store(sources.len(), Relaxed));
+                done.lock().insert(place, outcome);
+            }
+        };
+        let threads = rayon::current_num_threads().min(sources.len());
+        std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
+        done.into_inner().into_values().collect()
     }
 
     /// Also says whether `name` is a folder.

@@ -20,8 +20,8 @@ const SHOWN: usize = 5;
 const HUB: (u64, u64) = (100, 4);
 /// What one replica of the rings job uses for each linked pair, and for each text id besides its own bytes.
 /// journal/events.md has the measurements.
-const PAIR_BYTES: u64 = 300;
-const ID_BYTES: u64 = 200;
+const PAIR_BYTES: u64 = 400;
+const ID_BYTES: u64 = 310;
 
 pub struct Survey {
     /// Sightings count only if they last beyond this.
