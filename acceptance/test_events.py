@@ -160,6 +160,16 @@ def test_a_file_of_many_batches_has_one_id_in_every_format(node: Loader) -> None
         assert "loaded already" in node.load(node.write("a", saved), *OPTIONS)
 
 
+def test_a_damaged_table_is_refused_or_read_but_never_crashes_the_command(node: Loader) -> None:
+    draw, table = random.Random(1), table_of(payments(60), pa.uuid())
+    for saved in [as_parquet(table, compression="none"), as_feather(table)] * 40:
+        damaged = bytearray(saved)
+        for _ in range(4):
+            damaged[draw.randrange(8, len(saved))] = draw.randrange(256)
+        done = node.run("load", node.write("a", bytes(damaged)), *OPTIONS, "--dry-run")
+        assert done.returncode == 0 or (done.returncode == 1 and b"error: " in done.stderr), done.stderr
+
+
 def test_a_bad_mapping_or_event_is_named_and_nothing_is_applied(node: Loader) -> None:
     good = {"c": 1, "d": {"id": "x"}, "ts": "2090-01-01T00:00:00Z", "n": 5}
     for cause, rules, last in [

@@ -1,28 +1,39 @@
 # Reading a team's events as they are
 
-**Clients and operators.** One mapping in Rust turns events into sightings, in `load` and in the nodes. Columns, and not row groups, share the reading of Parquet.
+**Clients and operators.** One mapping in Rust turns events into sightings, in `load` and in the nodes. Columns, and not
+row groups, share the reading of Parquet.
 
 ## The problem
 
-In a trial as a fraud team, no warehouse file loaded as it was. `load` made one link from a row, and refused folders, `s3://`, UUIDs, nulls and ids without a kind. Everything had to be rewritten in DuckDB first.
+In a trial as a fraud team, no warehouse file loaded as it was. `load` made one link from a row, and refused folders,
+`s3://`, UUIDs, nulls and ids without a kind. Everything had to be rewritten in DuckDB first.
 
 ## Where the mapping runs
 
 - **A copy in Python.** It would drift from the one in Rust, and would need a second parser of SQL.
-- **A compiled extension, or calling the program.** The client installs with no compiler, and is often used without the program.
-- **In the node, for any batch.** Chosen. HTTP gets it too. The log holds only the sightings, so no format changed, and a replay never maps or parses.
+- **A compiled extension, or calling the program.** The client installs with no compiler, and is often used without the
+  program.
+- **In the node, for any batch.** Chosen. HTTP gets it too. The log holds only the sightings, so no format changed, and
+  a replay never maps or parses.
 
-`load` calls the same code itself, and sends sightings. Its checking pass must read every row anyway, and wide rows would cost the nodes time and traffic.
+`load` calls the same code itself, and sends sightings. Its checking pass must read every row anyway, and wide rows
+would cost the nodes time and traffic.
 
 ## Conditions
 
-`sqlparser` reads them, as it will the views. Only a screened set of tokens reaches it, and every word but nine is quoted. So a column may be called `from` or `user`, and none of the parser's rarer constructs can be reached from a request.
+`sqlparser` reads them, as it will the views. Only a screened set of tokens reaches it, and every word but nine is
+quoted. So a column may be called `from` or `user`, and none of the parser's rarer constructs can be reached from a
+request.
 
-A cell is read as the type of the literal that it meets. Guessing a type for each column of CSV was rejected, since the answer would depend on the other rows. For the same reason an empty text is null in every format: CSV cannot tell the two apart.
+A cell is read as the type of the literal that it meets. Guessing a type for each column of CSV was rejected, since the
+answer would depend on the other rows. For the same reason an empty text is null in every format: CSV cannot tell the
+two apart.
 
 ## Speed
 
-The aim was 2M events a second from Parquet on 8 cores. The data was 2M generated payments of 12 columns, in 220 MB that DuckDB wrote, with UUIDs as ids. The mapping had four links and a condition, and gave 7.0M sightings. These are single runs on a machine with over twice as much work as cores, so CPU time says more than the clock.
+The aim was 2M events a second from Parquet on 8 cores. The data was 2M generated payments of 12 columns, in 220 MB that
+DuckDB wrote, with UUIDs as ids. The mapping had four links and a condition, and gave 7.0M sightings. These are single
+runs on a machine with over twice as much work as cores, so CPU time says more than the clock.
 
 | Step | CPU time for each event | By the clock |
 |---|--:|--:|
@@ -32,23 +43,31 @@ The aim was 2M events a second from Parquet on 8 cores. The data was 2M generate
 | 300,000 of them as JSON | 7.7 µs | 0.7 s |
 | Both passes of a load, into one node of 4 cores | 5.1 µs | 21.6 s |
 
-So 8 free cores would read and map about 2.7M events a second, but **the load as a whole ran at 93,000.** The job sets that pace: its 4 cores took 325,000 sightings a second. `load` used 340 MB.
+So 8 free cores would read and map about 2.7M events a second, but **the load as a whole ran at 93,000.** The job sets
+that pace: its 4 cores took 325,000 sightings a second. `load` used 340 MB.
 
-A row group can be of any size, and its sightings are larger than it is. To map eight at once and still send them in order would need gigabytes. So each column has a reader of its own, which decodes 65,536 rows while the others do, and threads then map 4,096 rows each. Decompression is only 2% of the profile. Most is the checking of ids.
+A row group can be of any size, and its sightings are larger than it is. To map eight at once and still send them in
+order would need gigabytes. So each column has a reader of its own, which decodes 65,536 rows while the others do, and
+threads then map 4,096 rows each. Decompression is only 2% of the profile. Most is the checking of ids.
 
-Only a third of the sightings were of distinct pairs. Sending only each pair's latest would spare the job the rest, but would need memory for every pair, and would make a file's batches depend on the other files. It was not tried.
+Only a third of the sightings were of distinct pairs. Sending only each pair's latest would spare the job the rest, but
+would need memory for every pair, and would make a file's batches depend on the other files. It was not tried.
 
 ## JSON
 
-`arrow-json` needs a schema. Inferring one takes another pass, and makes floats of a column that mixes large whole numbers with any fraction. So `serde_json` splits each object into raw values, and threads take runs of lines.
+`arrow-json` needs a schema. Inferring one takes another pass, and makes floats of a column that mixes large whole
+numbers with any fraction. So `serde_json` splits each object into raw values, and threads take runs of lines.
 
 ## S3
 
-Each object is copied to a temporary file once for each pass, and then read as any file is. So every check of a local file holds, and the disk needs room only for the objects in hand. Ranged reads of just the wanted columns would move fewer bytes, but most text columns must be [judged](meaning.md) anyway.
+Each object is copied to a temporary file once for each pass, and then read as any file is. So every check of a local
+file holds, and the disk needs room only for the objects in hand. Ranged reads of just the wanted columns would move
+fewer bytes, but most text columns must be [judged](meaning.md) anyway.
 
 ## The dry run's memory
 
-The estimate is 400 bytes for each pair, and 310 for each id besides its own. Those come from the first two loads below, each run once on a node that took 80 MiB when empty. The third is a check.
+The estimate is 400 bytes for each pair, and 310 for each id besides its own. Those come from the first two loads below,
+each run once on a node that took 80 MiB when empty. The third is a check.
 
 | Load | Pairs | Ids | Estimated | Taken at its end |
 |---|--:|--:|--:|--:|
@@ -56,4 +75,5 @@ The estimate is 400 bytes for each pair, and 310 for each id besides its own. Th
 | Sparse | 1.0M | 2.0M | 1,050 MiB | 1,050 MiB |
 | The payments | 2.4M | 1.9M | 1,520 MiB | 1,560 MiB |
 
-The payments could have needed 3.7 GiB after a failure, and input stops at three quarters of the budget. So the advice is a budget of three times the estimate.
+The payments could have needed 3.7 GiB after a failure, and input stops at three quarters of the budget. So the advice
+is a budget of three times the estimate.

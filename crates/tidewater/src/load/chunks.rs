@@ -15,7 +15,6 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use arrow_array::builder::BinaryBuilder;
-use arrow_array::cast::AsArray;
 use arrow_array::{Array, ArrayRef, RecordBatch, RecordBatchReader};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
@@ -96,7 +95,9 @@ impl<F: FnMut(Vec<Chunk>) -> Result<()>> Reader<'_, F> {
         let (mut rows, mut counted) = (0, 0);
         loop {
             let mut columns = vec![None; header.names.len()];
-            let next = readers.par_iter_mut().map(|(at, it)| Ok((*at, it.next().transpose()?)));
+            let next = readers
+                .par_iter_mut()
+                .map(|(at, it)| table::catching_panics(|| Ok((*at, it.next().transpose()?))));
             for (at, batch) in next.collect::<Result<Vec<_>>>()? {
                 columns[at] = batch.and_then(|it| flatten(&it).pop()).map(|it| it.1);
             }

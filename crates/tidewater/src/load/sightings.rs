@@ -15,7 +15,7 @@ use super::cells::Cells;
 use super::chunks::{self, Chunk, Reader};
 use super::folders::Folders;
 use super::survey::Survey;
-use super::table::Ending;
+use super::table::{Ending, catching_panics};
 use crate::Timestamp;
 use crate::rows::{
     EventCounts, Input, JsonRow, Malformed, Mapper, Mapping, SIGHTING, Value, Vouched,
@@ -82,8 +82,10 @@ impl Sightings<'_> {
         let (mut tally, mut cutter) =
             (Tally::default(), Cutter { give, batch: Vec::new(), rows: 0 });
         let each = |chunks: Vec<Chunk>| {
-            let mapped: Vec<_> =
-                chunks.into_par_iter().map(|it| self.map(it, &of_folders)).collect();
+            let mapped: Vec<_> = chunks
+                .into_par_iter()
+                .map(|it| catching_panics(|| self.map(it, &of_folders)))
+                .collect();
             for chunk in mapped {
                 let (rows, its_tally) = chunk?;
                 tally.add(&its_tally);
