@@ -9,7 +9,7 @@ from urllib.parse import urlencode
 
 from ._columns import places, shown
 from ._errors import Refused
-from ._values import as_field, as_id, as_shown
+from ._values import as_field, as_id, as_shown, flattened
 
 ARROW = "application/vnd.apache.arrow.stream"
 #: Any column takes these types as they are.
@@ -68,8 +68,7 @@ def encode(
         if len(pieces) == 1:
             return replace(pieces[0], shown=judged)
         return replace(encode([], columns), has_rows=bool(pieces), pieces=pieces, shown=judged)
-    if hasattr(rows, "collect") and not hasattr(rows, "__iter__"):
-        raise Refused(f"a {type(rows).__name__} holds no rows yet; send what its `collect()` gives")
+    refuse_lazy(rows)
     text, others = io.StringIO(), _Others(columns, query)
     # With any other ending of lines, some versions of Python leave a carriage return unquoted.
     writer = csv.writer(text, lineterminator="\r\n")
@@ -77,6 +76,12 @@ def encode(
     header_ends = text.tell()
     writer.writerows(_checked(rows, columns, ids, ignore, others))
     return Content("text/csv", text.getvalue().encode(), text.tell() > header_ends, shown=others.end(), query=query)
+
+
+def refuse_lazy(rows: object) -> None:
+    """Raise `Refused` for a frame that is only a plan."""
+    if hasattr(rows, "collect") and not hasattr(rows, "__iter__"):
+        raise Refused(f"a {type(rows).__name__} holds no rows yet; send what its `collect()` gives")
 
 
 class _Others:
@@ -113,7 +118,10 @@ def _checked(
                     keys_by_names[shape] = read, shown(names, read, ignore)
                 values = list(row.values() if isinstance(row, Mapping) else row)
                 read, judged = keys_by_names[shape]
-                row, unread = [values[at] for at in read], {str(names[at]): as_shown(values[at]) for at in judged}
+                if judged:
+                    fields = flattened({names[at]: values[at] for at in judged})
+                    unread = {name: as_shown(it) for name, it in fields if "." not in name or shown([name], (), ignore)}
+                row = [values[at] for at in read]
             elif isinstance(row, (str, bytes, set, frozenset)) or not isinstance(row, (Iterable, Sized)):
                 raise Refused(f"row {number} must be a tuple or a dict, not the {type(row).__name__} {row!r}")
             else:

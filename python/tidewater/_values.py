@@ -6,7 +6,7 @@ Anything can be turned into text, and a cluster with text ids takes any text for
 
 import operator
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Iterator, Mapping
 from datetime import datetime
 from decimal import Decimal
 from enum import Enum
@@ -31,7 +31,7 @@ def as_id(value: Any) -> int | str:
         return int(value)
     if hasattr(value, "as_py"):
         return as_id(value.as_py())
-    if value is None or _is_missing(value):
+    if value is None or is_missing(value):
         raise TypeError(f"an id is missing: it is {value!r}")
     raise TypeError(f"an id must be a string or a whole number, not the {type(value).__name__} {value!r}")
 
@@ -44,9 +44,9 @@ def as_field(value: Any) -> object:
         return as_field(value.as_py())
     if isinstance(value, Collection):
         raise TypeError(f"a {type(value).__name__} cannot be sent; give text instead")
-    if _is_missing(value):
+    if is_missing(value):
         raise TypeError(f"a value is missing: it is {value!r}")
-    if isinstance(value, datetime) and value.utcoffset() is None:
+    if type(value).__name__ == "datetime64" or (isinstance(value, datetime) and value.utcoffset() is None):
         refuse_local_time(f"the time {value}")
     return value
 
@@ -54,9 +54,18 @@ def as_field(value: Any) -> object:
 def as_shown(value: Any) -> str:
     """A field that is not read, as far as it could say whether its row counts."""
     value = value.as_py() if hasattr(value, "as_py") else value
-    if value is None or (isinstance(value, Collection) and not isinstance(value, str)) or _is_missing(value):
+    if value is None or (isinstance(value, Collection) and not isinstance(value, str)) or is_missing(value):
         return ""
     return str(value.value if isinstance(value, Enum) else value)[:LONGEST_SHOWN]
+
+
+def flattened(row: Mapping[Any, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
+    """Its fields, with those of a nested dict named as in ``device.id``."""
+    for key, value in row.items():
+        if isinstance(value, Mapping):
+            yield from flattened(value, f"{prefix}{key}.")
+        else:
+            yield f"{prefix}{key}", value
 
 
 def refuse_local_time(what: str) -> None:
@@ -68,7 +77,7 @@ def refuse_local_time(what: str) -> None:
         )
 
 
-def _is_missing(value: Any) -> bool:
+def is_missing(value: Any) -> bool:
     """NaN and NaT differ from themselves, and pandas' NA will not say."""
     try:
         return bool(value != value)

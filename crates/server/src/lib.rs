@@ -34,6 +34,7 @@ mod os;
 mod problem;
 mod queue_room;
 pub mod rows;
+pub mod s3;
 mod salvage;
 mod samples;
 mod saturation;

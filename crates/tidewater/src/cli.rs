@@ -3,6 +3,7 @@
 mod arrange;
 mod audit;
 mod backup;
+mod events;
 mod export;
 mod form;
 mod grow;
@@ -30,6 +31,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Parser;
 
+pub use self::events::EventOptions;
 use crate::Job;
 use crate::blocking::block_on;
 use crate::output::unless_reader_left;
