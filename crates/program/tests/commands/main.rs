@@ -10,6 +10,7 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use serde_json::Value;
+use tidewater::Ids;
 use tidewater::client::{Batch, Client};
 use tidewater_workload::{Part, Recipe, Shape, Workload, oracle};
 
@@ -382,6 +383,22 @@ fn bench_starts_its_own_nodes() {
     let output =
         run(&format!("bench {TINY} --nodes 3 --workers 3 --epoch-every 50ms --burst --json"));
     assert_eq!(counts(&succeeded(&output)), [8, 8, 0]);
+}
+
+#[test]
+fn a_team_in_two_parts_gets_the_models_digests_alerts_and_look_ups() {
+    let kinds = tidewater_workload::team::KINDS.map(String::from).into();
+    let desk = Desk::with(Plan { workers: Some(4), ids: Ids::Text { kinds }, ..Plan::nodes(2) });
+    let bench = "bench --shape team --scale 0.00005 --rate 20 --epochs 62 --epoch-every 50ms";
+    let outputs =
+        desk.run_both(&format!("{bench} --check-epochs 12 --to NODES --part PART/2 --json"));
+    let [first, second] = outputs.each_ref().map(succeeded);
+    assert_eq!([counts(&first), counts(&second)], [[62, 12, 0]; 2]);
+    let reads = &first[first.len() - 2];
+    assert_eq!([&reads["planted_rings"], &reads["look_ups"]], [62, 31]);
+
+    assert_fails(&Desk::new().run(&format!("{bench} --to NODES")), "--ids text --kinds customer");
+    assert_fails(&run("generate --shape team"), "only `bench`");
 }
 
 #[test]

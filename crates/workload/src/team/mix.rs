@@ -13,7 +13,6 @@ const LOOK_UPS_A_SECOND: f64 = 20e3;
 /// How often a pair can be sighted again.
 pub(super) const RENEWALS: i64 = 3;
 
-#[derive(Clone, Debug)]
 pub(super) struct Mix {
     pub customers: u64,
     /// New pairs in an epoch.
