@@ -57,7 +57,7 @@ def measure(broker: Broker, registry: Registry, encoding: str, options: argparse
         next(announcements)
         flags = {"avro": ["--schema-registry", registry.url], "debezium": ["--never-repeats"]}.get(encoding, [])
         began = time.monotonic()
-        connector = topic.connect(cluster, "--split-transactions", "--debezium-set-up", *flags)
+        connector = topic.connect(cluster, "--split-transactions", "--debezium-set-up", "--no-keys", *flags)
         while changes < options.records:
             assert connector.poll() is None
             changes += next(announcements).changes

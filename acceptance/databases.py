@@ -15,6 +15,8 @@ TABLE = "create table links (id int primary key, payer bigint, payee bigint)"
 class Postgres:
     """A server of its own. It cannot run as root, and so keeps its files outside the test's folder."""
 
+    schema = "public"
+
     def __init__(self) -> None:
         self.folder, self.port = Path(tempfile.mkdtemp()), free_ports(1)
         self.user = "postgres" if os.getuid() == 0 else None
@@ -45,21 +47,25 @@ class Postgres:
         self.stop()
         shutil.rmtree(self.folder)
 
-    def client(self) -> list[str]:
+    def client(self, schema: str | None) -> list[str]:
         return ["psql", "-qAt", "-F\t", "-vON_ERROR_STOP=1", "-h127.0.0.1", f"-p{self.port}", "-Upostgres"]
 
-    def sql(self, text: str) -> list[list[str]]:
-        output = subprocess.run(self.client(), input=text, text=True, check=True, stdout=subprocess.PIPE).stdout
+    def sql(self, text: str, schema: str | None = None) -> list[list[str]]:
+        output = subprocess.run(self.client(schema), input=text, text=True, check=True, stdout=subprocess.PIPE).stdout
         return [line.split("\t") for line in output.splitlines()]
 
 
 class MySql(Postgres):
-    def __init__(self, server_id: int = 1) -> None:
+    schema = "shop"
+
+    def __init__(self, server_id: int = 1, is_empty: bool = False) -> None:
         self.folder, self.port, self.server_id = Path(tempfile.mkdtemp()), free_ports(1), server_id
         self.server = ["mysqld", "--no-defaults", f"--datadir={self.folder}/data", "--innodb-redo-log-capacity=8M"]
         self.server += ["--user=root"] * (os.getuid() == 0)
         subprocess.run([*self.server, "--initialize-insecure"], check=True)
         self.start()
+        if not is_empty:
+            self.sql(f"create database shop; use shop; {TABLE}", schema="mysql")
         self.settings = {
             "connector.class": "io.debezium.connector.mysql.MySqlConnector",
             "database.user": "root",
@@ -73,14 +79,14 @@ class MySql(Postgres):
         places = [f"--port={self.port}", "--bind-address=127.0.0.1", f"--socket={self.folder}/socket", "--mysqlx=OFF"]
         log = [f"--server-id={self.server_id}", "--gtid-mode=ON", "--enforce-gtid-consistency", "--sync-binlog=0"]
         self.process = subprocess.Popen([*self.server, *places, *log, "--innodb-flush-log-at-trx-commit=2"])
-        eventually(lambda: subprocess.run(self.client(), input=b"select 1", capture_output=True).returncode == 0)
+        eventually(lambda: subprocess.run(self.client("mysql"), input=b"select 1", capture_output=True).returncode == 0)
 
     def stop(self) -> None:
         self.process.kill()
         self.process.wait()
 
-    def client(self) -> list[str]:
-        return ["mysql", "--no-defaults", "-BN", "-h127.0.0.1", f"-P{self.port}", "-uroot", "mysql"]
+    def client(self, schema: str | None) -> list[str]:
+        return ["mysql", "--no-defaults", "-BN", "-h127.0.0.1", f"-P{self.port}", "-uroot", schema or self.schema]
 
 
 class Debezium:

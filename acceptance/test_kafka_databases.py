@@ -1,4 +1,4 @@
-"""Debezium's events for which the connector needs an operator's word."""
+"""Debezium's events for which a connector without keyed rows needs an operator's word."""
 
 import json
 from collections.abc import Callable
@@ -9,6 +9,11 @@ from cluster import Cluster
 from connector import Tally, refusal, wait_for_round
 
 SET_UP = "--debezium-set-up"
+
+
+@pytest.fixture(autouse=True)
+def without_keys(topic: Topic) -> None:
+    topic.assurances.append("--no-keys")
 
 
 def change(op: str, read_at: int, **source: object) -> tuple[bytes, bytes]:

@@ -13,7 +13,7 @@ StartCluster = Callable[..., Cluster]
 
 @pytest.fixture(autouse=True)
 def debezium_is_set_up(topic: Topic) -> None:
-    topic.assurances.append("--debezium-set-up")
+    topic.assurances += ["--debezium-set-up", "--no-keys"]
 
 
 def event(op: str, lsn: int, to: int) -> tuple[bytes, bytes]:

@@ -62,7 +62,7 @@ def test_known_bug_a_truncation_that_debezium_skips_leaves_every_link(sites: Sit
         topic.write([json.dumps(event).encode()], partition=0, key=b'{"to":%d}' % to)
     topic.connect(site, "--debezium-set-up")
     tally.reaches(2)
-    check(sums(site), right={2: 1}, known={1: 1, 2: 1})
+    check(set(sums(site)), right={2}, known={1, 2})
 
 
 def test_known_bug_a_sender_uses_up_the_ids_of_a_producer_with_no_named_token(

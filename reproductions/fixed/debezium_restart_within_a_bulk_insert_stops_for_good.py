@@ -26,19 +26,19 @@ def write(topic: Topic, events: list[dict[str, object]]) -> None:
 with running_broker() as broker, Cluster(every="200ms") as cluster:
     topic = Topic(broker, cluster, "payments")
     write(topic, [event(1000, 1000, 0), event(2000, 2000, 0)])
-    topic.connect("--debezium-set-up")
+    topic.connect("--debezium-set-up", "--no-keys")
     topic.drain()
     topic.disconnect()
     if not CONTROL:
         with broker.admin() as admin:
             admin.delete_records({kafka.TopicPartition(topic.name, 0): 1})
     rows = [event(9000, 9000, it) for it in range(10)]
-    topic.connect("--debezium-set-up")
+    topic.connect("--debezium-set-up", "--no-keys")
     write(topic, rows[:5])
     topic.drain()
     topic.disconnect()
     write(topic, rows[5:])
-    topic.connect("--debezium-set-up")
+    topic.connect("--debezium-set-up", "--no-keys")
     stop = topic.drain()
     cluster.settle()
     count = len(cluster.export("links"))

@@ -24,7 +24,7 @@ with running_broker() as broker, Cluster() as cluster:
     write(topic, "r", 1, "first", 100)
     write(topic, "r", 2, "last", 100)
     write(topic, "d", 1, "false", 200)
-    topic.connect("--debezium-set-up")
+    topic.connect("--debezium-set-up", "--no-keys")
     stop = topic.drain()
     found = cluster.export("links")
 

@@ -16,16 +16,19 @@ pub struct Assurances {
     /// An unlink that reaches Kafka late may also clear the links of its pair that were applied meanwhile
     #[arg(long)]
     pub apply_late_unlinks: bool,
-    /// Your word that Debezium has always had the settings that docs/kafka.md requires, so that it skips no
-    /// truncation, takes its snapshot with one thread, and gives each row its own key. Its events need this
+    /// Your word that the topic is a table's, and that Debezium has always had the settings that docs/kafka.md
+    /// requires. Its events need this. A new connector of links or sightings then keeps each row under its key
     #[arg(long)]
     pub debezium_set_up: bool,
+    /// Add and take back Debezium's rows, without their keys, as a table with a `delta` or no primary key needs
+    #[arg(long)]
+    pub no_keys: bool,
     /// Your word that a row is new though its key already has one, as in an outbox that uses a key again, or
-    /// under a `DEFERRABLE` primary key
+    /// under a `DEFERRABLE` primary key. It implies --no-keys
     #[arg(long)]
     pub reused_keys: bool,
-    /// Your word that Debezium writes no event and no snapshot twice. Its events need this if they have no
-    /// unique key, or are from a database such as MongoDB, whose repeats cannot be recognized
+    /// Your word that Debezium writes no event and no snapshot twice. Without keyed rows, its events need this if they
+    /// have no unique key, or are from a database such as MongoDB, whose repeats cannot be recognized
     #[arg(long)]
     pub never_repeats: bool,
 }

@@ -103,7 +103,7 @@ impl Kafka {
         let client = &self.target.client()?;
         let status = client.status().await.context("cannot reach the Tidewater cluster")?;
         let job = job.for_ids(&tidewater::ids_of(client).await?)?;
-        let mapping = Mapping {
+        let mut mapping = Mapping {
             registry: registry.is_some(),
             hints: self.hints.clone(),
             ..Mapping::new(&job, self.input.as_deref(), &self.columns)?
@@ -114,6 +114,14 @@ impl Kafka {
         let source = Source::open(brokers, topic, overrides).await?;
         let own = async |suffix| Partition::own(brokers, &format!("{name}.{suffix}")).await;
         let progress = Progress::open(own("progress").await?).await?;
+        mapping.is_keyed = self.wants_keys() && mapping.may_be_keyed(&job)
+            // The cluster has no keys for the rows that an earlier release has sent.
+            && progress.head().is_none_or(|it| it.round.mapping.is_keyed || !it.round.has_begun());
+        ensure!(
+            mapping.is_keyed || self.hints.soft_deletes.is_none(),
+            "--soft-deletes needs keyed rows, which a new connector of links or sightings sends with --debezium-set-up"
+        );
+        let (input_name, target) = (mapping.target(), &job.inputs()[mapping.target()]);
         let announcements = own("announcements").await?;
         let cluster = client.cluster().context("the cluster did not give its id")?;
         if progress.head().is_some_and(|it| it.round.cluster != cluster) {
@@ -123,7 +131,7 @@ impl Kafka {
         let delivery = Delivery {
             cluster,
             lineage: status.lineage,
-            batches: Batches { client, input_name: &mapping.input, input, name },
+            batches: Batches { client, input_name, input: target, name },
             rejected: own("rejected").await?,
             settled: watch::Sender::new(None),
             group: Group::join(&brokers.properties(), group, topic.clone())?,
@@ -132,12 +140,13 @@ impl Kafka {
             precedence: Precedence::new(brokers, &job, &self.peers.independent_of),
         };
         let sieve = Sieve { input, topic, registry, overrides };
-        let roster = Roster { client, name, input: &mapping.input, flags: &self.peers };
+        let roster = Roster { client, name, input: input_name, flags: &self.peers };
         let is_ordered = roster.input == UNLINKS || CLEARED.contains(&roster.input);
         let unlinks = job.inputs().get(UNLINKS).filter(|_| is_ordered);
         let peers = unlinks.map(|_| Peers::new(brokers, roster, &job));
         let largest = BatchSize::of(client).await?;
-        let supply = Supply::new(source, sieve, mapping.clone(), largest, self.assurances, peers);
+        let supply =
+            Supply::new(source, sieve, mapping.clone(), largest, self.assurances, name, peers);
         let mut intake =
             Intake::new(brokers, supply, progress, delivery, overrides.continue_from.as_deref());
 
@@ -147,6 +156,11 @@ impl Kafka {
         eprintln!("reading changes from `{topic}`, and announcing to `{name}.announcements`");
         let publish = publisher::run(epochs, &announcements, intake.offsets());
         tokio::try_join!(intake.run(), publish, self.write_alerts(brokers, name)).map(drop)
+    }
+
+    fn wants_keys(&self) -> bool {
+        let Assurances { debezium_set_up, no_keys, reused_keys, .. } = self.assurances;
+        debezium_set_up && !(no_keys || reused_keys || self.hints.plain_rows)
     }
 
     async fn write_alerts(&self, brokers: &Brokers, name: &str) -> Result<()> {

@@ -5,6 +5,7 @@
 
 mod avro;
 mod binary;
+mod change;
 mod connect;
 mod csv;
 mod debezium;
@@ -15,12 +16,15 @@ pub mod first_format;
 mod object;
 mod old_row;
 mod row;
+mod stamp;
 #[cfg(test)]
 pub mod tests;
 
 pub use self::avro::Avro;
+pub use self::change::{Change, Does, Origin};
 pub use self::debezium::DOUBTFUL_OLD_ROW;
 pub use self::decoder::{Decoder, Schema, Schemas, schema_id};
 pub use self::event::{Event, EventId, Kind, Reach, RowHash, Writing};
 pub use self::faults::{LeftOut, Unreadable};
 pub use self::row::Dialect;
+pub use self::stamp::Stamp;

@@ -65,6 +65,12 @@ impl<'a> Rows<'a> {
         self.input.columns()
     }
 
+    /// Removes the rows, and gives them as CSV.
+    pub fn take_lines(&mut self) -> Vec<u8> {
+        self.numbers = None;
+        std::mem::take(&mut self.lines)
+    }
+
     pub fn has_keys(&self) -> bool {
         self.key_column.is_some()
     }

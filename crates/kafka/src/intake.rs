@@ -128,7 +128,7 @@ impl<'a> Intake<'a> {
             self.continue_from(name, &mut round).await?;
         }
         ensure!(
-            !self.delivery.batches.is_used(&round, 0).await?,
+            !self.has_namesake(&round).await?,
             "the cluster has batches from a connector of this name, but {} has no record of them, so these are other brokers or that topic was lost; if no record now in `{}` was ever applied, give a new --name, and otherwise {START_AFRESH}",
             self.progress.log(),
             round.topic
@@ -139,6 +139,16 @@ impl<'a> Intake<'a> {
         self.progress.propose(&round).await
     }
 
+    /// Whether a connector of this name has sent a batch, with keys or without. Its log's `first` round was like this.
+    async fn has_namesake(&self, first: &Round) -> Result<bool> {
+        let ours = &self.delivery.batches;
+        let keyless =
+            Batches { input_name: &first.mapping.input, input: self.supply.input(), ..*ours };
+        // A token that is for keyed rows alone cannot ask.
+        Ok(ours.is_used(first, 0).await?
+            || first.mapping.is_keyed && keyless.is_used(first, 0).await.unwrap_or(false))
+    }
+
     /// Moves a log's `first` round past all that the connector of this `name` applied.
     async fn continue_from(&mut self, name: &str, first: &mut Round) -> Result<()> {
         let log = format!("{name}.progress");
@@ -146,6 +156,7 @@ impl<'a> Intake<'a> {
         let log = Partition::new(self.brokers, &log, 0);
         let batches = Batches { name, ..self.delivery.batches };
         if offsets_only::has_written(&log).await? {
+            ensure!(!first.mapping.is_keyed, "`{name}` read no keys, so give --no-keys");
             return offsets_only::skip_applied(first, &log, self.brokers, &batches).await;
         }
         let old = Progress::open(log).await?;
@@ -161,6 +172,7 @@ impl<'a> Intake<'a> {
             "`{name}` was stopped before it knew that its last batch was applied; let it finish with the old cluster, and move the data again"
         );
         (first.spans, first.events) = (last.spans.clone(), last.events.clone());
+        first.mirror.clone_from(&last.mirror);
         first.applied = Applied::By(batches.open_epoch().await?);
         Ok(())
     }
@@ -172,15 +184,28 @@ impl<'a> Intake<'a> {
             self.supply.source.refresh().await?;
             (self.refreshed, self.ahead) = (Instant::now(), None);
         }
-        let Contents { spans, events, repeats, order, sifted } = match self.ahead.take() {
-            Some((before, contents)) if before == head.round => contents,
-            _ => self.supply.after(&head.round).await?,
-        };
+        let Contents { spans, mirror_before, events, repeats, order, mut sifted } =
+            match self.ahead.take() {
+                Some((before, contents)) if before == head.round => contents,
+                _ => self.supply.after(&head.round).await?,
+            };
         let Self { supply, progress, delivery, .. } = self;
         let round =
             head.successor(self.cluster, self.client.membership(), applied, &supply.mapping, spans);
         let (Order { follows, seen, cleared }, lineage) = (order, delivery.lineage.clone());
-        let round = Round { lineage, events, repeats, follows, seen, cleared, ..round };
+        let (mirror_before, mirror) =
+            (mirror_before.filter(|_| round.has_batch()), sifted.mirror.take());
+        let round = Round {
+            lineage,
+            mirror_before,
+            mirror,
+            events,
+            repeats,
+            follows,
+            seen,
+            cleared,
+            ..round
+        };
         // An empty round records that the batch before it is applied, so a restart need not ask.
         if !is_due && !head.round.has_batch() && round == head.repeat() {
             return Ok(());

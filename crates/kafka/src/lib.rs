@@ -37,7 +37,8 @@
 //! | `source`, `reader`, `merge` | Read the partitions in step, and notice records that Kafka has lost. |
 //! | `assurances`, `lookout` | Stop where a batch might end at a state that the topic was never in. |
 //! | `mapping`, `encoding`, `registry`, `input`, `sieve`, `batch_size`, `supply` | Turn records into a batch, and stop at one that cannot be read. |
-//! | `keys`, `last_epoch`, `repeats`, `recall` | Keep the order of rows with one key, and leave out what Debezium repeats. |
+//! | `mirror`, `versions` | Turn a table's changes into keyed rows, which may come twice or late. |
+//! | `keys`, `last_epoch`, `repeats`, `recall` | For other inputs, keep the order of settings, and leave out what Debezium repeats. |
 //! | `pairs`, `order`, `peers` | Keep links and unlinks in order, across two connectors. |
 //! | `round`, `progress`, `batches`, `delivery`, `intake` | Apply each batch exactly once. |
 //! | `epochs`, `publisher`, `offsets`, `alerts` | Publish announcements, how far each has read, and alerts. |
@@ -59,6 +60,7 @@ mod last_epoch;
 mod lookout;
 mod mapping;
 mod merge;
+mod mirror;
 mod offsets;
 mod offsets_only;
 mod order;
@@ -77,5 +79,6 @@ mod sieve;
 mod source;
 mod supply;
 mod timings;
+mod versions;
 
 pub use self::command::Kafka;

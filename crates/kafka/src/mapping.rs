@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use tidewater::Job;
 use tidewater::rows::Input;
 
+/// The job's input of keyed rows.
+const KEYED_LINKS: &str = "keyed_links";
 /// The input that is fed if none is named, in a job that has several.
 const USUAL_INPUT: &str = "links";
 
@@ -17,6 +19,9 @@ pub struct Mapping {
     pub fields: Vec<String>,
     /// Whether a schema registry is asked.
     pub registry: bool,
+    /// Whether the records are a table's changes, whose rows go to the input of keyed rows in place of this one.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub is_keyed: bool,
     #[serde(flatten)]
     pub hints: Hints,
 }
@@ -33,6 +38,10 @@ pub struct Hints {
     #[arg(long, value_name = "WORD")]
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub allow_id: Vec<String>,
+    /// A table's row links nothing while this field is set, as `deleted_at` may be, or has this value
+    #[arg(long, value_name = "FIELD[=VALUE]")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub soft_deletes: Option<String>,
     /// Read a negative id as one of 2^63 or more, which is how Debezium writes MySQL's BIGINT UNSIGNED
     #[arg(long)]
     #[serde(skip_serializing_if = "Not::not")]
@@ -60,11 +69,28 @@ pub struct Hints {
 impl Default for Mapping {
     fn default() -> Self {
         let fields = ["from", "to", "delta"].map(String::from).into();
-        Self { input: USUAL_INPUT.into(), fields, registry: false, hints: Hints::default() }
+        Self {
+            input: USUAL_INPUT.into(),
+            fields,
+            registry: false,
+            is_keyed: false,
+            hints: Hints::default(),
+        }
     }
 }
 
 impl Mapping {
+    /// The input that the batches go to.
+    pub fn target(&self) -> &str {
+        if self.is_keyed { KEYED_LINKS } else { &self.input }
+    }
+
+    /// Whether keyed rows of the `job` can say all that these do.
+    pub fn may_be_keyed(&self, job: &Job) -> bool {
+        job.inputs().contains_key(KEYED_LINKS)
+            && (self.input == "sightings" || self.input == "links" && self.fields[2] == "delta")
+    }
+
     /// `renames` are written `COLUMN=FIELD`.
     pub fn new(job: &Job, input: Option<&str>, renames: &[String]) -> Result<Self> {
         let names = Vec::from_iter(job.inputs().keys().map(String::as_str));

@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::mapping::Mapping;
+use crate::mirror::Mirror;
 use crate::order::{Cleared, Seen};
 use crate::record::{self, Record};
 use crate::repeats::{Events, Latest, Repeats};
@@ -54,6 +55,12 @@ pub struct Round {
     pub applied: Applied,
     /// By partition.
     pub spans: Vec<Span>,
+    /// If its rows are keyed, what their versions depend on. A round without records needs none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mirror_before: Option<Mirror>,
+    /// The same, for the next round's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mirror: Option<Mirror>,
     /// Absent until the topic has had a Debezium event.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub events: Option<Events>,
@@ -131,6 +138,8 @@ pub struct Difference {
     changed: Vec<ChangedSpan>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     latest: Option<Latest>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    mirror: Option<Mirror>,
 }
 
 /// A partition, and its span's end, `last`, `seen_in`, `expired_in` and `gap`.
@@ -202,6 +211,11 @@ impl Round {
         self.spans.iter().any(|span| !span.offsets.is_empty())
     }
 
+    /// Whether any record has been read, by this connector or by one that it continues.
+    pub fn has_begun(&self) -> bool {
+        self.next_sequence() > 0 || self.applied != Applied::In(0)
+    }
+
     /// For each partition, the first offset that is not known to be applied.
     pub fn starts(&self) -> Vec<i64> {
         self.spans.iter().map(|it| it.offsets.start).collect()
@@ -262,7 +276,8 @@ impl Written {
         let is_shorter = round.spans.len() - changed.len() > FEW_SPANS;
         let Round { sequence, applied, .. } = *round;
         let latest = round.events.as_ref().map(|it| it.latest.clone());
-        let difference = Difference { after: before.link, sequence, applied, changed, latest };
+        let (after, mirror) = (before.link, round.mirror.clone());
+        let difference = Difference { after, sequence, applied, changed, latest, mirror };
         (is_shorter && difference.apply(&before.round)? == *round)
             .then_some(Self::Difference(difference))
     }
@@ -293,6 +308,8 @@ impl Difference {
         }
         let Self { after, sequence, applied, .. } = *self;
         let mut round = Round { after: Some(after), sequence, applied, spans, ..before.clone() };
+        round.mirror_before = before.mirror.clone().filter(|_| round.has_batch());
+        round.mirror.clone_from(&self.mirror);
         if let Some((events, latest)) = round.events.as_mut().zip(self.latest.clone()) {
             events.latest = latest;
         }

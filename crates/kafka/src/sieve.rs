@@ -12,10 +12,13 @@ use tidewater_client::Batch;
 use tokio::task::spawn_blocking;
 
 use crate::broker::Partition;
-use crate::encoding::{Decoder, Dialect, Event, LeftOut, Schemas, Unreadable, first_format};
+use crate::encoding::{
+    Change, Decoder, Dialect, Event, LeftOut, Schemas, Unreadable, first_format,
+};
 use crate::input::{self, Rows};
 use crate::keys::{self, KeyColumn, Keys};
 use crate::mapping::Mapping;
+use crate::mirror::Mirror;
 use crate::order::Cleared;
 use crate::overrides::Overrides;
 use crate::pairs::Pair;
@@ -45,6 +48,8 @@ pub struct Rules {
     pub mapping: Mapping,
     pub repeats: Repeats,
     pub cleared: Cleared,
+    /// As it was before the round, if the rows are keyed.
+    pub mirror: Option<Mirror>,
 }
 
 pub struct Sifted {
@@ -55,6 +60,8 @@ pub struct Sifted {
     pub keys: Keys,
     /// By partition and offset, also those that are left out.
     pub events: Vec<(Found, Event)>,
+    /// As the rows leave it, if they are keyed.
+    pub mirror: Option<Mirror>,
     rejects: Vec<Reject>,
 }
 
@@ -73,6 +80,7 @@ struct Notes {
     keys: Vec<(Found, String)>,
     pairs: Vec<(Found, Pair)>,
     events: Vec<(Found, Event)>,
+    changes: Vec<(Found, Change)>,
     rejects: Vec<Reject>,
 }
 
@@ -90,6 +98,7 @@ impl Rules {
             mapping: mapping.clone(),
             repeats: Repeats::default(),
             cleared: Cleared::default(),
+            mirror: None,
         }
     }
 
@@ -97,15 +106,23 @@ impl Rules {
         self.format >= STRICT_FORMAT
     }
 
-    fn sift(&self, input: &Input, schemas: &Schemas, records: &Records) -> Sifted {
+    fn sift(&self, input: &Input, schemas: &Schemas, records: &Records) -> Result<Sifted> {
         let (mut parts, notes) = self.read(input, schemas, records, &HashSet::new(), false);
         let overruled = keys::overruled(&notes.keys);
         if self.is_strict() && !overruled.is_empty() {
             (parts, _) = self.read(input, schemas, records, &overruled, false);
         }
-        let (batch, bytes) = input::batch(input, &parts);
-        let Notes { keys, events, rejects, .. } = notes;
-        Sifted { batch, bytes, keys: keys.into_iter().map(|it| it.1).collect(), events, rejects }
+        let (Notes { keys, events, changes, rejects, .. }, mut mirror) =
+            (notes, self.mirror.clone());
+        let (batch, bytes) = match mirror.as_mut().map(|it| it.follow(&changes)).transpose()? {
+            Some(csv) => {
+                let bytes = csv.len();
+                (Batch::csv(csv), bytes)
+            }
+            None => input::batch(input, &parts),
+        };
+        let keys = keys.into_iter().map(|it| it.1).collect();
+        Ok(Sifted { batch, bytes, keys, events, mirror, rejects })
     }
 
     fn read<'a>(
@@ -124,6 +141,7 @@ impl Rules {
             rows.pairs = wants_pairs.then(Vec::new);
             let (mut decoder, mut notes) =
                 (Decoder::new(rows, fields, schemas, dialect), Notes::default());
+            decoder.is_keyed = self.mapping.is_keyed;
             for record @ &Record { offset, ref key, ref value, .. } in records {
                 time = time.max(record.time);
                 if skipped.contains(&(partition, offset)) {
@@ -142,6 +160,7 @@ impl Rules {
                     notes.pairs.extend(pairs.drain(..).map(|it| (found, it)));
                 }
                 notes.events.extend(decoder.event.take().map(|it| (found, it)));
+                notes.changes.extend(decoder.change.take().map(|it| (found, it)));
                 notes.rejects.extend(read.err().map(|why| Reject {
                     partition,
                     record: record.clone(),
@@ -160,10 +179,11 @@ impl Rules {
         }
         let (parts, notes): (Vec<_>, Vec<_>) = chunks.into_par_iter().map(read).unzip();
         let mut all = Notes::default();
-        for Notes { keys, pairs, events, rejects } in notes {
+        for Notes { keys, pairs, events, changes, rejects } in notes {
             all.keys.extend(keys);
             all.pairs.extend(pairs);
             all.events.extend(events);
+            all.changes.extend(changes);
             all.rejects.extend(rejects);
         }
         (parts, all)
@@ -174,7 +194,7 @@ impl Sieve<'_> {
     /// The batch depends on the round alone, so that every copy of the connector makes the same one.
     pub async fn sift(&mut self, rules: Rules, records: Arc<Records>) -> Result<Sifted> {
         let (input, schemas) = (self.input.clone(), self.schemas(&rules, &records).await?);
-        Ok(spawn_blocking(move || rules.sift(&input, &schemas, &records)).await?)
+        spawn_blocking(move || rules.sift(&input, &schemas, &records)).await?
     }
 
     /// The `input` and the `records` may be a peer's.

@@ -100,6 +100,8 @@ impl<'a> Source<'a> {
             sequence: 0,
             applied: Applied::In(0),
             spans,
+            mirror_before: None,
+            mirror: None,
             events: None,
             repeats: Repeats::default(),
             follows: Follows::new(),

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use tidewater::rows::Input;
 
 use crate::assurances::Assurances;
 use crate::batch_size::BatchSize;
 use crate::encoding::Kind;
 use crate::keys::KeyColumn;
 use crate::mapping::Mapping;
+use crate::mirror::Mirror;
 use crate::order::Cleared;
 use crate::pairs::UNLINKS;
 use crate::peers::{Order, Ours, Peers};
@@ -33,6 +35,8 @@ pub struct Supply<'a> {
     /// How many records are likely to fit in a batch, going by the last.
     room: usize,
     recall: Recall,
+    /// The connector's.
+    name: &'a str,
     /// Absent if the input can have none.
     pub peers: Option<Peers<'a>>,
 }
@@ -40,6 +44,7 @@ pub struct Supply<'a> {
 /// What a round is made of.
 pub struct Contents {
     pub spans: Vec<Span>,
+    pub mirror_before: Option<Mirror>,
     pub events: Option<Events>,
     pub repeats: Repeats,
     pub order: Order,
@@ -53,6 +58,7 @@ impl<'a> Supply<'a> {
         mapping: Mapping,
         largest: BatchSize,
         assurances: Assurances,
+        name: &'a str,
         peers: Option<Peers<'a>>,
     ) -> Self {
         if mapping.input == UNLINKS {
@@ -66,8 +72,14 @@ impl<'a> Supply<'a> {
             assurances,
             room: largest.records,
             recall: Recall::default(),
+            name,
             peers,
         }
+    }
+
+    /// The input whose columns the records have.
+    pub fn input(&self) -> &'a Input {
+        self.sieve.input
     }
 
     /// Fails unless `round` was read from this very topic, into the same input.
@@ -77,7 +89,15 @@ impl<'a> Supply<'a> {
             *input == self.mapping.input,
             "this connector has fed the input `{input}`; to feed another, give a new --name"
         );
-        self.source.recognize(round)
+        match (round.mapping.is_keyed, self.mapping.is_keyed) {
+            (true, false) if round.has_begun() => bail!(
+                "the rows of this topic are kept under their keys, so give --debezium-set-up again, and none of --no-keys, --plain-rows and --reused-keys"
+            ),
+            (false, true) if round.has_begun() => {
+                bail!("the rows of this topic were applied without their keys, so give --no-keys")
+            }
+            _ => self.source.recognize(round),
+        }
     }
 
     /// Polls the topic for what may follow `round`.
@@ -118,7 +138,10 @@ impl<'a> Supply<'a> {
                     continue;
                 }
             }
-            let rules = Rules { cleared: order.cleared.clone(), ..Rules::new(&self.mapping) };
+            let mirror = round.mirror.clone().unwrap_or_else(|| Mirror::new(self.name));
+            let mirror = self.mapping.is_keyed.then_some(mirror);
+            let (cleared, mirror_before) = (order.cleared.clone(), mirror.clone());
+            let rules = Rules { cleared, mirror, ..Rules::new(&self.mapping) };
             let sift = self.sieve.sift(rules, records.clone());
             let sifted = tokio::join!(sift, self.source.fetch_ahead(self.room)).0?;
             if let Some(fitting) = (count * self.largest.bytes).checked_div(sifted.bytes) {
@@ -126,7 +149,8 @@ impl<'a> Supply<'a> {
             }
             if sifted.bytes <= self.largest.bytes || count == 1 {
                 let (events, repeats) = (round.events.clone(), Repeats::default());
-                let mut contents = Contents { spans, events, repeats, order, sifted };
+                let mut contents =
+                    Contents { spans, mirror_before, events, repeats, order, sifted };
                 self.leave_out_repeats(round, &mut contents, &records).await?;
                 self.refuse_late_unlinks(&contents)?;
                 rayon::spawn(|| drop(records));
@@ -163,7 +187,7 @@ impl<'a> Supply<'a> {
     ) -> Result<()> {
         ensure!(
             self.assurances.debezium_set_up || contents.sifted.events.is_empty(),
-            "`{}` has Debezium's events, which cannot show a truncation that it skipped, a parallel snapshot, or keys that are not unique; give --debezium-set-up if it has always had skipped.operations=none (which is not its default; an outbox has `d`), snapshot.max.threads=1, no message.key.columns and, for MySQL or MariaDB, retriable.restart.connector.wait.ms over 1000; if not, see docs/kafka.md",
+            "`{}` has Debezium's events, which cannot show its settings; give --debezium-set-up if it has always had skipped.operations=none (which is not its default), replace.null.with.default=false in its converter, no message.key.columns that are not unique, and no filter on a blocking snapshot; an input without keys, such as `flags` or one fed with --no-keys, also needs snapshot.max.threads=1 (see docs/kafka.md)",
             self.sieve.topic
         );
         if self.assurances.never_repeats {
@@ -200,9 +224,11 @@ impl<'a> Supply<'a> {
     /// The batch that `round` was written for.
     pub async fn again(&mut self, round: &Round) -> Result<Sifted> {
         let records = self.source.reread(round).await?;
-        let Round { format, mapping, repeats, cleared, .. } = round.clone();
-        let sifted =
-            self.sieve.sift(Rules { format, mapping, repeats, cleared }, records.into()).await?;
+        let Round { format, mapping, repeats, cleared, mirror_before: mirror, .. } = round.clone();
+        let sifted = self
+            .sieve
+            .sift(Rules { format, mapping, repeats, cleared, mirror }, records.into())
+            .await?;
         if round.mapping.registry {
             self.sieve.refuse_other_registry(&sifted)?;
         }

@@ -1,5 +1,5 @@
-//! Debezium's change events. The input mirrors the table: the row `before` is taken back, and the
-//! row `after` is added. A row without a `delta` counts once.
+//! Debezium's events, for an input that has no keys: the row `before` is taken back, and the row `after` is added.
+//! A row without a `delta` counts once.
 //!
 //! An input without that column cannot take a row back. It is given the new row of an update.
 
@@ -20,11 +20,12 @@ pub const DOUBTFUL_OLD_ROW: Unreadable = Unreadable(
 const MAY_BE_BASE64: Unreadable = Unreadable(
     "a Debezium event with no types, whose text may be a decimal or bytes in Base64 (set decimal.handling.mode=string, and give --no-base64 if this text is the column's own)",
 );
-pub const FLATTENED: Unreadable =
-    Unreadable("a flattened Debezium event (remove ExtractNewRecordState)");
+pub const FLATTENED: Unreadable = Unreadable(
+    "a flattened Debezium event (remove ExtractNewRecordState, or give --debezium-set-up to a new connector of links or sightings)",
+);
 
 pub const MAY_BE_FLATTENED: Unreadable = Unreadable(
-    "a row with Debezium's header or a key like a table's, and may be a flattened update or delete (remove ExtractNewRecordState, or give --plain-rows if every record is a new change)",
+    "a row with Debezium's header or a key like a table's, and may be a flattened update or delete (give --plain-rows if every record is a new change, and otherwise remove ExtractNewRecordState, or give --debezium-set-up to a new connector of links or sightings)",
 );
 
 /// Whether a record's `key` is a struct of some of its `row`'s fields, as Debezium writes a primary key.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 
 use super::avro::Avro;
+use super::change::{Change, NO_TABLE};
 use super::connect::Types;
 use super::event::Event;
 use super::faults::{LeftOut, Unreadable};
@@ -39,6 +40,9 @@ pub struct Decoder<'a> {
     pub is_from_debezium: bool,
     /// The last record, if it was a Debezium event that has a place in a log.
     pub event: Option<Event>,
+    /// Whether each record gives a `change`, and no rows.
+    pub is_keyed: bool,
+    pub change: Option<Change>,
 }
 
 /// What the outer layers of a record say about the inner ones.
@@ -71,6 +75,8 @@ impl<'a> Decoder<'a> {
             dialect,
             is_from_debezium: false,
             event: None,
+            is_keyed: false,
+            change: None,
         }
     }
 
@@ -103,6 +109,10 @@ impl<'a> Decoder<'a> {
             let (Some(object), None) = (next()?, next()?) else { bail!(SEVERAL_ROWS) };
             return self.read_object(&object, outer);
         }
+        if self.is_keyed && text.is_empty() {
+            self.change = Some(Change::tombstone(outer.key)?);
+            return Ok(());
+        }
         ensure!(!text.is_empty(), LeftOut::Tombstone);
         ensure!(
             !text.starts_with("Struct{"),
@@ -118,6 +128,7 @@ impl<'a> Decoder<'a> {
     }
 
     fn read_csv(&mut self, line: &str) -> Result<()> {
+        ensure!(!self.is_keyed, NO_TABLE);
         let text = line.trim();
         let is_row = |line: &&str| csv::fields(line).is_ok_and(|it| it.len() == self.names.len());
         ensure!(!text.contains('\n') || text.lines().filter(is_row).count() < 2, SEVERAL_ROWS);
@@ -136,7 +147,9 @@ impl<'a> Decoder<'a> {
         let (names, delta) = (self.names, self.rows.delta());
         let is_row =
             names.iter().enumerate().all(|(place, it)| Some(place) == delta || object.has(it));
-        debezium::refuse_flattened(object, delta.map(|it| &*names[it]))?;
+        if !self.is_keyed {
+            debezium::refuse_flattened(object, delta.map(|it| &*names[it]))?;
+        }
         let is_event = !is_row && debezium::is_event(object);
         if !is_row && !is_event && !outer.is_payload && object.has("payload") {
             let schema = object.text("schema")?.unwrap_or_default();
@@ -149,6 +162,12 @@ impl<'a> Decoder<'a> {
         let Outer { key, types, .. } = outer;
         let columns = Columns { names, delta, types, key };
         let mut reader = RowReader { rows: &mut self.rows, columns, dialect: self.dialect };
+        if self.is_keyed {
+            let of = if is_event { Change::of_event } else { Change::of_flattened };
+            let (change, read) = of(object, &mut reader)?;
+            self.change = Some(change);
+            return read;
+        }
         if !is_event {
             // `__deleted` alone does not tell an update from an insert.
             let hides_updates = delta.is_some() && object.has("__deleted") && !object.has("__op");
@@ -156,14 +175,17 @@ impl<'a> Decoder<'a> {
                 !(self.dialect.is_strict() && (types.is_flattened || hides_updates)),
                 debezium::FLATTENED
             );
-            ensure!(
-                !self.dialect.is_strict()
-                    || self.dialect.hints.plain_rows
-                    || delta.is_none()
-                    || object.has("__op")
-                    || !(self.is_from_debezium || debezium::is_keyed_like_a_table(key, object)),
-                debezium::MAY_BE_FLATTENED
-            );
+            let has_sign = || self.is_from_debezium || debezium::is_keyed_like_a_table(key, object);
+            let may_hide_update = match reader.rows.columns() {
+                ["from", "to", "until"] => {
+                    self.dialect.judges()
+                        && (has_sign() || object.has("__op") || object.has("__deleted"))
+                }
+                _ => {
+                    self.dialect.is_strict() && delta.is_some() && !object.has("__op") && has_sign()
+                }
+            };
+            ensure!(!may_hide_update || self.dialect.hints.plain_rows, debezium::MAY_BE_FLATTENED);
             return reader.push(object, &reader.fields(object, false)?);
         }
         let source = object

@@ -154,7 +154,7 @@ impl Event {
 }
 
 /// A record's `key` without its schema, which can change from one writing to the next.
-fn bare_key(key: &[u8]) -> Option<&[u8]> {
+pub(super) fn bare_key(key: &[u8]) -> Option<&[u8]> {
     let envelope = serde_json::from_slice::<Object>(key).ok().filter(|it| it.has("schema"));
     let bare = match envelope.and_then(|it| it.json("payload").ok()?) {
         Some(payload) => payload.as_bytes(),

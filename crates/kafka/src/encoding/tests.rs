@@ -4,7 +4,7 @@ use anyhow::Result;
 use tidewater::rows::Input;
 use tidewater::{Fields, Invalid, Job, Row};
 
-use super::{Avro, Decoder, Dialect, LeftOut, Schema, Schemas, first_format};
+use super::{Avro, Change, Decoder, Dialect, Does, LeftOut, Schema, Schemas, first_format};
 use crate::input::Rows;
 use crate::mapping::Hints;
 use crate::round::{FIRST_FORMAT, FORMAT, STRICT_FORMAT};
@@ -103,6 +103,19 @@ pub fn event_of(key: &str, value: &serde_json::Value) -> super::Event {
     let mut decoder = Decoder::new(Rows::new(input("links"), dialect), &names, &schemas, dialect);
     decoder.read(key.as_bytes(), value.to_string().as_bytes(), false).unwrap();
     decoder.event.unwrap()
+}
+
+pub fn change_of(key: &str, value: &str) -> (Option<Change>, Result<()>) {
+    change_with(&NO_HINTS, key, value)
+}
+
+fn change_with(hints: &Hints, key: &str, value: &str) -> (Option<Change>, Result<()>) {
+    let (names, schemas) = (["from", "to", "delta"].map(String::from), Schemas::default());
+    let dialect = today(hints);
+    let mut decoder = Decoder::new(Rows::new(input("links"), dialect), &names, &schemas, dialect);
+    decoder.is_keyed = true;
+    let read = decoder.read(key.as_bytes(), value.as_bytes(), false);
+    (decoder.change, read)
 }
 
 fn outcome(value: &[u8]) -> (Vec<(i64, i64, i64)>, Result<()>) {
@@ -401,4 +414,54 @@ fn an_update_may_prolong_a_sighting_that_has_no_key_but_not_move_it() {
         let update = format!(r#"{{"op":"u","before":{},"after":{}}}"#, row(r#""b""#), row(to));
         assert_eq!(rows_with(&NO_HINTS, "sightings", &update).is_err(), moves);
     }
+}
+
+#[test]
+fn a_keyed_row_that_is_null_marked_or_unreadable_takes_back_its_old_link() {
+    for (row, mark, links, cause) in [
+        (r#""to":2,"deleted_at":null"#, Some("deleted_at"), true, ""),
+        (r#""to":2,"deleted_at":5"#, Some("deleted_at"), false, ""),
+        (r#""to":2,"is_active":false"#, Some("is_active"), false, ""),
+        (r#""to":2,"archived":true"#, Some("archived"), false, ""),
+        (r#""to":2,"state":"open""#, Some("state=shut"), true, ""),
+        (r#""to":2,"state":"shut""#, Some("state=shut"), false, ""),
+        (r#""to":null"#, None, false, ""),
+        (r#""to":2"#, Some("deleted_at"), false, "no `deleted_at`"),
+        (r#""to":2,"deleted_at":5"#, None, false, "--soft-deletes"),
+        (r#""to":2,"delta":1"#, None, false, "--no-keys"),
+        (r#""target":2"#, None, false, "no `to`"),
+    ] {
+        let hints = Hints { soft_deletes: mark.map(String::from), ..Hints::default() };
+        let event = format!(r#"{{"op":"u","before":null,"after":{{"from":1,{row}}}}}"#);
+        let (change, read) = change_with(&hints, "7", &event);
+        assert_eq!(matches!(change.unwrap().does, Does::Link(..)), links, "{row}");
+        assert!(
+            read.map_or_else(
+                |it| !cause.is_empty() && format!("{it:#}").contains(cause),
+                |()| cause.is_empty()
+            ),
+            "{row}"
+        );
+    }
+}
+
+#[test]
+fn a_record_that_is_not_shown_to_be_a_tables_row_is_never_keyed() {
+    let (row, event) = (r#"{"id":1,"from":1,"to":2}"#, r#"{"op":"c","after":{"from":1,"to":2}}"#);
+    for (key, value) in [("1", row), (r#"{"shard":1}"#, row), (r#"{"id":1}"#, "1,2,1"), ("", event)]
+    {
+        assert!(change_of(key, value).1.unwrap_err().to_string().contains("--no-keys"), "{value}");
+    }
+}
+
+#[test]
+fn a_key_is_the_same_whatever_its_schema_and_its_columns_name() {
+    let key_of = |key| match change_of(key, "").0.unwrap().does {
+        Does::Tombstone(key) => key,
+        _ => unreachable!(),
+    };
+    for key in [r#"{"schema":{},"payload":{"id":12}}"#, r#"{"number": 12}"#, "12"] {
+        assert_eq!(key_of(key), key_of(r#"{"id":12}"#));
+    }
+    assert_ne!(key_of(r#"{"a":1,"b":2}"#), key_of("12"));
 }

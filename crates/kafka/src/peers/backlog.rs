@@ -100,7 +100,7 @@ impl<'a> Backlog<'a> {
     /// has kept none with the connector of this `name`.
     pub async fn latest_read(&mut self, input: &str, name: &str) -> Result<Option<i64>> {
         let head = self.log.head().await?.filter(|it| !it.follows.contains_key(name));
-        match head.filter(|it| are_opposed(input, &it.mapping.input)) {
+        match head.filter(|it| are_opposed(input, it.mapping.target())) {
             Some(head) => {
                 source_of(&mut self.source, self.brokers, &head).await?.last_time(&head).await
             }
@@ -117,7 +117,7 @@ impl<'a> Backlog<'a> {
         job: &Job,
     ) -> Result<i64> {
         let Some(head) = self.log.head().await? else { return Ok(i64::MIN) };
-        if !are_opposed(&ours.mapping.input, &head.mapping.input) {
+        if !are_opposed(&ours.mapping.input, head.mapping.target()) {
             return Ok(i64::MAX);
         }
         let input = job.inputs().get(&head.mapping.input).context("this job lacks its input")?;

@@ -1,0 +1,136 @@
+"""A table's rows are kept under their keys. The crate's own tests try every order, and `real_debezium.py` a real one."""
+
+import json
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from backup_sites import Site, result_of
+from broker import Topic
+from cluster import eventually
+from connector import SET_ASIDE, Tally, expire, leave_a_round_unsent, refusal
+
+Sites = Callable[..., Site]
+Row = dict[str, object]
+SET_UP = "--debezium-set-up"
+YEAR_2100 = "2100-01-01T00:00:00Z"
+
+
+def event(op: str, place: int, key: int, after: Row | None = None, **source: object) -> tuple[bytes, bytes]:
+    """It has no old row, which is PostgreSQL's default."""
+    source = {"connector": "postgresql", "lsn": place, "ts_ms": place} | source
+    return json.dumps({"op": op, "before": None, "after": after, "source": source}).encode(), b'{"id":%d}' % key
+
+
+def link(to: int | None, **more: object) -> Row:
+    return {"from": 0, "to": to, **more}
+
+
+def linked(site: Site) -> dict[int, int]:
+    """For each account that is linked to account 0, how many keys hold that link."""
+    return {int(it["to"]): it.get("keys", 0) for it in site.client().get("/v1/accounts/0/links")["links"]}
+
+
+def after_writing(topic: Topic, tally: Tally, *records: tuple[bytes | None, bytes]) -> dict[int, int]:
+    before = tally.changes
+    topic.write(records, partition=0)
+    eventually(lambda: tally.count() > before)
+    return linked(tally.cluster)
+
+
+def test_no_repeat_brings_back_a_link_and_a_restored_cluster_gets_the_same_rows(
+    sites: Sites, folder: Path, topic: Topic
+) -> None:
+    tally = Tally(old := sites(nodes=1))
+    tally.count()
+    old.back_up(folder.as_uri())
+    changes = [event("c", 30, 2, link(2)), event("u", 20, 1, link(3), ts_ms=31), event("d", 40, 2)]
+    topic.assurances.append(SET_UP)
+    leave_a_round_unsent(topic, old, [event("r", 25, 1, link(1), snapshot="last"), *changes, (None, b'{"id":2}')])
+    topic.connect(old)
+    tally.reaches(5)
+    for change in changes:
+        topic.disconnect()
+        topic.connect(old)
+        assert after_writing(topic, tally, change) == {3: 1}
+
+    topic.disconnect()
+    result_of((new := sites(nodes=1, empty=True)).begin_restore(folder.as_uri()))
+    topic.connect(new)
+    Tally(new).reaches(8)
+    assert linked(new) == {3: 1}
+    assert "kept under their keys" in refusal(topic, new, "--no-keys")
+
+
+def test_the_links_follow_a_table_whose_snapshot_expired_through_another_and_a_truncation(
+    sites: Sites, topic: Topic
+) -> None:
+    tally = Tally(site := sites(nodes=1))
+    topic.write([event("r", 1, 1, link(1), snapshot="last")], partition=0)
+    expire(topic, 1)
+    topic.connect(site, SET_UP)
+    assert after_writing(topic, tally, event("d", 2, 1), event("c", 3, 2, link(1))) == {1: 1}
+    assert after_writing(topic, tally, event("r", 4, 3, link(3), snapshot="first")) == {1: 1, 3: 1}
+    assert after_writing(topic, tally, event("r", 4, 4, link(3), snapshot="last")) == {3: 2}
+    assert after_writing(topic, tally, event("u", 5, 4, link(None))) == {3: 1}
+    assert after_writing(topic, tally, (event("t", 6, 0)[0], b"")) == {}
+    assert topic.read(".rejected") == []
+
+
+def test_an_update_moves_or_ends_a_sighting(sites: Sites, topic: Topic) -> None:
+    tally = Tally(site := sites(nodes=1))
+    topic.connect(site, SET_UP, "--input", "sightings")
+    assert after_writing(topic, tally, event("c", 1, 1, link(1, until=YEAR_2100))) == {1: 1}
+    assert after_writing(topic, tally, event("u", 2, 1, link(2, until="infinity"))) == {2: 1}
+    assert after_writing(topic, tally, event("u", 3, 1, link(2, until="2001-01-01T00:00:00Z"))) == {}
+
+
+def test_an_old_row_of_sql_server_that_lacks_a_column_does_not_count_twice(sites: Sites, topic: Topic) -> None:
+    tally = Tally(site := sites("--ids", "text", nodes=1))
+    topic.connect(site, SET_UP, "--no-base64")
+    for place, (op, linked_to) in enumerate([("c", {1: 1}), ("u", {1: 1}), ("d", {})]):
+        source = dict.fromkeys(["change_lsn", "commit_lsn"], f"00000027:00000758:{place:04x}")
+        value = {"op": op, "before": link(None), "after": link(1), "source": source | {"connector": "sqlserver"}}
+        assert after_writing(topic, tally, (json.dumps(value).encode(), b'{"id":1}')) == linked_to
+
+
+def test_flattened_events_are_kept_under_their_keys(sites: Sites, topic: Topic) -> None:
+    tally, key = Tally(site := sites(nodes=1)), b'{"id":5}'
+    topic.connect(site, SET_UP)
+    for to in 1, 2:
+        assert after_writing(topic, tally, (json.dumps(link(to, id=5)).encode(), key)) == {to: 1}
+    assert after_writing(topic, tally, (None, key)) == {}
+
+
+@pytest.mark.parametrize(
+    ("row", "word", "links"),
+    [
+        (link(1, deleted_at=YEAR_2100), ["--soft-deletes", "deleted_at"], {}),
+        (link(-2), ["--unsigned-ids"], {2**64 - 2: 1}),
+        (link(1, delta=1), ["--no-keys"], {1: 0}),
+    ],
+    ids=["deleted", "wrapped", "signed"],
+)
+def test_a_row_that_needs_a_word_is_applied_once_that_is_given(
+    sites: Sites, topic: Topic, row: Row, word: list[str], links: dict[int, int]
+) -> None:
+    topic.write([event("c", 1, 1, row)], partition=0)
+    assert SET_UP in refusal(topic, site := sites(nodes=1), SET_ASIDE)
+    assert word[0] in refusal(topic, site, SET_UP)
+    topic.connect(site, SET_UP, *word)
+    Tally(site).reaches(1)
+    assert linked(site) == links
+
+
+def test_a_connector_that_has_sent_signed_rows_goes_on_with_them(sites: Sites, topic: Topic) -> None:
+    tally = Tally(site := sites(nodes=1))
+    topic.connect(site, SET_UP, "--no-keys")
+    assert after_writing(topic, tally, event("c", 1, 1, link(1))) == {1: 0}
+    topic.disconnect()
+    topic.connect(site, SET_UP)
+    value = {"op": "u", "before": link(1), "after": link(2), "source": {"connector": "mysql", "pos": 2}}
+    assert after_writing(topic, tally, (json.dumps(value).encode(), b'{"id":1}')) == {2: 0}
+
+    topic.disconnect()
+    topic.delete(".progress")
+    assert "has no record of them" in refusal(topic, site, SET_UP)

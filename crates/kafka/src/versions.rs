@@ -1,0 +1,252 @@
+//! Gives each change of a table a version, such that the greatest of each key is its row in the database.
+//!
+//! A version is a *position*, and then a count of the changes so far. A change stands at its place in the database's
+//! log. Its repeat stands there again, below whatever has followed it, so it brings nothing back.
+//!
+//! - **Eras.** Places compare only within one log, and only while that does not go back. So each stretch of a log is
+//!   an era, and their positions are laid end to end.
+//! - **Barriers.** A snapshot's row has no place. It stands above all that its partition has had. A later change of that
+//!   partition is lifted as high, unless the partition had already got past it. Only a partition keeps Debezium's order.
+//!
+//! In doubt a change counts as new, and then so do all that follow it. That can show an old row until Debezium has
+//! finished repeating. The other mistake would last.
+
+#[cfg(test)]
+mod tests;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::advice::START_AFRESH;
+use crate::encoding::{Origin, Stamp};
+
+/// The low bits of a version, which hold the count.
+const COUNT_BITS: u32 = 44;
+/// How many eras are remembered, and how many snapshots.
+const REMEMBERED: usize = 32;
+/// The cluster forgets a deleted key after at most twice this many changes.
+const HORIZON_EVERY: u64 = 1_000_000;
+
+/// All that the next version depends on. Each round holds it.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Versions {
+    count: u64,
+    /// The highest position so far.
+    top: Position,
+    /// Oldest first.
+    eras: Vec<Era>,
+    /// By partition.
+    lanes: Vec<Lane>,
+    /// The last barrier that stood across all partitions.
+    barrier: Position,
+    /// The recent ones.
+    snapshots: Vec<Snapshot>,
+    /// Where the last truncation stands, and when Debezium read it.
+    truncation: (Position, i64),
+    /// Nothing new can stand below the first. The second is to follow it.
+    horizons: [Position; 2],
+    /// How many changes have come from a log since the horizon moved.
+    changes: u64,
+}
+
+/// JSON holds it as text, since it can exceed 64 bits.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+struct Position(u128);
+
+/// The furthest position and the latest commit among some changes. A change beyond either is none of them.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Reach(Position, i64);
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Era {
+    log: u64,
+    /// The position of its place 0.
+    base: Position,
+    /// In its own places.
+    reach: Reach,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Snapshot {
+    id: u64,
+    /// That of its rows.
+    position: Position,
+    /// Whether a later change has passed them all, in another partition, and so stands below them.
+    is_passed: bool,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Lane {
+    reach: Reach,
+    /// When Debezium read its latest change.
+    read_at: i64,
+    barrier: Position,
+    /// The changes that the barrier does not lift.
+    behind: Reach,
+}
+
+impl Versions {
+    /// The version of a `partition`'s next change, which Debezium read at this time.
+    pub fn next(&mut self, partition: usize, origin: Origin, read_at: i64) -> Result<u128> {
+        let new_lane = Lane { barrier: self.barrier, ..Lane::default() };
+        self.lanes.resize(self.lanes.len().max(partition + 1), new_lane);
+        let position = match origin {
+            Origin::Log(stamp) => self.of_change(partition, stamp, read_at),
+            Origin::Snapshot { id, began, .. } => {
+                self.of_snapshot(id, began, read_at).max(self.horizons[0])
+            }
+            Origin::Incremental => self.of_reading(partition, read_at),
+            Origin::Unplaced => self.lanes[partition].lift(self.top, Reach::default()),
+        };
+        self.count += 1;
+        self.changes += u64::from(!matches!(origin, Origin::Snapshot { .. }));
+        if self.changes == HORIZON_EVERY {
+            (self.horizons, self.changes) = ([self.horizons[1], self.raise_barrier()], 0);
+        }
+        ensure!(
+            self.count >> COUNT_BITS == 0 && self.top.0 >> (u128::BITS - COUNT_BITS) == 0,
+            "the topic's changes, or their places in the database's log, have outgrown a version; {START_AFRESH}"
+        );
+        Ok(position.version() + u128::from(self.count))
+    }
+
+    /// The change that was given this `version` was a truncation.
+    pub fn note_truncation(&mut self, version: u128, read_at: i64) {
+        self.truncation = self.truncation.max((Position(version >> COUNT_BITS), read_at));
+    }
+
+    /// A version below which all rows are older than the snapshot with this `id`.
+    pub fn start_of(&self, id: u64) -> u128 {
+        self.snapshots
+            .iter()
+            .find(|it| it.id == id && !it.is_passed)
+            .map_or(0, |it| it.position.version())
+    }
+
+    /// Only a repeat can still get a version below this.
+    pub fn horizon(&self) -> u128 {
+        self.horizons[0].version()
+    }
+
+    fn of_change(&mut self, partition: usize, stamp: Stamp, read_at: i64) -> Position {
+        let base = self.base_of(stamp);
+        let (place, reach) = (base.plus(stamp.place), Reach(base.plus(stamp.reach), stamp.time));
+        let lane = &mut self.lanes[partition];
+        (lane.reach, lane.read_at) = (lane.reach.with(reach), lane.read_at.max(read_at));
+        self.top = self.top.max(reach.0);
+        if lane.behind.covers(reach) { place } else { place.max(lane.barrier) }
+    }
+
+    /// That of the era which a change belongs to. One begins if its log is another, or has gone back.
+    fn base_of(&mut self, Stamp { log, reach, time, .. }: Stamp) -> Position {
+        let reach = Reach(Position(reach), time);
+        if let Some(era) = self.eras.iter().find(|it| it.log == log && it.reach.covers(reach)) {
+            return era.base;
+        }
+        if let Some(era) = self.eras.last_mut().filter(|it| it.log == log && it.reach.0 <= reach.0)
+        {
+            era.reach = era.reach.with(reach);
+            return era.base;
+        }
+        // It may be a repeat after all, and the repeats that follow it must then win too.
+        if self.eras.iter().any(|it| it.reach.1 >= time) {
+            self.eras.clear();
+        }
+        let base = self.top.plus(1);
+        remember(&mut self.eras, Era { log, base, reach });
+        base
+    }
+
+    fn of_snapshot(&mut self, id: u64, began: Stamp, read_at: i64) -> Position {
+        if let Some(known) = self.snapshots.iter().find(|it| it.id == id) {
+            return known.position;
+        }
+        // The database may have been put back, and its clock too.
+        if self
+            .eras
+            .last()
+            .is_some_and(|it| it.log == began.log && it.reach.0 > Position(began.reach))
+        {
+            self.eras.clear();
+        }
+        let is_passed =
+            self.lanes.iter().any(|it| it.read_at > read_at && it.reach.1 >= began.time);
+        let position = self.raise_barrier();
+        remember(&mut self.snapshots, Snapshot { id, position, is_passed });
+        position
+    }
+
+    fn of_reading(&mut self, partition: usize, read_at: i64) -> Position {
+        let lane = &mut self.lanes[partition];
+        let truncation = Some(self.truncation).filter(|it| it.1 <= read_at).unwrap_or_default().0;
+        // A producer may be sending it again, with the changes that followed it.
+        let behind = if read_at > lane.read_at { lane.reach } else { Reach::default() };
+        lane.lift(lane.reach.0.max(truncation), behind)
+    }
+
+    /// Puts a barrier across all partitions, above everything so far.
+    fn raise_barrier(&mut self) -> Position {
+        self.top = self.top.plus(1);
+        self.barrier = self.top;
+        for lane in &mut self.lanes {
+            lane.lift(self.top, lane.reach);
+        }
+        self.top
+    }
+}
+
+impl Lane {
+    /// Raises its barrier to at least this `position`, and returns it.
+    fn lift(&mut self, position: Position, behind: Reach) -> Position {
+        (self.barrier, self.behind) = (self.barrier.max(position), behind);
+        self.barrier
+    }
+}
+
+/// That of no changes.
+impl Default for Reach {
+    fn default() -> Self {
+        Self(Position(0), -1)
+    }
+}
+
+impl Reach {
+    fn with(self, other: Self) -> Self {
+        Self(self.0.max(other.0), self.1.max(other.1))
+    }
+
+    fn covers(self, other: Self) -> bool {
+        self.with(other) == self
+    }
+}
+
+impl Position {
+    fn plus(self, places: u128) -> Self {
+        Self(self.0.saturating_add(places))
+    }
+
+    /// The lowest that stands here.
+    fn version(self) -> u128 {
+        self.0 << COUNT_BITS
+    }
+}
+
+impl From<Position> for String {
+    fn from(position: Position) -> Self {
+        position.0.to_string()
+    }
+}
+
+impl TryFrom<String> for Position {
+    type Error = std::num::ParseIntError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse().map(Self)
+    }
+}
+
+fn remember<T>(recent: &mut Vec<T>, newest: T) {
+    recent.drain(..recent.len().saturating_sub(REMEMBERED - 1));
+    recent.push(newest);
+}
