@@ -1,0 +1,66 @@
+# Versions for Debezium's rows
+
+**The real machine.** A row's version is its place in the database's log, so the cluster ignores a repeat without anybody
+recognizing it.
+
+## The problem
+
+The connector added and took back signed links, so it had to know which events were repeats, and needed every old row.
+That took a memory of recent events, and three promises about settings. A snapshot that had expired left sums of -1, a
+parallel one counted twice, a second one stopped the connector for good, and a moved sighting kept both pairs.
+
+With keyed rows the greatest version of a key wins. The question is what the version is. Two mistakes are possible, and
+they are not alike. A repeat that is taken for new shows an old row until the rest of the repeat follows. A new change
+that is taken for old is lost for good.
+
+## Options
+
+These were decided by what can go wrong. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| The record's offset | It ends at the right table, but each repeat brings deleted links back for a while. It is what flattened events get, since they have nothing else. |
+| The time of the commit | A clock that steps back loses changes. |
+| The place in the log | A restored server, or another one, begins lower, and all its changes lose. A transaction that is open during a snapshot has lower places than the snapshot. |
+| Leave out events behind a high mark, and count the rest | PostgreSQL's transactions overlap, so places do not rise in the topic. A wrong mark loses any key's change, where a wrong version needs two changes of one key. |
+| An era that rises at each snapshot, then the place | A repeat from before the snapshot gets the new era, and wins. |
+| A snapshot's row above everything so far | Partitions are read only roughly in order. The row of a slow partition then beats its own later change. |
+| **The place, with eras for logs and barriers for snapshots** | Chosen. `versions.rs` has the rule. |
+
+## What real events showed
+
+Debezium 3.7.1 was run on PostgreSQL 15 and MySQL 8.4.
+
+- The rows of one snapshot share `lsn` and `txId`, or `file` and `pos`. Their `source.ts_ms` differs between the threads
+  of a parallel one, so it cannot name a snapshot. The only row of a table is marked `last`, and not `first`.
+- A blocking snapshot looks like any other, so a filter on it cannot be seen. It had to join the operator's word. The
+  harm is repaired by a whole snapshot.
+- A row of an incremental snapshot has no `lsn`, and nothing marks that snapshot's start or end.
+- A truncation has no key, and goes to any partition. So its floor must be a place in the log, and not in the topic.
+- `ExtractNewRecordState` drops truncations.
+
+## Wrong guesses
+
+The model in `versions/tests.rs` delivers three partitions in any order. It showed that a change can pass a whole small
+snapshot, in a partition that has none of its rows, and that the snapshot's floor then removed it. Such a snapshot now
+sends no floor. It takes partitions that arrive out of the order of their timestamps.
+
+Counting a transaction's events would order them under one GTID. But a producer's retry raises the count, and after a
+crash the rest of that transaction would then lose. So a MySQL transaction's repeats go by the topic's order.
+
+## Moving a running connector to keys
+
+This was not built. A connector that has sent signed rows goes on with them, since the cluster cannot tell which part of
+a pair's sum is whose.
+
+| Option | What it lacks |
+|---|---|
+| Read the topic again, sending each event as a keyed row and as its opposite in `links` | The whole topic, and the list of old repeats, which is kept only for recent events. |
+| At each event, take back the old row only if its key has no keyed row yet | A copy of the keys in the connector, or a new kind of row that asks the job. |
+| Take a snapshot into keyed rows, then send `-1` for each of its rows | The sum must equal the table at the snapshot's place, so the connector must switch exactly there, and the snapshot must have one thread. A floor or a horizon does not disturb it. |
+
+The last is the one to build. Each pair is held by its key before its sum falls, so no link is ever missing, and the two
+batches need not share an epoch. A round would hold two batches, in two inputs.
+
+`repeats`, `recall` and `old_row` cannot go even then. They also serve `flags`, `unlinks`, outboxes, tables with a
+`delta`, and the inputs of other jobs, none of which has versions.
