@@ -1,4 +1,4 @@
-"""Links follow real tables through a real Debezium. This is not part of CI, since it takes minutes and needs more tools.
+"""Links follow real tables through a real Debezium. CI leaves this out, since it is slow and needs more tools.
 
     mvn -f acceptance/debezium.pom.xml dependency:copy-dependencies -DoutputDirectory=/tmp/debezium
     DEBEZIUM_JARS=/tmp/debezium acceptance/run -o python_files=real_debezium.py

@@ -1,4 +1,4 @@
-"""A table's rows are kept under their keys. The crate's own tests try every order, and `real_debezium.py` a real one."""
+"""A table's rows are kept under their keys. The crate's own tests try them in every order."""
 
 import json
 from collections.abc import Callable

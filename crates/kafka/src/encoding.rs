@@ -1,7 +1,7 @@
 //! How a record's value becomes rows.
 //!
 //! A round that is sent again must give the same rows. So any change to what these modules accept
-//! needs a new [`FORMAT`](crate::round::FORMAT), and the old rules kept for the old rounds.
+//! needs a new [`FORMAT`](crate::formats::FORMAT), and the old rules kept for the old rounds.
 
 mod avro;
 mod binary;
@@ -11,7 +11,6 @@ mod csv;
 mod debezium;
 mod decoder;
 mod event;
-mod faults;
 pub mod first_format;
 mod object;
 mod old_row;
@@ -25,6 +24,4 @@ pub use self::change::{Change, Does, Origin};
 pub use self::debezium::DOUBTFUL_OLD_ROW;
 pub use self::decoder::{Decoder, Schema, Schemas, schema_id};
 pub use self::event::{Event, EventId, Kind, Reach, RowHash, Writing};
-pub use self::faults::{LeftOut, Unreadable};
-pub use self::row::Dialect;
 pub use self::stamp::Stamp;

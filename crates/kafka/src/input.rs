@@ -12,10 +12,10 @@ use tidewater::Timestamp;
 use tidewater::rows::{Input, Value, Vouched};
 use tidewater_client::Batch;
 
-use crate::encoding::{Dialect, LeftOut};
+use crate::faults::LeftOut;
+use crate::formats::{Dialect, JUDGING_FORMAT, ZONE_FORMAT};
 use crate::keys::KeyColumn;
 use crate::pairs::Pair;
-use crate::round::{JUDGING_FORMAT, ZONE_FORMAT};
 
 /// A record gives at most two rows, which must fit in a batch even if every byte is a quote.
 const LONGEST_ROW: usize = 256 << 10;

@@ -36,11 +36,11 @@
 //! | `broker`, `record` | Ask Kafka, through librdkafka, which no other module knows. |
 //! | `source`, `reader`, `merge` | Read the partitions in step, and notice records that Kafka has lost. |
 //! | `assurances`, `lookout` | Stop where a batch might end at a state that the topic was never in. |
-//! | `mapping`, `encoding`, `registry`, `input`, `sieve`, `batch_size`, `supply` | Turn records into a batch, and stop at one that cannot be read. |
+//! | `mapping`, `encoding`, `faults`, `registry`, `input`, `sieve`, `batch_size`, `supply` | Turn records into a batch, and stop at one that cannot be read. |
 //! | `mirror`, `versions` | Turn a table's changes into keyed rows, which may come twice or late. |
 //! | `keys`, `last_epoch`, `repeats`, `recall` | For other inputs, keep the order of settings, and leave out what Debezium repeats. |
 //! | `pairs`, `order`, `peers` | Keep links and unlinks in order, across two connectors. |
-//! | `round`, `progress`, `batches`, `delivery`, `intake` | Apply each batch exactly once. |
+//! | `formats`, `round`, `progress`, `batches`, `delivery`, `intake` | Apply each batch exactly once. |
 //! | `epochs`, `publisher`, `offsets`, `alerts` | Publish announcements, how far each has read, and alerts. |
 
 mod advice;
@@ -53,6 +53,8 @@ mod command;
 mod delivery;
 mod encoding;
 mod epochs;
+mod faults;
+mod formats;
 mod input;
 mod intake;
 mod keys;

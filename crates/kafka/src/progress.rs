@@ -18,8 +18,9 @@ use tokio::time::Instant;
 
 use crate::advice::START_AFRESH;
 use crate::broker::Partition;
+use crate::formats::FORMAT;
 use crate::record::Record;
-use crate::round::{Applied, Entry, FORMAT, Link, Round, Written};
+use crate::round::{Applied, Entry, Link, Round, Written};
 use crate::timings::WHOLE_ROUND_EVERY;
 
 #[derive(Clone)]

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 pub use self::premises::Premises;
 use self::seen::History;
 pub use self::seen::Seen;
-use crate::encoding::{DOUBTFUL_OLD_ROW, Event, Kind, Reach, Unreadable};
+use crate::encoding::{DOUBTFUL_OLD_ROW, Event, Kind, Reach};
+use crate::faults::Unreadable;
 use crate::record::Found;
 use crate::timings::EVENTS_REMEMBERED_FOR;
 

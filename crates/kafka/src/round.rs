@@ -5,26 +5,13 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::formats::{FIRST_FORMAT, FORMAT};
 use crate::mapping::Mapping;
 use crate::mirror::Mirror;
 use crate::order::{Cleared, Seen};
 use crate::record::{self, Record};
 use crate::repeats::{Events, Latest, Repeats};
 
-/// Covers what a round holds, and how its records are read.
-pub const FORMAT: u32 = 6;
-/// The first format that judges what a row means, and reads a time of `infinity`.
-pub const JUDGING_FORMAT: u32 = 6;
-/// The first format whose reading heeds Debezium's header.
-pub const HEADER_FORMAT: u32 = 5;
-/// The first format that reads a time whose zone has no colon.
-pub const ZONE_FORMAT: u32 = 5;
-/// The first format whose links wait for the unlinks of every pair.
-pub const WAITING_FORMAT: u32 = 5;
-/// The first format whose reading refuses whatever may be misread.
-pub const STRICT_FORMAT: u32 = 4;
-/// The format of a round that names none.
-pub const FIRST_FORMAT: u32 = 1;
 /// A round is written whole if that repeats no more spans than this.
 const FEW_SPANS: usize = 8;
 

@@ -12,9 +12,9 @@ use tidewater_client::Batch;
 use tokio::task::spawn_blocking;
 
 use crate::broker::Partition;
-use crate::encoding::{
-    Change, Decoder, Dialect, Event, LeftOut, Schemas, Unreadable, first_format,
-};
+use crate::encoding::{Change, Decoder, Event, Schemas, first_format};
+use crate::faults::{LeftOut, Unreadable};
+use crate::formats::{Dialect, FIRST_FORMAT, FORMAT, HEADER_FORMAT, STRICT_FORMAT};
 use crate::input::{self, Rows};
 use crate::keys::{self, KeyColumn, Keys};
 use crate::mapping::Mapping;
@@ -25,7 +25,6 @@ use crate::pairs::Pair;
 use crate::record::{Found, Record, Records};
 use crate::registry::Registry;
 use crate::repeats::Repeats;
-use crate::round::{FIRST_FORMAT, FORMAT, HEADER_FORMAT, STRICT_FORMAT};
 
 /// How much of a record that gives no row is copied. The rest is still at its offset.
 const REJECTED_BYTES: usize = 16 << 10;

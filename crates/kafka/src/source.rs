@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::advice::START_AFRESH;
 use crate::broker::{Brokers, Mark, Partition};
+use crate::formats::FORMAT;
 use crate::mapping::Mapping;
 use crate::merge;
 use crate::order::{Cleared, Seen};
@@ -16,7 +17,7 @@ use crate::overrides::Overrides;
 use crate::reader::Reader;
 use crate::record::Records;
 use crate::repeats::Repeats;
-use crate::round::{Applied, FORMAT, Follows, Round, Span};
+use crate::round::{Applied, Follows, Round, Span};
 use crate::timings::POLL_EVERY;
 
 /// Each takes a thread.

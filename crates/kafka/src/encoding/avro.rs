@@ -11,7 +11,7 @@ use apache_avro::{BigDecimal, Schema};
 use serde_json::to_writer;
 
 use super::connect::{DAYS, MICROSECONDS, MILLISECONDS, NANOSECONDS, TIMES, Types};
-use super::faults::Unreadable;
+use crate::faults::Unreadable;
 
 /// A few bytes can claim to begin a huge string or list.
 const LARGEST_VALUE: usize = 32 << 20;

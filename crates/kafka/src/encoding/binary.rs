@@ -1,6 +1,6 @@
 //! Finds the text in a record's value. Whatever is not text is refused, since some binary encodings can pass for CSV.
 
-use super::faults::Unreadable;
+use crate::faults::Unreadable;
 
 /// The text in `value`, without a schema registry's prefix. Before `is_exact`, a round had a looser test.
 pub fn text_in(value: &[u8], is_exact: bool) -> Result<&str, Unreadable> {

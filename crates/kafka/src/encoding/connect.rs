@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use chrono::{DateTime, SecondsFormat};
 use serde_json::Value;
 
-use super::faults::Unreadable;
+use crate::faults::Unreadable;
 use crate::input::Fields;
 
 /// Nanoseconds.

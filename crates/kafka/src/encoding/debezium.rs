@@ -6,10 +6,10 @@
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Map, Value};
 
-use super::faults::{LeftOut, Unreadable};
 use super::object::Object;
 use super::old_row::Columns;
 use super::row::RowReader;
+use crate::faults::{LeftOut, Unreadable};
 use crate::input::Fields;
 
 const NO_OLD_ROW: Unreadable =

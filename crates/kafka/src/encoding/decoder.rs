@@ -9,11 +9,12 @@ use super::avro::Avro;
 use super::change::{Change, NO_TABLE};
 use super::connect::Types;
 use super::event::Event;
-use super::faults::{LeftOut, Unreadable};
 use super::object::Object;
 use super::old_row::Columns;
-use super::row::{Dialect, RowReader};
+use super::row::RowReader;
 use super::{binary, csv, debezium};
+use crate::faults::{LeftOut, Unreadable};
+use crate::formats::Dialect;
 use crate::input::Rows;
 
 const SEVERAL_ROWS: Unreadable = Unreadable("a list of rows in one record");

@@ -3,39 +3,22 @@
 use anyhow::{Context, Result, bail, ensure};
 use tidewater::rows::Value;
 
-use super::faults::Unreadable;
 use super::object::Object;
 use super::old_row::Columns;
+use crate::faults::Unreadable;
+use crate::formats::Dialect;
 use crate::input::{Fields, Rows};
 use crate::mapping::Hints;
-use crate::round::{JUDGING_FORMAT, STRICT_FORMAT};
 
 /// What Debezium writes for a large value that the database did not log.
 const UNAVAILABLE: &str = "__debezium_unavailable_value";
 /// The columns that name an account.
 const IDS: [&str; 3] = ["from", "to", "account"];
 
-/// The choices that a round makes about how its records are read.
-#[derive(Clone, Copy)]
-pub struct Dialect<'a> {
-    pub format: u32,
-    pub hints: &'a Hints,
-}
-
 pub struct RowReader<'a, 'r> {
     pub rows: &'a mut Rows<'r>,
     pub columns: Columns<'a>,
     pub dialect: Dialect<'a>,
-}
-
-impl Dialect<'_> {
-    pub fn is_strict(self) -> bool {
-        self.format >= STRICT_FORMAT
-    }
-
-    pub fn judges(self) -> bool {
-        self.format >= JUDGING_FORMAT
-    }
 }
 
 impl RowReader<'_, '_> {

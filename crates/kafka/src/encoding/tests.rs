@@ -4,10 +4,11 @@ use anyhow::Result;
 use tidewater::rows::Input;
 use tidewater::{Fields, Invalid, Job, Row};
 
-use super::{Avro, Change, Decoder, Dialect, Does, LeftOut, Schema, Schemas, first_format};
+use super::{Avro, Change, Decoder, Does, Schema, Schemas, first_format};
+use crate::faults::LeftOut;
+use crate::formats::{Dialect, FIRST_FORMAT, FORMAT, STRICT_FORMAT};
 use crate::input::Rows;
 use crate::mapping::Hints;
-use crate::round::{FIRST_FORMAT, FORMAT, STRICT_FORMAT};
 
 static NO_HINTS: LazyLock<Hints> = LazyLock::new(Hints::default);
 

@@ -10,12 +10,13 @@ use super::passed::Passed;
 use super::pending::{Extent, Pending};
 use super::rules::{self, Candidate, Ruling};
 use crate::broker::Brokers;
+use crate::formats::WAITING_FORMAT;
 use crate::mapping::Mapping;
 use crate::order::{Cleared, Seen};
 use crate::overrides::NO_OVERRIDES;
 use crate::pairs::{UNLINKS, are_opposed};
 use crate::record::{Found, Records};
-use crate::round::{Follows, Round, Span, WAITING_FORMAT};
+use crate::round::{Follows, Round, Span};
 use crate::sieve::{Outline, Sieve};
 use crate::source::Source;
 

@@ -11,7 +11,8 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use super::Premises;
-use crate::encoding::{Event, EventId, Kind, Reach, RowHash, Unreadable, Writing};
+use crate::encoding::{Event, EventId, Kind, Reach, RowHash, Writing};
+use crate::faults::Unreadable;
 use crate::record::Found;
 use crate::timings::{QUICKEST_DEBEZIUM_RESTART, QUICKEST_FAILOVER};
 
