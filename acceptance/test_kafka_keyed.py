@@ -31,9 +31,9 @@ def linked(site: Site) -> dict[int, int]:
     return {int(it["to"]): it.get("keys", 0) for it in site.client().get("/v1/accounts/0/links")["links"]}
 
 
-def after_writing(topic: Topic, tally: Tally, *records: tuple[bytes | None, bytes]) -> dict[int, int]:
+def after_writing(topic: Topic, tally: Tally, record: tuple[bytes | None, bytes]) -> dict[int, int]:
     before = tally.changes
-    topic.write(records, partition=0)
+    topic.write([record], partition=0)
     eventually(lambda: tally.count() > before)
     return linked(tally.cluster)
 
@@ -69,7 +69,8 @@ def test_the_links_follow_a_table_whose_snapshot_expired_through_another_and_a_t
     topic.write([event("r", 1, 1, link(1), snapshot="last")], partition=0)
     expire(topic, 1)
     topic.connect(site, SET_UP)
-    assert after_writing(topic, tally, event("d", 2, 1), event("c", 3, 2, link(1))) == {1: 1}
+    assert after_writing(topic, tally, event("d", 2, 1)) == {}
+    assert after_writing(topic, tally, event("c", 3, 2, link(1))) == {1: 1}
     assert after_writing(topic, tally, event("r", 4, 3, link(3), snapshot="first")) == {1: 1, 3: 1}
     assert after_writing(topic, tally, event("r", 4, 4, link(3), snapshot="last")) == {3: 2}
     assert after_writing(topic, tally, event("u", 5, 4, link(None))) == {3: 1}

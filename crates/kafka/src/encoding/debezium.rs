@@ -119,7 +119,8 @@ fn refuse_move<'a>(before: &Object<'a>, after: &Object<'a>, reader: &RowReader) 
 /// Without a schema, nothing shows that a column is a decimal or bytes.
 pub fn refuse_base64(row: &Object, RowReader { columns, dialect, .. }: &RowReader) -> Result<()> {
     let is_known = !dialect.is_strict() || columns.types.is_known || dialect.hints.no_base64;
-    let mut texts = columns.names.iter().filter_map(|it| row.json(it).ok()?);
+    let texts = columns.names.iter().filter_map(|it| row.json(it).ok()?);
+    let mut texts = texts.filter(|&it| it != r#""infinity""# || !dialect.judges());
     ensure!(is_known || !texts.any(may_be_base64), MAY_BE_BASE64);
     Ok(())
 }
