@@ -31,8 +31,8 @@ These were decided by what can go wrong. Only the last was built.
 
 Debezium 3.7.1 was run on PostgreSQL 15 and MySQL 8.4.
 
-- The rows of one snapshot share `lsn` and `txId`, or `file` and `pos`. Their `source.ts_ms` differs between the threads
-  of a parallel one, so it cannot name a snapshot. The only row of a table is marked `last`, and not `first`.
+- The rows of one snapshot mostly share `lsn` and `txId`, or `file` and `pos`. Their `source.ts_ms` differs between the
+  threads of a parallel one, so it cannot name a snapshot. The only row of a table is marked `last`, and not `first`.
 - A blocking snapshot looks like any other, so a filter on it cannot be seen. It had to join the operator's word. The
   harm is repaired by a whole snapshot.
 - A row of an incremental snapshot has no `lsn`, and nothing marks that snapshot's start or end.
@@ -40,6 +40,10 @@ Debezium 3.7.1 was run on PostgreSQL 15 and MySQL 8.4.
 - `ExtractNewRecordState` drops truncations.
 
 ## Wrong guesses
+
+The first version took a snapshot's place for its name. But in a parallel blocking snapshot of MySQL, one thread's rows
+had the stream's place. The floor at the last row then removed them: 310 of 1,517 links, in `real_debezium.py`. Now all
+rows since the last finished snapshot count as one, unless an earlier `first` row or an earlier time shows otherwise.
 
 The model in `versions/tests.rs` delivers three partitions in any order. It showed that a change can pass a whole small
 snapshot, in a partition that has none of its rows, and that the snapshot's floor then removed it. Such a snapshot now

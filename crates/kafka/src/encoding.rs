@@ -20,7 +20,7 @@ mod stamp;
 pub mod tests;
 
 pub use self::avro::Avro;
-pub use self::change::{Change, Does, Origin};
+pub use self::change::{Change, Does, Origin, Reading};
 pub use self::debezium::DOUBTFUL_OLD_ROW;
 pub use self::decoder::{Decoder, Schema, Schemas, schema_id};
 pub use self::event::{Event, EventId, Kind, Reach, RowHash, Writing};

@@ -45,13 +45,6 @@ impl Mirror {
             self.first_table = self.first_table.or(table);
             let table = table.filter(|&it| Some(it) != self.first_table);
             tables.insert(table);
-            // Two tables that are read together have a snapshot each.
-            let origin = match origin {
-                Origin::Snapshot { id, began, is_last } => {
-                    Origin::Snapshot { id: id ^ table.unwrap_or(0), began, is_last }
-                }
-                other => other,
-            };
             let version = self.versions.next(found.partition, origin, read_at)?;
             let (key, op, cells) = match does {
                 Does::Link(key, cells) => (&key[..], "link", &cells[..]),
@@ -63,8 +56,10 @@ impl Mirror {
             };
             self.write(&mut csv, table, (key, version, op), cells)?;
             // The rows that a snapshot lacks were deleted unseen.
-            if let Origin::Snapshot { id, is_last: true, .. } = origin {
-                self.write(&mut csv, table, (&[], self.versions.start_of(id), "floor"), NO_PAIR)?;
+            if let Origin::Snapshot(row) = origin
+                && let Some(floor) = self.versions.floor_after(row)
+            {
+                self.write(&mut csv, table, (&[], floor, "floor"), NO_PAIR)?;
             }
         }
         for table in tables.into_iter().filter(|_| self.versions.horizon() > 0) {

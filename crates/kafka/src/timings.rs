@@ -55,5 +55,7 @@ pub const EVENTS_REMEMBERED_FOR: Duration = Duration::from_secs(600);
 pub const QUICKEST_DEBEZIUM_RESTART: Duration = Duration::from_millis(20);
 /// Events that Debezium read closer together than this are from one server. By default it pauses for 10 s.
 pub const QUICKEST_FAILOVER: Duration = Duration::from_secs(1);
+/// The threads of one Debezium snapshot give it times that are no further apart than this, before its first row's.
+pub const SNAPSHOT_THREADS_START_WITHIN: Duration = Duration::from_secs(2);
 /// How often a batch is offered to the epochs that a salvage has reopened.
 pub const OFFER_EVERY: Duration = Duration::from_millis(200);

@@ -11,19 +11,19 @@
 //! In doubt a change counts as new, and then so do all that follow it. That can show an old row until Debezium has
 //! finished repeating. The other mistake would last.
 
+mod position;
+mod snapshots;
 #[cfg(test)]
 mod tests;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use self::position::{COUNT_BITS, Position, remember};
+use self::snapshots::Snapshots;
 use crate::advice::START_AFRESH;
-use crate::encoding::{Origin, Stamp};
+use crate::encoding::{Origin, Reading, Stamp};
 
-/// The low bits of a version, which hold the count.
-const COUNT_BITS: u32 = 44;
-/// How many eras are remembered, and how many snapshots.
-const REMEMBERED: usize = 32;
 /// The cluster forgets a deleted key after at most twice this many changes.
 const HORIZON_EVERY: u64 = 1_000_000;
 
@@ -39,8 +39,7 @@ pub struct Versions {
     lanes: Vec<Lane>,
     /// The last barrier that stood across all partitions.
     barrier: Position,
-    /// The recent ones.
-    snapshots: Vec<Snapshot>,
+    snapshots: Snapshots,
     /// Where the last truncation stands, and when Debezium read it.
     truncation: (Position, i64),
     /// Nothing new can stand below the first. The second is to follow it.
@@ -48,11 +47,6 @@ pub struct Versions {
     /// How many changes have come from a log since the horizon moved.
     changes: u64,
 }
-
-/// JSON holds it as text, since it can exceed 64 bits.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(into = "String", try_from = "String")]
-struct Position(u128);
 
 /// The furthest position and the latest commit among some changes. A change beyond either is none of them.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -65,15 +59,6 @@ struct Era {
     base: Position,
     /// In its own places.
     reach: Reach,
-}
-
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Snapshot {
-    id: u64,
-    /// That of its rows.
-    position: Position,
-    /// Whether a later change has passed them all, in another partition, and so stands below them.
-    is_passed: bool,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -93,14 +78,12 @@ impl Versions {
         self.lanes.resize(self.lanes.len().max(partition + 1), new_lane);
         let position = match origin {
             Origin::Log(stamp) => self.of_change(partition, stamp, read_at),
-            Origin::Snapshot { id, began, .. } => {
-                self.of_snapshot(id, began, read_at).max(self.horizons[0])
-            }
+            Origin::Snapshot(row) => self.of_snapshot(row, read_at).max(self.horizons[0]),
             Origin::Incremental => self.of_reading(partition, read_at),
             Origin::Unplaced => self.lanes[partition].lift(self.top, Reach::default()),
         };
         self.count += 1;
-        self.changes += u64::from(!matches!(origin, Origin::Snapshot { .. }));
+        self.changes += u64::from(!matches!(origin, Origin::Snapshot(_)));
         if self.changes == HORIZON_EVERY {
             (self.horizons, self.changes) = ([self.horizons[1], self.raise_barrier()], 0);
         }
@@ -116,12 +99,9 @@ impl Versions {
         self.truncation = self.truncation.max((Position(version >> COUNT_BITS), read_at));
     }
 
-    /// A version below which all rows are older than the snapshot with this `id`.
-    pub fn start_of(&self, id: u64) -> u128 {
-        self.snapshots
-            .iter()
-            .find(|it| it.id == id && !it.is_passed)
-            .map_or(0, |it| it.position.version())
+    /// If this snapshot's `row` was its last, a version below which all rows are older than the snapshot.
+    pub fn floor_after(&mut self, row: Reading) -> Option<u128> {
+        self.snapshots.floor_after(row).map(Position::version)
     }
 
     /// Only a repeat can still get a version below this.
@@ -158,9 +138,9 @@ impl Versions {
         base
     }
 
-    fn of_snapshot(&mut self, id: u64, began: Stamp, read_at: i64) -> Position {
-        if let Some(known) = self.snapshots.iter().find(|it| it.id == id) {
-            return known.position;
+    fn of_snapshot(&mut self, row @ Reading { began, .. }: Reading, read_at: i64) -> Position {
+        if let Some(position) = self.snapshots.position_of(row) {
+            return position;
         }
         // The database may have been put back, and its clock too.
         if self
@@ -170,10 +150,11 @@ impl Versions {
         {
             self.eras.clear();
         }
+        // A later change can come first, in a partition that has none of its rows.
         let is_passed =
             self.lanes.iter().any(|it| it.read_at > read_at && it.reach.1 >= began.time);
         let position = self.raise_barrier();
-        remember(&mut self.snapshots, Snapshot { id, position, is_passed });
+        self.snapshots.begin(row, position, is_passed);
         position
     }
 
@@ -219,34 +200,4 @@ impl Reach {
     fn covers(self, other: Self) -> bool {
         self.with(other) == self
     }
-}
-
-impl Position {
-    fn plus(self, places: u128) -> Self {
-        Self(self.0.saturating_add(places))
-    }
-
-    /// The lowest that stands here.
-    fn version(self) -> u128 {
-        self.0 << COUNT_BITS
-    }
-}
-
-impl From<Position> for String {
-    fn from(position: Position) -> Self {
-        position.0.to_string()
-    }
-}
-
-impl TryFrom<String> for Position {
-    type Error = std::num::ParseIntError;
-
-    fn try_from(text: String) -> Result<Self, Self::Error> {
-        text.parse().map(Self)
-    }
-}
-
-fn remember<T>(recent: &mut Vec<T>, newest: T) {
-    recent.drain(..recent.len().saturating_sub(REMEMBERED - 1));
-    recent.push(newest);
 }

@@ -13,7 +13,7 @@ use super::row::{RowReader, value_of};
 use super::stamp::{Stamp, hash_of};
 
 pub const NO_TABLE: &str = "it is neither a Debezium event nor a table's row under its key (if the topic is an outbox, or holds signed changes, give --no-keys)";
-/// The fields of `source` that all rows of one snapshot share, whichever thread read them.
+/// The fields of `source` that tell one snapshot from another.
 const SNAPSHOT: [&str; 7] = ["txId", "lsn", "file", "pos", "scn", "commit_lsn", "change_lsn"];
 
 /// A hash of the values in a record's key.
@@ -40,16 +40,23 @@ pub enum Does {
 #[derive(Clone, Copy)]
 pub enum Origin {
     Log(Stamp),
-    /// A reading of the whole table, which began at this stamp.
-    Snapshot {
-        id: u64,
-        began: Stamp,
-        is_last: bool,
-    },
+    /// A reading of the whole table.
+    Snapshot(Reading),
     /// A reading of some rows, between the changes.
     Incremental,
     /// Only its place in the topic is known.
     Unplaced,
+}
+
+/// What a snapshot says of one of its rows.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    pub table: u64,
+    /// No other snapshot of other rows has it.
+    pub id: u64,
+    pub began: Stamp,
+    pub is_first: bool,
+    pub is_last: bool,
 }
 
 impl Change {
@@ -100,14 +107,21 @@ impl Change {
     fn note_source(&mut self, source: &Object, is_reading: bool) -> Result<()> {
         let is_postgres = source.text("connector")?.is_some_and(|it| it == "postgresql");
         let database = source.text("db")?.filter(|_| !is_postgres).unwrap_or_default();
-        self.table = Some(hash_of(source, &["name", "schema", "table", "collection"], &database));
+        let table = hash_of(source, &["name", "schema", "table", "collection"], &database);
+        self.table = Some(table);
         let part = source.text("snapshot")?.unwrap_or_default();
         self.origin = match Stamp::of(source) {
             _ if is_reading && part == "incremental" => Origin::Incremental,
             None => Origin::Unplaced,
             Some(began) if is_reading => {
-                let id = hash_of(source, &SNAPSHOT, "");
-                Origin::Snapshot { id, began, is_last: part.starts_with("last") }
+                let [is_first, is_last] = ["first", "last"].map(|it| part.starts_with(it));
+                Origin::Snapshot(Reading {
+                    table,
+                    id: hash_of(source, &SNAPSHOT, ""),
+                    began,
+                    is_first,
+                    is_last,
+                })
             }
             Some(stamp) => Origin::Log(stamp),
         };

@@ -312,6 +312,24 @@ fn a_snapshot_that_was_cut_short_leaves_no_row_that_the_next_lacks() {
 }
 
 #[test]
+fn the_threads_of_one_snapshot_may_give_it_several_places_and_a_producer_may_repeat_its_end() {
+    let mut story = vec![
+        ("r", 100, 100, postgres(1, 1000, "first")),
+        ("r", 101, 101, postgres(2, 1000, "true")),
+    ];
+    let parts = [(9, "true"), (8, "first"), (8, "true"), (9, "last")];
+    story.extend(
+        (1..).zip(parts).map(|(key, (lsn, part))| ("r", key, key, postgres(lsn, 9000, part))),
+    );
+    story.push(story[5].clone());
+    assert_eq!(last_of(&story), [1, 2, 3, 4]);
+
+    let part = |key| if key == 99 { "last" } else { "true" };
+    let story = Vec::from_iter((1..100).map(|key| ("r", key, key, postgres(key, 5, part(key)))));
+    assert_eq!(last_of(&story), Vec::from_iter(1..100));
+}
+
+#[test]
 fn a_change_wins_though_the_databases_clock_or_its_log_has_gone_back() {
     let first = ("c", 1, 1, postgres(50, 50, ""));
     assert_eq!(last_of(&[first.clone(), ("u", 1, 2, postgres(60, 10, ""))]), [2]);
