@@ -8,8 +8,8 @@ that a parallel snapshot already had counted twice. So did an update from SQL Se
 
 **Cause.** Each event was an addition or a removal, which is right only if the cluster has had every earlier one once.
 
-**Fix.** Each row is [kept under its key, with a version](../debezium-versions.md). A connector without keys now stops at
-a moved sighting, if the event has the old row.
+**Fix.** Each row is [kept under its key, with a version](../debezium-versions.md). A connector without keys now stops
+at a moved sighting, if the event has the old row.
 
 **Tests.** `acceptance/test_kafka_keyed.py`,
 `the_links_mirror_the_table_and_no_repeat_changes_them_even_for_a_moment`, and `acceptance/real_debezium.py`.

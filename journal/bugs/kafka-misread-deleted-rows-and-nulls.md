@@ -2,8 +2,8 @@
 
 **Fixed.**
 
-**How it showed.** A retracted `true` left an account flagged. A Debezium update that set `deleted_at` kept its link. The
-text `NULL` became an account, and so did a column's default, which Kafka Connect writes for a null.
+**How it showed.** A retracted `true` left an account flagged. A Debezium update that set `deleted_at` kept its link.
+The text `NULL` became an account, and so did a column's default, which Kafka Connect writes for a null.
 
 **Cause.** The connector looked only at the fields that it read, and took any valid id for a real one.
 

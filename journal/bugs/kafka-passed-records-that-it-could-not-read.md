@@ -2,18 +2,18 @@
 
 **Fixed.**
 
-**How it showed.** With a misspelt field in `--columns`, all 1,000 records of a topic were set aside, the connector showed
-no lag, and correcting the name applied none. So were a removal with a renamed field, Avro with no prefix, other tools'
-envelopes, an `until` of `infinity`, and MySQL's unsigned ids from 2^63.
+**How it showed.** With a misspelt field in `--columns`, all 1,000 records of a topic were set aside, the connector
+showed no lag, and correcting the name applied none. So were a removal with a renamed field, Avro with no prefix, other
+tools' envelopes, an `until` of `infinity`, and MySQL's unsigned ids from 2^63.
 
 **Cause.** A record was malformed, and passed, unless it was on a list of encodings that probably hold a change. That
 list had been lengthened three times.
 
-**Fix.** The rule is turned round. Any record that gives no row stops the connector, unless it is known to change nothing
-(`LeftOut`), or `--set-aside-unreadable` is given. The list of binary encodings became one test for text. The part of it
-that could pass for CSV is kept for rounds of earlier formats, which must give the same rows. A Debezium row whose id is
-NULL is no fault, and links nothing. `infinity` is read, and `--unsigned-ids` reads a wrapped id. `--columns` may name a
-column once.
+**Fix.** The rule is turned round. Any record that gives no row stops the connector, unless it is known to change
+nothing (`LeftOut`), or `--set-aside-unreadable` is given. The list of binary encodings became one test for text. The
+part of it that could pass for CSV is kept for rounds of earlier formats, which must give the same rows. A Debezium row
+whose id is NULL is no fault, and links nothing. `infinity` is read, and `--unsigned-ids` reads a wrapped id.
+`--columns` may name a column once.
 
 **Cost.** A topic with junk in it needs the option. The good records of the round that has the bad one wait with it.
 
