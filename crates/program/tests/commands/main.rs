@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 use tidewater::Ids;
+use tidewater::local::Plan;
 use tidewater::client::{Batch, Client};
 use tidewater_workload::{Part, Recipe, Shape, Workload, oracle};
 
