@@ -33,6 +33,7 @@ pub struct TestCluster {
     now: Duration,
     open: Epoch,
     closed_at: Vec<(Epoch, i64)>,
+    skipped_time: Vec<(Epoch, (i64, i64))>,
     formats: Vec<(Epoch, u32)>,
     /// The batches that a failure would have to replay, each with its epoch and its input.
     unsaved: Vec<(Epoch, String, Bytes)>,
@@ -68,6 +69,7 @@ impl TestCluster {
             now: Duration::ZERO,
             open: Epoch(0),
             closed_at: Vec::new(),
+            skipped_time: Vec::new(),
             formats: Vec::new(),
             unsaved: Vec::new(),
             completed: Vec::new(),
@@ -120,6 +122,12 @@ impl TestCluster {
     pub fn set_closed_at(&mut self, milliseconds: i64) {
         self.closed_at.push((self.open, milliseconds));
         self.engines.iter().for_each(|engine| engine.set_closed_at(self.open, milliseconds));
+    }
+
+    /// Gives the open epoch the times that a leap has [skipped](Scope::skipped_time).
+    pub fn set_skipped_time(&mut self, span: (i64, i64)) {
+        self.skipped_time.push((self.open, span));
+        self.engines.iter().for_each(|engine| engine.set_skipped_time(self.open, span));
     }
 
     /// Gives the open epoch an earlier [format](Scope::has_format) than the latest.
@@ -191,6 +199,9 @@ impl TestCluster {
         }
         for &(epoch, at) in self.closed_at.iter().filter(|it| it.0 >= first) {
             self.engines.iter().for_each(|engine| engine.set_closed_at(epoch, at));
+        }
+        for &(epoch, span) in self.skipped_time.iter().filter(|it| it.0 >= first) {
+            self.engines.iter().for_each(|engine| engine.set_skipped_time(epoch, span));
         }
         for &(epoch, format) in self.formats.iter().filter(|it| it.0 >= first) {
             self.engines.iter().for_each(|engine| engine.set_format(epoch, format));

@@ -14,7 +14,7 @@ use crate::code::Coding;
 use crate::position::LogHash;
 use crate::raft::Log;
 use crate::state::{Command, Forecast, apply};
-use crate::{Batch, BlobId, State, Timestamp};
+use crate::{Batch, BlobId, State, Skipped, Timestamp};
 
 #[derive(Default)]
 pub(crate) struct Foresight {
@@ -31,6 +31,8 @@ pub struct ForeseenEpoch<'a> {
     pub is_closed: bool,
     /// If so, the time of its close.
     pub closed_at: Option<Timestamp>,
+    /// What a leap had [skipped](State::skipped_by) by then.
+    pub skipped: Option<Skipped>,
     /// And [its format](State::format_of).
     pub format: u32,
 }
@@ -64,6 +66,7 @@ impl Foresight {
             forecast: forecast.map_or(&[], |it| &it.batches),
             is_closed: forecast.is_some() || epoch < state.open_epoch(),
             closed_at: forecast.map_or(state.closed_at(epoch), |it| it.closed_at),
+            skipped: state.skipped_by(epoch),
             format: state.format_of(epoch),
         })
     }

@@ -25,6 +25,15 @@ pub enum CloseAt {
     Time(Timestamp) = 1,
 }
 
+/// The times that a leap of the clocks has skipped, and that would be yet to come without it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Skipped {
+    /// This time has surely come.
+    pub after: Timestamp,
+    /// The last of them. It is never after the close of the epoch that they are given for.
+    pub through: Timestamp,
+}
+
 /// Why an epoch will not close at the time that was asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TimeObjection {

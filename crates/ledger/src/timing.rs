@@ -231,6 +231,10 @@ pub(crate) fn leap_must_last(leap: Duration) -> Duration {
     Duration::from_secs(15).max(leap / 1000)
 }
 
+/// A jump of the logged time counts as a leap if it is longer than this. A shorter one needs no undoing, since
+/// the true time soon catches up.
+pub(crate) const LEAST_LEAP: Duration = Duration::from_secs(60);
+
 /// Within so many heartbeats every node that is there has been sent one, and has had time to reply.
 pub(crate) const HEARTBEATS_TO_HEAR_ALL_CLOCKS: u32 = HEARTBEATS_TO_THE_GONE as u32 + 2;
 

@@ -8,6 +8,7 @@ mod batches;
 mod bookmarks;
 mod builds;
 mod caller;
+mod clocks;
 mod connections;
 mod console;
 mod downloads;
@@ -73,6 +74,7 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(epochs::close))
         .routes(routes!(epochs::ask))
         .routes(routes!(epochs::changes))
+        .routes(routes!(clocks::set_back))
         .routes(routes!(outputs::export))
         .routes(routes!(outputs::changes))
         .routes(routes!(announcements::subscribe))

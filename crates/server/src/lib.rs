@@ -29,6 +29,7 @@ mod events;
 mod gateway;
 mod http;
 mod job;
+mod leaps;
 mod metrics;
 mod os;
 mod problem;

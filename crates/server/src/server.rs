@@ -290,6 +290,7 @@ impl Parts {
         let inputs = Vec::from_iter(job.inputs.keys().cloned());
         let keyring = (config.tokens.as_ref().zip(tls.as_ref()))
             .map(|(hashes, tls)| Keyring::new(hashes, &inputs, tls.authority, gateway.clone()));
+        clients.spawn(crate::leaps::forget_when_short_of_memory(gateway.clone()));
         let api = Arc::new(Api {
             keyring: keyring.map(Arc::new),
             gauges: Default::default(),

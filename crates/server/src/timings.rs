@@ -22,6 +22,9 @@ pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a batch waits for the timer to close an epoch that it must follow, before it closes that itself.
 /// Such closes are then no more frequent than those of the default timer.
 pub(crate) const LONGEST_HOLD: Duration = Duration::from_secs(1);
+/// For how long input is refused for memory before what a leap has lapsed is given up. The lapse itself can take
+/// memory for 20 epochs.
+pub(crate) const SHORTAGE_ENDS_LEAP_AFTER: Duration = Duration::from_secs(30);
 /// How long a body may keep the node waiting before others can evict it. It is well under
 /// [`QUEUE_TIMEOUT`], so that a reply that queues behind slow readers outlasts their grace.
 pub(crate) const EVICTION_GRACE: Duration = Duration::from_secs(1);

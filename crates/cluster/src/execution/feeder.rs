@@ -111,6 +111,7 @@ impl Feeder {
                     batches_hash: record.batches_hash,
                     stamp: Stamp {
                         at: closing_time(cx, epoch)?,
+                        skipped: cx.state().skipped_by(epoch),
                         format: cx.state().format_of(epoch),
                     },
                     is_cut: record.is_bulk_load || record.cut_for == Some(self.generation),

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_dataflow::Engine;
-use tidewater_ledger::{Batch, BlobId, GenerationRecord, Timestamp};
+use tidewater_ledger::{Batch, BlobId, GenerationRecord, Skipped, Timestamp};
 use tidewater_progress::{Epoch, Generation};
 
 use crate::context::Context;
@@ -37,12 +37,14 @@ pub(super) struct Guess {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Stamp {
     pub at: Option<Timestamp>,
+    pub skipped: Option<Skipped>,
     pub format: u32,
 }
 
 impl Stamp {
     pub fn tell(self, engine: &Engine, epoch: Epoch) {
         self.at.into_iter().for_each(|at| engine.set_closed_at(epoch, at.0));
+        self.skipped.into_iter().for_each(|it| engine.set_skipped_time(epoch, (it.after.0, it.through.0)));
         engine.set_format(epoch, self.format);
     }
 }
@@ -100,7 +102,7 @@ impl Guess {
             }
         }
         if foreseen.is_closed && logged.is_none() {
-            let stamp = Stamp { at: foreseen.closed_at, format: foreseen.format };
+            let stamp = Stamp { at: foreseen.closed_at, skipped: foreseen.skipped, format: foreseen.format };
             stamp.tell(engine, next.epoch);
             engine.end_input();
             self.end = Some((cx.now, stamp));

@@ -95,6 +95,8 @@ pub(crate) struct Environment {
     pub is_short_of_memory: Arc<AtomicBool>,
     /// See [`Scope::closed_at`](crate::Scope::closed_at).
     pub closed_at: Arc<Mutex<BTreeMap<Epoch, i64>>>,
+    /// See [`Scope::skipped_time`](crate::Scope::skipped_time).
+    pub skipped_time: Arc<Mutex<BTreeMap<Epoch, (i64, i64)>>>,
     /// See [`Scope::has_format`](crate::Scope::has_format).
     pub formats: Arc<Mutex<BTreeMap<Epoch, u32>>>,
     /// The bytes of input batches that workers have taken in, and have yet to unpack.

@@ -205,6 +205,14 @@ impl Scope {
         move |epoch| times.lock().get(&epoch).copied()
     }
 
+    /// Returns a way to ask which times a leap of the clocks had skipped when an unfinished epoch closed: those
+    /// after the first, up to and with the second. If the leap was false, an operator will set the time back, and
+    /// they will come again. So keep what expires in them. Ask when you would ask for [its time](Self::closed_at).
+    pub fn skipped_time(&self) -> impl Fn(Epoch) -> Option<(i64, i64)> + Send + Sync + use<> {
+        let spans = self.blueprint().environment.skipped_time.clone();
+        move |epoch| spans.lock().get(&epoch).copied()
+    }
+
     /// Returns a way to ask whether the cluster had taken up this `format` when an unfinished epoch closed.
     /// If so, no release of an earlier format has announced that epoch, and the job may say more of it than
     /// they would. Ask when you would ask for [its time](Self::closed_at).

@@ -61,6 +61,7 @@ impl Engine {
             horizons: Arc::default(),
             is_short_of_memory: Arc::default(),
             closed_at: Arc::default(),
+            skipped_time: Arc::default(),
             formats: Arc::default(),
             unread_input: Arc::default(),
         };
@@ -150,6 +151,11 @@ impl Engine {
     /// Gives the job [the time](crate::Scope::closed_at) of an epoch, before this rank ends its input.
     pub fn set_closed_at(&self, epoch: Epoch, milliseconds: i64) {
         self.keep_until_finished(&self.environment.closed_at, epoch, milliseconds);
+    }
+
+    /// The same for what a leap of the clocks has [skipped](crate::Scope::skipped_time), if anything.
+    pub fn set_skipped_time(&self, epoch: Epoch, span: (i64, i64)) {
+        self.keep_until_finished(&self.environment.skipped_time, epoch, span);
     }
 
     /// The same for [its format](crate::Scope::has_format). An epoch that is given none has the latest.

@@ -38,6 +38,8 @@ pub(crate) struct ClockWatch {
     shown: Option<(Timestamp, Duration)>,
     /// Whether that was the present then, and not only the time of an old log, or of one slow clock.
     is_fresh: bool,
+    /// Whether this run has seen the log take any time for the present, even one slow clock's.
+    has_seen_time: bool,
     /// The state's doubt, and for how long it has lasted.
     logged: Option<(ClockDoubt, Duration)>,
     /// The like of `reached` from before the last leap. A clock that returns to it has been set right.
@@ -77,6 +79,7 @@ impl ClockWatch {
             let time = self.logged.map(|(doubt, _)| doubt.expected()).or(trusted);
             self.shown = time.map(|time| (time, now));
         }
+        self.has_seen_time |= is_caught_up && self.logged.is_none() && trusted.is_some();
         self.is_fresh |= is_caught_up && !state.is_time_unshared;
     }
 
@@ -114,6 +117,11 @@ impl ClockWatch {
         self.is_fresh
     }
 
+    /// Whether it goes by a time that no majority has shared. A leap from that may be a slow clock being set right.
+    pub fn is_tentative(&self) -> bool {
+        self.has_seen_time && !self.is_fresh
+    }
+
     /// Whether only another node could tell if the `agreed` time is a leap, or follows an outage.
     pub fn needs_witness(&self, agreed: Timestamp, now: Duration) -> bool {
         !self.is_fresh
@@ -131,8 +139,9 @@ impl ClockWatch {
         let leap = agreed.since(expected);
         let logged_leap = self.logged.filter(|it| matches!(it.0, ClockDoubt::Leapt(_)));
         let lasted = logged_leap.map_or(Duration::ZERO, |(_, lasted)| lasted);
-        let is_seen = self.is_fresh || logged_leap.is_some();
-        (is_seen && leap > CLOCKS_DOUBTED_BEYOND && lasted < leap_must_last(leap))
+        let is_seen = self.is_fresh || self.has_seen_time || logged_leap.is_some();
+        let must_last = leap_must_last(if self.is_tentative() { Duration::ZERO } else { leap });
+        (is_seen && leap > CLOCKS_DOUBTED_BEYOND && lasted < must_last)
             .then_some(ClockDoubt::Leapt(expected))
     }
 

@@ -761,7 +761,9 @@ impl Consensus {
             let time = leader.clocks.time(now);
             leader.lacks_time = own.is_some() && time.is_none();
             leader.doubt = leader.clocks.doubt(&self.clock_watch, now);
-            leader.is_time_unshared = !leader.clocks.is_shared() && !self.clock_watch.is_fresh();
+            let has_leapt = matches!(leader.doubt, Some(crate::ClockDoubt::Leapt(_)));
+            leader.is_time_unshared = !leader.clocks.is_shared() && !self.clock_watch.is_fresh()
+                || has_leapt && self.clock_watch.is_tentative();
             // A cluster that has closed no epoch is about to log the time, if it does not yet.
             let is_new = self.clock.is_some()
                 && !self.logs_time

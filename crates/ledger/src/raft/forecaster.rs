@@ -76,6 +76,7 @@ impl Forecaster {
         // Workers that are still busy with an earlier epoch would gain nothing.
         let is_worthwhile = logged.unannounced() == logged.open_epoch()
             && logged.checkpoint().is_some()
+            && !logged.has_leap()
             && storing().map(|it| it.batches.len()).sum::<usize>() <= MAX_BATCHES;
         if !is_worthwhile || self.given.is_some() || now < self.not_before {
             return None;

@@ -1,4 +1,5 @@
-//! When each epoch closed. The time is fixed by the entry that closes the epoch, and never decreases.
+//! When each epoch closed. The time is fixed by the entry that closes the epoch, and decreases only if an
+//! operator sets it back.
 //!
 //! A leader begins each entry with a time that a majority's clocks have reached, and an epoch closes at
 //! that time. A client that replays history gives the times itself. The cluster is then *replaying*, and
@@ -94,6 +95,11 @@ impl Times {
         self.closed.extend(at.map(|at| (epoch, at)));
     }
 
+    /// Has the `epoch` that has just closed do so at the clocks' time, however late the one before it closed.
+    pub fn set_back(&mut self, epoch: Epoch) {
+        self.closed.extend(self.clock.map(|at| (epoch, at)));
+    }
+
     /// For how long the last leader to log a time was set to keep epochs.
     pub fn keep(&self) -> Option<Duration> {
         self.clock.map(|_| Duration::from_secs(self.keep_seconds.into()))
@@ -138,7 +144,9 @@ impl Times {
         let keep = Duration::from_secs(self.keep_seconds.into());
         let first =
             self.kept_from.unwrap_or_default().max(Epoch(latest.0.saturating_sub(MOST_KEPT)));
-        let kept = self.closed.range(first.min(latest)..latest).find(|&(_, &at)| at + keep > now);
+        // One that closed ahead of a time that has been set back would otherwise be kept until that comes.
+        let is_kept = |at: Timestamp| at + keep > now && at <= now + keep;
+        let kept = self.closed.range(first.min(latest)..latest).find(|&(_, &at)| is_kept(at));
         self.kept_from = Some(kept.map_or(latest, |(&epoch, _)| epoch));
     }
 

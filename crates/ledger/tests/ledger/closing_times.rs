@@ -323,7 +323,7 @@ fn neither_a_loads_close_nor_the_end_of_a_replay_confirms_a_leap() {
 }
 
 #[test]
-fn one_stale_clock_after_an_outage_does_not_make_the_right_time_a_leap() {
+fn one_stale_clock_after_an_outage_holds_the_right_time_only_briefly() {
     let week_later = ORIGIN + seconds(7 * 86_400);
     for seed in 0..24 {
         let mut world = with_clocks(3, seed, None);
@@ -335,7 +335,8 @@ fn one_stale_clock_after_an_outage_does_not_make_the_right_time_a_leap() {
             0 => world.start(2),
             _ => set_clocks(&mut world, &[1], week_later),
         }
-        world.run_for(seconds(3));
+        // Any step must last 15 s, but a leap of a week would hold closes for ten minutes.
+        world.run_for(seconds(3 + 15));
         world.close(0, 0).unwrap();
         assert!(world.ledger(0).state().last_closed_at() > Some(Timestamp(0) + week_later));
     }
@@ -386,8 +387,7 @@ fn a_leap_must_last_however_long_a_slow_clock_has_held_closes() {
 
 /// See `journal/bugs/leap-beside-a-fast-clock-after-an-outage.md`.
 #[test]
-#[should_panic(expected = "the leap was believed")]
-fn known_bug_a_brief_leap_is_believed_if_no_majority_has_shared_a_time_since_an_outage() {
+fn a_brief_leap_is_doubted_though_no_majority_has_shared_a_time_since_an_outage() {
     let mut world = with_clocks(3, 0, Some(millis(500)));
     (0..3).for_each(|node| world.kill(node));
     set_clocks(&mut world, &[1], ORIGIN + YEAR);
@@ -398,6 +398,8 @@ fn known_bug_a_brief_leap_is_believed_if_no_majority_has_shared_a_time_since_an_
     set_clocks(&mut world, &[0], ORIGIN + YEAR);
     world.run_for(seconds(4));
     assert!(world.ledger(0).state().last_closed_at() < next_year, "the leap was believed");
+    set_clocks(&mut world, &[0, 1], ORIGIN);
+    assert_last_close_is_recent(&world, 0);
 }
 
 #[test]
@@ -428,12 +430,73 @@ fn an_epoch_keeps_the_format_in_which_it_closed() {
     assert_eq!([0, 1].map(|it| world.ledger(2).state().format_of(Epoch(it))), [16, FORMAT]);
 }
 
+fn take_step(world: &mut World, step: TimeStep) -> Result<Reply, Failure> {
+    world.call(0, |ledger, now| ledger.take_time_step(step, now))
+}
+
+fn last_skipped(world: &World) -> Option<Skipped> {
+    let state = world.ledger(0).state();
+    state.skipped_by(Epoch(state.open_epoch().0 - 1))
+}
+
 #[test]
-#[should_panic(expected = "it closed")]
-fn known_bug_a_leap_while_every_node_is_down_is_believed() {
-    let mut world = with_clocks(3, 0, None);
-    restart_with_clocks(&mut world, ORIGIN + YEAR);
-    assert!(world.close(0, 0).is_err(), "it closed");
+fn a_false_leap_skips_only_times_that_have_not_come_and_the_time_can_be_set_back() {
+    for seed in 0..12 {
+        let mut world = with_clocks(3, seed, Some(millis(500)));
+        assert_eq!(last_skipped(&world), None);
+        // An hour's leap is believed after 15 s, and any leap after an outage.
+        let leap = if seed % 2 == 0 { YEAR } else { seconds(3600) };
+        match seed % 2 {
+            0 => restart_with_clocks(&mut world, ORIGIN + leap),
+            _ => set_clocks(&mut world, &[0, 1, 2], ORIGIN + leap),
+        }
+        for _ in 0..5 {
+            world.run_for(seconds(40));
+            let leader = world.leader_first()[0];
+            world.start(leader);
+            world.settle();
+            let (Skipped { after, through }, now) =
+                (last_skipped(&world).unwrap(), Timestamp(0) + (ORIGIN + world.now));
+            assert!(after <= now && now < after + seconds(120), "seed {seed}");
+            assert!(through >= Timestamp(0) + (ORIGIN + leap), "seed {seed}");
+        }
+        let before = world.ledger(0).state().last_closed_at();
+        take_step(&mut world, TimeStep::SetBack).unwrap();
+        assert!(world.ledger(0).state().last_closed_at() >= before, "the clocks are still wrong");
+
+        match seed / 2 % 2 {
+            0 => restart_with_clocks(&mut world, ORIGIN),
+            _ => set_clocks(&mut world, &[0, 1, 2], ORIGIN),
+        }
+        world.run_for(seconds(5));
+        assert!(world.ledger(0).state().has_closed_ahead_of_clocks(), "seed {seed}");
+        take_step(&mut world, TimeStep::SetBack).unwrap();
+        for _ in 0..3 {
+            world.run_for(seconds(5));
+            assert_last_close_is_recent(&world, 0);
+            assert_eq!(world.ledger(0).state().clock_warning(), None, "seed {seed}");
+        }
+        world.run_for(seconds(60));
+        assert_eq!(last_skipped(&world), None, "seed {seed}");
+
+        set_clocks(&mut world, &[0, 1, 2], ORIGIN + seconds(1800));
+        assert!(matches!(doubt_of_close(&mut world, 0), ClockDoubt::Leapt(_)), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_true_leap_is_forgotten_after_its_own_length_or_on_request() {
+    for is_requested in [false, true] {
+        let mut world = with_clocks(3, 0, Some(millis(500)));
+        restart_with_clocks(&mut world, ORIGIN + seconds(300));
+        world.run_for(seconds(100));
+        assert!(last_skipped(&world).is_some());
+        if is_requested {
+            take_step(&mut world, TimeStep::ForgetLeap).unwrap();
+        }
+        world.run_for(seconds(if is_requested { 2 } else { 250 }));
+        assert_eq!((last_skipped(&world), world.ledger(0).state().has_leap()), (None, false));
+    }
 }
 
 /// No job here reads the time. See `journal/bugs/a-slow-clock-in-a-bare-majority-stops-time.md`.
