@@ -7,10 +7,8 @@ from pathlib import Path
 import pytest
 from backup_sites import Site
 from broker import Topic
-from cluster import Cluster
 from connector import Tally
 from test_kafka_unlinks import sums
-from test_tokens import reply
 
 Sites = Callable[..., Site]
 
@@ -61,13 +59,3 @@ def test_known_bug_a_truncation_that_debezium_skips_leaves_every_link(sites: Sit
     topic.connect(site, "--debezium-set-up")
     tally.reaches(2)
     check(sums(site), right={2: 1}, known={1: 1, 2: 1})
-
-
-def test_known_bug_a_sender_uses_up_the_ids_of_a_producer_with_no_named_token(
-    start_cluster: Callable[..., Cluster],
-) -> None:
-    cluster = start_cluster(secure=True, nodes=1)
-    cluster.client("write").send([(1, 2, 1)], batch_id=("nightly", 0))
-    other = cluster.client("admin").tokens.add("other", send="links")
-    taken = reply(cluster, other, "PUT", "/v1/inputs/links/batches/nightly/1", "from,to,delta\n")
-    check(taken.status, right=403, known=200)

@@ -352,3 +352,27 @@ def test_a_pinned_table_shows_no_producer_to_other_senders(start_cluster, monkey
     monkeypatch.setattr(LargeTable, "_send_pieces", look_and_send)
     own.send(pyarrow.table(dict.fromkeys(["from", "to", "delta"], [1] * 1_500_000)), epoch=0)
     assert seen == [[True, False, False]]
+
+
+@pytest.mark.parametrize("role", ["write", "admin"])
+def test_a_token_from_init_owns_its_producers_until_one_is_handed_over(cluster, role):
+    def send(token, producer, node):
+        return reply(cluster, token, "PUT", f"/v1/inputs/links/batches/{producer}/1", LINKS, node).status
+
+    for producer in ("nightly", "weekly", "yearly"):
+        cluster.client(role).send([(1, 2, 1)], batch_id=(producer, 0))
+    tokens = cluster.client("admin").tokens
+    heir, other = (tokens.add(it, send="links") for it in ("heir", "other"))
+    assert send(other, "its-own", 0) == 200
+    cluster.stop()
+    for node in range(3):
+        cluster.start(node)
+    eventually(lambda: statuses(cluster, heir) == [200] * 3)
+    assert [send(it, "nightly", node) for node, it in enumerate([heir, other])] == [403, 403]
+
+    command(cluster, "admin", "token", "hand-over", "heir", "nightly", "--input", "links")
+    tokens.hand_over("heir", "weekly", input="links")
+    assert [send(heir, it, node) for node, it in enumerate(["nightly", "weekly", "yearly"])] == [200, 200, 403]
+    assert [send(it, "nightly", 2) for it in (cluster.token(role), other, heir)] == [200, 403, 200]
+    assert "no token" in command(cluster, "admin", "token", "hand-over", "heir", "x", "--input", "flags", fails=True)
+    assert "administer" in command(cluster, "write", "token", "hand-over", "heir", "x", "--input", "links", fails=True)

@@ -37,6 +37,11 @@ class Tokens:
         """Revoke a token. This takes 5 s, after which even a node that is cut off refuses it."""
         self._nodes.request("POST", f"/v1/tokens/{quote(name, safe='')}/revoke", delay=REVOCATION_SECONDS)
 
+    def hand_over(self, name: str, producer: str, *, input: str) -> None:
+        """Give a producer of that input to the token of that name, whoever had it."""
+        body = json.dumps({"input": input, "producer": producer}).encode()
+        self._nodes.request("POST", f"/v1/tokens/{quote(name, safe='')}/producers", json=body)
+
     def audit(self) -> dict[str, Any]:
         """The administrators' ``actions``, and the ``refusals`` of the node that answers."""
         return dict(self._nodes.request("GET", "/v1/audit").json())

@@ -72,6 +72,8 @@ pub struct AuditEntry {
     pub status: u16,
 }
 
+const ESCAPED: &percent_encoding::AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
+
 impl Tokens {
     /// Adds a token, and returns its secret. The cluster does not keep that.
     pub async fn add(&self, name: &str, rights: &Rights) -> Result<String, Error> {
@@ -87,10 +89,16 @@ impl Tokens {
 
     /// Revokes a token. This takes 5 s, after which even a node that is cut off refuses it.
     pub async fn revoke(&self, name: &str) -> Result<(), Error> {
-        const ESCAPED: &percent_encoding::AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
         let path = format!("/v1/tokens/{}/revoke", utf8_percent_encode(name, ESCAPED));
         let nothing = Batch::json("");
         fetch(&self.0, Call { path, kind: Kind::Post(nothing) }).await.map(drop)
+    }
+
+    /// Gives a `producer` of `input` to the token of that `name`, whoever had it.
+    pub async fn hand_over(&self, name: &str, input: &str, producer: &str) -> Result<(), Error> {
+        let path = format!("/v1/tokens/{}/producers", utf8_percent_encode(name, ESCAPED));
+        let body = Batch::json(json!({"input": input, "producer": producer}).to_string());
+        fetch(&self.0, Call { path, kind: Kind::Post(body) }).await.map(drop)
     }
 
     /// Every token, in force or revoked, in the order of their names.

@@ -86,6 +86,7 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(nodes::change))
         .routes(routes!(tokens::list, tokens::add))
         .routes(routes!(tokens::revoke))
+        .routes(routes!(tokens::hand_over))
         .routes(routes!(audit::read))
         .routes(routes!(builds::read, builds::change))
         .routes(routes!(builds::count_resumes, builds::resume))

@@ -14,6 +14,7 @@ mod release;
 mod replace_keys;
 mod resize;
 mod salvage;
+mod set_time_back;
 mod signals;
 mod status;
 mod ticket;
@@ -72,7 +73,7 @@ pub enum Command {
     RemoveNode(resize::RemoveNode),
     /// Write a cluster's configuration again, with new keys and tokens
     ReplaceKeys(replace_keys::ReplaceKeys),
-    /// Add, revoke or list a running cluster's tokens
+    /// Add, revoke or list a running cluster's tokens, or hand producers over
     #[command(subcommand)]
     Token(token::Token),
     /// Show what administrators have done, and which requests were refused for their tokens
@@ -83,6 +84,8 @@ pub enum Command {
     Upgrade(handover::Upgrade),
     /// Call off a job change or an upgrade, and try a failed epoch again
     Resume(handover::Resume),
+    /// After a false leap of the clocks, and once they are right again, go on from their time
+    SetTimeBack(set_time_back::SetTimeBack),
     /// Print this build's digests of made-up input, for another build's --same-as
     #[command(hide = true)]
     Samples(crate::comparison::Samples),
@@ -124,6 +127,7 @@ impl Command {
             Command::ChangeJob(change) => block_on(change.change_job(job)),
             Command::Upgrade(upgrade) => block_on(upgrade.run(job)),
             Command::Resume(resume) => block_on(resume.run()),
+            Command::SetTimeBack(set_back) => block_on(set_back.run()),
             Command::Samples(samples) => samples.run(job),
             Command::Backup(backup) => block_on(backup.run()),
             Command::Salvage(salvage) => salvage.run(job),

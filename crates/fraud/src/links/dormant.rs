@@ -3,7 +3,7 @@
 //! A sighting is *dormant* while its `until` lies in the time that the leap has [skipped](Scope::skipped_time).
 //! It links nothing, and no read shows it. Without a leap there are none.
 
-use tidewater::{Scope, State, Timestamp};
+use tidewater::{Epoch, Scope, State, Timestamp};
 
 use super::message::Message;
 use super::pairs::Cause;
@@ -11,12 +11,13 @@ use crate::names::Registrar;
 use crate::pair::Pair;
 
 /// The skipped times. They begin after the first, and include the second.
-pub type Skipped = Option<(Timestamp, Timestamp)>;
+type Skipped = Option<(i64, i64)>;
 
 /// By account, how many dormant sightings name it. A text id keeps its code while any does.
 pub type DormantEnds = State<u64, u64>;
 
 pub struct Dormant {
+    skipped_by: Box<dyn Fn(Epoch) -> Skipped + Send>,
     /// Each is at its pair's keeper.
     sightings: State<Pair, Timestamp>,
     /// Only with text ids. Each count is at its account's owner.
@@ -28,6 +29,7 @@ pub struct Dormant {
 impl Dormant {
     pub fn new(scope: &Scope, registrar: Option<Registrar>) -> Self {
         Self {
+            skipped_by: Box::new(scope.skipped_time()),
             sightings: scope.keyed("dormant sightings"),
             ends: registrar.map(|it| (scope.keyed("ends of dormant sightings"), it)),
             searched_for: None,
@@ -42,20 +44,21 @@ impl Dormant {
         self.sightings.lock().is_empty()
     }
 
-    /// Takes the `causes` of an epoch that closed `now`, unlinks first, and the sightings that were `in_force`
+    /// Takes the `causes` of an `epoch` that closed `now`, unlinks first, and the sightings that were `in_force`
     /// before it. Returns the dormant ones that are in force again.
     pub fn follow<'a>(
         &mut self,
-        (now, skipped): (Timestamp, Skipped),
+        (epoch, now): (Epoch, Timestamp),
         in_force: impl Iterator<Item = (Pair, Timestamp)>,
         causes: impl Iterator<Item = &'a (Pair, Cause)>,
         out: &mut Vec<Message>,
     ) -> Vec<(Pair, Cause)> {
+        let skipped = (self.skipped_by)(epoch);
         let searched_for = self.searched_for.replace(skipped);
         if skipped.is_none() && self.is_empty() {
             return Vec::new();
         }
-        let is_skipped = |it| skipped.is_some_and(|(after, through)| after < it && it <= through);
+        let is_skipped = |Timestamp(it)| skipped.is_some_and(|(after, through)| after < it && it <= through);
         // Whatever is in force after a leap's first epoch lasts beyond it.
         let end = |it: Skipped| it.map(|it| it.1);
         if searched_for.map(end) != Some(end(skipped)) {

@@ -26,6 +26,8 @@ pub enum Message {
     Cut(u64, bool),
     /// The same, for the cut links that only a sighting holds.
     Passing(u64, bool),
+    /// The same, for the dormant sightings that name an account.
+    Dormant(u64, bool),
 }
 
 /// What is learned about a pair on the way to its keeper.
@@ -44,6 +46,7 @@ impl Routed for Message {
             | Self::Recheck((account, _), _)
             | Self::Degree(account, _)
             | Self::Cut(account, _)
+            | Self::Dormant(account, _)
             | Self::Passing(account, _) => router.worker_for(account),
             Self::Read(block, _) | Self::RecheckAll(block, _) => block.home(router.workers()),
             Self::Found(finding) => keeper(router, &finding.pair),

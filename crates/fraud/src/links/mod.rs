@@ -12,10 +12,12 @@
 //! | Mute | Owners decide who is muted. Each link of an account for which that changes reaches its keeper, which corrects it at once unless it is touched. |
 //! | Correct | Keepers write the records of the touched and the lapsed pairs. Then they send the rings all the differences. |
 
+mod dormant;
 mod lapses;
 mod message;
 mod muting;
 mod pairs;
 mod stage;
 
+pub use dormant::DormantEnds;
 pub use stage::Links;

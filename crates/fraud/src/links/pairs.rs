@@ -93,6 +93,14 @@ impl Pairs {
         !self.records.now().is_empty()
     }
 
+    /// Calls `read` with the sightings that were in force when the last epoch closed.
+    pub fn with_sightings<T>(
+        &self,
+        read: impl FnOnce(&mut dyn Iterator<Item = (Pair, Timestamp)>) -> T,
+    ) -> T {
+        read(&mut self.records.now().iter().filter_map(|(&pair, it)| Some((pair, it.until()?))))
+    }
+
     /// By account, how many of these pairs are its cut links that only a sighting holds.
     pub fn passing_links(&self) -> HashMap<u64, i64, SecretHasher> {
         let mut links = HashMap::with_hasher(*self.touched.hasher());

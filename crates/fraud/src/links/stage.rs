@@ -6,11 +6,13 @@ use hashbrown::hash_map::IntoIter;
 use tidewater::{Epoch, Retention, Scope, Stream, Timestamp, Watch};
 use tidewater_rings::{Applied, BlockId, Present, Reading, Stage};
 
+use super::dormant::{Dormant, DormantEnds};
 use super::message::{Finding, Message};
 use super::muting::{Counting, Muting};
 use super::pairs::{Cause, Pairs, Reason, Sweep, Touched};
 use crate::dated::Dated;
 use crate::inputs::{Fact, HUB_LIMITS, HubLimit, Says};
+use crate::names::Registrar;
 use crate::pair::{HELD_WHILE_CUT, Pair};
 use crate::reserve::{Findings, Lapsing, MOST_MARKS_READ, Note, SharedExposure, Survey, Surveyor};
 
@@ -35,6 +37,7 @@ enum Step {
 
 pub struct Links {
     closed_at: Box<dyn Fn(Epoch) -> Option<i64> + Send>,
+    dormant: Dormant,
     muting: Muting,
     pairs: Pairs,
     survey: Survey,
@@ -59,9 +62,11 @@ impl Links {
         retention: &Retention,
         kinds: &[String],
         exposure: SharedExposure,
+        registrar: Option<Registrar>,
     ) -> Self {
         Self {
             closed_at: Box::new(scope.closed_at()),
+            dormant: Dormant::new(scope, registrar),
             muting: Muting::new(scope, retention, kinds),
             pairs: Pairs::new(scope, retention),
             survey: Survey::default(),
@@ -81,6 +86,11 @@ impl Links {
 
     pub fn ignored(&self) -> Dated<u64, ()> {
         self.muting.ignored.clone()
+    }
+
+    /// Only text ids have them.
+    pub fn dormant_ends(&self) -> Option<DormantEnds> {
+        self.dormant.ends()
     }
 
     /// Sends a pair's rows to its keeper, an account's to its owner, and limits to every worker.
@@ -139,7 +149,7 @@ impl Stage for Links {
 
     fn begin_epoch(&mut self, _: Epoch) -> bool {
         (self.causes, self.rechecks, self.sweep) = Default::default();
-        self.muting.begin_epoch() | self.pairs.begin_epoch()
+        self.muting.begin_epoch() | self.pairs.begin_epoch() | !self.dormant.is_empty()
     }
 
     fn survey(&mut self, graph: &Present, out: &mut Vec<Note>) -> bool {
@@ -203,7 +213,7 @@ impl Stage for Links {
         self.exposure.lock().applied = applied;
     }
 
-    fn start(&mut self, rows: Vec<Row>, graph: &mut Present, _: &mut Vec<Message>) {
+    fn start(&mut self, rows: Vec<Row>, graph: &mut Present, out: &mut Vec<Message>) {
         let (mut marks, mut limits) = (Vec::new(), Vec::new());
         for row in rows {
             match row {
@@ -224,6 +234,10 @@ impl Stage for Links {
         self.counting = self.muting.apply(graph.epoch(), marks, limits);
         // Nothing lapses in an epoch that an earlier release closed, which has no time.
         let now = Timestamp((self.closed_at)(graph.epoch()).unwrap_or(i64::MIN));
+        let revived = self.pairs.with_sightings(|in_force| {
+            self.dormant.follow((graph.epoch(), now), in_force, self.causes.iter(), out)
+        });
+        self.causes.extend(revived);
         self.has_run = Some(true);
         self.pairs.start(now, self.counting);
         (self.step, self.blocks) = (Step::Gather, graph.blocks());
@@ -324,6 +338,7 @@ impl Stage for Links {
             Message::Degree(account, more) => self.muting.add_links(account, more),
             Message::RecheckAll(block, account) => self.rechecks.push((block, account)),
             Message::Cut(account, is_cut) => self.muting.count_cut(graph.epoch(), account, is_cut),
+            Message::Dormant(account, is_more) => self.dormant.count_end(account, is_more),
             Message::Passing(account, is_more) => {
                 self.muting.add_passing(account, if is_more { 1 } else { -1 });
             }

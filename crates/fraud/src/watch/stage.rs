@@ -12,6 +12,7 @@ use crate::alerts::{FLAG_NEWS_SINCE_FORMAT, Store};
 use crate::dated::Dated;
 use crate::flagged_rings;
 use crate::inputs::{Fact, Says};
+use crate::links::DormantEnds;
 use crate::names::Registrar;
 use crate::reserve::SharedExposure;
 use crate::tables::{FLAGGED, FLAGGED_RINGS};
@@ -35,21 +36,21 @@ pub struct Watch {
 }
 
 impl Watch {
-    /// With text ids, it needs their registrar and the ignored accounts.
+    /// With text ids, it needs their registrar, the ignored accounts, and those of dormant sightings.
     pub fn new(
         scope: &Scope,
         retention: &Retention,
         store: Store,
         exposure: SharedExposure,
         kinds: usize,
-        names: Option<(Registrar, Dated<u64, ()>)>,
+        names: Option<(Registrar, Dated<u64, ()>, DormantEnds)>,
     ) -> Self {
         let flagged = FLAGGED.open(scope, retention);
         let flagged_rings = FLAGGED_RINGS.open(scope, retention);
         flagged_rings::register(scope, flagged_rings.clone());
         Self {
             hasher: scope.hasher(),
-            unused: names.map(|(it, ignored)| Unused::new(it, [flagged.clone(), ignored])),
+            unused: names.map(|(it, ignored, dormant)| Unused::new(it, [flagged.clone(), ignored], dormant)),
             flagged,
             flagged_rings,
             store,

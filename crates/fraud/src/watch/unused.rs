@@ -1,6 +1,7 @@
 //! Finds the text ids that an epoch leaves *unused*, and has their codes released.
 //!
 //! An id is in use while it has a flag, is ignored, or has a link end, which any sum or sighting gives it.
+//! A dormant sighting keeps it in use too.
 //! Every other id must be found in this very epoch, or the codes would depend on more than the input.
 //!
 //! ```text
@@ -12,6 +13,7 @@ use tidewater_rings::{BlockId, Present};
 
 use super::message::{Check, Message};
 use crate::dated::Dated;
+use crate::links::DormantEnds;
 use crate::names::Registrar;
 
 /// How many of the registrar's candidates are sent on at a time.
@@ -20,14 +22,15 @@ const AT_A_TIME: usize = 1024;
 pub struct Unused {
     registrar: Registrar,
     marks: [Dated<u64, ()>; 2],
+    dormant: DormantEnds,
     /// What the round has yet to get through.
     blocks: Vec<BlockId>,
     candidates: Vec<u64>,
 }
 
 impl Unused {
-    pub fn new(registrar: Registrar, marks: [Dated<u64, ()>; 2]) -> Self {
-        Self { registrar, marks, blocks: Vec::new(), candidates: Vec::new() }
+    pub fn new(registrar: Registrar, marks: [Dated<u64, ()>; 2], dormant: DormantEnds) -> Self {
+        Self { registrar, marks, dormant, blocks: Vec::new(), candidates: Vec::new() }
     }
 
     pub fn begin_epoch(&mut self, epoch: tidewater::Epoch) {
@@ -54,7 +57,7 @@ impl Unused {
 
     pub fn handle(&self, account: u64, check: Check, graph: &Present, out: &mut Vec<Message>) {
         let has_end = |block| graph.ends(block, Some(account)).any(|end| end.2 != 0);
-        let is_marked = || self.marks.iter().any(|it| it.now().contains_key(&account));
+        let is_marked = || self.marks.iter().any(|it| it.now().contains_key(&account)) || self.dormant.lock().contains_key(&account);
         let in_each = |mut blocks: Vec<BlockId>| match blocks.pop() {
             Some(block) => Check::Ends(block, blocks.into()),
             None => Check::Passed,

@@ -72,6 +72,16 @@ fn they_match_with_text_ids_and_kinds_too() {
     }
 }
 
+#[test]
+fn what_a_leap_has_lapsed_comes_back_when_the_time_is_set_back() {
+    for seed in seeds(1) {
+        let ids = if seed % 2 == 0 { Ids::Numbers } else { Ids::Text { kinds: Vec::new() } };
+        let mut trial = Trial::new(seed, ids, Limits::tiny);
+        trial.has_leaps = true;
+        churn(trial, &[]);
+    }
+}
+
 /// A correction takes such a sum across zero in one message, and the log then has the end's old sum.
 #[test]
 fn pairs_with_large_sums_are_unlinked_sighted_cut_and_released() {

@@ -21,6 +21,9 @@ pub struct Model {
     pub kinds: Vec<String>,
     pub sums: BTreeMap<(u64, u64), i64>,
     pub sightings: BTreeMap<(u64, u64), i64>,
+    /// The times that a leap has skipped, and the sightings that lapsed in them.
+    pub skipped: Option<(i64, i64)>,
+    pub dormant: BTreeMap<(u64, u64), i64>,
     pub flagged: BTreeSet<u64>,
     pub ignored: BTreeSet<u64>,
     pub limits: BTreeMap<String, u64>,
@@ -40,6 +43,11 @@ pub fn pair(a: u64, b: u64) -> (u64, u64) {
 impl Model {
     pub fn after(&self, rows: &[Row], closed_at: i64) -> Self {
         let (mut next, mut rows) = (self.clone(), rows.to_vec());
+        let is_skipped = |it| self.skipped.is_some_and(|(after, last)| after < it && it <= last);
+        next.dormant.extend(self.sightings.iter().filter(|it| is_skipped(*it.1)));
+        for (&pair, &until) in &self.dormant {
+            next.sightings.entry(pair).or_insert(until);
+        }
         rows.sort_by_key(|row| match *row {
             Row::Unlink(..) | Row::Flag(_, false) | Row::Ignore(_, false) => 0,
             Row::Limit(_, limit) => limit,
@@ -53,8 +61,13 @@ impl Model {
                 Row::Sighting(a, b, until) => {
                     let kept = next.sightings.entry(pair(a, b)).or_insert(until);
                     *kept = until.max(*kept);
+                    if is_skipped(until) {
+                        let kept = next.dormant.entry(pair(a, b)).or_insert(until);
+                        *kept = until.max(*kept);
+                    }
                 }
                 Row::Unlink(a, b) => {
+                    next.dormant.remove(&pair(a, b));
                     _ = (next.sums.remove(&pair(a, b)), next.sightings.remove(&pair(a, b)))
                 }
                 Row::Flag(account, true) => _ = next.flagged.insert(account),
@@ -65,6 +78,7 @@ impl Model {
             }
         }
         next.sums.retain(|(a, b), sum| a != b && *sum != 0);
+        next.dormant.retain(|(a, b), until| a != b && is_skipped(*until));
         next.sightings.retain(|(a, b), until| a != b && closed_at < *until);
         next.limits.retain(|_, limit| *limit > 0);
         (next.links, next.rings, next.ring_of) = Default::default();

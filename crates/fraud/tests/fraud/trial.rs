@@ -21,6 +21,10 @@ pub struct Trial {
     pub random: Rng,
     /// Earlier epochs close in format 16.
     pub upgraded_in: usize,
+    /// Whether the clocks leap ahead at random, and are set back.
+    pub has_leaps: bool,
+    /// By how much they are ahead, and the last time that they have skipped.
+    leap: Option<(i64, i64)>,
     /// By epoch.
     models: Vec<Model>,
     blank: Model,
@@ -42,7 +46,7 @@ impl Trial {
         let (limits, texts) = (limits(&mut random), (!ids.are_numbers()).then(BTreeMap::new));
         let job = move |scope: &_| fraud::dataflow(scope, &ids, limits);
         let run = TestCluster::new(job, random.u32(1..=4), random.u32(1..=7), seed).unwrap();
-        Self { run, random, upgraded_in: 0, models: Vec::new(), blank, texts, unchecked: 0 }
+        Self { run, random, upgraded_in: 0, has_leaps: false, leap: None, models: Vec::new(), blank, texts, unchecked: 0 }
     }
 
     pub fn new_account(&mut self) -> u64 {
@@ -78,12 +82,15 @@ impl Trial {
         if let Some(past) = self.unchecked.checked_sub(self.random.usize(1..8)) {
             self.check(past).unwrap();
         }
-        self.run.set_closed_at(self.time());
+        let (closed_at, skipped) = self.next_close();
+        self.run.set_closed_at(closed_at);
+        skipped.into_iter().for_each(|it| self.run.set_skipped_time(it));
         let is_before_upgrade = self.models.len() < self.upgraded_in;
         if is_before_upgrade {
             self.run.set_format(16);
         }
-        self.models.push(Model { is_before_upgrade, ..self.model().after(&rows, self.time()) });
+        let before = Model { skipped, ..self.model().clone() };
+        self.models.push(Model { is_before_upgrade, ..before.after(&rows, closed_at) });
         match self.random.u8(..6) {
             0 | 1 if self.models.len() < self.unchecked + 8 => {
                 self.run.close();
@@ -100,6 +107,17 @@ impl Trial {
         self.finish();
     }
 
+    /// When the open epoch closes by the clocks, and the times that they have skipped.
+    fn next_close(&mut self) -> (i64, Option<(i64, i64)>) {
+        let (now, ahead) = (self.time(), self.leap.map_or(0, |it| it.0));
+        if self.has_leaps && self.random.u8(..3) == 0 {
+            let further = ahead + self.random.choice([2, 4, 100]).unwrap() * TICK;
+            self.leap = (ahead == 0 || self.random.u8(..4) == 0).then_some((further, now + further));
+        }
+        let Some((ahead, through)) = self.leap else { return (now, None) };
+        (now + ahead, Some((now - now % (2 * TICK), through)).filter(|it| it.0 < it.1))
+    }
+
     /// Waits for every closed epoch, and checks it.
     pub fn finish(&mut self) {
         self.run.wait_for(Epoch(self.models.len() as u64 - 1));
@@ -112,7 +130,7 @@ impl Trial {
     /// Exactly the ids that are in use take their codes into the open epoch.
     fn check_releases(&self) {
         let (Some(texts), model) = (&self.texts, self.model()) else { return };
-        let pairs = model.sums.keys().chain(model.sightings.keys());
+        let pairs = model.sums.keys().chain(model.sightings.keys()).chain(model.dormant.keys());
         let marked = model.flagged.iter().chain(&model.ignored).copied();
         let in_use = BTreeSet::from_iter(pairs.flat_map(|it| [it.0, it.1]).chain(marked));
         let (open, codes) =

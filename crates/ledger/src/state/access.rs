@@ -175,7 +175,7 @@ impl Access {
     }
 
     /// Repeating a step changes nothing.
-    pub(super) fn take_step(&mut self, step: AccessStep) -> Result<(), TokenObjection> {
+    pub(super) fn take_step(&mut self, step: AccessStep, format: u32) -> Result<(), TokenObjection> {
         match step {
             AccessStep::Add(hash, token) => self.tokens.add(hash, token)?,
             AccessStep::Revoke(hashes, attribution) => {
@@ -184,7 +184,8 @@ impl Access {
             AccessStep::Claim(claim) => {
                 let Tokens { version, named, owners, .. } = &mut self.tokens;
                 let owners = owners.as_mut().expect("the format has risen");
-                owners.grant(claim, named.values().map(|it| &*it.name));
+                let configured = Owners::configured(format).iter().copied();
+                owners.grant(claim, named.values().map(|it| &*it.name).chain(configured));
                 *version += 1;
             }
             AccessStep::Audit(entry) if self.actions.contains(&entry) => {}
@@ -208,6 +209,7 @@ impl Access {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::FORMAT;
 
     fn hash(number: usize) -> TokenHash {
         std::array::from_fn(|at| number.to_le_bytes()[at % 2])
@@ -241,7 +243,7 @@ mod tests {
             (add(2, "a", 7), Err(TokenObjection::SecretUsed)),
             (add(3, "a", 7), Ok(())),
         ] {
-            assert_eq!(access.take_step(step.clone()), expected, "{step:?}");
+            assert_eq!(access.take_step(step.clone(), FORMAT), expected, "{step:?}");
         }
         assert_eq!((access.tokens.version, access.tokens.revoked.len()), (4, 1));
     }
@@ -250,11 +252,11 @@ mod tests {
     fn only_a_void_named_token_makes_way_and_a_configured_one_stays_revoked() {
         let (mut access, configured) = (Access::default(), 5000);
         (0..Tokens::MAX_COUNT)
-            .for_each(|it| access.take_step(add(it, &it.to_string(), 0)).unwrap());
-        access.take_step(revoke(configured)).unwrap();
-        assert_eq!(access.take_step(add(2000, "new", 0)), Err(TokenObjection::TooMany));
-        access.take_step(revoke(7)).unwrap();
-        assert_eq!(access.take_step(add(2000, "new", 0)), Ok(()));
+            .for_each(|it| access.take_step(add(it, &it.to_string(), 0), FORMAT).unwrap());
+        access.take_step(revoke(configured), FORMAT).unwrap();
+        assert_eq!(access.take_step(add(2000, "new", 0), FORMAT), Err(TokenObjection::TooMany));
+        access.take_step(revoke(7), FORMAT).unwrap();
+        assert_eq!(access.take_step(add(2000, "new", 0), FORMAT), Ok(()));
         assert!(!access.tokens.named.contains_key(&hash(7)));
         access.forget_named_tokens();
         assert!(access.tokens.named.is_empty());

@@ -1,4 +1,4 @@
-//! Which named token each producer belongs to, so that no other sender can use up its ids.
+//! Which token each producer belongs to, so that no other sender can use up its ids.
 //!
 //! A producer is the first sender's. An owner is a token's name, less any number at its end, so that
 //! `feed-2` can replace `feed` while both are in force.
@@ -8,6 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::batch_ids::BatchId;
+
+/// The first format in which the tokens of the nodes' configuration, and administrators, own producers too.
+pub const ALL_OWN_SINCE_FORMAT: u32 = 19;
+/// The names of those of them that may send. The ledger has no other record of them.
+const CONFIGURED: [&str; 2] = ["write", "admin"];
 
 /// Beyond this many, an owner's oldest claim goes. A producer that is still sending claims again.
 const MOST_CLAIMS_EACH: usize = 1000;
@@ -47,6 +52,11 @@ impl Owners {
             owner: Self::behind(token).to_owned(),
             replaces: self.of(input, producer).map(str::to_owned),
         }
+    }
+
+    /// The configured tokens that can own producers in that `format`.
+    pub(super) fn configured(format: u32) -> &'static [&'static str] {
+        if format >= ALL_OWN_SINCE_FORMAT { &CONFIGURED } else { &[] }
     }
 
     /// Also forgets the owners that none of the cluster's `tokens` acts for.

@@ -196,7 +196,7 @@ impl Transition<'_> {
                 Err(Failure::Token(TokenObjection::AskerRevoked))
             }
             Action::Access(step) | Action::AccessBy(_, step) => {
-                self.state.access.take_step(step).map_err(Failure::Token)
+                self.state.access.take_step(step, self.state.format).map_err(Failure::Token)
             }
             Action::SetBookmark(bookmark) => {
                 self.set_bookmark(bookmark, self.state.deletions.count())

@@ -26,6 +26,8 @@ pub(crate) struct View {
     /// The oldest epochs that may be read.
     pub(crate) horizons: Horizons,
     pub(crate) open_epoch: Epoch,
+    /// The format that the cluster has taken up.
+    pub(crate) format: u32,
     pub(crate) rhythm: Rhythm,
     pub(crate) tokens: Arc<Tokens>,
     /// When those last changed here.

@@ -158,6 +158,52 @@ pub(super) async fn revoke(
     Ok(Json(Tokens { tokens: so_named().collect() }))
 }
 
+/// A producer of one input.
+#[derive(Deserialize, Serialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Producer {
+    input: String,
+    producer: String,
+}
+
+/// Hand a producer over to a token
+///
+/// The token that had it gets `403` for it within 5 s, unless it may use any. Safe to repeat.
+#[utoipa::path(
+    post, path = "/v1/tokens/{name}/producers", operation_id = "hand_over_producer",
+    params(("name" = String, Path)), request_body = Producer,
+    responses(
+        (status = 200, body = Producer),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
+)]
+pub(super) async fn hand_over(
+    State(api): State<Arc<Api>>,
+    Path(name): Path<String>,
+    body: Bytes,
+) -> Result<Json<Producer>, Problem> {
+    let keyring = api.keyring()?;
+    let asked: Producer = serde_json::from_slice(&body)
+        .map_err(|error| Problem::bad_request(format!("this does not name a producer: {error}")))?;
+    api.gateway.refresh().await?;
+    let (tokens, format) = {
+        let view = api.gateway.view.borrow();
+        (view.tokens.clone(), view.format)
+    };
+    if format < ledger::ALL_OWN_SINCE_FORMAT {
+        return Err(Problem::conflict("producers can be handed over once the upgrade has finished"));
+    }
+    if !api.job.inputs.contains_key(&asked.input)
+        || keyring.senders(&tokens, &asked.input).all(|it| it != name)
+    {
+        return Err(Problem::not_found(
+            "no token in force has this name and may send to that input; `token list` shows them all",
+        ));
+    }
+    keyring.hand_over(&name, &asked.input, &asked.producer).await?;
+    Ok(Json(asked))
+}
+
 async fn change(api: &Api, by: TokenHash, step: AccessStep) -> Result<(), Problem> {
     if lacks_access(&api.gateway).await {
         return Err(Problem::conflict(

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use tidewater_cluster::Node;
-use tidewater_ledger::{AccessStep, Claim, Owners, Rights, Token, TokenHash, Tokens};
+use tidewater_ledger::{ALL_OWN_SINCE_FORMAT, AccessStep, Claim, Owners, Rights, Token, TokenHash, Tokens};
 use tokio::time::{Instant, sleep_until};
 
 use super::audit::take_step;
@@ -109,18 +109,46 @@ impl Keyring {
         Ok(())
     }
 
-    /// Succeeds if `sender` may use this producer, whose ids it could use up. A named token may use only its
-    /// own: those that are named for it, and those to which it sent first. Nobody can guess a session.
+    /// Succeeds if `sender` may use this producer, whose ids it could use up. A producer belongs to the tokens that
+    /// are named for it, and to the first that sends as it. Nobody can guess a session.
     pub(crate) async fn check_producer(
         &self,
         sender: &Identity,
         input: &str,
         producer: &str,
     ) -> Result<(), Problem> {
-        if !sender.is_named || sender.rights.admin || producer.starts_with("session~") {
+        let may_use_any = !sender.is_named || sender.rights.admin;
+        let may_own = !may_use_any || self.gateway.view.borrow().format >= ALL_OWN_SINCE_FORMAT;
+        if !may_own || producer.starts_with("session~") {
             return Ok(());
         }
-        while let Some(claim) = self.missing_claim(&sender.name, input, producer)? {
+        let mut is_current = false;
+        loop {
+            match self.missing_claim(&sender.name, input, producer) {
+                Ok(Some(claim)) => take_step(&self.gateway, AccessStep::Claim(claim)).await?,
+                Ok(None) => return Ok(()),
+                Err(_) if may_use_any => return Ok(()),
+                Err(problem) if is_current => return Err(problem),
+                // Another node may have handed it over a moment ago.
+                Err(_) => is_current = self.catch_up_to(Instant::now()).await.map(|()| true)?,
+            }
+        }
+    }
+
+    /// Gives a producer to the `token` of that name, whoever had it.
+    pub(crate) async fn hand_over(
+        &self,
+        token: &str,
+        input: &str,
+        producer: &str,
+    ) -> Result<(), Problem> {
+        let missing_claim = || {
+            let tokens = &self.gateway.view.borrow().tokens;
+            let owners = tokens.owners();
+            let owners = owners.filter(|it| it.of(input, producer) != Some(Owners::behind(token)));
+            owners.map(|it| it.claim(input, producer, token))
+        };
+        while let Some(claim) = missing_claim() {
             take_step(&self.gateway, AccessStep::Claim(claim)).await?;
         }
         Ok(())
@@ -140,20 +168,34 @@ impl Keyring {
         if owns(sender) {
             return Ok(None);
         }
-        let mut strangers =
-            self.named(tokens).filter(|(_, it)| Owners::behind(&it.name) != Owners::behind(sender));
-        let other = strangers.find(|(hash, it)| {
-            owns(&it.name) && it.rights.send.contains(input) && tokens.revocation(hash).is_none()
-        });
-        let Some((_, Token { name, .. })) = other else {
-            return Ok(tokens.owners().map(|it| it.claim(input, producer, sender)));
-        };
-        let why = format!(
-            "the producer `{producer}` belongs to the token `{name}`; use another producer's name or a \
-             token with a name such as `{}-2`, or revoke that token",
-            Owners::behind(name)
-        );
-        Err(Problem::new(Code::Forbidden, why))
+        let mut rivals = self.senders(tokens, input);
+        match rivals.find(|it| owns(it) && Owners::behind(it) != Owners::behind(sender)) {
+            None => Ok(tokens.owners().map(|it| it.claim(input, producer, sender))),
+            Some(name) => Err(Problem::new(
+                Code::Forbidden,
+                format!(
+                    "the producer `{producer}` belongs to the token `{name}`; use another producer's name or a \
+                     token with a name such as `{}-2`, or have an administrator revoke that token or run \
+                     `token hand-over`",
+                    Owners::behind(name)
+                ),
+            )),
+        }
+    }
+
+    /// The names of the tokens in force that may send to `input`.
+    pub(crate) fn senders<'a>(
+        &'a self,
+        tokens: &'a Tokens,
+        input: &'a str,
+    ) -> impl Iterator<Item = &'a str> {
+        let configured = self.configured.iter().map(|it| (&it.hash, &it.name, &it.rights));
+        let named = self.named(tokens).map(|(hash, it)| (hash, &it.name, &it.rights));
+        configured
+            .chain(named)
+            .filter(|(hash, ..)| tokens.revocation(hash).is_none())
+            .filter(move |(.., rights)| rights.admin || rights.send.contains(input))
+            .map(|(_, name, _)| name.as_str())
     }
 
     /// Returns once no node can act on an older list of tokens than this one has now.

@@ -21,6 +21,19 @@ pub enum Token {
         #[command(flatten)]
         target: Target,
     },
+    /// Give producers to a token, so that it can take over from the one that has sent as them
+    HandOver {
+        /// The token's name
+        name: String,
+        /// The producers' names
+        #[arg(required = true)]
+        producers: Vec<String>,
+        /// The input that they send to
+        #[arg(long)]
+        input: String,
+        #[command(flatten)]
+        target: Target,
+    },
     /// List the tokens, with what each allows
     List {
         #[command(flatten)]
@@ -61,6 +74,13 @@ impl Token {
             Token::Revoke { name, target } => {
                 target.client()?.tokens().revoke(&name).await?;
                 println!("Revoked {name}.");
+            }
+            Token::HandOver { name, producers, input, target } => {
+                let tokens = target.client()?.tokens();
+                for producer in producers {
+                    tokens.hand_over(&name, &input, &producer).await?;
+                    println!("{producer} belongs to {name}.");
+                }
             }
             Token::List { target, json } => {
                 for token in target.client()?.tokens().list().await? {

@@ -1,0 +1,101 @@
+"""A false leap of every clock is undone on real nodes, with no restore."""
+
+import subprocess
+import time
+from collections.abc import Callable
+from datetime import datetime, timedelta, timezone
+from pathlib import Path
+
+import pytest
+import tidewater
+import urllib3
+from backup_sites import Site
+from cluster import PROGRAM, eventually
+from test_clocks import SHIFT
+
+Sites = Callable[..., Site]
+
+
+@pytest.fixture
+def ahead(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
+    """While this file exists, the clocks of the processes that the test starts are a year ahead."""
+    library = tmp_path / "shift.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-x", "c", "-"], input=SHIFT, text=True, check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    monkeypatch.setenv("AHEAD", str(tmp_path / "ahead"))
+    return tmp_path / "ahead"
+
+
+def sighted(client: tidewater.Client) -> set[str]:
+    epoch = client.wait_for(client.status()["open_epoch"]).epoch
+    table = client.export("sightings", epoch).to_pylist()
+    return {min(str(it["from"]), str(it["to"])) for it in table}
+
+
+def set_back(site: Site) -> subprocess.CompletedProcess[str]:
+    words = [PROGRAM, "set-time-back", "--to", ",".join(site.addresses)]
+    return subprocess.run(words, capture_output=True, text=True, check=False)
+
+
+@pytest.mark.parametrize("ids", ["numbers", "text"])
+def test_sightings_that_a_false_leap_has_lapsed_come_back_through_kills(
+    sites: Sites, ahead: Path, folder: Path, ids: str
+) -> None:
+    site = sites("--ids", ids, "--archive", folder.as_uri(), epoch_every="50ms")
+    client, name = site.client(), int if ids == "numbers" else str
+
+    def sight(account: int, **span: float) -> None:
+        until = datetime.now(timezone.utc) + timedelta(**span)
+        client.send([(name(account), name(account + 1), until)], input="sightings")
+
+    for account, seconds in [(10, 3600), (20, 3600), (30, 4), (40, 10**9)]:
+        sight(account, seconds=seconds)
+    assert sighted(client) >= {"10", "20", "40"}
+    assert "did not close ahead" in set_back(site).stderr
+
+    # Nothing can tell this from an outage of a year.
+    site.stop()
+    ahead.touch()
+    site.start_all()
+    assert sighted(client) == {"40"}
+    sight(50, hours=1)
+    client.send([(name(20), name(21))], input="unlinks")
+    assert sighted(client) == {"40"}
+    lapsed = client.wait_for(client.status()["open_epoch"])
+    # Past a checkpoint, and past the time for which unused text ids are kept.
+    client.wait_for(lapsed.epoch + 200)
+    site.kill(leader := site.status()["leader"])
+    site.start(leader)
+
+    site.stop()
+    ahead.unlink()
+    site.start_all()
+    eventually(lambda: "set-time-back" in (site.status()["warning"] or ""))
+    done = set_back(site)
+    assert done.returncode == 0, done.stderr
+    site.kill(leader := site.status()["leader"])
+    assert sighted(client) == {"10", "40", "50"}
+    site.start(leader)
+    assert client.ring(name(50)).size == 2
+
+    # The announcements of the leap stand, and time goes on from the present.
+    assert site.client().wait_for(lapsed.epoch) == lapsed
+    sight(60, seconds=2)
+    assert "60" in sighted(client)
+    time.sleep(2)
+    eventually(lambda: sighted(client) == {"10", "40", "50"})
+
+    # A restore by time finds the epochs after the leap.
+    last = client.wait_for(client.status()["open_epoch"])
+    eventually(lambda: (site.status()["archive"]["epoch"] or 0) > last.epoch + 2)
+    restored = sites("--ids", ids, nodes=1, empty=True)
+    restored.restore(folder.as_uri(), last, at=str(last.closed_at))
+
+
+def test_only_an_administrator_sets_the_time_back(sites: Sites) -> None:
+    site = sites(secure=True, nodes=1)
+    pool = urllib3.PoolManager(ca_certs=str(site.folder / "ca.pem"))
+    site.client().status()
+    url = f"https://{site.addresses[0]}/v1/clocks/set-back"
+    replies = [pool.request("POST", url, headers={"authorization": f"Bearer {site.token(it)}"}) for it in ("write", "admin")]
+    assert [it.status for it in replies] == [403, 409]
