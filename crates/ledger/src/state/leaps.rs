@@ -33,6 +33,8 @@ pub(crate) struct Leaps {
     present: Option<Leap>,
     /// By closed epoch, for those that have any.
     skipped: BTreeMap<Epoch, Skipped>,
+    /// The last epoch that has set the time back, and the last tick at which that was seen to be unannounced.
+    set_back: Option<(Epoch, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -65,6 +67,20 @@ impl Leaps {
             self.present = Some(Leap { from, to: Some(through) });
             self.skipped.insert(epoch, Skipped { after, through });
         }
+    }
+
+    /// Takes word that `epoch` has set the time back.
+    pub fn set_back(&mut self, epoch: Epoch, tick: u64) {
+        self.set_back = Some((epoch, tick));
+    }
+
+    pub fn follow_announcements(&mut self, unannounced: Epoch, tick: u64) {
+        self.set_back.iter_mut().filter(|it| unannounced <= it.0).for_each(|it| it.1 = tick);
+    }
+
+    /// Whether an epoch that has set the time back has been announced, and perhaps only since that `tick`.
+    pub fn has_set_back_since(&self, tick: u64, unannounced: Epoch) -> bool {
+        self.set_back.is_some_and(|(epoch, at)| epoch < unannounced && tick <= at)
     }
 
     pub fn forget_present(&mut self) {

@@ -97,7 +97,10 @@ fn due(ledger: &Ledger, place: u32, url: &str, every_seconds: u64) -> Option<Due
     }
     let is_wanted = place == 0 || backups.archive().is_some() || backups.trouble().is_some();
     let is_due = is_wanted
-        && state.periodic_backup_age().is_none_or(|age| age >= every_seconds)
+        && state.periodic_backup_age().is_none_or(|age| {
+            // A restore to a later time would otherwise stop at the leap.
+            age >= every_seconds || state.has_set_time_back_within(age)
+        })
         && !backups.running().values().any(|it| it.is_periodic);
     (is_due && state.format() >= OLDEST_SPOKEN_FORMAT && state.builds().handover.is_none())
         .then_some(Due::Backup { place })
