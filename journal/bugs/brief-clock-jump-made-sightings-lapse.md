@@ -25,7 +25,7 @@ down for a minute, and boot with clocks a year ahead. Every disk, clock and mess
 the same. If they close an epoch, its time is wrong in the second. If they wait for an operator, the first does not
 recover by itself, as it is promised to. A bound on the outage would only choose where each failure begins. The same
 holds for a false leap that lasts, against machines that were frozen.
-`known_bug_a_leap_while_every_node_is_down_is_believed` shows it.
+Such a leap [can now be undone](a-false-leap-lapsed-sightings-for-good.md).
 
 [Four siblings](steps-of-the-clocks-that-were-misjudged.md) were found and fixed later.
 
