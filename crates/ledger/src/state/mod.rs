@@ -24,11 +24,12 @@ mod forecast;
 mod format_gate;
 mod generations;
 mod holds;
+pub(crate) mod leaps;
 mod lifetimes;
 mod manifest;
 mod members;
 mod name_allowance;
-mod owners;
+pub(crate) mod owners;
 mod read_back;
 mod resending;
 pub(crate) mod resizing;
@@ -95,7 +96,7 @@ use crate::format::OLDEST_FORMAT;
 use crate::membership::Membership;
 use crate::position::Position;
 use crate::time::{ClockDoubt, Timestamp};
-use crate::timing::{MOST_AHEAD_OF_CLOCKS, TICK};
+use crate::timing::{CLOCKS_AGREE_WITHIN, MOST_AHEAD_OF_CLOCKS, TICK};
 use crate::{BlobId, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member, NewBatch, NodeId, Room};
 
 /// All that the cluster has agreed on, as far as one node has applied it.
@@ -305,13 +306,33 @@ impl State {
             (last > now + 2 * MOST_AHEAD_OF_CLOCKS).then(|| {
                 format!(
                     "epochs close at {last}, though the clocks read {now}; set the clocks, or, if \
-                     they are right, see \"Wrong clocks\" in the runbook"
+                     they are right, run `set-time-back`"
                 )
             })
         })
     }
 
-    /// When the last epoch closed. None will close earlier.
+    /// Whether the clocks are well behind the last epoch's time, so that an operator may set that back.
+    pub fn has_closed_ahead_of_clocks(&self) -> bool {
+        self.time().is_some_and(|now| self.last_closed_at() > Some(now + CLOCKS_AGREE_WITHIN))
+    }
+
+    /// Whether an epoch that has set the time back may have been announced within so many `ticks`.
+    pub fn has_set_time_back_within(&self, ticks: u64) -> bool {
+        self.sections.leaps.has_set_back_since(self.clock.saturating_sub(ticks), self.unannounced())
+    }
+
+    /// Whether the job may be keeping what a leap of the clocks has lapsed.
+    pub fn has_leap(&self) -> bool {
+        self.sections.leaps.is_present()
+    }
+
+    /// The times that a leap had skipped when `epoch` closed. They are kept as long as its own time.
+    pub fn skipped_by(&self, epoch: Epoch) -> Option<crate::Skipped> {
+        self.sections.leaps.skipped_by(epoch).filter(|_| epoch < self.open_epoch())
+    }
+
+    /// When the last epoch closed. None will close earlier, unless the time is set back.
     pub fn last_closed_at(&self) -> Option<Timestamp> {
         self.closed_at(Epoch(self.open_epoch().0.checked_sub(1)?))
     }

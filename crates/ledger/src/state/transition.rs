@@ -10,6 +10,7 @@ use tidewater_progress::{Epoch, Generation};
 use super::backups::Pins;
 use super::checkpoints::{self, Checkpoints};
 use super::command::{Action, BatchHeader, ClusterSettings, Command, Descriptor, SavedChunk};
+use super::leaps::{LEAPS_SINCE_FORMAT, TimeStep};
 use super::resizing::may_advance;
 use super::times::MOST_KEPT;
 use super::{
@@ -20,7 +21,7 @@ use crate::node_set::NodeSet;
 use crate::placement::is_readable_by;
 use crate::position::Position;
 use crate::request::TokenObjection;
-use crate::time::{ClockDoubt, CloseAt, TimeObjection};
+use crate::time::{ClockDoubt, CloseAt, TimeObjection, Timestamp};
 use crate::timing::MOST_AHEAD_OF_CLOCKS;
 use crate::{
     BlobId, BuildStep, Computed, Cut, Failure, Incarnation, Member, NewGeneration, NodeId, Reply,
@@ -88,14 +89,14 @@ impl Transition<'_> {
             Command::UseFormat(format) => self.use_format(format),
             Command::Clock { now, keep_seconds } | Command::UnsharedClock { now, keep_seconds } => {
                 self.state.is_time_unshared = matches!(command, Command::UnsharedClock { .. });
-                self.state.times.set_clock(now, keep_seconds);
+                self.set_clock(now, keep_seconds);
                 if self.state.doubt.take().is_some() {
                     self.close_if_voted();
                 }
             }
             Command::DoubtedClock { now, keep_seconds, doubt, is_unshared } => {
                 self.state.is_time_unshared = is_unshared;
-                self.state.times.set_clock(now, keep_seconds);
+                self.set_clock(now, keep_seconds);
                 let alike =
                     self.state.doubt.filter(|it| discriminant(&it.0) == discriminant(&doubt));
                 let since = alike.map_or(self.state.clock, |(_, since)| since);
@@ -130,6 +131,14 @@ impl Transition<'_> {
                 }
             }
         }
+    }
+
+    fn set_clock(&mut self, now: Timestamp, keep_seconds: u32) {
+        let state = &mut *self.state;
+        if let Some(before) = state.time().filter(|_| state.format >= LEAPS_SINCE_FORMAT) {
+            state.sections.leaps.follow(before, now, state.clock);
+        }
+        state.times.set_clock(now, keep_seconds);
     }
 
     fn use_format(&mut self, format: u32) {
@@ -192,6 +201,11 @@ impl Transition<'_> {
                 Err(Failure::VoteWaits)
             }
             Action::CloseUnvoted { epoch, at } => self.close(epoch, None, at),
+            Action::Time(TimeStep::SetBack) => self.set_time_back(),
+            Action::Time(TimeStep::ForgetLeap) => {
+                self.state.sections.leaps.forget_present();
+                Ok(())
+            }
             Action::AccessBy(by, _) if self.state.access.tokens().revocation(&by).is_some() => {
                 Err(Failure::Token(TokenObjection::AskerRevoked))
             }
@@ -439,10 +453,39 @@ impl Transition<'_> {
         Ok(())
     }
 
+    /// Like `at=now`, this is an operator's word that the clocks were right to go back.
+    fn set_time_back(&mut self) -> Result<(), Failure> {
+        let (state, epoch) = (&mut *self.state, self.state.open_epoch());
+        if !state.has_closed_ahead_of_clocks() {
+            return Ok(());
+        }
+        match state.doubt {
+            Some((ClockDoubt::SetBack(_), _)) | None => {}
+            Some((doubt, _)) => return Err(TimeObjection::Doubted(doubt).into()),
+        }
+        if state.has_waiting_vote() {
+            return Err(Failure::VoteWaits);
+        }
+        state.doubt = None;
+        state.times.forget_votes();
+        self.close_open_epoch();
+        self.state.times.set_back(epoch);
+        self.state.sections.leaps.set_back(epoch, self.state.clock);
+        self.note_skipped_time(epoch);
+        Ok(())
+    }
+
+    fn note_skipped_time(&mut self, closed: Epoch) {
+        if let Some(at) = self.state.times.of(closed) {
+            self.state.sections.leaps.close(closed, at, self.state.clock);
+        }
+    }
+
     fn close_open_epoch(&mut self) {
         let saved_bytes = self.state.checkpoint().map_or(0, Checkpoint::bytes);
         let (epoch, was_replaying) = (self.state.open_epoch(), self.state.is_replaying());
         self.state.times.close(epoch);
+        self.note_skipped_time(epoch);
         if self.state.is_replaying() != was_replaying && self.state.format >= 17 {
             self.state.times.switches.insert(epoch);
         }
@@ -612,7 +655,11 @@ pub(super) fn announce(state: &mut State, changes: &mut Changes) {
     let limit = Epoch(open.0.saturating_sub(MOST_KEPT));
     let held = state.holds.span().map(|(oldest, _)| oldest.max(limit));
     state.announcements.trim(first, retained, state.kept_from().into_iter().chain(held).min());
-    state.announcements.oldest().into_iter().for_each(|it| state.times.forget_before(it.epoch));
+    if let Some(oldest) = state.announcements.oldest().map(|it| it.epoch) {
+        state.times.forget_before(oldest);
+        state.sections.leaps.forget_before(oldest);
+    }
+    state.sections.leaps.follow_announcements(state.unannounced(), state.clock);
     // The latest epoch is one of those whose ids are retained.
     let horizon = state.announcements.horizon(retained.saturating_sub(1));
     state.epochs.age_ids(horizon, state.unannounced());
