@@ -14,7 +14,7 @@ use crate::code::Coding;
 use crate::position::LogHash;
 use crate::raft::Log;
 use crate::state::{Command, Forecast, apply};
-use crate::{Batch, BlobId, State, Skipped, Timestamp};
+use crate::{Batch, BlobId, Skipped, State, Timestamp};
 
 #[derive(Default)]
 pub(crate) struct Foresight {

@@ -44,7 +44,9 @@ pub(super) struct Stamp {
 impl Stamp {
     pub fn tell(self, engine: &Engine, epoch: Epoch) {
         self.at.into_iter().for_each(|at| engine.set_closed_at(epoch, at.0));
-        self.skipped.into_iter().for_each(|it| engine.set_skipped_time(epoch, (it.after.0, it.through.0)));
+        self.skipped
+            .into_iter()
+            .for_each(|it| engine.set_skipped_time(epoch, (it.after.0, it.through.0)));
         engine.set_format(epoch, self.format);
     }
 }
@@ -102,7 +104,11 @@ impl Guess {
             }
         }
         if foreseen.is_closed && logged.is_none() {
-            let stamp = Stamp { at: foreseen.closed_at, skipped: foreseen.skipped, format: foreseen.format };
+            let stamp = Stamp {
+                at: foreseen.closed_at,
+                skipped: foreseen.skipped,
+                format: foreseen.format,
+            };
             stamp.tell(engine, next.epoch);
             engine.end_input();
             self.end = Some((cx.now, stamp));

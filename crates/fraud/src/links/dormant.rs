@@ -58,7 +58,8 @@ impl Dormant {
         if skipped.is_none() && self.is_empty() {
             return Vec::new();
         }
-        let is_skipped = |Timestamp(it)| skipped.is_some_and(|(after, through)| after < it && it <= through);
+        let is_skipped =
+            |Timestamp(it)| skipped.is_some_and(|(after, through)| after < it && it <= through);
         // Whatever is in force after a leap's first epoch lasts beyond it.
         let end = |it: Skipped| it.map(|it| it.1);
         if searched_for.map(end) != Some(end(skipped)) {

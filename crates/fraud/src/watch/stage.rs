@@ -50,7 +50,8 @@ impl Watch {
         flagged_rings::register(scope, flagged_rings.clone());
         Self {
             hasher: scope.hasher(),
-            unused: names.map(|(it, ignored, dormant)| Unused::new(it, [flagged.clone(), ignored], dormant)),
+            unused: names
+                .map(|(it, ignored, dormant)| Unused::new(it, [flagged.clone(), ignored], dormant)),
             flagged,
             flagged_rings,
             store,

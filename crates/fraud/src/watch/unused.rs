@@ -57,7 +57,10 @@ impl Unused {
 
     pub fn handle(&self, account: u64, check: Check, graph: &Present, out: &mut Vec<Message>) {
         let has_end = |block| graph.ends(block, Some(account)).any(|end| end.2 != 0);
-        let is_marked = || self.marks.iter().any(|it| it.now().contains_key(&account)) || self.dormant.lock().contains_key(&account);
+        let is_marked = || {
+            self.marks.iter().any(|it| it.now().contains_key(&account))
+                || self.dormant.lock().contains_key(&account)
+        };
         let in_each = |mut blocks: Vec<BlockId>| match blocks.pop() {
             Some(block) => Check::Ends(block, blocks.into()),
             None => Check::Passed,

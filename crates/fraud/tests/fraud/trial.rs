@@ -46,7 +46,17 @@ impl Trial {
         let (limits, texts) = (limits(&mut random), (!ids.are_numbers()).then(BTreeMap::new));
         let job = move |scope: &_| fraud::dataflow(scope, &ids, limits);
         let run = TestCluster::new(job, random.u32(1..=4), random.u32(1..=7), seed).unwrap();
-        Self { run, random, upgraded_in: 0, has_leaps: false, leap: None, models: Vec::new(), blank, texts, unchecked: 0 }
+        Self {
+            run,
+            random,
+            upgraded_in: 0,
+            has_leaps: false,
+            leap: None,
+            models: Vec::new(),
+            blank,
+            texts,
+            unchecked: 0,
+        }
     }
 
     pub fn new_account(&mut self) -> u64 {
@@ -112,7 +122,8 @@ impl Trial {
         let (now, ahead) = (self.time(), self.leap.map_or(0, |it| it.0));
         if self.has_leaps && self.random.u8(..3) == 0 {
             let further = ahead + self.random.choice([2, 4, 100]).unwrap() * TICK;
-            self.leap = (ahead == 0 || self.random.u8(..4) == 0).then_some((further, now + further));
+            self.leap =
+                (ahead == 0 || self.random.u8(..4) == 0).then_some((further, now + further));
         }
         let Some((ahead, through)) = self.leap else { return (now, None) };
         (now + ahead, Some((now - now % (2 * TICK), through)).filter(|it| it.0 < it.1))

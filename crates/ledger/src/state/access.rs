@@ -175,7 +175,11 @@ impl Access {
     }
 
     /// Repeating a step changes nothing.
-    pub(super) fn take_step(&mut self, step: AccessStep, format: u32) -> Result<(), TokenObjection> {
+    pub(super) fn take_step(
+        &mut self,
+        step: AccessStep,
+        format: u32,
+    ) -> Result<(), TokenObjection> {
         match step {
             AccessStep::Add(hash, token) => self.tokens.add(hash, token)?,
             AccessStep::Revoke(hashes, attribution) => {
@@ -270,7 +274,7 @@ mod tests {
             let (at, node, (from, token, request)) =
                 (Timestamp(time), NodeId(0), Default::default());
             let entry = AuditEntry { at, node, from, token, request, status: 200 };
-            access.take_step(AccessStep::Audit(entry)).unwrap();
+            access.take_step(AccessStep::Audit(entry), FORMAT).unwrap();
         }
         assert!(access.actions().map(|it| it.at.0).eq(200..1200));
     }

@@ -206,7 +206,6 @@ pub(crate) enum Action {
     AccessBy(TokenHash, AccessStep) = 71,
     // 32 to 39: order and time.
     Time(super::leaps::TimeStep) = 32,
-
     // 41 to 44: backups and the archive.
 
     // 47 to 49: builds.

@@ -455,7 +455,7 @@ impl Transition<'_> {
 
     /// Like `at=now`, this is an operator's word that the clocks were right to go back.
     fn set_time_back(&mut self) -> Result<(), Failure> {
-        let (state, epoch) = (&mut *self.state, self.state.open_epoch());
+        let (epoch, state) = (self.state.open_epoch(), &mut *self.state);
         if !state.has_closed_ahead_of_clocks() {
             return Ok(());
         }

@@ -191,7 +191,9 @@ pub(super) async fn hand_over(
         (view.tokens.clone(), view.format)
     };
     if format < ledger::ALL_OWN_SINCE_FORMAT {
-        return Err(Problem::conflict("producers can be handed over once the upgrade has finished"));
+        return Err(Problem::conflict(
+            "producers can be handed over once the upgrade has finished",
+        ));
     }
     if !api.job.inputs.contains_key(&asked.input)
         || keyring.senders(&tokens, &asked.input).all(|it| it != name)

@@ -11,7 +11,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use tidewater_cluster::Node;
-use tidewater_ledger::{ALL_OWN_SINCE_FORMAT, AccessStep, Claim, Owners, Rights, Token, TokenHash, Tokens};
+use tidewater_ledger::{
+    ALL_OWN_SINCE_FORMAT, AccessStep, Claim, Owners, Rights, Token, TokenHash, Tokens,
+};
 use tokio::time::{Instant, sleep_until};
 
 use super::audit::take_step;
