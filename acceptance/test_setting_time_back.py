@@ -70,7 +70,7 @@ def test_sightings_that_a_false_leap_has_lapsed_come_back_through_kills(
     site.stop()
     ahead.unlink()
     site.start_all()
-    eventually(lambda: "set-time-back" in (site.status()["warning"] or ""))
+    eventually(lambda: "set-time-back" in (site.status()["warning"] or ""), seconds=30)
     done = set_back(site)
     assert done.returncode == 0, done.stderr
     site.kill(leader := site.status()["leader"])

@@ -17,6 +17,7 @@ mod extract;
 mod formation;
 mod framing;
 mod guard;
+mod known_ranks;
 mod metered;
 mod needs;
 mod nodes;

@@ -3,12 +3,12 @@
 //! A sighting is *dormant* while its `until` lies in the time that the leap has [skipped](Scope::skipped_time).
 //! It links nothing, and no read shows it. Without a leap there are none.
 
-use tidewater::{Epoch, Scope, State, Timestamp};
+use tidewater::{Epoch, Packing, Placement, Scope, State, Timestamp};
 
 use super::message::Message;
 use super::pairs::Cause;
 use crate::names::Registrar;
-use crate::pair::Pair;
+use crate::pair::{Pair, keeper};
 
 /// The skipped times. They begin after the first, and include the second.
 type Skipped = Option<(i64, i64)>;
@@ -30,7 +30,11 @@ impl Dormant {
     pub fn new(scope: &Scope, registrar: Option<Registrar>) -> Self {
         Self {
             skipped_by: Box::new(scope.skipped_time()),
-            sightings: scope.keyed("dormant sightings"),
+            sightings: scope.keyed_with(
+                "dormant sightings",
+                Placement::By(keeper),
+                Packing::plain(),
+            ),
             ends: registrar.map(|it| (scope.keyed("ends of dormant sightings"), it)),
             searched_for: None,
         }

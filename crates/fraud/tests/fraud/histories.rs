@@ -74,7 +74,7 @@ fn they_match_with_text_ids_and_kinds_too() {
 
 #[test]
 fn what_a_leap_has_lapsed_comes_back_when_the_time_is_set_back() {
-    for seed in seeds(1) {
+    for seed in seeds(2) {
         let ids = if seed % 2 == 0 { Ids::Numbers } else { Ids::Text { kinds: Vec::new() } };
         let mut trial = Trial::new(seed, ids, Limits::tiny);
         trial.has_leaps = true;

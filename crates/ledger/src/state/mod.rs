@@ -301,15 +301,15 @@ impl State {
 
     /// What is wrong with the time, for an operator.
     pub fn clock_warning(&self) -> Option<String> {
-        self.doubt.map(|(why, _)| why.to_string()).or_else(|| {
-            let (last, now) = (self.last_closed_at()?, self.time()?);
-            (last > now + 2 * MOST_AHEAD_OF_CLOCKS).then(|| {
-                format!(
-                    "epochs close at {last}, though the clocks read {now}; set the clocks, or, if \
-                     they are right, run `set-time-back`"
-                )
-            })
-        })
+        let times = self.last_closed_at().zip(self.time());
+        let ahead = times.filter(|&(last, now)| last > now + 2 * MOST_AHEAD_OF_CLOCKS);
+        match (self.doubt.map(|it| it.0), ahead) {
+            (None | Some(ClockDoubt::SetBack(_)), Some((last, now))) => Some(format!(
+                "the last epoch closed at {last}, though the clocks read {now}; set the clocks, or, \
+                 if they are right, run `set-time-back`"
+            )),
+            (doubt, _) => doubt.map(|it| it.to_string()),
+        }
     }
 
     /// Whether the clocks are well behind the last epoch's time, so that an operator may set that back.

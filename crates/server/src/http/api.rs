@@ -6,7 +6,7 @@ use tidewater_cluster::NodeId;
 use tidewater_trace::Recorder;
 use tokio::sync::watch;
 
-use super::order::KnownRanks;
+use super::known_ranks::KnownRanks;
 use crate::archive::{Copier, Restorer};
 use crate::config::Config;
 use crate::gateway::Gateway;

@@ -4,12 +4,9 @@
 //! batch is *held* while the open epoch may have a row that outranks one of its own, and joins a later epoch.
 //! The timer could have put it there anyway, so the log needs no record of this. See `journal/order-of-rows.md`.
 
-use std::collections::HashMap;
-
 use axum::http::HeaderMap;
 use bytes::Bytes;
-use parking_lot::Mutex;
-use tidewater_cluster::ledger::{EpochRecord, hash_of_contents};
+use tidewater_cluster::ledger::hash_of_contents;
 use tidewater_progress::Epoch;
 use tokio::time::timeout;
 
@@ -22,36 +19,6 @@ use crate::problem::Problem;
 use crate::timings::{LONGEST_HOLD, QUEUE_TIMEOUT};
 
 const BEGUN_HEADER: &str = "tidewater-begun";
-/// The control thread searches no more of an epoch's batches than this. The rest may hold any row.
-const MOST_SEARCHED: usize = 4096;
-
-/// The greatest rank in each batch that this node has lately read, by its input and the hash of its contents.
-/// The ledger records no ranks, so without these a sender's own clearings would hold up its next.
-#[derive(Default)]
-pub(crate) struct KnownRanks(Mutex<HashMap<String, HashMap<u64, u64>>>);
-
-impl KnownRanks {
-    fn note(&self, input: &str, contents: u64, greatest: u64) {
-        let mut inputs = self.0.lock();
-        let known = inputs.entry(input.to_owned()).or_default();
-        if known.len() >= MOST_SEARCHED {
-            known.clear();
-        }
-        known.insert(contents, greatest);
-    }
-
-    /// Whether `epoch` may hold a row of the `rivals` whose rank is above `rank`.
-    fn may_outrank(&self, epoch: &EpochRecord, rivals: &[String], rank: u64) -> bool {
-        let inputs = self.0.lock();
-        let greatest = |input, contents| inputs.get(input)?.get(&contents).copied();
-        epoch.batches.len() > MOST_SEARCHED
-            || epoch.contents().any(|(batch, contents)| {
-                batch.rows > 0
-                    && rivals.contains(&batch.input)
-                    && greatest(&batch.input, contents).unwrap_or(HIGHEST_RANK) > rank
-            })
-    }
-}
 
 /// The epoch that was open when the sender began the series of batches that this one is part of.
 pub(super) fn begun(headers: &HeaderMap) -> Result<Option<Epoch>, Problem> {
