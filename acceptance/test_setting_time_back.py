@@ -97,5 +97,6 @@ def test_only_an_administrator_sets_the_time_back(sites: Sites) -> None:
     pool = urllib3.PoolManager(ca_certs=str(site.folder / "ca.pem"))
     site.client().status()
     url = f"https://{site.addresses[0]}/v1/clocks/set-back"
-    replies = [pool.request("POST", url, headers={"authorization": f"Bearer {site.token(it)}"}) for it in ("write", "admin")]
+    headers = [{"authorization": f"Bearer {site.token(it)}"} for it in ("write", "admin")]
+    replies = [pool.request("POST", url, headers=it) for it in headers]
     assert [it.status for it in replies] == [403, 409]
