@@ -14,6 +14,7 @@ from cluster import PROGRAM, eventually
 from test_clocks import SHIFT
 
 Sites = Callable[..., Site]
+KEYED = ["source", "key", "version", "op", "from", "to", "until"]
 
 
 @pytest.fixture
@@ -50,6 +51,8 @@ def test_sightings_that_a_false_leap_has_lapsed_come_back_through_kills(
 
     for account, seconds in [(10, 3600), (20, 3600), (30, 4), (40, 10**9)]:
         sight(account, seconds=seconds)
+    until = datetime.now(timezone.utc) + timedelta(hours=1)
+    client.send([("cards", "a", 1, "link", name(70), name(71), until)], input="keyed_links", columns=KEYED)
     assert sighted(client) >= {"10", "20", "40"}
     assert "did not close ahead" in set_back(site).stderr
 
@@ -57,7 +60,7 @@ def test_sightings_that_a_false_leap_has_lapsed_come_back_through_kills(
     site.stop()
     ahead.touch()
     site.start_all()
-    assert sighted(client) == {"40"}
+    assert sighted(client) == {"40"} and client.ring(name(70)).size == 1
     sight(50, hours=1)
     client.send([(name(20), name(21))], input="unlinks")
     assert sighted(client) == {"40"}
@@ -76,7 +79,7 @@ def test_sightings_that_a_false_leap_has_lapsed_come_back_through_kills(
     site.kill(leader := site.status()["leader"])
     assert sighted(client) == {"10", "40", "50"}
     site.start(leader)
-    assert client.ring(name(50)).size == 2
+    assert [client.ring(name(it)).size for it in (50, 70)] == [2, 2]
 
     # The announcements of the leap stand, and time goes on from the present.
     assert site.client().wait_for(lapsed.epoch) == lapsed

@@ -367,7 +367,8 @@ def test_a_token_from_init_owns_its_producers_until_one_is_handed_over(cluster, 
     cluster.stop()
     for node in range(3):
         cluster.start(node)
-    eventually(lambda: statuses(cluster, heir) == [200] * 3)
+    for address in cluster.addresses:
+        tidewater.Client([address], ca=cluster.folder / "ca.pem", token=heir).status()
     assert [send(it, "nightly", node) for node, it in enumerate([heir, other])] == [403, 403]
 
     command(cluster, "admin", "token", "hand-over", "heir", "nightly", "--input", "links")

@@ -6,13 +6,13 @@ use hashbrown::hash_map::IntoIter;
 use tidewater::{Epoch, Retention, Scope, Stream, Timestamp, Watch};
 use tidewater_rings::{Applied, BlockId, Present, Reading, Stage};
 
-use super::dormant::{Dormant, DormantEnds};
 use super::message::{Finding, Message};
 use super::muting::{Counting, Muting};
 use super::pairs::{Cause, Pairs, Reason, Sweep, Touched};
 use crate::dated::Dated;
+use crate::dormant::DormantEnds;
 use crate::inputs::{Fact, HUB_LIMITS, HubLimit, Says};
-use crate::names::Registrar;
+use crate::keyed::Keys;
 use crate::pair::{HELD_WHILE_CUT, Pair};
 use crate::reserve::{Findings, Lapsing, MOST_MARKS_READ, Note, SharedExposure, Survey, Surveyor};
 
@@ -37,9 +37,11 @@ enum Step {
 
 pub struct Links {
     closed_at: Box<dyn Fn(Epoch) -> Option<i64> + Send>,
-    dormant: Dormant,
+    /// Only text ids have them.
+    dormant_ends: Option<DormantEnds>,
     muting: Muting,
     pairs: Pairs,
+    keys: Keys,
     survey: Survey,
     surveyor: Surveyor,
     exposure: SharedExposure,
@@ -62,13 +64,14 @@ impl Links {
         retention: &Retention,
         kinds: &[String],
         exposure: SharedExposure,
-        registrar: Option<Registrar>,
+        dormant_ends: Option<DormantEnds>,
     ) -> Self {
         Self {
             closed_at: Box::new(scope.closed_at()),
-            dormant: Dormant::new(scope, registrar),
             muting: Muting::new(scope, retention, kinds),
-            pairs: Pairs::new(scope, retention),
+            pairs: Pairs::new(scope, retention, dormant_ends.is_some()),
+            keys: Keys::new(scope, retention, dormant_ends.is_some()),
+            dormant_ends,
             survey: Survey::default(),
             surveyor: Surveyor::new(exposure.clone(), scope.workers()),
             exposure,
@@ -88,16 +91,19 @@ impl Links {
         self.muting.ignored.clone()
     }
 
-    /// Only text ids have them.
-    pub fn dormant_ends(&self) -> Option<DormantEnds> {
-        self.dormant.ends()
-    }
-
-    /// Sends a pair's rows to its keeper, an account's to its owner, and limits to every worker.
-    pub fn rows(scope: &Scope, facts: &Stream<Fact<u64>>) -> Stream<Row> {
-        let own =
-            facts.filter(|it| matches!(it.says, Says::Until(_) | Says::Unlink | Says::Ignore(_)));
-        let own = own.exchange(|it| it.account.max(it.other.unwrap_or(0))).map(Row::Fact);
+    /// Sends a pair's rows to its keeper, an account's or a key's to its owner, and limits to every worker.
+    pub fn rows(
+        scope: &Scope,
+        facts: &Stream<Fact<u64>>,
+        without_accounts: &Stream<Fact<u64>>,
+    ) -> Stream<Row> {
+        let own = facts.filter(|it| !matches!(it.says, Says::Delta(_) | Says::Flag(_)));
+        let router = scope.router();
+        let own = own.concat(without_accounts).send_to(move |it| match &it.says {
+            Says::Keyed(update) => update.worker(&router),
+            _ => router.worker_for(&it.account.max(it.other.unwrap_or(0))),
+        });
+        let own = own.map(Row::Fact);
         let mut copied = (Epoch(0), 0);
         let marked = own.unary("marks", Watch::Nothing, move |input, output, _| {
             for (capability, rows) in input {
@@ -138,7 +144,13 @@ impl Links {
     }
 
     fn finding(&self, pair: Pair, delta: i64, held: i64) -> Finding {
-        Finding { pair, delta, held, is_smaller_muted: self.muting.is_muted(pair.0) }
+        Finding { pair, delta, held, more_keys: 0, is_smaller_muted: self.muting.is_muted(pair.0) }
+    }
+
+    /// Sends a finding on by way of the block that has its pair, if any does.
+    fn look_up(finding: Finding, graph: &Present, out: &mut Vec<Message>) {
+        let block = graph.block_of_end(finding.pair.0, finding.pair.1);
+        out.push(block.map_or(Message::Found(finding), |it| Message::Read(it, finding)));
     }
 }
 
@@ -147,9 +159,9 @@ impl Stage for Links {
     type Message = Message;
     type Note = Note;
 
-    fn begin_epoch(&mut self, _: Epoch) -> bool {
+    fn begin_epoch(&mut self, epoch: Epoch) -> bool {
         (self.causes, self.rechecks, self.sweep) = Default::default();
-        self.muting.begin_epoch() | self.pairs.begin_epoch() | !self.dormant.is_empty()
+        self.muting.begin_epoch() | self.pairs.begin_epoch() | self.keys.begin_epoch(epoch)
     }
 
     fn survey(&mut self, graph: &Present, out: &mut Vec<Note>) -> bool {
@@ -167,6 +179,7 @@ impl Stage for Links {
             limits,
             with_cut_links: self.muting.accounts_with_cut_links(),
             kept_sightings: self.pairs.sightings().iter().sum(),
+            keys: self.keys.size(),
             lapsing: Lapsing::default(),
         };
         // While any worker has a sighting, the stage runs on all.
@@ -218,6 +231,9 @@ impl Stage for Links {
         for row in rows {
             match row {
                 Row::Limit(limit) => limits.push(*limit),
+                Row::Fact(fact @ Fact { says: Says::Keyed(_), .. }) => {
+                    self.keys.take(graph.epoch(), fact)
+                }
                 Row::Fact(Fact { account, says: Says::Ignore(value), .. }) => {
                     marks.push((account, value))
                 }
@@ -234,12 +250,10 @@ impl Stage for Links {
         self.counting = self.muting.apply(graph.epoch(), marks, limits);
         // Nothing lapses in an epoch that an earlier release closed, which has no time.
         let now = Timestamp((self.closed_at)(graph.epoch()).unwrap_or(i64::MIN));
-        let revived = self.pairs.with_sightings(|in_force| {
-            self.dormant.follow((graph.epoch(), now), in_force, self.causes.iter(), out)
-        });
-        self.causes.extend(revived);
+        self.pairs.follow_leap((graph.epoch(), now), &mut self.causes, out);
         self.has_run = Some(true);
         self.pairs.start(now, self.counting);
+        self.keys.start(graph.epoch(), now);
         (self.step, self.blocks) = (Step::Gather, graph.blocks());
     }
 
@@ -278,6 +292,9 @@ impl Stage for Links {
             self.correct(graph, out);
         } else if let Some(block) = self.blocks.pop() {
             self.gather_from(block, graph, out);
+        } else if self.step == Step::Gather {
+            self.keys.work(graph.epoch(), |pair, more| out.push(Message::Keyed(pair, more)))?;
+            out.extend(self.keys.dormant.take_changes().map(|it| Message::Dormant(it.0, it.1)));
         } else if let Some((block, account)) = self.rechecks.pop() {
             let ends = graph.ends(block, Some(account));
             let links = ends.filter(|end| end.2 > 0 || end.2 == HELD_WHILE_CUT);
@@ -303,7 +320,7 @@ impl Stage for Links {
 
     fn reads(message: &Message) -> Option<Reading> {
         match *message {
-            Message::Touched(pair, _) => Some(Reading::Blocks(pair.0)),
+            Message::Touched(pair, _) | Message::Keyed(pair, _) => Some(Reading::Blocks(pair.0)),
             Message::Read(block, Finding { pair, .. }) => Some(Reading::Sum(block, pair.0, pair.1)),
             _ => None,
         }
@@ -312,9 +329,10 @@ impl Stage for Links {
     fn handle(&mut self, message: Message, graph: &mut Present, out: &mut Vec<Message>) {
         match message {
             Message::Touched(pair, delta) => {
-                let (finding, block) =
-                    (self.finding(pair, delta, 0), graph.block_of_end(pair.0, pair.1));
-                out.push(block.map_or(Message::Found(finding), |it| Message::Read(it, finding)));
+                Self::look_up(self.finding(pair, delta, 0), graph, out)
+            }
+            Message::Keyed(pair, more_keys) => {
+                Self::look_up(Finding { more_keys, ..self.finding(pair, 0, 0) }, graph, out)
             }
             Message::Read(block, it) => {
                 let held = graph.sum(block, it.pair.0, it.pair.1);
@@ -331,6 +349,7 @@ impl Stage for Links {
             }
             Message::Found(finding) => {
                 let matters = self.counting != Counting::Off
+                    || finding.more_keys != 0
                     || finding.is_smaller_muted
                     || self.muting.is_muted(finding.pair.1);
                 self.pairs.note(finding, matters);
@@ -338,7 +357,9 @@ impl Stage for Links {
             Message::Degree(account, more) => self.muting.add_links(account, more),
             Message::RecheckAll(block, account) => self.rechecks.push((block, account)),
             Message::Cut(account, is_cut) => self.muting.count_cut(graph.epoch(), account, is_cut),
-            Message::Dormant(account, is_more) => self.dormant.count_end(account, is_more),
+            Message::Dormant(account, is_more) => {
+                self.dormant_ends.iter().for_each(|it| it.count(account, is_more))
+            }
             Message::Passing(account, is_more) => {
                 self.muting.add_passing(account, if is_more { 1 } else { -1 });
             }

@@ -10,9 +10,9 @@ use super::message::{Check, Flag, Message};
 use super::unused::Unused;
 use crate::alerts::{FLAG_NEWS_SINCE_FORMAT, Store};
 use crate::dated::Dated;
+use crate::dormant::DormantEnds;
 use crate::flagged_rings;
 use crate::inputs::{Fact, Says};
-use crate::links::DormantEnds;
 use crate::names::Registrar;
 use crate::reserve::SharedExposure;
 use crate::tables::{FLAGGED, FLAGGED_RINGS};
@@ -36,7 +36,7 @@ pub struct Watch {
 }
 
 impl Watch {
-    /// With text ids, it needs their registrar, the ignored accounts, and those of dormant sightings.
+    /// With text ids, it needs their registrar, the ignored accounts, and those of dormant rows.
     pub fn new(
         scope: &Scope,
         retention: &Retention,

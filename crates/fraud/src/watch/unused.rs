@@ -1,7 +1,7 @@
 //! Finds the text ids that an epoch leaves *unused*, and has their codes released.
 //!
 //! An id is in use while it has a flag, is ignored, or has a link end, which any sum or sighting gives it.
-//! A dormant sighting keeps it in use too.
+//! A dormant row keeps it in use too.
 //! Every other id must be found in this very epoch, or the codes would depend on more than the input.
 //!
 //! ```text
@@ -13,7 +13,7 @@ use tidewater_rings::{BlockId, Present};
 
 use super::message::{Check, Message};
 use crate::dated::Dated;
-use crate::links::DormantEnds;
+use crate::dormant::DormantEnds;
 use crate::names::Registrar;
 
 /// How many of the registrar's candidates are sent on at a time.
@@ -58,8 +58,7 @@ impl Unused {
     pub fn handle(&self, account: u64, check: Check, graph: &Present, out: &mut Vec<Message>) {
         let has_end = |block| graph.ends(block, Some(account)).any(|end| end.2 != 0);
         let is_marked = || {
-            self.marks.iter().any(|it| it.now().contains_key(&account))
-                || self.dormant.lock().contains_key(&account)
+            self.marks.iter().any(|it| it.now().contains_key(&account)) || self.dormant.has(account)
         };
         let in_each = |mut blocks: Vec<BlockId>| match blocks.pop() {
             Some(block) => Check::Ends(block, blocks.into()),

@@ -1,0 +1,131 @@
+//! The sightings and keyed rows that a leap of the clocks has lapsed, and that come back if the time is set back.
+//!
+//! A row is *dormant* while its `until` lies in the time that the leap has [skipped](Scope::skipped_time).
+//! It links nothing, and no read shows it. Without a leap there are none.
+
+use std::hash::Hash;
+
+use tidewater::{Epoch, Packing, Placement, Record, Router, Scope, State, Timestamp, WorkerId};
+
+use crate::names::Registrar;
+use crate::pair::Pair;
+
+/// The skipped times. They begin after the first, and include the second.
+type Skipped = Option<(i64, i64)>;
+
+/// One worker's dormant rows of one kind.
+pub struct Dormant<K, V> {
+    rows: State<K, V>,
+    /// The pair that a row would link and until when, if it is of those that lapse.
+    link_of: fn(&K, &V) -> Option<(Pair, Timestamp)>,
+    skipped_by: Box<dyn Fn(Epoch) -> Skipped + Send>,
+    /// As of the last epoch that was started. It is not stored.
+    skipped: Option<Skipped>,
+    /// Each pair that has gained a dormant row or lost one. Only text ids need them.
+    changes: Option<Vec<(Pair, bool)>>,
+}
+
+/// What has changed with the start of an epoch.
+pub struct Start<K> {
+    /// Whether rows that were in force may have to be kept. Later ones last beyond the leap.
+    pub may_have_leapt: bool,
+    /// The rows that are dormant no longer. Each must be [set](Dormant::set) again.
+    pub leaving: Vec<K>,
+}
+
+impl<K: Record + Hash + Eq, V: Record + Copy> Dormant<K, V> {
+    pub fn new(
+        scope: &Scope,
+        (name, place): (&str, fn(&Router, &K) -> WorkerId),
+        link_of: fn(&K, &V) -> Option<(Pair, Timestamp)>,
+        has_text_ids: bool,
+    ) -> Self {
+        Self {
+            rows: scope.keyed_with(name, Placement::By(place), Packing::plain()),
+            link_of,
+            skipped_by: Box::new(scope.skipped_time()),
+            skipped: None,
+            changes: has_text_ids.then(Vec::new),
+        }
+    }
+
+    /// Call it once `epoch` has closed.
+    pub fn start(&mut self, epoch: Epoch) -> Start<K> {
+        let skipped = (self.skipped_by)(epoch);
+        let before = self.skipped.replace(skipped);
+        let end = |it: Skipped| it.map(|it| it.1);
+        let may_have_leapt = skipped.is_some() && before.and_then(end) != end(skipped);
+        let mut leaving = Vec::new();
+        if before != Some(skipped) {
+            let rows = self.rows.lock();
+            leaving.extend(rows.iter().filter(|it| !self.takes(it.0, it.1)).map(|it| it.0.clone()));
+        }
+        Start { may_have_leapt, leaving }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rows.lock().is_empty()
+    }
+
+    /// Whether this epoch has no dormant row, and can have none.
+    pub fn is_idle(&self) -> bool {
+        self.skipped.flatten().is_none() && self.is_empty()
+    }
+
+    pub fn get(&self, key: &K) -> Option<V> {
+        self.rows.lock().get(key).copied()
+    }
+
+    /// Whether such a row is dormant in this epoch.
+    pub fn takes(&self, key: &K, row: &V) -> bool {
+        let times = self.skipped.flatten().zip((self.link_of)(key, row));
+        times.is_some_and(|((after, through), (_, until))| after < until.0 && until.0 <= through)
+    }
+
+    /// Replaces what is kept for `key` with `row`, or with nothing if that is not dormant.
+    pub fn set(&mut self, key: &K, row: Option<V>) {
+        let new = row.filter(|it| self.takes(key, it));
+        let old = match new {
+            Some(new) => self.rows.lock().insert(key.clone(), new),
+            None => self.rows.lock().remove(key),
+        };
+        let [old, new] = [old, new].map(|it| Some((self.link_of)(key, &it?)?.0));
+        if let Some(changes) = self.changes.as_mut().filter(|_| old != new) {
+            changes.extend(old.map(|it| (it, false)).into_iter().chain(new.map(|it| (it, true))));
+        }
+    }
+
+    /// For each account's owner: whether one more dormant row names it, or one fewer.
+    pub fn take_changes(&mut self) -> impl Iterator<Item = (u64, bool)> + use<K, V> {
+        let changes = self.changes.as_mut().map(std::mem::take).unwrap_or_default();
+        changes.into_iter().flat_map(|((from, to), is_more)| [(from, is_more), (to, is_more)])
+    }
+}
+
+/// How many dormant rows name each of one owner's accounts. A text id keeps its code while any does.
+#[derive(Clone)]
+pub struct DormantEnds {
+    counts: State<u64, i64>,
+    registrar: Registrar,
+}
+
+impl DormantEnds {
+    pub fn new(scope: &Scope, registrar: Registrar) -> Self {
+        Self { counts: scope.keyed("ends of dormant rows"), registrar }
+    }
+
+    pub fn has(&self, account: u64) -> bool {
+        self.counts.lock().contains_key(&account)
+    }
+
+    /// An epoch's changes may come in any order.
+    pub fn count(&self, account: u64, is_more: bool) {
+        let mut counts = self.counts.lock();
+        let count = counts.get_or_insert_with(account, || 0);
+        *count += if is_more { 1 } else { -1 };
+        if *count == 0 {
+            counts.remove(&account);
+            self.registrar.add_candidate(account);
+        }
+    }
+}
