@@ -1,5 +1,6 @@
 """A false leap of every clock is undone on real nodes, with no restore."""
 
+import itertools
 import subprocess
 import time
 from collections.abc import Callable
@@ -103,3 +104,34 @@ def test_only_an_administrator_sets_the_time_back(sites: Sites) -> None:
     headers = [{"authorization": f"Bearer {site.token(it)}"} for it in ("write", "admin")]
     replies = [pool.request("POST", url, headers=it) for it in headers]
     assert [it.status for it in replies] == [403, 409]
+
+
+def test_what_a_leap_has_lapsed_is_given_up_if_input_is_refused_for_memory(
+    sites: Sites, ahead: Path, monkeypatch: pytest.MonkeyPatch, capfd: pytest.CaptureFixture[str]
+) -> None:
+    monkeypatch.setenv("TIDEWATER_MEMORY", "256MiB")
+    site = sites(nodes=1, epoch_every="200ms")
+    site.client().send([(10, 11, datetime.now(timezone.utc) + timedelta(hours=1))], input="sightings")
+    assert sighted(site.client()) == {"10"}
+    site.stop()
+    ahead.touch()
+    site.start_all()
+    assert sighted(site.client()) == set()
+
+    sequences = itertools.count(1)
+
+    def fill() -> bool:
+        first = next(sequences) * 10**6
+        body = "from,to,delta\n" + "".join(f"{it},{it + 1},1\n" for it in range(first, first + 60_000, 2))
+        url = f"http://{site.addresses[0]}/v1/inputs/links/batches/filler/{first}"
+        urllib3.request("PUT", url, body=body, headers={"content-type": "text/csv"}, retries=False, timeout=30)
+        return "is being forgotten" in capfd.readouterr().err
+
+    eventually(fill)
+    site.client().wait_for(site.status()["open_epoch"] + 1)
+    site.stop()
+    ahead.unlink()
+    monkeypatch.delenv("TIDEWATER_MEMORY")
+    site.start_all()
+    eventually(lambda: set_back(site).returncode == 0)
+    assert sighted(site.client()) == set()
