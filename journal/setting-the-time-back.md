@@ -28,9 +28,10 @@ The ledger notes each jump of its logged time by over a minute. It gives each la
 run on by the log's ticks, to the first close after the jump. Ticks come a little less often than once a second, and not
 at all without a leader, so the span errs on the long side. It ends by itself after the length of the leap.
 
-The job keeps those sightings, and such keyed rows, in tables of their own, so reads, exports and the path of an ordinary sighting are as
-they were. The span's start moves in whole minutes, so one pass a minute finds what to forget. Every run forgets the
-same sightings in the same epoch, which matters because a text id keeps its code while a kept sighting names it.
+The job keeps those sightings, and such keyed rows, in tables of their own, so reads, exports and the path of an
+ordinary sighting are as they were. The span's start moves in whole minutes, so one pass a minute finds what to forget.
+Every run forgets the same sightings in the same epoch, which matters because a text id keeps its code while a kept
+sighting names it.
 
 Setting the time back is one command, which closes the open epoch at the clocks' time. A flag for the next close would
 not do: clocks that have been set back are doubted for a thousandth of the step, which is nine hours for a year.

@@ -7,5 +7,7 @@ sightings were deleted, and the time of a close could never decrease. Only a res
 
 **Fix.** See [the design](../setting-the-time-back.md). The leap is still believed, since nothing else is possible.
 
+A keyed row with an `until` lost its pair in the same way, and is kept by the same rule.
+
 **Tests.** `acceptance/test_setting_time_back.py`, `what_a_leap_has_lapsed_comes_back_when_the_time_is_set_back` and
 `a_false_leap_skips_only_times_that_have_not_come_and_the_time_can_be_set_back`.

@@ -10,6 +10,7 @@ was a day fast. The other's clock later leapt a day ahead for 4 s, and a sightin
 just the same: the slower of two clocks joins the faster.
 
 **Fix.** A node that has seen the log take any time in this run doubts a leap from it. If no majority had shared that
-time, the doubt lasts 15 s whatever the leap's length. That catches a brief leap, and costs a stale clock only that long.
+time, the doubt lasts 15 s whatever the leap's length. That catches a brief leap, and costs a stale clock only that
+long.
 
 **Test.** `a_brief_leap_is_doubted_though_no_majority_has_shared_a_time_since_an_outage`

@@ -4,6 +4,8 @@
 batches that it never heard of, as after a restore. A flag and its clearing that are resent into one epoch are the very
 requests of a producer that first sent them into one, so any check would refuse that producer too.
 
+On a timer, resending in the old order is now enough, since [a later row wins](../order-of-rows.md).
+
 An independent test of backups resent batches as the manual said. Cleared accounts were flagged again, and unlinked
 pairs were linked.
 

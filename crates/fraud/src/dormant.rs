@@ -7,7 +7,6 @@ use std::hash::Hash;
 
 use tidewater::{Epoch, Packing, Placement, Record, Router, Scope, State, Timestamp, WorkerId};
 
-use crate::names::Registrar;
 use crate::pair::Pair;
 
 /// The skipped times. They begin after the first, and include the second.
@@ -99,33 +98,5 @@ impl<K: Record + Hash + Eq, V: Record + Copy> Dormant<K, V> {
     pub fn take_changes(&mut self) -> impl Iterator<Item = (u64, bool)> + use<K, V> {
         let changes = self.changes.as_mut().map(std::mem::take).unwrap_or_default();
         changes.into_iter().flat_map(|((from, to), is_more)| [(from, is_more), (to, is_more)])
-    }
-}
-
-/// How many dormant rows name each of one owner's accounts. A text id keeps its code while any does.
-#[derive(Clone)]
-pub struct DormantEnds {
-    counts: State<u64, i64>,
-    registrar: Registrar,
-}
-
-impl DormantEnds {
-    pub fn new(scope: &Scope, registrar: Registrar) -> Self {
-        Self { counts: scope.keyed("ends of dormant rows"), registrar }
-    }
-
-    pub fn has(&self, account: u64) -> bool {
-        self.counts.lock().contains_key(&account)
-    }
-
-    /// An epoch's changes may come in any order.
-    pub fn count(&self, account: u64, is_more: bool) {
-        let mut counts = self.counts.lock();
-        let count = counts.get_or_insert_with(account, || 0);
-        *count += if is_more { 1 } else { -1 };
-        if *count == 0 {
-            counts.remove(&account);
-            self.registrar.add_candidate(account);
-        }
     }
 }

@@ -10,7 +10,7 @@ use super::message::{Finding, Message};
 use super::muting::{Counting, Muting};
 use super::pairs::{Cause, Pairs, Reason, Sweep, Touched};
 use crate::dated::Dated;
-use crate::dormant::DormantEnds;
+use crate::dormant_ends::DormantEnds;
 use crate::inputs::{Fact, HUB_LIMITS, HubLimit, Says};
 use crate::keyed::Keys;
 use crate::pair::{HELD_WHILE_CUT, Pair};

@@ -10,7 +10,7 @@ use super::message::{Check, Flag, Message};
 use super::unused::Unused;
 use crate::alerts::{FLAG_NEWS_SINCE_FORMAT, Store};
 use crate::dated::Dated;
-use crate::dormant::DormantEnds;
+use crate::dormant_ends::DormantEnds;
 use crate::flagged_rings;
 use crate::inputs::{Fact, Says};
 use crate::names::Registrar;

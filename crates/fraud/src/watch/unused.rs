@@ -13,7 +13,7 @@ use tidewater_rings::{BlockId, Present};
 
 use super::message::{Check, Message};
 use crate::dated::Dated;
-use crate::dormant::DormantEnds;
+use crate::dormant_ends::DormantEnds;
 use crate::names::Registrar;
 
 /// How many of the registrar's candidates are sent on at a time.
