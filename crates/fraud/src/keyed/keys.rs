@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use compact_str::CompactString;
-use tidewater::{Epoch, Keyed, Retention, Scope, SegmentSet, Timestamp, WorkerId};
+use tidewater::{Epoch, Keyed, Retention, Router, Scope, SegmentSet, Timestamp, WorkerId};
 
 use crate::dated::{Dated, Table};
+use crate::dormant::Dormant;
 use crate::inputs::{Fact, Says};
 use crate::key::{Bounds, Entry, Key, Update};
 use crate::lapses::Lapses;
@@ -25,6 +26,8 @@ const AT_A_TIME: usize = 64;
 
 pub struct Keys {
     entries: Dated<Key, Entry>,
+    /// Such a row stands for its key's entry, which has lost its pair.
+    pub dormant: Dormant<Key, Entry>,
     sources: Dated<u64, CompactString>,
     bounds: Dated<u64, Bounds>,
     lapses: Lapses<Key, Entry>,
@@ -45,12 +48,19 @@ fn bounds_of(source: u64, all: &Keyed<u64, Bounds>) -> Bounds {
 }
 
 impl Keys {
-    pub fn new(scope: &Scope, retention: &Retention) -> Self {
+    pub fn new(scope: &Scope, retention: &Retention, has_text_ids: bool) -> Self {
+        let link_of = |_: &Key, it: &Entry| it.pair().zip(it.until());
         let entries = KEYS.open(scope, retention);
         let all = entries.clone();
         scope.answer(KEYS_KEPT, move |_, (): ()| all.now().len());
         Self {
             entries,
+            dormant: Dormant::new(
+                scope,
+                ("dormant keys", Router::worker_for),
+                link_of,
+                has_text_ids,
+            ),
             sources: SOURCES.open(scope, retention),
             bounds: BOUNDS.open(scope, retention),
             lapses: Lapses::new(|entry: &Entry| entry.lapses_at()),
@@ -63,8 +73,9 @@ impl Keys {
         }
     }
 
-    /// Forgets old epochs, and the needless keys in the part of the table whose turn it is.
-    pub fn begin_epoch(&mut self, epoch: Epoch) {
+    /// Forgets old epochs, and the needless keys in the part of the table whose turn it is. Returns whether any
+    /// key is dormant.
+    pub fn begin_epoch(&mut self, epoch: Epoch) -> bool {
         (self.rows, self.listed) = Default::default();
         self.entries.expire();
         self.sources.expire();
@@ -74,11 +85,13 @@ impl Keys {
             let mut entries = self.entries.write(epoch);
             let part = entries.present.part(epoch.0 as usize % SegmentSet::COUNT);
             let needless = part.filter(|(key, it)| it.is_needless(bounds_of(key.source, &bounds)));
+            let needless = needless.filter(|it| self.dormant.get(it.0).is_none());
             for key in Vec::from_iter(needless.map(|it| it.0.clone())) {
                 self.heap_bytes.iter_mut().for_each(|it| *it -= key.heap_bytes());
                 entries.set(key, None);
             }
         }
+        !self.dormant.is_empty()
     }
 
     /// How many keys it has, and the bytes that they take on the heap.
@@ -108,12 +121,13 @@ impl Keys {
         }
     }
 
-    pub fn start(&mut self, now: Timestamp) {
+    pub fn start(&mut self, epoch: Epoch, now: Timestamp) {
         self.now = now;
         match self.lapses.due(now, &self.entries.now()) {
             Some(due) => self.listed = due,
             None => self.parts = 0..SegmentSet::COUNT,
         }
+        self.listed.extend(self.dormant.start(epoch).leaving);
     }
 
     /// Does a little of the epoch's work, and `tells` of each pair that gains a key or loses one. Returns how
@@ -138,12 +152,17 @@ impl Keys {
             return None;
         }
         entries.present.prefetch(&keys);
-        let mut offered = offered.into_iter();
+        let (mut offered, has_leapt) = (offered.into_iter(), !self.dormant.is_idle());
         for key in keys {
             let (bounds, old) =
                 (bounds_of(key.source, &all.present), entries.present.get(&key).copied());
             let row = offered.next().filter(|it: &Entry| it.version() >= bounds.horizon);
-            let new = old.max(row).and_then(|it| it.within(bounds, self.now));
+            let dormant = has_leapt.then(|| self.dormant.get(&key)).flatten();
+            let greatest = dormant.or(old).max(row).filter(|it| it.version() >= bounds.floor);
+            if has_leapt {
+                self.dormant.set(&key, greatest);
+            }
+            let new = greatest.and_then(|it| it.within(bounds, self.now));
             if new == old {
                 continue;
             }

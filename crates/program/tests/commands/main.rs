@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use serde_json::Value;
 use tidewater::Ids;
-use tidewater::local::Plan;
 use tidewater::client::{Batch, Client};
+use tidewater::local::Plan;
 use tidewater_workload::{Part, Recipe, Shape, Workload, oracle};
 
 use crate::desk::{Desk, assert_fails, lines, relay, run, succeeded};
