@@ -16,7 +16,6 @@ from datetime import datetime, timezone
 from pathlib import Path
 
 import pytest
-import tidewater
 import urllib3
 from cluster import PROGRAM, Cluster, eventually
 
@@ -170,30 +169,6 @@ def test_a_rollout_is_refused_unless_half_of_a_majority_can_hold_the_state(
         client.close(epoch)
         client.wait_for(epoch)
     assert "raise their --memory" in refusal_of_a_rollout(cluster)
-
-
-@pytest.mark.skipif("TIDEWATER_RELEASED" not in os.environ, reason="TIDEWATER_RELEASED names no release of format 16")
-def test_a_sender_resumes_on_either_build_during_a_rollout_from_format_16(
-    start_cluster: Callable[..., Cluster], monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """That release knows only plain chains, which a token that may not read is otherwise never shown."""
-    monkeypatch.setattr("cluster.PROGRAM", OLD[0])
-    cluster = start_cluster("200ms", secure=True, nodes=NODES)
-    admin, ca = cluster.client("admin"), cluster.folder / "ca.pem"
-    if formats(cluster) != {16}:
-        pytest.skip("TIDEWATER_RELEASED names a later release")
-    token = admin.tokens.add("etl", send="links")
-    senders = [tidewater.Client([it], ca=ca, token=token) for it in cluster.addresses]
-    reply = json.loads(subprocess.check_output([*NEW, "upgrade", "--rolling", "--json", cluster.folder]))
-    for node in reply["rollout"]["nodes_to_restart"]:
-        assert formats(cluster) == {16}
-        for one, other in itertools.permutations(senders, 2):
-            assert next(other.announcements(1, after=one.wait_for(0).chain)).epoch == 1
-        stop(cluster, node)
-        start(cluster, node, NEW)
-        admin.wait_for(senders[node].status()["open_epoch"] + 10)
-    eventually(lambda: formats(cluster) != {16} and not admin.status()["rollout"])
-    eventually(lambda: admin.wait_for(0).chain not in [it.wait_for(0).chain for it in senders])
 
 
 def test_the_current_builds_plain_upgrade_is_refused_during_a_rollout(start_cluster: Callable[..., Cluster]) -> None:

@@ -15,3 +15,5 @@ there.
 
 **Cost.** Until the upgrade has finished, one old node's word is enough. If no old node has a share of the backup, it
 still waits for most nodes to be upgraded.
+
+**Since.** `upgrade --rolling` [refuses that release](../old-programs.md), so the fix and the script have been deleted.

@@ -17,3 +17,5 @@ chain.
 **Cost.** Plain chains are shown until the upgrade from b7f5093d has finished, as that release shows them anyway. A
 cluster of format 17 never shows them. An empty chain was no way out, since released clients hand it back and old nodes
 answer `400`.
+
+**Since.** `upgrade --rolling` [refuses that release](../old-programs.md), so no plain chain is given any longer.

@@ -18,3 +18,5 @@ leaves that case open.
 later builds put the seal off, and so runs only when named.
 `a_rollouts_first_node_is_ready_after_one_epoch_though_that_is_saved_at_once` always runs, and was seen to fail without
 the fix.
+
+**Since.** `upgrade --rolling` [refuses that release](../old-programs.md), so the script has been deleted.

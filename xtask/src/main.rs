@@ -17,7 +17,7 @@ use command::{Outcome, PLANTED_BUGS, cargo, run};
 const USAGE: &str = "\
 usage: cargo xtask test [STEP...]    check formatting and lints, and run the tests
        cargo xtask test --quick      only the lints and the quick Rust tests
-       cargo xtask test --all        also the reproductions that are too slow for every change
+       cargo xtask test --all        also the slow reproductions, and upgrades from the last release
        cargo xtask sim SIMULATOR...  run a simulator; see `cargo xtask sim --help`
        cargo xtask cycles [CRATE...] look for import cycles between the modules of a crate
        cargo xtask wrap              wrap the documents' prose, and look for broken links

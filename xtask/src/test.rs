@@ -50,7 +50,11 @@ const QUICK: [&[Step]; 2] = [
 ];
 
 /// What `--all` adds. These take too long for every change.
-const SLOW: &[Step] = &[("all-reproductions", || reproductions(&["--all"]))];
+/// Each has the machine to itself, since one compiles and both have deadlines.
+const SLOW: [&[Step]; 2] = [
+    &[("all-reproductions", || reproductions(&["--all"]))],
+    &[("last-release", || run_script("acceptance/upgrade_last_release"))],
+];
 
 /// With fewer cores, real clusters that ran side by side would starve each other.
 const CORES_FOR_SIDE_BY_SIDE: usize = 24;
@@ -72,7 +76,7 @@ pub fn run_steps(arguments: &[String]) -> Outcome {
 
 fn stages(arguments: &[String]) -> Outcome<Vec<Vec<Step>>> {
     let usual = STAGES.map(<[Step]>::to_vec).to_vec();
-    let with_slow = [usual.clone(), vec![SLOW.to_vec()]].concat();
+    let with_slow = [usual.clone(), SLOW.map(<[Step]>::to_vec).to_vec()].concat();
     match Vec::from_iter(arguments.iter().map(String::as_str)).as_slice() {
         [] => Ok(usual),
         ["--all"] => Ok(with_slow),

@@ -158,17 +158,10 @@ impl Client {
     /// Closes `epoch`, `at` that time or with none, unless a producer's vote waits for other votes or for
     /// batches. The error's code is then `conflict`.
     pub async fn close_unless_voted(&self, epoch: u64, at: Option<&str>) -> Result<(), Error> {
-        let close = |condition| {
-            let query = Vec::from_iter(at.map(|at| ("at", at)).into_iter().chain([condition]));
-            let path = self.with_query(&format!("/v1/epochs/{epoch}/close"), &query);
-            fetch(&self.nodes, Call { path, kind: Kind::Commit })
-        };
-        match close(("unless_voted", "true")).await {
-            // Release b7f5093d lacks that. It refuses one vote of one beside those of several parts.
-            Err(error) if error.code() == Some("bad-request") => close(("part", "0/1")).await,
-            closed => closed,
-        }
-        .map(drop)
+        let query =
+            Vec::from_iter(at.map(|at| ("at", at)).into_iter().chain([("unless_voted", "true")]));
+        let path = self.with_query(&format!("/v1/epochs/{epoch}/close"), &query);
+        fetch(&self.nodes, Call { path, kind: Kind::Commit }).await.map(drop)
     }
 
     /// Fails as closing the open epoch would, `at` that time or with none. It closes nothing.

@@ -407,8 +407,6 @@ impl Control {
             secret: ledger.incarnation().map(|_| ledger.state().secret()),
             doubt: self.node.serving().err(),
             stands_aside: self.node.stands_aside(),
-            needs_plain_chains: ledger.state().format() <= 16
-                && (builds.rollout.is_some() || builds.is_on_trial()),
             unready: self.node.ready(self.now()).err(),
             verdict: self.node.verdict(),
             is_copying: ledger.state().backups().is_any_running(),

@@ -22,8 +22,6 @@ use crate::timings::{LOOK_FOR_COPIES_EVERY, PASS_ON_COPYING_EVERY};
 
 /// More than can be in use at once.
 const MOST_OPEN_STORES: usize = 8;
-/// A cluster in an earlier format may have nodes that never sign.
-const SIGNED_SINCE_FORMAT: u32 = 17;
 
 pub(crate) struct Copier {
     pub(super) node: NodeId,
@@ -171,12 +169,9 @@ async fn is_shared(copier: &Copier, store: &Store) -> Result<bool> {
     let count = move |ledger: &Ledger| {
         let membership = ledger.state().membership();
         let votes = signers.iter().filter(|&&it| membership.is_voter(it)).count() as u32;
-        (2 * votes > membership.voter_count(), ledger.state().format())
+        2 * votes > membership.voter_count()
     };
-    let (is_majority, format) = copier.read(count).await;
-    // Until a folder counts, only a node that never signs puts anything else in it.
-    let is_in_use = folders.iter().any(|it| signer(it).is_none());
-    Ok(is_majority || format < SIGNED_SINCE_FORMAT && is_in_use)
+    Ok(copier.read(count).await)
 }
 
 /// The reachable node whose `turn` it is. Two nodes that disagree about that waste only their effort.

@@ -55,9 +55,6 @@ pub(crate) struct Health {
     pub(crate) doubt: Option<NotServing>,
     /// Whether a rolling upgrade leaves input and look-ups to the nodes of the other build.
     pub(crate) stands_aside: bool,
-    /// Whether a client may yet turn to a node that knows no keyed chain. Some builds of format 16 do not,
-    /// and nothing tells which.
-    pub(crate) needs_plain_chains: bool,
     pub(crate) unready: Option<Unready>,
     pub(crate) verdict: Verdict,
     /// The backpressure, or else why the latest batch did not fit.
@@ -80,7 +77,6 @@ impl Default for Health {
             secret: None,
             doubt,
             stands_aside: false,
-            needs_plain_chains: false,
             unready,
             verdict: Verdict::Take,
             refusal: None,

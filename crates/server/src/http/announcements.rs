@@ -149,7 +149,7 @@ async fn compare(api: &Api, epoch: Epoch, theirs: Chain) -> Result<(), Problem> 
     };
     match retained.map(|announcement| announcement.chain) {
         _ if epoch < history_since => Err(Problem::new_history(history_since)),
-        Some(ours) if ours == theirs || hash_with_key(api, ours) == Some(theirs) => Ok(()),
+        Some(ours) if ours == theirs || keyed_chain(api, ours) == Some(theirs) => Ok(()),
         Some(_) => Err(Problem::new(
             Code::HistoryChanged,
             format!(
@@ -164,14 +164,9 @@ async fn compare(api: &Api, epoch: Epoch, theirs: Chain) -> Result<(), Problem> 
     }
 }
 
-/// What a token that may not read is told for `chain`. Every node that it may turn to must know that again.
+/// What a token that may not read is told for `chain`. Every node, and every successor of the cluster, has the
+/// same key.
 pub(super) fn keyed_chain(api: &Api, chain: Chain) -> Option<Chain> {
-    let needs_plain_chains = api.gateway.view.borrow().health.needs_plain_chains;
-    if needs_plain_chains { Some(chain) } else { hash_with_key(api, chain) }
-}
-
-/// Stands for `chain` without revealing it. Every node, and every successor of the cluster, has the same key.
-fn hash_with_key(api: &Api, chain: Chain) -> Option<Chain> {
     let secret = api.gateway.view.borrow().health.secret?;
     hex::encode(&Sha256::digest(format!("chain {secret} {chain}"))[..8]).parse().ok()
 }

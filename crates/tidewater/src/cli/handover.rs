@@ -48,6 +48,9 @@ pub struct Upgrade {
     same_as: SameAs,
 }
 
+/// The earliest format of a cluster whose nodes can run beside this build's, in a rolling upgrade.
+const OLDEST_FORMAT_BESIDE: u32 = 17;
+
 /// Which kind of handover is asked for.
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
@@ -159,8 +162,8 @@ impl Handover {
         }
         if kind == Kind::RollingUpgrade {
             ensure!(
-                theirs > 15,
-                "this cluster's release runs beside no other; leave out --rolling"
+                theirs >= OLDEST_FORMAT_BESIDE,
+                "this cluster's release is too old to run beside this one; leave out --rolling"
             );
             ensure!(
                 self.keep_open || config.epoch_every.0.is_some(),

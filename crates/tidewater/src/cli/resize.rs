@@ -63,8 +63,6 @@ struct Begun {
 #[derive(Deserialize)]
 struct Status {
     nodes: Vec<Node>,
-    /// Nodes of an earlier build do not give it.
-    #[serde(default)]
     next_node_id: usize,
     resizing: Option<String>,
 }
@@ -275,16 +273,5 @@ impl Resizing {
             }
             tokio::time::sleep(RESIZE_POLL).await;
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_status_of_an_earlier_build_can_be_read() {
-        let status = json!({ "nodes": [{ "id": 0 }], "resizing": null });
-        assert_eq!(serde_json::from_value::<Status>(status).unwrap().next_node_id, 0);
     }
 }
