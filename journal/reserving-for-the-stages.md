@@ -88,8 +88,8 @@ are each for the worst shape, so most full epochs peak at about two thirds of th
 A node whose workers have no part of a hub takes its row unpriced. A spare prices `unlinks`, and a cluster's first
 sightings, only by their bytes and the limits that they could cross. Rows of `ignored` and `hub_limits`
 [take turns](bugs/costly-rows-are-taken-at-once.md), and a dear one
-[commits alone](bugs/flag-is-taken-at-once-with-a-costly-row.md). But batches of links that are on their way are allowed
-for only by their bytes, though together they may take many more accounts across a limit.
+[commits alone](bugs/flag-is-taken-at-once-with-a-costly-row.md). Batches of links that are on their way are
+[priced together](bugs/batches-were-too-dear-only-together.md).
 
 An account that is ignored is priced by the survey, which may not have seen its latest links. But those reserve as rows
 of a stage. On nodes of 512 MiB, ignoring an account in the epoch of its 800,000 links peaked at 259, and with 1.4M the
