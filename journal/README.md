@@ -96,6 +96,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [straggler-rule](straggler-rule.md) | Relieve a node once the lateness that it has caused exceeds the cost of moving, and charge nobody under shared load. |
 | [stragglers](stragglers.md) | Relieve a slow machine by measures that a hot key cannot fake. The next entry replaced its rules. |
 | [tracking-changes](tracking-changes.md) | Append each change to a list, and turn the list into bits at the cut, so that an increment costs what has changed and a change costs no extra cache miss. |
+| [zones](zones.md) | Each zone gets a replica of its own, and no write waits for a zone. No quorum takes notice of zones. |
 
 ## The real machine
 
@@ -104,6 +105,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [admission](admission.md) | Size a node's window by how long batches take, share it fairly, and have producers halve theirs on `429`. |
 | [checkpoint-reserve](checkpoint-reserve.md) | Have each disk keep as much room free as the ledger holds, so that the checkpoint that frees it fits. |
 | [crowded-machines](crowded-machines.md) | Copy a late batch to a second node, and keep checkpoints out of queues and caches. Keeping cores awake was much slower. |
+| [debezium-versions](debezium-versions.md) | A row's version is its place in the database's log, so the cluster ignores a repeat without anybody recognizing it. |
 | [decoding-work](decoding-work.md) | Charge a body for the bytes that it points at, and stop decoding when its request is dropped. |
 | [disk](disk.md) | Fragments go in plain append-only files, apart from the log. |
 | [kafka-client](kafka-client.md) | Use librdkafka for TLS, SASL and transactions, and keep the exactly-once rules on top of it. |
@@ -159,11 +161,13 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | Entry | In short |
 |---|---|
 | [bookmarks](bookmarks.md) | Record a fingerprint of the input in the ledger before sending it. |
+| [events](events.md) | One mapping in Rust turns events into sightings, in `load` and in the nodes. Columns, and not row groups, share the reading of Parquet. |
 | [job-gauges](job-gauges.md) | The leader takes a census that reads vertices and no links, and only while it is scraped. |
 | [load](load.md) | Name batches by the file's rows, and send each producer's in order. |
 | [meaning](meaning.md) | One function judges each cell by itself, for every reader, and the user can vouch for a word or a column. |
 | [named-tokens](named-tokens.md) | A node takes a named token only within 5 s of hearing from a majority. |
 | [order-of-rows](order-of-rows.md) | On a timer, a batch that could lose to an acknowledged row is held until that row's epoch has closed. |
+| [setting-the-time-back](setting-the-time-back.md) | Sightings lapse by the clocks, but those that a leap lapses are kept until the running time would have lapsed them. An operator can then set the time back. |
 | [time-of-a-close](time-of-a-close.md) | The leader begins each entry with the latest time that a majority's clocks have reached. |
 
 ## Measuring and testing
@@ -193,6 +197,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [quick-gains-on-128-machines](quick-gains-on-128-machines.md) | Measure on the target's cluster what the changes to the pause, the roles, the solve and the checkpoints have gained. |
 | [runs](runs.md) | Not a decision: every measurement of the whole system, with its commit and its command. |
 | [settling-the-manual](settling-the-manual.md) | Where the text was wrong we mended it, and where the product is, we listed a known issue. |
+| [shapes-from-the-seed](shapes-from-the-seed.md) | The shapes `ordinary` and `team` draw their structure from the seed, so a figure is the worst of several graphs that nobody has seen. |
 | [simulating-the-cluster](simulating-the-cluster.md) | Run the shipping node through storms of faults, heal only a bare majority, and judge by what clients were told. |
 | [small-machines](small-machines.md) | Find what limits a cluster of 250 machines that have one core each. |
 | [suspicions](suspicions.md) | Not a decision: what was only suspected, or seen once, at cef0337, and what came of it. |

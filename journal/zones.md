@@ -1,9 +1,12 @@
 # Zones, and a number of replicas that can change
 
+**Durability and recovery.** Each zone gets a replica of its own, and no write waits for a zone. No quorum takes notice
+of zones.
+
 Real clusters span three availability zones, and ours knew nothing of them. Replicas were made of nodes whose ids were
-alike, so the loss of a zone hit every replica, and they merged: 4.0 to 4.3 s on nine local nodes with two replicas. With
-three replicas that happened to match the zones, an epoch still took 1.1 to 1.2 s, because a batch needed seven of the
-nine holders and was coded again only after a second. With a cap on its `k`, the same loss took 51 to 75 ms.
+alike, so the loss of a zone hit every replica, and they merged: 4.0 to 4.3 s on nine local nodes with two replicas.
+With three replicas that happened to match the zones, an epoch still took 1.1 to 1.2 s, because a batch needed seven of
+the nine holders and was coded again only after a second. With a cap on its `k`, the same loss took 51 to 75 ms.
 
 ## Where the zones are kept
 
@@ -29,8 +32,8 @@ Which nodes share a home depends on the zones alone, and not on who is up or run
 and the planner cannot go round in circles. Only the choice of which replica takes which home follows the members.
 Without that, telling a cluster zones that its replicas already had could have swapped them all.
 
-**Homes by id remain,** for clusters without zones. Treating an id modulo the replicas as a zone would have deleted about
-45 lines. But a merged replica would then give up half of its members when it splits, where it now gives up one.
+**Homes by id remain,** for clusters without zones. Treating an id modulo the replicas as a zone would have deleted
+about 45 lines. But a merged replica would then give up half of its members when it splits, where it now gives up one.
 
 ## The cap on `k`
 
@@ -42,9 +45,9 @@ A batch needs `k` and a minority of holders. So `k` is at most the usable nodes 
 | 9 | 3 | 2 | 4.5, from 3 |
 | 128 | 33 | 22 | 5.8, from 3.9 |
 
-Applied blindly, the cap is worst when it is of least use. With one of 128 nodes' zones lost, it would cut `k` from 11 to
-2 to guard against a second loss that leaves no majority. So a zone counts only if its loss leaves one, and only if the
-fragments at most triple. Checkpoints are not capped: no client waits for them, and they are most of the bytes.
+Applied blindly, the cap is worst when it is of least use. With one of 128 nodes' zones lost, it would cut `k` from 11
+to 2 to guard against a second loss that leaves no majority. So a zone counts only if its loss leaves one, and only if
+the fragments at most triple. Checkpoints are not capped: no client waits for them, and they are most of the bytes.
 
 ## Relays
 

@@ -15,11 +15,9 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
 | [guard-on-250-machines-depends-on-its-placement](guard-on-250-machines-depends-on-its-placement.md) | The guard on 250 machines depends on its placement |
 | [hung-readers-hold-up-look-ups](hung-readers-hold-up-look-ups.md) | One node's hung reading threads hold up every look-up |
-| [leap-beside-a-fast-clock-after-an-outage](leap-beside-a-fast-clock-after-an-outage.md) | After an outage, a brief leap beside a fast clock is believed |
 | [links-too-slow-for-heartbeats](links-too-slow-for-heartbeats.md) | Links that are too slow for heartbeats cause elections and generations |
 | [lossy-node-won-an-election](lossy-node-won-an-election.md) | A lossy node won an election, and the recovery was late |
 | [one-link-waited-for-the-close](one-link-waited-for-the-close.md) | A flood of changes to one link waits for the close |
-| [pinned-table-shows-its-session](pinned-table-shows-its-session.md) | A pinned table shows its session to other senders |
 | [recovery-is-late-on-a-busy-machine](recovery-is-late-on-a-busy-machine.md) | Recovery from restarts in every checkpoint is late on a busy machine |
 | [recovery-on-slow-and-full-disks-is-late](recovery-on-slow-and-full-disks-is-late.md) | On slow and full disks, recovery is late if a producer has run ahead |
 | [refused-sightings-raise-no-alarm](refused-sightings-raise-no-alarm.md) | Refused sightings raise no alarm while links are taken |
@@ -67,12 +65,13 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-backup-on-a-bare-mount-point-succeeded](a-backup-on-a-bare-mount-point-succeeded.md) | A backup to a bare mount point succeeded |
 | [a-batch-without-line-breaks-is-empty](a-batch-without-line-breaks-is-empty.md) | A batch that had lost its line breaks was acknowledged with no rows |
 | [a-confirmed-action-was-not-in-the-audit-log](a-confirmed-action-was-not-in-the-audit-log.md) | An administrator's action was confirmed, and was not in the audit log |
+| [a-false-leap-lapsed-sightings-for-good](a-false-leap-lapsed-sightings-for-good.md) | A false leap of the clocks lapsed sightings for good |
 | [a-job-change-kept-stale-collections](a-job-change-kept-stale-collections.md) | A job change kept collections that the old functions had made |
 | [a-large-sum-cannot-be-loaded-back](a-large-sum-cannot-be-loaded-back.md) | An export with a sum of over a million cannot be loaded back |
 | [a-later-row-lost-to-an-earlier-one](a-later-row-lost-to-an-earlier-one.md) | An unlink or a clearing lost to a row that was acknowledged before it |
 | [a-leaders-own-uploads-depose-it](a-leaders-own-uploads-depose-it.md) | A leader's own uploads can depose it |
 | [a-leaders-racing-clock-stopped-all-commits](a-leaders-racing-clock-stopped-all-commits.md) | A leader's racing clock stopped all commits |
-| [a-pinned-table-showed-its-session](a-pinned-table-showed-its-session.md) | A pinned table showed its session to other senders |
+| [a-long-list-of-ignored-accounts-was-refused](a-long-list-of-ignored-accounts-was-refused.md) | A list of 300 ignored accounts was refused for good |
 | [a-plan-miscounted-its-probes](a-plan-miscounted-its-probes.md) | A segment could believe that it had probed all its links out |
 | [a-probe-was-left-behind](a-probe-was-left-behind.md) | A probe was withdrawn twice, and another never |
 | [a-quote-in-a-header-drops-the-rows](a-quote-in-a-header-drops-the-rows.md) | A quote inside a name of a CSV header dropped the rows of an acknowledged batch |
@@ -105,6 +104,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [backlog-is-gone-one-epoch-early](backlog-is-gone-one-epoch-early.md) | A backlog's look-ups are gone one epoch early |
 | [backup-hangs-during-a-rolling-upgrade](backup-hangs-during-a-rolling-upgrade.md) | A backup to a new folder hung during a rolling upgrade |
 | [backups-were-ordered-by-the-time-of-day](backups-were-ordered-by-the-time-of-day.md) | A corrected clock restored an older backup |
+| [batches-were-too-dear-only-together](batches-were-too-dear-only-together.md) | Batches that were too dear only together were all acknowledged |
 | [bookmarks-name-flagged-accounts](bookmarks-name-flagged-accounts.md) | A token with no rights reads flagged accounts from bookmarks |
 | [brief-clock-jump-made-sightings-lapse](brief-clock-jump-made-sightings-lapse.md) | A brief jump of most clocks made every later sighting lapse |
 | [busy-holders-passed-for-slow-ones](busy-holders-passed-for-slow-ones.md) | Under overload, busy holders passed for slow ones |
@@ -155,6 +155,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [debezium-repeats-from-mongodb-counted-twice](debezium-repeats-from-mongodb-counted-twice.md) | Debezium's repeats from MongoDB counted twice |
 | [debezium-repeats-were-guessed](debezium-repeats-were-guessed.md) | The connector guessed which Debezium events were repeats |
 | [debezium-retried-snapshot-row-undid-a-flag](debezium-retried-snapshot-row-undid-a-flag.md) | A snapshot's row that was sent twice undid a flag |
+| [debezium-rows-had-no-identity](debezium-rows-had-no-identity.md) | Debezium's rows had no identity in the cluster |
 | [debezium-skips-a-truncation](debezium-skips-a-truncation.md) | A truncation that Debezium skips leaves every link |
 | [debezium-sound-events-stop-the-connector](debezium-sound-events-stop-the-connector.md) | Three kinds of sound Debezium events stopped the connector |
 | [default-load-makes-a-recovery-late](default-load-makes-a-recovery-late.md) | A failure during a default `load` makes the recovery late |
@@ -289,6 +290,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [keyed-chains-in-a-rolling-upgrade](keyed-chains-in-a-rolling-upgrade.md) | A sender is told of another history during a rolling upgrade |
 | [kill-during-the-first-start-raises-an-alarm](kill-during-the-first-start-raises-an-alarm.md) | A kill during a node's very first start raised an alarm about a quarantined copy |
 | [lapse-of-one-hub-is-reserved-on-one-worker](lapse-of-one-hub-is-reserved-on-one-worker.md) | The lapse of one flagged device's sightings is mostly unreserved |
+| [lapsed-text-ids-filled-the-memory](lapsed-text-ids-filled-the-memory.md) | Lapsed text ids filled the memory, with no sighting in force |
 | [large-batches-kill-the-nodes-at-every-replay](large-batches-kill-the-nodes-at-every-replay.md) | Three large batches, sent at once, kill the nodes for memory at every replay |
 | [large-feed-cannot-be-read](large-feed-cannot-be-read.md) | The feed of a large epoch could not be read on another node |
 | [last-iteration-stalled-without-a-failure](last-iteration-stalled-without-a-failure.md) | A row at a loop's last iteration stalled the job without a failure |
@@ -302,6 +304,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [leaked-key-cannot-be-replaced-after-resize](leaked-key-cannot-be-replaced-after-resize.md) | A leaked key cannot be replaced once a node has been added |
 | [leap-after-held-closes-was-believed](leap-after-held-closes-was-believed.md) | A leap of the clocks was believed at once if closes were being held |
 | [leap-after-restarts-in-turn-was-believed](leap-after-restarts-in-turn-was-believed.md) | A leap of the clocks was believed after restarts in turn |
+| [leap-beside-a-fast-clock-after-an-outage](leap-beside-a-fast-clock-after-an-outage.md) | After an outage, a brief leap beside a fast clock was believed |
 | [leftover-fragment-makes-a-ready-node-unready](leftover-fragment-makes-a-ready-node-unready.md) | A fragment from before a restart made a ready node unready for a moment |
 | [limit-on-unsaved-work-had-gaps](limit-on-unsaved-work-had-gaps.md) | The limit on unsaved work was lifted in four cases |
 | [links-between-old-rings-kill-the-node](links-between-old-rings-kill-the-node.md) | Links that join small, old rings kill the nodes at every replay |
@@ -375,6 +378,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [node-without-workers-takes-a-row-unpriced](node-without-workers-takes-a-row-unpriced.md) | A spare or a restarted node takes a row that the others refuse |
 | [nodes-are-ready-during-a-plain-upgrades-trial](nodes-are-ready-during-a-plain-upgrades-trial.md) | After a plain upgrade, nodes were ready before they had replayed anything |
 | [one-batch-after-a-load-leaves-it-unsaved](one-batch-after-a-load-leaves-it-unsaved.md) | One batch after a load leaves it unsaved |
+| [one-flag-was-refused-for-good](one-flag-was-refused-for-good.md) | One flag was refused for good at 28% of memory |
 | [one-hung-read-stalls-the-cluster](one-hung-read-stalls-the-cluster.md) | One hung read on one disk stopped all announcements |
 | [one-large-journal-stops-checkpoints-and-expels-a-node](one-large-journal-stops-checkpoints-and-expels-a-node.md) | One large journal stopped checkpoints, and a sound node was expelled |
 | [one-late-mount-ended-the-archive](one-late-mount-ended-the-archive.md) | One node with a late mount ended the archive |
@@ -390,6 +394,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [passing-doubt-cut-off-a-paused-reader](passing-doubt-cut-off-a-paused-reader.md) | A brief loss of the majority cut off a paused reader |
 | [path-in-a-dense-ring-is-too-far](path-in-a-dense-ring-is-too-far.md) | A short path in a dense ring was too far |
 | [paused-leader-vouches-for-stale-status](paused-leader-vouches-for-stale-status.md) | A paused and replaced leader vouches for a stale status |
+| [pinned-table-shows-its-session](pinned-table-shows-its-session.md) | A pinned table showed its session to other senders |
 | [plain-upgrade-in-a-rollout-did-nothing](plain-upgrade-in-a-rollout-did-nothing.md) | The old program's plain `upgrade` reported success during a rollout |
 | [planned-restart-costs-as-much-as-a-failure](planned-restart-costs-as-much-as-a-failure.md) | A planned restart costs as much as a failure, and can stop both replicas |
 | [power-cut-undoes-a-folder-that-was-just-copied](power-cut-undoes-a-folder-that-was-just-copied.md) | A power cut undid a folder that had just been copied |
@@ -559,6 +564,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [text-ids-are-never-freed](text-ids-are-never-freed.md) | Text ids are never freed |
 | [the-console-hid-alerts](the-console-hid-alerts.md) | The console hid alerts, and opened the wrong one |
 | [the-readmes-first-commands-failed](the-readmes-first-commands-failed.md) | The README's first commands failed |
+| [the-write-token-owned-no-producers](the-write-token-owned-no-producers.md) | `write.token` owned no producers |
 | [thin-link-holds-up-a-large-epoch](thin-link-holds-up-a-large-epoch.md) | A member on a thin link holds up a large epoch |
 | [tight-disks-stall-a-bare-majority](tight-disks-stall-a-bare-majority.md) | On tight disks, a bare majority refuses input for good though a checkpoint would fit |
 | [tight-disks-stall-an-epoch-for-good](tight-disks-stall-an-epoch-for-good.md) | On tight disks, input waits for a checkpoint, that for a close, and the close for that input |
