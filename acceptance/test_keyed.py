@@ -1,12 +1,18 @@
 """Keyed rows give one result however often and in whatever order they come, through every interface."""
 
 import random
+import subprocess
+import warnings
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import pandas
+import polars
+import pyarrow as pa
 import pytest
-from loader import Loader
+import tidewater
+from loader import PROGRAM, Loader, as_feather, as_parquet
 
 HEADER = "source,key,version,op,from,to,until\n"
 FAR = "2090-01-01T00:00:00Z"
@@ -80,4 +86,106 @@ def test_exports_carry_keys_deletions_floors_and_horizons_to_a_new_cluster(node:
 
 def test_a_file_of_links_may_still_have_a_column_called_source(node: Loader) -> None:
     node.load(node.write("a.csv", "from,to,source,version\n1,2,web,3\n"))
+    assert rings(node) == [[1, 2]]
+
+
+BY_ID = ("--key", "id", "--source", "cards")
+
+
+def held(node: Loader) -> dict[str, list[int]]:
+    """By key, its pair."""
+    table = node.client.export("keyed_links", node.finish().epoch).to_pylist()
+    return {it["key"]: sorted([int(it["from"]), int(it["to"])]) for it in table if it["op"] == "link"}
+
+
+def as_csv(rows: list[tuple[int, ...]], header: str = "id,from,to") -> str:
+    return "".join(f"{line}\n" for line in [header, *(",".join(map(str, row)) for row in rows)])
+
+
+def test_overlapping_files_extracts_sorted_copies_and_racing_loads_count_each_row_once(node: Loader) -> None:
+    rows = [(it, it % 97, 100 + it % 89) for it in range(3000)]
+    parts = [rows[:2000], rows[1000:], rows[1500:1503], sorted(rows, key=lambda it: it[1:]), rows[:2000]]
+    names = [node.write(f"{number}.csv", as_csv(part)) for number, part in enumerate(parts)]
+    racing = [subprocess.Popen([PROGRAM, "load", it, *BY_ID, "--to", node.address], cwd=node.folder) for it in names]
+    assert [it.wait(100) for it in racing] == [0] * len(names)
+    node.load(*names, *BY_ID)
+    assert held(node) == {str(key): [a, b] for key, a, b in rows}
+    node.load(node.write("gone.csv", "id,op,from,to\n" + "".join(f"{it},delete,,\n" for it in range(3000))), *BY_ID)
+    assert rings(node) == [] and not node.finish().loading
+
+
+def test_with_no_version_the_last_row_of_the_last_load_wins(node: Loader) -> None:
+    first, second = node.write("1.csv", as_csv([(1, 8, 9), (1, 1, 2)])), node.write("2.csv", as_csv([(1, 1, 3)]))
+    for files, pair in ([first], [1, 2]), ([second], [1, 3]), ([first], [1, 2]), ([second, first], [1, 2]):
+        node.load(*files, *BY_ID)
+        assert held(node) == {"1": pair}
+    node.client.send_keyed([{"id": 1, "from": 0, "to": 1}], source="cards", key="id")
+    assert held(node) == {"1": [0, 1]}
+    node.load(second, *BY_ID)
+    assert held(node) == {"1": [1, 3]}
+    node.refuse("no versions of its own", first, *BY_ID, "--version", "to")
+    with pytest.raises(tidewater.Refused, match="no versions of its own"):
+        node.client.send_keyed([{"id": 1, "from": 0, "to": 1}], source="cards", key="id", version="to")
+
+
+def test_with_a_version_an_older_file_changes_nothing(node: Loader) -> None:
+    new, old = as_csv([(1, 7, 1, 2)], "id,seq,a,b"), as_csv([(1, 6, 8, 9), (2, 6, 3, 4)], "id,seq,a,b")
+    for text in new, old, new:
+        node.load(node.write("a.csv", text), *BY_ID, "--version", "seq", "--columns", "from=a,to=b")
+    node.client.send_keyed([{"id": 2, "seq": 5, "from": 5, "to": 6}], source="cards", key="id", version="seq")
+    assert held(node) == {"1": [1, 2], "2": [3, 4]}
+
+
+def test_replace_removes_the_other_keys_of_its_own_source_only(node: Loader) -> None:
+    node.load(node.write("a.csv", as_csv([(1, 1, 2), (2, 3, 4)])), *BY_ID)
+    node.load(node.write("b.csv", as_csv([(1, 5, 6)])), "--key", "id", "--source", "phones")
+    node.load(node.write("c.csv", as_csv([(2, 3, 4), (3, 7, 8)])), *BY_ID, "--replace")
+    assert rings(node) == [[3, 4], [5, 6], [7, 8]]
+    node.client.send_keyed(pa.table({"id": [9], "from": [1], "to": [9]}), source="cards", key="id", replace=True)
+    assert rings(node) == [[1, 9], [5, 6]]
+    node.load(node.write("none.csv", "id,from,to\n"), *BY_ID, "--replace")
+    assert rings(node) == [[5, 6]]
+
+
+def test_every_format_and_python_give_a_key_of_several_columns_the_same_text(node: Loader) -> None:
+    table = pa.table({"shop": ["a,b", "a", "c\\"], "till": ["c", "b,c", "d"], "from": [1, 3, 5], "to": [2, 4, 6]})
+    keys, words = ["a\\,b,c,1", "a,b\\,c,3", "c\\\\,d,5"], ("--key", "shop,till,from", "--source", "tills")
+    frame = table.to_pandas()
+    for saved in as_parquet(table), as_feather(table), frame.to_csv(), frame.to_json(orient="records", lines=True):
+        node.load(node.write("a", saved), *words, "--replace")
+        assert sorted(held(node)) == sorted(keys)
+    for rows in table, table.to_pylist(), frame, polars.DataFrame(table):
+        node.client.send_keyed(rows, source="tills", key=["shop", "till", "from"], replace=True)
+        assert sorted(held(node)) == sorted(keys)
+
+
+def test_a_keyed_sighting_that_is_moved_or_shortened_takes_back_its_pair(node: Loader) -> None:
+    node.load(node.write("a.csv", f"id,from,to,until\n1,1,2,{FAR}\n2,3,4,{FAR}\n3,7,8,\n"), *BY_ID)
+    times = pandas.to_datetime([FAR, "2020-01-01T00:00:00Z"])
+    frame = pandas.DataFrame({"id": [1, 2], "from": [1, 3], "to": [5, 4], "until": times})
+    node.client.send_keyed(frame, source="cards", key="id")
+    assert rings(node) == [[1, 5], [7, 8]]
+    node.client.send_keyed([{"id": 3, "op": "delete", "from": None, "to": None}], source="cards", key="id")
+    assert rings(node) == [[1, 5]]
+
+
+def test_a_keyed_file_that_could_be_misread_is_refused(node: Loader) -> None:
+    for text, cause in [
+        ("id,from,to\n,1,2\n", "needs a key"),
+        ("id,from,to\nNULL,1,2\n", "NULL"),
+        ("from,to\n1,2\n", "id"),
+        ("id,from,to,delta\n1,1,2,-1\n", "`delta`"),
+        ("id,from,to,is_deleted\n1,1,2,true\n", "`is_deleted`"),
+        ("id,from,to,op\n1,1,2,d\n", "`link`, `delete`"),
+        ("from,to,id\n1,2,3", "cut off"),
+    ]:
+        node.refuse(cause, node.write("a.csv", text), *BY_ID)
+    node.refuse("column `b`", node.write("a.csv", "a,b,from,to\n1,,1,2\n"), "--key", "a,b", "--source", "cards")
+    node.refuse("`delta`", node.write("delta=-1/a.csv", "id,from,to\n1,1,2\n"), *BY_ID)
+    for row in {"id": None}, {"id": 1.5}, {"id": 1, "delta": -1}, {"id": 1, "is_deleted": True}:
+        for rows in [row | {"from": 1, "to": 2}], pa.Table.from_pylist([row | {"from": 1, "to": 2}]):
+            with warnings.catch_warnings(action="ignore"), pytest.raises(tidewater.Refused):
+                node.client.send_keyed(rows, source="phones", key="id")
+    assert node.rows("keyed_links") == []
+    node.load(node.write("a.csv", "id,from,to,op\n1,1,2,pay\n"), *BY_ID, "--ignore", "op", "--version", "id")
     assert rings(node) == [[1, 2]]

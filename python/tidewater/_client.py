@@ -19,6 +19,7 @@ from ._doubts import BatchId, Doubt, Doubts, SentId, sent_id
 from ._errors import Error, Refused, Rejected, Unavailable, Unknown
 from ._events import Events, encode_events
 from ._failover import Nodes
+from ._keyed import KEYED_COLUMNS, KEYED_LINKS, keying
 from ._lists import LARGEST_PAGE, escaped, spelled, with_query
 from ._process import PerProcess
 from ._rows import Content, Rows, encode
@@ -37,6 +38,7 @@ LONGEST_FIELD = 2**31 - 1
 INPUTS = {
     "links": ("from", "to", "delta"),
     "sightings": ("from", "to", "until"),
+    KEYED_LINKS: KEYED_COLUMNS,
     "unlinks": ("from", "to"),
     "flags": ("account", "value"),
     "ignored": ("account", "value"),
@@ -172,6 +174,27 @@ class Client:
                 first.__dict__["batch_id"] = batch_id
                 raise first from None
             raise
+
+    def send_keyed(
+        self,
+        rows: Rows,
+        *,
+        source: str,
+        key: str | Sequence[str],
+        version: str | None = None,
+        replace: bool = False,
+        ignore: Collection[str] = (),
+        allow_ids: Collection[str] = (),
+    ) -> Receipt:
+        """Send dicts or a table in which each `key` keeps only its latest link, as ``load --key`` does.
+
+        They have the columns ``from`` and ``to``, and may have ``op`` and ``until``. The greatest `version` wins,
+        or with none the last row of the last call. With `replace`, the `source`'s other keys are then removed.
+        After any failure, just call it again.
+        """
+        keys = keying(self._nodes, source, key, version, replace, _listed(ignore))
+        receipt = self.send(keys.rows(rows), input=KEYED_LINKS, allow_ids=allow_ids)
+        return self.send([keys.floor()], input=KEYED_LINKS) if replace else receipt
 
     def count_events(
         self, rows: Rows, events: Events, *, ignore: Collection[str] = (), allow_ids: Collection[str] = ()

@@ -8,6 +8,7 @@ mod form;
 mod grow;
 mod handover;
 mod init;
+mod keyed;
 mod load;
 mod node;
 mod program;

@@ -12,11 +12,12 @@ use rayon::prelude::*;
 use serde_json::json;
 
 use super::events::{self, EventOptions};
+use super::keyed::KeyOptions;
 use crate::blocking::block_on;
 use crate::client::{Announcement, Client};
 use crate::load::{
-    CheckedFile, Closer, Columns, Earlier, Mark, Record, Sender, Slices, Source, Standing, Start,
-    Survey, Tally, announcement_from,
+    CheckedFile, Closer, Columns, Earlier, Keying, Mark, Record, Sender, Slices, Source, Standing,
+    Start, Survey, Tally, announcement_from,
 };
 use crate::output::unless_reader_left;
 use crate::progress_bar::logged_progress_bar;
@@ -79,6 +80,8 @@ pub struct Load {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    keys: KeyOptions,
+    #[command(flatten)]
     events: EventOptions,
     /// Send nothing, and ask no cluster. Show the first links, the counts, likely placeholders and the memory needed
     #[arg(long, requires = "link", conflicts_with_all = ["abandon", "abandon_replay"], help_heading = "Events")]
@@ -102,9 +105,11 @@ impl Load {
                 let input = self.input.as_deref();
                 return self.abandon(&client, |mark| input.is_none_or(|it| mark.is_of(it))).await;
             }
-            let columns = self.columns(job, &ids_of(&client).await?, mapping)?;
-            let files =
-                self.check(&columns, &Earlier::read(&client, &columns.input_name).await?, None)?;
+            let mut columns = self.columns(job, &ids_of(&client).await?, mapping)?;
+            let sources = Source::all(&self.files)?;
+            self.keys.apply(&client, &mut columns, &sources.0).await?;
+            let earlier = Earlier::read(&client, &columns.input_name).await?;
+            let files = self.check(sources, &columns, &earlier, None)?;
             match self.abandon {
                 true => {
                     self.abandon(&client, |mark| files.iter().any(|it| it.key == mark.key)).await
@@ -115,7 +120,7 @@ impl Load {
     }
 
     fn columns(&self, job: &Job, ids: &Ids, mapping: Option<Mapping>) -> Result<Columns> {
-        let (job, input) = (job.for_ids(ids)?, self.input.as_deref());
+        let (job, input) = (job.for_ids(ids)?, self.keys.input(self.input.as_deref())?);
         let mut columns = match mapping {
             Some(mapping) => Columns::of_events(&job, input, mapping, self.vouched())?,
             None => Columns::new(&job, input, &self.columns, self.vouched())?,
@@ -143,7 +148,8 @@ impl Load {
         let ids = if job.for_ids(&any_text).is_ok() { any_text } else { Ids::Numbers };
         let (columns, survey) =
             (self.columns(job, &ids, mapping)?, Survey::new(self.now(), self.vouched()));
-        let files = self.check(&columns, &Earlier::default(), Some(&survey))?;
+        let files =
+            self.check(Source::all(&self.files)?, &columns, &Earlier::default(), Some(&survey))?;
         let first =
             files.iter().map(|it| &it.sample).find(|it| !it.is_empty()).into_iter().flatten();
         let first =
@@ -160,12 +166,12 @@ impl Load {
 
     fn check(
         &self,
+        (sources, skipped): (Vec<Source>, usize),
         columns: &Columns,
         earlier: &Earlier,
         survey: Option<&Survey>,
     ) -> Result<Vec<Arc<CheckedFile>>> {
-        let (loaded, (sources, skipped)) =
-            (Arc::new(earlier.sampled_rows()), Source::all(&self.files)?);
+        let loaded = Arc::new(earlier.sampled_rows());
         let progress = logged_progress_bar("checking", sources.iter().map(|it| it.bytes).sum());
         let check = |source: &Source| {
             let (tag, complete) = (&self.tag, self.complete);
@@ -240,6 +246,10 @@ impl Load {
             has_tag: !self.tag.is_empty(),
             are_events: columns.mapping.is_some(),
         };
+        let era = columns.keying.as_ref().and_then(Keying::era);
+        if let Some(era) = era {
+            era.take(&client).await?;
+        }
         let marks = start.mark().await?;
 
         let rows = files.iter().map(|it| it.rows).sum();
@@ -283,6 +293,9 @@ impl Load {
             sender.progress.suspend(|| self.report(file, was_loaded && file.rows > 0))?;
         }
 
+        if let Some(era) = era.filter(|_| self.keys.replace) {
+            last_epoch = last_epoch.max(era.send_floor(&client).await?);
+        }
         for mark in &marks {
             mark.clear(&client).await?;
         }

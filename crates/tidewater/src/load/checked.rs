@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{BufRead, Seek};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -93,7 +93,8 @@ impl CheckedFile {
                 progress.inc_length(file.metadata()?.len());
                 batcher = batcher.again(outcome);
             }
-            let (header, ending, taken) = read(file.try_clone()?, columns, progress, batcher)?;
+            let (header, ending, taken) =
+                read((file.try_clone()?, path), columns, progress, batcher)?;
             anyhow::Ok((header, ending, taken, batches, rows))
         };
         let (header, ending, mut taken, mut batches, mut rows) = pass(None)?;
@@ -106,14 +107,14 @@ impl CheckedFile {
         }
         let mut events = None;
         if header.ignored().next().is_some()
-            && !columns.input.is_setting()
+            && !columns.are_repeats_harmless()
             && taken.sketch.is_repetitive()
         {
             let batcher = Batcher::new(columns, &defaults, Sketch::new(&scope), |_, _| Ok(()))
                 .with_other_columns(Sampler::new(&scope));
             progress.inc_length(file.metadata()?.len());
             // A column that is ignored need not be readable.
-            let whole = read(file.try_clone()?, columns, progress, batcher).ok();
+            let whole = read((file.try_clone()?, path), columns, progress, batcher).ok();
             events = whole.and_then(|it| it.2.others?.finish());
         }
         taken.opening.truncate(taken.rows - u64::from(ending == Ending::InRow));
@@ -217,7 +218,7 @@ impl CheckedFile {
             sightings(columns, mapping, &vouched, &folders).read(file, &progress, give)?;
         } else {
             let batcher = Batcher::new(columns, &self.defaults, Sketch::default(), give);
-            read(file, columns, &progress, batcher.again(&self.settings))?;
+            read((file, &self.path), columns, &progress, batcher.again(&self.settings))?;
         }
         ensure!(checked.next().is_none(), CHANGED);
         Ok(())
@@ -275,13 +276,20 @@ fn sightings<'a>(
 }
 
 fn read(
-    file: File,
+    (file, path): (File, &Path),
     columns: &Columns,
     progress: &ProgressBar,
     mut batcher: Batcher<impl FnMut(Vec<u8>, u64) -> Result<()>>,
 ) -> Result<(Header, Ending, Taken)> {
-    let (header, ending) = table::read(file, &columns.wanted, progress, &mut batcher)?;
-    Ok((header, ending, batcher.finish()?))
+    let Some(keying) = &columns.keying else {
+        let (header, ending) = table::read(file, &columns.wanted, progress, &mut batcher)?;
+        return Ok((header, ending, batcher.finish()?));
+    };
+    let rows = &mut keying.rows(path, &mut batcher)?;
+    let (mut header, ending) = table::read(file, &columns.wanted, progress, rows)?;
+    // What it lacks has no default to speak of, and all the files of a source are of one family.
+    header.positions.retain(Option::is_some);
+    Ok((header, ending, Taken { first_row: keying.source().into(), ..batcher.finish()? }))
 }
 
 /// It is the same whether or not the file is gzipped.
@@ -298,8 +306,6 @@ fn hash_of_contents(mut file: File) -> Result<u32> {
 
 #[cfg(test)]
 mod tests {
-    use std::path::Path;
-
     use super::*;
     use crate::rows::{CsvReader, CsvRow, Wanted};
     use crate::{self as tidewater, Job, Row};

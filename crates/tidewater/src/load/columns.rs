@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 
 use super::defaults::{DELTA, SUM, has_default};
+use super::keyed::{KEYED_LINKS, Keying, READ_AS_THEY_ARE};
 use crate::Job;
 use crate::rows::{Ids, Input, Mapping, Vouched, Wanted, WantedColumn};
 
@@ -19,6 +20,8 @@ pub struct Columns {
     pub(super) vouched: Vouched,
     /// If the files hold events, and not the input's own columns.
     pub mapping: Option<Mapping>,
+    /// If they have a key, and not all the columns of keyed rows.
+    pub keying: Option<Keying>,
     /// For each of the input's columns, the `KIND:` that goes before its ids, if any.
     pub(super) prefixes: Vec<Option<String>>,
     /// The user's word that even a very large sum counts changes.
@@ -56,7 +59,10 @@ impl Columns {
                 *column = WantedColumn { names: vec![name.into()], is_optional: false };
             }
         }
-        for (place, column) in wanted.columns.iter().enumerate() {
+        // With a key, the files' columns are chosen afterwards, and one may serve twice.
+        for (place, column) in
+            wanted.columns.iter().enumerate().filter(|_| input_name != KEYED_LINKS)
+        {
             let is_shared = wanted.columns[..place]
                 .iter()
                 .any(|it| it.names[0].eq_ignore_ascii_case(&column.names[0]));
@@ -77,7 +83,7 @@ impl Columns {
         // Whoever names the input or the columns has looked at the file.
         if renames.is_empty() && chosen.is_none() {
             // Many a table has a `source` or a `version`, which says nothing of the input that it is for.
-            for (other, its) in job.inputs().iter().filter(|it| it.0 != "keyed_links") {
+            for (other, its) in job.inputs().iter().filter(|it| it.0 != KEYED_LINKS) {
                 let why = format!("that belongs to `{other}`; say which you mean with `--input`");
                 wanted.refused.extend(its.columns().iter().map(|&it| (it.into(), why.clone())));
             }
@@ -89,6 +95,7 @@ impl Columns {
             wanted: wanted.allowing(&vouched),
             vouched,
             mapping: None,
+            keying: None,
             allows_large_sums: false,
         })
     }
@@ -107,7 +114,37 @@ impl Columns {
 
     /// Whether a row that is applied twice does no more than once, so that files may overlap.
     pub fn are_repeats_harmless(&self) -> bool {
-        self.mapping.is_some() || self.input.is_setting()
+        self.mapping.is_some() || self.input.is_setting() || self.input_name == KEYED_LINKS
+    }
+
+    /// Looks for a link and a `key` in the files, in place of the input's columns. Returns the key's places.
+    pub fn read_as_keyed(&mut self, key: &[String]) -> Result<Vec<usize>> {
+        let mut all =
+            Vec::from_iter(self.input.columns().iter().zip(self.wanted.columns.drain(..)));
+        for name in READ_AS_THEY_ARE {
+            let place = all.iter().position(|it| *it.0 == name).context("its rows are no links")?;
+            let mut column = all.remove(place).1;
+            if ["op", "until"].contains(&name) && column.names == [name] {
+                column.is_optional = true;
+                column.names.retain(|it| !self.vouched.has_column(it));
+            }
+            self.wanted.columns.push(column);
+        }
+        if let Some((name, _)) = all.iter().find(|(name, column)| column.names != [**name]) {
+            bail!("with `--key`, give `--{name}` in place of `--columns {name}=…`");
+        }
+        Ok(key.iter().map(|it| self.want(it)).collect())
+    }
+
+    /// The place among the wanted columns of the one with this name, which is added if need be.
+    pub fn want(&mut self, name: &str) -> usize {
+        let (name, columns) = (name.trim(), &mut self.wanted.columns);
+        let known =
+            columns.iter().position(|it| it.names.iter().any(|it| it.eq_ignore_ascii_case(name)));
+        let place = known.unwrap_or(columns.len());
+        let column = WantedColumn { names: vec![name.into()], is_optional: false };
+        columns.splice(place..known.map_or(place, |it| it + 1), [column]);
+        place
     }
 
     /// Has ids written as `KIND:VALUE`. `kinds` are written `COLUMN=KIND`.

@@ -10,6 +10,7 @@ use futures_util::future::try_join_all;
 
 use super::checked::CheckedFile;
 use super::events::Events;
+use super::keyed::KEYED_LINKS;
 use super::linked::seem_applied;
 use super::opening::Opening;
 use super::record::{Earlier, Mark, Record};
@@ -51,13 +52,25 @@ impl Start<'_> {
     pub async fn mark(&self) -> Result<Vec<Mark>> {
         let keys = BTreeSet::from_iter(self.files.iter().map(|it| &it.key));
         let earlier = Earlier::read(self.client, self.input).await?;
+        // Keyed rows may come twice, so a file's new load takes over from one that was left unfinished.
+        let are_keyed = self.input == KEYED_LINKS;
+        let is_of = |mark: &Mark, file: &CheckedFile| {
+            mark.key.starts_with(&file.family)
+                && Mark::new(&mark.key, &file.path).is_ok_and(|it| it == *mark)
+        };
+        let is_ours = |mark: &Mark| {
+            keys.contains(&mark.key) || are_keyed && self.files.iter().any(|it| is_of(mark, it))
+        };
         let (mut ours, others): (Vec<_>, Vec<_>) =
-            Mark::all(self.client).await?.into_iter().partition(|it| keys.contains(&it.key));
+            Mark::all(self.client).await?.into_iter().partition(is_ours);
         let mut unfinished = Vec::new();
         for file in self.files {
             let mark = Mark::new(&file.key, &file.path)?;
             ensure!(
-                !others.iter().any(|other| other.is_of(self.input) && other.path == mark.path),
+                are_keyed
+                    || !others
+                        .iter()
+                        .any(|other| other.is_of(self.input) && other.path == mark.path),
                 "a load of {} is unfinished, and had other rows or flags, so this one could apply rows \
                  twice; finish it with the file as it was, or end it with `load --abandon` and \
                  `--input {}`",
@@ -65,6 +78,7 @@ impl Start<'_> {
                 self.input
             );
             if let Some(loaded) = earlier.records.get(&file.key)
+                && !are_keyed
                 && loaded.batches == file.batches()
                 && !ours.iter().any(|it| it.key == file.key)
             {
@@ -75,7 +89,7 @@ impl Start<'_> {
                 unfinished.push((&**file, mark, record));
             }
         }
-        if !self.are_events {
+        if !self.are_events && !are_keyed {
             self.refuse_twins()?;
         }
         if !self.allows_overlap {

@@ -1,0 +1,162 @@
+"""A table with a key, as rows of the input ``keyed_links``. Keys and versions are those that ``load --key`` gives."""
+
+import hashlib
+import secrets
+import time
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import urlencode
+
+from ._columns import others, places, shown
+from ._errors import Refused, Rejected
+from ._failover import Nodes
+from ._rows import refuse_lazy
+from ._values import as_id, is_missing
+
+KEYED_LINKS = "keyed_links"
+KEYED_COLUMNS = ("source", "key", "version", "op", "from", "to", "until")
+#: What every row has in such a column, if the table lacks it.
+OPTIONAL = {"op": "link", "until": ""}
+#: A version's digits are those of its era, and then so many for its row.
+ROW_DIGITS = 16
+
+
+class Era:
+    """A number above that of every earlier load of a source, which a bookmark keeps."""
+
+    def __init__(self, nodes: Nodes, source: str) -> None:
+        self._nodes = nodes
+        self._name = f"era-{hashlib.sha256(source.encode()).hexdigest()[:32]}@{KEYED_LINKS}"
+
+    def is_taken(self) -> bool:
+        return bool(self._read()[1])
+
+    def take(self) -> int:
+        """It is no less than the time in microseconds, since an export takes no bookmark to a new cluster."""
+        while True:
+            version, value, deletions = self._read()
+            number = max(time.time_ns() // 1000, int(value.partition(" ")[0] or 0) + 1)
+            query = {"name": self._name, "version": version + 1, "value": f"{number} {secrets.token_hex(8)}"}
+            query |= {} if deletions is None or version else {"deletions": deletions}
+            try:
+                self._nodes.request("POST", f"/v1/bookmarks?{urlencode(query)}")
+            except Rejected as error:
+                if error.code != "conflict":
+                    raise
+            else:
+                return number
+
+    def _read(self) -> tuple[int, str, int | None]:
+        page = self._nodes.request("GET", f"/v1/bookmarks?{urlencode({'prefix': self._name})}").json()
+        own = next((it for it in page["bookmarks"] if it["name"] == self._name), {"version": 0, "value": ""})
+        return own["version"], own["value"], page.get("deletions")
+
+
+@dataclass(frozen=True)
+class Keying:
+    """How a table's rows get their source, key and version."""
+
+    source: str
+    key: Sequence[str]
+    #: The name of a column, or else an era.
+    version: str | int
+    ignore: Collection[str]
+
+    def rows(self, rows: Any) -> Any:
+        """The same rows with the input's columns, and with the others that a node is to judge."""
+        if hasattr(rows, "__arrow_c_stream__"):
+            return self._table(rows)
+        refuse_lazy(rows)
+        return list(self._dicts(rows))
+
+    def floor(self) -> tuple[object, ...]:
+        """The row that removes those of all earlier eras."""
+        return (self.source, "", f"{self.version}{0:0{ROW_DIGITS}}", "floor", "", "", "")
+
+    def _places(self, names: Sequence[Any]) -> tuple[dict[str, int], list[int]]:
+        """Where each column is that is read, and where those are that are judged."""
+        present = {str(names[at]).strip().lower() for at in others(names, (), self.ignore)}
+        wanted = ["from", "to", *(it for it in OPTIONAL if it in present), *self.key]
+        wanted += [self.version] if isinstance(self.version, str) else []
+        read = dict(zip(wanted, places(names, wanted, ["*"]), strict=True))
+        judged = shown(names, read.values(), self.ignore)
+        return read, [at for at in judged if str(names[at]).strip().lower() not in KEYED_COLUMNS]
+
+    def _dicts(self, rows: Iterable[Any]) -> Iterator[dict[str, object]]:
+        known: dict[tuple[Any, ...], tuple[dict[str, int], list[int]]] = {}
+        for number, row in enumerate(rows):
+            if not isinstance(row, Mapping):
+                raise Refused(f"row {number + 1} must be a dict, not a {type(row).__name__}")
+            names, values = tuple(row), list(row.values())
+            if names not in known:
+                known[names] = self._places(names)
+            read, judged = known[names]
+            try:
+                parts = [str(as_id(values[read[it]])) for it in self.key]
+            except TypeError as error:
+                raise Refused(f"row {number + 1}: its key: {error}") from None
+            own = {it: values[read[it]] for it in ("from", "to", *OPTIONAL) if it in read}
+            key = ",".join(it.replace("\\", "\\\\").replace(",", "\\,") for it in parts) if parts[1:] else parts[0]
+            by_column = isinstance(self.version, str)
+            version = values[read[str(self.version)]] if by_column else f"{self.version}{number:0{ROW_DIGITS}}"
+            yield (
+                {"source": self.source, "key": key, "version": version, **OPTIONAL}
+                | {name: "" if it is None or is_missing(it) else it for name, it in own.items()}
+                | {names[at]: values[at] for at in judged}
+            )
+
+    def _table(self, rows: Any) -> Any:
+        import pyarrow as pa
+        import pyarrow.compute as pc
+
+        from ._tables import _Frame
+
+        frame = _Frame(rows)
+        read, judged = self._places(frame.names)
+
+        def text(name: str) -> Any:
+            column = frame.read(read[name], True)
+            if pa.types.is_floating(column.type) or pa.types.is_temporal(column.type):
+                raise Refused(f"column {name!r}: a key must be text or a whole number, not a {column.type}")
+            return pc.replace_substring_regex(column.cast(pa.string()), r"([\\,])", r"\\\1")
+
+        columns = {"source": pa.repeat(self.source, frame.length)}
+        # A null in any part leaves the row with no key, which a node refuses.
+        is_single = len(self.key) == 1
+        columns["key"] = (
+            frame.read(read[self.key[0]], True) if is_single else pc.binary_join_element_wise(*map(text, self.key), ",")
+        )
+        if isinstance(self.version, str):
+            columns["version"] = frame.read(read[self.version], False)
+        else:
+            numbers = pc.cumulative_sum(pa.repeat(1, frame.length), start=-1).cast(pa.string())
+            padded = pc.utf8_lpad(numbers, ROW_DIGITS, "0")
+            columns["version"] = pc.binary_join_element_wise(str(self.version), padded, "")
+        for name in KEYED_COLUMNS[3:]:
+            is_read = name in read
+            columns[name] = (
+                frame.read(read[name], name not in OPTIONAL, takes_nulls=True)
+                if is_read
+                else pa.repeat(OPTIONAL[name], frame.length)
+            )
+        return pa.table(columns | {str(frame.names[at]): frame.show(at) for at in judged})
+
+
+def keying(
+    nodes: Nodes, source: str, key: str | Sequence[str], version: str | None, replace: bool, ignore: Collection[str]
+) -> Keying:
+    """Takes an era, unless a column gives the versions."""
+    era, names = Era(nodes, source), [key] if isinstance(key, str) else list(key)
+    if not names:
+        raise ValueError("`key` must name a column")
+    if version is None:
+        return Keying(source, names, era.take(), ignore)
+    if replace:
+        raise ValueError("`replace` needs versions of its own, so leave out `version`")
+    if era.is_taken():
+        raise Refused(
+            f"the source {source!r} has been loaded with no versions of its own, and those rows would win over "
+            "these; leave out `version`, or give another `source`"
+        )
+    return Keying(source, names, version, ignore)
