@@ -49,8 +49,9 @@ class Era:
 
     def _read(self) -> tuple[int, str, int | None]:
         page = self._nodes.request("GET", f"/v1/bookmarks?{urlencode({'prefix': self._name})}").json()
-        own = next((it for it in page["bookmarks"] if it["name"] == self._name), {"version": 0, "value": ""})
-        return own["version"], own["value"], page.get("deletions")
+        found = ((it["version"], it["value"]) for it in page["bookmarks"] if it["name"] == self._name)
+        version, value = next(found, (0, ""))
+        return version, value, page.get("deletions")
 
 
 @dataclass(frozen=True)

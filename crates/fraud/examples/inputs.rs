@@ -1,6 +1,6 @@
 //! Compares what one history costs when it is given through different inputs, with no ledger or network.
 //!
-//! `cargo run --release --example inputs -- LINKS THREADS [text] [sightings] [limit] [flags]`
+//! `cargo run --release --example inputs -- LINKS THREADS [text] [sightings|keyed] [limit] [flags]`
 //!
 //! The graph has so many links between customers and devices, in small rings. In each epoch one link in 200
 //! goes and another comes. A link that goes is a change, whether it is removed or lapses.
@@ -12,7 +12,7 @@ use std::error::Error;
 use std::time::{Duration, Instant};
 
 use tidewater::{Epoch, Ids, Record, Timestamp, encode_batch};
-use tidewater_fraud::{FLAGS, HUB_LIMITS, SIGHTINGS, dataflow};
+use tidewater_fraud::{FLAGS, HUB_LIMITS, KEYED_LINKS, KeyedLink, Op, SIGHTINGS, dataflow};
 use tidewater_pool::Standalone;
 use tidewater_rings::{LINKS, Limits, mix};
 
@@ -63,6 +63,18 @@ fn measure<A: Record>(
             let until = Timestamp((epoch + LIFETIME) as i64);
             let rows = Vec::from_iter(born_in(epoch).map(|pair| (pair, until)));
             (SIGHTINGS, Vec::from_iter(rows.chunks(BATCH).map(encode_batch)))
+        } else if uses("keyed") {
+            let numbers = |epoch: u64| epoch * each..(epoch + 1) * each;
+            let key = |link: u64| link.to_string().into();
+            let come =
+                numbers(epoch).map(|it| Op::Link { key: key(it), pair: pair(it), until: None });
+            let gone = epoch.checked_sub(LIFETIME).into_iter().flat_map(numbers);
+            let ops = come
+                .chain(gone.map(|it| Op::Delete { key: key(it), until: None }))
+                .chain([Op::Horizon]);
+            let row = |op| KeyedLink { source: "links".into(), version: epoch.into(), op };
+            let rows = Vec::from_iter(ops.map(row));
+            (KEYED_LINKS, Vec::from_iter(rows.chunks(BATCH).map(encode_batch)))
         } else {
             let gone = epoch.checked_sub(LIFETIME).into_iter().flat_map(born_in).map(|it| (it, -1));
             let rows = Vec::from_iter(born_in(epoch).map(|pair| (pair, 1i8)).chain(gone));

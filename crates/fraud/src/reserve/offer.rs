@@ -5,6 +5,7 @@ use tidewater_rings::{Change, LINKS};
 
 use crate::code::first_choice;
 use crate::inputs::{IGNORED, Mark, SIGHTINGS, Sighting, TextChange, UNLINKS, Unlink};
+use crate::keyed::{KEYED_LINKS, KeyedLink, Op};
 
 /// Its lists are in ascending order.
 pub struct Reading {
@@ -14,6 +15,8 @@ pub struct Reading {
     pub marks: Vec<(u64, bool)>,
     /// Whether it has a row of `links` with a negative delta.
     pub removes_a_link: bool,
+    /// How many of its rows are floors or horizons, which reach every worker.
+    pub bounds: u64,
 }
 
 /// `None` if no batch is on offer.
@@ -39,7 +42,9 @@ impl Reading {
         let mut linked = Vec::from_iter(ends(awaited).filter_map(&code));
         marks.sort_unstable();
         linked.sort_unstable();
-        Self { linked, marks, removes_a_link }
+        let is_bound = |it: &KeyedLink<A>| matches!(it.op, Op::Floor | Op::Horizon);
+        let bounds = awaited.offered(KEYED_LINKS).filter(is_bound).count() as u64;
+        Self { linked, marks, removes_a_link, bounds }
     }
 }
 
@@ -47,6 +52,6 @@ fn ends<A: Record>(awaited: &Awaited) -> impl Iterator<Item = A> {
     let links = awaited.offered(LINKS).map(|(from, to, _): (A, A, i8)| [from, to]);
     let sightings = awaited.offered(SIGHTINGS).map(|Sighting { from, to, .. }| [from, to]);
     let unlinks = awaited.offered(UNLINKS).map(|Unlink { from, to }| [from, to]);
-    let keyed = awaited.offered(crate::KEYED_LINKS).filter_map(crate::KeyedLink::into_pair);
+    let keyed = awaited.offered(KEYED_LINKS).filter_map(KeyedLink::into_pair);
     links.chain(sightings).chain(unlinks).chain(keyed).flatten()
 }

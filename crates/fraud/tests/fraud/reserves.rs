@@ -4,7 +4,9 @@ use tidewater::{
     Awaited, Epoch, Ids, Offer, Record, RowCounts, Scope, TestCluster, Timestamp, Vetting,
     encode_batch,
 };
-use tidewater_fraud::{FLAGS, HUB_LIMITS, IGNORED, SIGHTINGS, UNLINKS, dataflow};
+use tidewater_fraud::{
+    FLAGS, HUB_LIMITS, IGNORED, KEYED_LINKS, KeyedLink, Op, SIGHTINGS, UNLINKS, dataflow,
+};
 use tidewater_rings::{LINKS, Limits};
 
 pub const LINKED: u64 = 40_000;
@@ -371,4 +373,21 @@ fn known_bug_a_link_is_priced_for_cutting_a_hub_that_it_cannot_take_across_its_l
         run.feed(HUB_LIMITS, &[("*".to_owned(), LINKED + LINKED / 50)]);
     });
     assert!(reserved(&run, LINKS, &[(0u64, LINKED + 1, 1i8)]) < MUCH, "priced as a cut");
+}
+
+#[test]
+fn keyed_links_reserve_for_their_rows_and_then_for_the_floor_that_may_remove_them_all() {
+    let row = |op| KeyedLink::<u64> { source: "cards".into(), version: 1, op };
+    let link = |to: u64| row(Op::Link { key: to.to_string().into(), pair: (0, to), until: None });
+    let links = Vec::from_iter((1..=LINKED).map(link));
+    assert!(reserved(&after(|_| {}), KEYED_LINKS, &links) > 10 * MUCH);
+    let run = after(|run| run.feed(KEYED_LINKS, &links));
+    assert!(reserved(&run, KEYED_LINKS, &[row(Op::Floor)]) > 5 * MUCH);
+    // A node that is full of them must still take the rows that make room.
+    for (row, is_spared) in [(row(Op::Floor), true), (link(1), false)] {
+        let (payload, reading) = (&encode_batch(&[row])[..], &Default::default());
+        let offer = Some(Offer { input: KEYED_LINKS, rows: 1, payload, reading });
+        let standing = run.reserve(&Awaited { offer, ..awaited(&RowCounts::new()) }).standing;
+        assert_eq!(standing > 5 * MUCH, is_spared);
+    }
 }

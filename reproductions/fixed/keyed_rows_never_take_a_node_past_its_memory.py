@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+"""Small nodes take keyed rows until they refuse more. One floor then removes them all, while a node is down.
+
+Each link has accounts of its own, which is the dearest to remove. With --long, keys have 255 bytes. With --text, ids
+are text. With --lapse, the links lapse together instead. With --at-once, no epoch closes until rows are refused.
+"""
+
+import sys
+import time
+
+from harness import verdict
+from memory_harness import BUDGET_MIB, Small
+
+HEADER, ROWS = "source,key,version,op,from,to,until\n", 5_000
+WIDTH = 255 if "--long" in sys.argv else 1
+UNTIL = "2090-01-01T00:00:00Z" if "--lapse" in sys.argv else ""
+
+
+def links(first: int) -> str:
+    return HEADER + "".join(f"t,{it:0{WIDTH}},1,link,{2 * it},{2 * it + 1},{UNTIL}\n" for it in range(first, first + ROWS))
+
+
+with Small(*(("--ids", "text") if "--text" in sys.argv else ())) as cluster:
+    keys = 0
+    while cluster.takes("keyed_links", links(keys), seconds=4):
+        keys += ROWS
+        if keys % (4 * ROWS) == 0 and "--at-once" not in sys.argv:
+            cluster.close()
+    cluster.close()
+    print(f"{keys} keys were taken, with a peak of {cluster.highest_mib()} MiB")
+    if not UNTIL and not cluster.takes("keyed_links", HEADER + "t,,2,floor,,,\n", seconds=30):
+        verdict(False, f"the floor was refused: {cluster.refusal}")
+    cluster.kill(2)
+    cluster.close(f"?at={UNTIL}" if UNTIL else "")
+    peak = cluster.highest_mib()
+    time.sleep(1)
+    left = cluster.insist("GET", "/v1/accounts/1")["size"]
+    verdict(keys > 0 and left == 1, f"the highest peak was {peak} of {BUDGET_MIB} MiB")
