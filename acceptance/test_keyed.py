@@ -12,6 +12,8 @@ import polars
 import pyarrow as pa
 import pytest
 import tidewater
+from backup_sites import PAST_A_CHECKPOINT
+from cluster import eventually
 from loader import PROGRAM, Loader, as_feather, as_parquet
 
 HEADER = "source,key,version,op,from,to,until\n"
@@ -189,3 +191,27 @@ def test_a_keyed_file_that_could_be_misread_is_refused(node: Loader) -> None:
     assert node.rows("keyed_links") == []
     node.load(node.write("a.csv", "id,from,to,op\n1,1,2,pay\n"), *BY_ID, "--ignore", "op", "--version", "id")
     assert rings(node) == [[1, 2]]
+
+
+def test_keys_floors_and_horizons_outlast_a_checkpoint_a_lost_node_a_restart_and_a_restore(
+    sites: Any, folder: Path
+) -> None:
+    def apply(site: Any, rows: list[tuple[object, ...]]) -> str:
+        client = site.client()
+        client.close(epoch := client.send(rows, input="keyed_links"))
+        return str(client.wait_for(epoch).digest)
+
+    stale = [("t", it, version, "link", it, 1000 + version, "") for it in range(300) for version in (1, 3, 5)]
+    latest = [("t", it, 6, "delete" if it % 2 else "link", it % 7, 500 + it % 5, FAR) for it in range(300)]
+    old = sites()
+    right = apply(old, [*stale, *latest, ("t", "", 2, "floor", "", "", ""), ("t", "", 4, "horizon", "", "", "")])
+    for epoch in range(1, PAST_A_CHECKPOINT):
+        old.client().close(epoch)
+    eventually(lambda: old.status()["checkpoint"])
+    old.kill(2)
+    assert apply(old, stale) == right
+    old.stop()
+    assert apply(old.start_all(), stale) == right
+    old.back_up(folder.as_uri())
+    new = sites(nodes=1, empty=True).restore(folder.as_uri(), old.client().wait_for(PAST_A_CHECKPOINT + 1))
+    assert apply(new, stale) == right != apply(new, [("t", "", 7, "floor", "", "", "")]) == "0" * 16

@@ -13,7 +13,8 @@ from memory_harness import BUDGET_MIB, Small
 
 HEADER, ROWS = "source,key,version,op,from,to,until\n", 5_000
 WIDTH = 255 if "--long" in sys.argv else 1
-UNTIL = "2090-01-01T00:00:00Z" if "--lapse" in sys.argv else ""
+UNTIL = "2021-01-01T00:00:00Z" if "--lapse" in sys.argv else ""
+EARLIER = "?at=2020-01-01T00:00:00Z" if UNTIL else ""
 
 
 def links(first: int) -> str:
@@ -25,8 +26,8 @@ with Small(*(("--ids", "text") if "--text" in sys.argv else ())) as cluster:
     while cluster.takes("keyed_links", links(keys), seconds=4):
         keys += ROWS
         if keys % (4 * ROWS) == 0 and "--at-once" not in sys.argv:
-            cluster.close()
-    cluster.close()
+            cluster.close(EARLIER)
+    cluster.close(EARLIER)
     print(f"{keys} keys were taken, with a peak of {cluster.highest_mib()} MiB")
     if not UNTIL and not cluster.takes("keyed_links", HEADER + "t,,2,floor,,,\n", seconds=30):
         verdict(False, f"the floor was refused: {cluster.refusal}")
