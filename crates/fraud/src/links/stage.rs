@@ -10,6 +10,7 @@ use super::message::{Finding, Message};
 use super::muting::{Counting, Muting};
 use super::pairs::{Cause, Pairs, Reason, Sweep, Touched};
 use crate::dated::Dated;
+use crate::dormant_ends::DormantEnds;
 use crate::inputs::{Fact, HUB_LIMITS, HubLimit, Says};
 use crate::keyed::Keys;
 use crate::pair::{HELD_WHILE_CUT, Pair};
@@ -36,6 +37,8 @@ enum Step {
 
 pub struct Links {
     closed_at: Box<dyn Fn(Epoch) -> Option<i64> + Send>,
+    /// Only text ids have them.
+    dormant_ends: Option<DormantEnds>,
     muting: Muting,
     pairs: Pairs,
     keys: Keys,
@@ -61,12 +64,14 @@ impl Links {
         retention: &Retention,
         kinds: &[String],
         exposure: SharedExposure,
+        dormant_ends: Option<DormantEnds>,
     ) -> Self {
         Self {
             closed_at: Box::new(scope.closed_at()),
             muting: Muting::new(scope, retention, kinds),
-            pairs: Pairs::new(scope, retention),
-            keys: Keys::new(scope, retention),
+            pairs: Pairs::new(scope, retention, dormant_ends.is_some()),
+            keys: Keys::new(scope, retention, dormant_ends.is_some()),
+            dormant_ends,
             survey: Survey::default(),
             surveyor: Surveyor::new(exposure.clone(), scope.workers()),
             exposure,
@@ -155,9 +160,8 @@ impl Stage for Links {
     type Note = Note;
 
     fn begin_epoch(&mut self, epoch: Epoch) -> bool {
-        self.keys.begin_epoch(epoch);
         (self.causes, self.rechecks, self.sweep) = Default::default();
-        self.muting.begin_epoch() | self.pairs.begin_epoch()
+        self.muting.begin_epoch() | self.pairs.begin_epoch() | self.keys.begin_epoch(epoch)
     }
 
     fn survey(&mut self, graph: &Present, out: &mut Vec<Note>) -> bool {
@@ -222,7 +226,7 @@ impl Stage for Links {
         self.exposure.lock().applied = applied;
     }
 
-    fn start(&mut self, rows: Vec<Row>, graph: &mut Present, _: &mut Vec<Message>) {
+    fn start(&mut self, rows: Vec<Row>, graph: &mut Present, out: &mut Vec<Message>) {
         let (mut marks, mut limits) = (Vec::new(), Vec::new());
         for row in rows {
             match row {
@@ -246,9 +250,10 @@ impl Stage for Links {
         self.counting = self.muting.apply(graph.epoch(), marks, limits);
         // Nothing lapses in an epoch that an earlier release closed, which has no time.
         let now = Timestamp((self.closed_at)(graph.epoch()).unwrap_or(i64::MIN));
+        self.pairs.follow_leap((graph.epoch(), now), &mut self.causes, out);
         self.has_run = Some(true);
         self.pairs.start(now, self.counting);
-        self.keys.start(now);
+        self.keys.start(graph.epoch(), now);
         (self.step, self.blocks) = (Step::Gather, graph.blocks());
     }
 
@@ -289,6 +294,7 @@ impl Stage for Links {
             self.gather_from(block, graph, out);
         } else if self.step == Step::Gather {
             self.keys.work(graph.epoch(), |pair, more| out.push(Message::Keyed(pair, more)))?;
+            out.extend(self.keys.dormant.take_changes().map(|it| Message::Dormant(it.0, it.1)));
         } else if let Some((block, account)) = self.rechecks.pop() {
             let ends = graph.ends(block, Some(account));
             let links = ends.filter(|end| end.2 > 0 || end.2 == HELD_WHILE_CUT);
@@ -351,6 +357,9 @@ impl Stage for Links {
             Message::Degree(account, more) => self.muting.add_links(account, more),
             Message::RecheckAll(block, account) => self.rechecks.push((block, account)),
             Message::Cut(account, is_cut) => self.muting.count_cut(graph.epoch(), account, is_cut),
+            Message::Dormant(account, is_more) => {
+                self.dormant_ends.iter().for_each(|it| it.count(account, is_more))
+            }
             Message::Passing(account, is_more) => {
                 self.muting.add_passing(account, if is_more { 1 } else { -1 });
             }

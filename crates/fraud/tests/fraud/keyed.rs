@@ -104,3 +104,14 @@ fn a_key_that_was_forgotten_behind_the_horizon_does_not_come_back() {
     assert_eq!((trial.model().ring(40), trial.model().ring(50)), (40, 40));
     assert_eq!(trial.keys_kept(), 10);
 }
+
+/// The model forgets no row, so it answers as if the clocks had never leapt.
+#[test]
+fn keyed_rows_that_a_leap_has_lapsed_come_back_when_the_time_is_set_back() {
+    for seed in seeds(2) {
+        let ids = if seed % 2 == 0 { Ids::Numbers } else { Ids::Text { kinds: Vec::new() } };
+        let mut trial = Trial::new(seed, ids, Limits::tiny);
+        trial.leaps = vec![100];
+        churn(trial, &[]);
+    }
+}
