@@ -18,7 +18,8 @@ EARLIER = "?at=2020-01-01T00:00:00Z" if UNTIL else ""
 
 
 def links(first: int) -> str:
-    return HEADER + "".join(f"t,{it:0{WIDTH}},1,link,{2 * it},{2 * it + 1},{UNTIL}\n" for it in range(first, first + ROWS))
+    numbers = range(first, first + ROWS)
+    return HEADER + "".join(f"t,{it:0{WIDTH}},1,link,{2 * it},{2 * it + 1},{UNTIL}\n" for it in numbers)
 
 
 with Small(*(("--ids", "text") if "--text" in sys.argv else ())) as cluster:
