@@ -6,6 +6,7 @@ import warnings
 from collections.abc import Iterator
 from datetime import datetime, timedelta
 from pathlib import Path
+from urllib.parse import urlencode
 
 import pandas
 import polars
@@ -134,6 +135,19 @@ def test_an_older_file_of_settings_is_not_skipped_in_silence(
     node.refuse("1 of its values have been changed since", "old.csv", "--input", name)
     node.load("old.csv", "--input", name, "--tag", "back")
     assert node.rows(name) == kept
+
+
+def test_a_file_of_settings_that_the_last_release_loaded_is_not_applied_again(node: Loader) -> None:
+    """Release 63785029 sent all three rows, and left this bookmark. The flag of account 2 was cleared later."""
+    node.load(node.write("since.csv", "account,value\n1,true\n"), "--input", "flags")
+    cluster = node.client.status()["cluster"]
+    record = {"opening": "98fad4550dff", "rows": 3, "cluster": cluster, "batches": 1, "epoch": 0}
+    name = "load-c2c9fcf42055e90fc866718083f7b8b52fe1e02b941b8e13@flags"
+    query = urlencode({"name": name, "version": 1, "value": json.dumps(record)})
+    assert node.request("POST", f"/v1/bookmarks?{query}").status == 200
+    file = node.write("history.csv", "account,value\n1,false\n2,true\n1,true\n")
+    node.refuse("1 of its values have been changed since", file, "--input", "flags")
+    assert node.rows("flags") == [(1, True)]
 
 
 def test_the_files_of_a_lake_table_are_refused(node: Loader) -> None:

@@ -56,6 +56,8 @@ pub struct CheckedFile {
     pub(super) settings: Settings,
     /// How many rows are left out, since a later one sets their key to another value.
     pub overruled: u64,
+    /// If any are, its key and its number of batches with them. Releases up to format 18 recorded it so.
+    pub(super) with_overruled: Option<(String, u64)>,
     /// What its events gave, if it has those.
     pub tally: Tally,
     defaults: Defaults,
@@ -99,7 +101,10 @@ impl CheckedFile {
         };
         let (header, ending, mut taken, mut batches, mut rows) = pass(None)?;
         let (settings, all_rows) = (std::mem::take(&mut taken.settings), rows);
+        let mut with_overruled = None;
         if settings.has_history() {
+            let (_, id) = family_and_id(&scope, &taken.first_row, &batches);
+            with_overruled = Some((format!("{id}@{}", columns.input_name), batches.len() as u64));
             (_, _, taken, batches, rows) = pass(Some(&settings))?;
         }
         if !is_complete {
@@ -139,6 +144,7 @@ impl CheckedFile {
                 .collect(),
             settings,
             overruled: all_rows - rows,
+            with_overruled,
             tally: Tally::default(),
             defaults,
             batches,

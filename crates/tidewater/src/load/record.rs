@@ -97,6 +97,19 @@ impl Record {
         let record = client.bookmark(&format!("{RECORD}{}", file.key)).await?.json::<Self>()?;
         let (opening, cluster) =
             (file.opening.clone(), client.cluster().unwrap_or_default().to_owned());
+        if let Some((key, batches)) = file.with_overruled.as_ref().filter(|_| record.is_none())
+            && let Some(whole) = client.bookmark(&format!("{RECORD}{key}")).await?.json::<Self>()?
+            && whole.batches == *batches
+            && (whole.cluster == cluster || whole.is_inherited(client).await?)
+        {
+            return Ok(Self {
+                opening,
+                cluster,
+                rows: file.rows,
+                batches: file.batches(),
+                ..whole
+            });
+        }
         let (mut old_epoch, mut is_ordered) = (None, false);
         if let Some(record) = record {
             if record.cluster == cluster || record.is_inherited(client).await? {
