@@ -1,6 +1,7 @@
 """An archive keeps its epochs though the store is unreachable as it begins, changes build or moves."""
 
 import json
+import re
 import shutil
 import subprocess
 from collections.abc import Callable
@@ -10,7 +11,7 @@ import pytest
 import urllib3
 from backup_sites import PAST_A_CHECKPOINT, Site, time_of
 from cluster import PROGRAM, eventually
-from s3_server import S3Server
+from s3_server import SECRET_KEY, S3Server
 from test_known_issues import KnownBug, check
 
 Sites = Callable[..., Site]
@@ -131,8 +132,7 @@ def test_an_archive_that_once_had_a_gap_keeps_its_epochs_if_it_moves_to_an_unrea
     sites(nodes=1, empty=True).restore(new.as_uri(), during, time_of(during))
 
 
-@known_bug
-def test_known_bug_a_restart_loses_the_epochs_that_waited_for_an_archives_first_backup(
+def test_a_restart_loses_no_epoch_that_waited_for_an_archives_first_backup(
     sites: Sites, tmp_path: Path, capfd: pytest.CaptureFixture[str]
 ) -> None:
     (store := tmp_path / "store").touch()
@@ -142,8 +142,30 @@ def test_known_bug_a_restart_loses_the_epochs_that_waited_for_an_archives_first_
     old.stop()
     store.unlink()
     old.start_all().await_archive(last)
-    errors = sites(nodes=1, empty=True).begin_restore(store.as_uri(), time_of(first)).communicate()[1]
-    check("after the time that was asked for" in errors, right=False, known=True)
+    await_backups(store, 2)
+    sites(nodes=1, empty=True).restore(store.as_uri(), first, time_of(first))
+
+
+@pytest.mark.parametrize("fault", ["gone for good", "mended last"])
+def test_other_nodes_finish_the_first_backup_that_a_keeper_deferred(
+    sites: Sites, s3: S3Server, monkeypatch: pytest.MonkeyPatch, capfd: pytest.CaptureFixture[str], fault: str
+) -> None:
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "mistyped")
+    (old := sites("--archive", s3.url, empty=True)).form()
+    await_deferred_backup(capfd)
+    keeper = int(eventually(lambda: re.match(r"node (\d)", old.status()["archive"]["trouble"]))[1])
+    history = old.pass_epochs(PAST_A_CHECKPOINT)
+    eventually(lambda: old.status()["checkpoint"])
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", SECRET_KEY)
+    for node in {0, 1, 2} - {keeper}:
+        old.kill(node)
+        old.start(node)
+        old.ask("/readyz", node=node)
+    if fault == "gone for good":
+        old.kill(keeper)
+    eventually(lambda: len(list(s3.folder.glob("data/bucket/*/*/backups/[0-9]*"))) >= 2, 90)
+    old.await_archive(old.pass_epochs(1)[0])
+    sites(nodes=1, empty=True).restore(s3.url, history[0], time_of(history[0]))
 
 
 @known_bug

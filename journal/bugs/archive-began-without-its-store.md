@@ -1,6 +1,6 @@
 # Epochs were lost to an archive whose first backup could not be written
 
-**Partly fixed.**
+**Fixed.**
 
 **How it showed.** It was a known issue, with no test. If no node could use the store as an archive began, or at a
 change of build, the epochs until it was mended could never be restored. Any other outage of the store lost nothing.
@@ -14,17 +14,16 @@ periodic one. The usual limits on disks and on waiting entries end both. Each bu
 To have the periodic backup itself wait was weighed. A keeper that alone lacks the store would then hold up the others.
 
 **Cost.** During such an outage the disks keep one more checkpoint, and the input. The wait still counts as a gap,
-though its epochs may prove restorable, since after a restart of every node none would know that they had been lost.
+though its epochs may prove restorable.
 
-**What is left.** The backup's state is only in the keeper's memory, so a restart loses it. Wrong credentials take one.
-`known_bug_a_restart_loses_the_epochs_that_waited_for_an_archives_first_backup` shows that. The cure is to store that
-state as a blob, so that any node can write the manifest. It would also end
-`known_bug_a_request_for_a_backup_fails_if_only_its_node_cannot_use_the_store`. It was not tried.
+**The second fix.** That backup's state was only in the keeper's memory, so a restart lost it, and wrong credentials take one. From format 19, each node encodes the state as it applies the entry that begins a build's first backup, and keeps that in a section. Any node can then write the manifest, and they take turns. A first backup that began with a sound store is kept too, and becomes an ordinary one if its node goes.
+
+To store the state as a blob was weighed. It needs a new kind of blob, and leaves a moment in which only the keeper has the state. The section needs no traffic. Its cost is that the ledger's state, and so each snapshot, is twice as large until that backup ends.
+
+**What is left.** A first backup that the store fails half way is given up, and the deferred one begins a few seconds later. A cluster that is still in format 18 defers as before. An operator's backup still fails if its own node cannot use the store, since a wrong URL must fail at once: `known_bug_a_request_for_a_backup_fails_if_only_its_node_cannot_use_the_store`.
 
 **Two finds by its tester.** An archive that had ever had a gap deferred nothing after a move, and counted no gap. Any
 earlier gap had passed for the reason that there was no archive. That is fixed:
-`test_an_archive_that_once_had_a_gap_keeps_its_epochs_if_it_moves_to_an_unreachable_store`. The other is open. The
-deferred backup fails at its first error once a periodic one has begun, as when the keeper's store is mended last.
+`test_an_archive_that_once_had_a_gap_keeps_its_epochs_if_it_moves_to_an_unreachable_store`. The other was that the deferred backup failed if the keeper's store was mended last, which the second fix ends.
 
-**Tests.** `test_an_archive_that_begins_without_its_store_gives_every_epoch_once_that_is_mended` and
-`test_a_change_of_build_without_the_store_loses_no_epoch_once_that_is_mended`.
+**Tests.** `test_an_archive_that_begins_without_its_store_gives_every_epoch_once_that_is_mended`, `test_a_change_of_build_without_the_store_loses_no_epoch_once_that_is_mended`, `test_a_restart_loses_no_epoch_that_waited_for_an_archives_first_backup` and `test_other_nodes_finish_the_first_backup_that_a_keeper_deferred`.

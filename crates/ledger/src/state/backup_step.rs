@@ -50,4 +50,15 @@ pub enum BackupStep {
     EndArchive(u64, Option<String>) = 6,
     /// Epochs have passed that no backup covers. Raises the count of gaps to this. It needs format 17.
     CountGap(u64) = 7,
+    /// Like `Begin`, but every node keeps the state, and the reply has none. It needs format 19.
+    BeginKept {
+        /// Where it goes.
+        url: String,
+        /// The run that begins it.
+        by: Member,
+        /// Whether the archive follows on from it. It stops being periodic if that run goes.
+        is_periodic: bool,
+        /// The job's name.
+        job: String,
+    } = 8,
 }

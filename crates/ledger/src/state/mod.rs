@@ -54,7 +54,10 @@ pub use self::access::{
 };
 pub use self::announcements::{Announcement, Announcements};
 pub use self::backup_step::{BackupStep, Transfer};
-pub use self::backups::{Archive, Backup, Backups, Ending, LoggedEntry, Segment, Shares};
+pub use self::backups::{
+    Archive, Backup, Backups, Ending, KEPT_BACKUPS_FORMAT, KeptBackup, KeptBackups, LoggedEntry,
+    Segment, Shares,
+};
 pub(crate) use self::batch_ids::BatchId;
 pub use self::batch_ids::{AppliedBatch, UsedId};
 pub use self::bookmarks::{Bookmark, Bookmarks};
@@ -256,6 +259,11 @@ impl State {
     /// For how many seconds the oldest part of the log has been waiting to be archived.
     pub fn archive_lag(&self) -> u64 {
         self.backups.archive_lag(self.clock)
+    }
+
+    /// The running backups that any node can finish.
+    pub fn kept_backups(&self) -> &KeptBackups {
+        &self.sections.kept_backups
     }
 
     /// How many seconds ago the archive's latest backup began, unless the build has changed since.

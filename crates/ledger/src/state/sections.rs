@@ -6,6 +6,7 @@ crate::sections! {
         // 32 to 39: order and time.
 
         // 41 to 44: backups and the archive.
+        41 => kept_backups: super::backups::KeptBackups,
 
         // 47 to 49: builds.
 

@@ -3,11 +3,12 @@
 //! This file hands each command to the parts that it concerns, and keeps the rules that span them: only a
 //! running generation has an epoch recorded, and no epoch is trimmed until it is announced.
 
-use std::mem::discriminant;
+use std::mem::{discriminant, take};
 
+use bytes::Bytes;
 use tidewater_progress::{Epoch, Generation};
 
-use super::backups::Pins;
+use super::backups::{KeptBackup, Pins};
 use super::checkpoints::{self, Checkpoints};
 use super::command::{Action, BatchHeader, ClusterSettings, Command, Descriptor, SavedChunk};
 use super::resizing::may_advance;
@@ -48,6 +49,7 @@ pub(crate) fn apply(
     if transition.state.backups.is_any_running() {
         transition.follow_backups(data);
     }
+    transition.keep_backups();
     changes
 }
 
@@ -70,7 +72,21 @@ impl Transition<'_> {
         begun
             .into_iter()
             .for_each(|contents| self.state.backups.fill(self.at.index, contents, pins));
-        self.state.backups.follow((self.at, data), now, pins);
+        self.state.backups.follow((self.at, data), now, &self.state.sections.kept_backups, pins);
+    }
+
+    /// Lets go of the states of those that have ended, and encodes that of one which this entry has begun.
+    fn keep_backups(&mut self) {
+        let State { sections, backups, .. } = &mut *self.state;
+        sections.kept_backups.retain(|id, _| backups.running().contains_key(id));
+        if sections.kept_backups.contains_key(&self.at.index) {
+            let mut states =
+                Vec::from_iter(sections.kept_backups.values_mut().map(|it| take(&mut it.state)));
+            let newest = states.last_mut().expect("it has the greatest id");
+            *newest = borsh::to_vec(self.state).expect("a state can be encoded").into();
+            let kept = self.state.sections.kept_backups.values_mut();
+            kept.zip(states).for_each(|(it, state)| it.state = state);
+        }
     }
 
     fn apply_command(&mut self, command: Command) {
@@ -205,14 +221,26 @@ impl Transition<'_> {
                 self.set_bookmark(bookmark, deletions)
             }
             // Half way through a handover, it is not settled which build the checkpoint is for.
-            Action::Backup(BackupStep::Begin { .. }) if self.state.builds.handover.is_some() => {
+            Action::Backup(BackupStep::Begin { .. } | BackupStep::BeginKept { .. })
+                if self.state.builds.handover.is_some() =>
+            {
                 Err(Failure::Superseded)
             }
             Action::Backup(step) => {
                 let begins = matches!(step, BackupStep::Begin { .. });
+                let kept = match &step {
+                    BackupStep::BeginKept { job, .. } => {
+                        Some(KeptBackup { job: job.clone(), state: Bytes::new() })
+                    }
+                    _ => None,
+                };
                 let pins = &mut Pins { catalog: &mut self.state.catalog, changes: self.changes };
                 match self.state.backups.take_step(step, (self.at.index, self.state.clock), pins) {
                     Ok(()) if begins => return Outcome::STATE,
+                    Ok(()) => {
+                        self.state.sections.kept_backups.extend(kept.map(|it| (self.at.index, it)));
+                        Ok(())
+                    }
                     result => result,
                 }
             }

@@ -46,6 +46,34 @@ fn a_backup_keeps_trimmed_batches_until_the_node_that_began_it_has_been_gone_for
 }
 
 #[test]
+fn a_kept_backup_outlives_its_node_on_every_other_until_its_archive_ends() {
+    let mut world = with_batches(3, 2);
+    world.run_for(seconds(3));
+    let by = Member { node: NodeId(1), incarnation: world.ledger(1).incarnation().unwrap() };
+    let (url, job) = ("file:///store".into(), "rings".into());
+    let step = BackupStep::BeginKept { url, by, is_periodic: true, job };
+    world.call(1, |ledger, now| ledger.take_backup_step(step, now)).unwrap();
+    world.kill(1);
+    world.run_for(seconds(30));
+    trim_the_first_epoch(&mut world);
+
+    let kept = state(&world).kept_backups().clone();
+    assert_eq!(world.ledger(2).state().kept_backups(), &kept);
+    let (&id, backup) = kept.first_key_value().unwrap();
+    let replay = Replay::of(&backup.state, None).unwrap();
+    assert_eq!(replay.state().applied(), id);
+    assert!(!state(&world).backups().running()[&id].is_periodic);
+    for blob in replay.state().blobs_to_recover() {
+        world.call(2, |ledger, now| ledger.read_chunk(blob, now)).unwrap();
+    }
+
+    let end = BackupStep::EndArchive(id, None);
+    world.call(0, |ledger, now| ledger.take_backup_step(end, now)).unwrap();
+    assert_eq!(state(&world).backups().ending(id), Some(&Ending::Lapsed));
+    assert!(state(&world).kept_backups().is_empty());
+}
+
+#[test]
 fn an_archive_that_nobody_copies_ends_before_its_entries_fill_the_memory() {
     let mut world = World::new(3);
     begin(&mut world, true);

@@ -1,4 +1,5 @@
-//! Making a backup. One node begins it and writes its manifest, and every node copies some of its blobs.
+//! Making a backup. One node begins it and writes its manifest, and every node copies some of its blobs. The
+//! first of each build is kept by all, so another node can write that manifest.
 //!
 //! The invariant is that a manifest is written only after all its blobs have been seen in the store.
 //! Shares pass from node to node, so only the one that is to write the manifest must reach the store.
@@ -12,16 +13,18 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidewater_ledger::{
-    Availability, BackupStep, BlobId, Failure, Ledger, Member, NodeId, Reply, State, Transfer,
+    Availability, Backup, BackupStep, BlobId, Failure, KeptBackup, Ledger, Member, NodeId, Reply,
+    State, Transfer,
 };
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::copier::{Copier, node_in_turn};
-use super::coverage::awaits_store;
+use super::coverage::{awaits_store, is_anyones, needs_kept_backup};
 use super::fork::ensure_one_history;
 use super::layout::{self, BLOBS, BackupName, LATEST, Manifest, SETTINGS, blob_name};
+use super::store::Unsound;
 use crate::timings::{
     LOOK_FOR_COPIES_EVERY, PASS_ON_COPYING_EVERY, RENEW_BACKUP_EVERY, RETRY_ARCHIVE_AFTER,
 };
@@ -41,15 +44,17 @@ pub(super) async fn begin(
     url: String,
     is_periodic: bool,
 ) -> Result<(u64, JoinHandle<()>), Failure> {
-    let backup = OwnBackup::begin(copier, url, is_periodic).await?;
+    let is_kept = is_periodic && copier.read(|it| needs_kept_backup(it.state())).await;
+    let backup = OwnBackup::begin(copier, url, is_periodic, is_kept).await?;
     Ok((backup.id(), tokio::spawn(backup.see_through(ready(())))))
 }
 
-/// A backup that this node has begun.
+/// A backup whose manifest this node can write.
 pub(super) struct OwnBackup {
     copier: Arc<Copier>,
     url: String,
     name: BackupName,
+    job: String,
     snapshot: Bytes,
     blobs: BTreeSet<BlobId>,
 }
@@ -59,17 +64,34 @@ impl OwnBackup {
         copier: Arc<Copier>,
         url: String,
         is_periodic: bool,
+        is_kept: bool,
     ) -> Result<OwnBackup, Failure> {
         let incarnation = copier.read(Ledger::incarnation).await;
         let incarnation = incarnation.ok_or(Failure::Unavailable(Availability::CatchingUp))?;
         let by = Member { node: copier.node, incarnation };
+        let job = copier.job.clone();
+        if is_kept {
+            copier
+                .take_step(BackupStep::BeginKept { url: url.clone(), by, is_periodic, job })
+                .await?;
+            let kept = copier.read(|it| it.state().kept_backups().values().last().cloned()).await;
+            return Ok(OwnBackup::of(copier, url, kept.ok_or(Failure::Superseded)?));
+        }
         let step = BackupStep::Begin { url: url.clone(), by, is_periodic };
-        let Reply::Bytes(snapshot) = copier.take_step(step).await? else {
+        let Reply::Bytes(state) = copier.take_step(step).await? else {
             unreachable!("a backup begins with the state")
         };
-        let state: State = borsh::from_slice(&snapshot).expect("this build has just encoded it");
+        Ok(OwnBackup::of(copier, url, KeptBackup { job, state }))
+    }
+
+    fn of(
+        copier: Arc<Copier>,
+        url: String,
+        KeptBackup { job, state: snapshot }: KeptBackup,
+    ) -> OwnBackup {
+        let state: State = borsh::from_slice(&snapshot).expect("this cluster has encoded it");
         let (name, blobs) = (BackupName::of(&state), state.blobs_to_recover());
-        Ok(OwnBackup { copier, url, name, snapshot, blobs })
+        OwnBackup { copier, url, name, job, snapshot, blobs }
     }
 
     pub(super) fn id(&self) -> u64 {
@@ -107,6 +129,11 @@ impl OwnBackup {
                 info!(id, url, "made a backup");
                 BackupStep::Finish(Transfer::Backup(id))
             }
+            Err(error) if error.is::<Unsound>() => failure(&self.copier, id, &error),
+            Err(error) if self.copier.read(move |it| is_anyones(it.state(), id)).await => {
+                warn!(id, why = self.copier.describe(&error), "leaving a backup to other nodes");
+                return sleep(RETRY_ARCHIVE_AFTER).await;
+            }
             Err(error) => failure(&self.copier, id, &error),
         };
         while uncopied_shares(&self.copier, id).await.is_some() {
@@ -126,12 +153,37 @@ impl OwnBackup {
             return Err(store.vanished(file));
         }
         layout::write(&store, SETTINGS, &self.copier.settings.to_text()).await?;
-        let manifest = Manifest { job: self.copier.job.clone(), state: self.snapshot.clone() };
+        let manifest = Manifest { job: self.job.clone(), state: self.snapshot.clone() };
         layout::write(&store, &self.name.to_string(), &manifest).await?;
         // One that began later may have finished first.
         let latest = BackupName::all_in(&store).await?.into_iter().fold(self.name, Ord::max);
         layout::write(&store, LATEST, &latest.to_string()).await
     }
+}
+
+/// Writes the manifests that are left to any node, when it is this one's turn, for as long as it runs.
+pub(super) async fn finish_kept_backups(copier: Arc<Copier>) {
+    loop {
+        let (url, kept) = copier.next_work(kept_backup_in_turn).await;
+        OwnBackup::of(copier.clone(), url, kept).finish().await;
+    }
+}
+
+fn kept_backup_in_turn(ledger: &Ledger, node: NodeId) -> Option<(String, KeptBackup)> {
+    let state = ledger.state();
+    state.kept_backups().iter().find_map(|(&id, kept)| {
+        let backup = &state.backups().running()[&id];
+        let is_due = is_anyones(state, id)
+            && !awaits_store(state, backup)
+            && backup.shares.uncopied().len() == 0;
+        let is_own = || node_in_turn(&ledger.reachable(), turn(state, id, backup)) == Some(node);
+        (is_due && is_own()).then(|| (backup.url.clone(), kept.clone()))
+    })
+}
+
+/// Work passes from node to node, in case one cannot use the store.
+fn turn(state: &State, id: u64, backup: &Backup) -> u64 {
+    id + (state.clock() - backup.began_at) / PASS_ON_COPYING_EVERY.as_secs()
 }
 
 /// `None` once the backup has ended.
@@ -151,7 +203,7 @@ struct Share {
     backup: u64,
     url: String,
     number: u32,
-    /// Whether this node began the backup.
+    /// Whether this node alone can finish the backup.
     is_of_own_backup: bool,
     /// With their lengths.
     blobs: Vec<(BlobId, u64)>,
@@ -188,11 +240,12 @@ fn own_share(ledger: &Ledger, node: NodeId) -> Option<Share> {
     let (state, reachable) = (ledger.state(), ledger.reachable());
     let mut running = state.backups().running().iter().filter(|(_, it)| !awaits_store(state, it));
     running.find_map(|(&id, backup)| {
-        let turn = id + (state.clock() - backup.began_at) / PASS_ON_COPYING_EVERY.as_secs();
+        let turn = turn(state, id, backup);
         let is_own = |number| node_in_turn(&reachable, turn + u64::from(number)) == Some(node);
         let (number, blobs) = backup.shares.uncopied().find(|&(number, _)| is_own(number))?;
         let blobs = blobs.iter().map(|&it| (it, state.blob_bytes(it).expect("it is pinned")));
-        let (url, is_of_own_backup) = (backup.url.clone(), backup.by.node == node);
+        let (url, is_of_own_backup) =
+            (backup.url.clone(), backup.by.node == node && !is_anyones(state, id));
         Some(Share { backup: id, url, number, is_of_own_backup, blobs: blobs.collect() })
     })
 }

@@ -42,6 +42,7 @@ impl ArchiveTasks {
         let configured = config.archive.as_ref().map(|it| it.url.to_string());
         runtime.spawn(attendance::sign_stores(copier.clone(), configured));
         runtime.spawn(backup::copy_shares(copier.clone()));
+        runtime.spawn(backup::finish_kept_backups(copier.clone()));
         runtime.spawn(segments::copy_segments(copier.clone()));
         let tail = Tail::within(memory_budget);
         runtime.spawn(keeper::keep_archive(copier.clone(), config.archive.clone(), tail));

@@ -2,7 +2,7 @@
 //!
 //! The archive's log restores nothing without an earlier backup by the same build. So while the first backup
 //! is overdue, or the one after a change of build, epochs can be lost to it though no entry is. A
-//! [deferred](super::deferred) backup may yet save them, but nobody might be left to tell if that lapsed.
+//! [deferred](super::deferred) backup may yet save them, but it is given up if the disks run short of room.
 
 use std::sync::Arc;
 

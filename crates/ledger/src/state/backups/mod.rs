@@ -8,10 +8,12 @@
 //! given up. The ledger copies nothing itself, and holds no credentials.
 
 mod archive;
+mod kept;
 mod running;
 mod shares;
 
 pub use self::archive::{Archive, LoggedEntry, Segment};
+pub use self::kept::{KEPT_BACKUPS_FORMAT, KeptBackup, KeptBackups};
 pub use self::running::{Backup, Backups, Ending};
 pub(super) use self::shares::Pins;
 pub use self::shares::Shares;

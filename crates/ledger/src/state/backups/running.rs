@@ -1,6 +1,7 @@
 //! The backups that are under way, the archive, and the rules by which either ends.
 //!
 //! A backup lapses if the node that began it restarts or falls silent, since only that run has its state.
+//! A [kept](super::kept) one outlives that run for as long as its archive does, as an ordinary backup.
 //! No pin outlasts the finding that its blob is unreadable, or input would be refused for a backup's sake.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::Epoch;
 
 use super::archive::Archive;
+use super::kept::KeptBackups;
 use super::shares::{Pins, Shares};
 use crate::position::Position;
 use crate::state::backup_step::{BackupStep, Transfer};
@@ -34,7 +36,8 @@ pub struct Backup {
     pub announced: Option<(Epoch, u64)>,
     /// Its blobs.
     pub shares: Shares,
-    build: Build,
+    /// The one that was running.
+    pub build: Build,
     /// The tick at which it began.
     pub began_at: u64,
     renewed_at: u64,
@@ -145,7 +148,8 @@ impl Backups {
     ) -> Result<(), Failure> {
         match step {
             BackupStep::CountGap(gaps) => self.gaps = self.gaps.max(gaps),
-            BackupStep::Begin { url, by, is_periodic } => {
+            BackupStep::Begin { url, by, is_periodic }
+            | BackupStep::BeginKept { url, by, is_periodic, .. } => {
                 let alike = self.running.values().filter(|it| it.is_periodic == is_periodic);
                 let is_elsewhere = self.archive().is_some_and(|it| it.url != url);
                 if alike.count() >= if is_periodic { 1 } else { MOST_RUNNING }
@@ -215,6 +219,7 @@ impl Backups {
         &mut self,
         (at, data): (Position, &[u8]),
         (clock, voters, unannounced): (u64, u32, Epoch),
+        kept: &KeptBackups,
         pins: &mut Pins,
     ) {
         const UNREADABLE: &str = "the cluster cannot read some of the data that was to be copied";
@@ -236,7 +241,13 @@ impl Backups {
             }
         };
         for (id, ending) in Vec::from_iter(self.running.iter().filter_map(ending)) {
-            self.end(id, ending, pins);
+            let is_needed =
+                kept.contains_key(&id) && self.archive().is_some_and(|it| it.since <= id);
+            match self.running.get_mut(&id).filter(|_| is_needed && ending == Ending::Lapsed) {
+                // The next periodic one must not wait for it.
+                Some(backup) => backup.is_periodic = false,
+                None => self.end(id, ending, pins),
+            }
         }
     }
 
