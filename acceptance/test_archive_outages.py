@@ -143,7 +143,26 @@ def test_a_restart_loses_no_epoch_that_waited_for_an_archives_first_backup(
     store.unlink()
     old.start_all().await_archive(last)
     await_backups(store, 2)
+    old.await_archive(old.pass_epochs(1)[0])
     sites(nodes=1, empty=True).restore(store.as_uri(), first, time_of(first))
+
+
+def test_a_builds_first_backup_outlasts_a_store_that_answers_but_takes_no_blob(
+    sites: Sites, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    old = sites("--archive", (store := tmp_path / "store").as_uri(), nodes=1)
+    old.await_archive(old.pass_epochs(2)[-1])
+    old.stop()
+    blobs = next(store.iterdir()) / "blobs"
+    assert not blobs.exists()
+    blobs.touch()
+    upgrade(old.start_all(), monkeypatch)
+    eventually(lambda: old.status()["archive"]["trouble"])
+    during = old.pass_epochs(PAST_A_CHECKPOINT)[3]
+    blobs.unlink()
+    await_backups(store, 3)
+    old.await_archive(old.pass_epochs(1)[0])
+    sites(nodes=1, empty=True).restore(store.as_uri(), during, time_of(during))
 
 
 @pytest.mark.parametrize("fault", ["gone for good", "mended last"])

@@ -61,4 +61,7 @@ pub enum BackupStep {
         /// The job's name.
         job: String,
     } = 8,
+    /// The store has failed this kept backup, for the reason given. It stops being periodic, and is left to any
+    /// node. It needs format 19.
+    Leave(u64, String) = 9,
 }

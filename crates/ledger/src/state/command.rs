@@ -246,7 +246,7 @@ impl Action {
             | Self::Chunks { .. }
             | Self::Conclude { .. }
             | Self::Trim(_) => 16,
-            Self::Backup(BackupStep::BeginKept { .. }) => 19,
+            Self::Backup(BackupStep::BeginKept { .. } | BackupStep::Leave(..)) => 19,
             Self::Backup(BackupStep::CountGap(_)) => 17,
             Self::CloseAt { .. } | Self::Backup(_) => 16,
             Self::StartShadow(_) => 16,

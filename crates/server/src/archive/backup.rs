@@ -117,8 +117,9 @@ impl OwnBackup {
             tokio::select! {
                 Err(error) = reach => return Err(error),
                 () = until_no_share_is_left(&self.copier, id) => {}
+                () = until_left(&self.copier, id) => {}
             }
-            if uncopied_shares(&self.copier, id).await.is_none() {
+            if uncopied_shares(&self.copier, id).await != Some(0) {
                 return Ok(false);
             }
             self.copier.confirmed(url, self.write_manifest()).await.map(|()| true)
@@ -129,12 +130,10 @@ impl OwnBackup {
                 info!(id, url, "made a backup");
                 BackupStep::Finish(Transfer::Backup(id))
             }
-            Err(error) if error.is::<Unsound>() => failure(&self.copier, id, &error),
-            Err(error) if self.copier.read(move |it| is_anyones(it.state(), id)).await => {
-                warn!(id, why = self.copier.describe(&error), "leaving a backup to other nodes");
-                return sleep(RETRY_ARCHIVE_AFTER).await;
-            }
-            Err(error) => failure(&self.copier, id, &error),
+            Err(error) => match failure(&self.copier, id, &error).await {
+                Some(step @ BackupStep::Fail(..)) => step,
+                other => return leave(&self.copier, other).await,
+            },
         };
         while uncopied_shares(&self.copier, id).await.is_some() {
             self.copier.report(step.clone()).await;
@@ -193,6 +192,13 @@ async fn uncopied_shares(copier: &Copier, id: u64) -> Option<usize> {
         .await
 }
 
+/// Returns once the backup is anyone's, so that the keeper can go on to the next.
+async fn until_left(copier: &Copier, id: u64) {
+    while !copier.read(move |it| is_anyones(it.state(), id)).await {
+        sleep(LOOK_FOR_COPIES_EVERY).await;
+    }
+}
+
 async fn until_no_share_is_left(copier: &Copier, id: u64) {
     while uncopied_shares(copier, id).await.is_some_and(|shares| shares > 0) {
         sleep(LOOK_FOR_COPIES_EVERY).await;
@@ -225,7 +231,12 @@ pub(super) async fn copy_shares(copier: Arc<Copier>) {
                 share: share.number,
                 new_bytes,
             },
-            Err(error) if share.is_of_own_backup => failure(&copier, share.backup, &error),
+            Err(error) if share.is_of_own_backup => {
+                match failure(&copier, share.backup, &error).await {
+                    Some(step) => step,
+                    None => continue,
+                }
+            }
             Err(error) => {
                 warn!(why = copier.describe(&error), "leaving a share of a backup to other nodes");
                 sleep(RETRY_ARCHIVE_AFTER).await;
@@ -267,8 +278,26 @@ async fn copy(copier: &Copier, share: &Share) -> Result<Option<u64>> {
     Ok(lengths.into_iter().sum())
 }
 
-fn failure(copier: &Copier, id: u64, error: &anyhow::Error) -> BackupStep {
+/// What this node's `error` does to a backup. A kept one can never be begun again, so only a store that has lost
+/// part of it, or holds another history, ends it. If it is anyone's already, there is no step.
+async fn failure(copier: &Copier, id: u64, error: &anyhow::Error) -> Option<BackupStep> {
     let why = copier.describe(error);
-    warn!(id, why, "a backup has failed");
-    BackupStep::Fail(id, why)
+    let standing = move |it: &Ledger| {
+        (it.state().kept_backups().contains_key(&id), is_anyones(it.state(), id))
+    };
+    let (is_kept, is_anyones) = copier.read(standing).await;
+    if !is_kept || error.is::<Unsound>() {
+        warn!(id, why, "a backup has failed");
+        return Some(BackupStep::Fail(id, why));
+    }
+    warn!(id, why, "leaving a backup to any node that can use the store");
+    (!is_anyones).then_some(BackupStep::Leave(id, why))
+}
+
+/// If the `step` is lost, the backup's lease runs out, to the same effect.
+async fn leave(copier: &Copier, step: Option<BackupStep>) {
+    match step {
+        Some(step) => copier.report(step).await,
+        None => sleep(RETRY_ARCHIVE_AFTER).await,
+    }
 }

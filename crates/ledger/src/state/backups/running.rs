@@ -191,6 +191,15 @@ impl Backups {
                 }
             }
             BackupStep::Fail(id, why) => self.end(id, Ending::Failed(why), pins),
+            BackupStep::Leave(id, why) => {
+                if let Some(backup) = self.running.get_mut(&id).filter(|it| it.is_periodic) {
+                    backup.is_periodic = false;
+                    // It may have outlived the archive for which it was begun.
+                    if self.archive().is_some_and(|it| it.since <= id) {
+                        self.backup_trouble = Some(why);
+                    }
+                }
+            }
             BackupStep::Trouble(why) => self.segment_trouble = Some(why),
             BackupStep::EndArchive(since, why) => {
                 if self.archive().is_some_and(|it| it.since == since) {
