@@ -249,8 +249,11 @@ pub(super) async fn copy_shares(copier: Arc<Copier>) {
 
 fn own_share(ledger: &Ledger, node: NodeId) -> Option<Share> {
     let (state, reachable) = (ledger.state(), ledger.reachable());
-    let mut running = state.backups().running().iter().filter(|(_, it)| !awaits_store(state, it));
-    running.find_map(|(&id, backup)| {
+    let mut running =
+        Vec::from_iter(state.backups().running().iter().filter(|(_, it)| !awaits_store(state, it)));
+    // One that no fault ends must not keep this node from the others.
+    running.sort_by_key(|&(&id, _)| is_anyones(state, id));
+    running.into_iter().find_map(|(&id, backup)| {
         let turn = turn(state, id, backup);
         let is_own = |number| node_in_turn(&reachable, turn + u64::from(number)) == Some(node);
         let (number, blobs) = backup.shares.uncopied().find(|&(number, _)| is_own(number))?;
