@@ -6,6 +6,7 @@ import io
 import itertools
 import json
 import random
+from urllib.parse import urlencode
 
 import pandas
 import polars
@@ -36,6 +37,8 @@ AWKWARD = [
     "é",
     "\\N",
 ]
+IN_DOUBT = ["nan", "None", "\\N"]
+ALLOWING = [word for it in IN_DOUBT for word in ("--allow-id", it)]
 
 
 def random_table(chance, ids):
@@ -87,12 +90,13 @@ def test_every_way_in_gives_one_digest_or_a_refusal(tmp_path, topic, ids, seed):
         found = {frozenset(pair): total for *pair, total in node.rows()}
         assert found == {pair: it for pair, it in sums.items() if it}, way
         digests.add(node.finish().digest)
-        node.client.send([(a, b, -delta) for a, b, delta in rows])
+        node.client.send([(a, b, -delta) for a, b, delta in rows], allow_ids=IN_DOUBT)
         node.finish()
 
     with (node := Loader(tmp_path, ids)).client:
         for kind, body in [*(("text/csv", as_csv(table, chance)) for _ in range(6)), (ARROW, as_stream(table))]:
-            reply = node.request("PUT", f"/v1/inputs/links/batches/shell/{next(numbers)}", body, kind)
+            query = urlencode({"allow_id": IN_DOUBT}, doseq=True)
+            reply = node.request("PUT", f"/v1/inputs/links/batches/shell/{next(numbers)}?{query}", body, kind)
             assert reply.status == 200, reply.data
             check_and_undo(body)
 
@@ -105,10 +109,10 @@ def test_every_way_in_gives_one_digest_or_a_refusal(tmp_path, topic, ids, seed):
             wanted.to_pandas(types_mapper=pandas.ArrowDtype),
             polars.from_arrow(wanted),
         ):
-            node.client.send(sent)
+            node.client.send(sent, allow_ids=IN_DOUBT)
             check_and_undo(type(sent))
 
-        topic.connect(node.client)
+        topic.connect(node.client, *ALLOWING)
         as_json = [json.dumps(it) for it in table.to_pylist()]
         as_lines = [",".join('"' + str(it).replace('"', '""') + '"' for it in row) for row in rows]
         for count, records in enumerate([as_json, as_lines], 1):
@@ -119,10 +123,10 @@ def test_every_way_in_gives_one_digest_or_a_refusal(tmp_path, topic, ids, seed):
 
         for kind, saved in files_of(table, chance).items():
             for path in node.write("links", saved), "-":
-                node.load(path, "--tag", next(numbers), pipe=saved)
+                node.load(path, "--tag", next(numbers), *ALLOWING, pipe=saved)
                 check_and_undo(f"{kind} from {path}")
             # A line `end` is whole without its line break, unless text could have followed.
             cuts = [saved[: chance.randrange(len(saved) - 1)] for _ in range(8)]
             for damaged in saved + saved, *cuts, *map(gzip.compress, cuts[:2]):
-                node.refuse("nothing was sent, because of", "-", "--tag", next(numbers), pipe=damaged)
+                node.refuse("nothing was sent, because of", "-", "--tag", next(numbers), *ALLOWING, pipe=damaged)
         assert (node.rows(), len(digests)) == ([], 1)

@@ -66,7 +66,7 @@ def test_a_page_of_alerts_with_long_ids_has_a_bounded_size(start_cluster: Start)
 def test_the_commands_read_the_ids_that_urls_drop(start_cluster: Start) -> None:
     cluster = start_cluster(nodes=1, more_flags=["--ids", "text"])
     client, to = cluster.client(), ["--to", cluster.addresses[0]]
-    client.send([(".", "one", 1), ("..", "two", 1), ("-", "three", 1)])
+    client.send([(".", "one", 1), ("..", "two", 1), ("-", "three", 1)], allow_ids=["-"])
     finish(client)
     for account, partner in (".", "one"), ("..", "two"):
         for command in "ring", "links", "evidence":

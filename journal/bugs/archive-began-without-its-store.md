@@ -16,14 +16,26 @@ To have the periodic backup itself wait was weighed. A keeper that alone lacks t
 **Cost.** During such an outage the disks keep one more checkpoint, and the input. The wait still counts as a gap,
 though its epochs may prove restorable.
 
-**The second fix.** That backup's state was only in the keeper's memory, so a restart lost it, and wrong credentials take one. From format 19, each node encodes the state as it applies the entry that begins a build's first backup, and keeps that in a section. Any node can then write the manifest, and they take turns. A first backup that began with a sound store is kept too, and becomes an ordinary one if its node goes or the store fails it.
+**The second fix.** That backup's state was only in the keeper's memory, so a restart lost it, and wrong credentials
+take one. From format 19, each node encodes the state as it applies the entry that begins a build's first backup, and
+keeps that in a section. Any node can then write the manifest, and they take turns. A first backup that began with a
+sound store is kept too, and becomes an ordinary one if its node goes or the store fails it.
 
-To store the state as a blob was weighed. It needs a new kind of blob, and leaves a moment in which only the keeper has the state. The section needs no traffic. Its cost is that the ledger's state, and so each snapshot, is twice as large until that backup ends.
+To store the state as a blob was weighed. It needs a new kind of blob, and leaves a moment in which only the keeper has
+the state. The section needs no traffic. Its cost is that the ledger's state, and so each snapshot, is twice as large
+until that backup ends.
 
-**What is left.** A cluster that is still in format 18 defers as before. An operator's backup still fails if its own node cannot use the store, since a wrong URL must fail at once: `known_bug_a_request_for_a_backup_fails_if_only_its_node_cannot_use_the_store`.
+**What is left.** A cluster that is still in format 18 defers as before. An operator's backup still fails if its own
+node cannot use the store, since a wrong URL must fail at once:
+`known_bug_a_request_for_a_backup_fails_if_only_its_node_cannot_use_the_store`.
 
 **Two finds by its tester.** An archive that had ever had a gap deferred nothing after a move, and counted no gap. Any
 earlier gap had passed for the reason that there was no archive. That is fixed:
-`test_an_archive_that_once_had_a_gap_keeps_its_epochs_if_it_moves_to_an_unreachable_store`. The other was that the deferred backup failed if the keeper's store was mended last, which the second fix ends.
+`test_an_archive_that_once_had_a_gap_keeps_its_epochs_if_it_moves_to_an_unreachable_store`. The other was that the
+deferred backup failed if the keeper's store was mended last, which the second fix ends.
 
-**Tests.** `test_an_archive_that_begins_without_its_store_gives_every_epoch_once_that_is_mended`, `test_a_change_of_build_without_the_store_loses_no_epoch_once_that_is_mended`, `test_a_restart_loses_no_epoch_that_waited_for_an_archives_first_backup`, `test_a_builds_first_backup_outlasts_a_store_that_answers_but_takes_no_blob` and `test_other_nodes_finish_the_first_backup_that_a_keeper_deferred`.
+**Tests.** `test_an_archive_that_begins_without_its_store_gives_every_epoch_once_that_is_mended`,
+`test_a_change_of_build_without_the_store_loses_no_epoch_once_that_is_mended`,
+`test_a_restart_loses_no_epoch_that_waited_for_an_archives_first_backup`,
+`test_a_builds_first_backup_outlasts_a_store_that_answers_but_takes_no_blob` and
+`test_other_nodes_finish_the_first_backup_that_a_keeper_deferred`.
