@@ -33,10 +33,12 @@ pub struct TestCluster {
     now: Duration,
     open: Epoch,
     closed_at: Vec<(Epoch, i64)>,
+    skipped_time: Vec<(Epoch, (i64, i64))>,
     formats: Vec<(Epoch, u32)>,
     /// The batches that a failure would have to replay, each with its epoch and its input.
     unsaved: Vec<(Epoch, String, Bytes)>,
     completed: Vec<Completion>,
+    horizons: fn(Epoch) -> Horizons,
     max_steps: u64,
     checkpoints: Checkpoints,
 }
@@ -68,9 +70,11 @@ impl TestCluster {
             now: Duration::ZERO,
             open: Epoch(0),
             closed_at: Vec::new(),
+            skipped_time: Vec::new(),
             formats: Vec::new(),
             unsaved: Vec::new(),
             completed: Vec::new(),
+            horizons: Horizons::behind,
             max_steps: u64::MAX,
             checkpoints: Checkpoints::new(seed),
         };
@@ -116,10 +120,22 @@ impl TestCluster {
         self.engines.iter().for_each(|engine| engine.set_short_of_memory(is_short));
     }
 
+    /// Has the workers keep the past epochs that `horizons` gives for the latest complete one. By default they keep
+    /// those that are promised.
+    pub fn set_horizons(&mut self, horizons: fn(Epoch) -> Horizons) {
+        self.horizons = horizons;
+    }
+
     /// Gives the open epoch [its time](Scope::closed_at).
     pub fn set_closed_at(&mut self, milliseconds: i64) {
         self.closed_at.push((self.open, milliseconds));
         self.engines.iter().for_each(|engine| engine.set_closed_at(self.open, milliseconds));
+    }
+
+    /// Gives the open epoch the times that a leap has [skipped](Scope::skipped_time).
+    pub fn set_skipped_time(&mut self, span: (i64, i64)) {
+        self.skipped_time.push((self.open, span));
+        self.engines.iter().for_each(|engine| engine.set_skipped_time(self.open, span));
     }
 
     /// Gives the open epoch an earlier [format](Scope::has_format) than the latest.
@@ -191,6 +207,9 @@ impl TestCluster {
         }
         for &(epoch, at) in self.closed_at.iter().filter(|it| it.0 >= first) {
             self.engines.iter().for_each(|engine| engine.set_closed_at(epoch, at));
+        }
+        for &(epoch, span) in self.skipped_time.iter().filter(|it| it.0 >= first) {
+            self.engines.iter().for_each(|engine| engine.set_skipped_time(epoch, span));
         }
         for &(epoch, format) in self.formats.iter().filter(|it| it.0 >= first) {
             self.engines.iter().for_each(|engine| engine.set_format(epoch, format));
@@ -329,7 +348,8 @@ impl TestCluster {
         let completed = self.engines[0].take_completed();
         let acted = acted || !completed.is_empty();
         if let Some(last) = completed.last() {
-            self.engines.iter().for_each(|it| it.set_horizons(Horizons::behind(last.epoch)));
+            let horizons = (self.horizons)(last.epoch);
+            self.engines.iter().for_each(|it| it.set_horizons(horizons));
         }
         self.completed.extend(completed);
         acted || self.engines.iter().any(|engine| engine.busy_workers() > 0)

@@ -5,25 +5,13 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::formats::{FIRST_FORMAT, FORMAT};
 use crate::mapping::Mapping;
+use crate::mirror::Mirror;
 use crate::order::{Cleared, Seen};
 use crate::record::{self, Record};
 use crate::repeats::{Events, Latest, Repeats};
 
-/// Covers what a round holds, and how its records are read.
-pub const FORMAT: u32 = 6;
-/// The first format that judges what a row means, and reads a time of `infinity`.
-pub const JUDGING_FORMAT: u32 = 6;
-/// The first format whose reading heeds Debezium's header.
-pub const HEADER_FORMAT: u32 = 5;
-/// The first format that reads a time whose zone has no colon.
-pub const ZONE_FORMAT: u32 = 5;
-/// The first format whose links wait for the unlinks of every pair.
-pub const WAITING_FORMAT: u32 = 5;
-/// The first format whose reading refuses whatever may be misread.
-pub const STRICT_FORMAT: u32 = 4;
-/// The format of a round that names none.
-pub const FIRST_FORMAT: u32 = 1;
 /// A round is written whole if that repeats no more spans than this.
 const FEW_SPANS: usize = 8;
 
@@ -54,6 +42,12 @@ pub struct Round {
     pub applied: Applied,
     /// By partition.
     pub spans: Vec<Span>,
+    /// If its rows are keyed, what their versions depend on. A round without records needs none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mirror_before: Option<Mirror>,
+    /// The same, for the next round's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mirror: Option<Mirror>,
     /// Absent until the topic has had a Debezium event.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub events: Option<Events>,
@@ -131,6 +125,8 @@ pub struct Difference {
     changed: Vec<ChangedSpan>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     latest: Option<Latest>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    mirror: Option<Mirror>,
 }
 
 /// A partition, and its span's end, `last`, `seen_in`, `expired_in` and `gap`.
@@ -202,6 +198,11 @@ impl Round {
         self.spans.iter().any(|span| !span.offsets.is_empty())
     }
 
+    /// Whether any record has been read, by this connector or by one that it continues.
+    pub fn has_begun(&self) -> bool {
+        self.next_sequence() > 0 || self.applied != Applied::In(0)
+    }
+
     /// For each partition, the first offset that is not known to be applied.
     pub fn starts(&self) -> Vec<i64> {
         self.spans.iter().map(|it| it.offsets.start).collect()
@@ -262,7 +263,8 @@ impl Written {
         let is_shorter = round.spans.len() - changed.len() > FEW_SPANS;
         let Round { sequence, applied, .. } = *round;
         let latest = round.events.as_ref().map(|it| it.latest.clone());
-        let difference = Difference { after: before.link, sequence, applied, changed, latest };
+        let (after, mirror) = (before.link, round.mirror.clone());
+        let difference = Difference { after, sequence, applied, changed, latest, mirror };
         (is_shorter && difference.apply(&before.round)? == *round)
             .then_some(Self::Difference(difference))
     }
@@ -293,6 +295,8 @@ impl Difference {
         }
         let Self { after, sequence, applied, .. } = *self;
         let mut round = Round { after: Some(after), sequence, applied, spans, ..before.clone() };
+        round.mirror_before = before.mirror.clone().filter(|_| round.has_batch());
+        round.mirror.clone_from(&self.mirror);
         if let Some((events, latest)) = round.events.as_mut().zip(self.latest.clone()) {
             events.latest = latest;
         }

@@ -290,6 +290,7 @@ impl Parts {
         let inputs = Vec::from_iter(job.inputs.keys().cloned());
         let keyring = (config.tokens.as_ref().zip(tls.as_ref()))
             .map(|(hashes, tls)| Keyring::new(hashes, &inputs, tls.authority, gateway.clone()));
+        clients.spawn(crate::leaps::forget_when_short_of_memory(gateway.clone()));
         let api = Arc::new(Api {
             keyring: keyring.map(Arc::new),
             gauges: Default::default(),
@@ -362,6 +363,9 @@ fn node_settings(
     settings.ledger.committed = config.committed.map(|it| it.0);
     settings.upgrades = options.upgrades;
     settings.replicas = config.replicas;
+    let zones = (0..).map(NodeId).zip(&config.nodes);
+    settings.zones =
+        zones.filter_map(|(id, it)| Some((id, it.zone.as_ref()?.to_string()))).collect();
     config.timing.apply_to(&mut settings);
     settings.memory_budget = memory;
     settings.reworking_inputs.clone_from(&job.reworking_inputs);

@@ -8,7 +8,7 @@ use crate::model::Row;
 use crate::trial::{TICK, Trial};
 
 /// `FRAUD_SEEDS`, or a few hundred, divided by how slow the test is.
-fn seeds(slowness: u64) -> std::ops::Range<u64> {
+pub fn seeds(slowness: u64) -> std::ops::Range<u64> {
     let seeds = std::env::var("FRAUD_SEEDS").map_or(200, |seeds| seeds.parse().unwrap());
     0..(seeds / slowness).max(1)
 }
@@ -69,6 +69,16 @@ fn they_match_with_text_ids_and_kinds_too() {
     for seed in seeds(2) {
         let kinds = ["customer", "card", "device"].map(String::from)[..seed as usize % 4].to_vec();
         churn(Trial::new(seed, Ids::Text { kinds }, Limits::tiny), &[]);
+    }
+}
+
+#[test]
+fn what_a_leap_has_lapsed_comes_back_when_the_time_is_set_back() {
+    for seed in seeds(2) {
+        let ids = if seed % 2 == 0 { Ids::Numbers } else { Ids::Text { kinds: Vec::new() } };
+        let mut trial = Trial::new(seed, ids, Limits::tiny);
+        trial.leaps = vec![2, 4, 100];
+        churn(trial, &[]);
     }
 }
 

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tidewater_fraud::Alert;
+use tidewater_fraud::{Alert, KeyedLink, Op};
+
+use crate::keyed_model::KeyedModel;
 
 #[derive(Clone, Debug)]
 pub enum Row {
@@ -12,6 +14,7 @@ pub enum Row {
     Flag(u64, bool),
     Ignore(u64, bool),
     Limit(String, u64),
+    Keyed(KeyedLink<u64>),
 }
 
 /// The job when an epoch has ended.
@@ -21,6 +24,12 @@ pub struct Model {
     pub kinds: Vec<String>,
     pub sums: BTreeMap<(u64, u64), i64>,
     pub sightings: BTreeMap<(u64, u64), i64>,
+    /// The times that a leap has skipped, and the sightings that lapsed in them.
+    pub skipped: Option<(i64, i64)>,
+    pub dormant: BTreeMap<(u64, u64), i64>,
+    pub keyed: KeyedModel,
+    /// By pair, how many keys hold it.
+    pub keys: BTreeMap<(u64, u64), u64>,
     pub flagged: BTreeSet<u64>,
     pub ignored: BTreeSet<u64>,
     pub limits: BTreeMap<String, u64>,
@@ -29,6 +38,7 @@ pub struct Model {
     /// The rings of several accounts, and the ring of each of those.
     pub rings: BTreeMap<u64, Vec<u64>>,
     pub ring_of: BTreeMap<u64, u64>,
+    pub closed_at: i64,
     /// Whether the epoch closed in format 16.
     pub is_before_upgrade: bool,
 }
@@ -40,9 +50,15 @@ pub fn pair(a: u64, b: u64) -> (u64, u64) {
 impl Model {
     pub fn after(&self, rows: &[Row], closed_at: i64) -> Self {
         let (mut next, mut rows) = (self.clone(), rows.to_vec());
+        let is_skipped = |it| self.skipped.is_some_and(|(after, last)| after < it && it <= last);
+        next.dormant.extend(self.sightings.iter().filter(|it| is_skipped(*it.1)));
+        for (&pair, &until) in &self.dormant {
+            next.sightings.entry(pair).or_insert(until);
+        }
         rows.sort_by_key(|row| match *row {
             Row::Unlink(..) | Row::Flag(_, false) | Row::Ignore(_, false) => 0,
             Row::Limit(_, limit) => limit,
+            Row::Keyed(KeyedLink { op: Op::Horizon, .. }) => 2,
             _ => 1,
         });
         for row in rows {
@@ -53,8 +69,13 @@ impl Model {
                 Row::Sighting(a, b, until) => {
                     let kept = next.sightings.entry(pair(a, b)).or_insert(until);
                     *kept = until.max(*kept);
+                    if is_skipped(until) {
+                        let kept = next.dormant.entry(pair(a, b)).or_insert(until);
+                        *kept = until.max(*kept);
+                    }
                 }
                 Row::Unlink(a, b) => {
+                    next.dormant.remove(&pair(a, b));
                     _ = (next.sums.remove(&pair(a, b)), next.sightings.remove(&pair(a, b)))
                 }
                 Row::Flag(account, true) => _ = next.flagged.insert(account),
@@ -62,14 +83,22 @@ impl Model {
                 Row::Ignore(account, true) => _ = next.ignored.insert(account),
                 Row::Ignore(account, false) => _ = next.ignored.remove(&account),
                 Row::Limit(kind, limit) => _ = next.limits.insert(kind, limit),
+                Row::Keyed(row) => next.keyed.apply(row),
             }
         }
         next.sums.retain(|(a, b), sum| a != b && *sum != 0);
+        next.dormant.retain(|(a, b), until| a != b && is_skipped(*until));
         next.sightings.retain(|(a, b), until| a != b && closed_at < *until);
         next.limits.retain(|_, limit| *limit > 0);
-        (next.links, next.rings, next.ring_of) = Default::default();
+        (next.links, next.rings, next.ring_of, next.keys) = Default::default();
+        for row in next.keyed.rows(closed_at) {
+            if let Op::Link { pair, .. } = row.op {
+                *next.keys.entry(pair).or_default() += 1;
+            }
+        }
+        next.closed_at = closed_at;
         let summed = next.sums.iter().filter(|it| *it.1 > 0).map(|it| it.0);
-        for &(a, b) in summed.chain(next.sightings.keys()) {
+        for &(a, b) in summed.chain(next.sightings.keys()).chain(next.keys.keys()) {
             next.links.entry(a).or_default().insert(b);
             next.links.entry(b).or_default().insert(a);
         }

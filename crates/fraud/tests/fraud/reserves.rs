@@ -38,7 +38,8 @@ pub fn reserved<T: Record>(run: &TestCluster, input: &str, rows: &[T]) -> u64 {
 
 fn reserved_if<T: Record>(vetting: Vetting, run: &TestCluster, input: &str, rows: &[T]) -> u64 {
     let payload = &encode_batch(rows)[..];
-    let offer = Some(Offer { input, rows: rows.len() as u64, payload });
+    let reading = &Default::default();
+    let offer = Some(Offer { input, rows: rows.len() as u64, payload, reading });
     let reserve = run.reserve(&Awaited { offer, vetting, ..awaited(&RowCounts::new()) });
     reserve.own + reserve.on_one_worker
 }
@@ -180,7 +181,8 @@ fn links_reserve_for_devices_that_they_can_take_across_the_limit_from_far_away()
 #[test]
 fn a_new_limit_reserves_for_devices_that_recent_links_take_over_it() {
     let limit = encode_batch(&[("*".to_owned(), 20u64)]);
-    let offer = Some(Offer { input: HUB_LIMITS, rows: 1, payload: &limit });
+    let reading = &Default::default();
+    let offer = Some(Offer { input: HUB_LIMITS, rows: 1, payload: &limit, reading });
     let links = Vec::from_iter((0..LINKED).map(|it| (it, LINKED + it / 20, 1i8)));
     let one_more = Vec::from_iter((1..LINKED / 20).map(|it| (it, LINKED + it, 1i8)));
     let acknowledged = [(Epoch(2), [(LINKS.to_owned(), one_more.len() as u64)].into())].into();
@@ -230,6 +232,37 @@ fn an_acknowledged_mark_is_priced_by_the_account_that_it_names() {
 }
 
 #[test]
+fn a_long_list_of_marks_is_priced_by_the_accounts_that_it_names() {
+    for (last, is_much) in [(0u64, true), (1, false)] {
+        let marks = Vec::from_iter((2 * LINKED..).take(1000).chain([last]).map(|it| (it, true)));
+        let mut run = after(|run| run.feed(LINKS, &star()));
+        assert_eq!(reserved(&run, IGNORED, &marks) > MUCH, is_much);
+        run.feed(IGNORED, &marks);
+        run.cut_off();
+        let acknowledged = &[(Epoch(2), [(IGNORED.to_owned(), 1001)].into())].into();
+        assert_eq!(run.reserve(&awaited(acknowledged)).own > MUCH, is_much);
+    }
+}
+
+#[test]
+fn a_flag_adds_little_to_the_lapse_of_a_giant_ring_whether_or_not_it_is_in_that_ring() {
+    let sightings = Vec::from_iter((1..=LINKED).map(|to| (0u64, to, Timestamp(DAY))));
+    let run = after(|run| run.feed(SIGHTINGS, &sightings));
+    let unflagged = run.reserve(&awaited(&RowCounts::new())).own;
+    assert!(reserved(&run, FLAGS, &[(2 * LINKED, true)]) < unflagged + unflagged / 4);
+
+    let [apart, inside] = [2 * LINKED, 1].map(|account| {
+        let mut run = after(|run| {
+            run.feed(SIGHTINGS, &sightings);
+            run.feed(FLAGS, &[(account, true)]);
+        });
+        run.finish_epoch();
+        run.reserve(&awaited(&RowCounts::new())).own
+    });
+    assert!(apart > unflagged && inside < apart + apart / 100, "{apart}, and {inside} inside");
+}
+
+#[test]
 fn lifting_a_limit_that_is_still_awaited_reserves_for_the_release() {
     let mut run = after(|run| run.feed(LINKS, &star()));
     run.feed(HUB_LIMITS, &[("*".to_owned(), 100u64)]);
@@ -270,18 +303,26 @@ fn links_reserve_for_the_old_rings_that_they_join_but_not_for_those_that_they_re
     assert_eq!(reserved_once_fed(with_pairs(), &pairs(1)), 0);
 }
 
+/// Each part of a small ring has an alert of its own. Those of a giant ring share theirs.
 #[test]
 fn removals_reserve_for_the_rings_that_they_may_split_and_more_if_those_are_flagged() {
-    let removals = Vec::from_iter(star().into_iter().map(|(from, to, _)| (from, to, -1i8)));
-    let [plain, flagged, kept] = [(1, false), (1, true), (2, false)].map(|(times, is_flagged)| {
-        let run = after(|run| {
-            run.feed(LINKS, &star().repeat(times));
-            run.feed(FLAGS, &[(1u64, true)][..is_flagged.into()]);
-        });
-        reserved_once_fed(run, &removals)
-    });
-    assert!(plain > 3 * MUCH && flagged > 2 * plain, "{plain}, and {flagged} if flagged");
-    assert_eq!(kept, 0, "no link has gone");
+    let small_stars = Vec::from_iter((0..LINKED).map(|it| (LINKED + it / 10, it, 1i8)));
+    for (links, least_percent) in [(small_stars, 200), (star(), 120)] {
+        let removals = Vec::from_iter(links.iter().map(|&(from, to, _)| (from, to, -1i8)));
+        let mut flags = Vec::from_iter(links.iter().map(|it| (it.0, true)));
+        flags.dedup();
+        let [plain, flagged, kept] =
+            [(1, false), (1, true), (2, false)].map(|(times, is_flagged)| {
+                let run = after(|run| {
+                    run.feed(LINKS, &links.repeat(times));
+                    run.feed(FLAGS, if is_flagged { &flags } else { &flags[..0] });
+                });
+                reserved_once_fed(run, &removals)
+            });
+        assert!(plain > 3 * MUCH, "{plain}");
+        assert!(100 * flagged > least_percent * plain, "{plain}, and {flagged} if flagged");
+        assert_eq!(kept, 0, "no link has gone");
+    }
 }
 
 #[test]
@@ -323,7 +364,8 @@ fn a_mark_or_a_limit_reserves_for_the_links_of_a_closed_epoch_that_is_not_yet_su
     assert_eq!(run.reserve(&unoffered).own, 0);
     let (mark, limit) = (encode_batch(&[(0u64, true)]), encode_batch(&[("*".to_owned(), 9u64)]));
     for (input, payload) in [(IGNORED, &mark[..]), (HUB_LIMITS, &limit[..])] {
-        let offer = Some(Offer { input, rows: 1, payload });
+        let reading = &Default::default();
+        let offer = Some(Offer { input, rows: 1, payload, reading });
         assert!(run.reserve(&Awaited { offer, ..unoffered }).own > 5 * MUCH);
     }
 }
