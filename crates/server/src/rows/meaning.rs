@@ -53,7 +53,8 @@ impl Vouched {
             return None;
         }
         // Whoever puts a kind before each id puts it before a missing one too.
-        let value = id.split_once(':').map_or(id, |(_, value)| value);
+        let last = id.rsplit_once(':').filter(|it| !it.1.is_empty());
+        let value = last.or_else(|| id.split_once(':')).map_or(id, |(_, value)| value);
         let fault = match value.as_bytes().trim_ascii() {
             text if is_missing(text) => {
                 "is how tools write that there is none; leave such rows out"
@@ -349,7 +350,7 @@ mod tests {
     fn an_id_is_in_doubt_if_it_is_a_missing_value_or_a_float_unless_it_is_vouched_for() {
         let missing = ["\\N", "NULL", "(null)", "<NA>", "#N/A", "#REF!", "nan", "None", " ", "-"];
         for value in missing.into_iter().chain(["7.10023E+15", "7,1E15", "1e+16", "12.0"]) {
-            for id in [value.to_owned(), format!("device:{value}")] {
+            for id in [value.to_owned(), format!("device:{value}"), format!("ip:v4:{value}")] {
                 assert!(Vouched::default().doubt_about(&id).is_some(), "{id}");
                 let vouched = Vouched { ids: vec![value.into()], ..Vouched::default() };
                 assert!(vouched.doubt_about(&id).is_none(), "{id}");
