@@ -13,10 +13,11 @@ from urllib.parse import urlencode
 from ._columns import others
 from ._errors import Refused
 from ._rows import ARROW, Content, encode, refuse_lazy
-from ._values import as_field, as_id, as_shown, flattened, is_missing
+from ._values import SCALARS, as_field, as_id, as_shown, flattened, is_missing
 
 #: The columns of the input that events go to.
 SIGHTING = ("from", "to", "until")
+_to_json = json.JSONEncoder(allow_nan=False, check_circular=False).encode
 
 
 @dataclass(frozen=True)
@@ -74,13 +75,15 @@ def _lines(rows: Iterable[Any], is_read: Callable[[str], bool | None]) -> Iterat
                 for name, value in flattened(event)
                 if (read := is_read(name)) is not None
             }
-            yield json.dumps(fields, allow_nan=False) + "\n"
+            yield _to_json(fields) + "\n"
         except (TypeError, ValueError) as error:
             raise Refused(f"event {number}: {error}") from None
 
 
 def _spelled(value: Any) -> object:
     """A float stays one, so that a node can refuse it as an id."""
+    if type(value) in SCALARS:
+        return value
     value = value.as_py() if hasattr(value, "as_py") else value
     if value is None or (not isinstance(value, Collection) and is_missing(value)):
         return None

@@ -16,6 +16,8 @@ from uuid import UUID
 
 #: How many characters a node is shown of a field that it does not read.
 LONGEST_SHOWN = 40
+#: JSON takes these as they are. Asking for a type is far quicker than asking what a value can do.
+SCALARS = frozenset({str, int, bool, type(None)})
 
 
 def as_id(value: Any) -> int | str:
@@ -62,7 +64,7 @@ def as_shown(value: Any) -> str:
 def flattened(row: Mapping[Any, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
     """Its fields, with those of a nested dict named as in ``device.id``."""
     for key, value in row.items():
-        if isinstance(value, Mapping):
+        if type(value) not in SCALARS and isinstance(value, Mapping):
             yield from flattened(value, f"{prefix}{key}.")
         else:
             yield f"{prefix}{key}", value
