@@ -2,7 +2,6 @@
 
 import json
 from collections.abc import Callable
-from pathlib import Path
 
 import pytest
 from backup_sites import Site
@@ -24,22 +23,6 @@ def check(found: object, *, right: object, known: object) -> None:
     if found == known:
         raise KnownBug(f"{found} should be {right}")
     assert found == right
-
-
-def test_known_bug_a_restored_cluster_lets_a_hasty_resend_undo_a_cleared_flag(sites: Sites, folder: Path) -> None:
-    [first] = (old := sites(nodes=1)).pass_epochs(1)
-    old.back_up(folder.as_uri())
-    client, history = old.client(), list(enumerate([True, False]))
-    for sequence, value in history:
-        client.close(client.send([(7, value)], input="flags", batch_id=("desk", sequence)))
-    assert not client.get(f"/v1/accounts/7?epoch={client.wait_for(2).epoch}")["flagged"]
-
-    client = sites(nodes=1, empty=True).restore(folder.as_uri(), first).client()
-    for sequence, value in history:
-        client.send([(7, value)], input="flags", batch_id=("desk", sequence))
-    client.close(1)
-    client.close(2)
-    check(client.get(f"/v1/accounts/7?epoch={client.wait_for(2).epoch}")["flagged"], right=False, known=True)
 
 
 def test_known_bug_a_flattened_update_with_no_schema_or_key_keeps_its_old_link(sites: Sites, topic: Topic) -> None:

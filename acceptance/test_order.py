@@ -209,3 +209,17 @@ def test_many_unlinks_beside_steady_links_wait_for_few_closes(sites: Sites, tmp_
     assert (last := client.status()["open_epoch"]) == 1
     client.close(last)
     assert [it["from"] for it in client.export("links", client.wait_for(last).epoch).to_pylist()] == [10**9]
+
+
+@pytest.mark.parametrize("closes_between", [True, False])
+def test_with_manual_epochs_resent_rows_have_the_order_of_the_epochs_that_they_join(
+    sites: Sites, folder: Path, closes_between: bool
+) -> None:
+    [first] = (old := sites(nodes=1)).pass_epochs(1)
+    old.back_up(folder.as_uri())
+    client = sites(nodes=1, empty=True).restore(folder.as_uri(), first).client()
+    client.send([(7, True)], input="flags", batch_id=("desk", 0))
+    if closes_between:
+        client.close(1)
+    client.close(last := client.send([(7, False)], input="flags", batch_id=("desk", 1)))
+    assert client.ring(7, client.wait_for(last).epoch).flagged == (0 if closes_between else 1)

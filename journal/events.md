@@ -53,9 +53,9 @@ threads then map 4,096 rows each. Decompression is only 2% of the profile. Most 
 Only a third of the sightings were of distinct pairs. Sending only each pair's latest would spare the job the rest, but
 would need memory for every pair, and would make a file's batches depend on the other files. It was not tried.
 
-One request at a time, a node mapped and checked these events a second. Each is the best of three, on 100,000 events with
-two links, in the dev profile on the same busy machine: 490,000 from CSV, 260,000 from JSON, 720,000 from a table in
-Python, and 39,000 from Python's dicts, whose encoding is the cost.
+One request at a time, a node mapped and checked these events a second. Each is the best of three, on 100,000 events
+with two links, in the dev profile on the same busy machine: 490,000 from CSV, 260,000 from JSON, 720,000 from a table
+in Python, and 39,000 from Python's dicts, whose encoding is the cost.
 
 ## JSON
 

@@ -13,7 +13,7 @@ been left half read.
 
 **What is left.** A second tester wrapped the used iterator in a new bar. The client never sees the iterator, and cannot
 tell that call from a program that goes on to its next, shorter batch:
-`test_known_bug_a_new_wrapper_hides_that_its_iterator_is_used`.
+`test_a_new_wrapper_passes_for_new_rows`.
 
 **Cost.** An iterable of one's own that would start afresh must be made anew after an interruption.
 
