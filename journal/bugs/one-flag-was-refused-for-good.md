@@ -19,6 +19,10 @@ These are the bytes by which one node's peak grew for each of 600,000 accounts t
 | After | 303 | 405 |
 | Price now | 400 | 500 |
 
+A second measurement let 600,000 sightings lapse in flagged stars of 100, 1,000 and 600,000. The flags added 300 to 330
+bytes for each account before, and 90 to 150 after. That can be over the 100 that are priced, but the whole lapse took
+at most 468 against a price of 580.
+
 Three nodes of 512 MiB that were filled with sightings until they refused more took the flags. After a node died, the
 lapse of the flagged ring of 455,616 took them to 325 MiB.
 
