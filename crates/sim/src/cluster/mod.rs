@@ -11,11 +11,12 @@
 //! |---|---|
 //! | `command`, `run` | Run many seeds, and one |
 //! | `latency` | Times the main job, in a run without faults |
+//! | `outage` | Times the loss of a machine or a zone, and stolen processor time |
 //! | `phases` | Say what happens in what order, and what must hold after it |
 //! | `simulation` | The event loop, which does for each node what the server does |
 //! | `clients`, `operator`, `nemesis` | Send requests, change the cluster, and inject faults |
 //! | `audit` | Checks the ledgers and the disks |
-//! | `stopwatch` | Notes when things happen in a timed run |
+//! | `stopwatch`, `waits` | Note when things happen in a timed run |
 //! | `world` | Machines, disks, clocks, the network and their speeds |
 //! | `history` | Records and checks what clients were told |
 //! | `scenario` | Everything that a seed fixes before its run begins |
@@ -31,6 +32,7 @@ mod job;
 mod latency;
 mod nemesis;
 mod operator;
+mod outage;
 mod phases;
 mod promise;
 mod random;
@@ -39,12 +41,14 @@ mod scenario;
 mod simulation;
 mod stopwatch;
 mod strangers;
+mod waits;
 mod world;
 
 pub use self::bugs::Bug;
 pub use self::command::{Arguments, explore, simulate};
 pub use self::coverage::Coverage;
 pub use self::latency::{Figures, Step, Trial};
+pub use self::outage::{Delays, Victims, time_an_outage, time_stolen_processors};
 pub use self::promise::{Promise, Violation};
 pub use self::run::{RunResult, measure_traffic, run};
 pub use self::scenario::{Ending, Overrides, Scenario, Trace};

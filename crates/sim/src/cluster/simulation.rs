@@ -17,6 +17,7 @@ use super::random::{millis, seconds};
 use super::scenario::{Scenario, Trace};
 use super::stopwatch::Stopwatch;
 use super::strangers;
+use super::waits::Waits;
 use super::world::{Event, FOR_GOOD, Input, Packet, World};
 
 /// How often to look whether a wait is over.
@@ -34,6 +35,8 @@ pub struct Simulation {
     pub audit: Audit,
     /// In a timed run, this takes the place of the clients, the history and the audit.
     pub stopwatch: Option<Stopwatch>,
+    /// Present while the clients' waits are timed.
+    pub waits: Option<Waits>,
 }
 
 impl Simulation {
@@ -45,6 +48,7 @@ impl Simulation {
             history: History::new(&scenario),
             audit: Audit::default(),
             stopwatch: scenario.prices.map(|_| Stopwatch::default()),
+            waits: None,
             world: World::new(scenario),
         }
     }
@@ -206,6 +210,7 @@ impl Simulation {
                 let batch = |sequence| self.history.encode(sequence);
                 let ticket = call.put_to(&mut process.node, batch, change, &world.scenario, local);
                 process.calls.insert(ticket, call);
+                self.waits.iter_mut().for_each(|it| it.begin(id, ticket, now));
             }
         }
         world.schedule_step(id);
@@ -290,6 +295,9 @@ impl Simulation {
                     return Ok(());
                 }
                 let call = call.expect("each request is answered once");
+                if let Some(waits) = &mut self.waits {
+                    waits.end((id, ticket), (call.request, &result), self.world.now());
+                }
                 if let Ok(Reply::Acknowledged(_)) = result {
                     self.notice(Moment::Acknowledged, id);
                 }
