@@ -5,6 +5,8 @@
 
 pub mod cluster;
 mod event_queue;
+pub mod lockstep;
+pub mod noise;
 mod options;
 pub mod progress;
 mod seeds;

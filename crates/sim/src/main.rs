@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use tidewater_sim::{Options, cluster, progress};
+use tidewater_sim::{Options, cluster, lockstep, noise, progress};
 
 /// Runs the shipping code in a deterministic simulation, and checks its promises.
 #[derive(Parser)]
@@ -15,6 +15,10 @@ enum Simulator {
     Cluster(cluster::Arguments),
     /// The main job on whole nodes, timed from each close to its announcement.
     Latency(cluster::Trial),
+    /// The main job as 52 ranks in lock step, whose barriers, hops and bytes foretell its real times.
+    Lockstep(lockstep::Trial),
+    /// What noisy machines lose to other tenants, as one line of percents for each second.
+    Noise(noise::Schedule),
 }
 
 fn main() -> ExitCode {
@@ -29,6 +33,17 @@ fn main() -> ExitCode {
             }
             true
         }),
+        Simulator::Lockstep(trial) => trial.run().map(|counts| {
+            match trial.json {
+                true => println!("{}", serde_json::json!(counts)),
+                false => println!("{counts}"),
+            }
+            true
+        }),
+        Simulator::Noise(schedule) => {
+            schedule.lines().for_each(|percents| println!("{percents:?}"));
+            Ok(true)
+        }
     };
     match outcome {
         Ok(true) => ExitCode::SUCCESS,

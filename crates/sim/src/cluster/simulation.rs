@@ -248,12 +248,12 @@ impl Simulation {
     fn poll(&mut self, id: NodeId, local: Duration) -> Verdict {
         let disk = &self.world.machines[id.index()].disk;
         let room = if self.now() < disk.full_until { 0 } else { disk.room() };
-        let is_starved = self.world.scenario.hardware.starved == Some(id);
+        let stolen = self.world.scenario.hardware.stolen_from(id);
         let time = self.world.scenario.times_seen.is_some().then(|| Timestamp(0) + self.now());
         let process = self.world.process(id);
         time.into_iter().for_each(|time| process.node.set_clock(time, local));
         process.node.set_free_disk(room);
-        process.node.set_stolen_time(if is_starved { 70 } else { 0 });
+        process.node.set_stolen_time(stolen);
         let effects = process.node.poll(local);
         process.spins = if process.node.wake_at() <= local { process.spins + 1 } else { 0 };
         Promise::Completion.require(process.spins < MAX_SPINS, || format!("node {id} spins"))?;

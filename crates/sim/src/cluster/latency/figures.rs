@@ -44,8 +44,8 @@ pub struct EpochFigures {
     epoch: Epoch,
     /// How long each [`Step`] took.
     steps: [Duration; 6],
-    /// The root of the replica that was first.
-    root: NodeId,
+    /// The root of the replica that was first, unless that has been replaced.
+    root: Option<NodeId>,
     /// How many epochs had fallen due since a checkpoint was sealed.
     checkpoint_age: u64,
 }
@@ -80,7 +80,20 @@ impl EpochFigures {
             reached += took;
             took
         });
-        Some(EpochFigures { epoch, steps, root: members[0], checkpoint_age })
+        Some(EpochFigures { epoch, steps, root: Some(members[0]), checkpoint_age })
+    }
+
+    /// For an epoch whose generation has been replaced. All that followed its storing counts as solving.
+    pub(super) fn undivided(
+        (epoch, due, checkpoint_age): (Epoch, Duration, u64),
+        splits: &Splits,
+        listeners: &[NodeId],
+    ) -> Option<EpochFigures> {
+        let heard_at = listeners.iter().map(|it| splits.announced_at[it]).max()? + Prices::HOP.0;
+        let (mut steps, stored_at) = ([Duration::ZERO; 6], splits.stored_at.clamp(due, heard_at));
+        (steps[Step::Store as usize], steps[Step::Solve as usize]) =
+            (stored_at - due, heard_at - stored_at);
+        Some(EpochFigures { epoch, steps, root: None, checkpoint_age })
     }
 
     fn took(&self, steps: &[Step]) -> Duration {
@@ -222,6 +235,7 @@ impl fmt::Display for Figures {
         let shown = if f.alternate() { &self.epochs[..] } else { &[] };
         for it @ EpochFigures { epoch, steps, root, checkpoint_age } in shown {
             let (all, steps) = (ms(it.took(&Step::ALL)), steps.map(ms));
+            let root = root.map_or("gone".to_owned(), |it| it.to_string());
             writeln!(
                 f,
                 "epoch {epoch}: {all:.0} ms {steps:.0?}, root {root}, {checkpoint_age} unsaved"

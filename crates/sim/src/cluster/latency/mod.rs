@@ -9,6 +9,7 @@ mod freeze;
 mod lost_member;
 mod producers;
 mod starvation;
+mod tenants;
 mod trial;
 
 pub use self::figures::{Figures, Step};

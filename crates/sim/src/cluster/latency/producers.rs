@@ -10,6 +10,7 @@ use tidewater_dataflow::{Epoch, encode_batch};
 use tidewater_rings::{Change, LINKS};
 use tidewater_workload::{self as workload, Workload};
 
+use super::tenants::Tenants;
 use crate::cluster::promise::{Promise, Verdict};
 use crate::cluster::random::{Random, millis, seconds};
 use crate::cluster::scenario::Prices;
@@ -30,6 +31,9 @@ const SKEW: Duration = millis(8);
 /// A producer that has left a slow node stays with the next this long, and twice as long with each further one.
 const SHORTEST_STAY: Duration = millis(500);
 
+/// A server tells its clients that it is slow once it loses so much of its time.
+const SLOW_FROM_PERCENT: u8 = 30;
+
 enum Request {
     Batch(NewBatch),
     Vote(Part),
@@ -47,6 +51,8 @@ pub struct Producers {
     pub burst: bool,
     /// Whether they wait while too much is unsaved. Otherwise that refusal fails the run.
     pub await_saves: bool,
+    /// Present on noisy machines. Producers then wait out every refusal.
+    pub tenants: Option<Tenants>,
     /// For how many periods each epoch has been put off by that.
     pub waits: BTreeMap<Epoch, u32>,
     random: Random,
@@ -63,6 +69,7 @@ impl Producers {
             may_wait: false,
             burst: false,
             await_saves: false,
+            tenants: None,
             waits: BTreeMap::new(),
             random,
         }
@@ -84,6 +91,7 @@ impl Producers {
         let weight = sim.world.scenario.prices.expect("this run is timed").weight;
         let machines = sim.world.scenario.machines();
         let needed = fragments_needed(machines, machines, Urgency::Urgent).expect("all are up");
+        self.tenants.iter_mut().for_each(|it| it.follow(&mut sim.world));
         let mut arrivals = Vec::new();
         for producer in 0..self.nodes.len() {
             for (thousandths, request) in self.requests(producer as u32, epoch) {
@@ -129,11 +137,14 @@ impl Producers {
 
     /// Waits for whole periods, so that the epochs keep their rhythm.
     fn await_a_save(&mut self, sim: &mut Simulation, node: NodeId, epoch: Epoch) -> Verdict {
-        while sim.world.node(node).admission() == Err(Backpressure::Unsaved) {
+        let awaits_all = self.tenants.is_some();
+        let is_awaited = |why| awaits_all || why == Backpressure::Unsaved;
+        while sim.world.node(node).admission().is_err_and(is_awaited) {
             let periods = self.waits.entry(epoch).or_default();
             *periods += 1;
             Promise::Completion.require(*periods <= 120, || "input waits for good".into())?;
             sim.run_for(PERIOD)?;
+            self.tenants.iter_mut().for_each(|it| it.follow(&mut sim.world));
         }
         Ok(())
     }
@@ -141,7 +152,8 @@ impl Producers {
     /// As both clients do, a producer tries another node if the reply to a batch says that its own is slow.
     fn heed_speed(&mut self, producer: usize, world: &World) {
         let (node, stay) = (&mut self.nodes[producer], &mut self.stays[producer]);
-        if world.scenario.hardware.starved != Some(*node) && !world.node(*node).has_idler_peers() {
+        let is_slow = world.scenario.hardware.stolen_from(*node) >= SLOW_FROM_PERCENT;
+        if !is_slow && !world.node(*node).has_idler_peers() {
             *stay = (Duration::ZERO, SHORTEST_STAY);
         } else if world.now() >= stay.0 {
             let machines = world.scenario.machines();

@@ -13,6 +13,7 @@ use super::freeze::time_a_recovery;
 use super::lost_member::time_the_loss_of_a_member;
 use super::producers::{PERIOD, Producers};
 use super::starvation::{Role, Spell};
+use super::tenants::Tenants;
 use crate::cluster::bugs::Bug;
 use crate::cluster::phases::form;
 use crate::cluster::promise::{Promise, Verdict, Violation};
@@ -24,7 +25,7 @@ use crate::cluster::world::World;
 /// The nodes take so many epochs to learn the rhythm of the closes.
 const UNTIMED_EPOCHS: u64 = 2;
 
-/// A real load takes minutes. This much lets the leader find out which of many small machines are quick.
+/// A real load takes minutes. This much lets the leader find out which of many machines are quick.
 const LONG_LOAD: Duration = seconds(14);
 
 /// The settings of a timed run.
@@ -63,6 +64,9 @@ pub struct Trial {
     /// Have every machine take so many times as long, apart from hops. Real machines are near 2
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=8))]
     pub slowdown: u32,
+    /// Have other tenants take processor time from each machine, as they do from real ones. Producers wait out refusals
+    #[arg(long, conflicts_with = "starve")]
+    pub noisy: bool,
     /// Hold back all of an epoch's batches until it is due to close
     #[arg(long)]
     pub burst: bool,
@@ -115,7 +119,8 @@ impl Trial {
         }
         let mut producers =
             Producers::new(workload.map_err(|it| it.to_string())?, takers, self.seed);
-        (producers.burst, producers.await_saves) = (self.burst, self.await_saves);
+        (producers.burst, producers.await_saves) = (self.burst, self.await_saves || self.noisy);
+        producers.may_wait = self.noisy;
         self.play(producers).map_err(|violation| violation.to_string())
     }
 
@@ -151,7 +156,7 @@ impl Trial {
                 MachineFigures::start(&mut sim.world);
                 let begin = |it| Spell::begin(it, 3 * self.epochs / 4, &mut sim.world, &producers);
                 spell = self.starve.map(begin);
-                producers.may_wait = self.starve == Some(Role::Leader);
+                producers.may_wait |= self.starve == Some(Role::Leader);
             } else if epoch.0 > UNTIMED_EPOCHS {
                 spell.iter_mut().for_each(|it| it.advance(&mut sim.world));
                 timed.push((epoch, due, checkpoint_age));
@@ -167,8 +172,12 @@ impl Trial {
 
         check_digests(sim, &producers, 0..last + 1)?;
         let splits = &sim.stopwatch.as_ref().expect("this run is timed").epochs;
-        let of =
-            |it: (Epoch, _, _)| EpochFigures::of(it, &splits[&it.0], &sim.world, &producers.nodes);
+        let of = |it: (Epoch, _, _)| {
+            let (splits, listeners) = (&splits[&it.0], &producers.nodes);
+            let undivided =
+                || EpochFigures::undivided(it, splits, listeners).filter(|_| self.noisy);
+            EpochFigures::of(it, splits, &sim.world, listeners).or_else(undivided)
+        };
         let epochs = timed.into_iter().map(of).collect::<Option<_>>();
         let epochs =
             epochs.ok_or_else(|| Promise::Overload.broken("the workers were moved".to_owned()))?;
@@ -231,14 +240,18 @@ impl Trial {
             node.0 >= self.replicas && Some(*node) != leader && !producers.nodes.contains(node)
         };
         let slow = self.slow.map(NodeId).or(sim.world.scenario.nodes().find(is_plain));
+        let slow = slow.filter(|_| !self.noisy || self.slow.is_some());
+        let mut speeds = Vec::new();
         for node in sim.world.scenario.nodes() {
             let slowdown = self.slowdown + u32::from(Some(node) == slow);
-            sim.world.resources().set_speeds(node, prices.speeds(node, slowdown.into()));
+            speeds.push(prices.speeds(node, slowdown.into()));
+            sim.world.resources().set_speeds(node, speeds[node.index()]);
             let sync = Prices::SYNC.0 * slowdown;
             sim.world.machines[node.index()].disk.slow_syncs = Some((Duration::ZERO, sync));
         }
         sim.wait("the workers", |sim| self.are_replicas_at_work(&sim.world))?;
-        let span = if self.cores == 1 { LONG_LOAD } else { PERIOD };
+        producers.tenants = self.noisy.then(|| Tenants::new(speeds, self.seed));
+        let span = if self.cores == 1 || self.noisy { LONG_LOAD } else { PERIOD };
         let due = sim.now() + span;
         producers.send_over(&mut sim, Epoch(0), due, span)?;
         wait_for_announcement(&mut sim, Epoch(0))?;

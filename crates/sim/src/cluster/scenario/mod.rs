@@ -110,6 +110,8 @@ pub(in crate::cluster) struct Hardware {
     pub straggler: Option<NodeId>,
     /// A machine that reports stolen processor time, and so is dealt fewer workers.
     pub starved: Option<NodeId>,
+    /// The percent of its time that each machine is losing to other tenants. Empty if none is.
+    pub stolen: Vec<u8>,
     /// The room for fragments on each disk, if it is tight. Batches and the state are then padded.
     pub disk_room: Option<u64>,
     /// Each machine's zone, by id. Empty in a run without zones.
@@ -285,6 +287,7 @@ impl Scenario {
             disk_time: millis(2),
             straggler: None,
             starved: None,
+            stolen: Vec::new(),
             disk_room: None,
             zones: Vec::new(),
         };
@@ -423,6 +426,12 @@ impl Load {
 }
 
 impl Hardware {
+    /// What a machine reports of stolen processor time, in percent.
+    pub fn stolen_from(&self, node: NodeId) -> u8 {
+        let usual = self.stolen.get(node.index()).copied().unwrap_or(0);
+        if self.starved == Some(node) { 70 } else { usual }
+    }
+
     fn draw(random: &mut Random) -> Hardware {
         Hardware {
             latency: random.spread(micros(50), millis(20)),
@@ -434,6 +443,7 @@ impl Hardware {
             disk_time: random.spread(micros(200), millis(50)),
             straggler: None,
             starved: None,
+            stolen: Vec::new(),
             disk_room: None,
             zones: Vec::new(),
         }
