@@ -158,7 +158,8 @@ def measure(options: argparse.Namespace, recipe: list[str], port: int) -> Figure
 
 
 def count(options: argparse.Namespace, recipe: list[str], _port: int) -> Figures:
-    return dict(json.loads(output_of(options.simulator, "lockstep", "--json", f"--scale={options.count_scale}", *recipe)))
+    line = output_of(options.simulator, "lockstep", "--json", f"--scale={options.count_scale}", *recipe)
+    return dict(json.loads(line))
 
 
 def worst_figures(options: argparse.Namespace) -> dict[str, Figures]:
