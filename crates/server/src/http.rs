@@ -8,6 +8,7 @@ mod batches;
 mod bookmarks;
 mod builds;
 mod caller;
+mod clocks;
 mod connections;
 mod console;
 mod downloads;
@@ -16,6 +17,8 @@ mod extract;
 mod formation;
 mod framing;
 mod guard;
+mod known_ranks;
+mod meaning;
 mod metered;
 mod needs;
 mod nodes;
@@ -73,6 +76,7 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(epochs::close))
         .routes(routes!(epochs::ask))
         .routes(routes!(epochs::changes))
+        .routes(routes!(clocks::set_back))
         .routes(routes!(outputs::export))
         .routes(routes!(outputs::changes))
         .routes(routes!(announcements::subscribe))
@@ -84,6 +88,7 @@ fn router(api: &Arc<Api>) -> Router {
         .routes(routes!(nodes::change))
         .routes(routes!(tokens::list, tokens::add))
         .routes(routes!(tokens::revoke))
+        .routes(routes!(tokens::hand_over))
         .routes(routes!(audit::read))
         .routes(routes!(builds::read, builds::change))
         .routes(routes!(builds::count_resumes, builds::resume))

@@ -1,7 +1,7 @@
 //! The messages that decide which links connect.
 //!
 //! ```text
-//!  ─ Touched, or Recheck ─▶ the smaller account's owner ─ Read ─▶ its home ─ Found ─▶ the pair's keeper
+//!  ─ Touched, Keyed or Recheck ─▶ the smaller account's owner ─ Read ─▶ its home ─ Found ─▶ the pair's keeper
 //! ```
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,6 +14,8 @@ use crate::pair::{Pair, keeper};
 pub enum Message {
     /// A pair, and a part of what this epoch's changes have added to its sum.
     Touched(Pair, i64),
+    /// One more key holds a pair, or one fewer.
+    Keyed(Pair, i8),
     /// A pair and its held sum, which need only to learn whether the smaller account is muted.
     Recheck(Pair, i64),
     Read(BlockId, Finding),
@@ -26,6 +28,8 @@ pub enum Message {
     Cut(u64, bool),
     /// The same, for the cut links that only a sighting holds.
     Passing(u64, bool),
+    /// The same, for the dormant rows that name an account.
+    Dormant(u64, bool),
 }
 
 /// What is learned about a pair on the way to its keeper.
@@ -34,6 +38,7 @@ pub struct Finding {
     pub pair: Pair,
     pub delta: i64,
     pub held: i64,
+    pub more_keys: i8,
     pub is_smaller_muted: bool,
 }
 
@@ -41,9 +46,11 @@ impl Routed for Message {
     fn worker(&self, router: &Router) -> WorkerId {
         match self {
             Self::Touched((account, _), _)
+            | Self::Keyed((account, _), _)
             | Self::Recheck((account, _), _)
             | Self::Degree(account, _)
             | Self::Cut(account, _)
+            | Self::Dormant(account, _)
             | Self::Passing(account, _) => router.worker_for(account),
             Self::Read(block, _) | Self::RecheckAll(block, _) => block.home(router.workers()),
             Self::Found(finding) => keeper(router, &finding.pair),

@@ -8,7 +8,7 @@ use futures_util::{FutureExt, Stream, TryStreamExt};
 use sha2::{Digest, Sha256};
 use tidewater::{Epoch, Forgotten, Ids, Record, TestCluster, TestSnapshot, Timestamp};
 use tidewater_fraud::reads::{self, Hub, Link};
-use tidewater_fraud::{self as fraud, HubLimit, Mark, Sighting, Unlink};
+use tidewater_fraud::{self as fraud, HubLimit, KeyedLink, Mark, Sighting, Unlink};
 use tidewater_rings::{self as rings, Limits, Ring, Search, mix};
 
 use crate::model::{Model, Row, pair};
@@ -21,6 +21,10 @@ pub struct Trial {
     pub random: Rng,
     /// Earlier epochs close in format 16.
     pub upgraded_in: usize,
+    /// The clocks leap ahead at random by so many ticks, and are set back.
+    pub leaps: Vec<i64>,
+    /// By how much they are ahead, and the last time that they have skipped.
+    leap: Option<(i64, i64)>,
     /// By epoch.
     models: Vec<Model>,
     blank: Model,
@@ -42,7 +46,17 @@ impl Trial {
         let (limits, texts) = (limits(&mut random), (!ids.are_numbers()).then(BTreeMap::new));
         let job = move |scope: &_| fraud::dataflow(scope, &ids, limits);
         let run = TestCluster::new(job, random.u32(1..=4), random.u32(1..=7), seed).unwrap();
-        Self { run, random, upgraded_in: 0, models: Vec::new(), blank, texts, unchecked: 0 }
+        Self {
+            run,
+            random,
+            upgraded_in: 0,
+            leaps: Vec::new(),
+            leap: None,
+            models: Vec::new(),
+            blank,
+            texts,
+            unchecked: 0,
+        }
     }
 
     pub fn new_account(&mut self) -> u64 {
@@ -57,6 +71,12 @@ impl Trial {
 
     pub fn model(&self) -> &Model {
         self.models.last().unwrap_or(&self.blank)
+    }
+
+    /// How many keys are in memory, deleted or not.
+    pub fn keys_kept(&self) -> usize {
+        let job = TestSnapshot(&self.run, Epoch(self.models.len() as u64 - 1));
+        reads::keys_kept(&job).now_or_never().unwrap().unwrap()
     }
 
     /// When the open epoch will close.
@@ -78,12 +98,15 @@ impl Trial {
         if let Some(past) = self.unchecked.checked_sub(self.random.usize(1..8)) {
             self.check(past).unwrap();
         }
-        self.run.set_closed_at(self.time());
+        let (closed_at, skipped) = self.next_close();
+        self.run.set_closed_at(closed_at);
+        skipped.into_iter().for_each(|it| self.run.set_skipped_time(it));
         let is_before_upgrade = self.models.len() < self.upgraded_in;
         if is_before_upgrade {
             self.run.set_format(16);
         }
-        self.models.push(Model { is_before_upgrade, ..self.model().after(&rows, self.time()) });
+        let before = Model { skipped, ..self.model().clone() };
+        self.models.push(Model { is_before_upgrade, ..before.after(&rows, closed_at) });
         match self.random.u8(..6) {
             0 | 1 if self.models.len() < self.unchecked + 8 => {
                 self.run.close();
@@ -100,6 +123,18 @@ impl Trial {
         self.finish();
     }
 
+    /// When the open epoch closes by the clocks, and the times that they have skipped.
+    fn next_close(&mut self) -> (i64, Option<(i64, i64)>) {
+        let (now, ahead) = (self.time(), self.leap.map_or(0, |it| it.0));
+        if !self.leaps.is_empty() && self.random.u8(..3) == 0 {
+            let further = ahead + self.random.choice(&self.leaps).unwrap() * TICK;
+            self.leap =
+                (ahead == 0 || self.random.u8(..4) == 0).then_some((further, now + further));
+        }
+        let Some((ahead, through)) = self.leap else { return (now, None) };
+        (now + ahead, Some((now - now % (2 * TICK), through)).filter(|it| it.0 < it.1))
+    }
+
     /// Waits for every closed epoch, and checks it.
     pub fn finish(&mut self) {
         self.run.wait_for(Epoch(self.models.len() as u64 - 1));
@@ -112,7 +147,15 @@ impl Trial {
     /// Exactly the ids that are in use take their codes into the open epoch.
     fn check_releases(&self) {
         let (Some(texts), model) = (&self.texts, self.model()) else { return };
-        let pairs = model.sums.keys().chain(model.sightings.keys());
+        let pairs = model.sums.keys().chain(model.sightings.keys()).chain(model.keys.keys());
+        let dormant_keys = model.skipped.map(|it| model.keyed.rows(it.0)).unwrap_or_default();
+        let pairs =
+            pairs.chain(model.dormant.keys()).chain(dormant_keys.iter().filter_map(
+                |it| match &it.op {
+                    fraud::Op::Link { pair, .. } => Some(pair),
+                    _ => None,
+                },
+            ));
         let marked = model.flagged.iter().chain(&model.ignored).copied();
         let in_use = BTreeSet::from_iter(pairs.flat_map(|it| [it.0, it.1]).chain(marked));
         let (open, codes) =
@@ -125,8 +168,12 @@ impl Trial {
     fn feed<A: Record>(&mut self, rows: &[Row], id: impl Fn(u64) -> A) {
         let (mut changes, mut sightings, mut unlinks) = (Vec::new(), Vec::new(), Vec::new());
         let (mut flags, mut ignored, mut limits) = (Vec::new(), Vec::new(), Vec::new());
+        let mut keyed = Vec::new();
         for row in rows {
             match row.clone() {
+                Row::Keyed(KeyedLink { source, version, op }) => {
+                    keyed.push(KeyedLink { source, version, op: op.map(&id) })
+                }
                 Row::Change(from, to, delta) => changes.push((id(from), id(to), delta)),
                 Row::Sighting(from, to, until) => {
                     sightings.push(Sighting {
@@ -147,6 +194,7 @@ impl Trial {
         self.run.feed(fraud::FLAGS, &flags);
         self.run.feed(fraud::IGNORED, &ignored);
         self.run.feed(fraud::HUB_LIMITS, &limits);
+        self.run.feed(fraud::KEYED_LINKS, &keyed);
         self.run.feed(rings::LINKS, last);
         self.run.feed(fraud::UNLINKS, &unlinks);
     }
@@ -237,6 +285,9 @@ async fn check_exports(model: &Model, job: TestSnapshot<'_>) -> Result<(), Forgo
     assert_eq!(sorted(reads::all_flagged(job)).await?, flagged);
     assert_eq!(sorted(reads::all_ignored(job)).await?, ignored);
     assert_eq!(sorted(reads::all_limits(job)).await?, Vec::from_iter(model.limits.clone()));
+    assert_eq!(sorted(reads::all_keyed(job)).await?, model.keyed.rows(model.closed_at));
+    let horizons = futures_util::stream::once(reads::all_horizons(job));
+    assert_eq!(sorted(horizons).await?, model.keyed.horizons());
     Ok(())
 }
 
@@ -284,6 +335,7 @@ async fn check_account(model: &Model, job: TestSnapshot<'_>, from: u64) -> Resul
         to,
         sum: model.sums.get(&pair(from, to)).copied().unwrap_or(0),
         until: model.sightings.get(&pair(from, to)).copied().map(Timestamp),
+        keys: model.keys.get(&pair(from, to)).copied().unwrap_or(0),
     }));
     let (limit, mut after) = (links.len() / 2 + 1, None);
     for page in links.chunks(limit).chain([&[][..]]) {

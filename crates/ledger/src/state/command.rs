@@ -205,7 +205,7 @@ pub(crate) enum Action {
     /// A step that is refused if the token that asked for it has been revoked by then.
     AccessBy(TokenHash, AccessStep) = 71,
     // 32 to 39: order and time.
-
+    Time(super::leaps::TimeStep) = 32,
     // 41 to 44: backups and the archive.
 
     // 47 to 49: builds.

@@ -1,19 +1,24 @@
-//! What both formats share: turning fields into a job's records, and saying what is wrong.
+//! What all formats share: turning fields into a job's records.
 
+use std::io;
 use std::marker::PhantomData;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{fmt, io};
 
 use tidewater_ledger::Timestamp;
 
+use super::malformed::Malformed;
+use super::mapping::EventCounts;
 use super::meaning::{self, Vouched};
 use super::row::{Fields, Invalid, Row};
+use super::value::Value;
 
 /// The records of one batch, in borsh, end to end.
 #[derive(Debug, Default, PartialEq)]
 pub(crate) struct Records {
     pub(crate) rows: u64,
     pub(crate) bytes: Vec<u8>,
+    /// What became of the events, if the body held those.
+    pub(crate) events: Option<EventCounts>,
 }
 
 /// How a body is read.
@@ -26,79 +31,24 @@ pub(crate) struct Reading<'a> {
     pub cancelled: &'a AtomicBool,
 }
 
+impl Reading<'_> {
+    #[inline]
+    pub(super) fn go_on(&self) -> Result<(), Malformed> {
+        match self.cancelled.load(Ordering::Relaxed) {
+            true => Err(Malformed::new("the request was cancelled")),
+            false => Ok(()),
+        }
+    }
+}
+
+/// Checks a row of some input, and adds it to the job's records.
+pub(super) type Encode = fn(Context, &[Value], &mut Vec<u8>) -> Result<(), Malformed>;
+
 /// How a row's ids are read. With no `vouched`, any text passes, and nothing else does.
 #[derive(Clone, Copy)]
 pub(super) struct Context<'a> {
     pub kinds: &'a [String],
     pub vouched: Option<&'a Vouched>,
-}
-
-/// What is wrong with a body, and where.
-#[derive(Debug)]
-pub struct Malformed {
-    /// Counted from 1, without the header.
-    pub(crate) row: Option<u64>,
-    /// Counted from 1, with the header. Only CSV has lines.
-    pub(crate) line: Option<u64>,
-    pub(crate) column: Option<&'static str>,
-    pub(super) why: String,
-    pub(super) is_doubt: bool,
-}
-
-impl Malformed {
-    /// A fault that has no place yet.
-    pub fn new(why: impl Into<String>) -> Malformed {
-        Malformed { row: None, line: None, column: None, why: why.into(), is_doubt: false }
-    }
-
-    pub(super) fn doubt(why: String) -> Malformed {
-        Malformed { is_doubt: true, ..Malformed::new(why) }
-    }
-
-    /// Whether the row is valid, and is refused only until the user [vouches](Vouched) for it.
-    pub fn is_doubt(&self) -> bool {
-        self.is_doubt
-    }
-
-    /// The same fault, in this row, counted from 1.
-    #[must_use]
-    pub fn in_row(self, row: u64) -> Malformed {
-        Malformed { row: Some(row), ..self }
-    }
-}
-
-impl std::error::Error for Malformed {}
-
-impl From<io::Error> for Malformed {
-    fn from(error: io::Error) -> Malformed {
-        Malformed::new(format!("cannot be read: {error}"))
-    }
-}
-
-impl fmt::Display for Malformed {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let row = self.row.map(|row| format!("row {row}"));
-        let line = self.line.map(|line| format!("line {line}"));
-        let column = self.column.map(|column| format!("column `{column}`"));
-        let place: Vec<String> = [row, line, column].into_iter().flatten().collect();
-        let colon = if place.is_empty() { "" } else { ": " };
-        write!(f, "{}{colon}{}", place.join(", "), self.why)
-    }
-}
-
-/// A field as its format holds it, before the job says what it wants.
-#[derive(Clone, Copy)]
-pub enum Value<'a> {
-    /// Text, which may yet prove not to be UTF-8.
-    Text(&'a [u8]),
-    /// A whole number.
-    Integer(i128),
-    /// A float, which is never taken for a whole number, since it may have been rounded.
-    Float(f64),
-    /// A time of day.
-    Time(Timestamp),
-    /// No value.
-    Null,
 }
 
 /// One row, given as a function from an index into [`Row::COLUMNS`] to a value.
@@ -112,20 +62,18 @@ struct Cursor<'a, 'k, F> {
 }
 
 impl Records {
-    /// `verdicts` are those on the row's other columns.
+    /// `judge` judges the row's other columns.
     pub(super) fn push<'a, T: Row>(
         &mut self,
-        Reading { kinds, vouched, cancelled }: Reading,
+        reading: Reading,
         value: impl Fn(usize) -> Value<'a>,
-        mut verdicts: impl Iterator<Item = Result<(), Malformed>>,
+        judge: impl FnOnce() -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
-        if cancelled.load(Ordering::Relaxed) {
-            return Err(Malformed::new("the request was cancelled"));
-        }
+        reading.go_on()?;
+        let Reading { kinds, vouched, .. } = reading;
         let row =
             read_row::<T>(Context { kinds, vouched: Some(vouched) }, &value).and_then(|row| {
-                let verdict = verdicts.try_for_each(|it| it);
-                verdict.or_else(|doubt| meaning::excuse(doubt, T::COLUMNS, &value))?;
+                judge().or_else(|doubt| meaning::excuse(doubt, T::COLUMNS, &value))?;
                 encode(&row, &mut self.bytes)
             });
         row.map_err(|it| it.in_row(self.rows + 1))?;
@@ -189,6 +137,16 @@ impl<'a, F: Fn(usize) -> Value<'a>> Fields for Cursor<'a, '_, F> {
         self.integer("a whole number from 0 to 18446744073709551615")
     }
 
+    fn u128(&mut self) -> Result<u128, Invalid> {
+        let value = self.take_number();
+        let number = match value {
+            Value::Integer(number) => number.try_into().ok(),
+            Value::Text(text) => str::from_utf8(text).ok().and_then(|text| text.parse().ok()),
+            Value::Float(_) | Value::Time(_) | Value::Null => None,
+        };
+        number.ok_or_else(|| value.is_not("a whole number that fits 128 bits with no sign"))
+    }
+
     fn i64(&mut self) -> Result<i64, Invalid> {
         self.integer("a whole number that fits 64 bits with a sign")
     }
@@ -226,15 +184,8 @@ impl<'a, F: Fn(usize) -> Value<'a>> Fields for Cursor<'a, '_, F> {
     }
 
     fn bool(&mut self) -> Result<bool, Invalid> {
-        let is_any = |text: &[u8], of: [&str; 3]| {
-            of.iter().any(|it| text.eq_ignore_ascii_case(it.as_bytes()))
-        };
-        match self.take_number() {
-            Value::Integer(number @ (0 | 1)) => Ok(number == 1),
-            Value::Text(text) if is_any(text, ["true", "t", "1"]) => Ok(true),
-            Value::Text(text) if is_any(text, ["false", "f", "0"]) => Ok(false),
-            other => Err(other.is_not("`true` or `false`")),
-        }
+        let value = self.take_number();
+        value.truth().ok_or_else(|| value.is_not("`true` or `false`"))
     }
 
     fn time(&mut self) -> Result<Timestamp, Invalid> {
@@ -242,50 +193,23 @@ impl<'a, F: Fn(usize) -> Value<'a>> Fields for Cursor<'a, '_, F> {
         value.time().ok_or_else(|| value.is_not("a time like 2026-03-01T12:00:00Z"))
     }
 
+    fn unless_blank<T>(
+        &mut self,
+        read: impl FnOnce(&mut Self) -> Result<T, Invalid>,
+    ) -> Result<Option<T>, Invalid> {
+        match (self.value)(self.taken) {
+            Value::Null | Value::Text([]) => self.skip(1),
+            _ => return read(self).map(Some),
+        }
+        Ok(None)
+    }
+
+    fn skip(&mut self, fields: usize) {
+        self.taken += fields;
+    }
+
     fn kinds(&self) -> &[String] {
         self.context.kinds
-    }
-}
-
-impl fmt::Display for Value<'_> {
-    /// No more than the start of a text.
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Value::Text(text) => f.write_str(&excerpt(text)),
-            Value::Integer(number) => number.fmt(f),
-            Value::Float(number) => write!(f, "{number:?}"),
-            Value::Time(time) => time.fmt(f),
-            Value::Null => f.write_str("null"),
-        }
-    }
-}
-
-impl Value<'_> {
-    /// The time that it is, as [`Fields::time`] reads it.
-    #[inline]
-    pub fn time(self) -> Option<Timestamp> {
-        let time = match self {
-            Value::Time(time) => time,
-            Value::Text(text) => match text.trim_ascii() {
-                text if text.eq_ignore_ascii_case(b"infinity") => Timestamp::LAST_WRITABLE,
-                text if text.eq_ignore_ascii_case(b"-infinity") => Timestamp::FIRST_WRITABLE,
-                text => Timestamp::not_before(str::from_utf8(text).ok()?)?,
-            },
-            // A number could be seconds or milliseconds.
-            Value::Integer(_) | Value::Float(_) | Value::Null => return None,
-        };
-        Some(time.clamp(Timestamp::FIRST_WRITABLE, Timestamp::LAST_WRITABLE))
-    }
-
-    #[cold]
-    fn is_not(&self, wanted: &str) -> Invalid {
-        Invalid(match self {
-            Value::Text(text) => format!("must be {wanted}, not `{}`", excerpt(text)),
-            Value::Integer(number) => format!("must be {wanted}, not {number}"),
-            Value::Float(number) => format!("must be {wanted}, not the float {number:?}"),
-            Value::Time(time) => format!("must be {wanted}, not the time {time}"),
-            Value::Null => format!("must be {wanted}, not null"),
-        })
     }
 }
 
@@ -293,9 +217,4 @@ impl Value<'_> {
 #[inline]
 fn whole_number(digits: &[u8]) -> Option<u64> {
     atoi_simd::parse_pos::<u64, true>(digits).ok()
-}
-
-pub(super) fn excerpt(text: &[u8]) -> String {
-    let more = if text.len() > 60 { "…" } else { "" };
-    format!("{}{more}", String::from_utf8_lossy(&text[..text.len().min(60)]))
 }
