@@ -85,7 +85,7 @@ impl DiskBudget {
             // the checkpoint's only if they all fit, and none is coming that would fit and trim input.
             // That is coded for both sets of nodes, which can take far more room than is usually kept.
             Write::Copy { remaining } => {
-                let coding = Placement::for_new_data(state, up, Urgency::Bulk);
+                let coding = Placement::for_new_data(state.membership(), up, Urgency::Bulk);
                 let kept = kept.max(bytes_to_reserve(state) / u64::from(coding.needed));
                 let gives_way =
                     self.copies_give_way && to_save > 0 && state.checkpoints().has_input_to_trim();
@@ -147,7 +147,7 @@ fn largest_increment(state: &State) -> u64 {
 pub(crate) fn room_to_save(state: &State, up: &NodeSet, free: u64) -> u64 {
     let last = state.checkpoint().filter(|_| state.membership().is_quorum(up));
     let Some(last) = last else { return 0 };
-    let needed = u64::from(Placement::for_new_data(state, up, Urgency::Bulk).needed);
+    let needed = u64::from(Placement::for_new_data(state.membership(), up, Urgency::Bulk).needed);
     let saved = state.pending_checkpoint().map_or(0, Checkpoint::bytes);
     let share = |bytes: u64| bytes.saturating_sub(saved) / needed;
     let grown = last.image_bytes() + state.retained_batch_bytes().min(last.image_bytes() / 8);

@@ -7,12 +7,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::State;
 use crate::node_set::NodeSet;
-use crate::{NodeId, Objection};
-
-/// The first format that has zones.
-const FIRST_FORMAT: u32 = 19;
+use crate::{Membership, NodeId, Objection};
 
 /// A change of the [`Arrangement`]. Asking again is harmless.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -52,7 +48,7 @@ impl Arrangement {
         self.zones.values()
     }
 
-    fn change(&mut self, change: Rearrange) {
+    pub(super) fn change(&mut self, change: Rearrange) {
         let moved = BTreeMap::from_iter(change.zones);
         self.keep_only(|node| !moved.contains_key(&node));
         moved.into_iter().for_each(|(node, zone)| self.zones.entry(zone).or_default().insert(node));
@@ -67,47 +63,22 @@ impl Arrangement {
     }
 }
 
-impl State {
-    /// The zones, and the number of replicas.
-    pub fn arrangement(&self) -> &Arrangement {
-        &self.sections.arrangement
-    }
+impl Rearrange {
+    /// The first format that has zones.
+    pub(super) const FIRST_FORMAT: u32 = 19;
 
-    /// One more than the highest replica that has a generation, running or stopped.
-    pub fn places_in_use(&self) -> u32 {
-        self.generations.records().last().map_or(0, |record| record.replica + 1)
-    }
-
-    #[cfg(test)]
-    pub(crate) fn with_zones(mut self, zones: impl Iterator<Item = (NodeId, String)>) -> State {
-        self.sections.arrangement.change(Rearrange { zones: zones.collect(), replicas: None });
-        self
-    }
-
-    /// Whether the arrangement can change at all. It cannot while an earlier release may still come back.
-    pub fn may_rearrange(&self) -> Result<(), Objection> {
-        if self.format() >= FIRST_FORMAT { Ok(()) } else { Err(Objection::Upgrading) }
-    }
-
-    pub(super) fn rearrange(&mut self, change: Rearrange) -> Result<(), Objection> {
-        self.vet_rearrangement(&change)?;
-        self.sections.arrangement.change(change);
-        Ok(())
-    }
-
-    /// Whether it can change in this way.
-    pub(crate) fn vet_rearrangement(&self, change: &Rearrange) -> Result<(), Objection> {
-        self.may_rearrange()?;
-        if let Some(&(node, _)) = change.zones.iter().find(|it| !self.membership().contains(it.0)) {
+    /// Whether it suits a cluster of these nodes.
+    pub(super) fn vet(&self, membership: &Membership, has_rollout: bool) -> Result<(), Objection> {
+        if let Some(&(node, _)) = self.zones.iter().find(|it| !membership.contains(it.0)) {
             return Err(Objection::NotANode(node));
         }
-        let nodes = self.membership().voter_count().min(self.membership().target().len());
-        match change.replicas {
+        let nodes = membership.voter_count().min(membership.target().len());
+        match self.replicas {
             Some(replicas) if !(1..=nodes).contains(&replicas) => {
                 Err(Objection::Replicas { nodes })
             }
             // A rollout's trial has the place of a replica.
-            Some(_) if self.builds().rollout.is_some() => Err(Objection::Upgrading),
+            Some(_) if has_rollout => Err(Objection::Upgrading),
             _ => Ok(()),
         }
     }

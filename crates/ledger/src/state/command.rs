@@ -217,7 +217,7 @@ pub(crate) enum Action {
     // 72 to 79: tokens.
 
     // 80 to 89: topology and health.
-    Rearrange(super::Rearrange) = 80,
+    Rearrange(super::arrangement::Rearrange) = 80,
     // 90 to 99: sources and keys.
 
     // 100 to 109: views.

@@ -191,6 +191,33 @@ impl State {
         self.members.membership()
     }
 
+    /// The zones, and the number of replicas.
+    pub fn arrangement(&self) -> &Arrangement {
+        &self.sections.arrangement
+    }
+
+    /// Whether those can change at all. They cannot while an earlier release may still come back.
+    pub fn may_rearrange(&self) -> Result<(), crate::Objection> {
+        (self.format >= Rearrange::FIRST_FORMAT).then_some(()).ok_or(crate::Objection::Upgrading)
+    }
+
+    /// Whether they can change in this way.
+    pub(crate) fn vet_rearrangement(&self, change: &Rearrange) -> Result<(), crate::Objection> {
+        self.may_rearrange()?;
+        change.vet(self.membership(), self.builds.rollout.is_some())
+    }
+
+    #[cfg(test)]
+    pub(crate) fn with_zones(mut self, zones: impl Iterator<Item = (NodeId, String)>) -> State {
+        self.sections.arrangement.change(Rearrange { zones: zones.collect(), replicas: None });
+        self
+    }
+
+    /// One more than the highest replica that has a generation, running or stopped.
+    pub fn places_in_use(&self) -> u32 {
+        self.generations.records().last().map_or(0, |record| record.replica + 1)
+    }
+
     /// Where clients reach a node that was added after the cluster formed.
     pub fn address(&self, node: NodeId) -> Option<&str> {
         self.members.address(node)

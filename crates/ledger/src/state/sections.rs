@@ -17,7 +17,7 @@ crate::sections! {
         // 72 to 79: tokens.
 
         // 80 to 89: topology and health.
-        80 => arrangement: super::Arrangement,
+        80 => arrangement: super::arrangement::Arrangement,
 
         // 90 to 99: sources and keys.
 

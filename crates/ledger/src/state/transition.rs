@@ -291,7 +291,9 @@ impl Transition<'_> {
                 Ok(())
             }
             Action::Resize(resize) => self.resize(resize),
-            Action::Rearrange(change) => self.state.rearrange(change).map_err(Failure::from),
+            Action::Rearrange(change) => (self.state.vet_rearrangement(&change))
+                .map(|()| self.state.sections.arrangement.change(change))
+                .map_err(Failure::from),
             Action::Build(step) if self.state.builds.is_called_off(&step) => {
                 Err(Failure::CalledOff)
             }

@@ -32,7 +32,11 @@ impl Content {
     pub fn placement(&self, state: &State, usable: &NodeSet) -> Placement {
         match self {
             Self::Replacement(..) => Placement::for_replacement(state.membership(), usable),
-            _ => Placement::for_new_data(state, usable, self.urgency()),
+            Self::Chunks(..) => Placement::for_new_data(state.membership(), usable, Urgency::Bulk),
+            Self::Batches(_) => {
+                Placement::for_new_data(state.membership(), usable, Urgency::Urgent)
+                    .despite_a_zone(state.arrangement().nodes_by_zone(), usable)
+            }
         }
     }
 
