@@ -7,10 +7,11 @@
 //! Of old ids the cluster keeps only each producer's highest, which would let a batch hide the loss
 //! of the one before it. So two producers take turns, and that loss shows for good.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use siphasher::sip::SipHasher13;
-use tidewater::rows::{Input, Vouched};
+use tidewater::Job;
+use tidewater::rows::Vouched;
 use tidewater_client::{Batch, Client, Error, Producer, SendError};
 use tokio::time::{Instant, sleep};
 
@@ -25,8 +26,7 @@ const LONGEST_PLAIN_NAME: usize = 122;
 
 pub struct Batches<'a> {
     pub client: &'a Client,
-    pub input_name: &'a str,
-    pub input: &'a Input,
+    pub job: &'a Job,
     /// The connector's.
     pub name: &'a str,
 }
@@ -48,8 +48,17 @@ impl Batches<'_> {
     /// Sends the batch of `round`, until the cluster says something of it. It stays absent if the
     /// cluster lacks the one before.
     pub async fn send(&self, round: &Round, batch: &Batch) -> Result<Verdict> {
-        let (sequence, producer) = (round.sequence, self.producer(round, round.sequence));
-        let Some(before) = sequence.checked_sub(1) else {
+        self.send_as(round, round.sequence, batch).await
+    }
+
+    /// Sends batch `sequence` of the log that `round` is in with no rows, so that it can never have any.
+    pub async fn use_up(&self, round: &Round, sequence: u64) -> Result<Verdict> {
+        self.send_as(round, sequence, &self.nothing(round, sequence)?).await
+    }
+
+    async fn send_as(&self, round: &Round, sequence: u64, batch: &Batch) -> Result<Verdict> {
+        let producer = self.producer(round, sequence);
+        let Some(before) = follows(round, sequence) else {
             return verdict(async || producer.send(sequence, None, batch).await).await;
         };
         let name = self.producer_name(round, before);
@@ -67,7 +76,7 @@ impl Batches<'_> {
     /// it. Gives nothing if all have closed again without it. It is then new, and follows all that was kept.
     pub async fn send_to_old_epoch(&self, round: &Round, batch: &Batch) -> Result<Option<Verdict>> {
         let (sequence, producer) = (round.sequence, self.producer(round, round.sequence));
-        let before = sequence.checked_sub(1).map(|it| (self.producer_name(round, it), it));
+        let before = follows(round, sequence).map(|it| (self.producer_name(round, it), it));
         let mut complained = Instant::now();
         loop {
             let status = insist(async || self.client.status().await).await?;
@@ -101,7 +110,7 @@ impl Batches<'_> {
     /// Whether the cluster has applied batch `sequence` of the log that `round` is in. To ask, the id
     /// is sent with no rows to an epoch that is never open, so nothing can be applied.
     pub async fn is_used(&self, round: &Round, sequence: u64) -> Result<bool> {
-        let (producer, nothing) = (self.producer(round, sequence), input::batch(self.input, &[]).0);
+        let (producer, nothing) = (self.producer(round, sequence), self.nothing(round, sequence)?);
         let ask = async || producer.send(sequence, Some(u64::MAX), &nothing).await;
         Ok(verdict(ask).await? != Verdict::Absent)
     }
@@ -142,8 +151,19 @@ impl Batches<'_> {
         Ok(epoch)
     }
 
+    fn nothing(&self, round: &Round, sequence: u64) -> Result<Batch> {
+        let name = round.target(sequence);
+        let input = self
+            .job
+            .inputs()
+            .get(name)
+            .with_context(|| format!("this job has no input `{name}`"))?;
+        Ok(input::batch(input, &[]).0)
+    }
+
     fn producer(&self, round: &Round, sequence: u64) -> Producer {
-        let producer = self.client.producer(self.input_name, &self.producer_name(round, sequence));
+        let producer =
+            self.client.producer(round.target(sequence), &self.producer_name(round, sequence));
         // The round has said which ids count, and a node must not judge otherwise.
         producer.allowing_ids(&Vouched::everything().ids)
     }
@@ -158,6 +178,11 @@ impl Batches<'_> {
             _ => format!("kafka~{}~{short_name:016x}", round.first_cluster),
         }
     }
+}
+
+/// The batch that the cluster must have before it takes batch `sequence`. It can check only one of the same input.
+fn follows(round: &Round, sequence: u64) -> Option<u64> {
+    sequence.checked_sub(1).filter(|_| round.mixed_from != Some(sequence))
 }
 
 /// Repeats `send` until the cluster says something of its batch.

@@ -9,9 +9,8 @@ use crate::advice::START_AFRESH;
 use crate::batches::{Batches, Verdict};
 use crate::broker::{Group, Partition};
 use crate::last_epoch::LastEpoch;
-use crate::offsets::Settled;
-use crate::peers::Precedence;
-use crate::round::{Applied, Entry, Round};
+use crate::offsets::{self, Settled};
+use crate::round::{Applied, Entry, Part, Round};
 use crate::sieve::Sifted;
 
 pub struct Delivery<'a> {
@@ -23,7 +22,8 @@ pub struct Delivery<'a> {
     pub settled: watch::Sender<Option<Settled>>,
     pub group: Group,
     pub last_epoch: RefCell<LastEpoch>,
-    pub precedence: Precedence<'a>,
+    /// The ends of each topic at some poll, and an epoch that was open after it.
+    pub polled: RefCell<(Vec<Vec<i64>>, u64)>,
     /// Whether the cluster is known to have no epoch that a salvage has reopened.
     pub is_past_salvage: Cell<bool>,
 }
@@ -54,7 +54,7 @@ impl Delivery<'_> {
             batches: round.next_sequence(),
             applied,
         }));
-        self.group.note(round.ends());
+        self.group.note(offsets::each(round, Part::ends));
         Ok(())
     }
 
@@ -65,13 +65,13 @@ impl Delivery<'_> {
         Ok(())
     }
 
-    /// A batch that may set a key again is held until the epoch of the batch before it has closed.
+    /// A batch that may overrule a row is held until the epoch of the batch before it has closed.
     pub async fn send(&self, round: &Round, mut sifted: Sifted) -> Result<Verdict> {
         if !round.has_batch() {
             return Ok(Verdict::Applied(None));
         }
-        let keys = std::mem::take(&mut sifted.keys);
-        let batch = sifted.report(&round.topic, &self.rejected).await?;
+        let (keys, polled) = (std::mem::take(&mut sifted.keys), std::mem::take(&mut sifted.polled));
+        let mut batch = sifted.report(&self.rejected).await?;
         if !self.is_past_salvage.get() {
             if let Some(verdict) = self.batches.send_to_old_epoch(round, &batch).await? {
                 return Ok(verdict);
@@ -84,12 +84,32 @@ impl Delivery<'_> {
         if !is_admitted && !self.batches.is_used(round, round.sequence).await? {
             before = Applied::By(self.batches.wait_for_close(before).await?);
         }
-        self.precedence.wait(round, &self.batches).await?;
+        if !round.others.is_empty() && !keys.overruled.is_empty() {
+            batch = batch.begun_in(self.open_since(round, polled).await?);
+        }
         let verdict = self.batches.send(round, &batch).await?;
         if let Verdict::Applied(Some(epoch)) = verdict {
             self.last_epoch.borrow_mut().note(round.sequence, before, epoch, keys);
         }
         Ok(verdict)
+    }
+
+    /// An epoch that was open after all records of `round` were written. Its unlinks need beat nothing later, so a
+    /// backlog does not wait for a close at each batch. The topics had these ends when they were last `polled`.
+    async fn open_since(&self, round: &Round, polled: Vec<Vec<i64>>) -> Result<u64> {
+        let (ends, epoch) = self.polled.borrow().clone();
+        let is_within = |(place, part): (usize, &Part)| {
+            let mut spans = part.spans.iter().enumerate();
+            spans.all(|(index, it)| {
+                ends.get(place).and_then(|it| it.get(index)) >= Some(&it.offsets.end)
+            })
+        };
+        if round.parts().enumerate().all(is_within) {
+            return Ok(epoch);
+        }
+        let epoch = self.batches.open_epoch().await?;
+        self.polled.replace((polled, epoch));
+        Ok(epoch)
     }
 }
 

@@ -14,7 +14,7 @@ use tidewater_client::Batch;
 
 use crate::encoding::{Dialect, LeftOut};
 use crate::keys::KeyColumn;
-use crate::pairs::Pair;
+use crate::pairs::{self, Pair, PairRow};
 use crate::round::{JUDGING_FORMAT, ZONE_FORMAT};
 
 /// A record gives at most two rows, which must fit in a batch even if every byte is a quote.
@@ -33,8 +33,8 @@ pub struct Rows<'a> {
     key_column: Option<KeyColumn>,
     /// The key of the last row, if the input has keys.
     pub key: Option<String>,
-    /// Those of the last rows, if they are wanted.
-    pub pairs: Option<Vec<Pair>>,
+    /// The last rows, if they are wanted here and not in `lines`.
+    pub pairs: Option<Vec<PairRow>>,
     /// The pairs whose rows are refused.
     pub cleared: Vec<Pair>,
     /// That of the round.
@@ -133,7 +133,12 @@ impl<'a> Rows<'a> {
             with_number[0] = Value::Integer(1);
             let pair = Pair::of(fields, self.input.check(&with_number).is_ok());
             ensure!(!self.cleared.contains(&pair), LeftOut::Overtaken);
-            self.pairs.iter_mut().for_each(|it| it.push(pair));
+            if let Some(pairs) = &mut self.pairs {
+                let (cells, mut line) = (pairs::as_pair_change(columns, fields), Vec::new());
+                write_row(&mut line, &cells);
+                pairs.push(PairRow { pair, is_unlink: columns.len() == 2, line });
+                return Ok(());
+            }
         }
 
         self.numbers = self.numbers.take().and_then(|mut numbers| {
@@ -145,16 +150,20 @@ impl<'a> Rows<'a> {
             }
             self.input.check(&values).ok().map(|()| numbers)
         });
-        for (place, field) in fields.iter().enumerate() {
-            let is_special = |byte| matches!(byte, b',' | b'"' | b'\r' | b'\n');
-            if field.bytes().fold(field.is_empty(), |any, byte| any | is_special(byte)) {
-                self.lines.extend(format!("\"{}\"", field.replace('"', "\"\"")).bytes());
-            } else {
-                self.lines.extend_from_slice(field.as_bytes());
-            }
-            self.lines.push(if place + 1 < fields.len() { b',' } else { b'\n' });
-        }
+        write_row(&mut self.lines, fields);
         Ok(())
+    }
+}
+
+fn write_row(csv: &mut Vec<u8>, fields: &[impl AsRef<str>]) {
+    for (place, field) in fields.iter().map(AsRef::as_ref).enumerate() {
+        let is_special = |byte| matches!(byte, b',' | b'"' | b'\r' | b'\n');
+        if field.bytes().fold(field.is_empty(), |any, byte| any | is_special(byte)) {
+            csv.extend(format!("\"{}\"", field.replace('"', "\"\"")).bytes());
+        } else {
+            csv.extend_from_slice(field.as_bytes());
+        }
+        csv.push(if place + 1 < fields.len() { b',' } else { b'\n' });
     }
 }
 

@@ -13,14 +13,25 @@ use crate::broker::{Brokers, Partition};
 use crate::delivery::Delivery;
 use crate::offsets::Offsets;
 use crate::offsets_only;
-use crate::peers::Order;
 use crate::progress::Progress;
-use crate::round::{Applied, Entry, Round};
+use crate::round::{Applied, Entry, Part, Round};
 use crate::supply::{Contents, Supply};
+use crate::takeover;
 use crate::timings::REFRESH_EVERY;
 
+const BEFORE_TAKEOVER: &str = "this cluster may lack batches from when links and unlinks had a connector each, and those cannot be sent again in their order; restore a later backup, or feed a new cluster, with a new --name (see docs/kafka.md)";
 /// A cluster remembers no more ids than this, so a salvage can have freed none further back.
 const REMEMBERED_BATCHES: u64 = 1_000_000;
+
+/// Other connectors that bear on this one.
+pub struct Relatives<'a> {
+    /// The one that fed the cluster whose data this one was loaded with.
+    pub continues_from: Option<&'a str>,
+    /// Those with which no order is kept.
+    pub independent: &'a [String],
+    /// Each topic that is to be taken over, and the name of its connector.
+    pub predecessors: Vec<(&'a str, String)>,
+}
 
 pub struct Intake<'a> {
     client: &'a Client,
@@ -32,7 +43,7 @@ pub struct Intake<'a> {
     /// The last round that this process wrote, and what it has fetched to follow that.
     ahead: Option<(Round, Contents)>,
     refreshed: Instant,
-    continues_from: Option<&'a str>,
+    relatives: Relatives<'a>,
     /// Whether the last step failed.
     has_failed: bool,
 }
@@ -43,7 +54,7 @@ impl<'a> Intake<'a> {
         supply: Supply<'a>,
         progress: Progress<'a>,
         delivery: Delivery<'a>,
-        continues_from: Option<&'a str>,
+        relatives: Relatives<'a>,
     ) -> Self {
         let intake = Self {
             client: delivery.batches.client,
@@ -54,7 +65,7 @@ impl<'a> Intake<'a> {
             delivery,
             ahead: None,
             refreshed: Instant::now(),
-            continues_from,
+            relatives,
             has_failed: false,
         };
         intake.recall_membership();
@@ -72,9 +83,6 @@ impl<'a> Intake<'a> {
     pub async fn claim_cluster(&mut self) -> Result<()> {
         while self.progress.head().is_none_or(|head| head.round.cluster != self.cluster) {
             self.step().await?;
-        }
-        if let (Some(peers), Some(head)) = (&mut self.supply.peers, self.progress.head()) {
-            peers.resume(&head.round, &self.supply.source).await?;
         }
         Ok(())
     }
@@ -121,32 +129,30 @@ impl<'a> Intake<'a> {
     }
 
     async fn begin(&mut self) -> Result<()> {
-        let mut round =
-            self.supply.source.first_round(self.cluster, self.supply.mapping.clone()).await?;
-        round.lineage.clone_from(&self.delivery.lineage);
-        if let Some(name) = self.continues_from {
+        let main = self.supply.main().source.first_part(self.supply.main().mapping.clone()).await?;
+        let mut round = Round::first(self.cluster, self.delivery.lineage.clone(), main);
+        if let Some(name) = self.relatives.continues_from {
             self.continue_from(name, &mut round).await?;
         }
         ensure!(
             !self.has_namesake(&round).await?,
             "the cluster has batches from a connector of this name, but {} has no record of them, so these are other brokers or that topic was lost; if no record now in `{}` was ever applied, give a new --name, and otherwise {START_AFRESH}",
             self.progress.log(),
-            round.topic
+            round.main.topic
         );
-        if let Some(peers) = &mut self.supply.peers {
-            peers.begin(&round, &self.supply.source).await?;
-        }
         self.progress.propose(&round).await
     }
 
-    /// Whether a connector of this name has sent a batch, with keys or without. Its log's `first` round was like this.
+    /// Whether a connector of this name has sent a batch, to any input that the topic of its `first` round could feed.
     async fn has_namesake(&self, first: &Round) -> Result<bool> {
-        let ours = &self.delivery.batches;
-        let keyless =
-            Batches { input_name: &first.mapping.input, input: self.supply.input(), ..*ours };
-        // A token that is for keyed rows alone cannot ask.
-        Ok(ours.is_used(first, 0).await?
-            || first.mapping.is_keyed && keyless.is_used(first, 0).await.unwrap_or(false))
+        let mut is_used = self.delivery.batches.is_used(first, 0).await?;
+        for (is_keyed, mixed_from) in [(false, None), (true, None), (false, Some(0))] {
+            let mut round = Round { mixed_from, ..first.clone() };
+            round.main.mapping.is_keyed = is_keyed;
+            // The job may lack that input, or the token the right to ask.
+            is_used |= self.delivery.batches.is_used(&round, 0).await.unwrap_or(false);
+        }
+        Ok(is_used)
     }
 
     /// Moves a log's `first` round past all that the connector of this `name` applied.
@@ -156,7 +162,7 @@ impl<'a> Intake<'a> {
         let log = Partition::new(self.brokers, &log, 0);
         let batches = Batches { name, ..self.delivery.batches };
         if offsets_only::has_written(&log).await? {
-            ensure!(!first.mapping.is_keyed, "`{name}` read no keys, so give --no-keys");
+            ensure!(!first.main.mapping.is_keyed, "`{name}` read no keys, so give --no-keys");
             return offsets_only::skip_applied(first, &log, self.brokers, &batches).await;
         }
         let old = Progress::open(log).await?;
@@ -171,8 +177,12 @@ impl<'a> Intake<'a> {
             !last.has_batch(),
             "`{name}` was stopped before it knew that its last batch was applied; let it finish with the old cluster, and move the data again"
         );
-        (first.spans, first.events) = (last.spans.clone(), last.events.clone());
-        first.mirror.clone_from(&last.mirror);
+        (first.main, first.others) = (
+            Part { mapping: first.main.mapping.clone(), ..last.main.clone() },
+            last.others.clone(),
+        );
+        first.mixed_from = last.mixed_from.map(|_| 0);
+        first.others.iter_mut().for_each(|it| it.taken_from = None);
         first.applied = Applied::By(batches.open_epoch().await?);
         Ok(())
     }
@@ -181,31 +191,19 @@ impl<'a> Intake<'a> {
     async fn advance(&mut self, head: &Entry, applied: Applied) -> Result<()> {
         let is_due = self.refreshed.elapsed() > REFRESH_EVERY;
         if is_due {
-            self.supply.source.refresh().await?;
+            self.supply.refresh().await?;
             (self.refreshed, self.ahead) = (Instant::now(), None);
         }
-        let Contents { spans, mirror_before, events, repeats, order, mut sifted } =
-            match self.ahead.take() {
-                Some((before, contents)) if before == head.round => contents,
-                _ => self.supply.after(&head.round).await?,
-            };
-        let Self { supply, progress, delivery, .. } = self;
-        let round =
-            head.successor(self.cluster, self.client.membership(), applied, &supply.mapping, spans);
-        let (Order { follows, seen, cleared }, lineage) = (order, delivery.lineage.clone());
-        let (mirror_before, mirror) =
-            (mirror_before.filter(|_| round.has_batch()), sifted.mirror.take());
-        let round = Round {
-            lineage,
-            mirror_before,
-            mirror,
-            events,
-            repeats,
-            follows,
-            seen,
-            cleared,
-            ..round
+        let Contents { parts, sifted } = match self.ahead.take() {
+            Some((before, contents)) if before == head.round => contents,
+            _ => {
+                let before = self.with_every_topic(&head.round).await?;
+                self.supply.after(&before).await?
+            }
         };
+        let Self { supply, progress, delivery, .. } = self;
+        let round = head.successor(self.cluster, self.client.membership(), applied, parts);
+        let round = Round { lineage: delivery.lineage.clone(), ..round };
         // An empty round records that the batch before it is applied, so a restart need not ask.
         if !is_due && !head.round.has_batch() && round == head.repeat() {
             return Ok(());
@@ -222,6 +220,30 @@ impl<'a> Intake<'a> {
         let ((), next) = tokio::try_join!(deliver, fetch)?;
         self.ahead = next.map(|it| (round, it));
         Ok(())
+    }
+
+    /// The same `round`, with a part for each topic that it lacks.
+    async fn with_every_topic(&mut self, round: &Round) -> Result<Round> {
+        self.supply.recognize(round)?;
+        let mut round = round.clone();
+        for feed in &self.supply.feeds[round.parts().count()..] {
+            let part = match self.relatives.predecessors.iter().find(|it| it.0 == feed.topic()) {
+                None => feed.source.first_part(feed.mapping.clone()).await?,
+                Some((topic, name)) => {
+                    let progress = takeover::progress_of(self.brokers, name, topic).await?;
+                    let progress =
+                        progress.with_context(|| format!("the progress of `{name}` is gone"))?;
+                    takeover::retire(
+                        &progress,
+                        &Batches { name, ..self.delivery.batches },
+                        self.cluster,
+                    )
+                    .await?
+                }
+            };
+            round.others.push(part);
+        }
+        Ok(round)
     }
 
     /// Takes up a round whose writer may have died before sending it, or long after.
@@ -252,14 +274,23 @@ impl<'a> Intake<'a> {
                 || round.lineage.is_some() && round.lineage == self.delivery.lineage
                 || self.delivery.batches.is_used(round, 0).await?,
             "this connector has fed `{}` to cluster {old}, and this cluster has none of its batches; give a new --name, and if this cluster was loaded with that one's exports, also give the old name as --continue-from, or every record will count twice",
-            round.topic
+            round.main.topic
         );
         let cannot_tell = format!(
             "this connector has fed `{}` to cluster {old}, and cannot tell how much of that this cluster has; {START_AFRESH}",
-            round.topic
+            round.main.topic
         );
         let reaches_back = recent.start == 0 || absent.first() != Some(&recent.start);
         ensure!(reaches_back, cannot_tell);
+
+        let was_taken_over = round.parts().any(|it| it.taken_from.is_some());
+        ensure!(
+            !was_taken_over
+                || round
+                    .mixed_from
+                    .is_some_and(|it| it < recent.end && absent.binary_search(&it).is_err()),
+            BEFORE_TAKEOVER
+        );
 
         // Only an odd batch shows that the cluster's ids are this log's. Without one, the rows must.
         let is_heir = recent.clone().any(|it| it % 2 == 1 && absent.binary_search(&it).is_err());
@@ -268,6 +299,12 @@ impl<'a> Intake<'a> {
         for link in self.progress.find(head, &wanted).await? {
             let entry =
                 self.progress.entry(link, earlier).await?.with_context(|| cannot_tell.clone())?;
+            let mut followed = entry.round.follows.keys();
+            ensure!(
+                followed.all(|it| self.relatives.independent.contains(it))
+                    || self.delivery.batches.is_used(round, entry.round.sequence).await?,
+                BEFORE_TAKEOVER
+            );
             let verdict =
                 self.delivery.send(&entry.round, self.supply.again(&entry.round).await?).await?;
             ensure!(matches!(verdict, Verdict::Applied(_)), cannot_tell);

@@ -6,11 +6,27 @@
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 
+use siphasher::sip::SipHasher13;
 use tidewater::rows::{Input, Value};
 
 use crate::record::Found;
 
-pub type Keys = HashSet<String>;
+/// Hashes of the keys that a batch is about.
+#[derive(Default)]
+pub struct Keys {
+    pub set: HashSet<u64>,
+    /// Those whose earlier rows it must win over.
+    pub overruled: HashSet<u64>,
+}
+
+impl Keys {
+    /// Those of some settings.
+    pub fn of(rows: &[(Found, String)]) -> Self {
+        let set =
+            HashSet::from_iter(rows.iter().map(|it| SipHasher13::new().hash(it.1.as_bytes())));
+        Self { overruled: set.clone(), set }
+    }
+}
 
 /// How the job reads the key, which is an input's first column.
 #[derive(Clone, Copy)]

@@ -1,5 +1,7 @@
 //! Which batches may share an epoch with the one before them.
 
+use std::collections::HashSet;
+
 use crate::keys::Keys;
 use crate::round::Applied;
 
@@ -7,13 +9,14 @@ use crate::round::Applied;
 #[derive(Default)]
 pub struct LastEpoch {
     next_sequence: u64,
-    keys: Keys,
+    keys: HashSet<u64>,
 }
 
 impl LastEpoch {
-    /// Whether batch `sequence` is known to set none of them again.
+    /// Whether batch `sequence` is known to overrule none of them.
     pub fn admits(&self, sequence: u64, keys: &Keys) -> bool {
-        keys.is_empty() || sequence == self.next_sequence && self.keys.is_disjoint(keys)
+        keys.overruled.is_empty()
+            || sequence == self.next_sequence && self.keys.is_disjoint(&keys.overruled)
     }
 
     /// Batch `sequence` has joined `epoch`, and the one `before` it had been applied as that says.
@@ -23,7 +26,7 @@ impl LastEpoch {
         } else if sequence != self.next_sequence {
             return;
         }
-        self.keys.extend(keys);
+        self.keys.extend(keys.set);
         self.next_sequence = sequence + 1;
     }
 }

@@ -36,10 +36,10 @@
 //! | `broker`, `record` | Ask Kafka, through librdkafka, which no other module knows. |
 //! | `source`, `reader`, `merge` | Read the partitions in step, and notice records that Kafka has lost. |
 //! | `assurances`, `lookout` | Stop where a batch might end at a state that the topic was never in. |
-//! | `mapping`, `encoding`, `registry`, `input`, `sieve`, `batch_size`, `supply` | Turn records into a batch, and stop at one that cannot be read. |
+//! | `mapping`, `encoding`, `registry`, `input`, `sieve`, `batch_size`, `feed`, `supply` | Turn records into a batch, and stop at one that cannot be read. |
 //! | `mirror`, `versions` | Turn a table's changes into keyed rows, which may come twice or late. |
 //! | `keys`, `last_epoch`, `repeats`, `recall` | For other inputs, keep the order of settings, and leave out what Debezium repeats. |
-//! | `pairs`, `order`, `peers` | Keep links and unlinks in order, across two connectors. |
+//! | `pairs`, `late`, `roster`, `takeover` | Keep the topics of links and unlinks in order, within one connector. |
 //! | `round`, `progress`, `batches`, `delivery`, `intake` | Apply each batch exactly once. |
 //! | `epochs`, `publisher`, `offsets`, `alerts` | Publish announcements, how far each has read, and alerts. |
 
@@ -53,20 +53,20 @@ mod command;
 mod delivery;
 mod encoding;
 mod epochs;
+mod feed;
 mod input;
 mod intake;
 mod keys;
 mod last_epoch;
+mod late;
 mod lookout;
 mod mapping;
 mod merge;
 mod mirror;
 mod offsets;
 mod offsets_only;
-mod order;
 mod overrides;
 mod pairs;
-mod peers;
 mod progress;
 mod publisher;
 mod reader;
@@ -74,10 +74,12 @@ mod recall;
 mod record;
 mod registry;
 mod repeats;
+mod roster;
 mod round;
 mod sieve;
 mod source;
 mod supply;
+mod takeover;
 mod timings;
 mod versions;
 

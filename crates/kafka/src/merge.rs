@@ -175,11 +175,6 @@ pub fn cut(queues: &mut [&mut Queue], poll: u64, most: usize) -> Vec<usize> {
     if queues.iter().any(|it| it.tied_polls >= TIED_POLLS) { split } else { together }
 }
 
-/// Of `counts`, those that are no later than `time`.
-pub fn up_to(queues: &[&mut Queue], counts: &[usize], time: i64) -> Vec<usize> {
-    narrow(queues, counts, |it| it.time <= time)
-}
-
 /// The most of each queue such that nothing which is left out may have come before any of it.
 fn ready(queues: &[&mut Queue], poll: u64, ties: Ties) -> Vec<usize> {
     let all = Vec::from_iter(queues.iter().map(|it| it.waiting.len()));

@@ -9,8 +9,11 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use crate::progress::{Progress, Reached};
-use crate::round::{Applied, Link};
+use crate::round::{Applied, Link, Part, Round};
 use crate::timings::{OFFSETS_TIMEOUT, POLL_EVERY};
+
+/// Each topic, with an offset for each of its partitions. The main one is first.
+pub type ByTopic = Vec<(String, Vec<i64>)>;
 
 /// The last round that this process has proven to be applied.
 #[derive(Clone, Copy)]
@@ -41,7 +44,7 @@ impl<'a> Offsets<'a> {
     }
 
     /// For each partition, the first offset that is not in the output of `epoch`, if that is known.
-    pub async fn of(&mut self, epoch: u64) -> Result<Option<Vec<i64>>> {
+    pub async fn of(&mut self, epoch: u64) -> Result<Option<ByTopic>> {
         let is_later = |applied| matches!(applied, Applied::In(it) if it > epoch);
         let deadline = Instant::now() + OFFSETS_TIMEOUT;
         loop {
@@ -56,15 +59,15 @@ impl<'a> Offsets<'a> {
             let head = head.filter(|it| it.round.applied.is_by(epoch));
             let Some((round, link)) = head.map(|it| (&it.round, it.link)) else { return Ok(None) };
             match *self.settled.borrow_and_update() {
-                _ if reached == Reached::Round => return Ok(Some(round.starts())),
+                _ if reached == Reached::Round => return Ok(Some(each(round, Part::starts))),
                 Some(it) if !round.has_batch() && it.batches <= round.sequence => {
-                    return Ok(Some(round.starts()));
+                    return Ok(Some(each(round, Part::starts)));
                 }
                 Some(it) if it.link == link && is_later(it.applied) => {
-                    return Ok(Some(round.starts()));
+                    return Ok(Some(each(round, Part::starts)));
                 }
                 Some(it) if it.link == link => {
-                    return Ok(it.applied.is_by(epoch).then(|| round.ends()));
+                    return Ok(it.applied.is_by(epoch).then(|| each(round, Part::ends)));
                 }
                 // The batch is on its way, or the intake has yet to check that the log is whole.
                 _ => {}
@@ -77,4 +80,8 @@ impl<'a> Offsets<'a> {
             timeout(POLL_EVERY, self.settled.changed()).await.ok();
         }
     }
+}
+
+pub fn each(round: &Round, offsets: fn(&Part) -> Vec<i64>) -> ByTopic {
+    round.parts().map(|it| (it.topic.clone(), offsets(it))).collect()
 }

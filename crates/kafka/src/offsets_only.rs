@@ -37,8 +37,8 @@ pub async fn skip_applied(
 ) -> Result<()> {
     let (last, name, log) = (last_round(log).await?, batches.name, log.topic());
     ensure!(
-        (&last.cluster, &last.topic) == (&first.cluster, &first.topic)
-            && last.offsets.len() <= first.spans.len(),
+        (&last.cluster, &last.topic) == (&first.cluster, &first.main.topic)
+            && last.offsets.len() <= first.main.spans.len(),
         "`{log}` is about {} partitions of `{}` and cluster {}, so this connector cannot continue it",
         last.offsets.len(),
         last.topic,
@@ -62,7 +62,7 @@ pub async fn skip_applied(
         "the last round in `{log}` has several batches, and may be applied in part; have the old connector \
          read one more record into the old cluster, and migrate again"
     );
-    for (index, (span, read)) in first.spans.iter_mut().zip(last.offsets).enumerate() {
+    for (index, (span, read)) in first.main.spans.iter_mut().zip(last.offsets).enumerate() {
         let next = if is_applied { read.end } else { read.start };
         if next != span.offsets.end {
             let seen_in = Some(Partition::new(brokers, &last.topic, index).leader_epoch().await?);

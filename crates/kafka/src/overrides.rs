@@ -6,36 +6,67 @@ use std::str::FromStr;
 use anyhow::{Context, Result};
 
 #[derive(clap::Args)]
-pub struct Overrides {
+pub struct OverrideFlags {
     /// Your word that a partition's election lost none of the records that have expired before this
     /// offset. The connector says what to give when it needs this.
-    #[arg(long, value_name = "PARTITION:OFFSET:LEADER_EPOCH")]
-    pub nothing_lost_before: Vec<Election>,
+    #[arg(long, value_name = "[TOPIC/]PARTITION:OFFSET:LEADER_EPOCH")]
+    nothing_lost_before: Vec<InTopic<Election>>,
     /// Set aside every record that cannot be read, and go on. Whatever change it holds is then lost.
     #[arg(long)]
-    pub set_aside_unreadable: bool,
+    set_aside_unreadable: bool,
     /// Before this offset, set aside the records at which the connector would stop, and pass over those that
     /// compaction has removed.
-    #[arg(long, value_name = "PARTITION:OFFSET")]
-    pub set_aside_before: Vec<Place>,
+    #[arg(long, value_name = "[TOPIC/]PARTITION:OFFSET")]
+    set_aside_before: Vec<InTopic<Place>>,
     /// Your word that no MySQL failover made Debezium repeat a change before this offset. The connector says
     /// what to give when it needs this.
-    #[arg(long, value_name = "PARTITION:OFFSET")]
-    pub no_failover_before: Vec<Place>,
+    #[arg(long, value_name = "[TOPIC/]PARTITION:OFFSET")]
+    no_failover_before: Vec<InTopic<Place>>,
     /// With a new --name, begin where the connector of this name stopped, whose cluster's data has been
     /// exported and loaded into this one, or migrated.
     #[arg(long, value_name = "OLD_NAME")]
     pub continue_from: Option<String>,
 }
 
-/// Those of an operator who has said nothing.
-pub static NO_OVERRIDES: Overrides = Overrides {
-    nothing_lost_before: Vec::new(),
-    set_aside_unreadable: false,
-    set_aside_before: Vec::new(),
-    no_failover_before: Vec::new(),
-    continue_from: None,
-};
+/// Those that are for one topic.
+pub struct Overrides {
+    /// What a place in this topic begins with.
+    pub prefix: String,
+    pub nothing_lost_before: Vec<Election>,
+    pub set_aside_unreadable: bool,
+    pub set_aside_before: Vec<Place>,
+    pub no_failover_before: Vec<Place>,
+}
+
+/// A place in the main topic, or after `TOPIC/` in another.
+#[derive(Clone)]
+struct InTopic<T>(String, T);
+
+impl OverrideFlags {
+    /// For one `topic` of `--also`, or else for the main one.
+    pub fn of(&self, topic: Option<&str>) -> Overrides {
+        fn only<T: Copy>(all: &[InTopic<T>], prefix: &str) -> Vec<T> {
+            all.iter().filter(|it| it.0 == prefix).map(|it| it.1).collect()
+        }
+        let prefix = topic.map_or(String::new(), |it| format!("{it}/"));
+        Overrides {
+            nothing_lost_before: only(&self.nothing_lost_before, &prefix),
+            set_aside_unreadable: self.set_aside_unreadable,
+            set_aside_before: only(&self.set_aside_before, &prefix),
+            no_failover_before: only(&self.no_failover_before, &prefix),
+            prefix,
+        }
+    }
+}
+
+impl<T: FromStr> FromStr for InTopic<T> {
+    type Err = T::Err;
+
+    fn from_str(text: &str) -> Result<Self, T::Err> {
+        let (prefix, place) = text.split_at(text.find('/').map_or(0, |it| it + 1));
+        Ok(Self(prefix.into(), place.parse()?))
+    }
+}
 
 impl Overrides {
     /// The first offset of a `partition`, `from` this one, at which nothing may be passed over.

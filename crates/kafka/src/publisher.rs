@@ -1,5 +1,7 @@
 //! Announcements to a topic, in order.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use serde::Serialize;
 use tidewater_client::Announcement;
@@ -13,6 +15,8 @@ struct Published {
     #[serde(flatten)]
     announcement: Announcement,
     offsets: Option<Vec<i64>>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    other_offsets: BTreeMap<String, Vec<i64>>,
     /// In the same record as the announcement after it, so that no crash can publish that alone.
     #[serde(skip_serializing_if = "Option::is_none")]
     gap: Option<Gap>,
@@ -42,8 +46,10 @@ pub async fn run(
                 "warning: the cluster no longer keeps epochs {first} to {last}, so {topic} records a gap"
             );
         }
-        let (offsets, withdrawn) = (offsets.of(epoch).await?, epochs.withdrawn.take());
-        let published = Published { announcement, offsets, gap, withdrawn };
+        let (mut topics, withdrawn) =
+            (offsets.of(epoch).await?.into_iter().flatten(), epochs.withdrawn.take());
+        let (offsets, other_offsets) = (topics.next().map(|it| it.1), topics.collect());
+        let published = Published { announcement, offsets, other_offsets, gap, withdrawn };
         topic.append([(epoch.to_string(), serde_json::to_string(&published)?)]).await?;
     }
 }

@@ -14,14 +14,14 @@ use crate::advice::START_AFRESH;
 use crate::broker::{Mark, Partition, Witness};
 use crate::lookout::Lookout;
 use crate::merge::Queue;
-use crate::overrides::{Election, Place};
+use crate::overrides::{Election, Overrides, Place};
 use crate::record::Record;
 use crate::round::{Link, Span};
 
 pub struct Reader<'a> {
     partition: Partition<'a>,
     index: usize,
-    vouched: &'a [Election],
+    overrides: &'a Overrides,
     queue: Queue,
     /// The fingerprint of the record before the queue.
     behind: Option<u64>,
@@ -35,10 +35,19 @@ pub struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
-    /// An operator says that the elections which are `vouched` for lost nothing that was read.
-    pub fn new(partition: Partition<'a>, index: usize, vouched: &'a [Election]) -> Self {
+    pub fn new(partition: Partition<'a>, index: usize, overrides: &'a Overrides) -> Self {
         let (queue, behind, fetched_in, is_checked, expired, lookout) = Default::default();
-        Self { partition, index, vouched, queue, behind, fetched_in, is_checked, expired, lookout }
+        Self {
+            partition,
+            index,
+            overrides,
+            queue,
+            behind,
+            fetched_in,
+            is_checked,
+            expired,
+            lookout,
+        }
     }
 
     pub fn queue(&mut self) -> &mut Queue {
@@ -182,7 +191,7 @@ impl<'a> Reader<'a> {
     /// Kafka drops the leader epochs of expired records, so it cannot say what an election cut off.
     /// Returns what [`Span::expired_in`] now is.
     async fn rule_out_replacement(&self, read: &Span, next: Option<&Record>) -> Result<i32> {
-        let Self { partition, index, vouched, expired: (known, witnesses), .. } = self;
+        let Self { partition, index, overrides, expired: (known, witnesses), .. } = self;
         let end = read.offsets.end;
         // What this process has found may not have reached the progress log.
         let known_in =
@@ -193,11 +202,12 @@ impl<'a> Reader<'a> {
         ensure!(
             leader_epoch <= checked_in
                 || next.is_some_and(|it| it.leader_epoch == checked_in)
-                || vouched.contains(&Election { place, leader_epoch })
+                || overrides.nothing_lost_before.contains(&Election { place, leader_epoch })
                 // Any leader in between could have had a witness cut its log.
                 || known_in == Some(leader_epoch - 1)
                     && partition.is_led_by_one_of(witnesses, leader_epoch).await?,
-            "{partition} has had an election, and has expired up to offset {end}, so unread records may have replaced the last that were read; if it lost none, give --nothing-lost-before {index}:{end}:{leader_epoch}, and otherwise {START_AFRESH}"
+            "{partition} has had an election, and has expired up to offset {end}, so unread records may have replaced the last that were read; if it lost none, give --nothing-lost-before {}{index}:{end}:{leader_epoch}, and otherwise {START_AFRESH}",
+            overrides.prefix
         );
         Ok(leader_epoch.max(checked_in))
     }

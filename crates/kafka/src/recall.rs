@@ -5,7 +5,7 @@ use anyhow::Result;
 
 use crate::mapping::Mapping;
 use crate::repeats::{Events, Seen};
-use crate::round::Round;
+use crate::round::Part;
 use crate::sieve::{Rules, Sieve};
 use crate::source::Source;
 
@@ -28,7 +28,7 @@ impl Recall {
     /// The events up to the end of `round`.
     pub async fn up_to(
         &mut self,
-        round: &Round,
+        round: &Part,
         source: &Source<'_>,
         sieve: &mut Sieve<'_>,
         mapping: &Mapping,
@@ -79,7 +79,7 @@ impl Recall {
     }
 
     /// Takes up what was proposed, if that is what `round` holds.
-    pub fn confirm(&mut self, round: &Round) {
+    pub fn confirm(&mut self, round: &Part) {
         if let Some((ends, events, new)) = self.proposed.take()
             && (&ends, Some(&events)) == (&round.ends(), round.events.as_ref())
         {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::mapping::Mapping;
 use crate::mirror::Mirror;
-use crate::order::{Cleared, Seen};
+use crate::pairs::{Cleared, PAIR_CHANGES};
 use crate::record::{self, Record};
 use crate::repeats::{Events, Latest, Repeats};
 
@@ -19,8 +19,6 @@ pub const JUDGING_FORMAT: u32 = 6;
 pub const HEADER_FORMAT: u32 = 5;
 /// The first format that reads a time whose zone has no colon.
 pub const ZONE_FORMAT: u32 = 5;
-/// The first format whose links wait for the unlinks of every pair.
-pub const WAITING_FORMAT: u32 = 5;
 /// The first format whose reading refuses whatever may be misread.
 pub const STRICT_FORMAT: u32 = 4;
 /// The format of a round that names none.
@@ -44,15 +42,34 @@ pub struct Round {
     /// What `cluster` shares with every cluster that is salvaged or restored from it.
     #[serde(default)]
     pub lineage: Option<String>,
-    pub topic: String,
-    pub topic_id: String,
-    #[serde(default)]
-    pub mapping: Mapping,
     /// How many batches came before. A round without records has none of its own.
     pub sequence: u64,
     /// When the last of those was applied.
     #[serde(default)]
     pub applied: Applied,
+    #[serde(flatten)]
+    pub main: Part,
+    /// Those of the topics that are kept in order with the main one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub others: Vec<Part>,
+    /// The first batch that was made from several topics. Those go to an input of their own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mixed_from: Option<u64>,
+    /// Up to format 5, the other connectors whose batches it had to follow, and how many of those.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub follows: BTreeMap<String, u64>,
+}
+
+/// What a round says of one topic.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    pub topic: String,
+    pub topic_id: String,
+    /// The connector that read the topic before this one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub taken_from: Option<String>,
+    #[serde(default)]
+    pub mapping: Mapping,
     /// By partition.
     pub spans: Vec<Span>,
     /// If its rows are keyed, what their versions depend on. A round without records needs none.
@@ -67,16 +84,9 @@ pub struct Round {
     /// The events that the batch leaves out.
     #[serde(default, skip_serializing_if = "Repeats::is_empty")]
     pub repeats: Repeats,
-    #[serde(default, skip_serializing_if = "Follows::is_empty")]
-    pub follows: Follows,
-    #[serde(default, skip_serializing_if = "Seen::is_empty")]
-    pub seen: Seen,
     #[serde(default, skip_serializing_if = "Cleared::is_empty")]
     pub cleared: Cleared,
 }
-
-/// How many batches of each [peer](crate::peers), by name, must be applied before a round's own.
-pub type Follows = BTreeMap<String, u64>;
 
 /// Which epoch took a batch.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -206,14 +216,9 @@ impl Link {
     }
 }
 
-impl Round {
-    pub fn has_batch(&self) -> bool {
+impl Part {
+    pub fn has_records(&self) -> bool {
         self.spans.iter().any(|span| !span.offsets.is_empty())
-    }
-
-    /// Whether any record has been read, by this connector or by one that it continues.
-    pub fn has_begun(&self) -> bool {
-        self.next_sequence() > 0 || self.applied != Applied::In(0)
     }
 
     /// For each partition, the first offset that is not known to be applied.
@@ -226,9 +231,57 @@ impl Round {
         self.spans.iter().map(|it| it.offsets.end).collect()
     }
 
+    /// The part that follows this one if nothing happens.
+    pub fn emptied(&self) -> Self {
+        let (spans, (mirror_before, repeats, cleared)) =
+            (self.spans.iter().map(Span::emptied).collect(), Default::default());
+        Self { spans, mirror_before, repeats, cleared, ..self.clone() }
+    }
+}
+
+impl Round {
+    /// The round that begins a log.
+    pub fn first(cluster: &str, lineage: Option<String>, main: Part) -> Self {
+        Self {
+            format: FORMAT,
+            after: None,
+            cluster: cluster.to_owned(),
+            membership: 0,
+            first_cluster: cluster.to_owned(),
+            lineage,
+            sequence: 0,
+            applied: Applied::In(0),
+            main,
+            others: Vec::new(),
+            mixed_from: None,
+            follows: BTreeMap::new(),
+        }
+    }
+
+    pub fn parts(&self) -> impl Iterator<Item = &Part> {
+        std::iter::once(&self.main).chain(&self.others)
+    }
+
+    pub fn has_batch(&self) -> bool {
+        self.parts().any(Part::has_records)
+    }
+
+    /// Whether any record has been read, by this connector or by one that it continues.
+    pub fn has_begun(&self) -> bool {
+        self.next_sequence() > 0 || self.applied != Applied::In(0)
+    }
+
     /// The sequence of the first batch after this round.
     pub fn next_sequence(&self) -> u64 {
         self.sequence + u64::from(self.has_batch())
+    }
+
+    /// The input that batch `sequence` of its log goes to.
+    pub fn target(&self, sequence: u64) -> &str {
+        match self.mixed_from {
+            Some(first) if sequence >= first => PAIR_CHANGES,
+            _ => self.main.mapping.target(),
+        }
     }
 }
 
@@ -238,28 +291,28 @@ impl Entry {
         Round { after: Some(self.link), ..self.round.clone() }
     }
 
-    /// The round that follows this one, once this one is known to be applied.
+    /// The round that follows this one, once this one is known to be applied. The first of its `parts` is the main one.
     pub fn successor(
         &self,
         cluster: &str,
         membership: u64,
         applied: Applied,
-        mapping: &Mapping,
-        spans: Vec<Span>,
+        mut parts: Vec<Part>,
     ) -> Round {
-        let round = &self.round;
+        let (round, sequence) = (&self.round, self.round.next_sequence());
         Round {
             format: FORMAT,
             after: Some(self.link),
             cluster: cluster.to_owned(),
             membership,
-            sequence: round.next_sequence(),
+            first_cluster: round.first_cluster.clone(),
+            lineage: round.lineage.clone(),
+            sequence,
             applied,
-            mapping: mapping.clone(),
-            spans,
-            repeats: Repeats::default(),
-            cleared: Cleared::default(),
-            ..round.clone()
+            main: parts.remove(0),
+            mixed_from: round.mixed_from.or((!parts.is_empty()).then_some(sequence)),
+            others: parts,
+            follows: BTreeMap::new(),
         }
     }
 }
@@ -267,16 +320,16 @@ impl Entry {
 impl Written {
     /// `round` as a difference from the one `before`, if that says it all and is worth while.
     pub fn briefly(round: &Round, before: &Entry) -> Option<Self> {
-        let spans = round.spans.iter().zip(&before.round.spans).enumerate();
+        let spans = round.main.spans.iter().zip(&before.round.main.spans).enumerate();
         let changed = Vec::from_iter(spans.filter(|(_, (new, old))| **new != old.emptied()).map(
             |(index, (it, _))| {
                 ChangedSpan(index, it.offsets.end, it.last, it.seen_in, it.expired_in, it.gap)
             },
         ));
-        let is_shorter = round.spans.len() - changed.len() > FEW_SPANS;
+        let is_shorter = round.main.spans.len() - changed.len() > FEW_SPANS;
         let Round { sequence, applied, .. } = *round;
-        let latest = round.events.as_ref().map(|it| it.latest.clone());
-        let (after, mirror) = (before.link, round.mirror.clone());
+        let latest = round.main.events.as_ref().map(|it| it.latest.clone());
+        let (after, mirror) = (before.link, round.main.mirror.clone());
         let difference = Difference { after, sequence, applied, changed, latest, mirror };
         (is_shorter && difference.apply(&before.round)? == *round)
             .then_some(Self::Difference(difference))
@@ -301,18 +354,18 @@ impl Written {
 
 impl Difference {
     fn apply(&self, before: &Round) -> Option<Round> {
-        let mut spans = Vec::from_iter(before.spans.iter().map(Span::emptied));
+        let mut spans = Vec::from_iter(before.main.spans.iter().map(Span::emptied));
         for &ChangedSpan(index, end, last, seen_in, expired_in, gap) in &self.changed {
             let span = spans.get_mut(index)?;
             *span = Span { offsets: span.offsets.start..end, last, gap, seen_in, expired_in };
         }
-        let Self { after, sequence, applied, .. } = *self;
-        let mut round = Round { after: Some(after), sequence, applied, spans, ..before.clone() };
-        round.mirror_before = before.mirror.clone().filter(|_| round.has_batch());
-        round.mirror.clone_from(&self.mirror);
-        if let Some((events, latest)) = round.events.as_mut().zip(self.latest.clone()) {
+        let mut main = Part { spans, mirror: self.mirror.clone(), ..before.main.clone() };
+        main.mirror_before = before.main.mirror.clone().filter(|_| main.has_records());
+        if let Some((events, latest)) = main.events.as_mut().zip(self.latest.clone()) {
             events.latest = latest;
         }
-        Some(round)
+        let Self { after, sequence, applied, .. } = *self;
+        let others = before.others.iter().map(Part::emptied).collect();
+        Some(Round { after: Some(after), sequence, applied, main, others, ..before.clone() })
     }
 }

@@ -19,9 +19,8 @@ use crate::input::{self, Rows};
 use crate::keys::{self, KeyColumn, Keys};
 use crate::mapping::Mapping;
 use crate::mirror::Mirror;
-use crate::order::Cleared;
 use crate::overrides::Overrides;
-use crate::pairs::Pair;
+use crate::pairs::{Cleared, PairRows};
 use crate::record::{Found, Record, Records};
 use crate::registry::Registry;
 use crate::repeats::Repeats;
@@ -50,10 +49,12 @@ pub struct Rules {
     pub cleared: Cleared,
     /// As it was before the round, if the rows are keyed.
     pub mirror: Option<Mirror>,
+    /// Whether the rows are to join those of other topics, and so go to `pairs`.
+    pub gives_pairs: bool,
 }
 
 pub struct Sifted {
-    batch: Batch,
+    pub batch: Batch,
     /// The size of the batch's rows.
     pub bytes: usize,
     /// Those that its rows set, if the input has keys.
@@ -62,29 +63,24 @@ pub struct Sifted {
     pub events: Vec<(Found, Event)>,
     /// As the rows leave it, if they are keyed.
     pub mirror: Option<Mirror>,
-    rejects: Vec<Reject>,
-}
-
-/// What peers need to know of some records.
-pub struct Outline {
-    /// That of each row.
-    pub pairs: Vec<(Found, Pair)>,
-    pub events: Vec<(Found, Event)>,
-    /// The offsets of those that cannot be read.
-    pub unreadable: Vec<i64>,
+    pub pairs: PairRows,
+    /// For each topic, the ends that the last poll had found when the batch was first made.
+    pub polled: Vec<Vec<i64>>,
+    pub rejects: Vec<Reject>,
 }
 
 /// What some records of one partition hold, besides their rows.
 #[derive(Default)]
 struct Notes {
     keys: Vec<(Found, String)>,
-    pairs: Vec<(Found, Pair)>,
+    pairs: PairRows,
     events: Vec<(Found, Event)>,
     changes: Vec<(Found, Change)>,
     rejects: Vec<Reject>,
 }
 
-struct Reject {
+pub struct Reject {
+    topic: Arc<str>,
     partition: usize,
     record: Record,
     why: anyhow::Error,
@@ -99,6 +95,7 @@ impl Rules {
             repeats: Repeats::default(),
             cleared: Cleared::default(),
             mirror: None,
+            gives_pairs: false,
         }
     }
 
@@ -106,13 +103,18 @@ impl Rules {
         self.format >= STRICT_FORMAT
     }
 
-    fn sift(&self, input: &Input, schemas: &Schemas, records: &Records) -> Result<Sifted> {
-        let (mut parts, notes) = self.read(input, schemas, records, &HashSet::new(), false);
+    fn sift(
+        &self,
+        (topic, input): (&Arc<str>, &Input),
+        schemas: &Schemas,
+        records: &Records,
+    ) -> Result<Sifted> {
+        let (mut parts, notes) = self.read((topic, input), schemas, records, &HashSet::new());
         let overruled = keys::overruled(&notes.keys);
         if self.is_strict() && !overruled.is_empty() {
-            (parts, _) = self.read(input, schemas, records, &overruled, false);
+            (parts, _) = self.read((topic, input), schemas, records, &overruled);
         }
-        let (Notes { keys, events, changes, rejects, .. }, mut mirror) =
+        let (Notes { keys, pairs, events, changes, rejects }, mut mirror) =
             (notes, self.mirror.clone());
         let (batch, bytes) = match mirror.as_mut().map(|it| it.follow(&changes)).transpose()? {
             Some(csv) => {
@@ -121,24 +123,32 @@ impl Rules {
             }
             None => input::batch(input, &parts),
         };
-        let keys = keys.into_iter().map(|it| it.1).collect();
-        Ok(Sifted { batch, bytes, keys, events, mirror, rejects })
+        let bytes = bytes + pairs.iter().map(|it| it.1.line.len()).sum::<usize>();
+        Ok(Sifted {
+            batch,
+            bytes,
+            keys: Keys::of(&keys),
+            events,
+            mirror,
+            pairs,
+            polled: Vec::new(),
+            rejects,
+        })
     }
 
     fn read<'a>(
         &'a self,
-        input: &'a Input,
+        (topic, input): (&Arc<str>, &'a Input),
         schemas: &'a Schemas,
         records: &Records,
         skipped: &HashSet<(usize, i64)>,
-        wants_pairs: bool,
     ) -> (Vec<Rows<'a>>, Notes) {
         let Mapping { fields, hints, .. } = &self.mapping;
         let dialect = Dialect { format: self.format, hints };
         let key_column = KeyColumn::of(&self.mapping.input, input);
         let read = |(partition, mut time, records): (usize, i64, &[Record])| {
             let mut rows = Rows::new(input, dialect).with_keys(key_column);
-            rows.pairs = wants_pairs.then(Vec::new);
+            rows.pairs = self.gives_pairs.then(Vec::new);
             let (mut decoder, mut notes) =
                 (Decoder::new(rows, fields, schemas, dialect), Notes::default());
             decoder.is_keyed = self.mapping.is_keyed;
@@ -157,11 +167,14 @@ impl Rules {
                 let found = Found { partition, offset, time };
                 notes.keys.extend(decoder.rows.key.take().map(|it| (found, it)));
                 if let Some(pairs) = &mut decoder.rows.pairs {
-                    notes.pairs.extend(pairs.drain(..).map(|it| (found, it)));
+                    notes.pairs.extend(
+                        pairs.drain(..).map(|it| (Found { time: record.time, ..found }, it)),
+                    );
                 }
                 notes.events.extend(decoder.event.take().map(|it| (found, it)));
                 notes.changes.extend(decoder.change.take().map(|it| (found, it)));
                 notes.rejects.extend(read.err().map(|why| Reject {
+                    topic: topic.clone(),
                     partition,
                     record: record.clone(),
                     why,
@@ -194,22 +207,8 @@ impl Sieve<'_> {
     /// The batch depends on the round alone, so that every copy of the connector makes the same one.
     pub async fn sift(&mut self, rules: Rules, records: Arc<Records>) -> Result<Sifted> {
         let (input, schemas) = (self.input.clone(), self.schemas(&rules, &records).await?);
-        spawn_blocking(move || rules.sift(&input, &schemas, &records)).await?
-    }
-
-    /// The `input` and the `records` may be a peer's.
-    pub async fn outline(
-        &mut self,
-        input: &Input,
-        mapping: &Mapping,
-        records: Arc<Records>,
-    ) -> Result<Outline> {
-        let rules = Rules::new(mapping);
-        let (input, schemas) = (input.clone(), self.schemas(&rules, &records).await?);
-        let read = move || rules.read(&input, &schemas, &records, &HashSet::new(), true).1;
-        let Notes { pairs, events, rejects, .. } = spawn_blocking(read).await?;
-        let unreadable = rejects.iter().filter(|it| !it.why.is::<LeftOut>());
-        Ok(Outline { pairs, events, unreadable: unreadable.map(|it| it.record.offset).collect() })
+        let topic = self.topic.into();
+        spawn_blocking(move || rules.sift((&topic, &input), &schemas, &records)).await?
     }
 
     async fn schemas(&mut self, rules: &Rules, records: &Records) -> Result<Schemas> {
@@ -224,7 +223,7 @@ impl Sieve<'_> {
 
     /// Fails at a record that may hold a change, and gives no row. A tombstone holds none if it is `of_debezium`.
     pub fn refuse_unreadable(&self, sifted: &Sifted, of_debezium: bool) -> Result<()> {
-        for Reject { partition, record, why } in &sifted.rejects {
+        for Reject { partition, record, why, .. } in &sifted.rejects {
             let is_harmless = why
                 .downcast_ref()
                 .is_some_and(|it: &LeftOut| of_debezium || *it != LeftOut::Tombstone);
@@ -237,7 +236,7 @@ impl Sieve<'_> {
 
     /// Fails if this may be another registry, which lacks a schema that the records were first read with.
     pub fn refuse_other_registry(&self, sifted: &Sifted) -> Result<()> {
-        for Reject { partition, record, why } in &sifted.rejects {
+        for Reject { partition, record, why, .. } in &sifted.rejects {
             if why.downcast_ref().is_some_and(Unreadable::is_due_to_registry)
                 && !self.overrides.set_aside_unreadable
             {
@@ -248,7 +247,7 @@ impl Sieve<'_> {
     }
 
     /// Whether an operator lets this record be set aside, though it may hold a change.
-    pub fn may_set_aside(&self, partition: usize, offset: i64) -> bool {
+    fn may_set_aside(&self, partition: usize, offset: i64) -> bool {
         self.overrides.set_aside_before.iter().any(|it| it.is_after(partition, offset))
     }
 
@@ -256,9 +255,10 @@ impl Sieve<'_> {
     pub fn refuse(&self, partition: usize, offset: i64, why: &impl Display) -> Result<()> {
         ensure!(
             self.may_set_aside(partition, offset),
-            "stopped at offset {offset} of `{}` partition {partition}: {}; docs/kafka.md says what the connector reads, and to go on without this record, give --set-aside-before {partition}:{}",
+            "stopped at offset {offset} of `{}` partition {partition}: {}; docs/kafka.md says what the connector reads, and to go on without this record, give --set-aside-before {}{partition}:{}",
             self.topic,
             shortened(why),
+            self.overrides.prefix,
             offset + 1
         );
         Ok(())
@@ -266,15 +266,14 @@ impl Sieve<'_> {
 }
 
 impl Sifted {
-    /// Gives the batch only once each record of `topic` that it leaves out is reported in `rejected`.
-    pub async fn report(self, topic: &str, rejected: &Partition<'_>) -> Result<Batch> {
+    /// Gives the batch only once each record that it leaves out is reported in `rejected`.
+    pub async fn report(self, rejected: &Partition<'_>) -> Result<Batch> {
         let (mut lines, mut reports) = (String::new(), Vec::new());
-        for Reject { partition, record: Record { offset, value, .. }, why } in self.rejects {
+        for Reject { topic, partition, record: Record { offset, value, .. }, why } in self.rejects {
             let why = shortened(&why);
             writeln!(lines, "set aside offset {offset} of `{topic}` partition {partition}: {why}")?;
             let value = String::from_utf8_lossy(&value[..value.len().min(REJECTED_BYTES)]);
-            let report =
-                json!({"partition": partition, "offset": offset, "reason": why, "value": value});
+            let report = json!({"topic": *topic, "partition": partition, "offset": offset, "reason": why, "value": value});
             reports.push((format!("{partition}/{offset}"), report.to_string()));
         }
         eprint!("{lines}");

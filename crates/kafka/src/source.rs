@@ -1,26 +1,22 @@
-//! The topic of changes: all its partitions, read in step.
+//! A topic of changes: all its partitions, read in step.
 
 use std::cell::Cell;
 use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep_until};
 
 use crate::advice::START_AFRESH;
 use crate::broker::{Brokers, Mark, Partition};
 use crate::mapping::Mapping;
-use crate::merge;
-use crate::order::{Cleared, Seen};
+use crate::merge::Queue;
 use crate::overrides::Overrides;
 use crate::reader::Reader;
 use crate::record::Records;
-use crate::repeats::Repeats;
-use crate::round::{Applied, FORMAT, Follows, Round, Span};
-use crate::timings::POLL_EVERY;
+use crate::round::{Part, Span};
 
 /// Each takes a thread.
-pub const FETCHES_AT_ONCE: usize = 16;
+const FETCHES_AT_ONCE: usize = 16;
 
 pub struct Source<'a> {
     brokers: &'a Brokers,
@@ -30,19 +26,17 @@ pub struct Source<'a> {
     readers: Vec<Reader<'a>>,
     /// How much more of a backlog a round may take, in all, than one fetch of each partition.
     pub extra_bytes: usize,
-    /// How many polls have reached every partition.
+    /// The number of the last poll that reached every partition.
     polls: u64,
-    /// The ends that the last of them found.
+    /// The ends that it found.
     ends: Vec<Mark>,
-    /// When to poll again, unless there is a backlog.
-    next_poll: Option<Instant>,
     /// Whether the topic has been found not to be compacted, since the last refresh.
     keeps_every_record: Cell<bool>,
 }
 
 impl<'a> Source<'a> {
     pub async fn open(brokers: &'a Brokers, topic: &str, overrides: &'a Overrides) -> Result<Self> {
-        let (id, readers, polls, ends, next_poll, keeps_every_record) = Default::default();
+        let (id, readers, polls, ends, keeps_every_record) = Default::default();
         let mut source = Self {
             brokers,
             topic: topic.to_owned(),
@@ -52,7 +46,6 @@ impl<'a> Source<'a> {
             extra_bytes: 0,
             polls,
             ends,
-            next_poll,
             keeps_every_record,
         };
         source.refresh().await?;
@@ -72,13 +65,13 @@ impl<'a> Source<'a> {
     fn find_partitions(&mut self, count: usize) {
         for index in self.readers.len()..count {
             let partition = Partition::new(self.brokers, &self.topic, index);
-            self.readers.push(Reader::new(partition, index, &self.overrides.nothing_lost_before));
+            self.readers.push(Reader::new(partition, index, self.overrides));
         }
     }
 
-    /// The round that begins a log: no records, and each partition at its earliest. A partition that
+    /// The part with which the topic begins: no records, and each partition at its earliest. A partition that
     /// is added later is read from offset 0, since none of its records may be skipped.
-    pub async fn first_round(&self, cluster: &str, mapping: Mapping) -> Result<Round> {
+    pub async fn first_part(&self, mapping: Mapping) -> Result<Part> {
         let mut spans = Vec::new();
         for index in 0..self.readers.len() {
             let partition = Partition::new(self.brokers, &self.topic, index);
@@ -87,31 +80,17 @@ impl<'a> Source<'a> {
             let expired_in = (earliest > 0).then_some(leader_epoch);
             spans.push(Span { offsets: earliest..earliest, expired_in, ..Span::default() });
         }
-        Ok(Round {
-            format: FORMAT,
-            after: None,
-            cluster: cluster.to_owned(),
-            membership: 0,
-            first_cluster: cluster.to_owned(),
-            lineage: None,
+        Ok(Part {
             topic: self.topic.clone(),
             topic_id: self.id.clone(),
             mapping,
-            sequence: 0,
-            applied: Applied::In(0),
             spans,
-            mirror_before: None,
-            mirror: None,
-            events: None,
-            repeats: Repeats::default(),
-            follows: Follows::new(),
-            seen: Seen::new(),
-            cleared: Cleared::default(),
+            ..Part::default()
         })
     }
 
     /// Fails unless `round` was read from this very topic.
-    pub fn recognize(&mut self, round: &Round) -> Result<()> {
+    pub fn recognize(&mut self, round: &Part) -> Result<()> {
         ensure!(
             round.topic == self.topic,
             "this connector has read the topic `{}`; to read another, give a new --name",
@@ -127,7 +106,7 @@ impl<'a> Source<'a> {
     }
 
     /// The very records that `round` was written for.
-    pub async fn reread(&self, round: &Round) -> Result<Records> {
+    pub async fn reread(&self, round: &Part) -> Result<Records> {
         let reads = self.readers.iter().zip(&round.spans).map(|(reader, span)| reader.reread(span));
         let records = stream::iter(reads).buffered(FETCHES_AT_ONCE).try_collect().await?;
         self.explain_gaps(&round.spans, &records).await.map(|()| records)
@@ -158,43 +137,13 @@ impl<'a> Source<'a> {
         Ok((offsets.start..end, records))
     }
 
-    pub async fn ends(&self) -> Result<Vec<Mark>> {
+    async fn ends(&self) -> Result<Vec<Mark>> {
         self.brokers.ends(&self.topic, self.readers.len()).await
     }
 
     /// In each partition, the offset of the first record that is later than `time`, if one is.
     pub async fn first_after(&self, time: i64) -> Result<Vec<Option<i64>>> {
         self.brokers.first_after(&self.topic, self.readers.len(), time).await
-    }
-
-    /// The earliest timestamp among each partition's first record from these `starts`. One that is behind
-    /// an open transaction may have any.
-    pub async fn first_time(&self, starts: &[i64]) -> Result<Option<i64>> {
-        let first = async |(index, end): (usize, Mark)| {
-            let mut next = starts.get(index).copied().unwrap_or(0);
-            while next < end.offset {
-                let (offsets, records) = self.some_of(index, next..end.offset).await?;
-                match records.iter().flatten().next() {
-                    Some(record) => return anyhow::Ok(Some(record.time)),
-                    None if offsets.end == next => return Ok(Some(i64::MIN)),
-                    None => next = offsets.end,
-                }
-            }
-            Ok(None)
-        };
-        let times = stream::iter(self.ends().await?.into_iter().enumerate().map(first));
-        let times: Vec<_> = times.buffered(FETCHES_AT_ONCE).try_collect().await?;
-        Ok(times.into_iter().flatten().min())
-    }
-
-    /// The latest timestamp among each partition's last record up to `round`, of those that Kafka holds.
-    pub async fn last_time(&self, round: &Round) -> Result<Option<i64>> {
-        let mut latest = None;
-        for (index, span) in round.spans.iter().enumerate().filter(|it| it.1.last.is_some()) {
-            let partition = Partition::new(self.brokers, &self.topic, index);
-            latest = latest.max(partition.record_at(span.last_offset()).await?.map(|it| it.time));
-        }
-        Ok(latest)
     }
 
     /// Fails unless offsets without a record are due to transactions. Compaction drops changes, and makes
@@ -219,7 +168,8 @@ impl<'a> Source<'a> {
             && let Some(hole) = partition.first_hole(first..span.offsets.end).await?
         {
             bail!(
-                "{partition} has lost offset {hole} to compaction, and compacted topics cannot be read; to go on without the records that are gone, give --set-aside-before {index}:{}",
+                "{partition} has lost offset {hole} to compaction, and compacted topics cannot be read; to go on without the records that are gone, give --set-aside-before {}{index}:{}",
+                self.overrides.prefix,
                 partition.end().await?
             );
         }
@@ -294,7 +244,7 @@ impl<'a> Source<'a> {
 
     /// Takes back the `records` that were just read after `round`. If they were fetched again, the first
     /// fetch might end too soon for any to be taken.
-    pub fn put_back(&mut self, round: &Round, records: Records) {
+    pub fn put_back(&mut self, round: &Part, records: Records) {
         for (index, (reader, records)) in self.readers.iter_mut().zip(records).enumerate() {
             reader.put_back(
                 &round.spans.get(index).cloned().unwrap_or_default(),
@@ -304,42 +254,47 @@ impl<'a> Source<'a> {
         }
     }
 
-    /// Polls the topic, and gives up to `most` records that may follow `round`, and their spans. None has
-    /// a timestamp after `until`.
-    pub async fn read_after(
-        &mut self,
-        round: &Round,
-        most: usize,
-        until: i64,
-    ) -> Result<(Vec<Span>, Records)> {
-        if let Some(due) = self.next_poll {
-            sleep_until(due).await;
-        }
-        let (poll, began) = (self.polls + 1, Instant::now());
+    /// Finds the partitions' ends, and queues about `most` of the records after those that were `read`. Returns an
+    /// empty span for each partition.
+    pub async fn poll(&mut self, read: &Part, poll: u64, most: usize) -> Result<Vec<Span>> {
         let ends = self.ends().await?;
         self.find_partitions(ends.len());
         let share = most.div_ceil(ends.len());
         let fills = self.readers.iter_mut().enumerate().map(|(index, reader)| {
             reader.fill(
-                round.spans.get(index).cloned().unwrap_or_default(),
+                read.spans.get(index).cloned().unwrap_or_default(),
                 ends[index],
                 poll,
                 share,
             )
         });
-        let spans: Vec<Span> = stream::iter(fills).buffered(FETCHES_AT_ONCE).try_collect().await?;
+        let spans = stream::iter(fills).buffered(FETCHES_AT_ONCE).try_collect().await?;
         (self.polls, self.ends) = (poll, ends);
         self.fill_extra_room(most).await;
+        Ok(spans)
+    }
 
-        let mut queues = Vec::from_iter(self.readers.iter_mut().map(Reader::queue));
-        let counts = merge::cut(&mut queues, poll, most);
-        let counts = merge::up_to(&queues, &counts, until);
-        let taken: usize = counts.iter().sum();
-        let has_unfetched =
-            queues.iter().zip(&self.ends).any(|(queue, end)| queue.next() < end.offset);
-        let has_backlog = taken > most / 2 || taken > 0 && has_unfetched;
-        self.next_poll = (!has_backlog).then_some(began + POLL_EVERY);
-        let parts = self.readers.iter_mut().zip(spans).zip(counts);
+    /// By partition.
+    pub fn queues(&mut self) -> impl Iterator<Item = &mut Queue> {
+        self.readers.iter_mut().map(Reader::queue)
+    }
+
+    /// The ends that the last poll found.
+    pub fn polled(&self) -> Vec<i64> {
+        self.ends.iter().map(|it| it.offset).collect()
+    }
+
+    pub fn has_unfetched(&mut self) -> bool {
+        self.readers.iter_mut().zip(&self.ends).any(|(it, end)| it.queue().next() < end.offset)
+    }
+
+    /// Takes the next of these `counts` from each queue, and extends the `empty` spans over those records.
+    pub async fn take(
+        &mut self,
+        empty: Vec<Span>,
+        counts: &mut impl Iterator<Item = usize>,
+    ) -> Result<(Vec<Span>, Records)> {
+        let parts = self.readers.iter_mut().zip(empty).zip(counts);
         let (spans, records): (Vec<_>, _) =
             parts.map(|((reader, span), count)| reader.take(span, count)).collect();
         self.explain_gaps(&spans, &records).await.map(|()| (spans, records))

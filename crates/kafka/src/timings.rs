@@ -46,8 +46,6 @@ pub const TAKE_OVER_AFTER: Duration = Duration::from_secs(6);
 pub const SHORTEST_WATCH: Duration = Duration::from_secs(2);
 /// Where that watch ends, however long an epoch is.
 pub const LONGEST_WATCH: Duration = Duration::from_secs(12);
-/// A round that a peer cut before a new connector made itself known is written within this time.
-pub const PEERS_NOTICE_WITHIN: Duration = Duration::from_secs(1);
 /// Debezium saves its position every minute by default, and after a crash repeats what it wrote since.
 pub const EVENTS_REMEMBERED_FOR: Duration = Duration::from_secs(600);
 /// No restart explains equal events that Debezium read closer together than this, so they stop the connector.

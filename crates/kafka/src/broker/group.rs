@@ -15,10 +15,13 @@ use super::properties::Properties;
 use super::session::Listener;
 use crate::timings::COMMIT_EVERY;
 
-pub struct Group(watch::Sender<Vec<i64>>);
+/// For each topic, an offset for each partition.
+type Offsets = Vec<(String, Vec<i64>)>;
+
+pub struct Group(watch::Sender<Offsets>);
 
 impl Group {
-    pub fn join(properties: &Properties, group: String, topic: String) -> Result<Self> {
+    pub fn join(properties: &Properties, group: String) -> Result<Self> {
         let settings = [("group.id", &*group), ("enable.auto.commit", "false")];
         let consumer = properties.client(&settings, Listener::default())?;
         let (sender, applied) = watch::channel(Vec::new());
@@ -28,7 +31,7 @@ impl Group {
             while applied.has_changed().is_ok() {
                 thread::sleep(COMMIT_EVERY);
                 let offsets = applied.borrow().clone();
-                let before = std::mem::replace(&mut outcome, commit(&consumer, &topic, &offsets));
+                let before = std::mem::replace(&mut outcome, commit(&consumer, &offsets));
                 if let (Ok(()), Err(why)) = (before, &outcome) {
                     eprintln!(
                         "warning: lag monitors will not see the offsets of the group `{group}`: {why}"
@@ -40,16 +43,18 @@ impl Group {
     }
 
     /// Has each partition's offset committed soon.
-    pub fn note(&self, offsets: Vec<i64>) {
+    pub fn note(&self, offsets: Offsets) {
         self.0.send_replace(offsets);
     }
 }
 
-fn commit(consumer: &BaseConsumer<Listener>, topic: &str, offsets: &[i64]) -> KafkaResult<()> {
+fn commit(consumer: &BaseConsumer<Listener>, offsets: &Offsets) -> KafkaResult<()> {
     while consumer.poll(Duration::from_millis(1)).is_some() {}
     let mut list = TopicPartitionList::new();
-    for (&offset, partition) in offsets.iter().zip(0..) {
-        list.add_partition(topic, partition).set_offset(Offset::Offset(offset))?;
+    for (topic, offsets) in offsets {
+        for (&offset, partition) in offsets.iter().zip(0..) {
+            list.add_partition(topic, partition).set_offset(Offset::Offset(offset))?;
+        }
     }
     if offsets.is_empty() { Ok(()) } else { consumer.commit(&list, CommitMode::Sync) }
 }

@@ -1,0 +1,182 @@
+//! One topic's part of each round: its records, read into rows.
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+
+use crate::assurances::Assurances;
+use crate::encoding::Kind;
+use crate::keys::KeyColumn;
+use crate::late::LookBack;
+use crate::mapping::Mapping;
+use crate::mirror::Mirror;
+use crate::pairs::{Cleared, Pair, PairRows, UNLINKS};
+use crate::recall::Recall;
+use crate::record::Records;
+use crate::repeats::{Findings, Premises};
+use crate::round::{Part, Span};
+use crate::sieve::{Rules, Sieve, Sifted};
+use crate::source::Source;
+
+pub struct Feed<'a> {
+    pub source: Source<'a>,
+    sieve: Sieve<'a>,
+    pub mapping: Mapping,
+    assurances: Assurances,
+    /// The connector's.
+    name: &'a str,
+    recall: Recall,
+    look_back: LookBack,
+}
+
+/// What the topic gives to a round that is being made.
+pub struct Portion {
+    pub part: Part,
+    pub records: Arc<Records>,
+    rules: Rules,
+    pub sifted: Sifted,
+}
+
+impl<'a> Feed<'a> {
+    pub fn new(
+        source: Source<'a>,
+        sieve: Sieve<'a>,
+        mapping: Mapping,
+        assurances: Assurances,
+        name: &'a str,
+    ) -> Self {
+        let (recall, look_back) = Default::default();
+        Self { source, sieve, mapping, assurances, name, recall, look_back }
+    }
+
+    pub fn topic(&self) -> &'a str {
+        self.sieve.topic
+    }
+
+    /// Fails unless `part` was read from this very topic, into the same input.
+    pub fn recognize(&mut self, part: &Part, has_begun: bool) -> Result<()> {
+        let input = &part.mapping.input;
+        ensure!(
+            *input == self.mapping.input,
+            "this connector has fed the input `{input}`; to feed another, give a new --name"
+        );
+        self.recall.confirm(part);
+        match (part.mapping.is_keyed, self.mapping.is_keyed) {
+            (true, false) if has_begun => bail!(
+                "the rows of this topic are kept under their keys, so give --debezium-set-up again, and none of --no-keys, --plain-rows and --reused-keys"
+            ),
+            (false, true) if has_begun => {
+                bail!("the rows of this topic were applied without their keys, so give --no-keys")
+            }
+            _ => self.source.recognize(part),
+        }
+    }
+
+    /// Reads the next `counts` of records, for a round that `gives_pairs` if it has several topics.
+    pub async fn take(
+        &mut self,
+        before: &Part,
+        (spans, counts): (Vec<Span>, &mut impl Iterator<Item = usize>),
+        most: usize,
+        gives_pairs: bool,
+    ) -> Result<Portion> {
+        let (spans, records) = self.source.take(spans, counts).await?;
+        if !self.assurances.clocks_agree {
+            self.source.rule_out_producers_clocks(&records)?;
+        }
+        if !self.assurances.split_transactions && records.iter().any(|it| !it.is_empty()) {
+            self.source.rule_out_transactions(&spans, &records).await?;
+        }
+        let mirror = before.mirror.clone().unwrap_or_else(|| Mirror::new(self.name));
+        let mirror = self.mapping.is_keyed.then_some(mirror);
+        let (rules, records) =
+            (Rules { mirror, gives_pairs, ..Rules::new(&self.mapping) }, Arc::new(records));
+        let sift = self.sieve.sift(rules.clone(), records.clone());
+        let mut sifted = tokio::join!(sift, self.source.fetch_ahead(most)).0?;
+        let mut part = Part {
+            mapping: self.mapping.clone(),
+            spans,
+            mirror: sifted.mirror.take(),
+            ..before.emptied()
+        };
+        part.mirror_before = rules.mirror.clone().filter(|_| part.has_records());
+        Ok(Portion { part, records, rules, sifted })
+    }
+
+    pub async fn leave_out_repeats(&mut self, before: &Part, portion: &mut Portion) -> Result<()> {
+        ensure!(
+            self.assurances.debezium_set_up || portion.sifted.events.is_empty(),
+            "`{}` has Debezium's events, which cannot show its settings; give --debezium-set-up if it has always had skipped.operations=none (which is not its default), replace.null.with.default=false in its converter, no message.key.columns that are not unique, and no filter on a blocking snapshot; an input without keys, such as `flags` or one fed with --no-keys, also needs snapshot.max.threads=1 (see docs/kafka.md)",
+            self.sieve.topic
+        );
+        if self.assurances.never_repeats {
+            portion.sifted.events.retain(|(_, it)| it.kind != Kind::Unplaced);
+        }
+        if portion.sifted.events.is_empty() {
+            return Ok(());
+        }
+        let Self { source, sieve, mapping, recall, assurances, .. } = self;
+        let (mut events, seen) = recall.up_to(before, source, sieve, mapping).await?;
+        let sums = KeyColumn::of(&mapping.input, sieve.input).is_none();
+        let Assurances { never_repeats, reused_keys, .. } = *assurances;
+        let no_failover_before = &source.overrides.no_failover_before;
+        let premises = Premises { sums, never_repeats, reused_keys, no_failover_before };
+        let Findings { new, repeats, doubts } =
+            events.follow(seen, &portion.sifted.events, portion.part.ends(), premises);
+        for (found, why) in &doubts {
+            sieve.refuse(found.partition, found.offset, why)?;
+        }
+        if !repeats.is_empty() {
+            portion.rules.repeats = repeats.clone();
+            portion.sifted = sieve.sift(portion.rules.clone(), portion.records.clone()).await?;
+        }
+        recall.propose(portion.part.ends(), events.clone(), new);
+        (portion.part.events, portion.part.repeats) = (Some(events), repeats);
+        Ok(())
+    }
+
+    /// Those of another topic's `rows` that this one has overtaken, as far as it was `read`.
+    pub async fn overtaken(
+        &mut self,
+        rows: &PairRows,
+        read: &Part,
+    ) -> Result<Vec<(usize, i64, Pair)>> {
+        self.look_back.overtaken(rows, (&self.source, &mut self.sieve), read).await
+    }
+
+    /// A `late` link would have been cleared. A late unlink can be neither applied nor left out with the right result.
+    pub async fn leave_out_late(&mut self, portion: &mut Portion, late: Cleared) -> Result<()> {
+        let are_unlinks = self.mapping.input == UNLINKS;
+        if late.is_empty() || are_unlinks && self.assurances.apply_late_unlinks {
+            return Ok(());
+        }
+        for (partition, offset) in late.places().filter(|_| are_unlinks) {
+            let why = "this unlink reached Kafka after a link or sighting of its pair with a later timestamp had gone to the cluster, and would clear that too; give --apply-late-unlinks if it may, and otherwise check the producers' clocks, go on without it, unlink the pair again, and send again the links that it should keep";
+            self.sieve.refuse(partition, offset, &why)?;
+        }
+        (portion.rules.cleared, portion.part.cleared) = (late.clone(), late);
+        portion.sifted = self.sieve.sift(portion.rules.clone(), portion.records.clone()).await?;
+        Ok(())
+    }
+
+    /// Fails at a record that may hold a change, and gives no row.
+    pub fn refuse_unreadable(&self, before: &Part, portion: &Portion) -> Result<()> {
+        // A topic whose first events have expired can begin with a tombstone.
+        let is_first = before.spans.iter().all(|it| it.last.is_none());
+        let of_debezium =
+            self.assurances.debezium_set_up && (portion.part.events.is_some() || is_first);
+        self.sieve.refuse_unreadable(&portion.sifted, of_debezium)
+    }
+
+    /// The rows that `part` was written for, in a round of this `format`.
+    pub async fn again(&mut self, part: &Part, format: u32, gives_pairs: bool) -> Result<Sifted> {
+        let records = self.source.reread(part).await?;
+        let Part { mapping, repeats, cleared, mirror_before: mirror, .. } = part.clone();
+        let rules = Rules { format, mapping, repeats, cleared, mirror, gives_pairs };
+        let sifted = self.sieve.sift(rules, records.into()).await?;
+        if part.mapping.registry {
+            self.sieve.refuse_other_registry(&sifted)?;
+        }
+        Ok(sifted)
+    }
+}
