@@ -1,8 +1,10 @@
-"""Links and unlinks keep the order of their timestamps, though each has a connector of its own."""
+"""Links and unlinks keep the order of their timestamps, though each has a topic of its own."""
 
 import contextlib
 import json
 import os
+import random
+import subprocess
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -19,9 +21,16 @@ Sites = Callable[..., Site]
 
 
 @pytest.fixture
-def unlinks(topic: Topic) -> Iterator[Topic]:
+def apart(topic: Topic) -> Iterator[Topic]:
+    """A topic of unlinks, which the connector of `topic` does not read."""
     with contextlib.closing(Topic(topic.broker, f"{topic.name}-un")) as unlinks:
         yield unlinks
+
+
+@pytest.fixture
+def unlinks(topic: Topic, apart: Topic) -> Topic:
+    topic.assurances += ["--also", f"unlinks={apart.name}"]
+    return apart
 
 
 def write_in_turn(*steps: tuple[Topic, bytes]) -> None:
@@ -40,106 +49,116 @@ def test_links_and_unlinks_keep_their_order_in_a_backlog_and_a_restore(
     tally = Tally(old := sites())
     tally.count()
     old.back_up(folder.as_uri())
-    write_in_turn((topic, b"0,1,1"), (topic, b"0,2,1"), (unlinks, b"1,0"), (unlinks, b"02,0"), (topic, b"0,2,1"))
-    unlinks.create(".progress")
-    unlinks.connect(old, "--input", "unlinks", "--beside", topic.name)
-    eventually(lambda: unlinks.read(".progress"))
     topic.connect(old)
-    tally.reaches(5)
+    feed_in_rounds(topic, tally, [1, 2])
+    topic.disconnect()
+    write_in_turn((topic, b"0,3,1"), (unlinks, b"1,0"), (unlinks, b"02,0"), (unlinks, b"0,3"), (topic, b"0,2,1"))
+    topic.connect(old)
+    tally.reaches(6)
     assert sums(old) == {2: 1}
+    eventually(lambda: unlinks.committed(f"tidewater-{topic.name}") == [3, 0, 0])
 
     topic.disconnect()
-    unlinks.disconnect()
     result_of((new := sites(empty=True)).begin_restore(folder.as_uri()))
     topic.connect(new)
-    unlinks.connect(new, "--input", "unlinks")
-    Tally(new).reaches(5)
+    Tally(new).reaches(6)
     assert sums(new) == {2: 1}
 
 
-def test_an_unlink_waits_for_earlier_links_and_holds_up_later_links_of_every_pair(
+def test_every_epoch_is_a_state_that_the_topics_were_in_through_crashes(
     sites: Sites, topic: Topic, unlinks: Topic
 ) -> None:
-    tally = Tally(site := sites())
-    topic.connect(site)
-    feed_in_rounds(topic, tally, [1])
-    topic.disconnect()
-    write_in_turn((topic, b"0,2,1"), (unlinks, b"0,2"))
-    unlinks.connect(site, "--input", "unlinks")
-    time.sleep(2.5)
-    assert tally.count() == 1
-    topic.connect(site)
-    tally.reaches(3)
-    wait_for_round(unlinks, start=1, end=1)
+    """So no unlink passes a link of another pair, which could take an account under its hub limit."""
+    site, dice = sites(nodes=1, epoch_every="50ms"), random.Random(1)
+    running, table = [topic.connect(site), topic.connect(site)], dict[int, int]()
+    written, states = (0, 0), {(0, 0): dict[int, int]()}
+    for step in range(600):
+        account, is_unlink = dice.randrange(1, 30), dice.random() < 0.4
+        (unlinks if is_unlink else topic).write([b"0,%d" % account + (b"" if is_unlink else b",1")])
+        time.sleep(0.002)
+        table[account] = 0 if is_unlink else table.get(account, 0) + 1
+        written = (written[0] + (not is_unlink), written[1] + is_unlink)
+        states[written] = {to: total for to, total in table.items() if total}
+        if step % 100 == 50:
+            running.pop(0).kill()
+            running.append(topic.connect(site))
+        if step % 20 == 19:
+            assert sums(site) in states.values()
 
-    unlinks.disconnect()
-    write_in_turn((unlinks, b"0,1"), (topic, b"0,3,1"), (topic, b"0,1,1"))
-    eventually(lambda: topic.read(".progress")[-1].get("seen", {}).get(unlinks.name) == [2, 0, 0])
-    assert (topic.read(".progress")[-1]["spans"][0]["end"], tally.count()) == (2, 3)
-    unlinks.connect(site, "--input", "unlinks")
-    tally.reaches(6)
-    assert sums(site) == {1: 1, 3: 1}
+    def read() -> list[tuple[int, int]]:
+        known = [it for it in topic.read(".announcements") if it["offsets"] and "other_offsets" in it]
+        return [(sum(it["offsets"]), sum(it["other_offsets"][unlinks.name])) for it in known]
+
+    eventually(lambda: written in read())
+    assert sums(site) == states[written]
+    assert len(set(read())) > 5 and set(read()) <= set(states)
 
 
 def test_links_that_are_soon_unlinked_do_not_take_an_epoch_each(sites: Sites, topic: Topic, unlinks: Topic) -> None:
     for account in range(1, 21):
         write_in_turn((topic, b"0,%d,1" % account), (unlinks, b"0,%d" % account))
     write_in_turn((topic, b"0,21,1"))
-    topic.create(".progress")
-    unlinks.create(".progress")
-    topic.connect(site := sites(nodes=1), "--beside", unlinks.name)
-    unlinks.connect(site, "--input", "unlinks", "--beside", topic.name)
-    wait_for_round(unlinks, start=0, end=20)
-    assert (tally := Tally(site)).count() == 1
-    wait_for_round(topic, start=21, end=21)
-    assert (tally.count(), sums(site)) == (22, {21: 1})
+    topic.connect(site := sites(nodes=1))
+    Tally(site).reaches(21)
+    assert (sums(site), topic.read(".rejected")) == ({21: 1}, [])
+    assert topic.read(".progress")[-1]["sequence"] <= 2
+
+
+def test_only_an_unlink_whose_pair_was_linked_in_its_epoch_waits_for_a_close(
+    sites: Sites, topic: Topic, unlinks: Topic
+) -> None:
+    tally = Tally(site := sites(nodes=1))
+    topic.connect(site)
+    feed_in_rounds(topic, tally, [1, 2])
+    for account in 3, 4:
+        write_in_turn((unlinks, b"0,%d" % (account - 2)), (topic, b"0,%d,1" % account))
+        wait_for_round(topic, start=account, end=account)
+    write_in_turn((unlinks, b"0,3"), (topic, b"0,5,1"))
+    wait_for_round(topic, start=4, end=5)
+    assert (tally.count(), sums(site)) == (6, {3: 1, 4: 1})
+    tally.reaches(8)
+    assert sums(site) == {4: 1, 5: 1}
 
 
 def test_an_unlink_that_reaches_kafka_after_a_later_link_was_applied_is_refused(
     sites: Sites, topic: Topic, unlinks: Topic
 ) -> None:
     tally, now = Tally(site := sites(nodes=1)), int(time.time() * 1000)
-    unlinks.connect(site, "--input", "unlinks", "--beside", topic.name)
-    topic.connect(site, "--beside", unlinks.name)
+    topic.connect(site)
     topic.write([b"0,1,1"], partition=0, timestamp_ms=now + 10)
     tally.reaches(1)
     unlinks.write([b"0,2"], partition=0, timestamp_ms=now)
     tally.reaches(2)
-    unlinks.disconnect()
+    topic.disconnect()
     unlinks.write([b"1,0", b"0,3"], partition=0, timestamp_ms=now)
-    assert "--set-aside-before 0:2" in refusal(unlinks, site, "--input", "unlinks")
-    unlinks.connect(site, "--input", "unlinks", "--set-aside-before", "0:2")
+    assert f"--set-aside-before {unlinks.name}/0:2" in refusal(topic, site, "--set-aside-before", "0:2")
+    topic.connect(site, "--set-aside-before", f"{unlinks.name}/0:2")
     tally.reaches(3)
-    assert (sums(site), [it["offset"] for it in unlinks.read(".rejected")]) == ({1: 1}, [1])
-    unlinks.disconnect()
+    assert (sums(site), [(it["topic"], it["offset"]) for it in topic.read(".rejected")]) == ({1: 1}, [(unlinks.name, 1)])
+    topic.disconnect()
     unlinks.write([b"0,1"], partition=0, timestamp_ms=now)
-    unlinks.connect(site, "--input", "unlinks", "--apply-late-unlinks")
+    topic.connect(site, "--apply-late-unlinks")
     tally.reaches(4)
     assert sums(site) == {}
 
 
-def test_a_backlog_of_large_unlinks_takes_one_round(sites: Sites, unlinks: Topic) -> None:
+def test_a_backlog_of_large_unlinks_takes_one_round(sites: Sites, topic: Topic, unlinks: Topic) -> None:
     rows = [{"from": 0, "to": to, "note": os.urandom(2000).hex()} for to in range(1, 2001)]
     unlinks.write([json.dumps(it).encode() for it in rows], partition=0)
-    unlinks.create(".progress")
-    unlinks.connect(sites(nodes=1), "--input", "unlinks")
-    wait_for_round(unlinks, start=2000, end=2000)
-    assert unlinks.read(".progress")[-1]["sequence"] == 1
+    topic.connect(site := sites(nodes=1))
+    Tally(site).reaches(2000)
+    eventually(lambda: topic.read(".progress")[-1]["others"][0]["spans"][0]["start"] == 2000)
+    assert topic.read(".progress")[-1]["sequence"] == 1
 
 
 def test_unlinks_that_stopped_their_connector_keep_their_place_among_the_links(
     sites: Sites, topic: Topic, unlinks: Topic
 ) -> None:
-    for where, value in (unlinks, b"0,9"), (topic, b"0,1,1"), (unlinks, b"\0\0\0\0\1\0\2"), (topic, b"0,1,1"):
-        write_in_turn((where, value))
-    topic.create(".progress")
-    registry = Registry({})
-    flags = ["--input", "unlinks", "--beside", topic.name, "--schema-registry", registry.url]
-    topic.connect(site := sites(nodes=1), "--beside", unlinks.name, *flags[-2:])
-    assert "the registry does not have" in refusal(unlinks, site, *flags)
-    eventually(lambda: "seen" in topic.read(".progress")[-1])
+    write_in_turn((unlinks, b"0,9"), (topic, b"0,1,1"), (unlinks, b"\0\0\0\0\1\0\2"), (topic, b"0,1,1"))
+    registry, site = Registry({}), sites(nodes=1)
+    assert "the registry does not have" in refusal(topic, site, "--schema-registry", registry.url)
     registry.schemas = {"/schemas/ids/1": {"schema": json.dumps(record("Row", **{"from": "long", "to": "long"}))}}
-    unlinks.connect(site, *flags)
+    topic.connect(site, "--schema-registry", registry.url)
     Tally(site).reaches(3)
     assert sums(site) == {1: 1}
 
@@ -147,15 +166,12 @@ def test_unlinks_that_stopped_their_connector_keep_their_place_among_the_links(
 def test_pairs_that_are_linked_again_share_epochs(sites: Sites, topic: Topic, unlinks: Topic) -> None:
     tally = Tally(site := sites())
     topic.connect(site)
-    unlinks.connect(site, "--input", "unlinks")
-    unlinks.write([b"8,9"])
-    tally.reaches(1)
     feed_in_rounds(topic, tally, [1])
     for account in range(1, 21):
         write_in_turn((unlinks, b"0,%d" % account), (topic, b"0,%d,1" % account))
     for _ in range(10):
         time.sleep(1)
-        if tally.count() == 42:
+        if tally.count() == 41:
             break
     assert sums(site) == dict.fromkeys(range(1, 21), 1)
 
@@ -165,9 +181,6 @@ def test_an_unlink_from_the_future_waits_for_no_link_that_is_written_later(
 ) -> None:
     tally = Tally(site := sites())
     topic.connect(site, "--split-transactions")
-    unlinks.connect(site, "--input", "unlinks")
-    unlinks.write([b"8,9"])
-    tally.reaches(1)
     feed_in_rounds(topic, tally, [1])
     writer = kafka.KafkaProducer(bootstrap_servers=topic.broker.address, transactional_id=topic.name)
     other = kafka.KafkaProducer(bootstrap_servers=topic.broker.address, transactional_id=unlinks.name)
@@ -178,42 +191,12 @@ def test_an_unlink_from_the_future_waits_for_no_link_that_is_written_later(
         writer.send(topic.name, b"0,1,1", partition=0).get()
         unlinks.write([b"0,1"], timestamp_ms=int(time.time() + 3600) * 1000)
         time.sleep(4)
-        assert tally.count() == 2
+        assert tally.count() == 1
         other.send(topic.name, b"0,2,1", partition=0).get()
         writer.commit_transaction()
-        tally.reaches(4)
+        eventually(lambda: tally.count() > 1 and sums(site) == {})
         other.commit_transaction()
-    tally.reaches(5)
-    assert sums(site) == {2: 1}
-
-
-def test_a_new_connector_whose_records_a_peer_has_passed_asks_first(sites: Sites, topic: Topic, unlinks: Topic) -> None:
-    write_in_turn((unlinks, b"0,1"))
-    tally = Tally(site := sites())
-    topic.connect(site)
-    feed_in_rounds(topic, tally, [1])
-    assert "has applied later records" in refusal(unlinks, site, "--input", "unlinks")
-    feed_in_rounds(topic, tally, [2])
-    unlinks.connect(site, "--input", "unlinks", "--independent-of", topic.name)
-    tally.reaches(3)
-
-
-def test_a_connector_with_progress_and_no_bookmark_asks_if_a_peer_has_passed_it(
-    sites: Sites, topic: Topic, unlinks: Topic
-) -> None:
-    tally = Tally(site := sites())
-    unlinks.connect(site, "--input", "unlinks")
-    unlinks.write([b"8,9"])
-    tally.reaches(1)
-    unlinks.disconnect()
-    for it in site.client().get("/v1/bookmarks?prefix=kafka-peer-")["bookmarks"]:
-        site.ask(f"/v1/bookmarks?name={it['name']}&version={it['version'] + 1}&value=", {})
-    write_in_turn((unlinks, b"0,1"))
-    topic.connect(site)
-    feed_in_rounds(topic, tally, [1])
-    for account in (2, 3):
-        assert "has applied later records" in refusal(unlinks, site, "--input", "unlinks")
-        feed_in_rounds(topic, tally, [account])
+    eventually(lambda: tally.count() and sums(site) == {2: 1})
 
 
 def test_records_whose_order_contradicts_their_timestamps_do_not_wait_for_each_other_for_good(
@@ -222,18 +205,16 @@ def test_records_whose_order_contradicts_their_timestamps_do_not_wait_for_each_o
     now = int(time.time() * 1000)
     for where, value, millis in [(topic, b"0,1,1", 20), (topic, b"0,1,1", 0), (unlinks, b"0,1", 10)]:
         where.write([value], partition=0, timestamp_ms=now + millis)
-    topic.connect(site := sites(), "--beside", unlinks.name)
-    unlinks.connect(site, "--input", "unlinks", "--beside", topic.name)
+    topic.connect(site := sites())
     Tally(site).reaches(2)
     wait_for_round(topic, start=2, end=2)
-    assert (sums(site), [it["offset"] for it in topic.read(".rejected")]) == ({1: 1}, [1])
+    assert sums(site) == {1: 1}
 
 
 def test_a_link_that_reaches_kafka_after_its_unlink_was_applied_is_left_out(
     sites: Sites, topic: Topic, unlinks: Topic
 ) -> None:
     tally, now = Tally(site := sites("--ids", "text", nodes=1)), int(time.time() * 1000)
-    unlinks.connect(site, "--input", "unlinks", "--beside", topic.name)
     topic.connect(site)
     unlinks.write([b"0,1"], timestamp_ms=now + 10)
     tally.reaches(1)
@@ -246,25 +227,6 @@ def test_a_link_that_reaches_kafka_after_its_unlink_was_applied_is_left_out(
     assert [it["to"] for it in site.client().get("/v1/accounts/0/links")["links"]] == ["01"]
 
 
-def test_an_unlink_waits_for_a_stopped_connector_to_see_it_if_its_link_is_behind_a_later_one(
-    sites: Sites, topic: Topic, unlinks: Topic
-) -> None:
-    tally = Tally(site := sites(nodes=1))
-    topic.connect(site)
-    feed_in_rounds(topic, tally, [3])
-    topic.disconnect()
-    now = int(time.time() * 1000)
-    for where, value, millis in [(topic, b"0,2,1", 15), (topic, b"0,1,1", 0), (unlinks, b"0,1", 10)]:
-        where.write([value], partition=0, timestamp_ms=now + millis)
-    unlinks.create(".progress")
-    unlinks.connect(site, "--input", "unlinks")
-    eventually(lambda: any("seen" in it or it["sequence"] for it in unlinks.read(".progress")))
-    assert tally.count() == 1
-    topic.connect(site)
-    tally.reaches(3)
-    assert sums(site) == {2: 1, 3: 1}
-
-
 def test_a_backlog_that_spans_an_election_is_applied_in_order(sites: Sites, topic: Topic, unlinks: Topic) -> None:
     write_in_turn((topic, b"0,1,1"))
     topic.broker.kill()
@@ -272,7 +234,71 @@ def test_a_backlog_that_spans_an_election_is_applied_in_order(sites: Sites, topi
     topic.open()
     unlinks.open()
     write_in_turn((topic, b"0,2,1"), (unlinks, b"0,1"), (topic, b"0,1,1"), (topic, b"0,3,1"))
-    topic.connect(site := sites(nodes=1), "--beside", unlinks.name)
-    unlinks.connect(site, "--input", "unlinks", "--beside", topic.name)
-    Tally(site).reaches(5)
+    topic.connect(site := sites(nodes=1))
+    tally = Tally(site)
+    eventually(lambda: tally.count() and 3 in sums(site))
     assert sums(site) == {1: 1, 2: 1, 3: 1}
+
+
+def test_sightings_join_in_with_fields_of_their_own(sites: Sites, topic: Topic, unlinks: Topic) -> None:
+    with contextlib.closing(Topic(topic.broker, f"{topic.name}-seen")) as seen:
+        sighting = b'{"payer": 0, "device": %d, "until": "infinity"}'
+        write_in_turn((seen, sighting % 1), (topic, b'{"payer": 0, "to": 3, "delta": -1}'))
+        write_in_turn((unlinks, b'{"payer": 0, "to": 1}'), (seen, sighting % 2))
+        site, also = sites(nodes=1), ["--also", f"sightings={seen.name}", "--columns"]
+        assert "the column `unlinks.until`" in refusal(topic, site, *also, "unlinks.until=x")
+        topic.connect(site, *also, "from=payer,sightings.to=device")
+        Tally(site).reaches(3)
+        assert [site.client().ring(it).size for it in (1, 2, 3)] == [1, 2, 1]
+        topic.disconnect()
+        assert f"--also sightings={seen.name}" in refusal(topic, site)
+
+
+def test_a_second_connector_for_unlinks_is_refused_unless_the_order_does_not_matter(
+    sites: Sites, topic: Topic, apart: Topic
+) -> None:
+    tally = Tally(site := sites(nodes=1))
+    topic.connect(site)
+    feed_in_rounds(topic, tally, [1])
+    apart.write([b"0,1"])
+    assert "--also" in refusal(apart, site, "--input", "unlinks")
+    topic.disconnect()
+    topic.connect(site)
+    feed_in_rounds(topic, tally, [2])
+    apart.connect(site, "--input", "unlinks", "--independent-of", topic.name)
+    tally.reaches(3)
+
+
+@pytest.mark.parametrize("is_sent", [True, False])
+def test_the_connector_of_links_takes_over_where_that_of_unlinks_has_got_to(
+    sites: Sites, folder: Path, topic: Topic, apart: Topic, is_sent: bool
+) -> None:
+    tally = Tally(site := sites(nodes=1))
+    topic.connect(site)
+    feed_in_rounds(topic, tally, [1, 2, 3])
+    site.back_up(folder.as_uri())
+    topic.disconnect()
+    # These unlinks pass a link, as an earlier release's could.
+    write_in_turn((apart, b"0,1"), (topic, b"0,2,1"), (apart, b"0,2"))
+    apart.assurances += ["--input", "unlinks", "--independent-of", topic.name]
+    if is_sent:
+        apart.connect(site)
+        tally.reaches(5)
+        apart.disconnect()
+        site.client().send([(0, 1, 1)])
+    else:
+        leave_a_round_unsent(apart, site, [])
+    write_in_turn((topic, b"0,4,1"))
+
+    assert "--also" in refusal(topic, site)
+    topic.assurances += ["--also", f"unlinks={apart.name}"]
+    topic.connect(site, "--set-aside-unreadable")
+    eventually(lambda: tally.count() and 4 in sums(site))
+    assert sums(site) == {3: 1, 4: 1} | ({1: 1} if is_sent else {})
+    apart.write([b"0,3"])
+    assert apart.connect(site, stderr=subprocess.DEVNULL).wait(60) == 1
+    eventually(lambda: tally.count() and 3 not in sums(site))
+
+    topic.disconnect()
+    result_of((new := sites(nodes=1, empty=True)).begin_restore(folder.as_uri()))
+    assert "restore a later backup" in refusal(topic, new)

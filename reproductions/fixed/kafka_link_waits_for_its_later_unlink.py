@@ -16,11 +16,9 @@ from harness import verdict
 from kafka_harness import CONTROL, Cluster, Topic, running_broker
 
 with running_broker() as broker, Cluster(every="200ms") as cluster:
-    links, unlinks = topics = [Topic(broker, cluster, it) for it in ("links", "unlinks")]
-    for topic in topics:
-        topic.connect("--input", topic.name)
-    for topic in topics:
-        topic.drain()
+    links, unlinks = [Topic(broker, cluster, it) for it in ("links", "unlinks")]
+    links.connect("--also", "unlinks=unlinks")
+    links.drain()
     with contextlib.closing(kafka.KafkaProducer(bootstrap_servers=broker.address, linger_ms=50)) as producer:
         for account in range(1, 11):
             link = producer.send("links", b"%d,100,1" % account)
@@ -32,8 +30,8 @@ with running_broker() as broker, Cluster(every="200ms") as cluster:
             links.write([b"800,900,1"])
             assert link.get().timestamp < unlink.get().timestamp
             time.sleep(0.5)
-    for topic in topics:
-        topic.drain()
+    links.write([b"800,900,1"])
+    links.drain()
     left = [it for it in cluster.export("links") if it[1] == "100"]
 
 verdict(not left, f"{len(left)} of 10 links outlived an unlink with a later timestamp")
