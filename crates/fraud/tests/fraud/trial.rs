@@ -8,7 +8,9 @@ use futures_util::{FutureExt, Stream, TryStreamExt};
 use sha2::{Digest, Sha256};
 use tidewater::{Epoch, Forgotten, Ids, Record, TestCluster, TestSnapshot, Timestamp};
 use tidewater_fraud::reads::{self, Hub, Link};
-use tidewater_fraud::{self as fraud, HubLimit, KeyedLink, Mark, Sighting, Unlink};
+use tidewater_fraud::{
+    self as fraud, HubLimit, KeyedLink, Mark, PairChange, PairOp, Sighting, Unlink,
+};
 use tidewater_rings::{self as rings, Limits, Ring, Search, mix};
 
 use crate::model::{Model, Row, pair};
@@ -131,9 +133,17 @@ impl Trial {
     fn feed<A: Record>(&mut self, rows: &[Row], id: impl Fn(u64) -> A) {
         let (mut changes, mut sightings, mut unlinks) = (Vec::new(), Vec::new(), Vec::new());
         let (mut flags, mut ignored, mut limits) = (Vec::new(), Vec::new(), Vec::new());
-        let mut keyed = Vec::new();
-        for row in rows {
+        let (mut keyed, mut mixed) = (Vec::new(), Vec::new());
+        for (place, row) in rows.iter().enumerate() {
+            let mut mix = |from, to, op| mixed.push(PairChange { from: id(from), to: id(to), op });
             match row.clone() {
+                Row::Change(from, to, delta) if place % 4 == 3 => {
+                    mix(from, to, PairOp::Delta(delta))
+                }
+                Row::Sighting(from, to, until) if place % 4 == 3 => {
+                    mix(from, to, PairOp::Sight(Timestamp(until)))
+                }
+                Row::Unlink(from, to) if place % 4 == 3 => mix(from, to, PairOp::Unlink),
                 Row::Keyed(KeyedLink { source, version, op }) => {
                     keyed.push(KeyedLink { source, version, op: op.map(&id) })
                 }
@@ -158,6 +168,7 @@ impl Trial {
         self.run.feed(fraud::IGNORED, &ignored);
         self.run.feed(fraud::HUB_LIMITS, &limits);
         self.run.feed(fraud::KEYED_LINKS, &keyed);
+        self.run.feed(fraud::PAIR_CHANGES, &mixed);
         self.run.feed(rings::LINKS, last);
         self.run.feed(fraud::UNLINKS, &unlinks);
     }
