@@ -5,6 +5,7 @@ use tidewater_rings::{Change, LINKS};
 
 use crate::code::first_choice;
 use crate::inputs::{SIGHTINGS, Sighting, TextChange, UNLINKS, Unlink};
+use crate::pair_changes::{PAIR_CHANGES, PairChange};
 
 /// The accounts that it may give a link, or take one from, in ascending order.
 pub fn linked_accounts(awaited: &Awaited, ids: &Ids) -> Vec<u64> {
@@ -30,5 +31,6 @@ fn ends<A: Record>(awaited: &Awaited) -> impl Iterator<Item = A> {
     let sightings = awaited.offered(SIGHTINGS).map(|Sighting { from, to, .. }| [from, to]);
     let unlinks = awaited.offered(UNLINKS).map(|Unlink { from, to }| [from, to]);
     let keyed = awaited.offered(crate::KEYED_LINKS).filter_map(crate::KeyedLink::into_pair);
-    links.chain(sightings).chain(unlinks).chain(keyed).flatten()
+    let mixed = awaited.offered(PAIR_CHANGES).map(|PairChange { from, to, .. }| [from, to]);
+    links.chain(sightings).chain(unlinks).chain(keyed).chain(mixed).flatten()
 }

@@ -73,7 +73,7 @@ impl Columns {
         // Whoever names the input or the columns has looked at the file.
         if renames.is_empty() && chosen.is_none() {
             // Many a table has a `source` or a `version`, which says nothing of the input that it is for.
-            for (other, its) in job.inputs().iter().filter(|it| it.0 != "keyed_links") {
+            for (other, its) in job.inputs().iter().filter(|it| !it.1.columns().contains(&"op")) {
                 let why = format!("that belongs to `{other}`; say which you mean with `--input`");
                 wanted.refused.extend(its.columns().iter().map(|&it| (it.into(), why.clone())));
             }
