@@ -20,6 +20,6 @@ pub struct Unreadable(pub &'static str);
 impl Unreadable {
     /// Whether another schema registry might have made the record readable.
     pub fn is_due_to_registry(&self) -> bool {
-        self.0.contains("schema") || self.0 == "Protobuf"
+        self.0.contains("schema") && !self.0.starts_with("not plain") || self.0 == "Protobuf"
     }
 }
