@@ -114,7 +114,7 @@ def test_only_an_unlink_whose_pair_was_linked_in_its_epoch_waits_for_a_close(
         write_in_turn((unlinks, b"0,%d" % (account - 2)), (topic, b"0,%d,1" % account))
         wait_for_round(topic, start=account, end=account)
     write_in_turn((unlinks, b"0,3"), (topic, b"0,5,1"))
-    wait_for_round(topic, start=4, end=5)
+    eventually(lambda: topic.read(".progress")[-1]["others"][0]["spans"][0]["end"] == 3)
     assert (tally.count(), sums(site)) == (6, {3: 1, 4: 1})
     tally.reaches(8)
     assert sums(site) == {4: 1, 5: 1}

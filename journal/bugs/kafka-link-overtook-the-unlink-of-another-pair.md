@@ -26,7 +26,7 @@ unlinks pass in an epoch, so 1,000 unlinks a second of 2.5 kB left all links beh
 **What is left.** An epoch can close between a batch of unlinks and the links that it passed. It then lacks links, which
 joins no strangers unless an account falls under its hub limit. To rule that out, two connectors' batches would have to
 join one epoch or neither, which the cluster does not offer. Taking strict turns would pass only a few unlinks a second.
-`known_bug_unlinks_that_share_a_batch_pass_the_links_between_them` shows it.
+That [has since been fixed](kafka-unlinks-passed-the-links-between-them.md).
 
 **Cost.** If one of these connectors is down and has records, the others wait from the next unlink on. A link that
 follows an unlink waits for the close that the unlink waits for. One with a timestamp in the future waits until no

@@ -169,6 +169,10 @@ impl<'a> Intake<'a> {
         let last = &old.head().with_context(|| format!("{} is empty", old.log()))?.round;
         self.supply.recognize(last)?;
         ensure!(
+            last.parts().count() == self.supply.feeds.len(),
+            "`{name}` has not read every topic of --also, so how much of those was applied is unknown; let it take them over in the old cluster first"
+        );
+        ensure!(
             last.cluster != first.cluster
                 && (last.lineage.is_none() || last.lineage != first.lineage),
             "`{name}` has fed this cluster, or one that it was restored from, so go on under that --name"
