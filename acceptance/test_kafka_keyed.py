@@ -103,6 +103,14 @@ def test_flattened_events_are_kept_under_their_keys(sites: Sites, topic: Topic) 
     assert after_writing(topic, tally, (None, key)) == {}
 
 
+def test_a_producer_may_write_keyed_rows_itself(sites: Sites, topic: Topic) -> None:
+    tally, row = Tally(site := sites(nodes=1)), {"source": "cards", "key": "a", "until": None}
+    topic.connect(site, "--input", "keyed_links")
+    for version, op, to, links in (1, "link", 1, {1: 1}), (3, "delete", None, {}), (2, "link", 2, {}):
+        value = json.dumps(row | link(to, version=version, op=op)).encode()
+        assert after_writing(topic, tally, (value, b"a")) == links
+
+
 @pytest.mark.parametrize(
     ("row", "word", "links"),
     [

@@ -134,7 +134,8 @@ def test_an_unlink_that_reaches_kafka_after_a_later_link_was_applied_is_refused(
     assert f"--set-aside-before {unlinks.name}/0:2" in refusal(topic, site, "--set-aside-before", "0:2")
     topic.connect(site, "--set-aside-before", f"{unlinks.name}/0:2")
     tally.reaches(3)
-    assert (sums(site), [(it["topic"], it["offset"]) for it in topic.read(".rejected")]) == ({1: 1}, [(unlinks.name, 1)])
+    assert [(it["topic"], it["offset"]) for it in topic.read(".rejected")] == [(unlinks.name, 1)]
+    assert sums(site) == {1: 1}
     topic.disconnect()
     unlinks.write([b"0,1"], partition=0, timestamp_ms=now)
     topic.connect(site, "--apply-late-unlinks")
@@ -225,6 +226,21 @@ def test_a_link_that_reaches_kafka_after_its_unlink_was_applied_is_left_out(
     topic.connect(site)
     tally.reaches(2)
     assert [it["to"] for it in site.client().get("/v1/accounts/0/links")["links"]] == ["01"]
+
+
+def test_an_unlink_that_debezium_repeats_neither_clears_nor_overtakes_a_link(
+    sites: Sites, topic: Topic, unlinks: Topic
+) -> None:
+    tally, now = Tally(site := sites(nodes=1)), int(time.time() * 1000)
+    topic.connect(site, "--debezium-set-up", "--no-keys")
+    event = {"op": "c", "after": {"from": 0, "to": 1}, "source": {"connector": "postgresql", "lsn": 5}}
+    unlinks.write([json.dumps(event).encode()], key=b'{"id":1}', partition=0, timestamp_ms=now)
+    topic.write([b"0,1,1"], partition=0, timestamp_ms=now + 10)
+    unlinks.write([json.dumps(event).encode()], key=b'{"id":1}', partition=0, timestamp_ms=now + 30)
+    eventually(lambda: tally.count() == 2 and topic.read(".rejected"))
+    topic.write([b"0,1,1"], partition=0, timestamp_ms=now + 20)
+    tally.reaches(3)
+    assert sums(site) == {1: 2}
 
 
 def test_a_backlog_that_spans_an_election_is_applied_in_order(sites: Sites, topic: Topic, unlinks: Topic) -> None:

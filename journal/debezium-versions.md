@@ -52,6 +52,12 @@ sends no floor. It takes partitions that arrive out of the order of their timest
 Counting a transaction's events would order them under one GTID. But a producer's retry raises the count, and after a
 crash the rest of that transaction would then lose. So a MySQL transaction's repeats go by the topic's order.
 
+## The cost
+
+An event took 9.5 µs of the connector's CPU with keys, and 14 without. Those are single runs of 200,000 inserts, in a
+build with assertions, on a very busy machine, with the connector's start. Each round holds two copies of about 100 bytes
+for each partition.
+
 ## Moving a running connector to keys
 
 This was not built. A connector that has sent signed rows goes on with them, since the cluster cannot tell which part of

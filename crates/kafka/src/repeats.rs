@@ -269,4 +269,4 @@ impl Repeats {
 }
 
 #[cfg(test)]
-pub mod tests;
+mod tests;

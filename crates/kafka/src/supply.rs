@@ -84,9 +84,7 @@ impl<'a> Supply<'a> {
                     return self.contents(round, portions);
                 }
             }
-            if cleared > 0 {
-                self.room = count * MOST_CLEARED / cleared;
-            }
+            self.room = (count * MOST_CLEARED).checked_div(cleared).unwrap_or(self.room);
             for ((feed, before), portion) in self.feeds.iter_mut().zip(round.parts()).zip(portions)
             {
                 feed.source.put_back(before, Arc::unwrap_or_clone(portion.records));

@@ -54,6 +54,12 @@ impl RowReader<'_, '_> {
                     Unreadable("a row without the field that --columns gives for `delta`")
                 );
                 fields.push("1".into());
+            } else if self.rows.columns().contains(&"op")
+                && self.dialect.judges()
+                && row.json(name)? == Some("null")
+            {
+                // Its `op` says which columns are blank.
+                fields.push("".into());
             } else {
                 fields.push(row.field(name)?);
             }

@@ -82,12 +82,6 @@ fn snapshot(part: &str, to: u64, read_at: u64) -> Value {
     json!({"op": "r", "after": {"from": 7, "to": to}, "source": source, "ts_ms": read_at})
 }
 
-pub fn an_event_and_its_repeat() -> Events {
-    let mut topic = Topic::default();
-    assert_eq!([10, 5000].map(|it| topic.take(KEY, &insert(1, 100, None, it))), [NEW, REPEAT]);
-    topic.events
-}
-
 #[test]
 fn each_change_to_a_keyed_table_counts_once_through_any_retries_and_restarts() {
     for seed in 0..200_u64 {
