@@ -55,8 +55,8 @@ crash the rest of that transaction would then lose. So a MySQL transaction's rep
 ## The cost
 
 An event took 9.5 µs of the connector's CPU with keys, and 14 without. Those are single runs of 200,000 inserts, in a
-build with assertions, on a very busy machine, with the connector's start. Each round holds two copies of about 100 bytes
-for each partition.
+build with assertions, on a very busy machine, with the connector's start. Each round holds two copies of about 100
+bytes for each partition.
 
 ## Moving a running connector to keys
 

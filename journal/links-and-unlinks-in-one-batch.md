@@ -5,7 +5,8 @@
 ## The problem
 
 Each topic had a connector, and each read the other's topic ahead, wrote down what it had seen, and waited for the
-other's batches. That took over 1,100 lines, and [unlinks still passed links](bugs/kafka-unlinks-passed-the-links-between-them.md).
+other's batches. That took over 1,100 lines, and
+[unlinks still passed links](bugs/kafka-unlinks-passed-the-links-between-them.md).
 
 ## Options
 
@@ -21,11 +22,13 @@ These were decided by what can go wrong. Only the last was built.
 | A command in the ledger for several batches | A new stored format, and every reader of batches would have to know it. |
 | **An input that takes the rows of all three** | Chosen. It is `pair_changes`, and each row becomes the fact that its own input gives. |
 
-The merge of partitions already ended each batch at a state that the topic had been in. It now gets the queues of several
-topics. A batch leaves out the links that its own later unlinks would clear, since an epoch applies unlinks first.
+The merge of partitions already ended each batch at a state that the topic had been in. It now gets the queues of
+several topics. A batch leaves out the links that its own later unlinks would clear, since an epoch applies unlinks
+first.
 
-A batch with an unlink waits for a close only if the connector has linked that pair in the open epoch. The node would hold
-every such batch, so the connector tells it which epoch was open when the records were found. A backlog then waits once.
+A batch with an unlink waits for a close only if the connector has linked that pair in the open epoch. The node would
+hold every such batch, so the connector tells it which epoch was open when the records were found. A backlog then waits
+once.
 
 ## Taking a topic over
 
@@ -37,8 +40,8 @@ applied would race with a copy that is still running. So its next ids are sent w
 the round was never applied, and now never can be. Unlinks that had run ahead need no care: the links that they passed
 are late, and are left out as any late link is.
 
-The released connectors were run in pairs under a stream of links and unlinks, and replaced in mid-stream, three times. In
-one run the connector of unlinks was left running. The sums ended right each time.
+The released connectors were run in pairs under a stream of links and unlinks, and replaced in mid-stream, three times.
+In one run the connector of unlinks was left running. The sums ended right each time.
 
 ## The cost
 
