@@ -4,6 +4,7 @@
 //! that lapse, or whose account is muted or released, can be all that there are. So each of them is
 //! corrected as soon as it is met.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use hashbrown::HashMap;
@@ -14,8 +15,9 @@ use tidewater_rings::Present;
 use super::message::{Finding, Message};
 use super::muting::Counting;
 use crate::dated::Dated;
+use crate::dormant::{Dormant, Start};
 use crate::lapses::Lapses;
-use crate::pair::{Pair, Record};
+use crate::pair::{Pair, Record, keeper};
 use crate::tables::{KEY_COUNTS, PAIRS};
 
 /// Why a keeper looks a pair up.
@@ -60,6 +62,7 @@ pub struct Touched {
 
 pub struct Pairs {
     records: Dated<Pair, Record>,
+    dormant: Dormant<Pair, Timestamp>,
     key_counts: Dated<Pair, u64>,
     lapses: Lapses<Pair, Record>,
     /// These are not stored, but counted when first asked for.
@@ -77,10 +80,12 @@ fn is_passing(record: Record) -> bool {
 }
 
 impl Pairs {
-    pub fn new(scope: &Scope, retention: &Retention) -> Self {
+    pub fn new(scope: &Scope, retention: &Retention, has_text_ids: bool) -> Self {
+        let link_of = |&pair: &Pair, &until: &Timestamp| Some((pair, until));
         Self {
             records: PAIRS.open(scope, retention),
             key_counts: KEY_COUNTS.open(scope, retention),
+            dormant: Dormant::new(scope, ("dormant sightings", keeper), link_of, has_text_ids),
             lapses: Lapses::new(|record: &Record| record.until()),
             sightings: None,
             touched: HashMap::with_hasher(scope.hasher()),
@@ -90,11 +95,47 @@ impl Pairs {
         }
     }
 
-    /// Forgets old epochs, and returns whether any pair has a record.
+    /// Forgets old epochs, and returns whether any pair has a record or a dormant sighting.
     pub fn begin_epoch(&self) -> bool {
         self.records.expire();
         self.key_counts.expire();
-        !self.records.now().is_empty()
+        !self.records.now().is_empty() || !self.dormant.is_empty()
+    }
+
+    /// Keeps the sightings that a leap lapses in an `epoch` that closed `now`. To its `causes`, whose unlinks come
+    /// first, it adds the sightings that are in force again.
+    pub fn follow_leap(
+        &mut self,
+        (epoch, now): (Epoch, Timestamp),
+        causes: &mut VecDeque<(Pair, Cause)>,
+        out: &mut Vec<Message>,
+    ) {
+        let (dormant, records) = (&mut self.dormant, self.records.now());
+        let Start { may_have_leapt, leaving } = dormant.start(epoch);
+        if dormant.is_idle() {
+            return;
+        }
+        let in_force = may_have_leapt.then(|| records.iter()).into_iter().flatten();
+        let in_force = in_force.filter_map(|(&pair, it)| Some((pair, Cause::Sighted(it.until()?))));
+        for (pair, cause) in in_force.chain(causes.iter().copied()) {
+            match cause {
+                Cause::Unlinked => dormant.set(&pair, None),
+                Cause::Sighted(until) if dormant.takes(&pair, &until) => {
+                    // One that is about to come back is later still.
+                    let kept = dormant.get(&pair);
+                    if kept < Some(until) {
+                        dormant.set(&pair, Some(until));
+                    }
+                }
+                Cause::Sighted(_) => {}
+            }
+        }
+        for pair in leaving {
+            let until = dormant.get(&pair);
+            causes.extend(until.filter(|&it| it > now).map(|it| (pair, Cause::Sighted(it))));
+            dormant.set(&pair, until);
+        }
+        out.extend(dormant.take_changes().map(|it| Message::Dormant(it.0, it.1)));
     }
 
     /// By account, how many of these pairs are its cut links that only a sighting holds.

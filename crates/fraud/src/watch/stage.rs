@@ -10,6 +10,7 @@ use super::message::{Check, Flag, Message};
 use super::unused::Unused;
 use crate::alerts::{FLAG_NEWS_SINCE_FORMAT, Store};
 use crate::dated::Dated;
+use crate::dormant_ends::DormantEnds;
 use crate::flagged_rings;
 use crate::inputs::{Fact, Says};
 use crate::names::Registrar;
@@ -35,21 +36,22 @@ pub struct Watch {
 }
 
 impl Watch {
-    /// With text ids, it needs their registrar and the ignored accounts.
+    /// With text ids, it needs their registrar, the ignored accounts, and those of dormant rows.
     pub fn new(
         scope: &Scope,
         retention: &Retention,
         store: Store,
         exposure: SharedExposure,
         kinds: usize,
-        names: Option<(Registrar, Dated<u64, ()>)>,
+        names: Option<(Registrar, Dated<u64, ()>, DormantEnds)>,
     ) -> Self {
         let flagged = FLAGGED.open(scope, retention);
         let flagged_rings = FLAGGED_RINGS.open(scope, retention);
         flagged_rings::register(scope, flagged_rings.clone());
         Self {
             hasher: scope.hasher(),
-            unused: names.map(|(it, ignored)| Unused::new(it, [flagged.clone(), ignored])),
+            unused: names
+                .map(|(it, ignored, dormant)| Unused::new(it, [flagged.clone(), ignored], dormant)),
             flagged,
             flagged_rings,
             store,
@@ -94,9 +96,10 @@ impl Stage for Watch {
         (self.holder, self.keeper) = (Holder::new(self.hasher), Keeper::default());
         self.flagged.expire();
         self.flagged_rings.expire();
-        self.store.expire();
+        let released = || self.unused.as_ref().map_or(0, |it| it.released_bytes(epoch));
+        let given_way = self.store.expire(released);
         self.kinds.iter().for_each(Kinds::expire);
-        self.unused.iter_mut().for_each(|it| it.begin_epoch(epoch));
+        self.unused.iter_mut().for_each(|it| it.begin_epoch(epoch, given_way));
         self.unused.is_some() || !self.flagged.now().is_empty()
     }
 

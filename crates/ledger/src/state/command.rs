@@ -205,7 +205,7 @@ pub(crate) enum Action {
     /// A step that is refused if the token that asked for it has been revoked by then.
     AccessBy(TokenHash, AccessStep) = 71,
     // 32 to 39: order and time.
-
+    Time(super::leaps::TimeStep) = 32,
     // 41 to 44: backups and the archive.
 
     // 47 to 49: builds.
@@ -217,7 +217,7 @@ pub(crate) enum Action {
     // 72 to 79: tokens.
 
     // 80 to 89: topology and health.
-
+    Rearrange(super::Rearrange) = 80,
     // 90 to 99: sources and keys.
 
     // 100 to 109: views.

@@ -4,6 +4,7 @@ crate::sections! {
     /// Each must stay at its default until the cluster has the format that brought it.
     pub(crate) struct Sections {
         // 32 to 39: order and time.
+        32 => leaps: super::leaps::Leaps,
 
         // 41 to 44: backups and the archive.
 
@@ -16,6 +17,7 @@ crate::sections! {
         // 72 to 79: tokens.
 
         // 80 to 89: topology and health.
+        80 => arrangement: super::Arrangement,
 
         // 90 to 99: sources and keys.
 
