@@ -4,7 +4,9 @@ use tidewater::{
     Awaited, Epoch, Ids, Offer, Record, RowCounts, Scope, TestCluster, Timestamp, Vetting,
     encode_batch,
 };
-use tidewater_fraud::{FLAGS, HUB_LIMITS, IGNORED, SIGHTINGS, UNLINKS, dataflow};
+use tidewater_fraud::{
+    FLAGS, HUB_LIMITS, IGNORED, PAIR_CHANGES, PairOp, SIGHTINGS, UNLINKS, dataflow,
+};
 use tidewater_rings::{LINKS, Limits};
 
 pub const LINKED: u64 = 40_000;
@@ -78,6 +80,31 @@ fn unread_batches_reserve_only_for_the_accounts_that_they_could_take_across_a_li
         });
         let bytes = run.reserve(&Awaited { unread_bytes, ..awaited(&RowCounts::new()) }).own;
         assert!(if is_much { bytes > MUCH } else { bytes == 0 }, "{bytes} at a limit of {limit}");
+    }
+}
+
+#[test]
+fn a_pair_change_reserves_no_less_than_the_row_that_it_stands_for() {
+    for (limit, vetting) in
+        [LINKED, LINKED - 1].into_iter().flat_map(|it| [(it, Vetting::None), (it, Vetting::Strict)])
+    {
+        let run = after(|run| {
+            run.feed(LINKS, &star());
+            run.feed(HUB_LIMITS, &[("*".to_owned(), limit)]);
+        });
+        let own = [
+            (PairOp::Delta(1), reserved_if(vetting, &run, LINKS, &[(1u64, 0u64, 1i8)])),
+            (PairOp::Delta(-1), reserved_if(vetting, &run, LINKS, &[(1u64, 0u64, -1i8)])),
+            (
+                PairOp::Sight(Timestamp(DAY)),
+                reserved_if(vetting, &run, SIGHTINGS, &[(1u64, 0u64, Timestamp(DAY))]),
+            ),
+            (PairOp::Unlink, reserved_if(vetting, &run, UNLINKS, &[(1u64, 0u64)])),
+        ];
+        assert!(own.iter().any(|it| it.1 > MUCH));
+        for (op, bytes) in own {
+            assert!(reserved_if(vetting, &run, PAIR_CHANGES, &[(1u64, 0u64, op)]) >= bytes);
+        }
     }
 }
 
