@@ -9,6 +9,8 @@ from backup_sites import Site, result_of
 from broker import Topic
 from cluster import eventually
 from connector import SET_ASIDE, Tally, expire, leave_a_round_unsent, refusal
+from registry import Registry, record
+from test_kafka_avro import avro
 
 Sites = Callable[..., Site]
 Row = dict[str, object]
@@ -31,9 +33,9 @@ def linked(site: Site) -> dict[int, int]:
     return {int(it["to"]): it.get("keys", 0) for it in site.client().get("/v1/accounts/0/links")["links"]}
 
 
-def after_writing(topic: Topic, tally: Tally, record: tuple[bytes | None, bytes]) -> dict[int, int]:
+def after_writing(topic: Topic, tally: Tally, keyed: tuple[bytes | None, bytes]) -> dict[int, int]:
     before = tally.changes
-    topic.write([record], partition=0)
+    topic.write([keyed], partition=0)
     eventually(lambda: tally.count() > before)
     return linked(tally.cluster)
 
@@ -103,6 +105,17 @@ def test_flattened_events_are_kept_under_their_keys(sites: Sites, topic: Topic) 
     assert after_writing(topic, tally, (None, key)) == {}
 
 
+def test_a_key_in_avro_stays_the_same_when_its_schema_gets_a_new_id(sites: Sites, topic: Topic) -> None:
+    row = record("Row", **{"from": "long"}, to="long")
+    schema = record("Envelope", after=["null", row], source=record("Source", lsn="long"), op="string")
+    tally = Tally(site := sites(nodes=1))
+    topic.connect(site, SET_UP, "--schema-registry", Registry({"/schemas/ids/1": {"schema": json.dumps(schema)}}).url)
+    assert after_writing(topic, tally, (avro(1, 1, 0, 5, 10, b"c"), avro(2, 0))) == {5: 1}
+    assert after_writing(topic, tally, (avro(1, 1, 0, 6, 11, b"c"), avro(2, 1))) == {5: 1, 6: 1}
+    assert after_writing(topic, tally, (avro(1, 0, 12, b"d"), avro(3, 0))) == {6: 1}
+    assert after_writing(topic, tally, (avro(1, 1, 0, 5, 10, b"c"), avro(3, 0))) == {6: 1}
+
+
 def test_a_producer_may_write_keyed_rows_itself(sites: Sites, topic: Topic) -> None:
     tally, row = Tally(site := sites(nodes=1)), {"source": "cards", "key": "a", "until": None}
     topic.connect(site, "--input", "keyed_links")
@@ -142,4 +155,5 @@ def test_a_connector_that_has_sent_signed_rows_goes_on_with_them(sites: Sites, t
 
     topic.disconnect()
     topic.delete(".progress")
-    assert "has no record of them" in refusal(topic, site, SET_UP)
+    said = refusal(topic, site, SET_UP)
+    assert "has no record of them" in said and "was ever applied" not in said

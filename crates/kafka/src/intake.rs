@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater_client::{Client, Error};
 use tokio::time::Instant;
 
-use crate::advice::START_AFRESH;
+use crate::advice::{self, START_AFRESH};
 use crate::batches::{Batches, Verdict};
 use crate::broker::{Brokers, Partition};
 use crate::delivery::Delivery;
@@ -136,9 +136,10 @@ impl<'a> Intake<'a> {
         }
         ensure!(
             !self.has_namesake(&round).await?,
-            "the cluster has batches from a connector of this name, but {} has no record of them, so these are other brokers or that topic was lost; if no record now in `{}` was ever applied, give a new --name, and otherwise {START_AFRESH}",
+            "the cluster has batches from a connector of this name, but {} has no record of them, so these are other brokers or that topic was lost; as for `{}`, {}",
             self.progress.log(),
-            round.main.topic
+            round.main.topic,
+            advice::with_other_records(round.main.mapping.is_keyed)
         );
         self.progress.propose(&round).await
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use crate::advice::START_AFRESH;
+use crate::advice::{self, START_AFRESH};
 use crate::broker::{Brokers, Mark, Partition};
 use crate::mapping::Mapping;
 use crate::merge::Queue;
@@ -98,8 +98,9 @@ impl<'a> Source<'a> {
         );
         ensure!(
             round.topic_id == self.id,
-            "the topic `{}` was made again, so its offsets mean other records; if none of those was ever applied, give a new --name, and otherwise {START_AFRESH}",
-            self.topic
+            "the topic `{}` was made again, so its offsets mean other records; {}",
+            self.topic,
+            advice::with_other_records(round.mapping.is_keyed)
         );
         self.find_partitions(round.spans.len());
         Ok(())
