@@ -5,7 +5,8 @@ use tidewater_rings::{Change, LINKS};
 
 use crate::code::first_choice;
 use crate::inputs::{IGNORED, Mark, SIGHTINGS, Sighting, TextChange, UNLINKS, Unlink};
-use crate::pair_changes::{PAIR_CHANGES, PairChange};
+use crate::keyed::{KEYED_LINKS, KeyedLink, Op};
+use crate::pair_changes::{PAIR_CHANGES, PairChange, PairOp};
 
 /// Its lists are in ascending order.
 pub struct Reading {
@@ -15,6 +16,10 @@ pub struct Reading {
     pub marks: Vec<(u64, bool)>,
     /// Whether it has a row of `links` with a negative delta.
     pub removes_a_link: bool,
+    /// Whether it has a row of `pair_changes` that is a sighting.
+    pub has_sight: bool,
+    /// How many of its rows are floors or horizons, which reach every worker.
+    pub bounds: u64,
 }
 
 /// `None` if no batch is on offer.
@@ -40,7 +45,12 @@ impl Reading {
         let mut linked = Vec::from_iter(ends(awaited).filter_map(&code));
         marks.sort_unstable();
         linked.sort_unstable();
-        Self { linked, marks, removes_a_link }
+        let is_bound = |it: &KeyedLink<A>| matches!(it.op, Op::Floor | Op::Horizon);
+        let bounds = awaited.offered(KEYED_LINKS).filter(is_bound).count() as u64;
+        let has_sight = awaited
+            .offered(PAIR_CHANGES)
+            .any(|it: PairChange<A>| matches!(it.op, PairOp::Sight(_)));
+        Self { has_sight, linked, marks, removes_a_link, bounds }
     }
 }
 
@@ -48,7 +58,7 @@ fn ends<A: Record>(awaited: &Awaited) -> impl Iterator<Item = A> {
     let links = awaited.offered(LINKS).map(|(from, to, _): (A, A, i8)| [from, to]);
     let sightings = awaited.offered(SIGHTINGS).map(|Sighting { from, to, .. }| [from, to]);
     let unlinks = awaited.offered(UNLINKS).map(|Unlink { from, to }| [from, to]);
-    let keyed = awaited.offered(crate::KEYED_LINKS).filter_map(crate::KeyedLink::into_pair);
+    let keyed = awaited.offered(KEYED_LINKS).filter_map(KeyedLink::into_pair);
     let mixed = awaited.offered(PAIR_CHANGES).map(|PairChange { from, to, .. }| [from, to]);
     links.chain(sightings).chain(unlinks).chain(keyed).chain(mixed).flatten()
 }
