@@ -5,11 +5,13 @@ import random
 import shutil
 import subprocess
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
 import tidewater
+import urllib3
 from backup_sites import Site, refusal_of, rows_of, time_of
 from cluster import PROGRAM
 from test_procedures import must, run, salvaged
@@ -209,6 +211,25 @@ def test_a_salvaged_cluster_keeps_the_order_of_a_producer_that_does_not(sites: S
         client.close(epoch)
     assert [client.wait_for(it.epoch).digest for it in history] == [it.digest for it in history]
     assert not client.get(f"/v1/accounts/7?epoch={client.wait_for(4).epoch}")["flagged"]
+
+
+@pytest.mark.parametrize("votes", [["part=0/2", "part=1/2"], ["after=links/other/0"]])
+def test_votes_close_no_reopened_epoch_that_lacks_a_batch(sites: Sites, votes: list[str]) -> None:
+    history = (old := sites(nodes=1)).pass_epochs(3, rows=2000)
+    old.stop()
+    damage_a_batch(old)
+    client = (new := salvaged(sites, [old.folder / "data-0"])[0]).client()
+    assert new.status()["open_epoch"] == 1
+    paths = [f"/v1/epochs/1/close?{it}" for it in votes]
+    for path in paths:
+        reply = urllib3.request("POST", f"http://{new.addresses[0]}{path}", retries=False)
+        assert reply.status == 503 and "still lacks 1 of the batches" in reply.json()["detail"]
+    with ThreadPoolExecutor() as pool:
+        voting = [pool.submit(new.ask, path, {}) for path in paths]
+        assert client.send(rows_of(1, 2000), batch_id=("steady", 1)) == 1
+        assert any(json.loads(it.result())["closed"] for it in voting)
+    client.close(2)
+    assert [client.wait_for(it.epoch).digest for it in history] == [it.digest for it in history]
 
 
 def test_dated_loads_can_be_run_again_after_a_salvage_that_lacks_a_batch(sites: Sites, tmp_path: Path) -> None:

@@ -18,11 +18,14 @@ batches instead would throw away acknowledged data that can be read.
 
 The ledger already kept each missing id's old epoch. With manual epochs, a node now sends such a batch there, sends new
 input to the old cluster's open epoch, and refuses to close a reopened epoch that lacks a batch. Votes with `after` or
-of several parts are not checked, since they may come before the batches. All this is in the API, so no format changed.
+of several parts may come before the batches, so at first they were not checked, and could close an epoch that lacked
+another producer's. They now get `503` until it is whole, which clients retry. All this is in the API, so no format
+changed.
 
 **Cost.** Such a salvage needs manual epochs until all is resent and closed again. A batch that nobody will resend must
 be given up with `without_missing=true`. With manual epochs, each batch and close reads the node's state once more.
 
-**Tests.** `test_a_salvaged_cluster_keeps_the_order_of_a_producer_that_does_not` and
+**Tests.** `test_votes_close_no_reopened_epoch_that_lacks_a_batch`,
+`test_a_salvaged_cluster_keeps_the_order_of_a_producer_that_does_not` and
 `test_a_batch_that_a_salvage_lacks_goes_back_before_the_later_ones`.
 `test_a_restore_asks_for_the_old_settings_and_resending_gives_the_old_result` follows both procedures.

@@ -80,9 +80,9 @@ pub(super) async fn close(
         Some(vote) => Some(Part { vote, ..part.unwrap_or(Part { index: 0, of: 1, vote }) }),
     };
     let at = at.map(|text| parse_at(&text, &api)).transpose()?;
-    // Any other vote waits for the batches of those who vote.
-    if !without_missing && vote.is_none() && part.is_none_or(|it| it.of == 1) {
-        resending::check_whole(&api, Epoch(epoch)).await?;
+    if !without_missing {
+        let may_be_early = vote.is_some() || part.is_some_and(|it| it.of > 1);
+        resending::check_whole(&api, Epoch(epoch), may_be_early).await?;
     }
     if unless_voted {
         if part.is_some() {

@@ -41,8 +41,13 @@ pub(super) async fn place(
     place.await.ok_or_else(Problem::stopping)?
 }
 
-/// Fails if `epoch` has been reopened, and still lacks any of its batches.
-pub(super) async fn check_whole(api: &Api, epoch: Epoch) -> Result<(), Problem> {
+/// Fails if `epoch` has been reopened, and still lacks any of its batches. A vote `may_be_early`, since it can come
+/// along with its own producer's batches, or before another's. It then gets an error at which clients try again.
+pub(super) async fn check_whole(
+    api: &Api,
+    epoch: Epoch,
+    may_be_early: bool,
+) -> Result<(), Problem> {
     let count = async || {
         let count = api.gateway.events.read(move |node| {
             let state = node.ledger().state();
@@ -59,11 +64,15 @@ pub(super) async fn check_whole(api: &Api, epoch: Epoch) -> Result<(), Problem> 
     api.gateway.refresh().await?;
     match count().await? {
         0 => Ok(()),
-        count => Err(Problem::new(
-            Code::BatchAhead,
-            format!(
+        count => {
+            let why = format!(
                 "epoch {epoch} still lacks {count} of the batches that a salvage lost; resend those first, or give them up by closing it with `without_missing=true`"
-            ),
-        )),
+            );
+            Err(if may_be_early {
+                Problem::unavailable(why)
+            } else {
+                Problem::new(Code::BatchAhead, why)
+            })
+        }
     }
 }
