@@ -11,7 +11,8 @@ const CORE: &str =
     "package(/^tidewater-(progress|dataflow|incremental|ledger|cluster|rings|sim|workload)$/)";
 
 /// The simulators, and the test programs that run many seeds or wait for real clusters.
-const SLOW: &str = "package(tidewater-sim) or binary(/^(algorithm|builds|operations|processes)$/)";
+const SLOW: &str = "package(tidewater-sim) or binary(/^(algorithm|builds|operations|processes)$/) \
+                    or test(/^(audit|histories|poor_links)::/)";
 
 /// These take every core that they can get, so they give way to all other steps.
 pub fn core_tests() -> Outcome {
