@@ -43,6 +43,12 @@ def sums(site: Site) -> dict[int, int]:
     return {int(it["to"]): it["sum"] for it in site.client().get("/v1/accounts/0/links")["links"]}
 
 
+def share_a_batch(topic: Topic, link: int, unlink: int) -> bool:
+    """Whether these offsets of partition 0 do, so that the link is not sent."""
+    spans = [(it["spans"][0], it["others"][0]["spans"][0]) for it in topic.read(".progress") if "others" in it]
+    return any(a["start"] <= link < a["end"] and b["start"] <= unlink < b["end"] for a, b in spans)
+
+
 def test_links_and_unlinks_keep_their_order_in_a_backlog_and_a_restore(
     sites: Sites, folder: Path, topic: Topic, unlinks: Topic
 ) -> None:
@@ -69,9 +75,15 @@ def test_every_epoch_is_a_state_that_the_topics_were_in_through_crashes(
     sites: Sites, topic: Topic, unlinks: Topic
 ) -> None:
     """So no unlink passes a link of another pair, which could take an account under its hub limit."""
-    site, dice = sites(nodes=1, epoch_every="50ms"), random.Random(1)
+    site, dice = sites(nodes=1), random.Random(1)
+    tally, shown = Tally(site), list[dict[int, int]]()
     running, table = [topic.connect(site), topic.connect(site)], dict[int, int]()
     written, states = (0, 0), {(0, 0): dict[int, int]()}
+
+    def close() -> None:
+        tally.count()
+        shown.append(sums(site))
+
     for step in range(600):
         account, is_unlink = dice.randrange(1, 30), dice.random() < 0.4
         (unlinks if is_unlink else topic).write([b"0,%d" % account + (b"" if is_unlink else b",1")])
@@ -82,16 +94,17 @@ def test_every_epoch_is_a_state_that_the_topics_were_in_through_crashes(
         if step % 100 == 50:
             running.pop(0).kill()
             running.append(topic.connect(site))
-        if step % 20 == 19:
-            assert sums(site) in states.values()
+        if step % 5 == 4:
+            close()
 
-    def read() -> list[tuple[int, int]]:
+    def read() -> list[tuple[int, tuple[int, int]]]:
         known = [it for it in topic.read(".announcements") if it["offsets"] and "other_offsets" in it]
-        return [(sum(it["offsets"]), sum(it["other_offsets"][unlinks.name])) for it in known]
+        return [(it["epoch"], (sum(it["offsets"]), sum(it["other_offsets"][unlinks.name]))) for it in known]
 
-    eventually(lambda: written in read())
-    assert sums(site) == states[written]
-    assert len(set(read())) > 5 and set(read()) <= set(states)
+    eventually(lambda: close() or written in dict(read()).values())
+    assert all(it in states.values() for it in shown)
+    assert all(shown[epoch] == states[offsets] for epoch, offsets in read())
+    assert len(set(dict(read()).values())) > 5
 
 
 def test_links_that_are_soon_unlinked_do_not_take_an_epoch_each(sites: Sites, topic: Topic, unlinks: Topic) -> None:
@@ -190,7 +203,7 @@ def test_an_unlink_from_the_future_waits_for_no_link_that_is_written_later(
             it.init_transactions()
             it.begin_transaction()
         writer.send(topic.name, b"0,1,1", partition=0).get()
-        unlinks.write([b"0,1"], timestamp_ms=int(time.time() + 3600) * 1000)
+        unlinks.write([b"0,1"], partition=0, timestamp_ms=int(time.time() + 3600) * 1000)
         time.sleep(4)
         assert tally.count() == 1
         other.send(topic.name, b"0,2,1", partition=0).get()
@@ -198,6 +211,7 @@ def test_an_unlink_from_the_future_waits_for_no_link_that_is_written_later(
         eventually(lambda: tally.count() > 1 and sums(site) == {})
         other.commit_transaction()
     eventually(lambda: tally.count() and sums(site) == {2: 1})
+    assert tally.count() == 4 - share_a_batch(topic, link=1, unlink=0)
 
 
 def test_records_whose_order_contradicts_their_timestamps_do_not_wait_for_each_other_for_good(
@@ -209,7 +223,8 @@ def test_records_whose_order_contradicts_their_timestamps_do_not_wait_for_each_o
     topic.connect(site := sites())
     Tally(site).reaches(2)
     wait_for_round(topic, start=2, end=2)
-    assert sums(site) == {1: 1}
+    rejected = [] if share_a_batch(topic, link=1, unlink=0) else [1]
+    assert (sums(site), [it["offset"] for it in topic.read(".rejected")]) == ({1: 1}, rejected)
 
 
 def test_a_link_that_reaches_kafka_after_its_unlink_was_applied_is_left_out(
@@ -253,7 +268,7 @@ def test_a_backlog_that_spans_an_election_is_applied_in_order(sites: Sites, topi
     topic.connect(site := sites(nodes=1))
     tally = Tally(site)
     eventually(lambda: tally.count() and 3 in sums(site))
-    assert sums(site) == {1: 1, 2: 1, 3: 1}
+    assert (tally.count(), sums(site)) == (5 - share_a_batch(topic, link=0, unlink=0), {1: 1, 2: 1, 3: 1})
 
 
 def test_sightings_join_in_with_fields_of_their_own(sites: Sites, topic: Topic, unlinks: Topic) -> None:

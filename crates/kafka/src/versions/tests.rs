@@ -415,3 +415,34 @@ fn the_horizon_passes_repeats_but_no_transaction_however_long_it_has_been_open()
     let [repeat, long] = [next(10, 10), next(5, 4 * HORIZON_EVERY)];
     assert!(repeat.0 < repeat.1 && long.0 > long.1);
 }
+
+#[test]
+#[should_panic = "the row came back"]
+fn known_bug_a_repeat_under_one_gtid_shows_part_of_its_transaction_again() {
+    let at = |pos| json!({"gtid": "uuid:7", "file": "bin.01", "pos": pos, "ts_ms": 5});
+    assert!(
+        last_of(&[("c", 1, 1, at(1)), ("d", 1, 1, at(2)), ("c", 1, 1, at(1))]).is_empty(),
+        "the row came back"
+    );
+}
+
+#[test]
+#[should_panic = "the row came back"]
+fn known_bug_a_repeat_of_flattened_events_shows_old_rows_though_they_have_their_place() {
+    let mut cluster = Cluster::new();
+    for (op, lsn) in [("c", 1), ("d", 2), ("c", 1)] {
+        cluster.take(0, 1, &json!({"id": 1, "from": 0, "to": 1, "__op": op, "__lsn": lsn}));
+    }
+    assert!(cluster.accounts().is_empty(), "the row came back");
+}
+
+#[test]
+#[should_panic = "the deleted row stayed"]
+fn known_bug_a_snapshot_that_a_later_change_has_passed_removes_nothing() {
+    let event = |op, to, lsn, part| json!({"op": op, "after": {"from": 0, "to": to}, "source": postgres(lsn, lsn as i64, part), "ts_ms": lsn});
+    let mut cluster = Cluster::new();
+    cluster.take(0, 3, &event("c", 3, 1, ""));
+    cluster.take(1, 2, &event("c", 2, 6, ""));
+    cluster.take(0, 1, &event("r", 1, 5, "last"));
+    assert_eq!(cluster.accounts(), [1, 2], "the deleted row stayed");
+}
