@@ -14,8 +14,8 @@ bytes as were found to fit, and the ledger refuses it if more have come. This ne
 **Cost.** In that run 2 of the 100 batches were acknowledged, and the peak was 229 MiB. The rest got `429`, and can be
 sent again one after another.
 
-Ordinary input pays too. Sixteen senders each offered three such nodes 1,000 rows twice a second, all at the same moment,
-and never sent a batch again. These are the batches taken of 960, in one run each on busy cores.
+Ordinary input pays too. Sixteen senders each offered three such nodes 1,000 rows twice a second, all at the same
+moment, and never sent a batch again. These are the batches taken of 960, in one run each on busy cores.
 
 | Input | Release 63785029 | With the fix |
 |---|--:|--:|
