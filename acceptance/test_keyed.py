@@ -1,6 +1,7 @@
 """Keyed rows give one result however often and in whatever order they come, through every interface."""
 
 import random
+import signal
 import subprocess
 import warnings
 from collections.abc import Iterator
@@ -180,14 +181,18 @@ def test_a_keyed_file_that_could_be_misread_is_refused(node: Loader) -> None:
         ("id,from,to,is_deleted\n1,1,2,true\n", "`is_deleted`"),
         ("id,from,to,op\n1,1,2,d\n", "`link`, `delete`"),
         ("from,to,id\n1,2,3", "cut off"),
+        ("id,version,from,to\n1,2,1,2\n1,1,3,4\n", "`--version version`"),
     ]:
         node.refuse(cause, node.write("a.csv", text), *BY_ID)
     node.refuse("column `b`", node.write("a.csv", "a,b,from,to\n1,,1,2\n"), "--key", "a,b", "--source", "cards")
     node.refuse("`delta`", node.write("delta=-1/a.csv", "id,from,to\n1,1,2\n"), *BY_ID)
-    for row in {"id": None}, {"id": 1.5}, {"id": 1, "delta": -1}, {"id": 1, "is_deleted": True}:
-        for rows in [row | {"from": 1, "to": 2}], pa.Table.from_pylist([row | {"from": 1, "to": 2}]):
+    for fault in {"id": None}, {"id": 1.5}, {"version": 2}, {"delta": -1}, {"is_deleted": True}:
+        row = {"id": 1, "from": 1, "to": 2} | fault
+        for rows in [row], pa.Table.from_pylist([row]):
             with warnings.catch_warnings(action="ignore"), pytest.raises(tidewater.Refused):
                 node.client.send_keyed(rows, source="phones", key="id")
+    with pytest.raises(tidewater.Refused, match="only once"):
+        node.client.send_keyed(iter([]), source="phones", key="id", replace=True)
     assert node.rows("keyed_links") == []
     node.load(node.write("a.csv", "id,from,to,op\n1,1,2,pay\n"), *BY_ID, "--ignore", "op", "--version", "id")
     assert rings(node) == [[1, 2]]
@@ -215,3 +220,17 @@ def test_keys_floors_and_horizons_outlast_a_checkpoint_a_lost_node_a_restart_and
     old.back_up(folder.as_uri())
     new = sites(nodes=1, empty=True).restore(folder.as_uri(), old.client().wait_for(PAST_A_CHECKPOINT + 1))
     assert apply(new, stale) == right != apply(new, [("t", "", 7, "floor", "", "", "")]) == "0" * 16
+
+
+def test_a_killed_load_is_finished_by_the_next_load_of_its_file(node: Loader) -> None:
+    node.load(node.write("a.csv", as_csv([(-1, 1, 2)])), *BY_ID)
+    node.write("a.csv", as_csv([(it, 10 + it % 2, 20) for it in range(200_000)]))
+    command = [PROGRAM, "load", "a.csv", *BY_ID, "--replace", "--epoch-rows", "1", "--to", node.address]
+    # Another producer's vote keeps the epoch open, so the load cannot end before it is killed.
+    node.client.close(epoch := node.client.status()["open_epoch"], part=(0, 2))
+    with subprocess.Popen(command, cwd=node.folder) as killed:
+        eventually(lambda: node.client.get("/v1/bookmarks?prefix=loading-")["bookmarks"])
+        killed.send_signal(signal.SIGKILL)
+    node.client.close(epoch, part=(1, 2))
+    node.load(node.write("a.csv", as_csv([(7, 3, 4)])), *BY_ID, "--replace")
+    assert held(node) == {"7": [3, 4]} and not node.finish().loading

@@ -19,7 +19,7 @@ from ._doubts import BatchId, Doubt, Doubts, SentId, sent_id
 from ._errors import Error, Refused, Rejected, Unavailable, Unknown
 from ._events import Events, encode_events
 from ._failover import Nodes
-from ._keyed import KEYED_COLUMNS, KEYED_LINKS, keying
+from ._keyed import KEYED_COLUMNS, KEYED_LINKS, keying, refuse_one_shot
 from ._lists import LARGEST_PAGE, escaped, spelled, with_query
 from ._process import PerProcess
 from ._rows import Content, Rows, encode
@@ -186,12 +186,13 @@ class Client:
         ignore: Collection[str] = (),
         allow_ids: Collection[str] = (),
     ) -> Receipt:
-        """Send dicts or a table in which each `key` keeps only its latest link, as ``load --key`` does.
+        """Send a list of dicts, or a table, in which each `key` keeps its latest link, as ``load --key`` does.
 
         They have the columns ``from`` and ``to``, and may have ``op`` and ``until``. The greatest `version` wins,
         or with none the last row of the last call. With `replace`, the `source`'s other keys are then removed.
         After any failure, just call it again.
         """
+        refuse_one_shot(rows)
         keys = keying(self._nodes, source, key, version, replace, _listed(ignore))
         receipt = self.send(keys.rows(rows), input=KEYED_LINKS, allow_ids=allow_ids)
         return self.send([keys.floor()], input=KEYED_LINKS) if replace else receipt

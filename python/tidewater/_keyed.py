@@ -3,7 +3,7 @@
 import hashlib
 import secrets
 import time
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence, Sized
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlencode
@@ -68,7 +68,6 @@ class Keying:
         """The same rows with the input's columns, and with the others that a node is to judge."""
         if hasattr(rows, "__arrow_c_stream__"):
             return self._table(rows)
-        refuse_lazy(rows)
         return list(self._dicts(rows))
 
     def floor(self) -> tuple[object, ...]:
@@ -81,6 +80,8 @@ class Keying:
         wanted = ["from", "to", *(it for it in OPTIONAL if it in present), *self.key]
         wanted += [self.version] if isinstance(self.version, str) else []
         read = dict(zip(wanted, places(names, wanted, ["*"]), strict=True))
+        if "version" in present and isinstance(self.version, int) and "version" not in map(str.lower, self.key):
+            raise Refused('the rows have a `version`, but would count in their order; give `version`, or `ignore` it')
         judged = shown(names, read.values(), self.ignore)
         return read, [at for at in judged if str(names[at]).strip().lower() not in KEYED_COLUMNS]
 
@@ -142,6 +143,13 @@ class Keying:
                 else pa.repeat(OPTIONAL[name], frame.length)
             )
         return pa.table(columns | {str(frame.names[at]): frame.show(at) for at in judged})
+
+
+def refuse_one_shot(rows: object) -> None:
+    """A second call would find such rows used up, and with `replace` remove every key."""
+    refuse_lazy(rows)
+    if not isinstance(rows, Sized):
+        raise Refused(f"a {type(rows).__name__} may give its rows only once; send a list or a table")
 
 
 def keying(

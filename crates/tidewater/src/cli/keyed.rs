@@ -50,6 +50,10 @@ impl KeyOptions {
                 Versions::Column(columns.want(name))
             }
             None => {
+                columns.refuse(
+                    "version",
+                    "its rows would count in their order; give `--version version`",
+                );
                 let files = files.iter().map(|it| it.path.clone()).collect();
                 Versions::InOrder(Era::next(client, KEYED_LINKS, source).await?, files)
             }

@@ -136,6 +136,13 @@ impl Columns {
         Ok(key.iter().map(|it| self.want(it)).collect())
     }
 
+    /// Has a file refused if it has a column of this `name`, which is neither read nor vouched for.
+    pub fn refuse(&mut self, name: &str, why: &str) {
+        if !self.vouched.has_column(name) {
+            self.wanted.refused.push((name.into(), format!("{why}, or `--ignore {name}`")));
+        }
+    }
+
     /// The place among the wanted columns of the one with this name, which is added if need be.
     pub fn want(&mut self, name: &str) -> usize {
         let (name, columns) = (name.trim(), &mut self.wanted.columns);

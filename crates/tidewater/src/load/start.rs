@@ -241,7 +241,8 @@ impl Start<'_> {
             if let Some(version) = begin_alike.chain(alike).find(|it| it.key != file.key) {
                 bail!(
                     "nothing was sent, because {} has many of the same rows as {}, and might apply \
-                     them twice; load only the rows that are new, or give `--allow-overlap` if all are",
+                     them twice; load only the rows that are new, or give `--allow-overlap` if all are; \
+                     links that are always loaded with `--key` may overlap",
                     file.path.display(),
                     version.name
                 );
