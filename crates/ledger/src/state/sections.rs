@@ -7,6 +7,7 @@ crate::sections! {
         32 => leaps: super::leaps::Leaps,
 
         // 41 to 44: backups and the archive.
+        41 => kept_backups: super::backups::KeptBackups,
 
         // 47 to 49: builds.
 
