@@ -1,5 +1,7 @@
 # Rows with a key and a version
 
+**The rings job.**
+
 ## The problem
 
 A row of `links` is a change with no identity. `load` and the connector guessed at repeats, from samples and from
@@ -9,8 +11,8 @@ parallel or skipped snapshots, truncations, and updates that move a sighting.
 ## The rule
 
 A key keeps the greatest of its rows, by version, then `until`, then deletion, then pair. A lapse takes the pair away
-and keeps the rest, which is a step up in that order, and a floor removes a lower part of it. So they all commute, and no
-batch waits for a close. Only a horizon depends on order, and it holds from the next epoch.
+and keeps the rest, which is a step up in that order, and a floor removes a lower part of it. So they all commute, and
+no batch waits for a close. Only a horizon depends on order, and it holds from the next epoch.
 
 ## Choices
 
@@ -28,8 +30,8 @@ batch waits for a close. Only a horizon depends on order, and it holds from the 
 
 Python repeats the era and the joining of key columns in about 50 lines, and a test compares the two.
 
-The first version noted a key for lapsing only when its `until` fell. The model found a key that was extended in the very
-epoch in which it was due, and so never lapsed.
+The first version noted a key for lapsing only when its `until` fell. The model found a key that was extended in the
+very epoch in which it was due, and so never lapsed.
 
 ## Costs
 
@@ -60,9 +62,9 @@ One run each of 2M rows into one epoch of one node, with numeric ids. All six ga
 ## Memory that is reserved
 
 One floor can remove every keyed link, so each is priced at all times as a sighting that may lapse, and its key on top.
-A floor is then never refused for want of room. The price is capacity. Three nodes of 512 MiB, in the profile `dev`, took
-1,795,000 separate pairs as `links`, 650,000 as sightings, and 415,000 with keys. With keys they had used only 165 MiB,
-and peaked at 256 when one died and a floor removed them all.
+A floor is then never refused for want of room. The price is capacity. Three nodes of 512 MiB, in the profile `dev`,
+took 1,795,000 separate pairs as `links`, 650,000 as sightings, and 415,000 with keys. With keys they had used only 165
+MiB, and peaked at 256 when one died and a floor removed them all.
 
 Pricing a floor only when it is offered would give most of that back. But a well filled cluster could then never take a
 truncation, and `--replace` would fail after it had added its rows. A floor whose work is spread over epochs would allow
