@@ -1,6 +1,6 @@
 # Rows with a key and a version
 
-**The rings job.**
+**The rings job.** A key's greatest version wins, so repeats are harmless, for about 240 bytes more a link.
 
 ## The problem
 
@@ -58,6 +58,9 @@ One run each of 2M rows into one epoch of one node, with numeric ids. All six ga
 | HTTP, as CSV | | 4.0, 6.6 | 312, 549 |
 | `load` | 0.6, 1.3 | 4.1, 6.8 | 335, 567 |
 | Python, from an Arrow table | 0.2, 0.7 | 3.2, 7.3 | 308, 549 |
+
+Unused, keys add one input and no round. Three nodes that took 400,000 signed links spent 6.1 and 6.4 s in their
+workers, against 5.8 and 6.7 under release 63785029, in alternating runs. The two builds differ in more than this.
 
 ## Memory that is reserved
 

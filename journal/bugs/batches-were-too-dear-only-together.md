@@ -13,5 +13,20 @@ bytes as were found to fit, and the ledger refuses it if more have come. This ne
 **Cost.** In that run 2 of the 100 batches were acknowledged, and the peak was 229 MiB. The rest got `429`, and can be
 sent again one after another.
 
+Ordinary input pays too, but only under a hub limit. Eight senders gave three such nodes 800 batches of 500 random links
+in all, and sent each refused one again after 20 ms. Each build ran twice, in turns, and the new one in the profile
+`quick`.
+
+| | Release 63785029 | With the fix |
+|---|--:|--:|
+| `429`s with no limit | 0, 0 | 0, 0 |
+| `429`s under a limit of 100, which no account was near | 0, 0 | 30, 78 |
+| Seconds for all batches under that limit | 6.8, 6.6 | 6.8, 7.1 |
+| CPU seconds of the control threads, with no limit | 2.0, 1.7 | 1.8, 1.5 |
+| The same under the limit | 2.1, 1.8 | 1.9, 1.8 |
+
+Those refusals are needless, but a node cannot know that the batches on their way are harmless, so they are left.
+With 16,000 devices, the script's graph still fits in that profile, and peaks at 235 MiB against the release's 471.
+
 **Tests.** `batches_that_are_too_dear_only_together_are_not_taken_at_once`, and on real nodes
 [a script](../../reproductions/fixed/batches_are_too_dear_together.py).
