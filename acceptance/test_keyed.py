@@ -147,6 +147,8 @@ def test_replace_removes_the_other_keys_of_its_own_source_only(node: Loader) -> 
     node.client.send_keyed(pa.table({"id": [9], "from": [1], "to": [9]}), source="cards", key="id", replace=True)
     assert rings(node) == [[1, 9], [5, 6]]
     node.load(node.write("none.csv", "id,from,to\n"), *BY_ID, "--replace")
+    for name in "a.csv", "none.csv":
+        node.load(name, "--key", "id", "--source", 'a "b", c', "--replace")
     assert rings(node) == [[5, 6]]
 
 
