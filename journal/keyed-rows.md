@@ -72,3 +72,10 @@ MiB, and peaked at 256 when one died and a floor removed them all.
 Pricing a floor only when it is offered would give most of that back. But a well filled cluster could then never take a
 truncation, and `--replace` would fail after it had added its rows. A floor whose work is spread over epochs would allow
 both, and has not been tried.
+
+## What keys have not replaced
+
+`load` still guesses at overlaps among files without a key, and its race between twins and a sorted copy is still there.
+Confirming the shared record by compare-and-set is not enough: a twin that finds the record skips its checks, and the
+sample is a second bookmark, which the run that gives way may delete after its twin has written it. A claim that is
+private to each run, and becomes the shared record only once its check has passed, should do. It has not been built.

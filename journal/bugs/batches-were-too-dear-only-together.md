@@ -14,9 +14,9 @@ bytes as were found to fit, and the ledger refuses it if more have come. This ne
 **Cost.** In that run 2 of the 100 batches were acknowledged, and the peak was 229 MiB. The rest got `429`, and can be
 sent again one after another.
 
-Ordinary input pays too, but only under a hub limit. Eight senders gave three such nodes 800 batches of 500 random links
-in all, and sent each refused one again after 20 ms. Each build ran twice, in turns, and the new one in the profile
-`quick`.
+Ordinary input pays too, and far from full only under a hub limit. Eight senders gave three such nodes 800 batches of
+500 random links in all, and sent each refused one again after 20 ms. Each build ran twice, in turns, and the new one in
+the profile `quick`.
 
 | | Release 63785029 | With the fix |
 |---|--:|--:|
@@ -29,7 +29,7 @@ in all, and sent each refused one again after 20 ms. Each build ran twice, in tu
 Those refusals are needless, but a node cannot know that the batches on their way are harmless, so they are left.
 With 16,000 devices, the script's graph still fits in that profile, and peaks at 235 MiB against the release's 471.
 
-Ordinary input pays too. Sixteen senders each offered three such nodes 1,000 rows twice a second, all at the same
+Heavier input pays more. Sixteen senders each offered three such nodes 1,000 rows twice a second, all at the same
 moment, and never sent a batch again. These are the batches taken of 960, in one run each on busy cores.
 
 | Input | Release 63785029 | With the fix |
