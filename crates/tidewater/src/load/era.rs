@@ -9,9 +9,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result, ensure};
 use sha2::{Digest, Sha256};
 
-use super::batches::write_field;
 use crate::client::{Batch, Bookmark, Client};
-use crate::rows::Value;
 
 /// A version's digits are those of its era, then six for its file, and ten for its row.
 const ROWS_OF_A_FILE: u128 = 10u128.pow(10);
@@ -70,9 +68,9 @@ impl Era {
 
     /// Removes the source's rows of all earlier eras, and returns the epoch in which they go.
     pub async fn send_floor(&self, client: &Client) -> Result<u64> {
-        let mut batch = b"source,key,version,op,from,to,until\n".to_vec();
-        write_field(&mut batch, Value::Text(self.source.as_bytes()));
-        batch.extend(format!(",,{},floor,,,\n", self.first_version(0)).bytes());
+        let (source, floor) = (self.source.replace('"', "\"\""), self.first_version(0));
+        let batch =
+            format!("source,key,version,op,from,to,until\n\"{source}\",,{floor},floor,,,\n");
         let producer = client.producer(self.input, &format!("load-floor-{:x}", self.token));
         let sent = producer.send(0, None, &Batch::csv(batch)).await;
         sent.context("the rows are saved, but the old ones may not be removed; run this again")
