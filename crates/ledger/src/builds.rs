@@ -192,3 +192,7 @@ impl fmt::Display for JobFailure {
         write!(f, " failed in epoch {epoch}{or_before}{saving}: {message}")
     }
 }
+
+/// While this bookmark names the running build, that halts where it would begin a new history. It is a bookmark
+/// because the command that sets it speaks to the old build, which may be of an earlier release.
+pub const KEEP_HISTORY_BOOKMARK: &str = "keep-history";

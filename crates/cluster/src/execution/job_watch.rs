@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use tidewater_dataflow::{Engine, Failure};
-use tidewater_ledger::{BuildStep, FailureKind, JobFailure};
+use tidewater_ledger::{BuildStep, FailureKind, JobFailure, KEEP_HISTORY_BOOKMARK, State};
 use tidewater_progress::Epoch;
 
 use super::recorder::Recorder;
@@ -79,9 +79,11 @@ impl JobWatch {
         let builds = cx.state().builds();
         let difference = recorder.and_then(Recorder::difference);
         // Such a run goes on through the earlier builds' epochs, to find the digest that they lead to.
-        let is_new_history = difference.is_some_and(|it| it.epoch < builds.job_since)
+        let needs_new_history = difference.is_some_and(|it| it.epoch < builds.job_since)
             && !cx.stands_aside()
             && builds.may_begin_history(cx.state().unannounced());
+        let is_forbidden = needs_new_history && must_keep_history(cx.state());
+        let is_new_history = needs_new_history && !is_forbidden;
         let (failure, kind) =
             match (difference.filter(|_| !is_new_history), handle.engine.failure()) {
                 (Some(difference), _) => (difference.clone(), FailureKind::Differing),
@@ -102,6 +104,10 @@ impl JobWatch {
             };
         let Failure { operator, epoch, mut message } = failure;
         message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
+        if is_forbidden {
+            message +=
+                "; to go on in a new history, run this build's `change-job --allow-new-history`";
+        }
         // Two runs that differ are proof enough, and a third might agree by chance.
         let is_repeated = Some(epoch) <= self.retries || kind == FailureKind::Differing;
         let is_known = kind == FailureKind::Computing
@@ -114,4 +120,11 @@ impl JobWatch {
         let step = if would_be_excused { BuildStep::Contradicted } else { BuildStep::Failed };
         is_news.then_some(step(handle.generation, failure))
     }
+}
+
+fn must_keep_history(state: &State) -> bool {
+    let mut marks = state.bookmarks().list(KEEP_HISTORY_BOOKMARK, "");
+    marks.next().is_some_and(|it| {
+        it.name == KEEP_HISTORY_BOOKMARK && it.value == state.builds().current.to_string()
+    })
 }

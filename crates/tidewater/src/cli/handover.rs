@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewater_server::{BuildObjection, Config, OLDEST_FORMAT, latest_format};
+use tidewater_server::{
+    BuildObjection, Config, KEEP_HISTORY_BOOKMARK, OLDEST_FORMAT, latest_format,
+};
 
 use crate::client::Client;
 use crate::comparison::SameAs;
@@ -31,6 +33,10 @@ pub struct Handover {
     /// either this or --close is required
     #[arg(long, conflicts_with = "close")]
     keep_open: bool,
+    /// If the new build must replay announced epochs, and gives other digests, begin a new history and do not
+    /// halt. Every reader must then start again
+    #[arg(long)]
+    allow_new_history: bool,
     /// Print JSON lines
     #[arg(long)]
     json: bool,
@@ -42,7 +48,7 @@ pub struct Upgrade {
     handover: Handover,
     /// Keep the cluster running: allow this build beside the old one, and then restart the nodes one at a
     /// time, in the order that this prints
-    #[arg(long, conflicts_with_all = ["give_up", "close"])]
+    #[arg(long, conflicts_with_all = ["give_up", "close", "allow_new_history"])]
     rolling: bool,
     #[command(flatten)]
     same_as: SameAs,
@@ -194,12 +200,24 @@ impl Handover {
              closed; add --close to close the open epoch now, or --keep-open if a producer will"
         );
         let mut report = reporter(self.json);
+        // Format 15 has no bookmarks.
+        let is_changing = running.build != ours && theirs > 15;
+        let kept = if self.allow_new_history { "" } else { &ours };
+        if is_changing && !equal_answers {
+            keep_history(&client, kept).await?;
+        } else if self.allow_new_history && running.build == ours && running.job_failure.is_some() {
+            keep_history(&client, "").await?;
+            resume(&client, &mut report).await?;
+        }
         let mut builds = match ask(&client, "/v1/build", &request, &mut report).await {
             Err(why)
                 if same_as.is_some()
                     && why.to_string().contains(&BuildObjection::NothingToCompare.to_string()) =>
             {
                 (equal_answers, request["equal_answers"]) = (false, false.into());
+                if is_changing {
+                    keep_history(&client, kept).await?;
+                }
                 ask(&client, "/v1/build", &request, &mut report).await?
             }
             builds => builds?,
@@ -240,13 +258,26 @@ impl Resume {
     pub(super) async fn run(self) -> Result<()> {
         let (client, report) =
             (Target::admin_of_all(&load_config(&self.dir)?)?, reporter(self.json));
-        // If this command is interrupted, the count keeps its request from undoing a later handover.
-        let count: serde_json::Value = client.get_json("/v1/build/resume").await?;
-        let Builds { build, .. } = ask(&client, "/v1/build/resume", &count, report).await?;
+        let Builds { build, .. } = resume(&client, report).await?;
         let words = format!("No epoch is held back from build {build} any longer.");
         tell(self.json, &json!({ "done": true, "build": build }), &words);
         Ok(())
     }
+}
+
+async fn resume(client: &Client, report: impl FnMut(String)) -> Result<Builds> {
+    // If this command is interrupted, the count keeps its request from undoing a later handover.
+    let count: serde_json::Value = client.get_json("/v1/build/resume").await?;
+    ask(client, "/v1/build/resume", &count, report).await
+}
+
+/// Forbids this `build` to begin a new history. If that is empty, it forbids none.
+async fn keep_history(client: &Client, build: &str) -> Result<()> {
+    let mark = client.bookmark(KEEP_HISTORY_BOOKMARK).await?;
+    if mark.value != build {
+        client.set_bookmark(&mark.next(build.into())).await?;
+    }
+    Ok(())
 }
 
 /// Repeats a request for as long as the nodes are reading their data back.

@@ -33,9 +33,30 @@ fn change_job_without_a_checkpoint(site: &Site, old: Version, new: Version) -> V
     site.digests(1);
     nodes.pop();
     wait_until("the job has halted", || site.status()["job_failure"].is_object());
-    site.run(new, "change-job c --keep-open");
+    site.run(new, "change-job c --keep-open --allow-new-history");
     drop(nodes);
     site.start(new)
+}
+
+#[test]
+fn a_job_change_halts_where_it_would_begin_a_new_history_until_that_is_allowed() {
+    let site = Site::new();
+    let mut nodes = site.form(ClockedLatest);
+    site.pay(0, 5);
+    let first = site.digests(1);
+    nodes.pop();
+    wait_until("the job has halted", || site.status()["job_failure"].is_object());
+    site.run(Latest, "change-job c --keep-open");
+    drop(nodes);
+    let _nodes = site.start(Latest);
+    site.pay(1, 7);
+    let says_how = || site.status()["job_failure"].to_string().contains("--allow-new-history");
+    wait_until("the new build has halted", says_how);
+    assert_eq!((site.digests(1), &site.status()["announced_epoch"]), (first, &0.into()));
+
+    site.run(Latest, "change-job c --keep-open --allow-new-history");
+    site.digests(2);
+    assert_eq!(resume_after(&site, 0).status(), 409);
 }
 
 #[test]
@@ -86,7 +107,7 @@ fn a_build_that_cannot_repeat_the_start_of_its_own_history_halts_and_can_be_repl
     let site = Site::new();
     let nodes = change_job_without_a_checkpoint(&site, ClockedLatest, Clocked);
     wait_until("it halts", || site.status()["job_failure"].is_object());
-    site.run(Mended, "change-job c --keep-open");
+    site.run(Mended, "change-job c --keep-open --allow-new-history");
     drop(nodes);
     let _nodes = site.start(Mended);
     site.pay(1, 7);

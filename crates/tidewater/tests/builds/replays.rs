@@ -158,7 +158,7 @@ fn a_job_whose_runs_differ_halts_contradicts_nothing_and_can_be_replaced() {
     wait_for_failure(&site, "different digests");
     assert_eq!((site.digests(1), &site.status()["announced_epoch"]), (first.clone(), &0.into()));
 
-    site.run(Mended, "change-job c --keep-open");
+    site.run(Mended, "change-job c --keep-open --allow-new-history");
     drop(nodes);
     let _nodes = site.start(Mended);
     assert_eq!(site.digests(1), first);

@@ -81,7 +81,7 @@ fn a_restore_knows_of_a_history_that_began_after_its_backup() {
     pay_and_archive(&old, 0, 5);
     nodes.pop();
     wait_until("the job has halted", || old.status()["job_failure"].is_object());
-    old.run(Mended, "change-job c --keep-open");
+    old.run(Mended, "change-job c --keep-open --allow-new-history");
     drop(nodes);
     let _nodes = old.start(Mended);
     pay_and_archive(&old, 1, 7);
