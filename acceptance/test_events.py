@@ -171,7 +171,7 @@ def test_a_damaged_table_is_refused_or_read_but_never_crashes_the_command(node: 
 
 
 def test_a_bad_mapping_or_event_is_named_and_nothing_is_applied(node: Loader) -> None:
-    good = {"c": 1, "d": {"id": "x"}, "ts": "2090-01-01T00:00:00Z", "n": 5}
+    good = {"c": 1, "d": {"id": "x"}, "ts": "2090-01-01 00:00:00 UTC", "n": 5}
     for cause, rules, last in [
         ("[KIND:]FIELD=", {"link": "c"}, {}),
         ("the kind `shop`", {"link": "customer:c=shop:d.id"}, {}),
@@ -183,6 +183,7 @@ def test_a_bad_mapping_or_event_is_named_and_nothing_is_applied(node: Loader) ->
         ("line 2: `n` must be a number", {"where": "n > 1"}, {"n": "many"}),
         ("line 2: `c` must be text or a whole number", {}, {"c": 2.0}),
         ("`--null 'NULL'`", {}, {"d": {"id": "NULL"}}),
+        ("`--null 'false'`", {}, {"d": {"id": False}}),
         ("`ts` is missing", {}, {"ts": None}),
         ("a number with `--time-unit`", {}, {"ts": 3786912000}),
         ("not in the years", {"time_unit": "ms"}, {"ts": 3786912000}),
@@ -216,9 +217,9 @@ def test_a_condition_leaves_deleted_events_out_and_files_may_repeat_each_other(n
         ("customer:1", "device:1", 9999),
         ("device:1", "card:1", 9999),
     ]
-    lapsed = node.write("d.csv", "c,d,ts\n1,2,2020-01-01T00:00:00Z\n")
+    lapsed = node.write("d.csv", "c,d,ts\n1,2,2020-01-01 00:00:00.5 UTC\n")
     told = node.run("load", lapsed, "--link", "customer:c=device:d", "--time", "ts", "--for", "1d").stderr
-    assert b"every sighting has lapsed" in told
+    assert b"every sighting has lapsed, the last at 2020-01-02T00:00:00.500Z" in told
 
 
 def test_a_dry_run_shows_links_counts_and_placeholders_and_sends_nothing(node: Loader) -> None:

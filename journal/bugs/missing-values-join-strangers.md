@@ -13,3 +13,6 @@ its kind.
 
 **Tests.** `test_no_reader_takes_a_missing_value_or_a_rounded_number_for_an_id` and
 `test_two_kinds_of_id_with_the_same_numbers_stay_apart`.
+
+**A find by its tester.** PHP writes a missing value as `false`, which became an id in JSON events. A truth value is now
+in doubt too.

@@ -59,6 +59,9 @@ impl Vouched {
             text if is_missing(text) => {
                 "is how tools write that there is none; leave such rows out"
             }
+            text if text.eq_ignore_ascii_case(b"false") || text.eq_ignore_ascii_case(b"true") => {
+                "is a truth value, as some tools write for none; leave such rows out"
+            }
             text if is_float(text) => {
                 "is a number written as a float, which may have lost digits; write ids as text"
             }
@@ -160,8 +163,16 @@ impl Role {
                     || letters.strip_prefix("is").unwrap_or(&letters) == *it
             })
         };
-        let is_deletion =
-            has(&["delete", "deletion", "removed", "retract", "tombstone", "unlinked"]);
+        let is_deletion = has(&[
+            "delete",
+            "deletion",
+            "removed",
+            "retract",
+            "tombstone",
+            "unlinked",
+            "discarded",
+            "delflag",
+        ]);
         if is_deletion && has(&["notdeleted", "undeleted"]) {
             Self::Liveness
         } else if is_deletion || letters.ends_with("validto") || ends(&["del", "endat", "inactive"])
@@ -324,6 +335,7 @@ mod tests {
             ("deletedAt", "2026-01-01", "0000-00-00 00:00:00"),
             ("_peerdb_is_deleted", "1", "0"),
             ("IS_DEL", "Y", "N"),
+            ("del_flag", "1", "0"),
             ("not_deleted", "0", "1"),
             ("isCurrent", "0.0", "1.0"),
             ("dbt_valid_to", "2026-01-01 00:00:00", "9999-12-31"),
@@ -348,7 +360,8 @@ mod tests {
 
     #[test]
     fn an_id_is_in_doubt_if_it_is_a_missing_value_or_a_float_unless_it_is_vouched_for() {
-        let missing = ["\\N", "NULL", "(null)", "<NA>", "#N/A", "#REF!", "nan", "None", " ", "-"];
+        let missing =
+            ["\\N", "NULL", "(null)", "<NA>", "#N/A", "#REF!", "nan", "None", " ", "-", "false"];
         for value in missing.into_iter().chain(["7.10023E+15", "7,1E15", "1e+16", "12.0"]) {
             for id in [value.to_owned(), format!("device:{value}"), format!("ip:v4:{value}")] {
                 assert!(Vouched::default().doubt_about(&id).is_some(), "{id}");

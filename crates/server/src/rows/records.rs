@@ -190,7 +190,12 @@ impl<'a, F: Fn(usize) -> Value<'a>> Fields for Cursor<'a, '_, F> {
 
     fn time(&mut self) -> Result<Timestamp, Invalid> {
         let value = self.take_number();
-        value.time().ok_or_else(|| value.is_not("a time like 2026-03-01T12:00:00Z"))
+        // An unjudged row is read as it always was, so that the connector's old rounds give the same rows.
+        let is_new = matches!(value, Value::Text(text) if text.ends_with(b" UTC"));
+        value
+            .time()
+            .filter(|_| !is_new || self.context.vouched.is_some())
+            .ok_or_else(|| value.is_not("a time like 2026-03-01T12:00:00Z"))
     }
 
     fn unless_blank<T>(

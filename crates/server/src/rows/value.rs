@@ -57,6 +57,10 @@ impl Value<'_> {
             Value::Text(text) => match text.trim_ascii() {
                 text if text.eq_ignore_ascii_case(b"infinity") => Timestamp::LAST_WRITABLE,
                 text if text.eq_ignore_ascii_case(b"-infinity") => Timestamp::FIRST_WRITABLE,
+                // As BigQuery writes it.
+                [time @ .., b' ', b'U', b'T', b'C'] => {
+                    Timestamp::not_before(&format!("{}Z", str::from_utf8(time).ok()?))?
+                }
                 text => Timestamp::not_before(str::from_utf8(text).ok()?)?,
             },
             // A number could be seconds or milliseconds.
