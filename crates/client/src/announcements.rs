@@ -2,6 +2,9 @@
 //!
 //! A silent node looks just like an epoch that is not final yet, so no timeout could be short
 //! enough. Instead the client listens to two nodes at once, and takes whichever speaks first.
+//!
+//! Each of the two has a *home* node, to which it keeps going back. Otherwise one failure could bring both to
+//! the same node or zone, and the next would silence both.
 
 use std::sync::Arc;
 
@@ -14,7 +17,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::error::{Error, parse};
 use crate::history::{History, Position, subscribe_after, subscribe_from};
 use crate::nodes::Nodes;
-use crate::timings::{LONGEST_SILENCE, SHORTEST_VISIT};
+use crate::timings::{LONGEST_SILENCE, SHORTEST_VISIT, STAY_AWAY};
 
 const LONGEST_LINE: usize = 1 << 20;
 
@@ -59,6 +62,7 @@ pub struct Announcements {
 /// Follows one node at a time.
 struct Listener {
     nodes: Nodes,
+    home: usize,
     history: History,
     /// The first epoch that the caller asked for.
     from: Option<u64>,
@@ -67,16 +71,33 @@ struct Listener {
     deliveries: mpsc::Sender<Result<Announcement, Error>>,
 }
 
+/// Which node a listener turns to.
+enum Next {
+    Home,
+    Another,
+}
+
 impl Announcements {
     pub(crate) fn follow(nodes: &Nodes, history: &History, from: Option<u64>) -> Self {
         let (deliveries, received) = mpsc::channel(64);
         let delivered = Arc::new(Mutex::new(None));
         let mut listeners = JoinSet::new();
-        for steps in [0, nodes.count() / 2].into_iter().take(nodes.count()) {
+        // The homes are in different zones, whether three are listed one after another or in turn.
+        let half = nodes.count() / 2;
+        for steps in [0, half + usize::from(half.is_multiple_of(3))].into_iter().take(nodes.count())
+        {
             let (nodes, delivered, deliveries) =
                 (nodes.shifted(steps), delivered.clone(), deliveries.clone());
             listeners.spawn(
-                Listener { nodes, history: history.clone(), from, delivered, deliveries }.run(),
+                Listener {
+                    home: nodes.preferred(),
+                    nodes,
+                    history: history.clone(),
+                    from,
+                    delivered,
+                    deliveries,
+                }
+                .run(),
             );
         }
         Self { received, failed: None, _listeners: listeners }
@@ -98,10 +119,11 @@ impl Listener {
     async fn run(self) {
         let error = loop {
             let earliest_retry = Instant::now() + SHORTEST_VISIT;
-            if let Err(error) = self.listen_to_one_node().await {
-                break error;
+            match self.listen_to_one_node().await {
+                Ok(Next::Home) => self.nodes.prefer(self.home),
+                Ok(Next::Another) => _ = self.nodes.pass_over(self.nodes.preferred()),
+                Err(error) => break error,
             }
-            self.nodes.pass_over(self.nodes.preferred());
             sleep_until(earliest_retry).await;
         };
         // If the caller has gone, there is nobody to tell.
@@ -109,17 +131,22 @@ impl Listener {
     }
 
     /// Returns `Ok` when it is time to try another node.
-    async fn listen_to_one_node(&self) -> Result<(), Error> {
+    async fn listen_to_one_node(&self) -> Result<Next, Error> {
         let (mut stream, mut previous) = self.open().await?;
         let mut unread = Vec::new();
         let mut deadline = Instant::now() + LONGEST_SILENCE;
+        let go_home_at = (self.nodes.preferred() != self.home).then(|| Instant::now() + STAY_AWAY);
         while let Ok(Ok(Some(chunk))) = timeout_at(deadline, stream.chunk()).await {
             unread.extend_from_slice(&chunk);
             let whole = unread.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
             let lines = unread[..whole].split(|&byte| byte == b'\n');
             for data in lines.filter_map(|line| line.strip_prefix(b"data:")).collect::<Vec<_>>() {
                 if !self.deliver(parse(data)?, &mut previous).await? {
-                    return Ok(());
+                    return Ok(Next::Another);
+                }
+                // Just after an announcement, there is the most time for it.
+                if go_home_at.is_some_and(|at| at <= Instant::now()) {
+                    return Ok(Next::Home);
                 }
                 deadline = Instant::now() + LONGEST_SILENCE;
             }
@@ -128,7 +155,7 @@ impl Listener {
                 return Err(Error::BadReply("a line of the announcements never ends".into()));
             }
         }
-        Ok(())
+        Ok(Next::Another)
     }
 
     /// Opens a stream, and says which position the node has agreed that it follows, if any.

@@ -35,6 +35,8 @@ pub const ASK_FIRST_FOR: Duration = Duration::from_secs(30);
 
 /// A node that announces nothing for this long may be cut off from the rest, so another is tried.
 pub const LONGEST_SILENCE: Duration = Duration::from_secs(3);
+/// For how long a subscriber stays with a sound node before it tries its own again. Each try costs a connection.
+pub const STAY_AWAY: Duration = Duration::from_secs(2);
 /// Keeps a subscriber whose streams all end at once from spinning.
 pub const SHORTEST_VISIT: Duration = Duration::from_millis(20);
 /// How long to spend on finding out why a comparison of chains had no answer.

@@ -340,6 +340,39 @@ async fn announcements_resume_without_gaps_or_repeats() {
     }
 }
 
+/// A node that announces an epoch every 50 ms for ever, but turns away its first `refusals` subscribers.
+async fn announcing_for_ever(refusals: usize, subscribers: Arc<AtomicUsize>) -> String {
+    let events = async move |Query(query): Query<HashMap<String, String>>| {
+        if subscribers.fetch_add(1, SeqCst) < refusals {
+            return Err(StatusCode::SERVICE_UNAVAILABLE);
+        }
+        let event = async |epoch: u64| {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            let data = json!({"cluster": "a", "epoch": epoch, "digest": "0", "batches": 0,
+                              "changes": 0, "iterations": 0, "chain": format!("c{epoch}")});
+            Some((Ok::<_, std::io::Error>(format!("data: {data}\n\n")), epoch + 1))
+        };
+        let from = query["from"].parse().unwrap();
+        Ok(axum::body::Body::from_stream(futures_util::stream::unfold(from, event)))
+    };
+    serve(Router::new().route("/v1/announcements", get(events))).await
+}
+
+#[tokio::test]
+async fn a_subscriber_does_not_stay_with_both_streams_on_one_node() {
+    let counts = [(); 2].map(|()| Arc::new(AtomicUsize::new(0)));
+    let first = announcing_for_ever(1, counts[0].clone()).await;
+    let nodes = [first, announcing_for_ever(0, counts[1].clone()).await];
+    let mut announcements = Client::new(nodes).unwrap().announcements(Some(0));
+    for epoch in 0.. {
+        assert_eq!(announcements.next().await.unwrap().epoch, epoch);
+        assert!(epoch < 400, "no stream went back to the first node");
+        if counts[0].load(SeqCst) > 1 {
+            break;
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_saved_position_is_compared_though_a_later_epoch_has_been_heard() {
     let node = announcing(0).await;
