@@ -10,8 +10,6 @@ pub const JUDGING_FORMAT: u32 = 6;
 pub const HEADER_FORMAT: u32 = 5;
 /// The first format that reads a time whose zone has no colon.
 pub const ZONE_FORMAT: u32 = 5;
-/// The first format whose links wait for the unlinks of every pair.
-pub const WAITING_FORMAT: u32 = 5;
 /// The first format whose reading refuses whatever may be misread.
 pub const STRICT_FORMAT: u32 = 4;
 /// The format of a round that names none.
