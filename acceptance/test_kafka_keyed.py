@@ -80,6 +80,18 @@ def test_the_links_follow_a_table_whose_snapshot_expired_through_another_and_a_t
     assert topic.read(".rejected") == []
 
 
+def test_a_new_primary_key_stops_the_connector_and_a_snapshot_removes_the_old_keys(sites: Sites, topic: Topic) -> None:
+    tally, key = Tally(site := sites(nodes=1)), b'{"tenant":1,"id":1}'
+    topic.connect(site, SET_UP)
+    assert after_writing(topic, tally, event("c", 1, 1, link(1))) == {1: 1}
+    topic.disconnect()
+    topic.write([(event("u", 2, 1, link(2))[0], key)], partition=0)
+    assert "--new-key tenant,id" in refusal(topic, site, SET_UP)
+    topic.connect(site, SET_UP, "--new-key", "tenant,id")
+    tally.reaches(2)
+    assert after_writing(topic, tally, (event("r", 3, 1, link(2), snapshot="last")[0], key)) == {2: 1}
+
+
 def test_an_update_moves_or_ends_a_sighting(sites: Sites, topic: Topic) -> None:
     tally = Tally(site := sites(nodes=1))
     topic.connect(site, SET_UP, "--input", "sightings")

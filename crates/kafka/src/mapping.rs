@@ -42,6 +42,10 @@ pub struct Hints {
     #[arg(long, value_name = "FIELD[=VALUE]")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub soft_deletes: Option<String>,
+    /// Your word that a table's key now has these fields, and that you take a snapshot if its values have changed
+    #[arg(long, value_name = "FIELD,…")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub new_key: Option<String>,
     /// Read a negative id as one of 2^63 or more, which is how Debezium writes MySQL's BIGINT UNSIGNED
     #[arg(long)]
     #[serde(skip_serializing_if = "Not::not")]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io::Write;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,9 @@ pub struct Mirror {
     first_table: Option<u64>,
     /// Whether the last event was flattened.
     is_flattened: bool,
+    /// The fields that each table's key has had.
+    #[serde(default)]
+    keys: Vec<(Option<u64>, String)>,
     versions: Versions,
 }
 
@@ -30,13 +33,19 @@ impl Mirror {
     /// For a new connector of this `name`.
     pub fn new(name: &str) -> Self {
         let (source, versions) = (format!("kafka-{name}"), Versions::default());
-        Self { source, first_table: None, is_flattened: false, versions }
+        Self { source, first_table: None, is_flattened: false, keys: Vec::new(), versions }
     }
 
     /// Goes on over a round's `changes`, which are sorted by partition and offset, and gives their rows as CSV.
-    pub fn follow(&mut self, changes: &[(Found, Change)]) -> Result<Vec<u8>> {
+    pub fn follow(
+        &mut self,
+        changes: &[(Found, Change)],
+        new_key: Option<&str>,
+    ) -> Result<Vec<u8>> {
         let (mut csv, mut tables) = (Vec::from(HEADER), BTreeSet::new());
-        for (found, &Change { ref does, origin, table, read_at }) in in_order(changes) {
+        for (found, &Change { ref does, origin, table, read_at, ref key_fields }) in
+            in_order(changes)
+        {
             match does {
                 Does::Tombstone(_) if !self.is_flattened => continue,
                 Does::Tombstone(_) => {}
@@ -45,6 +54,9 @@ impl Mirror {
             self.first_table = self.first_table.or(table);
             let table = table.filter(|&it| Some(it) != self.first_table);
             tables.insert(table);
+            if let Some(fields) = key_fields {
+                self.note_key(table, fields, new_key)?;
+            }
             let version = self.versions.next(found.partition, origin, read_at)?;
             let (key, op, cells) = match does {
                 Does::Link(key, cells) => (&key[..], "link", &cells[..]),
@@ -66,6 +78,21 @@ impl Mirror {
             self.write(&mut csv, table, (&[], self.versions.horizon(), "horizon"), NO_PAIR)?;
         }
         Ok(csv)
+    }
+
+    /// Under another key, a change would leave its row's old link. An operator may have named that `new_key`.
+    fn note_key(&mut self, table: Option<u64>, fields: &str, new_key: Option<&str>) -> Result<()> {
+        let mut known = self.keys.iter().filter(|it| it.0 == table).map(|it| &it.1);
+        if known.clone().any(|it| it == fields) {
+            return Ok(());
+        }
+        if let Some(old) = known.next_back().filter(|_| new_key != Some(fields)) {
+            bail!(
+                "the table's key has changed from `{old}` to `{fields}`, so its changes may no longer replace their rows' links; give --new-key {fields}, and unless a column was only renamed, have Debezium take a whole snapshot, which removes the old ones"
+            );
+        }
+        self.keys.push((table, fields.into()));
+        Ok(())
     }
 
     fn write(

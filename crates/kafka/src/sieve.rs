@@ -115,7 +115,11 @@ impl Rules {
         }
         let (Notes { keys, pairs, events, changes, rejects }, mut mirror) =
             (notes, self.mirror.clone());
-        let (batch, bytes) = match mirror.as_mut().map(|it| it.follow(&changes)).transpose()? {
+        let (batch, bytes) = match mirror
+            .as_mut()
+            .map(|it| it.follow(&changes, self.mapping.hints.new_key.as_deref()))
+            .transpose()?
+        {
             Some(csv) => {
                 let bytes = csv.len();
                 (Batch::csv(csv), bytes)

@@ -26,6 +26,8 @@ pub struct Change {
     pub table: Option<u64>,
     /// When Debezium read it, by its own clock.
     pub read_at: i64,
+    /// The names in its key, if that is in JSON.
+    pub key_fields: Option<String>,
 }
 
 pub enum Does {
@@ -64,8 +66,14 @@ impl Change {
         Ok(Self::unplaced(Does::Tombstone(key_of(key)?)))
     }
 
+    pub(super) fn with_fields_of(self, key: &[u8]) -> Self {
+        let key = bare_key(key).and_then(|it| serde_json::from_slice::<Object>(it).ok());
+        let key_fields = key.map(|it| Vec::from_iter(it.fields().map(|it| it.0)).join(","));
+        Self { key_fields, ..self }
+    }
+
     fn unplaced(does: Does) -> Self {
-        Self { does, origin: Origin::Unplaced, table: None, read_at: 0 }
+        Self { does, origin: Origin::Unplaced, table: None, read_at: 0, key_fields: None }
     }
 
     /// Comes with an error if its new row cannot be read. It then only takes back the old one.
@@ -178,7 +186,7 @@ fn has_mark(row: &Object, mark: &str) -> Result<bool> {
 /// The names of its fields are left out, so that a column can be renamed.
 fn key_of(key: &[u8]) -> Result<Key> {
     let key = bare_key(key).context(
-        "it has no key, or one of over 2 KiB (give the table a primary key, or give --no-keys)",
+        "it has no key, or one of over 2 KiB (give the table a primary key, or give --no-keys; if its key was just renamed, set such records aside, and take a snapshot)",
     )?;
     let mut hasher = SipHasher13::new();
     let mut add = |part: &[u8]| {

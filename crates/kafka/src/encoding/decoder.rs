@@ -166,7 +166,7 @@ impl<'a> Decoder<'a> {
         if self.is_keyed {
             let of = if is_event { Change::of_event } else { Change::of_flattened };
             let (change, read) = of(object, &mut reader)?;
-            self.change = Some(change);
+            self.change = Some(change.with_fields_of(key));
             return read;
         }
         if !is_event {

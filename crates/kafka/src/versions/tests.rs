@@ -31,7 +31,7 @@ impl Cluster {
         let found = Found { partition, offset: 0, time: 0 };
         let value = if event.is_null() { String::new() } else { event.to_string() };
         let change = change_of(&format!(r#"{{"id":{key}}}"#), &value).0.unwrap();
-        let csv = String::from_utf8(self.mirror.follow(&[(found, change)]).unwrap()).unwrap();
+        let csv = String::from_utf8(self.mirror.follow(&[(found, change)], None).unwrap()).unwrap();
         self.mirror = serde_json::from_str(&serde_json::to_string(&self.mirror).unwrap()).unwrap();
         for line in csv.lines().skip(1) {
             let [source, key, version, op, _, to, ""] = Vec::from_iter(line.split(','))[..] else {
