@@ -48,10 +48,30 @@ length. Cells are the elections in ten runs of a minute, and **are the same with
 The first stalls raise the patience to the old timeout, so such machines get no quick elections either. We have not
 looked into what causes today's elections under the longer stalls.
 
+## On local nodes, with the patch
+
+`scripts/outages.py --scale 0.001` ran both sizes at once, on four cores of a machine whose load was twice its cores or
+more. Digests were checked at the end of each round, and were right. Cells are each run's worst epoch in ms, as the
+producer saw it. **These runs miss the target.**
+
+| Nodes | Victims | Frozen | Cut off |
+|--:|---|--:|--:|
+| 3 | A machine | 66, 68, 68, 2,936 | 65, 67, 142, 1,179 |
+| 3 | The leader | 336, 461, 955, 996 | 978, 1,416, 1,468, 2,116 |
+| 9 | A machine | 190, 225, 14,115 | 210, 606, 3,141 |
+| 9 | The leader | 490, 821, 29,022 | 432, 941, 27,375 |
+| 9 | The leader's zone | 419, 432, 19,852 | 1,719, 2,514, 3,126 |
+
+In the first two rounds, no look-up took over 0.7 s, and the misses were all with the leader cut off. We suspect batches
+that wait at a node which still answers probes. In the later rounds both clusters became slow, and the larger fell up to
+29 s behind, with look-ups of up to 8.5 s. The machine's load is the likely cause, but we did not show that. Earlier
+runs found [a bug in the client](bugs/both-streams-on-one-node.md).
+
 ## What remains
 
-- The Rust client hedges batches and closes, but not look-ups. One at a node that is cut off waits for over a second.
-- Its two streams of announcements are half the list apart, which on 6 or 12 nodes that are dealt in turn is the same
-  zone.
+- Three stories in `guesses.rs` fail with the patch, one of them a `known_bug_` that no longer panics. They lose the
+  leader as it closes an epoch. We have not looked into them, nor finished the other fault tests with the patch.
+- The Rust client hedges batches only out of a small budget, and look-ups not at all. So a request can wait for over a
+  second at a node that is cut off.
 - The Python client waits 2 s for a silent node, and 3 s for a silent stream.
 - Clusters of over 128 nodes are left out, since a pre-vote there takes hundreds of new connections.
