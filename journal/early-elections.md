@@ -51,8 +51,8 @@ looked into what causes today's elections under the longer stalls.
 ## On local nodes, with the patch
 
 `scripts/outages.py --scale 0.001` ran both sizes at once, on four cores of a machine whose load was twice its cores or
-more. Digests were checked at the end of each round, and were right. Cells are each run's worst epoch in ms, as the
-producer saw it. **These runs miss the target.**
+more. Digests were checked at the end of each round, and were right, though the last round of three nodes may have been
+stopped before that. Cells are each run's worst epoch in ms, as the producer saw it. **These runs miss the target.**
 
 | Nodes | Victims | Frozen | Cut off |
 |--:|---|--:|--:|
@@ -64,8 +64,8 @@ producer saw it. **These runs miss the target.**
 
 In the first two rounds, no look-up took over 0.7 s, and the misses were all with the leader cut off. We suspect batches
 that wait at a node which still answers probes. In the later rounds both clusters became slow, and the larger fell up to
-29 s behind, with look-ups of up to 8.5 s. The machine's load is the likely cause, but we did not show that. Earlier
-runs found [a bug in the client](bugs/both-streams-on-one-node.md).
+29 s behind, with look-ups of up to 8.5 s. We do not know whether the cause was other work on those cores, or a backlog
+of the cluster's own. Earlier runs found [a bug in the client](bugs/both-streams-on-one-node.md).
 
 ## What remains
 
