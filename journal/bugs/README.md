@@ -32,6 +32,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 |---|---|
 | [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
 | [congestion-passes-for-a-lossy-node](congestion-passes-for-a-lossy-node.md) | Congestion passes for a lossy node |
+| [debezium-new-primary-key-left-old-links](debezium-new-primary-key-left-old-links.md) | A new primary key left a table's old links |
 | [hub-near-its-limit-refuses-all-links](hub-near-its-limit-refuses-all-links.md) | A hub near its limit gets all links refused, and the row that would lift the limit |
 | [job-outgrows-its-forecast](job-outgrows-its-forecast.md) | A job that outgrows its forecast kills its nodes at every replay |
 | [kafka-counts-flattened-events-as-inserts](kafka-counts-flattened-events-as-inserts.md) | Flattened Debezium events counted as inserts |
