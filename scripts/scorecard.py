@@ -41,7 +41,7 @@ STALL_EVERY = 0.02
 
 #: The sizes of the two forms. A team's links take far more memory than plain ones, so it has a scale of its own.
 FULL = {"nodes": 8, "cores": 4, "scale": 0.15, "team_scale": 0.005, "count_scale": 0.1, "epochs": 36, "epoch_ms": 1000}
-SHORT = {"nodes": 3, "cores": 1, "scale": 0.01, "team_scale": 5e-4, "count_scale": 0.01, "epochs": 36, "epoch_ms": 300}
+SHORT = {"nodes": 3, "cores": 1, "scale": 0.01, "team_scale": 5e-4, "count_scale": 0.01, "epochs": 30, "epoch_ms": 300}
 TEAM_CLUSTER = ["--ids=text", "--kinds=customer,card,device,ip"]
 #: At its usual rate, so small a team would send at most 1,000 rows in an epoch.
 TEAM_RATE = "--rate=50"
