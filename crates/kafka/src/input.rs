@@ -12,10 +12,10 @@ use tidewater::Timestamp;
 use tidewater::rows::{Input, Value, Vouched};
 use tidewater_client::Batch;
 
-use crate::encoding::{Dialect, LeftOut};
+use crate::faults::LeftOut;
+use crate::formats::{Dialect, JUDGING_FORMAT, ZONE_FORMAT};
 use crate::keys::KeyColumn;
 use crate::pairs::Pair;
-use crate::round::{JUDGING_FORMAT, ZONE_FORMAT};
 
 /// A record gives at most two rows, which must fit in a batch even if every byte is a quote.
 const LONGEST_ROW: usize = 256 << 10;
@@ -63,6 +63,12 @@ impl<'a> Rows<'a> {
 
     pub fn columns(&self) -> &'static [&'static str] {
         self.input.columns()
+    }
+
+    /// Removes the rows, and gives them as CSV.
+    pub fn take_lines(&mut self) -> Vec<u8> {
+        self.numbers = None;
+        std::mem::take(&mut self.lines)
     }
 
     pub fn has_keys(&self) -> bool {
