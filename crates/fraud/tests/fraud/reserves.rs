@@ -4,7 +4,10 @@ use tidewater::{
     Awaited, Epoch, Ids, Offer, Record, RowCounts, Scope, TestCluster, Timestamp, Vetting,
     encode_batch,
 };
-use tidewater_fraud::{FLAGS, HUB_LIMITS, IGNORED, SIGHTINGS, UNLINKS, dataflow};
+use tidewater_fraud::{
+    FLAGS, HUB_LIMITS, IGNORED, KEYED_LINKS, KeyedLink, Op, PAIR_CHANGES, PairOp, SIGHTINGS,
+    UNLINKS, dataflow,
+};
 use tidewater_rings::{LINKS, Limits};
 
 pub const LINKED: u64 = 40_000;
@@ -78,6 +81,31 @@ fn unread_batches_reserve_only_for_the_accounts_that_they_could_take_across_a_li
         });
         let bytes = run.reserve(&Awaited { unread_bytes, ..awaited(&RowCounts::new()) }).own;
         assert!(if is_much { bytes > MUCH } else { bytes == 0 }, "{bytes} at a limit of {limit}");
+    }
+}
+
+#[test]
+fn a_pair_change_reserves_no_less_than_the_row_that_it_stands_for() {
+    for (limit, vetting) in
+        [LINKED, LINKED - 1].into_iter().flat_map(|it| [(it, Vetting::None), (it, Vetting::Strict)])
+    {
+        let run = after(|run| {
+            run.feed(LINKS, &star());
+            run.feed(HUB_LIMITS, &[("*".to_owned(), limit)]);
+        });
+        let own = [
+            (PairOp::Delta(1), reserved_if(vetting, &run, LINKS, &[(1u64, 0u64, 1i8)])),
+            (PairOp::Delta(-1), reserved_if(vetting, &run, LINKS, &[(1u64, 0u64, -1i8)])),
+            (
+                PairOp::Sight(Timestamp(DAY)),
+                reserved_if(vetting, &run, SIGHTINGS, &[(1u64, 0u64, Timestamp(DAY))]),
+            ),
+            (PairOp::Unlink, reserved_if(vetting, &run, UNLINKS, &[(1u64, 0u64)])),
+        ];
+        assert!(own.iter().any(|it| it.1 > MUCH));
+        for (op, bytes) in own {
+            assert!(reserved_if(vetting, &run, PAIR_CHANGES, &[(1u64, 0u64, op)]) >= bytes);
+        }
     }
 }
 
@@ -379,4 +407,21 @@ fn known_bug_a_link_is_priced_for_cutting_a_hub_that_it_cannot_take_across_its_l
         run.feed(HUB_LIMITS, &[("*".to_owned(), LINKED + LINKED / 50)]);
     });
     assert!(reserved(&run, LINKS, &[(0u64, LINKED + 1, 1i8)]) < MUCH, "priced as a cut");
+}
+
+#[test]
+fn keyed_links_reserve_for_their_rows_and_then_for_the_floor_that_may_remove_them_all() {
+    let row = |op| KeyedLink::<u64> { source: "cards".into(), version: 1, op };
+    let link = |to: u64| row(Op::Link { key: to.to_string().into(), pair: (0, to), until: None });
+    let links = Vec::from_iter((1..=LINKED).map(link));
+    assert!(reserved(&after(|_| {}), KEYED_LINKS, &links) > 10 * MUCH);
+    let run = after(|run| run.feed(KEYED_LINKS, &links));
+    assert!(reserved(&run, KEYED_LINKS, &[row(Op::Floor)]) > 5 * MUCH);
+    // A node that is full of them must still take the rows that make room.
+    for (row, is_spared) in [(row(Op::Floor), true), (link(1), false)] {
+        let (payload, reading) = (&encode_batch(&[row])[..], &Default::default());
+        let offer = Some(Offer { input: KEYED_LINKS, rows: 1, payload, reading });
+        let standing = run.reserve(&Awaited { offer, ..awaited(&RowCounts::new()) }).standing;
+        assert_eq!(standing > 5 * MUCH, is_spared);
+    }
 }

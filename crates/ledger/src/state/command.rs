@@ -217,7 +217,7 @@ pub(crate) enum Action {
     // 72 to 79: tokens.
 
     // 80 to 89: topology and health.
-    Rearrange(super::Rearrange) = 80,
+    Rearrange(super::arrangement::Rearrange) = 80,
     // 90 to 99: sources and keys.
 
     // 100 to 109: views.
@@ -246,6 +246,7 @@ impl Action {
             | Self::Chunks { .. }
             | Self::Conclude { .. }
             | Self::Trim(_) => 16,
+            Self::Backup(BackupStep::BeginKept { .. } | BackupStep::Leave(..)) => 19,
             Self::Backup(BackupStep::CountGap(_)) => 17,
             Self::CloseAt { .. } | Self::Backup(_) => 16,
             Self::StartShadow(_) => 16,

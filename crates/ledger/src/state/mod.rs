@@ -57,7 +57,10 @@ pub use self::access::{
 pub use self::announcements::{Announcement, Announcements};
 pub use self::arrangement::{Arrangement, Rearrange};
 pub use self::backup_step::{BackupStep, Transfer};
-pub use self::backups::{Archive, Backup, Backups, Ending, LoggedEntry, Segment, Shares};
+pub use self::backups::{
+    Archive, Backup, Backups, Ending, KEPT_BACKUPS_FORMAT, KeptBackup, KeptBackups, LoggedEntry,
+    Segment, Shares,
+};
 pub(crate) use self::batch_ids::BatchId;
 pub use self::batch_ids::{AppliedBatch, UsedId};
 pub use self::bookmarks::{Bookmark, Bookmarks};
@@ -191,6 +194,33 @@ impl State {
         self.members.membership()
     }
 
+    /// The zones, and the number of replicas.
+    pub fn arrangement(&self) -> &Arrangement {
+        &self.sections.arrangement
+    }
+
+    /// Whether those can change at all. They cannot while an earlier release may still come back.
+    pub fn may_rearrange(&self) -> Result<(), crate::Objection> {
+        (self.format >= Rearrange::FIRST_FORMAT).then_some(()).ok_or(crate::Objection::Upgrading)
+    }
+
+    /// Whether they can change in this way.
+    pub(crate) fn vet_rearrangement(&self, change: &Rearrange) -> Result<(), crate::Objection> {
+        self.may_rearrange()?;
+        change.vet(self.membership(), self.builds.rollout.is_some())
+    }
+
+    #[cfg(test)]
+    pub(crate) fn with_zones(mut self, zones: impl Iterator<Item = (NodeId, String)>) -> State {
+        self.sections.arrangement.change(Rearrange { zones: zones.collect(), replicas: None });
+        self
+    }
+
+    /// One more than the highest replica that has a generation, running or stopped.
+    pub fn places_in_use(&self) -> u32 {
+        self.generations.records().last().map_or(0, |record| record.replica + 1)
+    }
+
     /// Where clients reach a node that was added after the cluster formed.
     pub fn address(&self, node: NodeId) -> Option<&str> {
         self.members.address(node)
@@ -259,6 +289,11 @@ impl State {
     /// For how many seconds the oldest part of the log has been waiting to be archived.
     pub fn archive_lag(&self) -> u64 {
         self.backups.archive_lag(self.clock)
+    }
+
+    /// The running backups that any node can finish.
+    pub fn kept_backups(&self) -> &KeptBackups {
+        &self.sections.kept_backups
     }
 
     /// How many seconds ago the archive's latest backup began, unless the build has changed since.

@@ -7,6 +7,7 @@ crate::sections! {
         32 => leaps: super::leaps::Leaps,
 
         // 41 to 44: backups and the archive.
+        41 => kept_backups: super::backups::KeptBackups,
 
         // 47 to 49: builds.
 
@@ -17,7 +18,7 @@ crate::sections! {
         // 72 to 79: tokens.
 
         // 80 to 89: topology and health.
-        80 => arrangement: super::Arrangement,
+        80 => arrangement: super::arrangement::Arrangement,
 
         // 90 to 99: sources and keys.
 
