@@ -197,6 +197,11 @@ impl Figures {
         self.sorted(steps)[self.epochs.len() / 2]
     }
 
+    /// The same on average.
+    pub fn mean(&self, steps: &[Step]) -> Duration {
+        self.sorted(steps).iter().sum::<Duration>() / self.epochs.len() as u32
+    }
+
     /// The same in the worst epoch.
     pub fn worst(&self, steps: &[Step]) -> Duration {
         self.sorted(steps)[self.epochs.len() - 1]
@@ -247,8 +252,7 @@ impl fmt::Display for Figures {
         let sum = |steps: &[Step]| ms(self.sorted(steps).into_iter().sum());
         let mut row = |name: &str, steps: &[Step]| {
             let (median, worst) = (ms(self.median(steps)), ms(self.worst(steps)));
-            let (mean, share) =
-                (sum(steps) / self.epochs.len() as f64, 100.0 * sum(steps) / sum(&Step::ALL));
+            let (mean, share) = (ms(self.mean(steps)), 100.0 * sum(steps) / sum(&Step::ALL));
             writeln!(
                 f,
                 "{name:9}{median:7.1} ms median{mean:7.1} mean{worst:7.1} worst{share:5.0}%"
