@@ -146,7 +146,11 @@ def test_replace_removes_the_other_keys_of_its_own_source_only(node: Loader) -> 
     assert rings(node) == [[3, 4], [5, 6], [7, 8]]
     node.client.send_keyed(pa.table({"id": [9], "from": [1], "to": [9]}), source="cards", key="id", replace=True)
     assert rings(node) == [[1, 9], [5, 6]]
-    node.load(node.write("none.csv", "id,from,to\n"), *BY_ID, "--replace")
+    node.refuse("no rows", node.write("empty.csv", "id,from,to\n"), *BY_ID, "--replace")
+    with pytest.raises(tidewater.Refused, match="no rows"):
+        node.client.send_keyed([], source="cards", key="id", replace=True)
+    assert rings(node) == [[1, 9], [5, 6]]
+    node.load(node.write("none.csv", "id,op,from,to\n0,delete,,\n"), *BY_ID, "--replace")
     for name in "a.csv", "none.csv":
         node.load(name, "--key", "id", "--source", 'a "b", c', "--replace")
     assert rings(node) == [[5, 6]]
@@ -179,6 +183,7 @@ def test_a_keyed_file_that_could_be_misread_is_refused(node: Loader) -> None:
         ("id,from,to\n,1,2\n", "needs a key"),
         ("id,from,to\nNULL,1,2\n", "NULL"),
         ("from,to\n1,2\n", "id"),
+        ("id,from,to\n1,2,\n", "the `op` `delete`"),
         ("id,from,to,delta\n1,1,2,-1\n", "`delta`"),
         ("id,from,to,is_deleted\n1,1,2,true\n", "`is_deleted`"),
         ("id,from,to,op\n1,1,2,d\n", "`link`, `delete`"),
@@ -236,3 +241,15 @@ def test_a_killed_load_is_finished_by_the_next_load_of_its_file(node: Loader) ->
     node.client.close(epoch, part=(1, 2))
     node.load(node.write("a.csv", as_csv([(7, 3, 4)])), *BY_ID, "--replace")
     assert held(node) == {"7": [3, 4]} and not node.finish().loading
+
+
+def test_a_source_takes_another_key_only_with_replace(node: Loader) -> None:
+    node.load(node.write("a.csv", "p,q,from,to\n1,2,1,2\n"), "--key", "p,q", "--source", "s")
+    rows, changed = [{"p": 1, "q": 2, "from": 1, "to": 3}], node.write("b.csv", "p,q,from,to\n1,2,1,3\n")
+    node.refuse("has the key `p,q`", changed, "--key", "q,p", "--source", "s")
+    with pytest.raises(tidewater.Refused, match="has the key `p,q`"):
+        node.client.send_keyed(rows, source="s", key=["q", "p"])
+    node.client.send_keyed(rows, source="s", key=["q", "p"], replace=True)
+    node.refuse("has the key `q,p`", changed, "--key", "p,q", "--source", "s")
+    node.load(changed, "--key", "Q,P", "--source", "s")
+    assert held(node) == {"2,1": [1, 3]}

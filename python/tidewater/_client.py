@@ -19,7 +19,7 @@ from ._doubts import BatchId, Doubt, Doubts, SentId, sent_id
 from ._errors import Error, Refused, Rejected, Unavailable, Unknown
 from ._events import Events, encode_events
 from ._failover import Nodes
-from ._keyed import KEYED_COLUMNS, KEYED_LINKS, keying, refuse_one_shot
+from ._keyed import KEYED_COLUMNS, KEYED_LINKS, keying, refuse_unsafe
 from ._lists import LARGEST_PAGE, escaped, spelled, with_query
 from ._process import PerProcess
 from ._rows import Content, Rows, encode
@@ -192,9 +192,10 @@ class Client:
         or with none the last row of the last call. With `replace`, the `source`'s other keys are then removed.
         After any failure, just call it again.
         """
-        refuse_one_shot(rows)
+        refuse_unsafe(rows, replace)
         keys = keying(self._nodes, source, key, version, replace, _listed(ignore))
         receipt = self.send(keys.rows(rows), input=KEYED_LINKS, allow_ids=allow_ids)
+        keys.remember(self._nodes)
         return self.send([keys.floor()], input=KEYED_LINKS) if replace else receipt
 
     def count_events(

@@ -97,7 +97,7 @@ impl<A: AccountId> Row for KeyedLink<A> {
         let op = CompactString::from(row.str()?.trim()).to_ascii_lowercase();
         let op = match (op.as_str(), key) {
             ("link", Some(key)) => {
-                let pair = (A::read(row)?, A::read(row)?);
+                let pair = (account(row)?, account(row)?);
                 Op::Link { key, pair, until: row.unless_blank(Fields::time)? }
             }
             ("delete", Some(key)) => {
@@ -114,6 +114,11 @@ impl<A: AccountId> Row for KeyedLink<A> {
         };
         Ok(Self { source, version, op })
     }
+}
+
+fn account<A: AccountId>(row: &mut impl Fields) -> Result<A, Invalid> {
+    let why = "is empty; a row that links nothing needs the `op` `delete`";
+    row.unless_blank(A::read)?.ok_or_else(|| Invalid::new(why))
 }
 
 fn name(text: &str) -> Result<CompactString, Invalid> {

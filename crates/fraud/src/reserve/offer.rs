@@ -6,6 +6,7 @@ use tidewater_rings::{Change, LINKS};
 use crate::code::first_choice;
 use crate::inputs::{IGNORED, Mark, SIGHTINGS, Sighting, TextChange, UNLINKS, Unlink};
 use crate::keyed::{KEYED_LINKS, KeyedLink, Op};
+use crate::pair_changes::{PAIR_CHANGES, PairChange, PairOp};
 
 /// Its lists are in ascending order.
 pub struct Reading {
@@ -15,6 +16,8 @@ pub struct Reading {
     pub marks: Vec<(u64, bool)>,
     /// Whether it has a row of `links` with a negative delta.
     pub removes_a_link: bool,
+    /// Whether it has a row of `pair_changes` that is a sighting.
+    pub has_sight: bool,
     /// How many of its rows are floors or horizons, which reach every worker.
     pub bounds: u64,
 }
@@ -44,7 +47,10 @@ impl Reading {
         linked.sort_unstable();
         let is_bound = |it: &KeyedLink<A>| matches!(it.op, Op::Floor | Op::Horizon);
         let bounds = awaited.offered(KEYED_LINKS).filter(is_bound).count() as u64;
-        Self { linked, marks, removes_a_link, bounds }
+        let has_sight = awaited
+            .offered(PAIR_CHANGES)
+            .any(|it: PairChange<A>| matches!(it.op, PairOp::Sight(_)));
+        Self { has_sight, linked, marks, removes_a_link, bounds }
     }
 }
 
@@ -53,5 +59,6 @@ fn ends<A: Record>(awaited: &Awaited) -> impl Iterator<Item = A> {
     let sightings = awaited.offered(SIGHTINGS).map(|Sighting { from, to, .. }| [from, to]);
     let unlinks = awaited.offered(UNLINKS).map(|Unlink { from, to }| [from, to]);
     let keyed = awaited.offered(KEYED_LINKS).filter_map(KeyedLink::into_pair);
-    links.chain(sightings).chain(unlinks).chain(keyed).flatten()
+    let mixed = awaited.offered(PAIR_CHANGES).map(|PairChange { from, to, .. }| [from, to]);
+    links.chain(sightings).chain(unlinks).chain(keyed).chain(mixed).flatten()
 }

@@ -245,6 +245,7 @@ impl Load {
             has_tag: !self.tag.is_empty(),
             are_events: columns.mapping.is_some(),
         };
+        self.keys.begin(&client, files.iter().map(|it| it.rows).sum()).await?;
         let era = columns.keying.as_ref().and_then(Keying::era);
         if let Some(era) = era {
             era.take(&client).await?;
