@@ -3,7 +3,7 @@
 import hashlib
 import secrets
 import time
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence, Sized
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence, Sized
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlencode
@@ -22,22 +22,23 @@ OPTIONAL = {"op": "link", "until": ""}
 ROW_DIGITS = 16
 
 
-class Era:
-    """A number above that of every earlier load of a source, which a bookmark keeps."""
+class Note:
+    """The bookmark that holds a source's era, or the names of its key."""
 
-    def __init__(self, nodes: Nodes, source: str) -> None:
+    def __init__(self, nodes: Nodes, what: str, source: str) -> None:
         self._nodes = nodes
-        self._name = f"era-{hashlib.sha256(source.encode()).hexdigest()[:32]}@{KEYED_LINKS}"
+        self._name = f"{what}-{hashlib.sha256(source.encode()).hexdigest()[:32]}@{KEYED_LINKS}"
 
-    def is_taken(self) -> bool:
-        return bool(self._read()[1])
+    def get(self) -> str:
+        return self._read()[1]
 
-    def take(self) -> int:
-        """It is no less than the time in microseconds, since an export takes no bookmark to a new cluster."""
+    def update(self, change: Callable[[str], str]) -> str:
+        """Replace the value with what `change` makes of it, and return that."""
         while True:
-            version, value, deletions = self._read()
-            number = max(time.time_ns() // 1000, int(value.partition(" ")[0] or 0) + 1)
-            query = {"name": self._name, "version": version + 1, "value": f"{number} {secrets.token_hex(8)}"}
+            version, old, deletions = self._read()
+            if (value := change(old)) == old:
+                return value
+            query = {"name": self._name, "version": version + 1, "value": value}
             query |= {} if deletions is None or version else {"deletions": deletions}
             try:
                 self._nodes.request("POST", f"/v1/bookmarks?{urlencode(query)}")
@@ -45,7 +46,7 @@ class Era:
                 if error.code != "conflict":
                     raise
             else:
-                return number
+                return value
 
     def _read(self) -> tuple[int, str, int | None]:
         page = self._nodes.request("GET", f"/v1/bookmarks?{urlencode({'prefix': self._name})}").json()
@@ -69,6 +70,10 @@ class Keying:
         if hasattr(rows, "__arrow_c_stream__"):
             return self._table(rows)
         return list(self._dicts(rows))
+
+    def remember(self, nodes: Nodes) -> None:
+        """Have other keys refused for this source from now on."""
+        Note(nodes, "key", self.source).update(lambda _: _spelled(self.key))
 
     def floor(self) -> tuple[object, ...]:
         """The row that removes those of all earlier eras."""
@@ -145,25 +150,38 @@ class Keying:
         return pa.table(columns | {str(frame.names[at]): frame.show(at) for at in judged})
 
 
-def refuse_one_shot(rows: object) -> None:
-    """A second call would find such rows used up, and with `replace` remove every key."""
+def _spelled(key: Sequence[str]) -> str:
+    return ",".join(it.strip().lower() for it in key)[:64]
+
+
+def _next_era(last: str) -> str:
+    """It is no less than the time in microseconds, since an export takes no bookmark to a new cluster."""
+    return f"{max(time.time_ns() // 1000, int(last.partition(' ')[0] or 0) + 1)} {secrets.token_hex(8)}"
+
+
+def refuse_unsafe(rows: object, replace: bool) -> None:
+    """A second call would find some rows used up. With none, `replace` would remove every key."""
     refuse_lazy(rows)
     if not isinstance(rows, Sized):
         raise Refused(f"a {type(rows).__name__} may give its rows only once; send a list or a table")
+    if replace and not len(rows):
+        raise Refused("with no rows, `replace` would remove every key; if you mean that, send one `delete`")
 
 
 def keying(
     nodes: Nodes, source: str, key: str | Sequence[str], version: str | None, replace: bool, ignore: Collection[str]
 ) -> Keying:
     """Takes an era, unless a column gives the versions."""
-    era, names = Era(nodes, source), [key] if isinstance(key, str) else list(key)
+    era, names = Note(nodes, "era", source), [key] if isinstance(key, str) else list(key)
     if not names:
         raise ValueError("`key` must name a column")
+    if not replace and (last := Note(nodes, "key", source).get()) not in ("", _spelled(names)):
+        raise Refused(f"the source {source!r} has the key `{last}`; give that, or send the whole table with `replace`")
     if version is None:
-        return Keying(source, names, era.take(), ignore)
+        return Keying(source, names, int(era.update(_next_era).partition(" ")[0]), ignore)
     if replace:
         raise ValueError("`replace` needs versions of its own, so leave out `version`")
-    if era.is_taken():
+    if era.get():
         raise Refused(
             f"the source {source!r} has been loaded with no versions of its own, and those rows would win over "
             "these; leave out `version`, or give another `source`"

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 
 use crate::client::Client;
-use crate::load::{Columns, Era, KEYED_LINKS, Keying, Source, Versions};
+use crate::load::{Columns, Era, KEYED_LINKS, Keying, Source, Versions, claim_key};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Keys")]
@@ -33,6 +33,17 @@ impl KeyOptions {
             "rows with a `--key` go to `{KEYED_LINKS}`, so leave out `--input`"
         );
         Ok(Some(KEYED_LINKS))
+    }
+
+    /// Comes once the files have been checked, and before any of their `rows` is sent.
+    pub async fn begin(&self, client: &Client, rows: u64) -> Result<()> {
+        let Some(source) = &self.source else { return Ok(()) };
+        ensure!(
+            rows > 0 || !self.replace,
+            "nothing was sent, because the files have no rows, as after a failed export, and `--replace` would \
+             remove every key; if you mean that, give one row whose `op` is `delete`"
+        );
+        claim_key(client, source, &self.key, self.replace).await
     }
 
     /// Has these files read as the options say.

@@ -77,9 +77,13 @@ impl Era {
     }
 }
 
+/// That of the bookmark which holds `what` of a source.
+pub(super) fn bookmark_name(what: &str, input: &str, source: &str) -> String {
+    format!("{what}-{}@{input}", hex::encode(&Sha256::digest(source)[..16]))
+}
+
 async fn bookmark(client: &Client, input: &str, source: &str) -> Result<Bookmark> {
-    let hash = hex::encode(&Sha256::digest(source)[..16]);
-    Ok(client.bookmark(&format!("era-{hash}@{input}")).await?)
+    Ok(client.bookmark(&bookmark_name("era", input, source)).await?)
 }
 
 fn number_in(bookmark: &Bookmark) -> Result<u64> {

@@ -196,7 +196,7 @@ fn is_of_input(name: &str, input: &str) -> bool {
 }
 
 /// Another run of the same load may write too, and what either writes is true.
-async fn overwrite(client: &Client, name: &str, value: &str) -> Result<()> {
+pub(super) async fn overwrite(client: &Client, name: &str, value: &str) -> Result<()> {
     loop {
         match client.set_bookmark(&client.bookmark(name).await?.next(value.into())).await {
             Err(error) if error.code() == Some("conflict") => {}
