@@ -58,6 +58,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [checkpoints](checkpoints.md) | Save the whole state after every 1.5 s of work, in the quiet part of each second. |
 | [checkups](checkups.md) | A minority that fails one small test loses its workers, whatever the load. |
 | [cluster-modules](cluster-modules.md) | Sort the cluster crate by responsibility, and keep three kinds of relay. |
+| [early-elections](early-elections.md) | Followers that measure their leader's gaps can replace it in 0.4 s, with no more needless elections than today. That is a patch, and not yet in the product. |
 | [finding-damage](finding-damage.md) | Keep a copy of the log's latest write, watch the files' fingerprints, and doubt every fragment at the first sign of damage. |
 | [flow-control](flow-control.md) | Pace senders by what receivers have finished, probe behind the data, and give up only what has stalled. |
 | [forming](forming.md) | Form a cluster only on command. Lifting the limit on growth then uncovered two forks that it had hidden. |
@@ -111,6 +112,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [kafka-client](kafka-client.md) | Use librdkafka for TLS, SASL and transactions, and keep the exactly-once rules on top of it. |
 | [kafka-order](kafka-order.md) | Hold a record for one more poll and merge by timestamp, so that every batch ends at a state that the topic was in. |
 | [kafka](kafka.md) | Write down a batch's offsets before sending it, to apply each record exactly once. |
+| [links-and-unlinks-in-one-batch](links-and-unlinks-in-one-batch.md) | One connector merges the partitions of all related topics, and sends their rows as one batch. |
 | [log-file](log-file.md) | The log goes in one checksummed file with two slots, in place of an LSM tree and what watched over it. |
 | [many-producers](many-producers.md) | Forward small batches to the leader, so that any number of producers make 40 blobs a second. |
 | [memory-budget](memory-budget.md) | Refuse input by a forecast of what the fewest nodes would need, made from the size of the process. |
@@ -121,6 +123,8 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [replica-size](replica-size.md) | Size a large cluster's replicas by their workers, leave the other nodes idle, and send less where packets are costly. |
 | [reserving-for-a-lapse](reserving-for-a-lapse.md) | Count exactly what time alone can make the job do, add that up over all workers, and refuse sightings before any other input. |
 | [reserving-for-the-stages](reserving-for-the-stages.md) | The job says what work it has yet to begin, and the forecast adds that. |
+| [scorecard-sizes](scorecard-sizes.md) | The scorecard has the sizes at which the aims for speed are stated, a short form, and a baseline for each. It counts bytes by their use. |
+| [scorecard](scorecard.md) | Simulate the time that other tenants steal, and count the job's barriers, hops and bytes. Both now foretell that ordinary graphs fall behind on 128 machines. |
 | [security](security.md) | TLS between hosts by default, since it costs 1 to 4% of the CPU. |
 | [slow-clients](slow-clients.md) | When connections or buffers run out, evict a client that keeps the node waiting, but never from the older half. |
 | [slow-machines](slow-machines.md) | Move each role that an epoch waits for away from a machine that is short of CPU. |
@@ -167,6 +171,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [load](load.md) | Name batches by the file's rows, and send each producer's in order. |
 | [meaning](meaning.md) | One function judges each cell by itself, for every reader, and the user can vouch for a word or a column. |
 | [named-tokens](named-tokens.md) | A node takes a named token only within 5 s of hearing from a majority. |
+| [old-programs](old-programs.md) | Why a rolling upgrade from format 16 is refused, and how upgrades from the last release are tested. |
 | [order-of-rows](order-of-rows.md) | On a timer, a batch that could lose to an acknowledged row is held until that row's epoch has closed. |
 | [setting-the-time-back](setting-the-time-back.md) | Sightings lapse by the clocks, but those that a leap lapses are kept until the running time would have lapsed them. An operator can then set the time back. |
 | [time-of-a-close](time-of-a-close.md) | The leader begins each entry with the latest time that a majority's clocks have reached. |

@@ -30,7 +30,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 
 | Entry | In short |
 |---|---|
-| [archive-began-without-its-store](archive-began-without-its-store.md) | Epochs were lost to an archive whose first backup could not be written |
 | [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
 | [congestion-passes-for-a-lossy-node](congestion-passes-for-a-lossy-node.md) | Congestion passes for a lossy node |
 | [debezium-new-primary-key-left-old-links](debezium-new-primary-key-left-old-links.md) | A new primary key left a table's old links |
@@ -67,6 +66,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-batch-without-line-breaks-is-empty](a-batch-without-line-breaks-is-empty.md) | A batch that had lost its line breaks was acknowledged with no rows |
 | [a-confirmed-action-was-not-in-the-audit-log](a-confirmed-action-was-not-in-the-audit-log.md) | An administrator's action was confirmed, and was not in the audit log |
 | [a-false-leap-lapsed-sightings-for-good](a-false-leap-lapsed-sightings-for-good.md) | A false leap of the clocks lapsed sightings for good |
+| [a-guard-passed-by-its-seed](a-guard-passed-by-its-seed.md) | A guard on latency passed only by its seed |
 | [a-job-change-kept-stale-collections](a-job-change-kept-stale-collections.md) | A job change kept collections that the old functions had made |
 | [a-large-sum-cannot-be-loaded-back](a-large-sum-cannot-be-loaded-back.md) | An export with a sum of over a million cannot be loaded back |
 | [a-later-row-lost-to-an-earlier-one](a-later-row-lost-to-an-earlier-one.md) | An unlink or a clearing lost to a row that was acknowledged before it |
@@ -77,6 +77,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-probe-was-left-behind](a-probe-was-left-behind.md) | A probe was withdrawn twice, and another never |
 | [a-quote-in-a-header-drops-the-rows](a-quote-in-a-header-drops-the-rows.md) | A quote inside a name of a CSV header dropped the rows of an acknowledged batch |
 | [a-reelected-leader-knew-of-no-holds](a-reelected-leader-knew-of-no-holds.md) | A leader that restarted and led again knew of no holds |
+| [a-released-load-of-flags-was-applied-again](a-released-load-of-flags-was-applied-again.md) | A file of flags that the last release had loaded was applied again |
 | [a-replaced-leader-passed-for-lost-records](a-replaced-leader-passed-for-lost-records.md) | A replaced Kafka leader passed for lost records |
 | [a-revoked-token-read-from-a-cut-off-node](a-revoked-token-read-from-a-cut-off-node.md) | A revoked token from `init` could read from a node that was cut off |
 | [a-revoked-token-read-metrics](a-revoked-token-read-metrics.md) | A node that had missed a revocation served its metrics to that token |
@@ -98,6 +99,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [alerts-stop-silently-in-a-rolling-upgrade](alerts-stop-silently-in-a-rolling-upgrade.md) | The stream of alerts goes silent in a rolling upgrade |
 | [an-expired-event-stopped-the-connector](an-expired-event-stopped-the-connector.md) | An expired event stopped the connector within a statement |
 | [an-upgrade-rewrites-a-final-alert](an-upgrade-rewrites-a-final-alert.md) | An upgrade from release b7f5093d rewrote a final alert |
+| [archive-began-without-its-store](archive-began-without-its-store.md) | Epochs were lost to an archive whose first backup could not be written |
 | [archive-filled-the-smallest-disk](archive-filled-the-smallest-disk.md) | An outage of the store filled the smallest disk |
 | [audit-log-missed-refusals-and-equal-actions](audit-log-missed-refusals-and-equal-actions.md) | The audit log missed a handler's refusals, and merged equal actions |
 | [backfill-on-the-grid-is-refused-for-long](backfill-on-the-grid-is-refused-for-long.md) | On the grid, a bare majority refuses the end of a backfill for over 30 s |
@@ -282,6 +284,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kafka-takes-a-replaced-leader-for-lost-records](kafka-takes-a-replaced-leader-for-lost-records.md) | The Kafka connector took a replaced leader for a loss of records |
 | [kafka-takes-rounded-floats-for-ids](kafka-takes-rounded-floats-for-ids.md) | The Kafka connector took rounded floats for text ids |
 | [kafka-takes-transactions-for-compaction](kafka-takes-transactions-for-compaction.md) | After a restore, the Kafka connector took transactions for compaction |
+| [kafka-unlinks-passed-the-links-between-them](kafka-unlinks-passed-the-links-between-them.md) | Unlinks from Kafka passed the links between them |
 | [kafka-unlinks-wait-for-other-pairs](kafka-unlinks-wait-for-other-pairs.md) | Unlinks from Kafka waited for links that had no bearing on them |
 | [kafka-unreadable-unlink-cleared-later-links](kafka-unreadable-unlink-cleared-later-links.md) | An unlink that had stopped its connector cleared later links |
 | [kafka-upgrade-loses-the-order-of-unlinks](kafka-upgrade-loses-the-order-of-unlinks.md) | The first start after an upgrade lost the order of links and unlinks, in silence |
@@ -291,6 +294,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kept-alerts-fill-the-memory](kept-alerts-fill-the-memory.md) | Kept alerts fill the memory and stop all input |
 | [kept-checkpoint-is-dropped](kept-checkpoint-is-dropped.md) | A salvage, or a failing job, dropped the checkpoint that held the last copy |
 | [keyed-chains-in-a-rolling-upgrade](keyed-chains-in-a-rolling-upgrade.md) | A sender is told of another history during a rolling upgrade |
+| [keyed-loads-could-leave-or-remove-links](keyed-loads-could-leave-or-remove-links.md) | A keyed load could leave an old link, or remove a whole source |
 | [kill-during-the-first-start-raises-an-alarm](kill-during-the-first-start-raises-an-alarm.md) | A kill during a node's very first start raised an alarm about a quarantined copy |
 | [lapse-of-one-hub-is-reserved-on-one-worker](lapse-of-one-hub-is-reserved-on-one-worker.md) | The lapse of one flagged device's sightings is mostly unreserved |
 | [lapsed-text-ids-filled-the-memory](lapsed-text-ids-filled-the-memory.md) | Lapsed text ids filled the memory, with no sighting in force |
@@ -495,6 +499,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [room-that-swings-restarts-the-workers](room-that-swings-restarts-the-workers.md) | Room that swings restarts the workers without end |
 | [rot-in-a-log-is-found-late](rot-in-a-log-is-found-late.md) | Rot in a log could go unseen for over 10 s |
 | [rot-in-one-log-and-a-disk-replacement-end-the-cluster](rot-in-one-log-and-a-disk-replacement-end-the-cluster.md) | Rot in one log, and a disk replaced by the runbook, ended the cluster |
+| [rows-had-no-identity](rows-had-no-identity.md) | Repeated rows counted twice, and a moved sighting kept its old pair |
 | [rows-pinned-ahead-are-not-reserved-for](rows-pinned-ahead-are-not-reserved-for.md) | Rows of `ignored` that are pinned ahead kill the nodes |
 | [rows-that-differ-in-their-key-counted-once](rows-that-differ-in-their-key-counted-once.md) | Rows that differed only in their key counted once |
 | [rust-follow-resumes-on-another-history](rust-follow-resumes-on-another-history.md) | Rust's `follow` resumes on another history |
