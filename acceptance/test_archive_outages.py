@@ -142,8 +142,6 @@ def test_a_restart_loses_no_epoch_that_waited_for_an_archives_first_backup(
     old.stop()
     store.unlink()
     old.start_all().await_archive(last)
-    await_backups(store, 2)
-    old.await_archive(old.pass_epochs(1)[0])
     sites(nodes=1, empty=True).restore(store.as_uri(), first, time_of(first))
 
 
@@ -158,10 +156,9 @@ def test_a_builds_first_backup_outlasts_a_store_that_answers_but_takes_no_blob(
     blobs.touch()
     upgrade(old.start_all(), monkeypatch)
     eventually(lambda: old.status()["archive"]["trouble"])
-    during = old.pass_epochs(PAST_A_CHECKPOINT)[3]
+    _, _, _, during, *_, last = old.pass_epochs(PAST_A_CHECKPOINT)
     blobs.unlink()
-    await_backups(store, 3)
-    old.await_archive(old.pass_epochs(1)[0])
+    old.await_archive(last)
     sites(nodes=1, empty=True).restore(store.as_uri(), during, time_of(during))
 
 

@@ -249,7 +249,11 @@ impl Transition<'_> {
                     _ => None,
                 };
                 let pins = &mut Pins { catalog: &mut self.state.catalog, changes: self.changes };
-                match self.state.backups.take_step(step, (self.at.index, self.state.clock), pins) {
+                match self.state.backups.take_step(
+                    step,
+                    (self.at.index, self.state.clock, self.state.format),
+                    pins,
+                ) {
                     Ok(()) if begins => return Outcome::STATE,
                     Ok(()) => {
                         self.state.sections.kept_backups.extend(kept.map(|it| (self.at.index, it)));

@@ -31,6 +31,8 @@ impl ArchiveReport {
         let lateness = is_late.then(|| format!("the store is {lag_seconds} s behind"));
         let backup_age_seconds = state.periodic_backup_age();
         let restorable = backup_age_seconds.and(backups.archive()).and_then(|it| it.restorable());
+        // The epochs before a later backup cannot be restored until the kept one is written.
+        let restorable = restorable.filter(|_| state.kept_backups().is_empty());
         ArchiveReport {
             url: settings.url.to_string(),
             epoch: restorable.map(|epoch| epoch.0),

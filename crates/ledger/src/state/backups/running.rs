@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::Epoch;
 
 use super::archive::Archive;
-use super::kept::KeptBackups;
+use super::kept::{KEPT_BACKUPS_FORMAT, KeptBackups};
 use super::shares::{Pins, Shares};
 use crate::position::Position;
 use crate::state::backup_step::{BackupStep, Transfer};
@@ -143,7 +143,7 @@ impl Backups {
     pub(in crate::state) fn take_step(
         &mut self,
         step: BackupStep,
-        (index, clock): (u64, u64),
+        (index, clock, format): (u64, u64, u32),
         pins: &mut Pins,
     ) -> Result<(), Failure> {
         match step {
@@ -180,10 +180,17 @@ impl Backups {
                 shares.into_iter().for_each(|it| it.note_copied(share, new_bytes, pins));
             }
             BackupStep::Finish(Transfer::Backup(id)) => {
-                let Backup { announced, shares, .. } =
+                let Backup { announced, shares, is_periodic, .. } =
                     self.running.get(&id).ok_or(Failure::Superseded)?;
                 let (bytes, new_bytes) = (shares.bytes(), shares.new_bytes());
-                self.end(id, Ending::Finished { announced: *announced, bytes, new_bytes }, pins);
+                let (announced, is_own) =
+                    (*announced, |it: &&mut Archive| *is_periodic && it.since <= id);
+                if let Some(archive) = self.archive.as_mut().filter(is_own) {
+                    // The epochs between a kept backup and this one count only once their log is written.
+                    let is_first = archive.since == id || format < KEPT_BACKUPS_FORMAT;
+                    archive.note_backup(announced.filter(|_| is_first).map(|(epoch, _)| epoch));
+                }
+                self.end(id, Ending::Finished { announced, bytes, new_bytes }, pins);
             }
             BackupStep::Finish(Transfer::Segment(first)) => {
                 if self.archive.as_mut().is_some_and(|it| it.finish_segment(first)) {
@@ -264,10 +271,9 @@ impl Backups {
         let Some(backup) = self.running.remove(&id) else { return };
         pins.unpin(backup.shares.pinned());
         // It may have outlived the archive for which it was begun.
-        let archive = self.archive.as_mut().filter(|it| backup.is_periodic && it.since <= id);
+        let archive = self.archive.as_ref().filter(|it| backup.is_periodic && it.since <= id);
         match (archive, &ending) {
-            (Some(archive), Ending::Finished { announced, .. }) => {
-                archive.note_backup(announced.map(|(epoch, _)| epoch));
+            (Some(_), Ending::Finished { .. }) => {
                 self.last_periodic = Some((backup.began_at, backup.build));
                 self.backup_trouble = None;
             }
