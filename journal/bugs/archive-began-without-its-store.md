@@ -25,7 +25,9 @@ To store the state as a blob was weighed. It needs a new kind of blob, and leave
 the state. The section needs no traffic. Its cost is that the ledger's state, and so each snapshot, is twice as large
 until that backup ends.
 
-Its first test failed once, when `status` already named the latest epoch, from the next periodic backup, and the log before that was not yet in the store. The test was given more waits, and a second reader rejected that. Now `status` holds the archive's epoch back until the kept backup and the log are both written.
+Its first test failed once, when `status` already named the latest epoch, from the next periodic backup, and the log
+before that was not yet in the store. The test was given more waits, and a second reader rejected that. Now `status`
+holds the archive's epoch back until the kept backup and the log are both written.
 
 **What is left.** A cluster that is still in format 18 defers as before. An operator's backup still fails if its own
 node cannot use the store, since a wrong URL must fail at once:
