@@ -179,8 +179,7 @@ def test_other_nodes_finish_the_first_backup_that_a_keeper_deferred(
         old.ask("/readyz", node=node)
     if fault == "gone for good":
         old.kill(keeper)
-    eventually(lambda: len(list(s3.folder.glob("data/bucket/*/*/backups/[0-9]*"))) >= 2, 90)
-    old.await_archive(old.pass_epochs(1)[0])
+    old.await_archive(history[-1])
     sites(nodes=1, empty=True).restore(s3.url, history[0], time_of(history[0]))
 
 

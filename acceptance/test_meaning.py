@@ -181,7 +181,11 @@ def test_ordinary_files_are_taken(text_node: Loader) -> None:
     text_node.load(text_node.write("b.csv", "from,to,delta,channel\n4,5,1,web"))
     text_node.load("-", pipe=as_parquet(pa.table({"from": [6], "to": ["d2"]})))
     assert sorted(sorted(it[:2]) for it in text_node.rows()) == [["1", "2"], ["2", 'a"b'], ["4", "5"], ["6", "d2"]]
-    text_node.load(text_node.write("c.csv", "from,to,until\n1,2,infinity\n3,4,-infinity\n5,6,2020-01-01 00:00:00 UTC\n"), "--input", "sightings")
+    text_node.load(
+        text_node.write("c.csv", "from,to,until\n1,2,infinity\n3,4,-infinity\n5,6,2020-01-01 00:00:00 UTC\n"),
+        "--input",
+        "sightings",
+    )
     assert [str(row[2])[:10] for row in text_node.rows("sightings")] == ["9999-12-31"]
 
 

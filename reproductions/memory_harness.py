@@ -14,7 +14,9 @@ class Small(Aged):
     """Three nodes of 512 MiB, with six workers."""
 
     def __init__(self, *flags: object, every: str = "manual") -> None:
-        super().__init__(3, "--workers", 6, *flags, every=every, node_flags=("--memory", f"{BUDGET_MIB}MiB", "--threads", "1"))
+        super().__init__(
+            3, "--workers", 6, *flags, every=every, node_flags=("--memory", f"{BUDGET_MIB}MiB", "--threads", "1")
+        )
         self.refusal = ""
 
     def takes(self, to: str, body: str, seconds: float = 0, node: int = 0) -> bool:

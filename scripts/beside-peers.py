@@ -25,7 +25,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from cost import FEEDER_CORES, pinned, read
+from processes import FEEDER_CORES, pinned, read
 
 ROOT = Path(__file__).resolve().parent.parent
 PEERS = ROOT / "target/peers"

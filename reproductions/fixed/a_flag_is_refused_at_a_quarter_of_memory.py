@@ -40,4 +40,5 @@ with Small() as cluster:
     size, before = cluster.insist("GET", f"/v1/accounts/{name(2)}")["size"], cluster.highest_mib()
     cluster.kill(2)
     cluster.close(f"?at={MIDNIGHT}")
-    verdict(True, f"the lapse of a flagged ring of {size} took the peak from {before} to {cluster.highest_mib()} of {BUDGET_MIB} MiB")
+    peaks = f"from {before} to {cluster.highest_mib()} of {BUDGET_MIB} MiB"
+    verdict(True, f"the lapse of a flagged ring of {size} took the peak {peaks}")

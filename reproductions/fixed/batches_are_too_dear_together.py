@@ -2,9 +2,9 @@
 # Runs only when named.
 """Small batches that each fit are all acknowledged at once, and their epoch takes nodes past what they may use.
 
-Every device of a graph is near its hub limit. Each batch takes a hundredth of them across, and all are on their way before
-the first commits. One node then dies. A node may plan to use three quarters of its memory. With --control,
-the batches are sent one after another.
+Every device of a graph is near its hub limit. Each batch takes a hundredth of them across, and all are on their way
+before the first commits. One node then dies. A node may plan to use three quarters of its memory. With --control, the
+batches are sent one after another.
 """
 
 import signal
@@ -28,7 +28,9 @@ with Small() as cluster:
 
     def take_some_across(batch: int) -> bool:
         devices = range(FIRST_DEVICE + batch, FIRST_DEVICE + DEVICES, BATCHES)
-        pairs = ((it, devices[(place + step) % len(devices)]) for place, it in enumerate(devices) for step in range(1, 7))
+        pairs = (
+            (it, devices[(place + step) % len(devices)]) for place, it in enumerate(devices) for step in range(1, 7)
+        )
         return cluster.takes("links", csv((*it, 1) for it in pairs))
 
     with ThreadPoolExecutor(1 if "--control" in sys.argv else BATCHES) as senders:

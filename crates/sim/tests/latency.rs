@@ -108,13 +108,9 @@ fn announcements_are_as_quick_as_they_were_on_250_machines_of_one_core() {
 }
 
 /// A long run, in which any refusal, election or new generation before a fault is a failure.
-fn run_long(
-    flags: &str,
-    (typical, typical_millis): (fn(&Figures, &[Step]) -> Duration, u64),
-    worst_millis: u64,
-) -> Figures {
+fn run_long(flags: &str, median_millis: u64, worst_millis: u64) -> Figures {
     let figures = Trial::parse_from(format!("latency {flags}").split(' ')).run().unwrap();
-    assert!(typical(&figures, &Step::ALL) <= Duration::from_millis(typical_millis), "{figures:#}");
+    assert!(figures.median(&Step::ALL) <= Duration::from_millis(median_millis), "{figures:#}");
     assert!(figures.worst(&Step::ALL) <= Duration::from_millis(worst_millis), "{figures:#}");
     assert_eq!((figures.elections, figures.generations), (0, 0));
     figures
@@ -123,8 +119,7 @@ fn run_long(
 #[test]
 fn machines_as_slow_as_128_real_ones_are_on_time_through_several_saves_and_the_loss_of_a_member() {
     let flags = "--machines 128 --epochs 48 --slowdown 2 --weight 1024 --lose-member 24";
-    // About half of these epochs take 195 ms and half 250, so their median is either.
-    let figures = run_long(flags, (Figures::mean, 228), 300);
+    let figures = run_long(flags, 220, 300);
     assert!(figures.saves >= 4 && figures.checkpoint_age() <= 15, "{figures:#}");
     let loss = figures.loss.unwrap();
     assert!(loss.generations == 1 && loss.worst <= Duration::from_millis(520), "{figures:#}");
@@ -133,11 +128,8 @@ fn machines_as_slow_as_128_real_ones_are_on_time_through_several_saves_and_the_l
 /// Some rules begin to act only near the limit on unsaved work. Input must wait for the end of the second save.
 #[test]
 fn no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute() {
-    let figures = run_long(
-        "--machines 16 --epochs 120 --slowdown 5 --full-saves --await-saves",
-        (Figures::median, 355),
-        470,
-    );
+    let figures =
+        run_long("--machines 16 --epochs 120 --slowdown 5 --full-saves --await-saves", 355, 470);
     assert!(figures.waits.keys().all(|epoch| epoch.0 > 87), "input waits too soon: {figures:#}");
     assert!(figures.waits.values().sum::<u32>() <= 40, "input waits too long: {figures:#}");
     assert!(figures.saves >= 2 && (60..=85).contains(&figures.checkpoint_age()), "{figures:#}");
@@ -149,7 +141,7 @@ fn no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute() {
 #[should_panic(expected = "the recovery is late")]
 fn known_bug_machines_that_are_busy_with_packets_replay_for_longer_than_is_estimated() {
     let flags = "--machines 16 --epochs 50 --slowdown 5 --full-saves --freeze";
-    let stall = run_long(flags, (Figures::median, 355), 470).stall.unwrap();
+    let stall = run_long(flags, 355, 470).stall.unwrap();
     assert!(stall <= Duration::from_secs(30), "the recovery is late: {stall:?}");
 }
 
