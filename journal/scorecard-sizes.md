@@ -49,3 +49,19 @@ real nodes. Checkpoints' bytes are not guarded, because saves are timed by the m
 The scorecard replaced `cost.py`, `shapes.py`, `epochs-and-load.py` and `slow-machine.py`, which older entries name. Of
 their work, `fill.sh` times a load of CSV, and `cargo xtask sim latency --starve` slows a node by its role. The other
 scripts time recoveries, overload, backups, TLS, paths, exports or other systems, which the scorecard does not.
+
+## What format 19's fixes cost
+
+An early run had shown `ordinary` at 139 to 159 ms against the release's 106 to 116, on a machine that lost more CPU
+meanwhile. So the two ran alternately, three times each, on a quiet machine of 32 cores: eight nodes, 25 epochs,
+`ordinary` at scale 0.08 with seed 917162, and `team` at 0.002 with seed 1. Every answer was right.
+
+| | Release 63785029 | With the fixes |
+|---|--:|--:|
+| `ordinary`, p50 in ms | 57, 61, 63 | 63, 61, 61 |
+| Its CPU seconds after the load | 147, 145, 152 | **153, 158, 155** |
+| `team`, p50 in ms | 144, 141, 149 | 146, 145, 150 |
+| Its CPU seconds after the load | 79, 77, 81 | 79, 79, 81 |
+
+The latency did not recur, though this load is lighter. Plain links take about 6% more CPU. We suspect the operators
+that `keyed_links` and `pair_changes` put in their way, and then the second pricing of each batch, but measured neither.

@@ -36,7 +36,7 @@ five ids in each epoch. `--rate 5` is its peak.
 | Only renewals | A third to two thirds of the rows renew a sighting. |
 | Hubs far from the limit, and no flags | 3 to 8% of the links go to addresses whose expected degree is the limit. Flags come and go, and part 0 reads every alert. |
 | A pinned name for the giant | Names are hashes. |
-| Readers and producers that wait | All times run from a fixed schedule. Look-ups never wait for each other, and producers only once four epochs are unanswered. |
+| Readers and producers that wait | All times run from a fixed schedule. Look-ups never wait for each other, and producers only once four epochs are unanswered, or 20 unannounced. |
 | Reading old epochs, or a hot set | Look-ups read the latest epoch, and report how far behind it was. A third of their ids are of any age. |
 | Sampled answers only | Whole digests, alerts and look-ups are compared with a model in three epochs, or as many as are asked for. |
 

@@ -388,6 +388,6 @@ fn a_long_feed_is_streamed_and_a_broken_one_cannot_pass_for_whole() {
 fn the_description_names_every_route() {
     let (_, description) = Cluster::of(1).get(0, "/openapi.json");
     let paths = Vec::from_iter(description["paths"].as_object().unwrap().keys());
-    assert_eq!(paths.len(), 28, "{paths:?}");
+    assert_eq!(paths.len(), 30, "{paths:?}");
     assert!(description["components"]["schemas"]["Problem"]["properties"]["outcome"].is_object());
 }

@@ -72,17 +72,20 @@ impl TeamRun {
         let start = Instant::now() + pace.settle;
         let schedule = Schedule { start, period: pace.period, last_epoch: *last_epoch };
         let (steps, mut sent) = tokio::sync::mpsc::unbounded_channel();
+        let (announce, announced) = tokio::sync::watch::channel(0);
         let timing = async {
             // An announcement is timed as it comes, though the close may be confirmed later.
             for epoch in 1..=*last_epoch {
                 let announcement = announcements.next().await?;
                 let latency = schedule.due(epoch).elapsed();
+                announce.send_replace(epoch);
                 let Some(steps) = sent.recv().await else { break };
                 lines.push(self.report(announcement, latency, schedule.due(epoch), steps)?);
             }
             anyhow::Ok(())
         };
-        let producing = producers::run(team, clients, (*part, pace.batches), schedule, steps);
+        let producing =
+            producers::run(team, clients, (*part, pace.batches), schedule, (steps, announced));
         let reading = readers::run(team, &clients[0], *part, schedule);
         let ((), (), answers) = tokio::try_join!(producing, timing, reading)?;
         Ok(Seen { lines, answers })

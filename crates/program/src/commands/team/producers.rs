@@ -11,6 +11,7 @@ use tidewater_fraud::{FLAGS, HUB_LIMITS, SIGHTINGS};
 use tidewater_workload::Part;
 use tidewater_workload::team::{Rows, START, Team};
 use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 
@@ -21,6 +22,8 @@ const PIECE_ROWS: u64 = 20_000;
 const PIECES_AT_ONCE: usize = 4;
 /// So many epochs' batches may be unanswered before the producers fall behind their schedule too.
 const EPOCHS_AT_ONCE: usize = 4;
+/// A cluster takes no batch for an epoch that is over 20 after the open one, which another part may hold open.
+const MOST_EPOCHS_AHEAD: u64 = 20;
 
 /// When an epoch's last batch was acknowledged, and then its close.
 pub type Steps = [Instant; 2];
@@ -46,16 +49,18 @@ pub async fn load(team: &Arc<Team>, clients: &[Client], part: Part) -> Result<St
     close(&clients[0], 0, part).await
 }
 
-/// Spreads each later epoch over so many `batches`, and one more as it is due. It `tells` of each close.
+/// Spreads each later epoch over so many `batches`, and one more as it is due. It `tells` of each close, and
+/// is told of the last epoch that was `announced`.
 pub async fn run(
     team: &Arc<Team>,
     clients: &[Client],
     (part, batches): (Part, u32),
     schedule: Schedule,
-    tells: UnboundedSender<Steps>,
+    (tells, announced): (UnboundedSender<Steps>, watch::Receiver<u64>),
 ) -> Result<()> {
     let lanes = (batches as usize + 1).max(clients.len());
     let send_epoch = async |epoch: u64| {
+        announced.clone().wait_for(|&last| epoch <= last + MOST_EPOCHS_AHEAD).await?;
         let sends = part.split(lanes as u64).enumerate().map(|(lane, piece)| {
             let left = if batches == 0 { 0.0 } else { 1.0 - (lane + 1) as f64 / lanes as f64 };
             let (name, at) =
