@@ -23,8 +23,6 @@ const MAX_COLUMNS: usize = 1 << 14;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// The tab is tried first, since under another it would pass for a space around a name.
 const SEPARATORS: &[u8] = b"\t,;|";
-/// The first read of a file gives at least so much, which shows what kind of text it is.
-const START_BYTES: u64 = 4096;
 const FILE_BUFFER_BYTES: usize = 1 << 18;
 
 pub(super) fn read(body: &[u8], sink: &mut impl Sink) -> Result<(), Malformed> {
@@ -46,11 +44,13 @@ pub(super) fn read(body: &[u8], sink: &mut impl Sink) -> Result<(), Malformed> {
 }
 
 /// The text of a CSV file, which may be gzipped.
-pub fn text_of<'a>(mut file: impl Read + 'a) -> io::Result<impl BufRead + 'a> {
-    let mut start = Vec::new();
-    file.by_ref().take(START_BYTES).read_to_end(&mut start)?;
+pub fn text_of<'a>(file: impl Read + 'a) -> io::Result<impl BufRead + 'a> {
+    let (mut file, mut start) = (BufReader::new(file), Vec::new());
+    file.by_ref().take(2).read_to_end(&mut start)?;
+    // The first piece shows what kind of text this is. A pipe must not be made to wait for more.
+    start.extend(file.buffer());
     let is_gzipped = Signature::of(&start) == Some(Signature::Gzip);
-    let file = Cursor::new(start).chain(file);
+    let file = Cursor::new(start).chain(file.into_inner());
     let text: Box<dyn Read> = match is_gzipped {
         true => Box::new(MultiGzDecoder::new(BufReader::with_capacity(FILE_BUFFER_BYTES, file))),
         false => Box::new(file),
