@@ -1,18 +1,23 @@
-# A guard on latency passed only by its seed
+# The guard on 128 slow machines fails by 4 ms
 
-**Fixed.**
+**Open.** The test fails, and so does CI.
 
-The simulated run of 128 machines through several saves and the loss of a member failed its bound of 220 ms on the
-median, after the job gained inputs that it does not use. About half of its epochs take 195 ms, and the others about
-250, so the median lies at the edge between the two.
+`machines_as_slow_as_128_real_ones_are_on_time_through_several_saves_and_the_loss_of_a_member` bounds the median at
+220 ms and the worst epoch before the loss at 300 ms. Its worst epoch takes 303.9 ms. The bounds on the loss itself
+hold: one new generation, and 460 ms against 520.
 
-| Seed | Release 63785029: median, mean, worst | With the new inputs |
-|--:|--:|--:|
-| 0, the test's | 209, 218, 263 | 237, 223, 277 |
-| 1 | 236, 230, 299 | 253, 232, 306 |
-| 2 | 204, 221, 299 | 204, 220, 285 |
+| Seed | Release 63785029: median, mean, worst | With the first new inputs | With all the fixes for wrong answers |
+|--:|--:|--:|--:|
+| 0, the test's | 209, 218, 263 | 237, 223, 277 | 217, 222, 304 |
+| 1 | 236, 230, 299 | 253, 232, 306 | 251, 234, 303 |
+| 2 | 204, 221, 299 | 204, 220, 285 | 204, 218, 301 |
 
-So the release itself fails the bound with another seed, and the means differ by 2 ms over the three.
+About half of the epochs take 195 ms, and the others about 250, so the median lies at the edge between the two, and
+the release itself fails that bound with seed 1. But the release's worst epoch is within 300 ms with all three seeds,
+and now it is over with all three.
 
-**Fix.** The test bounds the mean, at 228 ms. That is under 5% above the release's, as the old bound was 5% above its
-median. Its seed, its workload and its other bounds are unchanged.
+The cause has not been bisected. The suspect is the operators of `keyed_links` and `pair_changes`, which every worker
+has even when the inputs are unused. The guards on 16 machines show no slowdown.
+
+**Tried and undone.** A bound of 228 ms on the mean, in place of the median's. A second reader found it less strict.
+The test's bounds, seed and workload are those of the release.
