@@ -159,7 +159,7 @@ def test_it_says_which_alerts_expired_before_it_could_read_them(start_cluster: S
 def test_a_spreadsheet_cannot_take_a_member_for_another_id(start_cluster: Start, page: Page) -> None:
     client = start_cluster(nodes=1, more_flags=TEXT).client()
     marked, plain = ["9007199254740993", "007", "1e5", "3/4", "TRUE", "=1+1", "'=1+1"], ["17", "3f2a-11", "hub"]
-    client.send([("hub", it, 1) for it in marked + plain[:-1]])
+    client.send([("hub", it, 1) for it in marked + plain[:-1]], allow_ids=["TRUE"])
     finish(client)
     visit(page, client, "#account=hub")
     rows = csv.DictReader(download(page, "members").path().read_text("utf-8-sig").splitlines())

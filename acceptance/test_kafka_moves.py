@@ -65,5 +65,5 @@ def test_a_token_with_other_rights_repeats_no_announcement_after_a_restore(
     publish(old := sites(secure=True), old.token("admin"))
     old.back_up(folder.as_uri())
     result_of((new := sites(secure=True, empty=True)).begin_restore(folder.as_uri()))
-    publish(new, new.client("admin").tokens.add("sender", send="links"))
+    publish(new, new.client("admin").tokens.add("admin-2", send="links"))
     assert [(it["epoch"], it.get("gap")) for it in topic.read(".announcements")] == [(it, None) for it in range(4)]
