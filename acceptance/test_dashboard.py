@@ -22,7 +22,9 @@ class Prometheus:
 
     def __init__(self, cluster, folder):
         config = (DEPLOY / "prometheus.yml").read_text().replace("scrape_interval: 5s", "scrape_interval: 1s")
-        (folder / "prometheus.yml").write_text(re.sub(r"targets: \[.*\]", f"targets: {cluster.addresses}", config))
+        addresses = iter(cluster.addresses)
+        config = re.sub(r"targets: \[.*\]", lambda _: f"targets: {[next(addresses)]}", config)
+        (folder / "prometheus.yml").write_text(config)
         (folder / "prometheus.token").write_text(cluster.client("admin").tokens.add("prometheus"))
         for file in [DEPLOY / "alerts.yml", cluster.folder / "ca.pem"]:
             shutil.copy(file, folder)
