@@ -24,6 +24,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [refused-sightings-raise-no-alarm](refused-sightings-raise-no-alarm.md) | Refused sightings raise no alarm while links are taken |
 | [replay-is-slower-than-its-estimate](replay-is-slower-than-its-estimate.md) | Machines that are busy with packets replay for longer than is estimated |
 | [replay-with-a-straggler-is-late](replay-with-a-straggler-is-late.md) | A replay with a straggler is late |
+| [the-checker-recovers-late-on-a-starved-host](the-checker-recovers-late-on-a-starved-host.md) | The checker's clusters recover late on a starved host |
 | [two-nodes-had-no-majority-without-a-fault](two-nodes-had-no-majority-without-a-fault.md) | A new cluster of two nodes had no majority for two minutes, with no fault |
 | [two-thin-links-stall-a-replay](two-thin-links-stall-a-replay.md) | Two thin links of five stall a replay |
 
