@@ -13,3 +13,6 @@ It ran on a virtual machine whose host took 50 to 65% of the CPU time, by `vmsta
 
 The release is late too, which points to the host. That does not clear the new code, and seed 5, with zones, has no
 counterpart in the release. Run it on a quiet machine. No limit or seed was changed.
+
+An independent check of one cluster in three zones then passed with the same debug program: 25 faults with seed 315168,
+no loss and no wrong answer, and a slowest recovery of 6.4 s.
