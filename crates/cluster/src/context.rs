@@ -19,6 +19,9 @@ use crate::protocol::{
 use crate::timing::Timings;
 
 const USUAL_KEEP_BYTES: u64 = 1 << 30;
+/// A recovery fetches the histories that are on the disks too. So those may be no larger than so many tenths of the
+/// memory, which is about the most that a checkpoint has of other state.
+const UNCOUNTED_TENTHS: u64 = 3;
 
 /// Who is waiting for the answer to a request made of the ledger.
 #[derive(Clone, Copy, Debug)]
@@ -109,6 +112,7 @@ impl Context {
         let held = spans.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
         horizons.held = held.map(|it| (it, bytes.saturating_add(tenth) / workers));
         horizons.last_resort = self.history.last_resort(tenth / workers);
+        horizons.most_saved = Some(bytes.max(tenth.saturating_mul(UNCOUNTED_TENTHS)) / workers);
         horizons
     }
 

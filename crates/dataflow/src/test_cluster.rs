@@ -264,6 +264,9 @@ impl TestCluster {
             (0..self.setup.ranks).map(|rank| Setup { rank: Rank(rank), ..self.setup.clone() });
         let engines = setups.map(|setup| Engine::new(&self.dataflow, setup, Arc::new(Polled)));
         self.engines = engines.collect::<Result<_, _>>()?;
+        // Cold values leave memory at once on every other node, and never on the rest.
+        let with_disks = self.engines.iter().skip(1).step_by(2);
+        with_disks.for_each(|it| it.keep_cold_in(Arc::new(crate::cold::EagerStore)));
         self.checkpoints.restore(&self.engines, survivors);
         self.engines.iter().for_each(Engine::start);
         Ok(())

@@ -4,6 +4,8 @@
 //! a client is waiting for never includes a checkpoint. No write is reported done before its sync.
 
 mod ballast;
+mod cold_file;
+mod extents;
 mod files;
 mod fingerprint;
 mod folder;
@@ -37,6 +39,7 @@ use tidewater_ledger::{
     BlobId, DiskError, DiskId, DiskRequest, DiskResult, Ledger, LogKey, Stored, Urgency, YIELDED,
 };
 
+use self::cold_file::ColdFile;
 pub(crate) use self::files::SETTINGS;
 use self::files::{RESERVE_BYTES, is_full};
 pub use self::folder::DISK_FORMAT;
@@ -84,6 +87,8 @@ pub(crate) struct Disk {
     patrol: ThreadPool,
     /// Present if the folder may have a hidden quota.
     prober: Option<ThreadPool>,
+    /// What [`Disk::room_bytes`] last found.
+    last_room: Arc<AtomicU64>,
     store: Arc<Store>,
 }
 
@@ -175,9 +180,19 @@ impl Disk {
             patrol: ThreadPool::spawn("disk-patrol", 1, Priority::Normal),
             prober: (store.folder.probe.is_some())
                 .then(|| ThreadPool::spawn("disk-probe", 1, Priority::Normal)),
+            last_room: Arc::default(),
             store,
         };
         Ok((disk, stored))
+    }
+
+    /// A place for the workers' cold values, of which the newest `resident_bytes` stay in memory.
+    pub(crate) fn cold_store(
+        &self,
+        resident_bytes: usize,
+    ) -> Arc<dyn tidewater_dataflow::ColdStore> {
+        let (folder, room) = (self.store.folder.path.clone(), self.last_room.clone());
+        Arc::new(ColdFile::spawn(folder, resident_bytes, move || room.load(Relaxed)))
     }
 
     /// Starts a request, and returns at once.
@@ -248,7 +263,9 @@ impl Disk {
 
     /// How many more bytes of fragments would fit.
     pub(crate) fn room_bytes(&self) -> u64 {
-        self.store.room_bytes()
+        let room = self.store.room_bytes();
+        self.last_room.store(room, Relaxed);
+        room
     }
 
     /// Whether part of a long write has been finished since this was last asked.

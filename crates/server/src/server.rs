@@ -230,7 +230,7 @@ impl Parts {
             transport.clone(),
         ));
         let control = Control {
-            node: build_node(&job, settings, stored, &runner)?,
+            node: build_node(&job, settings, stored, &runner, &disk)?,
             started: Instant::now(),
             events: events.clone(),
             transport: transport.clone(),
@@ -345,6 +345,11 @@ fn trace_bytes(memory: u64) -> usize {
     (memory.saturating_sub(4 << 30) / 96).max(memory / 512).min(128 << 20) as usize
 }
 
+/// How much of the newest cold state stays in memory, for the readers that follow and for the next save.
+fn resident_cold_bytes(memory: u64) -> usize {
+    (memory / 256).min(32 << 20) as usize
+}
+
 fn node_settings(
     job: &Job,
     config: &Config,
@@ -391,10 +396,15 @@ fn build_node(
     settings: tidewater_cluster::Config,
     stored: Stored,
     runner: &EngineRunner,
+    disk: &Disk,
 ) -> Result<Node> {
     let (dataflow, wake) = (job.dataflow().clone(), runner.wake());
-    let build =
-        move |setup| Engine::new(&dataflow, setup, wake.clone()).map_err(|it| it.to_string());
+    let cold_store = disk.cold_store(resident_cold_bytes(settings.memory_budget));
+    let build = move |setup| {
+        let engine = Engine::new(&dataflow, setup, wake.clone()).map_err(|it| it.to_string())?;
+        engine.keep_cold_in(cold_store.clone());
+        Ok(engine)
+    };
     let seed = u64::from_le_bytes(random_bytes());
     Node::new(settings, stored, Box::new(build), seed, Default::default())
         .map_err(|it| anyhow!("{it}"))

@@ -130,6 +130,9 @@ pub(crate) const BACKDATING: Duration = Duration::from_secs(3);
 /// damaged. A device that drops out for a moment would otherwise cost the node its disk, and one that
 /// nodes share would cost them all. A node with a bad sector starts this much later.
 pub(crate) const RETRY_READS_FOR: Duration = Duration::from_secs(5);
+/// How often the file of cold state is shortened, and a write to it that has failed is tried again. Each try goes
+/// through all the pieces that wait.
+pub(crate) const COLD_UPKEEP_EVERY: Duration = Duration::from_secs(5);
 
 /// The pause between two of those tries.
 pub(crate) const RETRY_READS_EVERY: Duration = Duration::from_millis(100);

@@ -13,7 +13,7 @@ use tidewater_progress::{Epoch, Graph, Location, ScopeId, StuckCycle, WorkerId};
 use super::LoopLimit;
 use crate::state::{Cuts, States};
 use crate::worker::{Arrivals, Operator, SharedLog, Watcher};
-use crate::{Horizons, Router};
+use crate::{ColdStorage, Horizons, Router};
 
 /// Why a dataflow cannot run.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -91,6 +91,8 @@ pub(crate) struct Environment {
     pub cuts: Arc<Cuts>,
     /// The oldest epochs that workers must keep.
     pub horizons: Arc<Mutex<Horizons>>,
+    /// See [`Scope::cold_storage`](crate::Scope::cold_storage).
+    pub cold_storage: ColdStorage,
     /// See [`Scope::is_short_of_memory`](crate::Scope::is_short_of_memory).
     pub is_short_of_memory: Arc<AtomicBool>,
     /// See [`Scope::closed_at`](crate::Scope::closed_at).

@@ -137,6 +137,11 @@ impl Scope {
         state
     }
 
+    /// Makes values for keyed state that are written once and seldom read. A node moves them to its disk.
+    pub fn cold_storage(&self) -> crate::ColdStorage {
+        self.blueprint().environment.cold_storage.clone()
+    }
+
     /// Lets the outside world put questions to this worker, as of a complete epoch.
     ///
     /// Later epochs may be at work when a question comes, so `answer` must read only keyed state

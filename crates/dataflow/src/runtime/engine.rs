@@ -59,6 +59,7 @@ impl Engine {
             secret: setup.secret,
             cuts: Arc::new(Cuts::new(setup.first_epoch)),
             horizons: Arc::default(),
+            cold_storage: Default::default(),
             is_short_of_memory: Arc::default(),
             closed_at: Arc::default(),
             skipped_time: Arc::default(),
@@ -93,6 +94,11 @@ impl Engine {
     /// through [`Engine::work`], as a test would want.
     pub fn catch_panics(&mut self) {
         self.catches_panics = true;
+    }
+
+    /// Lets [cold values](crate::Cold) leave memory for `store`. Call it at most once, before any restore.
+    pub fn keep_cold_in(&self, store: Arc<dyn crate::ColdStore>) {
+        self.environment.cold_storage.set_store(store);
     }
 
     /// Lets in no epoch up to `last` until the one before it is complete. That is slower, but
@@ -404,7 +410,8 @@ impl Engine {
         chunk: &[u8],
         segments: SegmentSet,
     ) -> Result<(), RestoreError> {
-        self.states(worker).ok_or(RestoreError::Elsewhere(worker))?.restore(chunk, segments)
+        let states = self.states(worker).ok_or(RestoreError::Elsewhere(worker))?;
+        self.environment.cold_storage.adopting(|| states.restore(chunk, segments))
     }
 
     /// Has workers keep undo logs back to each cut from `oldest` on, while they track changes. Logs begin

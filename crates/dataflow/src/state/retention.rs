@@ -15,11 +15,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::{Epoch, State};
+use crate::{Epoch, Footprint, State};
 
 /// Workers keep this many epochs more than they must, for requests that are on their way and for
 /// nodes that have not yet heard the latest announcement.
 const MARGIN: u64 = 20;
+/// A history that is not counted is weighed once in so many epochs, unless memory is short.
+const WEIGHED_EVERY: u64 = 16;
 
 /// The kinds of read, which are promised for different lengths of time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +53,8 @@ pub struct Horizons {
     /// Present if memory stays short though the counted history has given way. It is how many bytes one
     /// worker may then keep in a history that is not counted.
     pub last_resort: Option<u64>,
+    /// How many bytes such a history may have in one worker's checkpoint, wherever they are now.
+    pub most_saved: Option<u64>,
 }
 
 impl Horizons {
@@ -169,12 +173,19 @@ impl Retention {
         self.expire_before(end)
     }
 
-    /// For a history that counts no bytes, so that it outlasts the others: further epochs to forget, if it has
-    /// too many `bytes` while memory stays short. That is the older half of those that are not promised or held.
+    /// For a history that counts no bytes, so that it outlasts the others: further epochs to forget, if it is
+    /// too large for a checkpoint, or for memory that stays short. That is the older half of those that are not
+    /// promised or held.
     #[must_use = "each epoch is returned only once"]
-    pub fn give_way(&self, bytes: impl FnOnce() -> usize) -> Vec<Epoch> {
+    pub fn give_way(&self, size: impl FnOnce() -> Footprint) -> Vec<Epoch> {
         let horizons = *self.horizons.lock();
-        if horizons.last_resort.is_none_or(|most| bytes() as u64 <= most) {
+        // To weigh a long history takes a while, and it grows slowly.
+        let is_turn = horizons.of(self.reads).0.is_multiple_of(WEIGHED_EVERY);
+        let limits = [horizons.last_resort, horizons.most_saved.filter(|_| is_turn)];
+        let Footprint { resident, saved } =
+            if limits == [None; 2] { Footprint::default() } else { size() };
+        let fits = |bytes, limit: Option<u64>| limit.is_none_or(|most| bytes as u64 <= most);
+        if fits(resident, limits[0]) && fits(saved, limits[1]) {
             return Vec::new();
         }
         let mut oldest = self.oldest.lock();
@@ -212,7 +223,12 @@ impl Retention {
     /// Whether `epoch` has not expired. Ask while holding the lock on the state that the answer
     /// comes from, and if it has, answer that it is forgotten.
     pub fn keeps(&self, epoch: Epoch) -> bool {
-        self.oldest.lock().get(&()).is_none_or(|&oldest| epoch >= oldest)
+        epoch >= self.oldest()
+    }
+
+    /// The first epoch that it [keeps](Self::keeps).
+    pub fn oldest(&self) -> Epoch {
+        self.oldest.lock().get(&()).copied().unwrap_or_default()
     }
 }
 
@@ -223,22 +239,31 @@ mod tests {
 
     #[test]
     fn an_uncounted_history_gives_way_only_as_a_last_resort_and_keeps_what_is_promised() {
-        let job = |scope: &Scope| {
-            let retention = scope.with_longer_history(scope.retention("a", Reads::Feeds), "sizes");
-            let oldest_with = |last_resort, bytes| {
-                let wanted = Some((Epoch(0), 0));
-                *retention.horizons.lock() =
-                    Horizons { wanted, last_resort, ..Horizons::behind(Epoch(2000)) };
-                for _ in 0..20 {
-                    retention.expire().chain(retention.give_way(|| bytes)).for_each(drop);
-                }
-                (0..).find(|&at| retention.keeps(Epoch(at)))
-            };
-            assert_eq!(oldest_with(None, 1 << 30), Some(0));
-            assert_eq!(oldest_with(Some(1000), 1000), Some(0));
-            assert_eq!(oldest_with(Some(1000), 1001), Some(1700));
+        let job = |resident, saved| {
+            move |scope: &Scope| {
+                let retention =
+                    scope.with_longer_history(scope.retention("a", Reads::Feeds), "sizes");
+                let oldest_with = |last_resort, resident, saved| {
+                    let (wanted, most_saved) = (Some((Epoch(0), 0)), Some(1 << 30));
+                    *retention.horizons.lock() = Horizons {
+                        wanted,
+                        last_resort,
+                        most_saved,
+                        ..Horizons::behind(Epoch(1900))
+                    };
+                    let bytes = Footprint { resident, saved };
+                    for _ in 0..20 {
+                        retention.expire().chain(retention.give_way(|| bytes)).for_each(drop);
+                    }
+                    (0..).find(|&at| retention.keeps(Epoch(at)))
+                };
+                assert_eq!(oldest_with(None, 1 << 30, 1 << 30), Some(0));
+                assert_eq!(oldest_with(Some(1000), 1000, 1 << 30), Some(0));
+                assert_eq!(oldest_with(Some(1000), resident, saved), Some(1600));
+            }
         };
-        TestCluster::new(job, 1, 1, 0).unwrap();
+        TestCluster::new(job(1001, 0), 1, 1, 0).unwrap();
+        TestCluster::new(job(0, 2 << 30), 1, 1, 0).unwrap();
     }
 
     #[test]

@@ -129,7 +129,7 @@ impl<K: Record, V: Record> UndoLog<K, V> {
     #[inline]
     fn keep(&mut self, entry: &(K, V)) {
         if needs_drop::<(K, V)>() {
-            self.open.bytes += borsh::object_length(entry).unwrap_or(0);
+            self.open.bytes += crate::cold::resident_length(entry);
         }
         self.open.push(entry.0.clone(), Step::Put(entry.1.clone()));
     }

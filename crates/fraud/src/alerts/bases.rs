@@ -1,10 +1,10 @@
 //! Remains that are stored as differences. A ring that breaks up again and again has nearly the same members
 //! each time, so those are stored once, as a *base*.
 //!
-//! A base is kept for exactly as long as some difference refers to it.
+//! A base is kept for as long as some difference refers to it, and then until its turn in a sweep.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Epoch, Scope, State};
+use tidewater::{Cold, ColdStorage, Epoch, Footprint, Scope, SegmentSet, State};
 
 use super::remains::{Difference, Remains};
 
@@ -20,23 +20,30 @@ pub struct Based {
 
 #[derive(Clone)]
 pub struct Bases {
-    accounts: State<(u64, Epoch), Vec<u64>>,
+    accounts: State<(u64, Epoch), Cold<Vec<u64>>>,
     /// By ring, the first and the last epoch that uses each of its bases, oldest first.
     spans: State<u64, Vec<(Epoch, Epoch)>>,
+    storage: ColdStorage,
 }
 
 impl Bases {
     pub fn new(scope: &Scope) -> Self {
-        Self { accounts: scope.local("bases of remains"), spans: scope.local("spans of bases") }
+        Self {
+            accounts: scope.local("bases of remains"),
+            spans: scope.local("spans of bases"),
+            storage: scope.cold_storage(),
+        }
     }
 
     /// The result can be expanded until it is released.
     pub fn reduce(&self, ring: u64, epoch: Epoch, remains: &Remains) -> Based {
         let (mut accounts, mut spans) = (self.accounts.lock(), self.spans.lock());
         let spans = spans.get_or_insert_with(ring, Vec::new);
-        if let Some((base, last)) = spans.last_mut() {
-            let old = accounts.get(&(ring, *base)).expect("a span has its base");
-            let difference = remains.difference_from(old);
+        // An epoch does not wait for the disk, so a base that has left memory is not used again.
+        if let Some((base, last)) = spans.last_mut()
+            && let Some(old) = accounts.get(&(ring, *base)).and_then(Cold::get_if_resident)
+        {
+            let difference = remains.difference_from(&old);
             if difference.drift() * DRIFT_ONE_IN <= old.len() {
                 *last = epoch;
                 return Based { base: *base, difference };
@@ -45,27 +52,31 @@ impl Bases {
         let new = Vec::from_iter(remains.accounts());
         let difference = remains.difference_from(&new);
         spans.push((epoch, epoch));
-        accounts.insert((ring, epoch), new);
+        accounts.insert((ring, epoch), self.storage.put(&new));
         Based { base: epoch, difference }
     }
 
     pub fn expand(&self, ring: u64, based: &Based) -> Option<Remains> {
-        Some(based.difference.apply_to(self.accounts.lock().get(&(ring, based.base))?))
+        let base = self.accounts.lock().get(&(ring, based.base))?.clone();
+        Some(based.difference.apply_to(&base.get()))
     }
 
-    /// Epochs must be released in order.
-    pub fn release(&self, ring: u64, epoch: Epoch) {
+    /// Takes word that every epoch up to this one has expired, and sweeps one part of the rings.
+    pub fn release(&self, expired: Epoch) {
         let (mut accounts, mut all) = (self.accounts.lock(), self.spans.lock());
-        if all.get(&ring).is_some_and(|spans| spans[0].1 == epoch) {
-            let mut spans = all.remove(&ring).expect("it was just seen");
-            accounts.remove(&(ring, spans.remove(0).0));
+        let part = all.part(expired.0 as usize % SegmentSet::COUNT);
+        for ring in Vec::from_iter(part.filter(|it| it.1[0].1 <= expired).map(|it| *it.0)) {
+            let mut spans = all.remove(&ring).expect("it was listed");
+            for (base, _) in spans.extract_if(.., |span| span.1 <= expired) {
+                accounts.remove(&(ring, base));
+            }
             if !spans.is_empty() {
                 all.insert(ring, spans);
             }
         }
     }
 
-    pub fn bytes(&self) -> usize {
-        self.accounts.lock().iter().map(|it| size_of_val(&it.1[..])).sum()
+    pub fn footprint(&self) -> Footprint {
+        self.accounts.lock().iter().map(|it| it.1.footprint()).sum()
     }
 }

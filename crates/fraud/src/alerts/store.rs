@@ -1,10 +1,12 @@
-//! One worker's alerts of past epochs. They are kept for all of `--keep`, unless they and their text ids are large and
-//! memory stays short once all other history has given way.
+//! One worker's alerts of past epochs. Their pages are [cold](Cold), and are kept for all of `--keep`, unless they
+//! and their text ids [must give way](Retention::give_way).
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Epoch, FEED, Reads, Record, Retention, Scope, State};
+use tidewater::{
+    Cold, ColdStorage, Epoch, FEED, Footprint, Reads, Record, Retention, Scope, State,
+};
 
 use super::bases::{Based, Bases};
 use super::remains::Remains;
@@ -14,9 +16,8 @@ use super::share::Body;
 pub const ALERTS: &str = FEED;
 /// A page ends once it holds so many numbers. Tests take few, so that they have many pages.
 const PAGE: usize = if cfg!(debug_assertions) { 64 } else { 8192 };
-/// Once so many bytes of whole remains are kept, an epoch adds one page, and has the rest as differences. Until
-/// then nothing is stored that would bar the way back to a release without those.
-const MOST_WHOLE_BYTES: usize = if cfg!(debug_assertions) { 512 } else { 8 << 20 };
+/// Remains with fewer accounts are stored whole. A base would keep more in memory than it saved on the disk.
+const FEWEST_WITH_A_BASE: usize = if cfg!(debug_assertions) { 4 } else { 128 };
 
 /// Some alerts: each body, with the rings that have it.
 pub type Groups = Vec<(Body, Vec<u64>)>;
@@ -57,17 +58,17 @@ pub struct Answer {
 }
 
 /// The last ring of some items, and their encoding.
-type Page = (u64, Box<[u8]>);
+type Page = (u64, Cold<Vec<u8>>);
 
 /// Each epoch's items, in the order of their rings.
 #[derive(Clone)]
-struct Pages(State<(Epoch, u32), Page>);
+struct Pages(State<(Epoch, u32), Page>, ColdStorage);
 
 #[derive(Clone)]
 pub struct Store {
     alerts: Pages,
     remains: Pages,
-    /// Each epoch's further remains, whose rings come after those.
+    /// Each epoch's further remains.
     differences: Pages,
     bases: Bases,
     retention: Retention,
@@ -77,10 +78,11 @@ impl Store {
     pub fn new(scope: &Scope) -> Self {
         // No bytes are counted, so `keep_bytes` does not make alerts expire.
         let retention = scope.retention("retention of alerts", Reads::Feeds);
+        let pages = |name| Pages(scope.local(name), scope.cold_storage());
         let store = Self {
-            alerts: Pages(scope.local("alerts")),
-            remains: Pages(scope.local("remains of rings")),
-            differences: Pages(scope.local("differences of remains")),
+            alerts: pages("alerts"),
+            remains: pages("remains of rings"),
+            differences: pages("differences of remains"),
             bases: Bases::new(scope),
             retention: scope.with_longer_history(retention, "sizes of alerts"),
         };
@@ -96,16 +98,15 @@ impl Store {
         &self.retention
     }
 
-    /// `kept_for_alerts` gives the bytes of anything else that lasts as long as they do. Returns how many epochs have
+    /// `kept_for_alerts` weighs anything else that lasts as long as they do. Returns how many epochs have
     /// given way before their time.
-    pub fn expire(&self, kept_for_alerts: impl FnOnce() -> usize) -> usize {
+    pub fn expire(&self, kept_for_alerts: impl FnOnce() -> Footprint) -> usize {
         let expired = self.retention.expire();
-        let early = self.retention.give_way(|| self.bytes() + kept_for_alerts());
+        let early =
+            self.retention.give_way(|| [self.footprint(), kept_for_alerts()].into_iter().sum());
         for epoch in expired.chain(early.iter().copied()) {
-            for (_, page) in self.differences.read::<Vec<(u64, Based)>>(epoch, None) {
-                page.iter().for_each(|it| self.bases.release(it.0, epoch));
-            }
-            for Pages(pages) in self.all_pages() {
+            self.bases.release(epoch);
+            for Pages(pages, _) in self.all_pages() {
                 let mut pages = pages.lock();
                 (0..).map_while(|number| pages.remove(&(epoch, number))).for_each(drop);
             }
@@ -117,8 +118,8 @@ impl Store {
         [&self.alerts, &self.remains, &self.differences]
     }
 
-    fn bytes(&self) -> usize {
-        self.all_pages().map(Pages::bytes).iter().sum::<usize>() + self.bases.bytes()
+    fn footprint(&self) -> Footprint {
+        self.all_pages().map(Pages::footprint).into_iter().chain([self.bases.footprint()]).sum()
     }
 
     /// Both must be in ascending order of their rings.
@@ -140,13 +141,16 @@ impl Store {
             }
             Some((last?, Groups::from_iter(groups)))
         });
-        let (mut remains, mut is_first) = (remains.peekable(), true);
-        self.remains.write(epoch, || {
-            remains.peek()?;
-            let is_whole = std::mem::take(&mut is_first) || self.remains.bytes() < MOST_WHOLE_BYTES;
-            is_whole.then(|| next_page(&mut remains, |it| 2 * it.accounts().len()))?
+        let mut rest = Vec::new();
+        let mut whole = remains.filter_map(|(ring, it)| {
+            if it.accounts().len() < FEWEST_WITH_A_BASE {
+                return Some((ring, it));
+            }
+            rest.push((ring, self.bases.reduce(ring, epoch, &it)));
+            None
         });
-        let mut rest = remains.map(|(ring, it)| (ring, self.bases.reduce(ring, epoch, &it)));
+        self.remains.write(epoch, || next_page(&mut whole, |it| 2 + 2 * it.accounts().len()));
+        let mut rest = rest.into_iter();
         self.differences.write(epoch, || next_page(&mut rest, |it| it.difference.weight()));
     }
 
@@ -214,14 +218,14 @@ fn next_page<T>(
 }
 
 impl Pages {
-    fn bytes(&self) -> usize {
-        self.0.lock().iter().map(|(_, page)| page.1.len()).sum()
+    fn footprint(&self) -> Footprint {
+        self.0.lock().iter().map(|(_, page)| page.1.footprint()).sum()
     }
 
     fn write<T: Record>(&self, epoch: Epoch, next: impl FnMut() -> Option<(u64, T)>) {
         for (number, (last, page)) in (0..).zip(std::iter::from_fn(next)) {
             let bytes = borsh::to_vec(&page).expect("a vector takes any bytes");
-            self.0.lock().insert((epoch, number), (last, bytes.into()));
+            self.0.lock().insert((epoch, number), (last, self.1.put(&bytes)));
         }
     }
 
@@ -229,7 +233,7 @@ impl Pages {
     fn read<T: Record>(&self, epoch: Epoch, after: Option<u64>) -> impl Iterator<Item = (u64, T)> {
         let pages = (0..).map_while(move |number| self.0.lock().get(&(epoch, number)).cloned());
         pages.filter(move |page| Some(page.0) > after).map(|(last, bytes)| {
-            (last, borsh::from_slice(&bytes).expect("a page is read as it was written"))
+            (last, borsh::from_slice(&bytes.get()).expect("a page is read as it was written"))
         })
     }
 }
@@ -258,14 +262,15 @@ mod tests {
             let (store, epochs) = (Store::new(scope), 0..300);
             let of_epoch = |epoch| (0..RINGS).map(move |ring| remains(ring, epoch));
             epochs.clone().for_each(|it| store.add(Epoch(it), std::iter::empty(), of_epoch(it)));
-            assert!((store.bytes() as u64) < epochs.end * RINGS * SIZE * 16 / 5);
+            assert!((store.footprint().saved as u64) < epochs.end * RINGS * SIZE * 16 / 5);
             for epoch in epochs {
                 let read = store.answer(Epoch(epoch), Question::Remains((0..RINGS).collect()));
                 let [read, written] = [read.remains, of_epoch(epoch).collect()];
                 assert!(borsh::to_vec(&read).unwrap() == borsh::to_vec(&written).unwrap());
-                (0..RINGS).for_each(|ring| store.bases.release(ring, Epoch(epoch)));
+                store.bases.release(Epoch(epoch));
             }
-            assert_eq!(store.bases.bytes(), 0);
+            (300..428).for_each(|epoch| store.bases.release(Epoch(epoch)));
+            assert_eq!(store.bases.footprint().saved, 0);
         };
         TestCluster::new(job, 1, 1, 0).unwrap();
     }

@@ -96,7 +96,8 @@ impl Stage for Watch {
         (self.holder, self.keeper) = (Holder::new(self.hasher), Keeper::default());
         self.flagged.expire();
         self.flagged_rings.expire();
-        let released = || self.unused.as_ref().map_or(0, |it| it.released_bytes(epoch));
+        let released =
+            || self.unused.as_ref().map(|it| it.released_bytes(epoch)).unwrap_or_default();
         let given_way = self.store.expire(released);
         self.kinds.iter().for_each(Kinds::expire);
         self.unused.iter_mut().for_each(|it| it.begin_epoch(epoch, given_way));

@@ -43,7 +43,7 @@ impl Unused {
     }
 
     /// About what the ids take that only past epochs have.
-    pub fn released_bytes(&self, epoch: Epoch) -> usize {
+    pub fn released_bytes(&self, epoch: Epoch) -> tidewater::Footprint {
         self.registrar.register.lock().released_bytes(epoch.0)
     }
 
