@@ -86,3 +86,14 @@ def test_pages_of_several_megabytes_are_read(start_cluster):
     assert len(next(client.alerts(1)).rings) == 201
     assert len(client.links(hub, epoch=0)) == 5000
     assert client.lookup(spokes)["size"].to_pylist() == [1] * 200 + [4801] * 4800
+
+
+def test_each_part_that_a_large_ring_sheds_lists_the_smallest_that_it_lacks(start_cluster):
+    client = start_cluster().client()
+    client.send([(0, True)], input="flags")
+    announce(client, 0, [(0, to, 1) for to in range(1, 1200)])
+    announce(client, 1, [(0, to, -1) for to in (5, 1100, 1101, 1102)])
+    alerts = next(client.alerts(1)).rings
+    smallest = list(range(1000))
+    assert alerts["left"].to_pylist() == [[5, 1100, 1101, 1102], [*range(5), *range(6, 1001)], *[smallest] * 3]
+    assert "left_as" not in alerts.column_names

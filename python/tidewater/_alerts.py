@@ -38,7 +38,11 @@ def of_epoch(nodes: Nodes, heard: Announcement, max_size: int | None) -> Alerts:
     after = None
     while not pages or after:
         path = with_query(f"/v1/alerts/{heard.epoch}", max_size=max_size, after=after, limit=PAGE)
-        page, after = read_page(nodes.request("GET", path).data, "rings", ALERT)
+        reply = nodes.request("GET", path, accept="application/json; left=once")
+        page, after = read_page(reply.data, "rings", ALERT | {"left_as": "int64"})
+        places = [place if it is None else it for place, it in enumerate(page["left_as"].to_pylist())]
+        left = page["left"].take(pa.array(places, pa.int64()))
+        page = page.set_column(page.schema.get_field_index("left"), "left", left).drop(["left_as"])
         if page.schema.metadata[b"chain"].decode() != heard.chain:
             raise HistoryChanged(heard.epoch)
         pages.append(page)

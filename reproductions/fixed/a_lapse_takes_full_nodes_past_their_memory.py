@@ -3,12 +3,15 @@
 """Nodes that are full of sightings refuse all other input, or are killed when those lapse.
 
 Three small nodes take one shape of sightings until they refuse it. They must still take a link and an unlink. They are
-then filled up with other links, lose a node, and must compute the lapse within their budgets.
+then filled up with other links, lose a node, and must compute the lapse within their budgets. That takes as many
+epochs as the cluster asks for, which come as fast as they can.
 
 The arguments are the cases, by default all.
 """
 
+import re
 import sys
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import date
@@ -38,6 +41,7 @@ class Case:
 CASES = {
     "pairs": Case(1),
     "text-pairs": Case(1, ids="text"),
+    "text-groups": Case(3, limit=100, ids="text", is_flagged=True),
     "flagged-device": Case(10**8, is_flagged=True),
     "cut-device": Case(10**8, limit=1000),
     "large-devices": Case(100_000),
@@ -53,6 +57,22 @@ def finish(cluster: Cluster, at: str) -> None:
     cluster.insist("POST", f"/v1/epochs/{epoch}/close?at={at}")
     if not cluster.finish(epoch)[0]:
         verdict(False, f"epoch {epoch} was not announced")
+
+
+def catch_up(cluster: Cluster) -> int:
+    """Closes an epoch at AFTER, and before it one at each limit that the cluster names. Returns how many those were."""
+    limits: set[str] = set()
+    for _ in range(1000):
+        epoch = cluster.insist("GET", "/v1/status")["open_epoch"]
+        code, text = cluster.request(0, "POST", f"/v1/epochs/{epoch}/close?at={AFTER}", timeout=60)
+        if code == 200:
+            return len(limits)
+        if (named := re.search(r"close an epoch at (\S+)", text)) and named[1] not in limits:
+            limits.add(named[1])
+            finish(cluster, named[1])
+        else:
+            time.sleep(0.1)
+    return verdict(False, f"the time never caught up: {text}")
 
 
 def is_taken(cluster: Cluster, case: Case, batch: int) -> bool:
@@ -93,10 +113,12 @@ def peak_of(name: str) -> int:
                 verdict(False, f"{name}: one row of {to} was refused, with a forecast of {forecast} MiB")
         others = fill(cluster, OTHER_LINKS)
         cluster.kill(2)
+        steps = catch_up(cluster)
         for _ in range(3):
             finish(cluster, AFTER)
         peak = highest_peak_mib(cluster)
-        print(f"{name}: {rows} rows, forecast {forecast} MiB, {others} other links, peak {peak}", file=sys.stderr)
+        figures = f"{rows} rows, forecast {forecast} MiB, {others} other links, {steps} steps, peak {peak}"
+        print(f"{name}: {figures}", file=sys.stderr)
         return peak
 
 

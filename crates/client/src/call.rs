@@ -24,6 +24,10 @@ pub(crate) struct Call<'a> {
 
 pub(crate) enum Kind<'a> {
     Read,
+    /// A read that asks for a certain form of reply.
+    ReadAs {
+        accept: &'static str,
+    },
     /// A read whose reply may be of any length, and so is handed over unread.
     Stream {
         accept: &'static str,
@@ -81,7 +85,9 @@ impl Call<'_> {
         };
         let request = match self.kind {
             Kind::Read => request(Method::GET),
-            Kind::Stream { accept } => request(Method::GET).header(ACCEPT, accept),
+            Kind::ReadAs { accept } | Kind::Stream { accept } => {
+                request(Method::GET).header(ACCEPT, accept)
+            }
             Kind::Commit => request(Method::POST),
             Kind::Post(ref json) => with(Method::POST, json),
             Kind::Put { batch, producer, slot } => {

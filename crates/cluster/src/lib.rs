@@ -62,6 +62,7 @@ mod placement;
 mod protocol;
 mod query;
 mod status;
+mod time_limit;
 mod timing;
 mod upkeep;
 

@@ -101,6 +101,8 @@ pub(crate) fn close_lag(voters: u32) -> Duration {
 
 /// A batch that did not fit shows in a node's status for so long. Its client tries the others first.
 pub(crate) const SHORTAGE_SHOWN: Duration = seconds(10);
+/// A node that has asked to move the time's limit asks again after this long, if it has not moved.
+pub(crate) const TIME_LIMIT_RETRY: Duration = Duration::from_secs(1);
 /// How long input waits for the close that its checkpoint needs, before a replay is spent to do without.
 /// Work that is unsaved waits as long for a close, before the last closed epoch is saved instead.
 pub(crate) const WAIT_FOR_CLOSE: Duration = seconds(3);

@@ -28,6 +28,17 @@ pub struct Awaited<'a> {
     /// The test that the acknowledged rows have passed. If the offer passes it too, the job need not reserve for
     /// what it rules out. Otherwise the job must reserve as for a test that the offer does pass.
     pub vetting: Vetting,
+    /// How far the time may move.
+    pub times: Times,
+}
+
+/// In milliseconds since 1970 began.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Times {
+    /// When the last epoch closed. It may not have been computed yet.
+    pub last_close: Option<i64>,
+    /// No later epoch closes after this and that. Without it, the time may jump by any amount.
+    pub limit: Option<i64>,
 }
 
 /// How strictly offers are tested, where there is no room for the worst that so many rows can do. Each job has
@@ -78,6 +89,9 @@ pub struct Reserve {
     pub standing: u64,
     /// The worker cannot tell yet, since it has not looked at its state, or at rows that it must read.
     pub is_unknown: bool,
+    /// The [limit](Times::limit) that the job would like, if one lets it reserve less. It must move on as the time
+    /// does. A node heeds it only while memory is too full to do without.
+    pub time_limit: Option<i64>,
 }
 
 impl<'a> Awaited<'a> {

@@ -1,14 +1,17 @@
 //! A table in keyed state that can be read as of any epoch that look-ups can.
 //!
 //! Each write logs the value that it replaces. A read takes the present and then undoes the log, newest
-//! first, one page at a time, so it never holds the worker up for long.
+//! first, one page at a time, so it never holds the worker up for long. Once its epoch is over, a page is [cold](Cold).
 
 use std::hash::Hash;
+use std::io;
 use std::marker::PhantomData;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tidewater::{
-    AsOf, Epoch, Locked, Record, Retention, Router, Scope, SegmentSet, State, WorkerId,
+    AsOf, Cold, ColdStorage, Epoch, Locked, Record, Retention, Router, Scope, SegmentSet, State,
+    WorkerId,
 };
 
 /// Entries to a page of the log. Tests take few, so that they have many pages.
@@ -31,7 +34,14 @@ pub struct Table<K, V> {
 }
 
 /// An epoch, and what some of its writes replaced.
-type Page<K, V> = (Epoch, Vec<(K, Option<V>)>);
+type Page<K, V> = (Epoch, Writes<(K, Option<V>)>);
+
+/// Either is encoded as the list is.
+#[derive(Clone)]
+enum Writes<T> {
+    Open(Vec<T>),
+    Sealed(Cold<Vec<T>>),
+}
 
 /// The rows of some parts, and the next part if there is one.
 type Scanned<K, V> = (Vec<(K, V)>, Option<u32>);
@@ -43,6 +53,7 @@ pub struct Dated<K, V> {
     log: State<u64, Page<K, V>>,
     /// The number of the log's first page. The others follow it.
     first_page: State<(), u64>,
+    storage: ColdStorage,
     retention: Retention,
 }
 
@@ -68,6 +79,7 @@ impl<K: Key, V: Record + PartialEq> Table<K, V> {
             present: scope.local(name),
             log: scope.local(&format!("log of {name}")),
             first_page: scope.local(&format!("first page of {name}")),
+            storage: scope.cold_storage(),
             retention: retention.clone(),
         };
         let [some, all, any] = [(); 3].map(|()| table.clone());
@@ -122,9 +134,14 @@ impl<K: Key, V: Record + PartialEq> Dated<K, V> {
         Writer { present, log, first_page, retention, epoch, bytes: 0 }
     }
 
-    /// Drops the pages that only reads of forgotten epochs would need.
+    /// Seals the last epoch's pages, and drops those that only reads of forgotten epochs would need.
     pub fn expire(&self) {
-        let mut log = self.log.lock();
+        let (mut log, first) = (self.log.lock(), self.first_page());
+        for number in (first..first + log.len() as u64).rev() {
+            let Some((epoch, Writes::Open(writes))) = log.get(&number) else { break };
+            let sealed = (*epoch, Writes::Sealed(self.storage.put(writes)));
+            log.insert(number, sealed);
+        }
         let is_needed = |page: &Page<K, V>| self.retention.keeps(Epoch(page.0.0 - 1));
         while !log.is_empty()
             && let first = self.first_page()
@@ -193,8 +210,18 @@ impl<K: Key, V: Record + PartialEq> Dated<K, V> {
         for number in pages.rev() {
             let log = self.log.lock();
             let Some((_, writes)) = log.get(&number).filter(|page| page.0 > epoch) else { break };
-            writes.iter().rev().for_each(|(key, old)| each(key, old));
+            let mut show = |writes: &[(K, Option<V>)]| {
+                writes.iter().rev().for_each(|(key, old)| each(key, old))
+            };
+            let sealed = match writes {
+                Writes::Open(writes) => {
+                    show(writes);
+                    None
+                }
+                Writes::Sealed(writes) => Some(writes.clone()),
+            };
             Locked::unlock_fair(log);
+            sealed.iter().for_each(|writes| show(&writes.get()));
         }
         self.retention.keeps(epoch).then_some(())
     }
@@ -214,12 +241,14 @@ impl<K: Key, V: Record + PartialEq> Writer<'_, K, V> {
         // Nobody can ask how things were before the first epoch.
         if self.epoch > Epoch(0) {
             let end = self.first_page + self.log.len() as u64;
-            let has_room = |page: &Page<K, V>| page.0 == self.epoch && page.1.len() < PAGE;
+            let has_room = |page: &Page<K, V>| matches!(page, (epoch, Writes::Open(it)) if *epoch == self.epoch && it.len() < PAGE);
             let last = end.checked_sub(1).filter(|last| self.log.get(last).is_some_and(has_room));
             self.bytes += size_of::<(K, Option<V>)>() + last.map_or(PAGE_BYTES, |_| 0);
-            let page =
-                self.log.get_or_insert_with(last.unwrap_or(end), || (self.epoch, Vec::new()));
-            page.1.push((key, old));
+            let new = || (self.epoch, Writes::Open(Vec::new()));
+            match self.log.get_or_insert_with(last.unwrap_or(end), new) {
+                (_, Writes::Open(writes)) => writes.push((key, old)),
+                (_, Writes::Sealed(_)) => unreachable!("a sealed page has no room"),
+            }
         }
         true
     }
@@ -231,6 +260,21 @@ impl<K: Key, V: Record + PartialEq> Writer<'_, K, V> {
             Some(value) => self.present.insert(key, value),
             None => self.present.remove(&key),
         }
+    }
+}
+
+impl<T: Record> BorshSerialize for Writes<T> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Open(writes) => writes.serialize(writer),
+            Self::Sealed(writes) => writes.serialize(writer),
+        }
+    }
+}
+
+impl<T: Record> BorshDeserialize for Writes<T> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Cold::deserialize_reader(reader).map(Self::Sealed)
     }
 }
 

@@ -55,6 +55,12 @@ pub enum TimeObjection {
          time too, or close it with `at=now` to go on in the present"
     )]
     Replaying,
+    /// The job has memory for what expires only up to this time.
+    #[error(
+        "memory is too full for all that would lapse by `at`; close an epoch at {0} or earlier, \
+         and wait for its announcement"
+    )]
+    BeyondLimit(Timestamp),
     /// No leader has logged a time yet.
     #[error("the nodes have yet to compare their clocks; send it again")]
     NoClock,

@@ -239,7 +239,9 @@ impl From<Failure> for Problem {
             Failure::Ledger(Ledger::Time(Time::BeforeLast(_) | Time::AheadOfClocks(_))) => {
                 Code::BadRequest
             }
-            Failure::Ledger(Ledger::Time(Time::NoClock | Time::Doubted(_))) => Code::Unavailable,
+            Failure::Ledger(Ledger::Time(
+                Time::NoClock | Time::Doubted(_) | Time::BeyondLimit(_),
+            )) => Code::Unavailable,
             Failure::Ledger(Ledger::Time(_)) => Code::Conflict,
             Failure::Ledger(Ledger::DifferentContents) => Code::BatchConflict,
             Failure::Ledger(

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::replies::{AccountId, Alert, Id};
 use crate::announcements::{Announcement, Announcements};
-use crate::call::Call;
+use crate::call::{Call, Kind};
 use crate::error::{Error, parse};
 use crate::failover::fetch;
 use crate::history::Position;
@@ -70,7 +70,15 @@ impl<I: AccountId> Alerts<I> {
             none => none.insert((self.announcements.next().await?, String::new())),
         };
         let path = format!("/v1/alerts/{epoch}?max_size={}&limit={PAGE}{after}", self.max_size);
-        let page: AlertPage<I> = parse(&fetch(&self.nodes, Call::read(&path)).await?)?;
+        let call = Call { path, kind: Kind::ReadAs { accept: "application/json; left=once" } };
+        let mut page: AlertPage<I> = parse(&fetch(&self.nodes, call).await?)?;
+        for place in 0..page.rings.len() {
+            if let Some(earlier) =
+                page.rings[place].left_as.take().and_then(|it| page.rings.get(it))
+            {
+                page.rings[place].left = earlier.left.clone();
+            }
+        }
         if page.chain != *chain {
             return Err(Error::HistoryChanged { epoch: *epoch });
         }

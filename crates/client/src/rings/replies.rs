@@ -130,6 +130,9 @@ pub struct Alert<I = Id> {
     pub joined: Vec<I>,
     /// Their members that it lacks.
     pub left: Vec<I>,
+    /// While its page is being read, the place of an earlier alert that has its `left`.
+    #[serde(default, skip_serializing)]
+    pub(crate) left_as: Option<usize>,
     /// Whether any list has been cut short.
     pub truncated: bool,
 }

@@ -458,7 +458,9 @@ impl Engine {
     pub fn reserve(&self, awaited: &Awaited) -> Reserve {
         let mut all = Reserve::default();
         for reserver in self.slots.iter().flat_map(|slot| &slot.exports.reservers) {
-            let Reserve { own, on_one_worker, standing, is_unknown } = reserver(awaited);
+            let Reserve { own, on_one_worker, standing, is_unknown, time_limit } =
+                reserver(awaited);
+            all.time_limit = all.time_limit.into_iter().chain(time_limit).min();
             all.is_unknown |= is_unknown;
             all.own += own / self.slots.len() as u64;
             all.standing += standing / self.slots.len() as u64;

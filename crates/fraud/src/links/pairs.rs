@@ -147,6 +147,10 @@ impl Pairs {
         links
     }
 
+    pub fn records(&self) -> tidewater::Locked<'_, Pair, Record> {
+        self.records.now()
+    }
+
     /// How many sighted or keyed pairs connect, and how many are cut.
     pub fn sightings(&mut self) -> [u64; 2] {
         *self.sightings.get_or_insert_with(|| {

@@ -192,12 +192,10 @@ impl Stage for Links {
         let [connecting, cut] = self.pairs.sightings();
         let over_limits = self.muting.over_limits.as_ref().map(|it| it.groups.clone());
         let over_limits = over_limits.unwrap_or_default();
-        out.push(self.surveyor.part(Lapsing {
-            connecting,
-            cut,
-            over_limits,
-            ..Lapsing::default()
-        }));
+        out.push(self.surveyor.part(
+            Lapsing { connecting, cut, over_limits, ..Lapsing::default() },
+            &self.pairs.records(),
+        ));
     }
 
     fn hear_note(&mut self, note: Note, out: &mut Vec<Note>) {

@@ -1,6 +1,7 @@
 //! What the passing of time alone can make the job do, counted exactly and over all workers.
 //!
-//! Any close may come after a long outage, so **every sighting may lapse in the next epoch.** A lapse does its work
+//! Any close may come after a long outage, so **every sighting may lapse in the next epoch,** unless the time has a
+//! limit. A lapse does its work
 //! wherever the accounts are, and not where the sighting is kept. So the workers add up their counts as each epoch
 //! begins, and all price the same sum.
 
@@ -10,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::HashMap;
 use tidewater::SecretHasher;
 
+use super::deadlines::Deadlines;
 use super::tally::most_reached;
 use crate::code::kind_of;
 
@@ -19,6 +21,7 @@ pub struct Lapsing {
     /// How many sightings connect, and how many are cut.
     pub connecting: u64,
     pub cut: u64,
+    pub deadlines: Deadlines,
     /// The most sightings that one worker keeps, and the most that another does.
     pub most_kept: [u64; 2],
     pub accounts: u64,
@@ -49,6 +52,7 @@ impl Lapsing {
     pub fn add(&mut self, other: &Lapsing) {
         self.connecting += other.connecting;
         self.cut += other.cut;
+        self.deadlines.add(&other.deadlines);
         self.accounts += other.accounts;
         self.watched += other.watched;
         let ([a, b], [c, d]) = (self.most_kept, other.most_kept);

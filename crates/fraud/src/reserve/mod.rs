@@ -3,8 +3,9 @@
 //! They work only once an epoch has closed, and one row or one lapse can reach any number of links. So each
 //! worker keeps a `survey` of its accounts by their numbers of links, and the `surveyor` adds what is `lapsing` on
 //! all workers. By those, `exposure` finds the work that the awaited rows can cause, and `prices` says what it takes.
-//! No output depends on any of it.
+//! Their `deadlines` bound what can lapse in one epoch. No output depends on any of it.
 
+mod deadlines;
 mod exposure;
 mod lapsing;
 mod offer;

@@ -8,6 +8,8 @@ const RELEASED_LINK: u64 = 300;
 pub const KEPT_LINK: u64 = 100;
 /// For a sighting that lapses, on its keeper.
 pub const LAPSED_LINK: u64 = 80;
+/// For one that lapses in another step of a catch-up: its history, less the state that it frees.
+const EARLIER_LAPSE: u64 = 150;
 /// For an account that is parted from its ring, or joined to one, and on top if it is watched.
 const PARTED_ACCOUNT: u64 = 400;
 const JOINED_ACCOUNT: u64 = 700;
@@ -58,6 +60,8 @@ pub struct Work {
     pub lapsed: u64,
     pub lapsed_cut: u64,
     pub sighted: u64,
+    /// The others, which may lapse in the epochs just before.
+    pub lapsed_earlier: u64,
     /// The links that lapses release: those that it has, and those that are awaited.
     pub freed: u64,
     pub freed_awaited: u64,
@@ -103,6 +107,7 @@ impl Work {
             + cut * CUT_LINK
             + (released + freed_awaited) * RELEASED_LINK
             + lapsing * LAPSED_LINK
+            + self.lapsed_earlier * EARLIER_LAPSE
             + self.lapsed_cut.saturating_sub(parted) * (CUT_LINK - LAPSED_LINK)
             + (parted - recounted) * PARTED_ACCOUNT
             + recounted * RECOUNTED_ACCOUNT

@@ -7,11 +7,13 @@
 //! A worker's own findings wait for that sum. So an epoch's rows stay awaited until all that they made is counted.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Router, WorkerId};
+use tidewater::{Keyed, Router, WorkerId};
 use tidewater_rings::Routed;
 
+use super::deadlines::Deadlines;
 use super::exposure::{Findings, SharedExposure};
 use super::lapsing::Lapsing;
+use crate::pair::{Pair, Record};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Note {
@@ -27,6 +29,8 @@ pub struct Surveyor {
     waiting: Option<Findings>,
     /// On worker 0, the sum so far, and how many parts it has.
     sum: (Lapsing, u32),
+    /// By the last sum.
+    all_sightings: Option<u64>,
 }
 
 impl Routed for Note {
@@ -41,7 +45,7 @@ impl Routed for Note {
 
 impl Surveyor {
     pub fn new(exposure: SharedExposure, workers: u32) -> Self {
-        Self { exposure, workers, waiting: None, sum: Default::default() }
+        Self { exposure, workers, waiting: None, sum: Default::default(), all_sightings: None }
     }
 
     /// Takes this worker's `findings`. They need no sum unless the cluster `may_have_sightings`.
@@ -53,10 +57,13 @@ impl Surveyor {
     }
 
     /// Completes this worker's part of the sum, which has only the counts of `sightings`.
-    pub fn part(&self, sightings: Lapsing) -> Note {
-        let groups = &self.waiting.as_ref().expect("the survey comes first").groups;
+    pub fn part(&self, sightings: Lapsing, records: &Keyed<Pair, Record>) -> Note {
+        let Findings { groups, epoch, .. } = self.waiting.as_ref().expect("the survey comes first");
+        let kept = sightings.sightings();
+        let all = self.all_sightings.unwrap_or(kept * u64::from(self.workers));
         Note::Part(Box::new(Lapsing {
             most_kept: [sightings.sightings(), 0],
+            deadlines: Deadlines::sample(records, [kept, all], epoch.0),
             accounts: groups.accounts,
             watched: self.exposure.lock().watched,
             ..sightings
@@ -67,13 +74,15 @@ impl Surveyor {
         self.sum.0.add(part);
         self.sum.1 += 1;
         if self.sum.1 == self.workers {
-            let sum = Box::new(std::mem::take(&mut self.sum).0);
+            let mut sum = Box::new(std::mem::take(&mut self.sum).0);
+            sum.deadlines.sum_up();
             out.extend((0..self.workers).map(|it| Note::Sum(WorkerId(it), sum.clone())));
         }
     }
 
     pub fn hear_sum(&mut self, lapsing: Lapsing) {
         let findings = self.waiting.take().expect("the sum has this worker's part");
+        self.all_sightings = Some(lapsing.sightings());
         self.exposure.lock().adopt(Findings { lapsing, ..findings });
     }
 }

@@ -5,6 +5,7 @@ use std::io::Write;
 use axum::Extension;
 use axum::extract::State;
 use axum::http::HeaderMap;
+use axum::http::header::ACCEPT;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use tidewater::{Epoch, Gathered, Path, Problem, Query, Replier, Start, Workers};
@@ -22,6 +23,11 @@ const MOST_TEXTS: usize = 1 << 16;
 /// An alert has five lists of ids.
 const MOST_IN_AN_ALERT: usize = 5 * alerts::LISTED;
 const WRITTEN_NUMBER_BYTES: usize = 23;
+/// The parameter of a media type with which a reader accepts [`Alert::left_as`]. Earlier releases ignore it.
+const LEFT_ONCE: &str = "left=once";
+/// A page remembers so many lists that it may not have to repeat. A short one is not worth it.
+const MOST_REMEMBERED: usize = 32;
+const SHORTEST_REMEMBERED: usize = 8;
 
 #[derive(Clone, Copy, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -70,8 +76,36 @@ struct Alert {
     joined: Vec<Id>,
     /// Their members that it lacks.
     left: Vec<Id>,
+    /// Only for a reader whose `Accept` has `left=once`. If present, `left` is empty here, and is that of the earlier
+    /// alert in this place of `rings`, counting from 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    left_as: Option<u64>,
     /// Whether any list has been cut short.
     truncated: bool,
+}
+
+/// The lists of `left` that a page has used last, each with its place. The parts that a large ring sheds share one.
+#[derive(Clone, Default)]
+struct Repeats(Vec<(Vec<u64>, usize)>);
+
+impl Repeats {
+    fn accepted_by(headers: &HeaderMap) -> Option<Self> {
+        let mut words = headers.get(ACCEPT)?.to_str().ok()?.split([';', ',']);
+        words.any(|it| it.trim() == LEFT_ONCE).then(Self::default)
+    }
+
+    /// Empties a list that an earlier alert has had, and returns the place of that.
+    fn take(&mut self, left: &mut Vec<u64>, place: usize) -> Option<usize> {
+        if let Some(found) = self.0.iter().position(|it| it.0 == *left) {
+            self.0[..=found].rotate_right(1);
+            left.clear();
+            return Some(self.0[0].1);
+        } else if left.len() >= SHORTEST_REMEMBERED {
+            self.0.truncate(MOST_REMEMBERED - 1);
+            self.0.insert(0, (left.clone(), place));
+        }
+        None
+    }
 }
 
 /// Follow alerts
@@ -95,8 +129,10 @@ pub async fn follow_alerts(
     Query(filter): Query<Filter>,
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
-    let first_page =
-        move |epoch| gather(workers.clone(), naming.clone(), epoch, filter, (None, LARGEST_PAGE));
+    let wishes = (filter, Repeats::accepted_by(&headers));
+    let first_page = move |epoch| {
+        gather(workers.clone(), naming.clone(), epoch, wishes.clone(), (None, LARGEST_PAGE))
+    };
     replier.events(&start, &headers, first_page).await
 }
 
@@ -117,15 +153,17 @@ pub async fn alerts_of_epoch(
     Path(epoch): Path<u64>,
     Query(filter): Query<Filter>,
     Query(paging): Query<Paging>,
+    headers: HeaderMap,
 ) -> Result<Response, Problem> {
-    replier.event(gather(workers, naming, Epoch(epoch), filter, paging.parse()?)).await
+    let wishes = (filter, Repeats::accepted_by(&headers));
+    replier.event(gather(workers, naming, Epoch(epoch), wishes, paging.parse()?)).await
 }
 
 async fn gather(
     workers: Workers,
     naming: Naming,
     epoch: Epoch,
-    filter: Filter,
+    (filter, mut repeats): (Filter, Option<Repeats>),
     (after, limit): (Option<[u64; 1]>, usize),
 ) -> Result<Gathered, Problem> {
     let job = workers.stored_in(epoch).await?;
@@ -155,7 +193,9 @@ async fn gather(
     let bytes = found.bytes() + names.bytes() + longest_alert;
     let rings = (0..).map_while(move |place| {
         let mut json = Vec::from_iter((place > 0).then_some(b','));
-        write(found.get(place)?, (&naming, &names), &mut json);
+        let mut alert = found.get(place)?;
+        let left_as = repeats.as_mut().and_then(|it| it.take(&mut alert.left, place));
+        write((alert, left_as), (&naming, &names), &mut json);
         Some(json)
     });
     Ok(Gathered {
@@ -165,7 +205,11 @@ async fn gather(
 }
 
 /// Appends the JSON of an [`Alert`].
-fn write(alert: alerts::Alert, (naming, names): (&Naming, &Names), json: &mut Vec<u8>) {
+fn write(
+    (alert, left_as): (alerts::Alert, Option<usize>),
+    (naming, names): (&Naming, &Names),
+    json: &mut Vec<u8>,
+) {
     let alerts::Alert {
         ring,
         size,
@@ -187,6 +231,9 @@ fn write(alert: alerts::Alert, (naming, names): (&Naming, &Names), json: &mut Ve
     for (name, codes) in lists.into_iter().chain(cleared) {
         [",\"", name, "\":"].iter().for_each(|it| json.extend_from_slice(it.as_bytes()));
         names.write_all(&codes, json);
+    }
+    if let Some(place) = left_as {
+        write!(json, ",\"left_as\":{place}").expect("a vector takes any bytes");
     }
     write!(json, ",\"truncated\":{truncated}}}").expect("a vector takes any bytes");
 }

@@ -175,3 +175,20 @@ fn the_reserve_for_a_lapse_is_the_same_after_a_restart() {
         assert!(kept.abs_diff(at_rest(&run)) < 900, "seed {seed}: {kept} and {}", at_rest(&run));
     }
 }
+
+#[test]
+fn under_the_limit_that_it_names_the_job_reserves_for_a_step_and_no_more_lapses() {
+    let mut run = four_workers(2, 0);
+    let until = |it: u64| Timestamp(DAY + it as i64 * 1000);
+    run.feed(SIGHTINGS, &Vec::from_iter((0..LINKED).map(|it| (2 * it, 2 * it + 1, until(it)))));
+    (0..2).for_each(|_| _ = run.finish_epoch());
+    let none = RowCounts::new();
+    let unlimited = run.reserve(&awaited(&none));
+    let limit = unlimited.time_limit.unwrap();
+    assert!((until(LINKED / 11).0..until(LINKED * 10 / 64).0).contains(&limit), "{limit}");
+
+    let times = tidewater::Times { last_close: Some(0), limit: Some(limit) };
+    let limited = run.reserve(&Awaited { times, ..awaited(&none) });
+    assert_eq!(limited.time_limit, Some(limit));
+    assert!((unlimited.own / 4..unlimited.own / 2).contains(&limited.own), "{limited:?}");
+}

@@ -32,7 +32,14 @@ fn star() -> Vec<(u64, u64, i8)> {
 }
 
 pub fn awaited(acknowledged: &RowCounts) -> Awaited<'_> {
-    Awaited { acknowledged, offer: None, unread_bytes: 0, open: Epoch(2), vetting: Vetting::None }
+    Awaited {
+        acknowledged,
+        offer: None,
+        unread_bytes: 0,
+        open: Epoch(2),
+        vetting: Vetting::None,
+        times: Default::default(),
+    }
 }
 
 pub fn reserved<T: Record>(run: &TestCluster, input: &str, rows: &[T]) -> u64 {

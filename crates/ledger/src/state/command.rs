@@ -213,7 +213,7 @@ pub(crate) enum Action {
     // 50 to 59: checkpoints.
 
     // 60 to 69: admission.
-
+    MoveTimeLimit(super::time_limit::MoveTimeLimit) = 60,
     // 72 to 79: tokens.
 
     // 80 to 89: topology and health.

@@ -40,15 +40,16 @@ pub(crate) struct Forecast {
 pub(crate) struct Draft<'a> {
     epochs: &'a Epochs,
     times: Times,
+    time_limit: Option<Timestamp>,
     votes: Option<Votes>,
     batches: Vec<(Batch, Coding)>,
     ids: Vec<BatchId>,
 }
 
 impl<'a> Draft<'a> {
-    pub(super) fn of(epochs: &'a Epochs, times: &Times) -> Self {
+    pub(super) fn of(epochs: &'a Epochs, times: &Times, time_limit: Option<Timestamp>) -> Self {
         let (times, votes) = (times.latest_only(epochs.open()), epochs.votes().cloned());
-        Draft { epochs, times, votes, batches: Vec::new(), ids: Vec::new() }
+        Draft { epochs, times, time_limit, votes, batches: Vec::new(), ids: Vec::new() }
     }
 
     /// For an entry that follows `after`, and has this `time`, these `commands`, and then the descriptors
@@ -67,7 +68,7 @@ impl<'a> Draft<'a> {
             self.add(*blob, *coding, batches)?;
             if self.is_closed() {
                 let epoch = self.epochs.open();
-                self.times.close(epoch);
+                self.times.close(epoch, self.time_limit);
                 let closed_at = self.times.of(epoch);
                 return Some(Forecast { after, epoch, batches: self.batches, closed_at });
             }
@@ -88,7 +89,7 @@ impl<'a> Draft<'a> {
                 }
                 &Action::Close { epoch, part } => self.vote(epoch, part?, None),
                 &Action::CloseAt { epoch, part, at } => self.vote(epoch, part?, Some(at)),
-                Action::CloseUnvoted { .. } => None,
+                Action::CloseUnvoted { .. } | Action::MoveTimeLimit(_) => None,
                 // These can make the state refuse a descriptor, or stop the workers.
                 Action::Build(_) | Action::Resize(_) | Action::Revoke { .. } => None,
                 _ => Some(()),
@@ -102,7 +103,7 @@ impl<'a> Draft<'a> {
         let is_usual = epoch == self.epochs.open()
             && matches!(part.vote, Vote::Now | Vote::After(_))
             && (part.index < part.of && part.of == votes.parts())
-            && self.times.check(epoch, at, epoch).is_ok();
+            && self.times.check(epoch, at, epoch, self.time_limit).is_ok();
         is_usual.then(|| {
             let added = |producer| self.ids.iter().filter(|id| id.producer == producer).count();
             votes.cast(part, |producer| self.epochs.batches_of(producer) + added(producer) as u32);

@@ -41,7 +41,7 @@ pub(crate) struct Leaps {
 struct Leap {
     /// The last time before it, and the tick at which that was left.
     from: (Timestamp, u64),
-    /// When the first epoch after it closed, once one has.
+    /// When the first epoch after it closed at the clocks' time, once one has.
     to: Option<Timestamp>,
 }
 
@@ -54,8 +54,9 @@ impl Leaps {
         }
     }
 
-    /// Takes word that `epoch` has closed `at` that time and `tick`.
-    pub fn close(&mut self, epoch: Epoch, at: Timestamp, tick: u64) {
+    /// Takes word that `epoch` has closed `at` that time and `tick`. If that `is_held_back` by a limit, more of the
+    /// leap is yet to come.
+    pub fn close(&mut self, epoch: Epoch, (at, is_held_back): (Timestamp, bool), tick: u64) {
         // A salvage may have opened it again.
         self.skipped.remove(&epoch);
         let Some(Leap { from: from @ (left, since), to }) = self.present.take() else { return };
@@ -66,6 +67,10 @@ impl Leaps {
         if through > after + LEAST_LEAP {
             self.present = Some(Leap { from, to: Some(through) });
             self.skipped.insert(epoch, Skipped { after, through });
+        }
+        if is_held_back && to.is_none() {
+            self.present = Some(Leap { from, to });
+            self.skipped.extend((through > after).then_some((epoch, Skipped { after, through })));
         }
     }
 

@@ -41,6 +41,7 @@ mod sections;
 mod session;
 mod snapshot;
 mod terms;
+pub(crate) mod time_limit;
 mod times;
 mod transition;
 mod trial_base;
@@ -263,7 +264,18 @@ impl State {
 
     /// Whether the open epoch could close `at` that time, or with none given.
     pub fn check_close_at(&self, at: Option<crate::CloseAt>) -> Result<(), Failure> {
-        self.times.check(self.open_epoch(), at, self.open_epoch()).map_err(Failure::Time)
+        let open = self.open_epoch();
+        self.times.check(open, at, open, self.time_limit()).map_err(Failure::Time)
+    }
+
+    /// No epoch closes after this time, unless the one before it has.
+    pub fn time_limit(&self) -> Option<Timestamp> {
+        self.sections.time_limit
+    }
+
+    /// That, or any later time that a vote has already been allowed to give the open epoch.
+    pub fn latest_next_close(&self) -> Option<Timestamp> {
+        self.time_limit().and(self.time_limit().max(self.times.given_for(self.open_epoch())))
     }
 
     /// The tokens, and what administrators have done.
@@ -345,7 +357,16 @@ impl State {
                 "the last epoch closed at {last}, though the clocks read {now}; set the clocks, or, \
                  if they are right, run `set-time-back`"
             )),
-            (doubt, _) => doubt.map(|it| it.to_string()),
+            (Some(doubt), _) => Some(doubt.to_string()),
+            (None, _) => {
+                let (limit, now) = (self.time_limit()?, self.time()?);
+                (now > limit + CLOCKS_AGREE_WITHIN && !self.is_replaying()).then(|| {
+                    format!(
+                        "epochs close no later than {limit} for now, since memory is too full for \
+                         more to lapse at once; each close brings the time nearer to the clocks"
+                    )
+                })
+            }
         }
     }
 
@@ -599,11 +620,11 @@ impl State {
     }
 
     pub(crate) fn earliest_next_close(&self) -> Option<Timestamp> {
-        self.times.earliest_next_close().filter(|_| self.doubt.is_none())
+        self.times.earliest_next_close(self.time_limit()).filter(|_| self.doubt.is_none())
     }
 
     /// Whether the last epoch closed at a time that a client gave.
-    pub(crate) fn is_replaying(&self) -> bool {
+    pub fn is_replaying(&self) -> bool {
         self.times.is_replaying()
     }
 
@@ -613,7 +634,7 @@ impl State {
     }
 
     pub(crate) fn draft(&self) -> Draft<'_> {
-        Draft::of(&self.epochs, &self.times)
+        Draft::of(&self.epochs, &self.times, self.time_limit())
     }
 
     /// The ledger's own clock. It ticks once a second while there is a leader, whatever the time of day.

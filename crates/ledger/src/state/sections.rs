@@ -14,6 +14,7 @@ crate::sections! {
         // 50 to 59: checkpoints.
 
         // 60 to 69: admission.
+        60 => time_limit: Option<crate::Timestamp>,
 
         // 72 to 79: tokens.
 

@@ -3,7 +3,8 @@
 //!
 //! A leader begins each entry with a time that a majority's clocks have reached, and an epoch closes at
 //! that time. A client that replays history gives the times itself. The cluster is then *replaying*, and
-//! refuses a close without a time, which would jump to the present by mistake.
+//! refuses a close without a time, which would jump to the present by mistake. Either time is subject to any
+//! [limit](super::time_limit).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -55,6 +56,7 @@ impl Times {
         epoch: Epoch,
         at: Option<CloseAt>,
         open: Epoch,
+        limit: Option<Timestamp>,
     ) -> Result<(), TimeObjection> {
         let objection = match at {
             Some(CloseAt::Time(at)) if epoch < open => {
@@ -69,7 +71,10 @@ impl Times {
                 (_, Some(now)) if at > now + MOST_AHEAD_OF_CLOCKS => {
                     Some(TimeObjection::AheadOfClocks(now))
                 }
-                _ => self.disagreement(epoch, CloseAt::Time(at)),
+                (last, _) => self.disagreement(epoch, CloseAt::Time(at)).or_else(|| {
+                    let is_new = Some(at) > last.max(self.given_for(epoch));
+                    limit.filter(|&it| is_new && at > it).map(TimeObjection::BeyondLimit)
+                }),
             },
         };
         objection.map_or(Ok(()), Err)
@@ -88,11 +93,17 @@ impl Times {
         }
     }
 
-    pub fn close(&mut self, epoch: Epoch) {
+    /// Returns whether the `limit` has kept it from the clocks' time.
+    pub fn close(&mut self, epoch: Epoch, limit: Option<Timestamp>) -> bool {
         let given = self.given_for(epoch);
         (self.asked, self.is_replaying) = (None, given.is_some());
-        let at = given.or(self.clock).max(self.last_before(epoch));
+        let at = given.or(self.clock_within(limit)).max(self.last_before(epoch));
         self.closed.extend(at.map(|at| (epoch, at)));
+        given.is_none() && at < self.clock
+    }
+
+    fn clock_within(&self, limit: Option<Timestamp>) -> Option<Timestamp> {
+        self.clock.map(|now| limit.map_or(now, |limit| limit.min(now)))
     }
 
     /// Has the `epoch` that has just closed do so at the clocks' time, however late the one before it closed.
@@ -109,9 +120,9 @@ impl Times {
         self.clock
     }
 
-    /// No epoch that has yet to close will close before this, unless a client gives it an earlier time.
-    pub fn earliest_next_close(&self) -> Option<Timestamp> {
-        self.clock.filter(|_| !self.is_replaying)
+    /// No epoch that has yet to close will close before this, unless a client or a new limit says so.
+    pub fn earliest_next_close(&self, limit: Option<Timestamp>) -> Option<Timestamp> {
+        self.clock_within(limit).filter(|_| !self.is_replaying)
     }
 
     /// For a salvage or a restore: forgets the time that the votes which it drops have asked for.

@@ -217,6 +217,10 @@ impl Transition<'_> {
                 Err(Failure::VoteWaits)
             }
             Action::CloseUnvoted { epoch, at } => self.close(epoch, None, at),
+            Action::MoveTimeLimit(step) => {
+                step.apply_to(&mut self.state.sections.time_limit);
+                Ok(())
+            }
             Action::Time(TimeStep::SetBack) => self.set_time_back(),
             Action::Time(TimeStep::ForgetLeap) => {
                 self.state.sections.leaps.forget_present();
@@ -473,7 +477,7 @@ impl Transition<'_> {
         part: Option<Part>,
         at: Option<CloseAt>,
     ) -> Result<(), Failure> {
-        self.state.times.check(epoch, at, self.state.open_epoch())?;
+        self.state.times.check(epoch, at, self.state.open_epoch(), self.state.time_limit())?;
         match (self.state.doubt.filter(|_| epoch == self.state.open_epoch()), at) {
             (None, _) | (_, Some(CloseAt::Time(_))) => {}
             (Some((doubt, _)), _) => return Err(TimeObjection::Doubted(doubt).into()),
@@ -506,21 +510,21 @@ impl Transition<'_> {
         self.close_open_epoch();
         self.state.times.set_back(epoch);
         self.state.sections.leaps.set_back(epoch, self.state.clock);
-        self.note_skipped_time(epoch);
+        self.note_skipped_time(epoch, false);
         Ok(())
     }
 
-    fn note_skipped_time(&mut self, closed: Epoch) {
+    fn note_skipped_time(&mut self, closed: Epoch, is_held_back: bool) {
         if let Some(at) = self.state.times.of(closed) {
-            self.state.sections.leaps.close(closed, at, self.state.clock);
+            self.state.sections.leaps.close(closed, (at, is_held_back), self.state.clock);
         }
     }
 
     fn close_open_epoch(&mut self) {
         let saved_bytes = self.state.checkpoint().map_or(0, Checkpoint::bytes);
         let (epoch, was_replaying) = (self.state.open_epoch(), self.state.is_replaying());
-        self.state.times.close(epoch);
-        self.note_skipped_time(epoch);
+        let is_held_back = self.state.times.close(epoch, self.state.sections.time_limit);
+        self.note_skipped_time(epoch, is_held_back);
         if self.state.is_replaying() != was_replaying && self.state.format >= 17 {
             self.state.times.switches.insert(epoch);
         }

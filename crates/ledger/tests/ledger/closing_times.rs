@@ -511,3 +511,58 @@ fn known_bug_no_epoch_closes_while_a_bare_majority_has_a_slow_clock() {
     world.run_for(seconds(30));
     assert!(world.ledger(0).state().open_epoch() > open, "no epoch closed");
 }
+
+fn limit_time(world: &mut World, to: Option<Timestamp>) {
+    world.call(0, |ledger, now| ledger.limit_time(to, now)).unwrap();
+}
+
+#[test]
+fn after_an_outage_the_time_follows_its_limit_and_the_whole_leap_counts_as_skipped() {
+    let mut world = with_clocks(3, 0, Some(millis(500)));
+    let at = |hours: u64| Timestamp(0) + (ORIGIN + seconds(3600 * hours));
+    limit_time(&mut world, Some(at(1)));
+    world.run_for(seconds(5));
+    assert_last_close_is_recent(&world, 0);
+    restart_with_clocks(&mut world, ORIGIN + seconds(3600 * 10));
+    for hours in [1, 4, 7] {
+        limit_time(&mut world, Some(at(hours)));
+        world.run_for(seconds(20));
+        assert_eq!(world.ledger(0).state().last_closed_at(), Some(at(hours)));
+        assert_eq!(last_skipped(&world).unwrap().through, at(hours));
+        assert!(world.ledger(0).state().clock_warning().unwrap().contains("no later than"));
+    }
+    limit_time(&mut world, Some(at(2)));
+    world.run_for(seconds(2));
+    assert_eq!(world.ledger(0).state().last_closed_at(), Some(at(7)), "it never goes back");
+    limit_time(&mut world, None);
+    world.run_for(seconds(2));
+    assert!(last_skipped(&world).unwrap().through > at(10));
+    assert_eq!(world.ledger(0).state().clock_warning(), None);
+}
+
+#[test]
+fn a_given_time_beyond_the_limit_is_refused_unless_a_vote_has_already_given_it() {
+    let mut world = with_clocks(3, 0, None);
+    let vote = |world: &mut World, index, at| {
+        let (part, at) =
+            (Some(Part { index, of: 2, vote: Vote::Now }), CloseAt::Time(Timestamp(at)));
+        world.call(0, |ledger, now| ledger.close_at(Epoch(0), part, at, now))
+    };
+    limit_time(&mut world, Some(Timestamp(100)));
+    let refusal = Failure::Time(TimeObjection::BeyondLimit(Timestamp(100)));
+    assert_eq!(vote(&mut world, 0, 101), Err(refusal));
+    vote(&mut world, 0, 100).unwrap();
+    limit_time(&mut world, Some(Timestamp(50)));
+    assert_eq!(world.ledger(0).state().latest_next_close(), Some(Timestamp(100)));
+    vote(&mut world, 1, 100).unwrap();
+    assert_eq!(world.ledger(0).state().last_closed_at(), Some(Timestamp(100)));
+}
+
+#[test]
+fn of_two_nodes_that_move_the_limit_at_once_only_the_first_does() {
+    let mut world = with_clocks(3, 0, None);
+    let asked =
+        [1, 2].map(|it| world.ask(0, |ledger, now| ledger.limit_time(Some(Timestamp(it)), now)));
+    asked.into_iter().for_each(|it| _ = world.await_answer(it).unwrap());
+    assert_eq!(world.ledger(0).state().time_limit(), Some(Timestamp(1)));
+}

@@ -231,3 +231,26 @@ fn up_can_be_corrected_after_its_restore_is_refused_and_deletes_no_folder_but_it
     });
     assert!(site.run("ring b --to 127.0.0.1:PORT").contains("of 2 accounts"));
 }
+
+#[test]
+fn the_parts_that_a_large_ring_sheds_share_one_list_for_a_reader_that_accepts_that() {
+    let cluster = Cluster::start("");
+    load(&cluster, "flags", "account\n0\n", "");
+    let spokes = |to: std::ops::Range<u64>, delta| {
+        Vec::from_iter(to.map(|to| Change { from: 0, to, delta }))
+    };
+    cluster.announce(1, &spokes(1..2000, 1));
+    cluster.announce(2, &[spokes(5..7, -1), spokes(1900..2000, -1)].concat());
+    let read = |accept| {
+        let request = cluster.site.request(0, Method::GET, "/v1/alerts/2").header("accept", accept);
+        request.send().unwrap().text().unwrap()
+    };
+    let [plain, short] = ["*/*", "application/json; left=once"].map(read);
+    assert!(!plain.contains("left_as") && short.len() < plain.len() / 10);
+    let mut alerts = cluster.wait(async { Ok(cluster.client.alerts(Some(2), None)) });
+    let (page, plain) = (cluster.wait(alerts.next()), plain.parse::<Value>().unwrap());
+    assert_eq!(page.rings.len(), 103);
+    for (alert, right) in page.rings.iter().zip(plain["rings"].as_array().unwrap()) {
+        assert_eq!(json!(alert.left), right["left"]);
+    }
+}

@@ -1,0 +1,158 @@
+//! When the cluster's sightings lapse, by a sample. It tells how many can lapse in one epoch, if the time
+//! [has a limit](Times::limit), and what that limit should be.
+//!
+//! A *step* is an eighth of the sightings, or all that lapse at one instant if those are more. Room is always
+//! kept for one, so **the limit can always move on.**
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater::{Keyed, SegmentSet, Times};
+
+use crate::pair::{Pair, Record};
+
+/// The sample is summed up as so many times, each of which stands for an equal share of the sightings.
+pub const SHARES: u64 = 64;
+const STEP_SHARES: usize = SHARES as usize / 8;
+/// All workers together look at about so many records. The standard error of a step is then half a share.
+const SAMPLED: u64 = 2048;
+const ERROR_SHARES: usize = 2;
+/// Stands for a pair that may go at any time: one that a key holds, or of which nothing is known.
+const ANY_TIME: i64 = i64::MIN;
+
+/// Times, each with how many sightings it stands for.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Deadlines(Vec<(i64, u64)>);
+
+impl Deadlines {
+    /// A sample of the `records` of a worker that keeps so many of `all` the sightings. Each `turn` has another.
+    pub fn sample(records: &Keyed<Pair, Record>, [kept, all]: [u64; 2], turn: u64) -> Self {
+        if kept == 0 {
+            return Self::default();
+        }
+        let wanted = (SAMPLED * kept / all.max(kept)).max(2) as usize;
+        let stride = (records.len() / SegmentSet::COUNT / wanted).max(1);
+        // A part is in about the order of arrival, so it is sampled from end to end.
+        let (mut times, mut seen) = (Vec::new(), 0);
+        for part in (turn as usize..).take(SegmentSet::COUNT) {
+            let some =
+                records.part(part % SegmentSet::COUNT).skip(part / SegmentSet::COUNT % stride);
+            for (_, record) in some.step_by(stride) {
+                times.extend(if record.is_keyed() {
+                    Some(ANY_TIME)
+                } else {
+                    record.until().map(|it| it.0)
+                });
+                seen += 1;
+            }
+            if seen >= wanted {
+                break;
+            }
+        }
+        times.extend(times.is_empty().then_some(ANY_TIME));
+        let weight = kept.div_ceil(times.len() as u64);
+        Self(times.into_iter().map(|it| (it, weight)).collect())
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.0.extend(&other.0);
+    }
+
+    /// Leaves the time at which each share begins to lapse. The methods below need that.
+    pub fn sum_up(&mut self) {
+        self.0.sort_unstable();
+        let (all, mut so_far, mut shares) =
+            (self.0.iter().map(|it| it.1).sum::<u64>(), 0, Vec::new());
+        for &(time, weight) in &self.0 {
+            so_far += weight;
+            shares.resize((so_far * SHARES).div_ceil(all) as usize, (time, all / SHARES));
+        }
+        self.0 = shares;
+    }
+
+    /// How many of the [`SHARES`] can lapse in one epoch.
+    pub fn most_shares(&self, Times { last_close, limit }: Times) -> u64 {
+        let Some(limit) = limit.filter(|_| !self.0.is_empty()) else { return SHARES };
+        let due = self.through(limit.max(last_close.unwrap_or(limit)));
+        SHARES.min((due.max(self.through(ANY_TIME) + self.step()) + ERROR_SHARES) as u64)
+    }
+
+    /// The limit to have, which is the present one for as long as that will do. There is none if it would save little.
+    pub fn limit(&self, Times { last_close, limit }: Times) -> Option<i64> {
+        let (untimed, step) = (self.through(ANY_TIME), self.step());
+        if limit.is_none() && 2 * (untimed + step) > self.0.len() {
+            return None;
+        }
+        // A replica that is behind still has what closed epochs have lapsed, and must not take the limit back for that.
+        let closed = self.through(last_close.unwrap_or(ANY_TIME));
+        let will_do = |&limit: &i64| {
+            (untimed + step / 2 + 1..=closed + step + ERROR_SHARES).contains(&self.through(limit))
+        };
+        limit.filter(will_do).or_else(|| Some(self.0.get(untimed + step)?.0 - 1))
+    }
+
+    /// How many shares have begun to lapse by that time.
+    fn through(&self, time: i64) -> usize {
+        self.0.partition_point(|it| it.0 <= time)
+    }
+
+    fn step(&self) -> usize {
+        let instants = self.0[self.through(ANY_TIME)..].chunk_by(|a, b| a.0 == b.0);
+        instants.map(<[_]>::len).fold(STEP_SHARES, usize::max)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn of(times: &[i64]) -> Deadlines {
+        let mut deadlines = Deadlines(times.iter().map(|&it| (it, 1)).collect());
+        deadlines.sum_up();
+        deadlines
+    }
+
+    /// The clocks are far ahead, so each epoch closes at the limit.
+    #[test]
+    fn the_time_catches_up_in_steps_none_of_which_lapses_more_than_was_reserved() {
+        for seed in 0..200 {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let (instants, crowd, keyed) = (random.i64(8..3000), random.u8(..60), random.u8(..40));
+            let time = |_| match random.u8(..) {
+                it if it < keyed => ANY_TIME,
+                it if it < keyed + crowd => instants / 2,
+                _ => random.i64(0..instants),
+            };
+            let mut left = Vec::from_iter((0..2000).map(time));
+            let mut times = Times { last_close: Some(-1), limit: Some(-1) };
+            let (reserved, mut steps) = (of(&left).most_shares(times) * 2000 / SHARES, 0);
+            while let Some(limit) = of(&left).limit(times).filter(|_| left.len() as u64 > reserved)
+            {
+                let before = left.len();
+                left.retain(|&it| it == ANY_TIME || it > limit);
+                assert!((1..=reserved).contains(&((before - left.len()) as u64)), "seed {seed}");
+                (times, steps) = (Times { last_close: Some(limit), limit: Some(limit) }, steps + 1);
+            }
+            assert!(left.len() as u64 <= reserved && steps <= 25, "seed {seed}: {steps} steps");
+        }
+    }
+
+    #[test]
+    fn only_a_limit_that_is_in_force_lessens_the_reserve_and_none_is_asked_for_in_vain() {
+        let (spread, free) = (of(&Vec::from_iter(0..6400)), Times::default());
+        assert_eq!((spread.most_shares(free), spread.limit(free)), (SHARES, Some(799)));
+        let until = |last_close, limit| Times { last_close: Some(last_close), limit: Some(limit) };
+        assert_eq!(
+            (spread.most_shares(until(0, 700)), spread.limit(until(0, 700))),
+            (10, Some(700))
+        );
+        assert_eq!(
+            (spread.most_shares(until(0, 3199)), spread.limit(until(0, 3199))),
+            (34, Some(799))
+        );
+        assert_eq!(spread.limit(until(3000, 3199)), Some(3199));
+        assert_eq!(spread.most_shares(until(9999, 700)), SHARES);
+        for together in [of(&[5; 100]), of(&[ANY_TIME; 100]), of(&[])] {
+            assert_eq!((together.limit(free), together.limit(until(0, 1))), (None, None));
+            assert_eq!(together.most_shares(until(0, 1)), SHARES);
+        }
+    }
+}
