@@ -41,10 +41,21 @@ impl TimeLimiter {
         if is_asking || wished.or(present).is_none() || state.format() < TIME_LIMIT_SINCE_FORMAT {
             return;
         }
-        let eighths = if present.is_some() { LIFTED_BELOW_EIGHTHS } else { SET_ABOVE_EIGHTHS };
-        let needed = cx.forecast().reserving(unlimited(cx)).needed(0);
-        let is_short = is_refusing || needed > limit_of(cx.memory.smallest_budget) / 8 * eighths;
-        let to = wished.filter(|&it| is_short && (present.is_some() || is_well_ahead(it, state)));
+        let (forecast, unlimited) = (cx.forecast(), unlimited(cx));
+        let most = limit_of(cx.memory.smallest_budget);
+        let is_short =
+            |eighths| is_refusing || forecast.reserving(unlimited).needed(0) > most / 8 * eighths;
+        let is_called_for = match present {
+            None => {
+                is_short(SET_ABOVE_EIGHTHS) && wished.is_some_and(|it| is_well_ahead(it, state))
+            }
+            // One that holds the time back goes as soon as all the rest can lapse at once.
+            Some(limit) if state.last_closed_at() >= Some(limit) => {
+                forecast.in_company(unlimited).needed(0) > most
+            }
+            Some(_) => is_short(LIFTED_BELOW_EIGHTHS),
+        };
+        let to = wished.filter(|_| is_called_for);
         if to != present {
             self.asked = Some((present, cx.now));
             cx.request(Waiter::Nobody, |ledger, now| ledger.limit_time(to, now));
