@@ -32,6 +32,8 @@ pub struct Limits {
     pub dense: u64,
     /// The most probes that a worker sends, and plans that it keeps, while an epoch's changes are still being applied.
     pub ahead: usize,
+    /// The most links that a worker probes because the labels show that its samples have missed some.
+    pub doubted: usize,
     /// How often a worker tells the coordinator of a set's growth before it waits for the end of the round.
     pub reported: usize,
     /// The most weight that a worker moves before it waits for that to arrive.
@@ -52,14 +54,15 @@ impl Default for Limits {
             cached: 128,
             heavy: 1 << 14,
             block: 1 << 18,
-            hot: 1 << 15,
+            hot: 1 << 17,
             effort: 64,
             probes: 3,
-            labelled: 1 << 21,
+            labelled: 1 << 22,
             hooked: 1 << 21,
             hookable: 160,
             dense: 64,
             ahead: 1 << 14,
+            doubted: 1 << 13,
             reported: 1 << 9,
             in_flight: 1 << 19,
             bulk: 1 << 15,
@@ -91,6 +94,7 @@ impl Limits {
             ahead: one_of(&[5, 10_000, 10_000]) as usize,
             hooked: one_of(&[0, 24, 10_000]) as usize,
             hookable: 0,
+            doubted: one_of(&[0, 6, 10_000]) as usize,
         }
     }
 

@@ -26,12 +26,12 @@ fn payments_needs_no_more_after_a_close() {
 
 #[test]
 fn identity_skewed_needs_no_more_after_a_close() {
-    assert_within(Shape::IdentitySkewed, 1, [2.0, 17.5, 8.7, 73.0]);
+    assert_within(Shape::IdentitySkewed, 1, [2.0, 16.5, 8.7, 73.0]);
 }
 
 #[test]
 fn ordinary_graphs_need_no_more_after_a_close() {
-    assert_within(Shape::Ordinary, 1, [7.5, 58.0, 38.5, 396.0]);
-    assert_within(Shape::Ordinary, 2, [7.0, 47.0, 22.0, 256.0]);
-    assert_within(Shape::Ordinary, 3, [5.5, 37.0, 25.5, 264.0]);
+    assert_within(Shape::Ordinary, 1, [2.0, 19.8, 25.0, 111.0]);
+    assert_within(Shape::Ordinary, 2, [2.0, 19.5, 14.0, 88.0]);
+    assert_within(Shape::Ordinary, 3, [2.0, 17.5, 17.5, 95.0]);
 }

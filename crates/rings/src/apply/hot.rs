@@ -17,7 +17,7 @@ use crate::ids::{Address, BlockId, key};
 const SAMPLES: u32 = 16;
 
 /// The ends that are held back are spread in pieces so many times smaller than makes an account hot.
-pub const PIECES: usize = 8;
+pub const PIECES: usize = 32;
 
 #[derive(Default)]
 pub struct HotAccounts {
@@ -62,7 +62,6 @@ impl HotAccounts {
         for (at, block) in sampled.iter().filter_map(|&at| Some((at, directory.block_of(at)?))) {
             boundaries.entry((at.account, block)).or_default().push(at.key);
         }
-        boundaries.retain(|_, keys| keys.len() >= PIECES.min(most as usize));
         for (&place, ends) in &self.held_back {
             let cuts = (PIECES * ends.len() / most as usize).min(ends.len());
             let any_key = |_| key(ends[random.usize(..ends.len())].far);
