@@ -67,6 +67,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [job-failures](job-failures.md) | Catch a job's panic, try again one epoch at a time, and then halt just before the epoch that fails. |
 | [large-checkpoint-of-a-small-graph](large-checkpoint-of-a-small-graph.md) | It was 300 epochs of history, and no leak. |
 | [last-stalls](last-stalls.md) | Count only news as a leader's sign of life, move the workers off a node that cannot save, and take no steady input for a bulk load. |
+| [lean-chain](lean-chain.md) | Keep the chain of increments, and leave out of it whatever a restore can write again. |
 | [ledger-layout](ledger-layout.md) | Make rejoining one state machine, and keep each of its rules, since taking any out loses data or stalls. |
 | [ledger-rounds](ledger-rounds.md) | Hurry the entry that closes, gather for each spread, count the quorum once, and push batches. |
 | [ledger](ledger.md) | Every node votes in one Raft group, and holds a fragment of every payload. |

@@ -5,8 +5,8 @@
 ## The problem
 
 Checkpoints sent 840 to 1,300 bytes for a change of 17, and 2,253 on the worst `ordinary` seed of the scorecard. Each
-byte of changes cost six: it brought two bytes of images, and all three were coded twice over. Sixteen machines could not
-carry that, and fell 144 s behind.
+byte of changes cost six: it brought two bytes of images, and all three were coded twice over. Sixteen machines could
+not carry that, and fell 144 s behind.
 
 ## What each change gains
 
@@ -38,5 +38,5 @@ The study worked these out by arithmetic, for 16 machines at scale 1.
 | Rare full images, and a replay of netted input | 207 | 90 |
 | A lean chain in an object store, which becomes a dependency | 217 | 16 |
 
-Coding checkpoints only for the survivors of a failure took the delay after one from 15 s to 1.4. We left it out, since a
-second lost minority would then cost a replay of over 30 s.
+Coding checkpoints only for the survivors of a failure took the delay after one from 15 s to 1.4. We left it out, since
+a second lost minority would then cost a replay of over 30 s.
