@@ -133,17 +133,18 @@ impl Shard {
         &self.arrived
     }
 
-    /// `sum` may be large only if it is the first for its link.
+    /// A large `sum` is added in parts, since the table has room for only one for each link.
     #[inline]
-    pub fn add_end(&mut self, number: u32, key: u64, sum: i64) {
-        if self.arrived.last().is_none_or(|last| last.len() == CHUNK) {
-            self.make_room();
+    pub fn add_end(&mut self, number: u32, key: u64, mut sum: i64) {
+        while sum != 0 {
+            if self.arrived.last().is_none_or(|last| last.len() == CHUNK) {
+                self.make_room();
+            }
+            let part = clamp(sum).clamp(Sum::MIN + 1, Sum::MAX - 1);
+            let end = End { key, number: number as u16, sum: part };
+            self.arrived.last_mut().expect("there is room").push(end);
+            sum -= i64::from(part);
         }
-        let end = End { key, number: number as u16, sum: clamp(sum) };
-        if is_large(end.sum) {
-            self.large_sums.insert(end.link(), sum);
-        }
-        self.arrived.last_mut().expect("there is room").push(end);
     }
 
     #[cold]
@@ -281,7 +282,8 @@ mod tests {
         for _ in 0..100_000 {
             let number = random.u32(..40);
             let far = key(random.u64(..=u64::from(number * number)));
-            let sum = if random.u32(..8) < number % 9 { 1 } else { -1 };
+            let size = if number % 4 == 0 { random.i64(1..300) } else { 1 };
+            let sum = if random.u32(..8) < number % 9 { size } else { -size };
             shard.add_end(number, key(far), sum);
             *model.entry((number, far)).or_default() += sum;
         }

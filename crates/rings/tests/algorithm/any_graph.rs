@@ -235,3 +235,22 @@ fn a_sum_far_beyond_one_byte_is_kept_exactly() {
     }
     gamble.trial.epoch(&[], Ending::Finish);
 }
+
+/// Their sums fill a byte, in blocks and among the accounts that are staged.
+#[test]
+fn long_runs_of_one_change_match_the_oracle() {
+    for seed in seeds(25) {
+        let mut gamble = Gamble::new(seed, brisk);
+        let (mut random, mut made) = (Rng::with_seed(seed), Vec::new());
+        for epoch in 0..5 {
+            let mut any = || random.u64(..12 * (epoch + 1));
+            let new = Vec::from_iter((0..6).map(|_| ((any(), any()), 12 * any() as usize)));
+            // The last epoch's runs are taken back exactly, so a sum that is out by one shows.
+            let old = std::mem::replace(&mut made, new.clone());
+            let runs = new.into_iter().map(|it| (it, 1)).chain(old.into_iter().map(|it| (it, -1)));
+            let run = |(((from, to), count), delta)| vec![Change { from, to, delta }; count];
+            let ending = if random.bool() { Ending::Finish } else { Ending::Restart };
+            gamble.trial.epoch(&Vec::from_iter(runs.flat_map(run)), ending);
+        }
+    }
+}
