@@ -77,7 +77,7 @@ def test_no_ring_stays_during_a_look_up_and_the_address_names_what_is_shown(star
     expect(page.locator("#ring")).to_contain_text("As of epoch 0, account 9 is in ring 7")
     page.get_by_role("link", name="Show the latest epoch").click()
     expect(page.locator("#ring")).to_contain_text("As of epoch 1, account 9 is in ring 8")
-    expect(search(page, "20")).to_contain_text("is ignored or over its limit")
+    expect(search(page, "20")).to_contain_text("has no links that connect: it is ignored.")
     expect(search(page, "30")).to_contain_text("account 30 has no links.")
     visit(page, client, "#account=1&epoch=abc")
     expect(page.locator("#ring")).to_contain_text("must be a whole number")

@@ -70,7 +70,7 @@ def test_any_text_is_an_id_and_comes_back_as_it_was_sent(start_cluster):
     assert sorted(rows(client.export("rings"))) == others
     assert sorted(row[1:] for row in rows(next(updates).rows)) == others
     found = client.lookup([ids[-1], "never seen"] * 6000)
-    assert rows(found) == [(ids[-1], ring.id, 7, 0), ("never seen", "never seen", 1, 0)] * 6000
+    assert rows(found) == [(ids[-1], ring.id, 7, 0, None), ("never seen", "never seen", 1, 0, None)] * 6000
     assert client.evidence("never seen")["members"] == ["never seen"]
     for bad in ("", "x" * 256):
         with pytest.raises(tidewater.Refused, match="1 to 255 bytes"):

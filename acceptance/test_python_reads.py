@@ -28,10 +28,10 @@ def test_a_read_token_gets_every_list_as_a_table_of_its_epoch(start_cluster):
     announce(writer, 1, [(100, far, 1) for far in range(101, 25_000)], at="now")
 
     found = client.lookup(pandas.Series([TOP, 5, 9] * 9000, dtype="uint64"), 0)
-    assert rows(found) == [(TOP, 1, 3, 0), (5, 5, 1, 0), (9, 7, 2, 0)] * 9000
+    assert rows(found) == [(TOP, 1, 3, 0, None), (5, 5, 1, 0, None), (9, 7, 2, 0, None)] * 9000
     assert found.schema.metadata == {b"epoch": b"0", b"closed_at": b"2020-01-01T12:00:00.000Z"}
-    assert rows(client.lookup(polars.Series(["9"]))) == [(9, 7, 2, 0)]
-    assert client.lookup([]).column_names == ["account", "ring", "size", "flagged"]
+    assert rows(client.lookup(polars.Series(["9"]))) == [(9, 7, 2, 0, None)]
+    assert client.lookup([]).column_names == ["account", "ring", "size", "flagged", "muted"]
     with pytest.raises(tidewater.Rejected, match=r"accounts\[1\]"):
         client.lookup([1, 2.0])
 

@@ -74,6 +74,8 @@ class Ring:
     flagged: int = 0
     #: How many are of each kind, if the cluster's ids have kinds.
     kinds: dict[str, int] = field(default_factory=dict, compare=False, repr=False)
+    #: "ignored" or "over_limit", if that is why the account that was asked about is alone.
+    muted: str | None = field(default=None, compare=False, repr=False)
 
 
 class Client:
@@ -320,7 +322,7 @@ class Client:
         found = self.get(f"/v1/accounts/{escaped(account)}{_at(epoch)}")
         [ring], closed_at = _ids(found, [found["ring"]]), parse_time(found.get("closed_at"))
         counts = found.get("flagged", 0), found.get("kinds", {})
-        return Ring(ring, found["size"], found["epoch"], closed_at, *counts)
+        return Ring(ring, found["size"], found["epoch"], closed_at, *counts, found.get("muted"))
 
     def members(self, ring: Ring, *, kind: str | None = None) -> Iterator[Id]:
         """The accounts in a ring, or those of one `kind`, as of the epoch of its look-up."""
@@ -332,9 +334,14 @@ class Client:
             page = self.get(f"{path}&after={page['next']}")
             yield from _ids(page, page["members"])
 
-    def lookup(self, accounts: Iterable[Id], epoch: int | None = None) -> "pa.Table":
-        """``account, ring, size, flagged`` for any number of accounts, in order, as of one epoch."""
-        return _lists.lookup(self._nodes, accounts, epoch)
+    def lookup(
+        self, accounts: Iterable[Id], epoch: int | None = None, *, assuming: Iterable[tuple[Id, Id]] = ()
+    ) -> "pa.Table":
+        """``account, ring, size, flagged, muted`` for any number of accounts, in order, as of one epoch.
+
+        With `assuming`, the answer is as if up to 100 more links existed. Nothing is stored.
+        """
+        return _lists.lookup(self._nodes, accounts, epoch, assuming)
 
     def rings(
         self,

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import json
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import TYPE_CHECKING
 from urllib.parse import quote, urlencode
@@ -53,12 +53,14 @@ def with_query(path: str, **parameters: object) -> str:
     return f"{path}?{query}" if query else path
 
 
-def lookup(nodes: Nodes, accounts: Iterable[int | str], epoch: int | None) -> pa.Table:
+def lookup(
+    nodes: Nodes, accounts: Iterable[int | str], epoch: int | None, assuming: Iterable[Iterable[int | str]]
+) -> pa.Table:
     import pyarrow as pa
 
     def page(start: int, count: int = LARGEST_PAGE) -> pa.Table:
         nonlocal epoch
-        body = json.dumps({"accounts": ids[start : start + count]})
+        body = json.dumps({"accounts": ids[start : start + count]} | assumed)
         if len(body) > LARGEST_BODY and (half := count // 2):
             return pa.concat_tables([page(start, half), page(start + half, count - half)])
         try:
@@ -77,9 +79,20 @@ def lookup(nodes: Nodes, accounts: Iterable[int | str], epoch: int | None) -> pa
     ways = (getattr(accounts, name, None) for name in ("to_pylist", "to_list", "tolist"))
     values = next(filter(None, ways), lambda: list(accounts))()
     ids = [spelled(value, f"accounts[{place}]") for place, value in enumerate(values)]
+    links = [_spelled_link(link, f"assuming[{place}]") for place, link in enumerate(assuming)]
+    # An earlier release refuses even an empty list.
+    assumed: dict[str, object] = {"assuming": links} if links else {}
     first = page(0)
+    if len(ids) <= LARGEST_PAGE:
+        return first
     with ThreadPoolExecutor(LOOKUPS_AT_A_TIME) as pool:
         return pa.concat_tables([first, *pool.map(page, range(LARGEST_PAGE, len(ids), LARGEST_PAGE))])
+
+
+def _spelled_link(link: Iterable[int | str], name: str) -> list[str]:
+    if isinstance(link, (str, bytes, Mapping)) or not isinstance(link, Iterable):
+        raise TypeError(f"{name} must be a pair of accounts, as in assuming=[(customer, device)]")
+    return [spelled(end, f"{name}[{place}]") for place, end in enumerate(link)]
 
 
 def pages(
@@ -128,7 +141,8 @@ def read_page(reply: bytes, name: str, columns: dict[str, str] | None = None) ->
     def schema(types: dict[str, pa.DataType]) -> pa.Schema:
         fields = [(it, types.get(kind, kind)) for it, kind in (columns or COLUMNS[name]).items()]
         has_kinds = kinds and name in ("accounts", "rings")
-        return pa.schema(fields + [("kinds", pa.struct(kinds))] if has_kinds else fields)
+        fields += [("kinds", pa.struct(kinds))] if has_kinds else []
+        return pa.schema(fields + ([("muted", "string")] if name == "accounts" else []))
 
     rows = pa.Table.from_struct_array(pa.array(page[name], pa.struct(schema(in_json)))).cast(schema(wanted))
     if (place := rows.schema.get_field_index("cleared")) >= 0:
@@ -136,5 +150,8 @@ def read_page(reply: bytes, name: str, columns: dict[str, str] | None = None) ->
     if "kinds" in rows.column_names:
         counts = [count.combine_chunks().fill_null(0) for count in rows["kinds"].flatten()]
         filled = pa.StructArray.from_arrays(counts, ids["kinds"])
-        rows = rows.set_column(rows.num_columns - 1, "kinds", filled)
-    return dated(rows, page["epoch"], page["closed_at"], page.get("chain")), page.get("next")
+        rows = rows.set_column(rows.schema.get_field_index("kinds"), "kinds", filled)
+    rows = dated(rows, page["epoch"], page["closed_at"], page.get("chain"))
+    if page.get("hypothetical"):
+        rows = rows.replace_schema_metadata(rows.schema.metadata | {b"hypothetical": b"true"})
+    return rows, page.get("next")

@@ -31,6 +31,13 @@ pub struct Link {
     pub keys: u64,
 }
 
+impl Link {
+    /// [`describe`] also gives pairs that have no link.
+    pub(crate) fn exists(&self) -> bool {
+        self.sum > 0 || self.until.is_some() || self.keys > 0
+    }
+}
+
 /// How many flagged members each ring has.
 pub async fn flagged_in<J: AsOf>(job: &J, rings: &[Ring]) -> Result<Vec<u64>, J::Error> {
     let counts = FLAGGED_RINGS.get(job, &Vec::from_iter(rings.iter().map(|it| it.id))).await?;
@@ -75,7 +82,7 @@ pub async fn links_of<J: AsOf>(
         let start = after.map(|far| (account, far));
         let held = rings::links_from(job, &[account], ends, start, wanted).await?;
         let mut more = describe(job, &held).await?;
-        more.retain(|link| link.sum > 0 || link.until.is_some() || link.keys > 0);
+        more.retain(Link::exists);
         links.append(&mut more);
         after = held.last().map(|end| end.1);
         if held.len() < wanted || links.len() > limit {

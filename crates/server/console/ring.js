@@ -29,7 +29,9 @@ async function describeRing(account, ring, get) {
   const own = await linksOf(sought, null, LISTED_LINKS, read);
   const neighbours = own.links.length ? listLinks(sought, own, read) : "";
   if (size === 1) {
-    const why = own.links.length ? " that connect: it, or each account that it is linked to, is ignored or over its limit" : "";
+    const reason = { ignored: "it is ignored", over_limit: "it is over its limit" }[ring.muted];
+    const others = own.links.length && "each account that it is linked to is ignored or over its limit";
+    const why = reason || others ? ` that connect: ${reason || others}` : "";
     const alone = await read("/v1/links?", { accounts: [sought] });
     const sentence = html("p", {}, ...start, ` has no links${why}.${flagged ? " It is flagged." : ""}${describeLoad(alone)}`);
     return [sentence, neighbours, html("p", { class: "actions" }, ...addresses)];

@@ -52,11 +52,21 @@ impl Rings {
 
 impl<I: AccountId> Rings<I> {
     /// The ring of each account, in the same order. Any number may be given, and all are of one epoch.
-    pub async fn lookup(&self, mut accounts: &[I::Given]) -> Result<Read<Vec<Account<I>>>, Error> {
-        let mut all = self.lookup_page(take_body(&mut accounts)).await?;
+    pub async fn lookup(&self, accounts: &[I::Given]) -> Result<Read<Vec<Account<I>>>, Error> {
+        self.lookup_assuming(accounts, &[]).await
+    }
+
+    /// The same, as if up to 100 more `links` existed. Nothing is stored.
+    pub async fn lookup_assuming(
+        &self,
+        mut accounts: &[I::Given],
+        links: &[[I::Given; 2]],
+    ) -> Result<Read<Vec<Account<I>>>, Error> {
+        let start = start_of_body(links);
+        let mut all = self.lookup_page(take_body(&start, &mut accounts)).await?;
         let pinned = Self { epoch: Some(all.epoch), ..self.clone() };
         let bodies =
-            std::iter::from_fn(|| (!accounts.is_empty()).then(|| take_body(&mut accounts)));
+            std::iter::from_fn(|| (!accounts.is_empty()).then(|| take_body(&start, &mut accounts)));
         let pages = Vec::from_iter(bodies.map(|body| pinned.lookup_page(body)));
         let mut pages = stream::iter(pages).buffered(LOOKUPS_AT_A_TIME);
         while let Some(page) = pages.try_next().await? {
@@ -149,9 +159,18 @@ impl<T: DeserializeOwned> Pages<T> {
     }
 }
 
+/// The body of a look-up, up to its first account. An earlier release refuses even an empty `assuming`.
+fn start_of_body(links: &[[impl Display; 2]]) -> String {
+    let links = Vec::from_iter(links.iter().map(|it| it.each_ref().map(ToString::to_string)));
+    match links.is_empty() {
+        true => r#"{"accounts":["#.into(),
+        false => format!(r#"{{"assuming":{},"accounts":["#, serde_json::json!(links)),
+    }
+}
+
 /// The body of a look-up of as many of the first `accounts` as fit, which it takes away.
-fn take_body(accounts: &mut &[impl Display]) -> Vec<u8> {
-    let (mut body, mut count) = (br#"{"accounts":["#.to_vec(), 0);
+fn take_body(start: &str, accounts: &mut &[impl Display]) -> Vec<u8> {
+    let (mut body, mut count) = (start.as_bytes().to_vec(), 0);
     while count < LARGEST_PAGE
         && body.len() < FULL_BODY_BYTES
         && let Some(account) = accounts.split_off_first()

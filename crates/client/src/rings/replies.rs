@@ -22,6 +22,9 @@ pub struct Read<T> {
     pub epoch: u64,
     /// When it closed, in RFC 3339.
     pub closed_at: Option<String>,
+    /// Whether it is true only with the links that were [assumed](super::Rings::lookup_assuming).
+    #[serde(default)]
+    pub hypothetical: bool,
     /// What was asked for.
     #[serde(alias = "accounts", alias = "rings", alias = "hubs")]
     #[serde(alias = "members", alias = "links", alias = "path")]
@@ -47,6 +50,19 @@ pub struct Account<I = Id> {
     /// How many are of each kind.
     #[serde(default, skip_serializing_if = "Kinds::is_empty")]
     pub kinds: Kinds,
+    /// Why its links connect nothing, if it is ignored or over its limit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub muted: Option<Muted>,
+}
+
+/// Why an account's links connect nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Muted {
+    /// It is ignored, however many links it has.
+    Ignored,
+    /// It has more links than its limit.
+    OverLimit,
 }
 
 /// Accounts that are connected.

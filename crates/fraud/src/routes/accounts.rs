@@ -1,59 +1,27 @@
-//! Reading accounts: the ring of one or of many, an account's links, and the accounts with the most.
-
-use std::sync::Arc;
+//! Reading accounts' links: those of one, those among several, and the accounts with the most.
 
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::response::Response;
 use axum::{Extension, Json};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidewater::{AsOf, Path, Problem, Query, Snapshot, Workers};
-use tidewater_rings::rings_of;
+use tidewater::{Path, Problem, Query, Workers};
 use utoipa::ToSchema;
 
-use super::ids::{Asked, Id, Naming, Number};
-use super::latest::{Latest, Shared};
-use super::replies::{Described, Heading, Link, Ring};
-use super::requests::{InQuery, LARGEST_PAGE, Page, Paging, ROW_BYTES, When, reply};
+use super::ids::{Id, Naming, Number};
+use super::replies::{Heading, Link};
+use super::requests::{InQuery, Page, Paging, When, json_in, reply};
 use crate::reads;
 
 const HUBS: usize = 100;
 /// The links among so many accounts fit in the largest page.
 const LARGEST_GROUP: usize = 140;
-/// Our clients halve a list of long ids until it fits in a body of 1 MiB.
-const FULL_BODY_BYTES: usize = 256 << 10;
-
-/// An account's ring.
-#[derive(Serialize, ToSchema)]
-pub struct Account {
-    #[serde(flatten)]
-    heading: Heading,
-    #[serde(flatten)]
-    ring: Ring,
-}
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct Lookup<I> {
+struct Among<I> {
     /// Their ids.
     accounts: Vec<I>,
-}
-
-/// The rings of many accounts.
-#[derive(Serialize, ToSchema)]
-struct Accounts {
-    #[serde(flatten)]
-    heading: Heading,
-    /// In the order that they were asked for.
-    accounts: Vec<AccountInRing>,
-}
-
-#[derive(Serialize, ToSchema)]
-struct AccountInRing {
-    account: Id,
-    #[serde(flatten)]
-    ring: Ring,
 }
 
 /// One page of an account's links.
@@ -98,105 +66,6 @@ struct Hub {
     connects: bool,
 }
 
-/// The ring that an account is in, and its size.
-#[utoipa::path(
-    get,
-    path = "/v1/accounts/{id}",
-    params(("id" = String, Path, description = "Any account"), InQuery, When),
-    responses(
-        (status = 200, body = Account),
-        (status = "default", body = Problem, content_type = "application/problem+json"),
-    ),
-)]
-pub async fn account(
-    State(workers): State<Workers>,
-    Extension(naming): Extension<Naming>,
-    Extension(latest): Extension<Arc<Latest>>,
-    Path(id): Path<String>,
-    Query(in_query): Query<InQuery>,
-    Query(when): Query<When>,
-) -> Result<Json<Account>, Problem> {
-    let id = in_query.or(id)?;
-    let (asked, naming) = (&[(naming.check("id", &id)?, id)], &naming);
-    // A named epoch may have to be waited for, which must not hold up other requests.
-    let Accounts { heading, mut accounts } = if when.is_latest() {
-        let read =
-            |job: Arc<Shared>| async move { look_up((&*job, &job.snapshot), naming, asked).await };
-        latest.read(&workers, read).await?
-    } else {
-        let job = when.snapshot(&workers).await?;
-        Box::pin(look_up((&job, &job), naming, asked)).await?
-    };
-    Ok(Json(Account { heading, ring: accounts.remove(0).ring }))
-}
-
-/// The rings of up to 10,000 accounts, all as of one epoch.
-#[utoipa::path(
-    post,
-    path = "/v1/lookup",
-    params(When),
-    request_body = Lookup<String>,
-    responses(
-        (status = 200, body = Accounts),
-        (status = "default", body = Problem, content_type = "application/problem+json"),
-    ),
-)]
-pub async fn lookup(
-    State(workers): State<Workers>,
-    Extension(naming): Extension<Naming>,
-    Query(when): Query<When>,
-    body: Bytes,
-) -> Result<Response, Problem> {
-    let rows = body.split(|&it| it == b',').take(LARGEST_PAGE).count();
-    let _room = workers.room(rows * ROW_BYTES + 2 * body.len()).await?;
-    let asked = asked_in(&body, &naming, LARGEST_PAGE)?;
-    let job = when.snapshot(&workers).await?;
-    let accounts = look_up((&job, &job), &naming, &asked).await?;
-    // A client that fills a request, in ids or in bytes, has more to ask of the same epoch.
-    if asked.len() == LARGEST_PAGE || body.len() >= FULL_BODY_BYTES {
-        job.hold();
-    }
-    reply(asked.len(), accounts).await
-}
-
-async fn look_up(
-    (job, snapshot): (&impl AsOf<Error = Problem>, &Snapshot),
-    naming: &Naming,
-    asked: &[Asked],
-) -> Result<Accounts, Problem> {
-    let codes = naming.codes(job, asked).await?;
-    // It is the workers who say whether an epoch can be read, so they are asked even about nobody.
-    let rings = rings_of(job, if codes.is_empty() { &[0] } else { &codes }).await?;
-    let mut rings = Described::new(job, naming, &rings).await?;
-    let in_ring = |(place, code): (usize, u64)| {
-        rings.names.learn(code, &asked[place].1);
-        AccountInRing { account: rings.names.of(code), ring: rings.get(place) }
-    };
-    let accounts = codes.into_iter().enumerate().map(in_ring).collect();
-    Ok(Accounts { heading: Heading::new(snapshot, naming).await?, accounts })
-}
-
-fn asked_in(body: &[u8], naming: &Naming, most: usize) -> Result<Vec<Asked>, Problem> {
-    let of_number = |Number(number)| (number, String::new());
-    let of_text = |(place, id): (usize, String)| {
-        Ok((naming.check(format_args!("accounts[{place}]"), &id)?, id))
-    };
-    match naming.0.are_numbers() {
-        true => Ok(listed_in(body, most)?.into_iter().map(of_number).collect()),
-        false => listed_in(body, most)?.into_iter().enumerate().map(of_text).collect(),
-    }
-}
-
-fn listed_in<I: DeserializeOwned>(body: &[u8], most: usize) -> Result<Vec<I>, Problem> {
-    let Json(Lookup { accounts }) =
-        Json::from_bytes(body).map_err(|why| Problem::bad_request(why.body_text()))?;
-    if accounts.len() > most {
-        let why = format!("`accounts` has {} ids, and may have {most}", accounts.len());
-        return Err(Problem::bad_request(why));
-    }
-    Ok(accounts)
-}
-
 /// An account's links, whether they connect or not, in pages.
 #[utoipa::path(
     get,
@@ -230,7 +99,7 @@ pub async fn links(
     post,
     path = "/v1/links",
     params(When),
-    request_body = Lookup<String>,
+    request_body = Among<String>,
     responses(
         (status = 200, body = Group),
         (status = "default", body = Problem, content_type = "application/problem+json"),
@@ -243,7 +112,10 @@ pub async fn links_among(
     body: Bytes,
 ) -> Result<Response, Problem> {
     let _turn = workers.long_read().await?;
-    let asked = asked_in(&body, &naming, LARGEST_GROUP)?;
+    let asked = match naming.0.are_numbers() {
+        true => naming.list("accounts", json_in::<Among<Number>>(&body)?.accounts, LARGEST_GROUP),
+        false => naming.list("accounts", json_in::<Among<String>>(&body)?.accounts, LARGEST_GROUP),
+    }?;
     let job = when.snapshot(&workers).await?;
     let mut codes = naming.codes(&job, &asked).await?;
     codes.sort_unstable();

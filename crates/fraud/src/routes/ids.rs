@@ -9,7 +9,7 @@ use tidewater_rings::Ring;
 use utoipa::ToSchema;
 
 use super::stride::ID_OVERHEAD_BYTES;
-use crate::code::first_choice;
+use crate::code::{first_choice, next_choice};
 use crate::names::{codes_of, texts_of};
 
 /// A larger JSON number may have been rounded on its way here.
@@ -39,6 +39,23 @@ pub struct Names(Option<foldhash::HashMap<u64, Arc<str>>>);
 /// An id in the body of a request to a cluster whose ids are numbers.
 pub struct Number(pub u64);
 
+/// How a request's body gives an id.
+pub trait Spelling {
+    fn check(self, naming: &Naming, parameter: fmt::Arguments) -> Result<Asked, Problem>;
+}
+
+impl Spelling for Number {
+    fn check(self, _: &Naming, _: fmt::Arguments) -> Result<Asked, Problem> {
+        Ok((self.0, String::new()))
+    }
+}
+
+impl Spelling for String {
+    fn check(self, naming: &Naming, parameter: fmt::Arguments) -> Result<Asked, Problem> {
+        Ok((naming.check(parameter, &self)?, self))
+    }
+}
+
 impl Naming {
     /// Fails unless the request's `parameter` is an id. Returns that number, or a text's first choice.
     pub fn check(&self, parameter: impl fmt::Display, id: &str) -> Result<u64, Problem> {
@@ -48,6 +65,20 @@ impl Naming {
             Ids::Text { kinds } => first_choice(id, kinds),
         };
         checked.map_err(|why| Problem::bad_request(format!("`{parameter}` {why}")))
+    }
+
+    /// Fails unless the list with this `name` has ids, and at `most` so many.
+    pub fn list(
+        &self,
+        name: &str,
+        ids: Vec<impl Spelling>,
+        most: usize,
+    ) -> Result<Vec<Asked>, Problem> {
+        if ids.len() > most {
+            let why = format!("`{name}` has {} ids, and may have {most}", ids.len());
+            return Err(Problem::bad_request(why));
+        }
+        (0..).zip(ids).map(|(place, id)| id.check(self, format_args!("{name}[{place}]"))).collect()
     }
 
     /// The number of the account that the request's `parameter` names.
@@ -65,6 +96,17 @@ impl Naming {
             true => Ok(asked.iter().map(|it| it.0).collect()),
             false => codes_of(job, asked).await,
         }
+    }
+
+    /// The same, but two texts that no row has named never get one number.
+    pub async fn distinct_codes(&self, job: &Snapshot, asked: &[Asked]) -> Result<Vec<u64>, Problem> {
+        let (mut codes, mut holders) = (self.codes(job, asked).await?, foldhash::HashMap::default());
+        for (code, (_, text)) in codes.iter_mut().zip(asked) {
+            while *holders.entry(*code).or_insert(text) != text {
+                *code = codes_of(job, &[(next_choice(*code), text.clone())]).await?[0];
+            }
+        }
+        Ok(codes)
     }
 
     /// The ids of some accounts.

@@ -9,11 +9,8 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::ids::{Id, Naming};
 use super::replies::Heading;
-use super::requests::When;
+use super::requests::{MOST_LINKS, When};
 use crate::reads::path_to_flagged;
-
-/// The most links that one search reads. It keeps some tens of bytes for each.
-const MOST_LINKS: usize = 1_000_000;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

@@ -2,6 +2,7 @@
 
 use axum::Json;
 use axum::response::{IntoResponse, Response};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater::{Epoch, Problem, Snapshot, Workers};
 use utoipa::IntoParams;
@@ -10,6 +11,8 @@ const DEFAULT_PAGE: usize = 1000;
 pub const LARGEST_PAGE: usize = 10_000;
 /// About what a row takes while its page is gathered and written.
 pub const ROW_BYTES: usize = 384;
+/// The most links that one search reads. It keeps some tens of bytes for each.
+pub const MOST_LINKS: usize = 1_000_000;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -105,6 +108,10 @@ impl<const N: usize> Page<N> {
         self.snapshot.hold();
         last.map(|number| number.to_string()).join("-")
     }
+}
+
+pub fn json_in<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
+    Json::from_bytes(body).map(|it| it.0).map_err(|why| Problem::bad_request(why.body_text()))
 }
 
 /// A reply with so many `rows`. A long one is written where it holds up no other request.

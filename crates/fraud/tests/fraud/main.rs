@@ -2,6 +2,7 @@
 //!
 //! `FRAUD_SEEDS=10000 cargo test --test fraud` searches for longer.
 
+mod assuming;
 mod histories;
 mod keyed;
 mod keyed_model;

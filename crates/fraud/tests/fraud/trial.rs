@@ -75,6 +75,11 @@ impl Trial {
         self.models.last().unwrap_or(&self.blank)
     }
 
+    /// The model and the job, when a complete epoch ended.
+    pub fn as_of(&self, epoch: usize) -> (&Model, TestSnapshot<'_>) {
+        (&self.models[epoch], TestSnapshot(&self.run, Epoch(epoch as u64)))
+    }
+
     /// How many keys are in memory, deleted or not.
     pub fn keys_kept(&self) -> usize {
         let job = TestSnapshot(&self.run, Epoch(self.models.len() as u64 - 1));
@@ -227,6 +232,10 @@ impl Trial {
         let checks = async {
             check_exports(model, job).await?;
             check_lists(model, job, &accounts).await?;
+            if accounts.len() < 200 {
+                let random = &mut Rng::with_seed(accounts.iter().fold(0, |all, it| mix(all ^ it)));
+                crate::assuming::check_some((model, job), &accounts, random).await?;
+            }
             for &account in accounts.iter().take(3) {
                 check_account(model, job, account).await?;
             }

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater::client::Client;
-use tidewater::client::rings::{Account, Hub, Kinds, Link, Pages, Read, Ring, Rings};
+use tidewater::client::rings::{Account, Hub, Kinds, Link, Muted, Pages, Read, Ring, Rings};
 use tidewater::{Ids, Target};
 
 /// How many ids of standard input are looked up at a time.
@@ -24,6 +24,9 @@ pub enum Reads {
     Lookup {
         /// The accounts. With none, they are read from standard input, one on each line.
         accounts: Vec<String>,
+        /// Answer as if these two accounts were linked. It may be given up to 100 times, and nothing is stored.
+        #[arg(long, num_args = 2, value_names = ["ACCOUNT", "OTHER"])]
+        assuming: Vec<String>,
         #[command(flatten)]
         flags: Flags,
     },
@@ -98,6 +101,8 @@ struct Printer {
     epoch: Option<u64>,
     /// The header, until it has been printed.
     header: Option<&'static str>,
+    /// Whether CSV has the column `muted`, after those of the kinds.
+    has_muted: bool,
     json: bool,
 }
 
@@ -105,6 +110,10 @@ struct Printer {
 trait Line: Serialize {
     /// In CSV, each kind has a column of its own.
     fn take_kinds(&mut self) -> Option<Kinds> {
+        None
+    }
+
+    fn take_muted(&mut self) -> Option<Muted> {
         None
     }
 }
@@ -122,6 +131,10 @@ impl Line for Account<String> {
     fn take_kinds(&mut self) -> Option<Kinds> {
         Some(std::mem::take(&mut self.kinds))
     }
+
+    fn take_muted(&mut self) -> Option<Muted> {
+        self.muted.take()
+    }
 }
 
 impl Line for Ring<String> {
@@ -133,12 +146,13 @@ impl Line for Ring<String> {
 impl Reads {
     pub async fn run(self) -> Result<()> {
         match self {
-            Self::Lookup { accounts, flags } => {
-                let mut printer =
-                    Printer::new(flags, "account,ring,size,flagged")?.with_kinds().await?;
+            Self::Lookup { accounts, assuming, flags } => {
+                let printer = Printer::new(flags, "account,ring,size,flagged")?.with_kinds().await?;
+                let mut printer = Printer { has_muted: true, ..printer };
+                let (links, are_numbers) = (assuming.as_chunks().0, printer.ids.are_numbers());
                 match accounts.is_empty() {
-                    true => printer.look_up(ids_of_standard_input(printer.ids.are_numbers())).await,
-                    false => printer.look_up(accounts.into_iter().map(Ok)).await,
+                    true => printer.look_up(ids_of_standard_input(are_numbers), links).await,
+                    false => printer.look_up(accounts.into_iter().map(Ok), links).await,
                 }
             }
             Self::Rings { min_size, max_size, flagged, limit, flags } => {
@@ -194,7 +208,8 @@ fn ids_of_standard_input(are_numbers: bool) -> impl Iterator<Item = Result<Strin
 
 impl Printer {
     fn new(Flags { epoch, target, json }: Flags, header: &'static str) -> Result<Self> {
-        Ok(Self { client: target.client()?, ids: Ids::Numbers, epoch, header: Some(header), json })
+        let (client, header) = (target.client()?, Some(header));
+        Ok(Self { client, ids: Ids::Numbers, epoch, header, has_muted: false, json })
     }
 
     async fn with_kinds(self) -> Result<Self> {
@@ -205,10 +220,10 @@ impl Printer {
         self.client.rings(self.epoch).with_text_ids()
     }
 
-    async fn look_up(&mut self, mut ids: impl Iterator<Item = Result<String>>) -> Result<()> {
+    async fn look_up(&mut self, mut ids: impl Iterator<Item = Result<String>>, assuming: &[[String; 2]]) -> Result<()> {
         loop {
             let some: Vec<String> = ids.by_ref().take(IDS_AT_A_TIME).collect::<Result<_>>()?;
-            self.page(self.rings().lookup(&some).await?)?;
+            self.page(self.rings().lookup_assuming(&some, assuming).await?)?;
             if some.len() < IDS_AT_A_TIME {
                 return Ok(());
             }
@@ -241,28 +256,33 @@ impl Printer {
         struct Line<'a, R> {
             epoch: u64,
             closed_at: Option<&'a str>,
+            #[serde(skip_serializing_if = "std::ops::Not::not")]
+            hypothetical: bool,
             #[serde(flatten)]
             row: R,
         }
         let (epoch, closed_at, mut text) = (read.epoch, read.closed_at.as_deref(), Vec::new());
+        let hypothetical = read.hypothetical;
         self.epoch = Some(epoch);
         if self.json {
             for row in rows {
-                serde_json::to_writer(&mut text, &Line { epoch, closed_at, row })?;
+                serde_json::to_writer(&mut text, &Line { epoch, closed_at, hypothetical, row })?;
                 text.push(b'\n');
             }
         } else {
             if let Some(header) = self.header.take() {
                 let when = closed_at.map_or(String::new(), |at| format!(", which closed at {at}"));
-                eprintln!("As of epoch {epoch}{when}:");
+                let as_if = if hypothetical { ", as if those links existed" } else { "" };
+                eprintln!("As of epoch {epoch}{when}{as_if}:");
                 let kinds = String::from_iter(self.ids.kinds().iter().flat_map(|it| [",", it]));
-                writeln!(text, "{header}{kinds}")?;
+                writeln!(text, "{header}{kinds}{}", if self.has_muted { ",muted" } else { "" })?;
             }
             let mut csv = csv::WriterBuilder::new().has_headers(false).from_writer(&mut text);
             for mut row in rows {
                 let counts = row.take_kinds().unwrap_or_default();
                 let counts = self.ids.kinds().iter().map(|it| counts.get(it).unwrap_or(&0));
-                csv.serialize((row, Vec::from_iter(counts)))?;
+                let muted = Vec::from_iter(self.has_muted.then(|| row.take_muted()));
+                csv.serialize((row, Vec::from_iter(counts), muted))?;
             }
         }
         Ok(io::stdout().write_all(&text)?)

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use indicatif::HumanCount;
 use serde::Serialize;
 use tidewater::Target;
-use tidewater::client::rings::Account;
+use tidewater::client::rings::{Account, Muted};
 
 use super::record;
 
@@ -54,15 +54,17 @@ impl Ring {
 
 impl Display for Found {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { epoch, account: Account { account, ring, size, flagged, .. }, members } = self;
+        let Self { epoch, account: Account { account, ring, size, flagged, muted, .. }, members } = self;
         // An id may hold characters that a terminal would act on.
         let (account, ring) = (account.escape_debug(), ring.escape_debug());
         if *size == 1 {
             let flag = if *flagged > 0 { " It is flagged." } else { "" };
-            return write!(
-                formatter,
-                "As of epoch {epoch}, account {account} has no links that connect.{flag}"
-            );
+            let state = match muted {
+                Some(Muted::Ignored) => "is ignored, so its links connect nothing",
+                Some(Muted::OverLimit) => "is over its limit, so its links connect nothing",
+                None => "has no links that connect",
+            };
+            return write!(formatter, "As of epoch {epoch}, account {account} {state}.{flag}");
         }
         let count = HumanCount(*size);
         let flags =

@@ -63,7 +63,14 @@ fn every_input_is_loaded_and_exported_and_loads_into_another_cluster() {
             cluster.rows("links customer:z")[1],
             "customer:z,customer:b,0,9999-12-31T23:59:59.999Z"
         );
-        assert_eq!(cluster.rows("lookup card:9")[1], "card:9,card:9,1,0,0,1");
+        assert_eq!(
+            cluster.rows("lookup card:9 card:0 customer:z")[1..],
+            [
+                "card:9,card:9,1,0,0,1,",
+                "card:0,card:0,1,0,0,1,over_limit",
+                "customer:z,customer:z,1,0,1,0,ignored"
+            ]
+        );
         assert_eq!(
             cluster.get("/v1/rings/customer%3Ab/members?kind=card").1["members"],
             json!(["card:1"])

@@ -156,7 +156,11 @@ fn the_commands_print_lists_and_a_bad_question_is_told_what_is_wrong() {
     cluster.announce(0, &[chain(1..3), chain(7..8)].concat());
     assert_eq!(
         cluster.rows("lookup 8 5 3"),
-        ["account,ring,size,flagged", "8,7,2,0", "5,5,1,0", "3,1,3,0"]
+        ["account,ring,size,flagged,muted", "8,7,2,0,", "5,5,1,0,", "3,1,3,0,"]
+    );
+    assert_eq!(
+        cluster.rows("lookup --assuming 8 5 --assuming 0 5 7 3")[1..],
+        ["7,0,4,0,", "3,1,3,0,"]
     );
     assert_eq!(cluster.rows("rings"), ["ring,size,flagged", "1,3,0", "7,2,0"]);
     assert_eq!(cluster.rows("rings --max-size 2"), ["ring,size,flagged", "7,2,0"]);
@@ -174,6 +178,11 @@ fn the_commands_print_lists_and_a_bad_question_is_told_what_is_wrong() {
         ("/v1/lookup", r#"{"accounts":["1","x"]}"#, 400, "accounts[1]"),
         ("/v1/lookup", r#"{"accounts":[1,2,9007199254740993]}"#, 400, "rounded"),
         ("/v1/lookup", r#"{"accounts":[],"epoch":0}"#, 400, "epoch"),
+        ("/v1/lookup", r#"{"accounts":[],"assuming":[[1,2],[1,"x"]]}"#, 400, "assuming[1][1]"),
+        ("/v1/lookup", r#"{"accounts":[],"assuming":[[1,2,3]]}"#, 400, "two ids"),
+        ("/v1/lookup", r#"{"accounts":[],"assuming":[1,2]}"#, 400, "assuming[0]"),
+        ("/v1/lookup?epoch=1", r#"{"accounts":[],"assuming":[[1,1]]}"#, 404, "epoch 1"),
+        ("/v1/links", r#"{"accounts":[],"assuming":[[1,2]]}"#, 400, "assuming"),
         ("/v1/lookup", &many(10_000), 400, "10001"),
         ("/v1/lookup", &many(300_000), 413, "1 MiB"),
         ("/v1/lookup?epoch=1", r#"{"accounts":[]}"#, 404, "epoch 1"),
