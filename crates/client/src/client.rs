@@ -19,6 +19,7 @@ use crate::export::{Exported, Format, export, path_of};
 use crate::failover::fetch;
 use crate::follower::Follower;
 use crate::history::{History, Position, subscribe_after};
+use crate::kept::KeptAnnouncements;
 use crate::nodes::{Nodes, Options};
 use crate::producer::Producer;
 use crate::rings::{Alerts, Rings};
@@ -215,6 +216,11 @@ impl Client {
     /// [`Error::HistoryChanged`].
     pub fn announcements(&self, from: Option<u64>) -> Announcements {
         Announcements::follow(&self.nodes, &self.history, from)
+    }
+
+    /// The same, but it passes over those that the cluster no longer keeps. Their numbers show the gap.
+    pub fn kept_from(&self, epoch: u64) -> KeptAnnouncements {
+        KeptAnnouncements::new(self.nodes.clone(), self.history.clone(), epoch)
     }
 
     /// Holds the cluster to an announcement that was heard before this client was made.

@@ -94,6 +94,16 @@ impl Error {
     }
 }
 
+/// Repeats a `request` for as long as no node answers, and says so on standard error each time.
+pub async fn insist<T>(mut request: impl AsyncFnMut() -> Result<T, Error>) -> Result<T, Error> {
+    loop {
+        match request().await {
+            Err(error @ Error::Unavailable { .. }) => eprintln!("still trying: {error}"),
+            answer => return answer,
+        }
+    }
+}
+
 /// Reads a reply that should be JSON.
 pub(crate) fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Error> {
     serde_json::from_slice(json).map_err(|error| Error::BadReply(error.to_string()))

@@ -11,11 +11,11 @@ use std::convert::Infallible;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
-use tidewater_client::{Announcement, Client, Error};
+use tidewater_client::{Announcement, Client, Error, insist};
 use tokio::time::{Instant, sleep};
 
 use crate::broker::{Brokers, Failure, LARGEST_RECORD, Partition, Transactions};
-use crate::epochs::{Epochs, Noted, Withdrawn, insist};
+use crate::epochs::{Epochs, Noted, Withdrawn};
 use crate::timings::{ALERTED_EVERY, LONGEST_BACKOFF, TAKE_OVER_AFTER};
 
 /// An alert can be large, so fewer are asked for at once than a node would give.
@@ -127,7 +127,7 @@ impl<'a> Alerts<'a> {
     }
 
     /// The epochs to write, and the first whose alerts may not all have been written.
-    async fn resume(&self) -> Result<(Epochs<'a>, u64)> {
+    async fn resume(&self) -> Result<(Epochs, u64)> {
         if self.alerted.last().await?.is_none() {
             let last = self.topic.last().await?;
             if last.is_some() || self.topic.offsets().await?.start > 0 {
@@ -141,7 +141,7 @@ impl<'a> Alerts<'a> {
 
     /// Goes on after the epoch of the `last` alert, which may be written in part. If that alert has
     /// expired too, any closed epoch may have been written.
-    async fn resume_with_gap(&self, last: &[u8]) -> Result<(Epochs<'a>, u64)> {
+    async fn resume_with_gap(&self, last: &[u8]) -> Result<(Epochs, u64)> {
         let Self { client, topic, alerted, .. } = self;
         eprintln!("warning: {alerted} has expired, so {topic} records a gap");
         let last: Value = serde_json::from_slice(last).unwrap_or_default();

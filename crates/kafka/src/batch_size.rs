@@ -2,9 +2,8 @@
 //! nodes' memory could never be sent.
 
 use anyhow::Result;
-use tidewater_client::Client;
+use tidewater_client::{Client, insist};
 
-use crate::epochs::insist;
 
 const LARGEST: BatchSize = BatchSize { bytes: 2 << 20, records: 128_000 };
 /// Of a node's budget, what is taken to go to the process itself.

@@ -12,10 +12,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use siphasher::sip::SipHasher13;
 use tidewater::Job;
 use tidewater::rows::Vouched;
-use tidewater_client::{Batch, Client, Error, Producer, SendError};
+use tidewater_client::{Batch, Client, Error, Producer, SendError, insist};
 use tokio::time::{Instant, sleep};
 
-use crate::epochs::insist;
 use crate::input;
 use crate::round::{Applied, Round};
 use crate::timings::{COMPLAIN_EVERY, OFFER_EVERY, POLL_EVERY};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tidewater_client::{Announcement, Announcements, Client, Error, Status};
+use tidewater_client::{Announcement, Client, Error, KeptAnnouncements, Status, insist};
 use tokio::time::sleep;
 
 use crate::advice::START_AFRESH;
@@ -33,28 +33,26 @@ pub struct Withdrawn {
     pub perhaps_earlier: bool,
 }
 
-pub struct Epochs<'a> {
-    client: &'a Client,
-    first: u64,
+pub struct Epochs {
     /// That of the epoch at which these began, if it is written in part.
     pub next_page: Option<String>,
     /// What readers must be told with the first of these.
     pub withdrawn: Option<Withdrawn>,
-    announcements: Option<Announcements>,
+    announcements: KeptAnnouncements,
 }
 
-impl<'a> Epochs<'a> {
-    pub fn from(client: &'a Client, first: u64) -> Self {
-        Self { client, first, next_page: None, withdrawn: None, announcements: None }
+impl Epochs {
+    pub fn from(client: &Client, first: u64) -> Self {
+        Self { next_page: None, withdrawn: None, announcements: client.kept_from(first) }
     }
 
-    fn after(client: &'a Client, Noted { announcement, next_page }: Noted) -> Self {
+    fn after(client: &Client, Noted { announcement, next_page }: Noted) -> Self {
         let first = announcement.epoch + u64::from(next_page.is_none());
         Self { next_page, ..Self::from(client, first) }
     }
 
     /// Those after the last announcement in `topic`, once the cluster has confirmed that one.
-    pub async fn resume(client: &'a Client, topic: &Partition<'_>) -> Result<Self> {
+    pub async fn resume(client: &Client, topic: &Partition<'_>) -> Result<Self> {
         let Some(record) = topic.last().await? else { return Ok(Self::from(client, 0)) };
         let last = parse(&record.value, topic)?;
         if client.cluster() != Some(&last.announcement.cluster) {
@@ -66,40 +64,12 @@ impl<'a> Epochs<'a> {
 
     /// The first epoch that has not been given.
     pub fn first(&self) -> u64 {
-        self.first
+        self.announcements.wanted()
     }
 
     /// The announcement of that epoch, or else the oldest that the cluster still keeps.
     pub async fn next(&mut self) -> Result<Announcement> {
-        loop {
-            let kept = self.announcements.take();
-            let mut announcements =
-                kept.unwrap_or_else(|| self.client.announcements(Some(self.first)));
-            let heard = match announcements.next().await {
-                Err(error) if error.code() == Some("gone") => {
-                    oldest_kept(self.client, self.first).await
-                }
-                heard => heard.map(|it| (it, announcements)),
-            };
-            match heard {
-                Ok((announcement, rest)) => {
-                    (self.first, self.announcements) = (announcement.epoch + 1, Some(rest));
-                    return Ok(announcement);
-                }
-                Err(error @ Error::Unavailable { .. }) => eprintln!("still trying: {error}"),
-                Err(error) => return Err(explain(error)),
-            }
-        }
-    }
-}
-
-/// Repeats `request` for as long as no node answers.
-pub async fn insist<T>(request: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
-    loop {
-        match request().await {
-            Err(error @ Error::Unavailable { .. }) => eprintln!("still trying: {error}"),
-            answer => return answer,
-        }
+        insist(async || self.announcements.next().await).await.map_err(explain)
     }
 }
 
@@ -130,7 +100,7 @@ fn parse(record: &[u8], topic: &Partition<'_>) -> Result<Noted> {
 /// A cluster that was salvaged or restored shares the topic's history only up to some epoch, and has closed
 /// the later ones afresh. Returns those after the last in `topic` that is in both histories, and that
 /// no cluster in between has withdrawn.
-async fn not_inherited<'a>(client: &'a Client, topic: &Partition<'_>) -> Result<Epochs<'a>> {
+async fn not_inherited(client: &Client, topic: &Partition<'_>) -> Result<Epochs> {
     let open = insist(async || client.status().await).await?.open_epoch;
     let mut unread = topic.offsets().await?;
     let mut first_lost = None;
@@ -179,27 +149,6 @@ async fn confirm(client: &Client, last: &Announcement) -> Result<(), Error> {
         }
         checked => checked,
     }
-}
-
-/// The oldest announcement from epoch `from` that the cluster keeps, and those after it. The search keeps
-/// its subscription open, since that epoch is the next to be dropped.
-async fn oldest_kept(
-    client: &Client,
-    mut from: u64,
-) -> Result<(Announcement, Announcements), Error> {
-    let subscribe = async |from| {
-        let mut announcements = client.announcements(from);
-        announcements.next().await.map(|first| (first, announcements))
-    };
-    let mut oldest = subscribe(None).await?;
-    while from < oldest.0.epoch {
-        let middle = from.midpoint(oldest.0.epoch);
-        match subscribe(Some(middle)).await {
-            Err(error) if error.code() == Some("gone") => from = middle + 1,
-            older => oldest = older?,
-        }
-    }
-    Ok(oldest)
 }
 
 fn explain(error: Error) -> anyhow::Error {

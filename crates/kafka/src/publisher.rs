@@ -33,7 +33,7 @@ struct Gap {
 
 /// Publishes every announcement that the cluster keeps.
 pub async fn run(
-    mut epochs: Epochs<'_>,
+    mut epochs: Epochs,
     topic: &Partition<'_>,
     mut offsets: Offsets<'_>,
 ) -> Result<()> {

@@ -6,9 +6,8 @@
 
 use anyhow::{Context, Result, bail};
 use siphasher::sip::SipHasher13;
-use tidewater_client::Client;
+use tidewater_client::{Client, insist};
 
-use crate::epochs::insist;
 use crate::pairs::{CLEARED, UNLINKS, are_opposed};
 
 const PREFIX: &str = "kafka-peer-";

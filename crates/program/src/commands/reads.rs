@@ -5,6 +5,8 @@
 
 mod alerts;
 mod evidence;
+mod post;
+mod saving;
 
 use std::io::{self, Write};
 
@@ -75,7 +77,7 @@ pub enum Reads {
         #[command(flatten)]
         flags: Flags,
     },
-    /// Print alerts about the rings of flagged accounts, as they become final.
+    /// Print or post alerts about the rings of flagged accounts, as they become final.
     Alerts(alerts::Alerts),
     /// Write one ring's members, flags and links as a JSON document, to file with a freeze.
     Evidence(evidence::Evidence),

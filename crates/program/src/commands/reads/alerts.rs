@@ -7,12 +7,14 @@ use tidewater::Target;
 use tidewater::client::Position;
 use tidewater::client::rings::{Alert, AlertPage};
 
+use super::post::Post;
+
 /// How many of a list's ids are printed in words.
 const SHOWN: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Alerts {
-    /// The first epoch. By default, the latest announced.
+    /// The first epoch. By default, the latest announced, or with `--post` the one after that.
     #[arg(long, value_name = "EPOCH")]
     from: Option<u64>,
     /// To resume: the chain of the epoch before `--from`. If the cluster has another, that is an error.
@@ -30,6 +32,8 @@ pub struct Alerts {
     /// Print a line of JSON for each page of an epoch's alerts. On an epoch's last, `next` is null.
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    post: Post,
 }
 
 impl Alerts {
@@ -40,6 +44,9 @@ impl Alerts {
             let epoch = before
                 .ok_or_else(|| anyhow::anyhow!("with `--after`, `--from` must be 1 or more"))?;
             client.remember(&Position { epoch, chain })?;
+        }
+        if self.post.url.is_some() {
+            return self.post.run(client, self.from, self.max_size, self.count).await;
         }
         let mut alerts = client.alerts(self.from, self.max_size).with_text_ids();
         let mut epochs = 0;

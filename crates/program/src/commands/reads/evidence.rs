@@ -1,10 +1,12 @@
 //! `tidewater evidence`: one ring as a JSON document.
 
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tidewater::Target;
+
+use super::saving::save;
 
 #[derive(clap::Args)]
 pub struct Evidence {
@@ -30,17 +32,8 @@ impl Evidence {
         let write = if self.json { serde_json::to_string } else { serde_json::to_string_pretty };
         let text = write(&evidence)? + "\n";
         match &self.out {
-            Some(path) => {
-                save(path, &text).with_context(|| format!("cannot write {}", path.display()))
-            }
+            Some(path) => save(path, &text),
             None => Ok(io::stdout().write_all(text.as_bytes())?),
         }
     }
-}
-
-fn save(path: &Path, text: &str) -> Result<()> {
-    let mut draft = tempfile::NamedTempFile::new_in(path.parent().context("it is not a file")?)?;
-    draft.write_all(text.as_bytes())?;
-    draft.as_file().sync_all()?;
-    Ok(draft.persist(path).map(drop)?)
 }
