@@ -6,4 +6,6 @@ mod replies;
 
 pub use self::alerts::{AlertPage, Alerts};
 pub use self::reads::{Pages, Rings};
-pub use self::replies::{Account, AccountId, Alert, Evidence, Hub, Id, Kinds, Link, Muted, Read, Ring};
+pub use self::replies::{
+    Account, AccountId, Alert, Evidence, Hub, Id, Kinds, Link, Muted, Read, Ring,
+};

@@ -35,8 +35,11 @@ pub async fn assuming<J: AsOf>(
     let all = Vec::from_iter(BTreeSet::from_iter(accounts.iter().chain(&ends).copied()));
     // It is the workers who say whether an epoch can be read, so they are asked even about nobody.
     let rings = rings::rings_of(job, if all.is_empty() { &[0] } else { &all }).await?;
-    let (counts, muted, room) =
-        try_join!(counts_of(job, &rings, kinds.len()), muted_in(job, &rings), room(job, kinds, ends))?;
+    let (counts, muted, room) = try_join!(
+        counts_of(job, &rings, kinds.len()),
+        muted_in(job, &rings),
+        room(job, kinds, ends)
+    )?;
     let mut standings = BTreeMap::from_iter(all.into_iter().zip(counts.into_iter().zip(muted)));
     let Some(tipped) = tipped(job, &standings, &pairs, room, &mut most_links).await? else {
         return Ok(None);
@@ -52,7 +55,11 @@ pub async fn assuming<J: AsOf>(
     Ok(Some(accounts.iter().map(standing).collect()))
 }
 
-async fn counts_of<J: AsOf>(job: &J, rings: &[Ring], kinds: usize) -> Result<Vec<Counts>, J::Error> {
+async fn counts_of<J: AsOf>(
+    job: &J,
+    rings: &[Ring],
+    kinds: usize,
+) -> Result<Vec<Counts>, J::Error> {
     let is_counted = |ring: &Ring| kinds > 0 && ring.size > 1;
     let counted = Vec::from_iter(rings.iter().filter(|it| is_counted(it)).map(|it| it.id));
     let (flagged, by_kind) = try_join!(flagged_in(job, rings), KINDS.get(job, &counted))?;

@@ -47,7 +47,8 @@ impl Pieces {
     ) -> Result<Option<Self>, J::Error> {
         let ids = Vec::from_iter(gone.iter().map(|it| it.ring.id));
         let Some(searches) = Searches::run(job, &ids, most_links).await? else { return Ok(None) };
-        let mut this = Self { places: Default::default(), finished: Vec::new(), rest: whole.clone() };
+        let mut this =
+            Self { places: Default::default(), finished: Vec::new(), rest: whole.clone() };
         let finished = searches.all.iter().filter(|it| it.unread.is_empty());
         for members in finished.map(|it| &it.reached).filter(|it| !it.is_empty()) {
             this.places.extend(members.iter().map(|&it| (it, this.finished.len())));

@@ -4,7 +4,6 @@
 use anyhow::Result;
 use tidewater_client::{Client, insist};
 
-
 const LARGEST: BatchSize = BatchSize { bytes: 2 << 20, records: 128_000 };
 /// Of a node's budget, what is taken to go to the process itself.
 const PROCESS_MIB: u64 = 128;

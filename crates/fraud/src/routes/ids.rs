@@ -99,8 +99,13 @@ impl Naming {
     }
 
     /// The same, but two texts that no row has named never get one number.
-    pub async fn distinct_codes(&self, job: &Snapshot, asked: &[Asked]) -> Result<Vec<u64>, Problem> {
-        let (mut codes, mut holders) = (self.codes(job, asked).await?, foldhash::HashMap::default());
+    pub async fn distinct_codes(
+        &self,
+        job: &Snapshot,
+        asked: &[Asked],
+    ) -> Result<Vec<u64>, Problem> {
+        let (mut codes, mut holders) =
+            (self.codes(job, asked).await?, foldhash::HashMap::default());
         for (code, (_, text)) in codes.iter_mut().zip(asked) {
             while *holders.entry(*code).or_insert(text) != text {
                 *code = codes_of(job, &[(next_choice(*code), text.clone())]).await?[0];

@@ -92,7 +92,10 @@ fn a_look_up_with_assumed_links_says_what_the_epoch_would_have_with_them() {
             broken_rings += u64::from(checked.unwrap().unwrap());
         }
     }
-    assert!(broken_rings > seeds(4).end, "only {broken_rings} look-ups took an account from a ring");
+    assert!(
+        broken_rings > seeds(4).end,
+        "only {broken_rings} look-ups took an account from a ring"
+    );
 }
 
 #[test]

@@ -149,7 +149,8 @@ impl Reads {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Lookup { accounts, assuming, flags } => {
-                let printer = Printer::new(flags, "account,ring,size,flagged")?.with_kinds().await?;
+                let printer =
+                    Printer::new(flags, "account,ring,size,flagged")?.with_kinds().await?;
                 let mut printer = Printer { has_muted: true, ..printer };
                 let (links, are_numbers) = (assuming.as_chunks().0, printer.ids.are_numbers());
                 match accounts.is_empty() {
@@ -222,7 +223,11 @@ impl Printer {
         self.client.rings(self.epoch).with_text_ids()
     }
 
-    async fn look_up(&mut self, mut ids: impl Iterator<Item = Result<String>>, assuming: &[[String; 2]]) -> Result<()> {
+    async fn look_up(
+        &mut self,
+        mut ids: impl Iterator<Item = Result<String>>,
+        assuming: &[[String; 2]],
+    ) -> Result<()> {
         loop {
             let some: Vec<String> = ids.by_ref().take(IDS_AT_A_TIME).collect::<Result<_>>()?;
             self.page(self.rings().lookup_assuming(&some, assuming).await?)?;

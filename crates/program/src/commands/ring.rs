@@ -54,7 +54,8 @@ impl Ring {
 
 impl Display for Found {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { epoch, account: Account { account, ring, size, flagged, muted, .. }, members } = self;
+        let Self { epoch, account: Account { account, ring, size, flagged, muted, .. }, members } =
+            self;
         // An id may hold characters that a terminal would act on.
         let (account, ring) = (account.escape_debug(), ring.escape_debug());
         if *size == 1 {

@@ -79,7 +79,9 @@ impl Post {
         eprintln!("posting the alerts from epoch {}", progress.epoch);
         let mut courier = Courier { client, options: self, max_size, receiver, file, progress };
         courier.run(count).await.map_err(|error| match error.downcast_ref() {
-            Some(Error::HistoryChanged { .. } | Error::ClusterChanged { .. }) => error.context(advice),
+            Some(Error::HistoryChanged { .. } | Error::ClusterChanged { .. }) => {
+                error.context(advice)
+            }
             _ => error,
         })
     }
@@ -159,7 +161,8 @@ impl Courier {
 
     async fn send(&self, announcement: &Announcement, alert: &Alert<String>) -> Result<()> {
         // A ring's name may be too long for a header, or hold what none may.
-        let hash = Sha256::digest(&alert.ring.ring).first_chunk().copied().expect("it has 32 bytes");
+        let hash =
+            Sha256::digest(&alert.ring.ring).first_chunk().copied().expect("it has 32 bytes");
         let subject = format!("{:032x}", u128::from_be_bytes(hash));
         let mut message = message(announcement, &subject, json!(alert));
         if self.options.with_evidence {
@@ -173,7 +176,9 @@ impl Courier {
                     "too-large".to_owned()
                 }
                 Ok(_) => bail!(Error::HistoryChanged { epoch: announcement.epoch }),
-                Err(Error::Rejected(it)) if ["ring-too-large", "gone"].contains(&&*it.code) => it.code,
+                Err(Error::Rejected(it)) if ["ring-too-large", "gone"].contains(&&*it.code) => {
+                    it.code
+                }
                 Err(error) => return Err(error).context("cannot read the evidence"),
             };
             (message["evidence"], message["no_evidence"]) = (Value::Null, why.into());

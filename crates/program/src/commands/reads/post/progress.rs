@@ -74,7 +74,8 @@ impl ProgressFile {
     /// Also gives what it holds, if it exists.
     pub fn open(path: &Path) -> Result<(Self, Option<Progress>)> {
         let (name, lock) = (path.display(), path.with_added_extension("lock"));
-        let lock = File::create(&lock).with_context(|| format!("cannot write {}", lock.display()))?;
+        let lock =
+            File::create(&lock).with_context(|| format!("cannot write {}", lock.display()))?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("another `alerts --post` is using {name}"),
             locked => locked.with_context(|| format!("cannot lock {name}"))?,
@@ -83,7 +84,8 @@ impl ProgressFile {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
             read => {
                 let json = read.with_context(|| format!("cannot read {name}"))?;
-                let why = || format!("{name} was not written by `alerts --post`; name another file");
+                let why =
+                    || format!("{name} was not written by `alerts --post`; name another file");
                 Some(serde_json::from_slice(&json).with_context(why)?)
             }
         };

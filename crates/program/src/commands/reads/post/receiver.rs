@@ -55,7 +55,9 @@ impl Receiver {
             let reply = request.header(CONTENT_TYPE, "application/json").body(body.clone()).send();
             let (why, asked) = match reply.await {
                 Ok(reply) if is_final(reply.status()) => return reply.status(),
-                Ok(reply) => (format!("the receiver answered {}", reply.status()), asked_wait(&reply)),
+                Ok(reply) => {
+                    (format!("the receiver answered {}", reply.status()), asked_wait(&reply))
+                }
                 Err(error) => (format!("{:#}", anyhow::Error::from(error.without_url())), None),
             };
             eprintln!("still trying to post {key}: {why}");
@@ -78,7 +80,8 @@ fn headers_in(path: &Path) -> Result<HeaderMap> {
     };
     let lines = (1..).zip(text.lines()).filter(|it| !it.1.trim().is_empty());
     let header = |(number, line)| {
-        parse(line).with_context(|| format!("line {number} of {name} must be written as NAME: VALUE"))
+        parse(line)
+            .with_context(|| format!("line {number} of {name} must be written as NAME: VALUE"))
     };
     lines.map(header).collect()
 }
