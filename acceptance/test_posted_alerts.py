@@ -36,7 +36,8 @@ def post(receiver, tmp_path):
 def test_every_alert_arrives_in_order_though_receiver_sender_and_nodes_fail(start_cluster, receiver, post, tmp_path):
     cluster, draw = start_cluster(), random.Random(5)
     client, fates = cluster.client(), [200] * 150 + [500, 429, 400, 302, HANG, HANG_UP]
-    receiver.fate = lambda _, fate=random.Random(6): fate.choice(fates)
+    draw.shuffle(fates)
+    receiver.fate = lambda _: fates[len(receiver.heard) % len(fates)]
     (tmp_path / "headers").write_text("Authorization: Bearer hush\n")
     flags = ["--from", "0", "--timeout", "300ms", "--headers", "headers"]
     sender = post(cluster, *flags)

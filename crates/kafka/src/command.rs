@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use tidewater::{Job, Target};
+use tidewater::{EventOptions, Job, Target};
 use tokio::sync::watch;
 
 use crate::alerts::Alerts;
@@ -49,10 +49,10 @@ pub struct Kafka {
     /// A Kafka client's properties file, with the settings and passwords for TLS and SASL
     #[arg(long, value_name = "FILE", env = "TIDEWATER_KAFKA_PROPERTIES")]
     properties: Option<PathBuf>,
-    /// The topic to read. A record is one row, in JSON, CSV or Avro
+    /// The topic to read. A record is one row, in JSON, CSV or Avro, or with --link one event
     #[arg(long)]
     topic: String,
-    /// The input to feed [default: the job's only one, or `links`]
+    /// The input to feed [default: the job's only one, or `links`, or for events `sightings`]
     #[arg(long)]
     input: Option<String>,
     /// Read this topic of unlinks, links or sightings too, and keep all in the order of their timestamps
@@ -88,6 +88,8 @@ pub struct Kafka {
     overrides: OverrideFlags,
     #[command(flatten)]
     target: Target,
+    #[command(flatten)]
+    events: EventOptions,
 }
 
 impl Kafka {
@@ -126,9 +128,11 @@ impl Kafka {
             let registry = Registry::new(self.schema_registry.as_deref(), &properties)?;
             let mapping = Mapping {
                 registry: registry.is_some(),
+                events: self.events.rules().filter(|_| feeds.is_empty()),
                 ..self.mapping(&job, input, topics.len() > 1)?
             };
             let sieve = Sieve { input: &job.inputs()[&mapping.input], topic, registry, overrides };
+            mapping.of_events()?.iter().try_for_each(|it| sieve.input.check_mapping(it))?;
             let mut source = Source::open(brokers, topic, overrides).await?;
             if mapping.input == UNLINKS || topics.len() > 1 {
                 source.extra_bytes = EXTRA_UNLINK_BYTES / topics.len();
@@ -196,7 +200,16 @@ impl Kafka {
 
     /// Each one's input and name. The main one is first.
     fn topics(&self) -> Result<Vec<(Option<&str>, &str)>> {
-        let mut topics = vec![(self.input.as_deref(), &*self.topic)];
+        let of_events = self.events.rules().map(|_| "sightings");
+        ensure!(
+            of_events.is_none() || self.columns.is_empty() || !self.also.is_empty(),
+            "--link names the fields of events, so leave out --columns"
+        );
+        ensure!(
+            of_events.is_none() || !self.assurances.debezium_set_up,
+            "--link reads events, and --debezium-set-up mirrors a table; give only one of them"
+        );
+        let mut topics = vec![(self.input.as_deref().or(of_events), &*self.topic)];
         for also in &self.also {
             let (input, topic) = also.split_once('=').context("write `--also` as INPUT=TOPIC")?;
             ensure!(

@@ -1,7 +1,8 @@
 //! How a record's value becomes rows.
 //!
 //! A round that is sent again must give the same rows. So any change to what these modules accept
-//! needs a new [`FORMAT`](crate::formats::FORMAT), and the old rules kept for the old rounds.
+//! needs a new [`FORMAT`](crate::formats::FORMAT), and the old rules kept for the old rounds. That goes for
+//! what the mapping of events makes of them, too.
 
 mod avro;
 mod binary;
@@ -15,6 +16,7 @@ pub mod first_format;
 mod object;
 mod old_row;
 mod row;
+mod sightings;
 mod stamp;
 #[cfg(test)]
 pub mod tests;
@@ -24,4 +26,5 @@ pub use self::change::{Change, Does, Origin, Reading};
 pub use self::debezium::DOUBTFUL_OLD_ROW;
 pub use self::decoder::{Decoder, Schema, Schemas, schema_id};
 pub use self::event::{Event, EventId, Kind, Reach, RowHash, Writing};
+pub use self::sightings::Sightings;
 pub use self::stamp::Stamp;

@@ -7,6 +7,8 @@ pub enum LeftOut {
     Repeat,
     #[error("a later link or unlink of its pair has overtaken it")]
     Overtaken,
+    #[error("its timestamp is before --start-at, so the backfill has it")]
+    BeforeStart,
     /// This is known only of Debezium's, which follow a delete.
     #[error("it is empty, or a tombstone")]
     Tombstone,

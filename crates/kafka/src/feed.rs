@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
+use tidewater::Tally;
+use tokio::time::Instant;
 
 use crate::assurances::Assurances;
 use crate::encoding::Kind;
@@ -17,6 +19,7 @@ use crate::repeats::{Findings, Premises};
 use crate::round::{Part, Span};
 use crate::sieve::{Rules, Sieve, Sifted};
 use crate::source::Source;
+use crate::timings::TELL_COUNTS_EVERY;
 
 pub struct Feed<'a> {
     pub source: Source<'a>,
@@ -27,6 +30,8 @@ pub struct Feed<'a> {
     name: &'a str,
     recall: Recall,
     look_back: LookBack,
+    /// The events since their counts were last written, and when that was.
+    untold: (Tally, Option<Instant>),
 }
 
 /// What the topic gives to a round that is being made.
@@ -45,8 +50,8 @@ impl<'a> Feed<'a> {
         assurances: Assurances,
         name: &'a str,
     ) -> Self {
-        let (recall, look_back) = Default::default();
-        Self { source, sieve, mapping, assurances, name, recall, look_back }
+        let (recall, look_back, untold) = Default::default();
+        Self { source, sieve, mapping, assurances, name, recall, look_back, untold }
     }
 
     pub fn topic(&self) -> &'a str {
@@ -89,12 +94,15 @@ impl<'a> Feed<'a> {
         }
         let mirror = before.mirror.clone().unwrap_or_else(|| Mirror::new(self.name));
         let mirror = self.mapping.is_keyed.then_some(mirror);
-        let (rules, records) =
-            (Rules { mirror, gives_pairs, ..Rules::new(&self.mapping) }, Arc::new(records));
+        let (rules, records) = (
+            Rules { mirror, gives_pairs, start_at: before.start_at, ..Rules::new(&self.mapping) },
+            Arc::new(records),
+        );
         let sift = self.sieve.sift(rules.clone(), records.clone());
         let mut sifted = tokio::join!(sift, self.source.fetch_ahead(most)).0?;
         let mut part = Part {
             mapping: self.mapping.clone(),
+            fits: before.fits && before.mapping.events == self.mapping.events,
             spans,
             mirror: sifted.mirror.take(),
             ..before.emptied()
@@ -168,11 +176,40 @@ impl<'a> Feed<'a> {
         self.sieve.refuse_unreadable(&portion.sifted, of_debezium)
     }
 
+    /// Fails if the first events that a mapping reads lack one of its fields, and else counts them. A field that
+    /// is absent passes for a null, so a misspelt one would lose links unseen.
+    pub fn count_events(&mut self, Portion { part, sifted, .. }: &mut Portion) -> Result<()> {
+        let tally = &sifted.tally;
+        if tally.counts.events == 0 {
+            return Ok(());
+        }
+        if !part.fits
+            && let Some(mapping) = self.mapping.of_events()?
+        {
+            let excused = &self.source.overrides.may_lack;
+            let is_excused = |field: &str| excused.iter().any(|it| it.eq_ignore_ascii_case(field));
+            if let Some(field) = tally.lacking(&mapping).find(|it| !is_excused(it)) {
+                bail!(
+                    "none of the next {} events of `{}` has the field `{field}`, even as a null; correct it, or if it is only rare, give --may-lack {field}",
+                    tally.counts.events,
+                    self.topic()
+                );
+            }
+            part.fits = true;
+        }
+        self.untold.0.add(tally);
+        if self.untold.1.is_none_or(|it| it.elapsed() >= TELL_COUNTS_EVERY) {
+            eprintln!("{}", std::mem::take(&mut self.untold.0));
+            self.untold.1 = Some(Instant::now());
+        }
+        Ok(())
+    }
+
     /// The rows that `part` was written for, in a round of this `format`.
     pub async fn again(&mut self, part: &Part, format: u32, gives_pairs: bool) -> Result<Sifted> {
         let records = self.source.reread(part).await?;
-        let Part { mapping, repeats, cleared, mirror_before: mirror, .. } = part.clone();
-        let rules = Rules { format, mapping, repeats, cleared, mirror, gives_pairs };
+        let Part { mapping, repeats, cleared, mirror_before: mirror, start_at, .. } = part.clone();
+        let rules = Rules { format, mapping, repeats, cleared, mirror, gives_pairs, start_at };
         let sifted = self.sieve.sift(rules, records.into()).await?;
         if part.mapping.registry {
             self.sieve.refuse_other_registry(&sifted)?;

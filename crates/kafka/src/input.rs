@@ -9,7 +9,7 @@ use arrow_array::{ArrayRef, ArrowPrimitiveType, PrimitiveArray, RecordBatch};
 use rayon::prelude::*;
 use smallvec::SmallVec;
 use tidewater::Timestamp;
-use tidewater::rows::{Input, Value, Vouched};
+use tidewater::rows::{Input, Malformed, Value, Vouched};
 use tidewater_client::Batch;
 
 use crate::faults::LeftOut;
@@ -17,7 +17,7 @@ use crate::formats::{Dialect, JUDGING_FORMAT, ZONE_FORMAT};
 use crate::keys::KeyColumn;
 use crate::pairs::{self, Pair, PairRow};
 
-/// A record gives at most two rows, which must fit in a batch even if every byte is a quote.
+/// A record gives at most two rows, or 64 short ones, which must fit in a batch even if every byte is a quote.
 const LONGEST_ROW: usize = 256 << 10;
 
 /// One row, as the text of each of the input's columns.
@@ -53,7 +53,7 @@ impl<'a> Rows<'a> {
             pairs: None,
             cleared: Vec::new(),
             format,
-            vouched: Vouched { columns: hints.ignore.clone(), ids: hints.allow_id.clone() },
+            vouched: hints.vouched(),
         }
     }
 
@@ -73,6 +73,11 @@ impl<'a> Rows<'a> {
 
     pub fn has_keys(&self) -> bool {
         self.key_column.is_some()
+    }
+
+    /// Fails unless the job takes this `row`.
+    pub fn check(&self, row: &[Value]) -> Result<(), Malformed> {
+        self.input.read(row, &self.vouched, &mut Vec::new())
     }
 
     /// Whether these `fields` are a valid row in which the job reads the one at `place` as text.

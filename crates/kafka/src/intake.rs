@@ -183,7 +183,7 @@ impl<'a> Intake<'a> {
             "`{name}` was stopped before it knew that its last batch was applied; let it finish with the old cluster, and move the data again"
         );
         (first.main, first.others) = (
-            Part { mapping: first.main.mapping.clone(), ..last.main.clone() },
+            Part { mapping: first.main.mapping.clone(), fits: false, ..last.main.clone() },
             last.others.clone(),
         );
         first.mixed_from = last.mixed_from.map(|_| 0);

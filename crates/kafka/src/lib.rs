@@ -34,7 +34,7 @@
 //! | Modules | Their job |
 //! |---|---|
 //! | `broker`, `record` | Ask Kafka, through librdkafka, which no other module knows. |
-//! | `source`, `reader`, `merge` | Read the partitions in step, and notice records that Kafka has lost. |
+//! | `source`, `start`, `reader`, `merge` | Read the partitions in step, and notice records that Kafka has lost. |
 //! | `assurances`, `lookout` | Stop where a batch might end at a state that the topic was never in. |
 //! | `mapping`, `encoding`, `faults`, `registry`, `input`, `sieve`, `batch_size`, `feed`, `supply` | Turn records into a batch, and stop at one that cannot be read. |
 //! | `mirror`, `versions` | Turn a table's changes into keyed rows, which may come twice or late. |
@@ -80,6 +80,7 @@ mod roster;
 mod round;
 mod sieve;
 mod source;
+mod start;
 mod supply;
 mod takeover;
 mod timings;

@@ -5,7 +5,7 @@ use std::ops::Not;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tidewater::Job;
-use tidewater::rows::Input;
+use tidewater::rows::{self, EventRules, Input, Vouched};
 
 /// The job's input of keyed rows.
 const KEYED_LINKS: &str = "keyed_links";
@@ -22,6 +22,9 @@ pub struct Mapping {
     /// Whether the records are a table's changes, whose rows go to the input of keyed rows in place of this one.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub is_keyed: bool,
+    /// What makes sightings of the records, if they are events. The `fields` then say nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub events: Option<EventRules>,
     #[serde(flatten)]
     pub hints: Hints,
 }
@@ -69,6 +72,12 @@ pub struct Hints {
     pub no_base64: bool,
 }
 
+impl Hints {
+    pub fn vouched(&self) -> Vouched {
+        Vouched { columns: self.ignore.clone(), ids: self.allow_id.clone() }
+    }
+}
+
 /// That of the formats whose rounds name none.
 impl Default for Mapping {
     fn default() -> Self {
@@ -78,6 +87,7 @@ impl Default for Mapping {
             fields,
             registry: false,
             is_keyed: false,
+            events: None,
             hints: Hints::default(),
         }
     }
@@ -87,6 +97,11 @@ impl Mapping {
     /// The input that the batches go to.
     pub fn target(&self) -> &str {
         if self.is_keyed { KEYED_LINKS } else { &self.input }
+    }
+
+    /// The rules for events, checked.
+    pub fn of_events(&self) -> Result<Option<rows::Mapping>> {
+        Ok(self.events.as_ref().map(rows::Mapping::new).transpose()?)
     }
 
     /// Whether keyed rows of the `job` can say all that these do.

@@ -1,9 +1,12 @@
-//! What an operator can say to get the connector past a stop. All but `--set-aside-unreadable` name the one
+//! What an operator can say of where the connector begins, and to get it past a stop. All but `--set-aside-unreadable` name the one
 //! case that they are for, so a flag that is left in a service's command line excuses nothing later.
 
 use std::str::FromStr;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use tidewater::rows::Value;
+
+use crate::timings::CLOCKS_DIFFER_BY;
 
 #[derive(clap::Args)]
 pub struct OverrideFlags {
@@ -26,6 +29,12 @@ pub struct OverrideFlags {
     /// exported and loaded into this one, or migrated.
     #[arg(long, value_name = "OLD_NAME")]
     pub continue_from: Option<String>,
+    /// With a new --name, begin with the records of this time and later, in RFC 3339. A backfill has the earlier ones.
+    #[arg(long, value_name = "TIME", value_parser = time_of_start, conflicts_with_all = ["continue_from", "debezium_set_up"])]
+    start_at: Option<i64>,
+    /// Your word that this field of the events is spelt right, though the first ones lack it.
+    #[arg(long, value_name = "FIELD,…", value_delimiter = ',', requires = "link")]
+    may_lack: Vec<String>,
 }
 
 /// Those that are for one topic.
@@ -36,6 +45,9 @@ pub struct Overrides {
     pub set_aside_unreadable: bool,
     pub set_aside_before: Vec<Place>,
     pub no_failover_before: Vec<Place>,
+    /// In milliseconds from 1970.
+    pub start_at: Option<i64>,
+    pub may_lack: Vec<String>,
 }
 
 /// A place in the main topic, or after `TOPIC/` in another.
@@ -54,9 +66,22 @@ impl OverrideFlags {
             set_aside_unreadable: self.set_aside_unreadable,
             set_aside_before: only(&self.set_aside_before, &prefix),
             no_failover_before: only(&self.no_failover_before, &prefix),
+            start_at: self.start_at,
+            may_lack: self.may_lack.clone(),
             prefix,
         }
     }
+}
+
+/// The value of `--start-at`, in milliseconds from 1970.
+fn time_of_start(text: &str) -> Result<i64> {
+    let time = Value::Text(text.as_bytes()).time().context("write it like 2026-03-01T12:00:00Z")?;
+    let latest = std::time::UNIX_EPOCH.elapsed().unwrap_or_default() + CLOCKS_DIFFER_BY;
+    ensure!(
+        i128::from(time.0) <= latest.as_millis() as i128,
+        "no backfill can reach into the future"
+    );
+    Ok(time.0)
 }
 
 impl<T: FromStr> FromStr for InTopic<T> {

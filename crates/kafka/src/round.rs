@@ -59,6 +59,12 @@ pub struct Part {
     pub taken_from: Option<String>,
     #[serde(default)]
     pub mapping: Mapping,
+    /// Whether the events have had every field of that mapping, which shows that none is misspelt.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub fits: bool,
+    /// In milliseconds from 1970. The records with earlier timestamps are a backfill's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub start_at: Option<i64>,
     /// By partition.
     pub spans: Vec<Span>,
     /// If its rows are keyed, what their versions depend on. A round without records needs none.

@@ -7,12 +7,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use serde_json::json;
-use tidewater::rows::Input;
+use tidewater::Tally;
+use tidewater::rows::{self, Input};
 use tidewater_client::Batch;
 use tokio::task::spawn_blocking;
 
 use crate::broker::Partition;
-use crate::encoding::{Change, Decoder, Event, Schemas, first_format};
+use crate::encoding::{Change, Decoder, Event, Schemas, Sightings, first_format};
 use crate::faults::{LeftOut, Unreadable};
 use crate::formats::{Dialect, FIRST_FORMAT, FORMAT, HEADER_FORMAT, STRICT_FORMAT};
 use crate::input::{self, Rows};
@@ -50,6 +51,8 @@ pub struct Rules {
     pub mirror: Option<Mirror>,
     /// Whether the rows are to join those of other topics, and so go to `pairs`.
     pub gives_pairs: bool,
+    /// The records with earlier timestamps are left out.
+    pub start_at: Option<i64>,
 }
 
 pub struct Sifted {
@@ -66,6 +69,8 @@ pub struct Sifted {
     /// For each topic, the ends that the last poll had found when the batch was first made.
     pub polled: Vec<Vec<i64>>,
     pub rejects: Vec<Reject>,
+    /// What the records gave, if they are a team's events.
+    pub tally: Tally,
 }
 
 /// What some records of one partition hold, besides their rows.
@@ -76,6 +81,7 @@ struct Notes {
     events: Vec<(Found, Event)>,
     changes: Vec<(Found, Change)>,
     rejects: Vec<Reject>,
+    tally: Tally,
 }
 
 pub struct Reject {
@@ -95,6 +101,7 @@ impl Rules {
             cleared: Cleared::default(),
             mirror: None,
             gives_pairs: false,
+            start_at: None,
         }
     }
 
@@ -108,12 +115,16 @@ impl Rules {
         schemas: &Schemas,
         records: &Records,
     ) -> Result<Sifted> {
-        let (mut parts, notes) = self.read((topic, input), schemas, records, &HashSet::new());
+        let of_events = self.mapping.of_events()?;
+        let read =
+            |skipped| self.read((topic, input), (schemas, of_events.as_ref()), records, skipped);
+        let none = HashSet::new();
+        let (mut parts, notes) = read(&none);
         let overruled = keys::overruled(&notes.keys);
         if self.is_strict() && !overruled.is_empty() {
-            (parts, _) = self.read((topic, input), schemas, records, &overruled);
+            (parts, _) = read(&overruled);
         }
-        let (Notes { keys, pairs, events, changes, rejects }, mut mirror) =
+        let (Notes { keys, pairs, events, changes, rejects, tally }, mut mirror) =
             (notes, self.mirror.clone());
         let (batch, bytes) = match mirror
             .as_mut()
@@ -136,25 +147,31 @@ impl Rules {
             pairs,
             polled: Vec::new(),
             rejects,
+            tally,
         })
     }
 
     fn read<'a>(
         &'a self,
         (topic, input): (&Arc<str>, &'a Input),
-        schemas: &'a Schemas,
+        (schemas, of_events): (&'a Schemas, Option<&rows::Mapping>),
         records: &Records,
         skipped: &HashSet<(usize, i64)>,
     ) -> (Vec<Rows<'a>>, Notes) {
         let Mapping { fields, hints, .. } = &self.mapping;
         let dialect = Dialect { format: self.format, hints };
         let key_column = KeyColumn::of(&self.mapping.input, input);
+        let vouched = hints.vouched();
+        // A sighting that comes twice does no harm, unless an unlink came in between.
+        let may_repeat = input.columns() == rows::SIGHTING && !self.gives_pairs;
+        let start_at = self.start_at.filter(|_| !may_repeat);
         let read = |(partition, mut time, records): (usize, i64, &[Record])| {
             let mut rows = Rows::new(input, dialect).with_keys(key_column);
             rows.pairs = self.gives_pairs.then(Vec::new);
             let (mut decoder, mut notes) =
                 (Decoder::new(rows, fields, schemas, dialect), Notes::default());
             decoder.is_keyed = self.mapping.is_keyed;
+            decoder.sightings = of_events.map(|it| Sightings::new(it, &vouched));
             for record @ &Record { offset, ref key, ref value, .. } in records {
                 time = time.max(record.time);
                 if skipped.contains(&(partition, offset)) {
@@ -164,6 +181,7 @@ impl Rules {
                 decoder.rows.cleared.clear();
                 decoder.rows.cleared.extend(self.cleared.of(partition, offset));
                 let read = match self.format {
+                    _ if Some(record.time) < start_at => Err(LeftOut::BeforeStart.into()),
                     FIRST_FORMAT => first_format::read(value, &mut decoder.rows),
                     _ => decoder.read(key, value, self.repeats.contains(partition, offset)),
                 };
@@ -183,6 +201,7 @@ impl Rules {
                     why,
                 }));
             }
+            notes.tally = decoder.sightings.map(Sightings::tally).unwrap_or_default();
             (decoder.rows, notes)
         };
         let mut chunks = Vec::new();
@@ -195,7 +214,8 @@ impl Rules {
         }
         let (parts, notes): (Vec<_>, Vec<_>) = chunks.into_par_iter().map(read).unzip();
         let mut all = Notes::default();
-        for Notes { keys, pairs, events, changes, rejects } in notes {
+        for Notes { keys, pairs, events, changes, rejects, tally } in notes {
+            all.tally.add(&tally);
             all.keys.extend(keys);
             all.pairs.extend(pairs);
             all.events.extend(events);

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tidewater::Timestamp;
 
 use crate::advice::{self, START_AFRESH};
 use crate::broker::{Brokers, Mark, Partition};
@@ -14,6 +15,7 @@ use crate::overrides::Overrides;
 use crate::reader::Reader;
 use crate::record::Records;
 use crate::round::{Part, Span};
+use crate::start;
 
 /// Each takes a thread.
 const FETCHES_AT_ONCE: usize = 16;
@@ -69,21 +71,31 @@ impl<'a> Source<'a> {
         }
     }
 
-    /// The part with which the topic begins: no records, and each partition at its earliest. A partition that
+    /// The part with which the topic begins: no records, and each partition at its [`start`]. A partition that
     /// is added later is read from offset 0, since none of its records may be skipped.
     pub async fn first_part(&self, mapping: Mapping) -> Result<Part> {
-        let mut spans = Vec::new();
-        for index in 0..self.readers.len() {
+        let (start_at, mut spans) = (self.overrides.start_at, Vec::new());
+        // The ends are found first, so that a record which comes meanwhile is not passed over.
+        let ends = self.ends().await?;
+        let firsts = match start_at {
+            Some(time) => self.first_after(time - 1).await?,
+            None => Vec::new(),
+        };
+        for (index, end) in ends.iter().enumerate().take(self.readers.len()) {
             let partition = Partition::new(self.brokers, &self.topic, index);
-            let leader_epoch = partition.leader_epoch().await?;
-            let earliest = partition.offsets().await?.start;
-            let expired_in = (earliest > 0).then_some(leader_epoch);
-            spans.push(Span { offsets: earliest..earliest, expired_in, ..Span::default() });
+            spans.push(match start_at {
+                Some(time) => {
+                    let first = firsts[index].map_or(end.offset, |it| it.min(end.offset));
+                    start::at_time((&partition, index), (time, first), self.overrides).await?
+                }
+                None => start::at_earliest(&partition).await?,
+            });
         }
         Ok(Part {
             topic: self.topic.clone(),
             topic_id: self.id.clone(),
             mapping,
+            start_at,
             spans,
             ..Part::default()
         })
@@ -101,6 +113,13 @@ impl<'a> Source<'a> {
             "the topic `{}` was made again, so its offsets mean other records; {}",
             self.topic,
             advice::with_other_records(round.mapping.is_keyed)
+        );
+        ensure!(
+            self.overrides.start_at.is_none_or(|it| round.start_at == Some(it))
+                || round.taken_from.is_some(),
+            "this connector has begun to read `{}` at {}, so leave out --start-at",
+            self.topic,
+            round.start_at.map_or("its earliest record".into(), |it| Timestamp(it).to_string())
         );
         self.find_partitions(round.spans.len());
         Ok(())

@@ -142,10 +142,12 @@ impl<'a> Supply<'a> {
         Ok(portions.iter().map(|it| it.part.cleared.len()).sum())
     }
 
-    fn contents(&self, round: &Round, portions: Vec<Portion>) -> Result<Contents> {
+    fn contents(&mut self, round: &Round, portions: Vec<Portion>) -> Result<Contents> {
         let (mut parts, mut all) = (Vec::new(), Vec::new());
-        for ((feed, before), portion) in self.feeds.iter().zip(round.parts()).zip(portions) {
+        for ((feed, before), mut portion) in self.feeds.iter_mut().zip(round.parts()).zip(portions)
+        {
             feed.refuse_unreadable(before, &portion)?;
+            feed.count_events(&mut portion)?;
             let Portion { part, records, sifted, .. } = portion;
             rayon::spawn(|| drop(records));
             parts.push(part);

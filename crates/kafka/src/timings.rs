@@ -57,3 +57,7 @@ pub const QUICKEST_FAILOVER: Duration = Duration::from_secs(1);
 pub const SNAPSHOT_THREADS_START_WITHIN: Duration = Duration::from_secs(2);
 /// How often a batch is offered to the epochs that a salvage has reopened.
 pub const OFFER_EVERY: Duration = Duration::from_millis(200);
+/// A `--start-at` that is further ahead of this machine's clock is a mistake, and would leave out live records.
+pub const CLOCKS_DIFFER_BY: Duration = Duration::from_secs(60);
+/// How often the counts of events are written, in which a field that has been renamed shows.
+pub const TELL_COUNTS_EVERY: Duration = Duration::from_secs(60);

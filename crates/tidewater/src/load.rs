@@ -46,6 +46,7 @@ mod standing;
 mod start;
 mod survey;
 mod table;
+mod tally;
 
 pub(crate) use checked::CheckedFile;
 pub(crate) use closer::{Closer, announcement_from};
@@ -55,9 +56,9 @@ pub(crate) use key_names::claim_key;
 pub(crate) use keyed::{KEYED_LINKS, Keying, Versions};
 pub(crate) use record::{Earlier, Mark, Record};
 pub(crate) use sender::Sender;
-pub(crate) use sightings::Tally;
 pub(crate) use slices::Slices;
 pub(crate) use sources::Source;
 pub(crate) use standing::Standing;
 pub(crate) use start::Start;
 pub(crate) use survey::{Findings, Survey};
+pub use tally::Tally;

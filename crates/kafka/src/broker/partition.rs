@@ -135,7 +135,13 @@ impl<'a> Partition<'a> {
 
     /// The last committed record, if Kafka holds any.
     pub async fn last(&self) -> Result<Option<Record>> {
-        let (held, mut count) = (self.offsets().await?, 2);
+        self.last_before(i64::MAX).await
+    }
+
+    /// The same, among those before an offset.
+    pub async fn last_before(&self, end: i64) -> Result<Option<Record>> {
+        let (mut held, mut count) = (self.offsets().await?, 2);
+        held.end = held.end.min(end);
         loop {
             let first = held.start.max(held.end - count);
             let found = self.read(first..held.end).await?;

@@ -120,11 +120,16 @@ impl Types {
 
     /// Writes the times among these `fields` in RFC 3339.
     pub fn convert(&self, fields: &mut Fields) {
-        for (field, unit) in fields.iter_mut().zip(&self.units) {
-            if let Some(time) = unit.zip(field.parse().ok()).map(|(unit, count)| unit.time(count)) {
+        for (place, field) in fields.iter_mut().enumerate() {
+            if let Some(time) = self.time(place, field) {
                 *field = time.into();
             }
         }
+    }
+
+    /// The `value` of the field at this `place` in RFC 3339, if it is a time.
+    pub fn time(&self, place: usize, value: &str) -> Option<String> {
+        Some((*self.units.get(place)?)?.time(value.parse().ok()?))
     }
 }
 

@@ -12,12 +12,16 @@ use super::event::Event;
 use super::object::Object;
 use super::old_row::Columns;
 use super::row::RowReader;
+use super::sightings::Sightings;
 use super::{binary, csv, debezium};
 use crate::faults::{LeftOut, Unreadable};
 use crate::formats::Dialect;
 use crate::input::Rows;
 
 const SEVERAL_ROWS: Unreadable = Unreadable("a list of rows in one record");
+const TABLE_FOR_EVENTS: Unreadable = Unreadable(
+    "a Debezium event, which --link does not read (mirror the table with --columns and --debezium-set-up)",
+);
 
 /// What a schema registry says of an id.
 pub enum Schema {
@@ -29,7 +33,7 @@ pub enum Schema {
 
 pub type Schemas = BTreeMap<u32, Arc<Schema>>;
 
-pub struct Decoder<'a> {
+pub struct Decoder<'a, 'e> {
     pub rows: Rows<'a>,
     /// What the records call the input's columns.
     names: &'a [String],
@@ -44,6 +48,8 @@ pub struct Decoder<'a> {
     /// Whether each record gives a `change`, and no rows.
     pub is_keyed: bool,
     pub change: Option<Change>,
+    /// What makes the rows, if the records are events.
+    pub sightings: Option<Sightings<'e>>,
 }
 
 /// What the outer layers of a record say about the inner ones.
@@ -61,7 +67,7 @@ pub fn schema_id(value: &[u8]) -> Option<u32> {
     Some(u32::from_be_bytes([0, a, b, c]))
 }
 
-impl<'a> Decoder<'a> {
+impl<'a> Decoder<'a, '_> {
     pub fn new(
         rows: Rows<'a>,
         names: &'a [String],
@@ -78,6 +84,7 @@ impl<'a> Decoder<'a> {
             event: None,
             is_keyed: false,
             change: None,
+            sightings: None,
         }
     }
 
@@ -103,6 +110,9 @@ impl<'a> Decoder<'a> {
         let (line, text) = (text.trim_matches(['\r', '\n']), text.trim());
         if self.dialect.is_strict() && csv::begins_with_bracketed_id(text) {
             return self.read_csv(line);
+        }
+        if text.starts_with('{') && self.sightings.is_some() {
+            return self.read_sightings(text, outer);
         }
         if text.starts_with('{') {
             let mut objects = serde_json::Deserializer::from_str(text).into_iter::<Object>();
@@ -130,6 +140,7 @@ impl<'a> Decoder<'a> {
 
     fn read_csv(&mut self, line: &str) -> Result<()> {
         ensure!(!self.is_keyed, NO_TABLE);
+        ensure!(self.sightings.is_none(), "it is neither JSON nor Avro, as --link needs");
         let text = line.trim();
         let is_row = |line: &&str| csv::fields(line).is_ok_and(|it| it.len() == self.names.len());
         ensure!(!text.contains('\n') || text.lines().filter(is_row).count() < 2, SEVERAL_ROWS);
@@ -144,6 +155,28 @@ impl<'a> Decoder<'a> {
         }
     }
 
+    fn read_sightings(&mut self, text: &str, outer: Outer) -> Result<()> {
+        let sightings = self.sightings.as_mut().expect("the records are events");
+        if !sightings.read(text)? {
+            let (object, names) = (serde_json::from_str::<Object>(text)?, sightings.names());
+            ensure!(!debezium::is_event(&object), TABLE_FOR_EVENTS);
+            if !outer.is_payload && object.has("payload") && object.has("schema") {
+                return self.read_payload(&object, names, outer);
+            }
+        }
+        sightings.push(outer.types, self.dialect.hints, &mut self.rows)
+    }
+
+    /// Reads what is in an `envelope` of Connect's, for the fields with these `names`.
+    fn read_payload(&mut self, envelope: &Object, names: &[String], outer: Outer) -> Result<()> {
+        let schema = envelope.text("schema")?.unwrap_or_default();
+        if schema != self.envelope.0 {
+            self.envelope = (schema.to_string(), Types::of(&schema, names)?.into());
+        }
+        let outer = Outer { types: &self.envelope.1.clone(), is_payload: true, ..outer };
+        self.read_text(&envelope.text("payload")?.unwrap_or_default(), outer)
+    }
+
     fn read_object(&mut self, object: &Object, outer: Outer) -> Result<()> {
         let (names, delta) = (self.names, self.rows.delta());
         let is_row =
@@ -153,12 +186,7 @@ impl<'a> Decoder<'a> {
         }
         let is_event = !is_row && debezium::is_event(object);
         if !is_row && !is_event && !outer.is_payload && object.has("payload") {
-            let schema = object.text("schema")?.unwrap_or_default();
-            if schema != self.envelope.0 {
-                self.envelope = (schema.to_string(), Types::of(&schema, names)?.into());
-            }
-            let outer = Outer { types: &self.envelope.1.clone(), is_payload: true, ..outer };
-            return self.read_text(&object.text("payload")?.unwrap_or_default(), outer);
+            return self.read_payload(object, names, outer);
         }
         let Outer { key, types, .. } = outer;
         let columns = Columns { names, delta, types, key };

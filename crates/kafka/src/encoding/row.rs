@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use tidewater::rows::Value;
 
+use super::connect::Types;
 use super::object::Object;
 use super::old_row::Columns;
 use crate::faults::Unreadable;
@@ -68,14 +69,11 @@ impl RowReader<'_, '_> {
         if self.dialect.is_strict() {
             self.refuse_false_text(row, &fields)?;
         }
-        let &Hints { nulls_kept, unsigned_ids, .. } = self.dialect.hints;
+        let hints = self.dialect.hints;
         for place in self.ids().filter(|_| self.dialect.judges()) {
             let (name, id) = (&names[place], &mut fields[place]);
-            ensure!(
-                nulls_kept || !types.may_stand_for_null(name, id),
-                "its `{name}` is the column's default, which Connect also writes for a null (set the converter's replace.null.with.default=false, or for Avro ignore.default.for.nullables=true, and give --nulls-kept if this record was written so)"
-            );
-            if let Some(number) = wrapped(id).filter(|_| unsigned_ids) {
+            refuse_default(types, hints, name, id)?;
+            if let Some(number) = wrapped(id).filter(|_| hints.unsigned_ids) {
                 *id = number.to_string().into();
             }
         }
@@ -114,6 +112,15 @@ impl RowReader<'_, '_> {
         }
         Ok(())
     }
+}
+
+/// Fails if Connect may have written this `value` in place of a null.
+pub fn refuse_default(types: &Types, hints: &Hints, name: &str, value: &str) -> Result<()> {
+    ensure!(
+        hints.nulls_kept || !types.may_stand_for_null(name, value),
+        "its `{name}` is the column's default, which Connect also writes for a null (set the converter's replace.null.with.default=false, or for Avro ignore.default.for.nullables=true, and give --nulls-kept if this record was written so)"
+    );
+    Ok(())
 }
 
 /// The number of 2^63 or more that has the same bits as a negative `id`.

@@ -1,13 +1,13 @@
 //! The options that map events to sightings, and what a command says of the result.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use indicatif::HumanCount;
 use serde_json::json;
 
 use crate::Timestamp;
 use crate::load::{Findings, Tally};
-use crate::rows::{EventCounts, EventRules, Mapping};
+use crate::rows::{EventRules, Mapping};
 
 /// A cluster refuses input well before its memory is full, so that it can survive a failure.
 const BUDGET_PER_USE: u64 = 3;
@@ -53,13 +53,12 @@ impl EventOptions {
 
 /// Fails if the mapping seems not to fit the events of a whole command.
 pub(super) fn refuse_misfit(mapping: &Mapping, tally: &Tally) -> Result<()> {
-    let lacking = mapping.fields().iter().zip(&tally.has_field).find(|it| !it.1);
-    ensure!(
-        tally.counts.events == 0 || lacking.is_none(),
-        "nothing was sent, because no event has the field `{}`, even as a null",
-        lacking.map_or("", |it| it.0)
-    );
-    Ok(())
+    match tally.lacking(mapping).next() {
+        Some(field) => {
+            bail!("nothing was sent, because no event has the field `{field}`, even as a null")
+        }
+        None => Ok(()),
+    }
 }
 
 /// A warning, if these events would link nothing at the time `now`.
@@ -72,33 +71,20 @@ pub(super) fn warning(tally: &Tally, now: Timestamp) -> Option<String> {
     }
 }
 
-pub(super) fn describe(counts: &EventCounts) -> String {
-    let EventCounts { events, filtered_out, sightings, missing_ids } = counts;
-    let mut words =
-        format!("{} events give {} sightings", HumanCount(*events), HumanCount(*sightings));
-    if *filtered_out > 0 {
-        words += &format!("; {} do not meet `--where`", HumanCount(*filtered_out));
-    }
-    for (field, &count) in missing_ids.iter().filter(|it| *it.1 > 0) {
-        words += &format!("; {} have no `{field}`", HumanCount(count));
-    }
-    words
-}
-
 /// What a dry run prints, as JSON and in words. `first` has the first sightings, as lines of CSV.
 pub(super) fn dry_run(
     first: &[String],
-    counts: &EventCounts,
+    tally: &Tally,
     found: &Findings,
 ) -> (serde_json::Value, String) {
     let mut json = json!(found);
-    (json["first"], json["counts"]) = (json!(first), json!(counts));
+    (json["first"], json["counts"]) = (json!(first), json!(tally.counts));
     let about = if found.is_exact { "" } else { "about " };
     let mut lines = vec!["The first sightings, as from,to,until:".to_owned()];
     lines.extend(
         first.iter().map(|it| format!("  {}", it.escape_debug().to_string().replace("\\\"", "\""))),
     );
-    lines.push(format!("{}.", describe(counts)));
+    lines.push(format!("{tally}."));
     lines.push(format!(
         "{} sightings have lapsed. The others link {about}{} pairs of {about}{} ids.",
         HumanCount(found.lapsed),

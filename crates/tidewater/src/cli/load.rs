@@ -154,7 +154,7 @@ impl Load {
         let first =
             Vec::from_iter(first.map(|it| String::from_utf8_lossy(it).trim_end().to_owned()));
         let found = survey.finish();
-        let (json, words) = events::dry_run(&first, &tally(&files).counts, &found);
+        let (json, words) = events::dry_run(&first, &tally(&files), &found);
         self.print(json, words)?;
         ensure!(
             found.ids_in_doubt.is_empty(),
@@ -325,9 +325,8 @@ impl Load {
         let mut words =
             format!("epoch {epoch} is final, with all {} rows{but}{digest}", HumanCount(rows));
         if columns.mapping.is_some() {
-            let counts = tally(files).counts;
-            (words, line["counts"]) =
-                (format!("{}\n{words}", events::describe(&counts)), json!(counts));
+            let tally = tally(files);
+            (words, line["counts"]) = (format!("{tally}\n{words}"), json!(tally.counts));
         }
         self.print(line, words)
     }

@@ -17,11 +17,12 @@ use super::events::{Events, Sampler};
 use super::folders::Folders;
 use super::opening::Opening;
 use super::settings::Settings;
-use super::sightings::{Sightings, Tally};
+use super::sightings::Sightings;
 use super::sketch::Sketch;
 use super::sources::Source;
 use super::survey::Survey;
 use super::table::{self, Ending};
+use super::tally::Tally;
 use crate::rows::{END, Header, Mapping, Vouched, text_of};
 
 /// How many of a file's first sightings are kept, to be shown.

@@ -16,10 +16,9 @@ use super::chunks::{self, Chunk, Reader};
 use super::folders::Folders;
 use super::survey::Survey;
 use super::table::{Ending, catching_panics};
+use super::tally::Tally;
 use crate::Timestamp;
-use crate::rows::{
-    EventCounts, Input, JsonRow, Malformed, Mapper, Mapping, SIGHTING, Value, Vouched,
-};
+use crate::rows::{Input, JsonRow, Malformed, Mapper, Mapping, SIGHTING, Value, Vouched};
 
 /// One reading of a file of events.
 pub struct Sightings<'a> {
@@ -31,16 +30,6 @@ pub struct Sightings<'a> {
     pub escape: Option<u8>,
     /// Is shown every sighting.
     pub survey: Option<&'a Survey>,
-}
-
-/// What some events gave.
-#[derive(Clone, Default)]
-pub struct Tally {
-    pub counts: EventCounts,
-    /// For each of the mapping's fields, whether any event has it. In JSON, each event names its own.
-    pub has_field: Vec<bool>,
-    /// When the last sighting lapses.
-    pub latest: Option<Timestamp>,
 }
 
 /// The rows of one chunk.
@@ -231,14 +220,5 @@ impl<F: FnMut(Vec<u8>, u64) -> Result<()>> Cutter<F> {
             0 => Ok(()),
             rows => (self.give)(std::mem::take(&mut self.batch), rows),
         }
-    }
-}
-
-impl Tally {
-    pub fn add(&mut self, other: &Self) {
-        self.counts.add(&other.counts);
-        self.has_field.resize(self.has_field.len().max(other.has_field.len()), false);
-        self.has_field.iter_mut().zip(&other.has_field).for_each(|(it, other)| *it |= other);
-        self.latest = self.latest.max(other.latest);
     }
 }
