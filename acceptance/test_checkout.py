@@ -24,7 +24,7 @@ def test_the_answer_is_what_the_next_epoch_says_once_the_links_are_sent(start_cl
     for epoch in range(1, 25):
         links, before = [tuple(draw.choices(ids, k=2)) for _ in range(draw.randint(1, 6))], client.lookup(ids)
         guess = client.lookup(ids, assuming=links)
-        assert (guess.schema.metadata[b"hypothetical"], guess.schema.metadata[b"epoch"]) == (b"true", b"%d" % (epoch - 1))
+        assert guess.schema.metadata == before.schema.metadata | {b"hypothetical": b"true"}
         assert client.lookup(ids).equals(before, check_metadata=True), "nothing is stored"
         announce(client, epoch, [(*link, 1) for link in links])
         assert rows(guess) == rows(client.lookup(ids)) == rows(client.lookup(ids, epoch - 1, assuming=links))

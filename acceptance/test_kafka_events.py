@@ -94,7 +94,8 @@ def test_a_round_that_was_written_down_keeps_its_mapping_and_an_envelope_gives_i
     event = {"who": 1, "card": "c", "device": {"id": "d"}, "ts": 4_000_000_000_000}
     topic.create(".rejected", **{"max.message.bytes": "1"})
     topic.write([*as_json({"schema": schema, "payload": event}), b"malformed"], partition=0)
-    assert ".rejected" in refusal(topic, cluster, SET_ASIDE, "--link", "customer:who=card:card", "--time", "ts", "--for", "1s")
+    first = ["--link", "customer:who=card:card", "--time", "ts", "--for", "1s"]
+    assert ".rejected" in refusal(topic, cluster, SET_ASIDE, *first)
     topic.delete(".rejected")
     topic.connect(cluster, "--link", "customer:who=device:device.id")
     Tally(cluster).reaches(1)

@@ -166,6 +166,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | Entry | In short |
 |---|---|
 | [bookmarks](bookmarks.md) | Record a fingerprint of the input in the ledger before sending it. |
+| [checkout](checkout.md) | A look-up can assume links. Its answer is exactly the one that the epoch would have had with them, also when one puts an account over its limit. |
 | [events](events.md) | One mapping in Rust turns events into sightings, in `load` and in the nodes. Columns, and not row groups, share the reading of Parquet. |
 | [job-gauges](job-gauges.md) | The leader takes a census that reads vertices and no links, and only while it is scraped. |
 | [load](load.md) | Name batches by the file's rows, and send each producer's in order. |
@@ -173,6 +174,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [named-tokens](named-tokens.md) | A node takes a named token only within 5 s of hearing from a majority. |
 | [old-programs](old-programs.md) | Why a rolling upgrade from format 16 is refused, and how upgrades from the last release are tested. |
 | [order-of-rows](order-of-rows.md) | On a timer, a batch that could lose to an acknowledged row is held until that row's epoch has closed. |
+| [posting-alerts](posting-alerts.md) | A command posts alerts one at a time, and keeps its progress in a file. Whatever it leaves out, it names. |
 | [setting-the-time-back](setting-the-time-back.md) | Sightings lapse by the clocks, but those that a leap lapses are kept until the running time would have lapsed them. An operator can then set the time back. |
 | [time-of-a-close](time-of-a-close.md) | The leader begins each entry with the latest time that a majority's clocks have reached. |
 

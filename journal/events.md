@@ -81,3 +81,21 @@ each run once on a node that took 80 MiB when empty. The third is a check.
 
 The payments could have needed 3.7 GiB after a failure, and input stops at three quarters of the budget. So the advice
 is a budget of three times the estimate.
+
+## From Kafka
+
+The connector maps events itself, with the same code, and each round in its progress log holds the mapping. So a round
+that is sent again gives the same rows, whatever the options are by then.
+
+Producers leave out the fields that are null, so a misspelt name looks like a missing id. `load` refuses a field that no
+line has, but a topic has no end.
+
+- **Stop at each record that lacks a field.** The first guest without a card would stop production.
+- **Only count.** The events would be used up by the time that somebody read the counts.
+- **Require each field in the first batch that a mapping reads.** Chosen. It stops while its operator is watching, and
+  before any event is used up. The progress log notes that the mapping fits, so no restart asks again.
+
+`--start-at` cannot be only an offset for each partition, since producers' timestamps are out of order. So the time is
+kept in the log, and a later record with an earlier timestamp is left out and reported. A partition must still hold a
+record from before that time, or have lost none, since nothing else shows that the first wanted ones have not expired.
+That record also gives the first round its fingerprint, which the offset before may lack if it ends a transaction.

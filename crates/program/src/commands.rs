@@ -42,13 +42,13 @@ enum Command {
     /// Watch the job find a fraud ring in generated data, with nothing to set up.
     Demo(demo::Demo),
     #[command(flatten)]
-    Standard(tidewater::Command),
+    Standard(Box<tidewater::Command>),
     /// Show an account's ring and its members.
     Ring(ring::Ring),
     #[command(flatten)]
     Reads(reads::Reads),
     /// Feed an input from a Kafka topic exactly once, and publish announcements and alerts.
-    Kafka(tidewater_kafka::Kafka),
+    Kafka(Box<tidewater_kafka::Kafka>),
     /// Write a workload file to standard output.
     Generate(generate::Generate),
     /// Feed a workload file to a cluster with manual epochs.
