@@ -126,7 +126,9 @@ impl Status {
     ) -> Status {
         let (state, nodes, builds) =
             (cx.state(), NodeStatus::all(cx), BuildStatus::of(cx.state().builds()));
-        let (latest, unannounced) = (state.announcements().latest(), state.unannounced());
+        let latest =
+            cx.ledger.early_announcements().last().copied().or(state.announcements().latest());
+        let unannounced = latest.map_or(Epoch(0), |it| it.epoch.next());
         let rollout = RolloutStatus::of(cx);
         let holding_back = (unannounced < state.open_epoch()).then(|| {
             let waiting = |epoch, reason| Blocker { epoch, reason, nodes: Vec::new() };

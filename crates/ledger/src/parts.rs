@@ -8,7 +8,9 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::blobs::{self, Blobs, Duties};
+use crate::config::planted;
 use crate::disk::{LogWriter, encode};
+use crate::early_announcements::EarlyAnnouncements;
 use crate::foresight::Foresight;
 use crate::format::Outdated;
 use crate::forwarding::{Collector, Forwarder};
@@ -34,6 +36,7 @@ pub(crate) struct Parts {
     next_heartbeat: Duration,
     tickets: u64,
     pub state: State,
+    pub early: EarlyAnnouncements,
     pub foresight: Foresight,
     pub rejoin: Rejoin,
     pub gate: PeerGate,
@@ -71,6 +74,7 @@ impl Parts {
             now,
             next_heartbeat: now,
             tickets: 0,
+            early: EarlyAnnouncements::default(),
             foresight: Foresight::default(),
             gate: PeerGate::new(&config, rejoin.nonce()),
             rejoin,
@@ -293,7 +297,8 @@ impl Parts {
                 self.consensus.forecast(logged, self.now, &mut self.out);
             }
         }
-        self.consensus.advance_reads(self.state.applied(), self.now, &mut self.out);
+        let awaited = self.early.awaited_by_reads();
+        self.consensus.advance_reads((self.state.applied(), awaited), self.now, &mut self.out);
         let free_disk = self.blobs.disk_budget().free();
         self.consensus.compact(&self.state, free_disk, &mut self.writer, self.now);
     }
@@ -310,6 +315,11 @@ impl Parts {
             if self.consensus.is_yielding() {
                 return;
             }
+        }
+        if !planted!(self.config, ExtraCommitRound)
+            && self.early.follow(&self.state, self.consensus.held())
+        {
+            self.consensus.note_announcement();
         }
         let through = self.consensus.same_membership_through();
         self.out.applied = Applied { through, membership: self.state.membership().version };
@@ -328,7 +338,7 @@ impl Parts {
                 if self.consensus.is_yielding() {
                     return Ok(());
                 }
-                self.state = state;
+                (self.state, self.early) = (state, EarlyAnnouncements::default());
                 self.blobs.reconcile(&self.state);
                 changes.events.push(StateEvent::Reset);
             }

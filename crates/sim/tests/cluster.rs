@@ -38,6 +38,7 @@ fn every_promise_holds_through_storms_that_exercise_every_kind_of_recovery() {
         "clusters made whole again",
         "disks rebuilt",
         "disks replaced on readiness",
+        "early announcements",
         "endings without the leader",
         "epochs announced again after a cold restore",
         "epochs told apart by their chain alone",

@@ -96,7 +96,9 @@ impl Announcer {
 
     /// Passes on the announcements that are new in the ledger. It skips only those past retention.
     pub fn follow_ledger(&mut self, cx: &mut Context) {
-        for announcement in Vec::from_iter(cx.state().announcements().since(self.next)) {
+        let early = cx.ledger.early_announcements().iter().filter(|it| it.epoch >= self.next);
+        let news = cx.state().announcements().since(self.next).chain(early.copied());
+        for announcement in Vec::from_iter(news) {
             self.announce(cx, announcement);
         }
         let first = cx.state().first_epoch();

@@ -1,9 +1,9 @@
 //! Has the ledger record what a member computes, and holds the member to what is recorded.
 //!
 //! An epoch is *confirmed* once the ledger has the very digest and chain that this run gave it,
-//! whichever run was first. Nothing is served or saved from an epoch that is not, and a run that has
-//! differed once confirms no more. Epochs from before the present history are exempt, but together they
-//! must lead to the digest that the history began with.
+//! whichever run was first. Nothing is saved from an epoch that is not, nor served unless an early
+//! announcement has that chain. A run that has differed once confirms no more. Epochs from before the present
+//! history are exempt, but together they must lead to the digest that the history began with.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -79,6 +79,14 @@ impl Recorder {
     pub fn agrees(&self, cx: &Context) -> bool {
         let unrecorded = cx.state().announcements().unrecorded();
         self.difference.is_none() && self.waiting.front().is_none_or(|it| it.0.epoch >= unrecorded)
+    }
+
+    /// Whether `epoch` has been announced with this run's chain, by an entry that is not final yet.
+    pub fn agrees_with_early_announcement(&self, cx: &Context, epoch: Epoch) -> bool {
+        let mut early = cx.ledger.early_announcements().iter().filter(|it| it.epoch == epoch);
+        early.any(|it| {
+            self.waiting.iter().any(|(ours, _)| (ours.epoch, ours.chain) == (epoch, it.chain))
+        })
     }
 
     /// Takes the next epoch, which held those batches and has changed the digest by so much.

@@ -323,10 +323,16 @@ impl Consensus {
         self.reader.has_seen_majority()
     }
 
-    /// Takes reads as far as they can go, now that the state has `applied` so much.
-    pub fn advance_reads(&mut self, applied: u64, now: Duration, out: &mut Outbox) {
+    /// Takes reads as far as they can go, now that the state has `applied` so much. A leader has them wait
+    /// for the `awaited` entry too, of which clients may have heard before it is final.
+    pub fn advance_reads(
+        &mut self,
+        (applied, awaited): (u64, u64),
+        now: Duration,
+        out: &mut Outbox,
+    ) {
         if let Some(leader) = &mut self.leading {
-            let index = applied.max(self.finality.inherited(leader.term));
+            let index = applied.max(awaited).max(self.finality.inherited(leader.term));
             leader.answer_reads((&self.driver, index), &self.membership, &self.config, now, out);
         }
         self.reader.advance(applied, self.leader(now), self.term(), out);
@@ -720,6 +726,11 @@ impl Consensus {
         if let Some(leader) = &mut self.leading {
             leader.note_applied(changes);
         }
+    }
+
+    /// Takes word that a commit has announced an epoch, though its entry is not final yet.
+    pub fn note_announcement(&mut self) {
+        self.leading.iter_mut().for_each(Leader::note_announcement);
     }
 
     /// Stands for election, or leads, as is due. All that is final must have been applied.

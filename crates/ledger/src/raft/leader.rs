@@ -18,7 +18,6 @@ use super::forecaster::Forecaster;
 use super::group_commit::{GroupCommit, NextEntry, blob_of_batches, entry_gap};
 use super::reads::Prober;
 use super::resends::Resends;
-use crate::config::planted;
 use crate::disk::encode;
 use crate::message::{Envelope, Kind, RaftMessage};
 use crate::node_set::NodeSet;
@@ -71,7 +70,6 @@ pub(super) struct Leader {
     /// The same for heartbeats.
     recent_ends: [u64; 2],
     commit_at_tick: Position,
-    commit_at_entry: Position,
     epoch_timer: Option<EpochTimer>,
     awaited_snapshots: NodeSet,
     snapshots_resent: Resends<u64>,
@@ -119,7 +117,6 @@ impl Leader {
             ends: [0; 2],
             recent_ends: [u64::MAX; 2],
             commit_at_tick: Position::default(),
-            commit_at_entry: Position::default(),
             epoch_timer: EpochTimer::new(config, now),
             awaited_snapshots: NodeSet::default(),
             snapshots_resent: Resends::default(),
@@ -316,12 +313,10 @@ impl Leader {
         }
         let audience = mem::take(&mut self.audience);
         let has_news_for_all = mem::take(&mut self.has_news_for_all);
-        let lags = planted!(config, ExtraCommitRound);
-        let most_in_flight = if lags { 1 } else { MOST_IN_FLIGHT };
         // The record of an entry that is hurried will do for this one too, and should find the disks idle.
         let gives_way = config.topology().has_relays() && self.hurried > driver.commit().index;
         let owes_record =
-            awaited > self.recorded && !gives_way && driver.in_flight() < most_in_flight;
+            awaited > self.recorded && !gives_way && driver.in_flight() < MOST_IN_FLIGHT;
         let due = match self.lacks_time {
             true => None,
             false => self.waiting.take_if_due(driver.in_flight(), self.clocks.time(now), now),
@@ -335,8 +330,7 @@ impl Leader {
         // The next entry will soon tell those who wait only for their own batches and chunks.
         let may_wait = !is_hurried && (owes_record || is_gathering) && !has_news_for_all;
         if let Some(NextEntry { mut commands, time, is_hurried }) = due.or(record) {
-            let earlier = mem::replace(&mut self.commit_at_entry, driver.commit());
-            let through = if lags { earlier } else { driver.commit() };
+            let through = driver.commit();
             self.recorded = through.index;
             let keep_seconds = config.keep.as_secs().try_into().unwrap_or(u32::MAX);
             let is_unshared = self.is_time_unshared;
@@ -378,11 +372,15 @@ impl Leader {
         for event in &changes.events {
             match event {
                 StateEvent::Closed(epoch) => self.waiting.closing.open(epoch.next()),
-                StateEvent::Announced(_) => self.listeners = mem::take(&mut self.takers),
+                StateEvent::Announced(_) => self.note_announcement(),
                 _ => {}
             }
         }
         changes.outcomes.iter().for_each(|(origin, ..)| self.audience.insert(origin.node));
+    }
+
+    pub fn note_announcement(&mut self) {
+        mem::take(&mut self.takers).iter().for_each(|node| self.listeners.insert(node));
     }
 
     fn tell(&self, nodes: impl Iterator<Item = NodeId>, kind: Kind, out: &mut Outbox) {

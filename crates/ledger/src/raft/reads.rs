@@ -6,8 +6,8 @@
 //!
 //! A majority that still follows the leader *after* the read began shows that no later leader had
 //! committed anything by then. So all that any client had been told is [final](super::finality) in
-//! the leader's log, and applied there, or else is from an earlier term and about to be. No clock
-//! comes into it, which is what a node needs that may have been paused.
+//! the leader's log, and applied there, or else is about to be: it is a digest, or from an earlier term. No
+//! clock comes into it, which is what a node needs that may have been paused.
 
 use std::collections::BTreeMap;
 use std::mem;

@@ -36,6 +36,14 @@ pub struct Announcement {
     pub open_epoch: Epoch,
 }
 
+impl Announcement {
+    pub(super) fn of(computed: Computed, contents: &EpochRecord, open_epoch: Epoch) -> Self {
+        let Computed { epoch, digest, chain, iterations, .. } = computed;
+        let (batches, changes) = (contents.batches.len() as u64, contents.rows);
+        Self { epoch, digest, chain, batches, changes, iterations, open_epoch }
+    }
+}
+
 /// The retained announcements, without gaps. They include the checkpoint's, and all since.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Announcements {
@@ -100,18 +108,10 @@ impl Announcements {
 
     /// Records `computed` if it comes next, and its run has agreed with every record so far.
     pub(super) fn record(&mut self, computed: Computed, contents: &EpochRecord) {
-        let Computed { epoch, follows, digest, chain, iterations } = computed;
+        let Computed { epoch, follows, .. } = computed;
         let last = self.withheld.back().or(self.announced.back());
         if epoch == self.unrecorded() && follows == last.map_or(Chain::default(), |it| it.chain) {
-            self.withheld.push_back(Announcement {
-                epoch,
-                digest,
-                chain,
-                batches: contents.batches.len() as u64,
-                changes: contents.rows,
-                iterations,
-                open_epoch: epoch.next(),
-            });
+            self.withheld.push_back(Announcement::of(computed, contents, epoch.next()));
         }
     }
 

@@ -20,6 +20,7 @@ mod cohorts;
 mod command;
 mod deletions;
 mod earlier_bookmarks;
+pub(crate) mod early;
 mod epochs;
 mod forecast;
 mod format_gate;

@@ -85,6 +85,12 @@ impl Runs {
         serial >= run.floor && run.applied.insert(serial)
     }
 
+    /// A copy that admits the requests of these `nodes` as this would, and no others.
+    pub fn only(&self, nodes: impl Iterator<Item = NodeId>) -> Runs {
+        let latest = nodes.filter_map(|node| Some((node, self.latest.get(&node)?.clone())));
+        Runs { latest: latest.collect(), synced: Vec::new() }
+    }
+
     pub fn revoke(&mut self, node: NodeId, through: u64) {
         if let Some(run) = self.latest.get_mut(&node) {
             run.revoked_through = through.max(run.revoked_through);

@@ -10,6 +10,7 @@ mod closing_times;
 mod compaction;
 mod copies;
 mod disks;
+mod early_announcements;
 mod forming;
 mod handovers;
 mod handshakes;

@@ -272,7 +272,7 @@ fn fetch_from_twins(
 }
 
 /// Runs for 30 s, and starts these nodes again whenever they stop.
-fn supervise(world: &mut World, nodes: &[usize]) {
+pub fn supervise(world: &mut World, nodes: &[usize]) {
     for _ in 0..150 {
         world.run_for(millis(200));
         for &node in nodes {
@@ -440,7 +440,7 @@ fn the_close_is_kept(mut world: World, nodes @ [twin, .., stale]: [usize; 4]) {
     assert_eq!(world.ledger(stale).state().open_epoch(), Epoch(1), "the close was lost");
 }
 
-fn connect_all(world: &mut World, nodes: &[usize]) {
+pub fn connect_all(world: &mut World, nodes: &[usize]) {
     for &from in nodes {
         for &to in nodes.iter().filter(|&&to| to != from) {
             if [from, to].iter().all(|&node| world.machines[node].ledger.is_some()) {
@@ -451,7 +451,7 @@ fn connect_all(world: &mut World, nodes: &[usize]) {
 }
 
 /// Puts back the `resumed` nodes. The leader gives the follower a false entry, and dies.
-fn write_false_entry_with(
+pub fn write_false_entry_with(
     world: &mut World,
     snapshot: &mut World,
     [leader, follower]: [usize; 2],

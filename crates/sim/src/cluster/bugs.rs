@@ -58,7 +58,7 @@ pub enum Bug {
     IgnoredFailure,
     /// A fragment that is late is sent again, and its write is given up at a deadline.
     LateIsLost,
-    /// An entry takes three rounds to become final. It breaks no promise, but `sim latency` shows it.
+    /// An announcement waits for its entry's second round. It breaks no promise, but `sim latency` shows it.
     ExtraCommitRound,
     /// Workers leave the open epoch alone until it closes. The same holds for this.
     PauseUntilClose,

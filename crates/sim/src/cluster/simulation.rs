@@ -325,6 +325,8 @@ impl Simulation {
         if self.history.record_announcement(announcement)? {
             self.world.log(format_args!("node {id} is first with {announcement:?}"));
             self.world.coverage.count("epochs");
+            let is_early = epoch >= self.world.node(id).announcements().unannounced();
+            self.world.coverage.add("early announcements", is_early.into());
             self.note_time_of_close(id, announcement);
             self.audit.check_bulk_load_is_saved(self.world.node(id).ledger().state(), epoch)?;
             self.notice(Moment::Announced, id);

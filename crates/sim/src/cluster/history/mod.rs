@@ -184,6 +184,8 @@ impl History {
             self.announcements.push(new);
             return self.record_closed(new.epoch).map(|()| true);
         };
+        // No client is told the epoch from which it ages, and an early announcement cannot know that.
+        let new = Announcement { open_epoch: first.open_epoch, ..new };
         Finality.require(new == *first, || format!("{first:?} became {new:?}")).map(|()| false)
     }
 
