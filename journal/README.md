@@ -47,6 +47,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 
 | Entry | In short |
 |---|---|
+| [announcing-at-the-commit](announcing-at-the-commit.md) | A node passes on an announcement as soon as its entry has committed. The entry is still applied only once it is final. |
 | [background-budget](background-budget.md) | Start only the checkpoint bytes that will be finished before the next close, by measured speed. |
 | [backups](backups.md) | Pin blobs in the ledger, have every node copy a share, and archive the log itself. |
 | [block-operations](block-operations.md) | Each block logs logical operations on its vertices, so an epoch saves about 1% of the state, and redoing it costs a fifth of a replay. |

@@ -24,6 +24,12 @@ a bulk load. Those announcements take both rounds. Each node asserts that applyi
 Members answer look-ups of such an epoch at once, if their own chain is the announced one. Otherwise the news would come
 sooner and the answers would not.
 
+At first a node also resumed its background work at the early announcement. That put saves in the way of the second
+round, and shifted the timing of every story. Two then failed: one by
+[a known weakness](bugs/lossy-links-cost-a-needless-election-or-generation.md), and
+`a_resize_at_a_bare_majority_leaves_room_for_the_checkpoint_that_input_waits_for`, where input was refused for over 30
+s. We did not find why, so that story may pass by luck. Only clients now hear early.
+
 ## The argument
 
 Raft keeps a committed entry through crashes, power cuts, partitions and elections. So only machines that go back in
@@ -66,4 +72,9 @@ has the announcement wait for the second round.
 
 ## The gain
 
-GAIN
+In the latency simulator on 16 machines, with the guard's seed. Times are in ms.
+
+| | Announce, median | In all, median | In all, worst |
+|---|--:|--:|--:|
+| Two rounds | 21 | 80 | 116 |
+| One | 12 | 72 | 108 |

@@ -22,11 +22,11 @@ struct Bounds {
 
 const ON_16: Bounds = Bounds {
     machines: 16,
-    in_all: 84,
-    worst: 130,
+    in_all: 77,
+    worst: 121,
     to_close: 34,
     to_compute: 25,
-    to_announce: 23,
+    to_announce: 14,
     checkpoint_age: 10,
     busiest_packets: 3950,
 };

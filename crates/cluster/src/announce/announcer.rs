@@ -21,6 +21,9 @@ const WINNERS_REMEMBERED: usize = 32;
 #[derive(Default)]
 pub(crate) struct Announcer {
     /// The first epoch whose announcement has not been passed on.
+    untold: Epoch,
+    /// The first whose announcement has not been found final. All else goes by this, so that background
+    /// work keeps out of the way of the entry's second round.
     next: Epoch,
     /// The first epoch that no generation has been heard to complete since this node started.
     furthest: Epoch,
@@ -96,10 +99,13 @@ impl Announcer {
 
     /// Passes on the announcements that are new in the ledger. It skips only those past retention.
     pub fn follow_ledger(&mut self, cx: &mut Context) {
-        let early = cx.ledger.early_announcements().iter().filter(|it| it.epoch >= self.next);
-        let news = cx.state().announcements().since(self.next).chain(early.copied());
+        let early = cx.ledger.early_announcements().iter().filter(|it| it.epoch >= self.untold);
+        let news = cx.state().announcements().since(self.untold).chain(early.copied());
         for announcement in Vec::from_iter(news) {
-            self.announce(cx, announcement);
+            self.pass_on(cx, announcement);
+        }
+        for announcement in cx.state().announcements().since(self.next) {
+            self.note_final(cx, announcement.epoch);
         }
         let first = cx.state().first_epoch();
         if std::mem::replace(&mut self.first, first) != first {
@@ -114,13 +120,19 @@ impl Announcer {
         Some(self.clocks.get(&epoch)?.closed_at)
     }
 
-    fn announce(&mut self, cx: &mut Context, announcement: Announcement) {
-        let (epoch, clock) = (announcement.epoch, self.clocks.get(&announcement.epoch).copied());
-        let timing = clock.map(|Clock { closed_at, fed_at, .. }| Timing {
+    fn pass_on(&mut self, cx: &mut Context, announcement: Announcement) {
+        let clock = self.clocks.get(&announcement.epoch);
+        let timing = clock.map(|&Clock { closed_at, fed_at, .. }| Timing {
             closed_at,
             fed_at,
             announced_at: cx.now,
         });
+        self.untold = announcement.epoch.next();
+        cx.effects.push(Effect::Announce { announcement, timing });
+    }
+
+    fn note_final(&mut self, cx: &Context, epoch: Epoch) {
+        let clock = self.clocks.get(&epoch).copied();
         // The commit is no part of what a replay would cost, nor a sign of a slow member.
         let completed_at = clock.and_then(|it| it.completed_at).unwrap_or(cx.now);
         let began_at = clock.map_or(Duration::ZERO, |it| it.closed_at).max(self.last_completed_at);
@@ -138,7 +150,6 @@ impl Announcer {
             self.idle.all_announced(cx.now);
         }
         (self.next, self.last_completed_at) = (epoch.next(), completed_at);
-        cx.effects.push(Effect::Announce { announcement, timing });
     }
 
     /// The first epoch whose state this node has no reason to think that any memory has held.
