@@ -152,6 +152,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [labels](labels.md) | Send one worker six bytes for each probed edge, so that an ordinary epoch is solved in four hops. |
 | [large-pieces](large-pieces.md) | Let the larger piece stay put, drop a remembered branch in one hop, and talk to a solver in lists. |
 | [loading-by-sorting](loading-by-sorting.md) | Collect a load's ends at their owners, cut it into segments by sending addresses, and move each vertex once. |
+| [no-added-rounds](no-added-rounds.md) | The labeller finds the components that samples have left open, and deputies route a flood without spreading it. |
 | [outliers](outliers.md) | Let labels show which segments would have to search, and have those probe all their links at once. |
 | [probing-ahead](probing-ahead.md) | Send probes while changes are applied, drop the compaction at the cut-off, and keep the coordinator's input small. |
 | [ranks](ranks.md) | Note neighbours' ranks on links, give hubs slack, and lower a rank only for an orphan. |

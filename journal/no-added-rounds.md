@@ -8,7 +8,8 @@ spreading it.
 On 128 machines, two ordinary graphs made every epoch late. Among 700,000 open segments every rare case comes in every
 epoch, and all workers wait for it. Such epochs had 5 to 7 barriers after the close, where the tuned graphs have 2.
 
-- A segment whose three probes all reach leaves had no label. So it could not be an [outlier](outliers.md), and searched.
+- A segment whose three probes all reach leaves had no label. So it could not be an [outlier](outliers.md), and
+  searched.
 - A worker remembered four outliers, and the others searched.
 - One account that flooded a batch made every worker drop its probes, even if it was spread already. A link that is
   repeated can never be spread.
@@ -28,11 +29,12 @@ The product differs from those prototypes as follows. The figures are from `carg
 
 - **A deputy's allowance follows the block that has most of the account's keys.** The prototype allowed a 64th of the
   limit for each block in the slice. That is up to 64 times too little where a block has one stretch of keys.
-- **Any sample leads to a cut.** Fewer than eight used to be ignored, so an account just over the limit paid three barriers
-  in every epoch and was never spread. Without these two changes, seeds 2 and 3 had 4 and 3 barriers at scale 0.02.
-  With them both had 2, at 0.004 and at 0.05.
-- **The labeller takes 2²² edges, where it took 2²¹.** Each worker has an equal share, and on seed 1 the busiest ran out.
-  Four times the limit took that seed from 20 hops to 18, and from 74 MB to 53. Four times the probes ahead gained nothing.
+- **Any sample leads to a cut.** Fewer than eight used to be ignored, so an account just over the limit paid three
+  barriers in every epoch and was never spread. Without these two changes, seeds 2 and 3 had 4 and 3 barriers at scale
+  0.02. With them both had 2, at 0.004 and at 0.05.
+- **The labeller takes 2²² edges, where it took 2²¹.** Each worker has an equal share, and on seed 1 the busiest ran
+  out. Four times the limit took that seed from 20 hops to 18, and from 74 MB to 53. Four times the probes ahead gained
+  nothing.
 - **Doubt is bounded.** The largest open component is spared, and a worker probes at most 8,192 links, from the segments
   that have fewest. Otherwise a giant ring of under 256 segments would probe every link that it has.
 
@@ -51,9 +53,9 @@ Outliers are no longer remembered. New ones come in every epoch of a large graph
 
 ## What went wrong
 
-**Adding up repeats gave a wrong digest,** on one fresh seed of five, and only from scale 0.05. A load kept one large sum for
-each link, and took a second as replacing the first. Until then only a link's first sum could be large. The prototype had
-the same flaw, and the crate's tests passed with it. A load now takes a large sum in parts.
+**Adding up repeats gave a wrong digest,** on one fresh seed of five, and only from scale 0.05. A load kept one large
+sum for each link, and took a second as replacing the first. Until then only a link's first sum could be large. The
+prototype had the same flaw, and the crate's tests passed with it. A load now takes a large sum in parts.
 
 A batch's first change to a link is kept even if the rest cancel it. So the job still meets every account that the input
 names, and can release its text id.

@@ -282,7 +282,7 @@ mod tests {
         for _ in 0..100_000 {
             let number = random.u32(..40);
             let far = key(random.u64(..=u64::from(number * number)));
-            let size = if number % 4 == 0 { random.i64(1..300) } else { 1 };
+            let size = if number.is_multiple_of(4) { random.i64(1..300) } else { 1 };
             let sum = if random.u32(..8) < number % 9 { size } else { -size };
             shard.add_end(number, key(far), sum);
             *model.entry((number, far)).or_default() += sum;
