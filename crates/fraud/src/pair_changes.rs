@@ -1,7 +1,7 @@
 //! An input that takes the rows of `links`, `sightings` and `unlinks`, so that one batch, and so one epoch, has them all.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Fields, Invalid, Row, Scope, Stream, Timestamp};
+use tidewater::{Fields, Invalid, Row, Timestamp};
 
 use crate::inputs::{AccountId, Fact, Says};
 
@@ -30,18 +30,16 @@ pub enum PairOp {
     Unlink,
 }
 
-pub fn facts<A: AccountId>(scope: &Scope) -> Stream<Fact<A>> {
-    scope.input(PAIR_CHANGES).map(|PairChange { from, to, op }| {
-        let says = match op {
+impl<A> PairChange<A> {
+    pub(crate) fn into_fact(self) -> Fact<A> {
+        let says = match self.op {
             PairOp::Delta(delta) => Says::Delta(delta),
             PairOp::Sight(until) => Says::Until(until),
             PairOp::Unlink => Says::Unlink,
         };
-        Fact::of_pair(from, to, says)
-    })
-}
+        Fact::of_pair(self.from, self.to, says)
+    }
 
-impl<A> PairChange<A> {
     /// Within an epoch, an unlink loses to every other row of its pair.
     pub(crate) fn rank(&self) -> u64 {
         if self.op == PairOp::Unlink { 0 } else { u64::MAX }

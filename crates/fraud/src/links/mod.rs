@@ -15,6 +15,8 @@
 mod message;
 mod muting;
 mod pairs;
+mod row;
 mod stage;
 
+pub use row::Row;
 pub use stage::Links;

@@ -3,29 +3,22 @@
 use std::collections::VecDeque;
 
 use hashbrown::hash_map::IntoIter;
-use tidewater::{Epoch, Retention, Scope, Stream, Timestamp, Watch};
+use tidewater::{Epoch, Retention, Scope, Timestamp};
 use tidewater_rings::{Applied, BlockId, Present, Reading, Stage};
 
 use super::message::{Finding, Message};
 use super::muting::{Counting, Muting};
 use super::pairs::{Cause, Pairs, Reason, Sweep, Touched};
+use super::row::Row;
 use crate::dated::Dated;
 use crate::dormant_ends::DormantEnds;
-use crate::inputs::{Fact, HUB_LIMITS, HubLimit, Says};
+use crate::inputs::{Fact, HubLimit, Says};
 use crate::keyed::Keys;
 use crate::pair::{HELD_WHILE_CUT, Pair};
-use crate::reserve::{Findings, Lapsing, MOST_MARKS_HEARD, Note, SharedExposure, Survey, Surveyor};
+use crate::reserve::{Findings, Lapsing, Note, SharedExposure, Survey, Surveyor};
 
 /// How many pairs are handled with the locks taken once, and their records fetched together.
 const AT_A_TIME: usize = 64;
-
-#[derive(Clone)]
-pub enum Row {
-    Fact(Fact<u64>),
-    Limit(Box<HubLimit>),
-    /// A copy of a row of `ignored`, only so that every worker can reserve for it.
-    Marked(u64, bool),
-}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Step {
@@ -89,38 +82,6 @@ impl Links {
 
     pub fn ignored(&self) -> Dated<u64, ()> {
         self.muting.ignored.clone()
-    }
-
-    /// Sends a pair's rows to its keeper, an account's or a key's to its owner, and limits to every worker.
-    pub fn rows(
-        scope: &Scope,
-        facts: &Stream<Fact<u64>>,
-        without_accounts: &Stream<Fact<u64>>,
-    ) -> Stream<Row> {
-        let own = facts.filter(|it| !matches!(it.says, Says::Delta(_) | Says::Flag(_)));
-        let router = scope.router();
-        let own = own.concat(without_accounts).send_to(move |it| match &it.says {
-            Says::Keyed(update) => update.worker(&router),
-            _ => router.worker_for(&it.account.max(it.other.unwrap_or(0))),
-        });
-        let own = own.map(Row::Fact);
-        let mut copied = (Epoch(0), 0);
-        let marked = own.unary("marks", Watch::Nothing, move |input, output, _| {
-            for (capability, rows) in input {
-                copied = copied.max((capability.epoch(), 0));
-                let marks = rows.iter().filter_map(|row| match *row {
-                    Row::Fact(Fact { account, says: Says::Ignore(value), .. }) => {
-                        Some((account, value))
-                    }
-                    _ => None,
-                });
-                let marks = Vec::from_iter(marks.take(MOST_MARKS_HEARD - copied.1));
-                copied.1 += marks.len();
-                output.send(&capability, marks);
-            }
-        });
-        let marked = marked.broadcast().map(|(account, value)| Row::Marked(account, value));
-        own.concat(&marked).concat(&scope.input(HUB_LIMITS).broadcast().map(Row::Limit))
     }
 
     /// Tells of the epoch's changes in a block, and if need be of all its links.
@@ -211,11 +172,11 @@ impl Stage for Links {
     fn hear(&mut self, epoch: Epoch, rows: &[Row]) {
         for row in rows {
             match *row {
-                Row::Limit(ref limit) => {
+                Row::Limit(_, ref limit) => {
                     self.exposure.lock().new_limits.push((epoch, HubLimit::clone(limit)))
                 }
-                Row::Marked(account, value) => {
-                    self.exposure.lock().hear_mark(epoch, account, value)
+                Row::Marked(_, ref marks) => {
+                    marks.iter().for_each(|it| self.exposure.lock().hear_mark(epoch, it.0, it.1))
                 }
                 Row::Fact(_) => {}
             }
@@ -230,7 +191,7 @@ impl Stage for Links {
         let (mut marks, mut limits) = (Vec::new(), Vec::new());
         for row in rows {
             match row {
-                Row::Limit(limit) => limits.push(*limit),
+                Row::Limit(_, limit) => limits.push(*limit),
                 Row::Fact(fact @ Fact { says: Says::Keyed(_), .. }) => {
                     self.keys.take(graph.epoch(), fact)
                 }

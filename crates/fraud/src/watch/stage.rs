@@ -1,6 +1,6 @@
 //! The order of the rounds, and who handles each message.
 
-use tidewater::{Epoch, Retention, Scope, SecretHasher, SegmentSet, Stream};
+use tidewater::{Epoch, Retention, Scope, SecretHasher, SegmentSet};
 use tidewater_rings::{Present, Reading, Stage};
 
 use super::holder::{Holder, of_unchanged_ring};
@@ -12,7 +12,6 @@ use crate::alerts::{FLAG_NEWS_SINCE_FORMAT, Store};
 use crate::dated::Dated;
 use crate::dormant_ends::DormantEnds;
 use crate::flagged_rings;
-use crate::inputs::{Fact, Says};
 use crate::names::Registrar;
 use crate::reserve::SharedExposure;
 use crate::tables::{FLAGGED, FLAGGED_RINGS};
@@ -64,15 +63,6 @@ impl Watch {
             changed: Vec::new(),
             untold: 0..0,
         }
-    }
-
-    /// Sends each flag to its account's owner.
-    pub fn rows(facts: &Stream<Fact<u64>>) -> Stream<(u64, bool)> {
-        let flags = facts.flat_map(|fact| match fact.says {
-            Says::Flag(value) => Some((fact.account, value)),
-            _ => None,
-        });
-        flags.exchange(|flag| flag.0)
     }
 
     fn tell_holder(&self, flag: Flag, graph: &Present, out: &mut Vec<Message>) {

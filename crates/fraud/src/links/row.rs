@@ -1,0 +1,27 @@
+//! The stage's input, and the worker that each row is for.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater::{Router, WorkerId};
+use tidewater_rings::Routed;
+
+use crate::inputs::{Fact, HubLimit, Says};
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Row {
+    /// It is for its pair's keeper, or for its account's owner or its key's.
+    Fact(Fact<u64>),
+    /// Every worker gets a copy.
+    Limit(WorkerId, Box<HubLimit>),
+    /// Copies of rows of `ignored`, only so that every worker can reserve for them.
+    Marked(WorkerId, Box<[(u64, bool)]>),
+}
+
+impl Routed for Row {
+    fn worker(&self, router: &Router) -> WorkerId {
+        match self {
+            Self::Fact(Fact { says: Says::Keyed(update), .. }) => update.worker(router),
+            Self::Fact(it) => router.worker_for(&it.account.max(it.other.unwrap_or(0))),
+            Self::Limit(worker, _) | Self::Marked(worker, ..) => *worker,
+        }
+    }
+}
