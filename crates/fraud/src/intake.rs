@@ -7,7 +7,7 @@
 //!
 //! Every operator costs every worker something in every step, whether its input is used or not. So there are two.
 
-use tidewater::{Epoch, Input, Output, Scope, Stream, Watch, WorkerId};
+use tidewater::{Capability, Epoch, Input, Output, Scope, Stream, Watch, WorkerId};
 use tidewater_rings::{Change, Routed};
 
 use crate::inputs::{
@@ -15,7 +15,7 @@ use crate::inputs::{
     UNLINKS, Unlink,
 };
 use crate::keyed::{self, KEYED_LINKS};
-use crate::links::Row;
+use crate::links::{Row, Sums};
 use crate::pair_changes::{PAIR_CHANGES, PairChange};
 use crate::reserve::MOST_MARKS_HEARD;
 
@@ -80,6 +80,7 @@ pub fn sort(
     links: Option<Stream<Change>>,
     facts: &Stream<Fact<u64>>,
     others: &Stream<Row>,
+    sums: Sums,
 ) -> Sorted {
     let (scope, router) = (facts.scope(), facts.scope().router());
     let mut operator = scope.operator("sort rows");
@@ -89,8 +90,21 @@ pub fn sort(
     let ((mut to_rings, changes), (mut to_links, rows), (mut to_watch, flags)) =
         (operator.output(), operator.output(), operator.output());
     let mut marks_copied = (Epoch(0), 0);
+    // The first epoch in which this worker has met a row of `links`.
+    let mut first_sum = None::<Epoch>;
+    let mut send_changes = move |at: &Capability, changes: Vec<_>, to_links: &mut Output<Row>| {
+        if !changes.is_empty() && first_sum.is_none_or(|first| at.epoch() < first) {
+            first_sum = Some(at.epoch());
+            let told = if sums.are_known() { 0 } else { router.workers() };
+            to_links.send(at, (0..told).map(WorkerId).map(Row::Sum).collect());
+        }
+        to_rings.send(at, changes);
+    };
     operator.build(move |_| {
-        links.iter_mut().flatten().for_each(|(capability, it)| to_rings.send(&capability, it));
+        links
+            .iter_mut()
+            .flatten()
+            .for_each(|(capability, it)| send_changes(&capability, it, &mut to_links));
         others.by_ref().for_each(|(capability, it)| to_links.send(&capability, it));
         for (capability, batch) in facts.by_ref() {
             marks_copied = marks_copied.max((capability.epoch(), 0));
@@ -115,7 +129,7 @@ pub fn sort(
                     (0..router.workers()).map(|to| Row::Marked(WorkerId(to), marks[..].into())),
                 );
             }
-            to_rings.send(&capability, changes);
+            send_changes(&capability, changes, &mut to_links);
             to_links.send(&capability, rows);
             to_watch.send(&capability, flags);
         }

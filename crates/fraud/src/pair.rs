@@ -33,8 +33,24 @@ const NEVER_SIGHTED: i64 = i64::MIN / 2;
 const KEYED: i64 = 1 << 62;
 
 impl Record {
+    /// A pair that has nothing.
+    pub const NONE: Self = Self { sum: 0, packed: 2 * NEVER_SIGHTED };
+
     pub fn new(sum: i64, until: Option<Timestamp>, is_cut: bool) -> Self {
         Self { sum, packed: 2 * until.map_or(NEVER_SIGHTED, |it| it.0) + i64::from(is_cut) }
+    }
+
+    pub fn sighted(self, until: Timestamp) -> Self {
+        Self::new(self.sum, Some(until), self.is_cut()).keyed(self.is_keyed())
+    }
+
+    pub fn cut(self, is_cut: bool) -> Self {
+        Self { packed: self.packed & !1 | i64::from(is_cut), ..self }
+    }
+
+    /// The same, with `more` added to its sum.
+    pub fn plus(self, more: i64) -> Self {
+        Self { sum: self.sum + more, ..self }
     }
 
     pub fn keyed(self, is_keyed: bool) -> Self {

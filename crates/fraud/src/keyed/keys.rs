@@ -94,6 +94,10 @@ impl Keys {
         !self.dormant.is_empty()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.now().is_empty() && self.dormant.is_empty()
+    }
+
     /// How many keys it has, and the bytes that they take on the heap.
     pub fn size(&mut self) -> (u64, u64) {
         let entries = self.entries.now();

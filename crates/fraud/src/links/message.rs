@@ -12,6 +12,12 @@ use crate::pair::{Pair, keeper};
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub enum Message {
+    /// Ahead of the close, to the smaller account's owner: a pair has a new record, and whether that is cut.
+    Sighted(Pair, bool),
+    /// The reply, if it was not and that account is muted.
+    SightedMuted(Pair),
+    /// This epoch needs all the steps. It goes to worker 0, and from there to all.
+    AllSteps(WorkerId),
     /// A pair, and a part of what this epoch's changes have added to its sum.
     Touched(Pair, i64),
     /// One more key holds a pair, or one fewer.
@@ -45,7 +51,10 @@ pub struct Finding {
 impl Routed for Message {
     fn worker(&self, router: &Router) -> WorkerId {
         match self {
-            Self::Touched((account, _), _)
+            Self::SightedMuted(pair) => keeper(router, pair),
+            Self::AllSteps(worker) => *worker,
+            Self::Sighted((account, _), _)
+            | Self::Touched((account, _), _)
             | Self::Keyed((account, _), _)
             | Self::Recheck((account, _), _)
             | Self::Degree(account, _)

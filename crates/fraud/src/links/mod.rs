@@ -5,6 +5,10 @@
 //! is ignored or over its limit. So it keeps no second copy of the links, and it can begin on a graph that
 //! was loaded long before.
 //!
+//! Sightings and their lapses are applied [`ahead`] of the close. If that is all that an epoch has on any worker, and
+//! no pair has ever had a [sum](sums), the only step that is left is to mute. Otherwise it takes them all, each in a
+//! round of its own.
+//!
 //! | Step | What happens |
 //! |---|---|
 //! | Gather | Keyed rows are applied to their keys. Each pair that the epoch has touched is looked up in the rings, and reaches its keeper. |
@@ -12,11 +16,16 @@
 //! | Mute | Owners decide who is muted. Each link of an account for which that changes reaches its keeper, which corrects it at once unless it is touched. |
 //! | Correct | Keepers write the records of the touched and the lapsed pairs. Then they send the rings all the differences. |
 
+mod ahead;
+mod forecast;
 mod message;
 mod muting;
 mod pairs;
+mod records;
 mod row;
 mod stage;
+mod sums;
 
 pub use row::Row;
 pub use stage::Links;
+pub use sums::Sums;

@@ -45,6 +45,8 @@ pub struct Muting {
     /// The accounts for which this epoch may change the answer, some more than once.
     candidates: Vec<u64>,
     limits_changed: bool,
+    /// Whether a limit was set when the last epoch ended.
+    is_counting: bool,
 }
 
 impl Muting {
@@ -63,6 +65,7 @@ impl Muting {
             limit_of_kind: [u64::MAX; 16],
             candidates: Vec::new(),
             limits_changed: false,
+            is_counting: false,
         }
     }
 
@@ -72,7 +75,15 @@ impl Muting {
         [&self.ignored, &self.muted].into_iter().for_each(Dated::expire);
         self.limits.expire();
         self.cut_links.expire();
-        !self.ignored.now().is_empty() || !self.limits.now().is_empty()
+        let limits = self.limits.now();
+        self.limit_of_kind = limits_by_kind(&self.kinds, |kind| limits.get(kind).copied());
+        self.is_counting = !limits.is_empty();
+        !self.ignored.now().is_empty() || self.is_counting
+    }
+
+    /// Whether links are counted ahead of the close.
+    pub fn is_counting(&self) -> bool {
+        self.is_counting
     }
 
     /// Takes the epoch's rows.
@@ -82,7 +93,8 @@ impl Muting {
         marks: Vec<(u64, bool)>,
         rows: Vec<HubLimit>,
     ) -> Counting {
-        self.candidates = self.ignored.write(epoch).mark(marks).iter().map(|it| it.0).collect();
+        self.count_links();
+        self.candidates.extend(self.ignored.write(epoch).mark(marks).iter().map(|it| it.0));
         let mut greatest = BTreeMap::<String, u64>::new();
         for HubLimit { kind, max_degree } in rows {
             let limit = greatest.entry(kind).or_default();
@@ -107,6 +119,12 @@ impl Muting {
 
     pub fn is_muted(&self, account: u64) -> bool {
         self.muted.now().contains_key(&account)
+    }
+
+    pub fn add_links_ahead(&mut self, account: u64, more: i64) {
+        if self.is_counting {
+            self.add_links(account, more);
+        }
     }
 
     pub fn add_links(&mut self, account: u64, more: i64) {
@@ -152,8 +170,6 @@ impl Muting {
     pub fn begin_recount(&mut self) -> bool {
         let is_due = self.over_limits.is_none() && !self.limits.now().is_empty();
         if is_due {
-            let limits = self.limits.now();
-            self.limit_of_kind = limits_by_kind(&self.kinds, |kind| limits.get(kind).copied());
             self.over_limits = Some(OverLimits::new(*self.recounted.hasher()));
         }
         is_due

@@ -1,24 +1,23 @@
-//! The pairs that one worker keeps: their records, and what this epoch has learned about some of them.
+//! What an epoch learns about some of the pairs that one worker keeps, after its close.
 //!
 //! Only the pairs that the epoch's own rows name are *touched*, and remembered from step to step. Those
 //! that lapse, or whose account is muted or released, can be all that there are. So each of them is
 //! corrected as soon as it is met.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
 use hashbrown::HashMap;
 use hashbrown::hash_map::{Entry, IntoIter};
-use tidewater::{Epoch, Keyed, Retention, Scope, SecretHasher, SegmentSet, Timestamp};
+use tidewater::{Epoch, Keyed, Retention, Scope, SecretHasher, Timestamp};
 use tidewater_rings::Present;
 
 use super::message::{Finding, Message};
 use super::muting::Counting;
+use super::records::{Change, Records, Sweep};
 use crate::dated::Dated;
 use crate::dormant::{Dormant, Start};
-use crate::lapses::Lapses;
 use crate::pair::{Pair, Record, keeper};
-use crate::tables::{KEY_COUNTS, PAIRS};
+use crate::tables::KEY_COUNTS;
 
 /// Why a keeper looks a pair up.
 #[derive(Clone, Copy)]
@@ -40,14 +39,6 @@ pub enum Reason {
     Lapsed,
 }
 
-/// The records that an epoch must visit whatever its rows are.
-#[derive(Clone, Default)]
-pub struct Sweep {
-    listed: Vec<Pair>,
-    /// The parts of the table that have yet to be searched for more.
-    parts: Range<usize>,
-}
-
 /// A pair that this epoch may have to correct.
 #[derive(Clone, Copy, Default)]
 pub struct Touched {
@@ -61,37 +52,25 @@ pub struct Touched {
 }
 
 pub struct Pairs {
-    records: Dated<Pair, Record>,
+    pub records: Records,
     dormant: Dormant<Pair, Timestamp>,
     key_counts: Dated<Pair, u64>,
-    lapses: Lapses<Pair, Record>,
-    /// These are not stored, but counted when first asked for.
-    sightings: Option<[u64; 2]>,
     touched: HashMap<Pair, Touched, SecretHasher>,
     sweep: Sweep,
     /// When the epoch closed.
     now: Timestamp,
-    counting: Counting,
-}
-
-/// Whether it is a cut link that will go with its sighting and its keys.
-fn is_passing(record: Record) -> bool {
-    record.is_cut() && record.sum <= 0
 }
 
 impl Pairs {
     pub fn new(scope: &Scope, retention: &Retention, has_text_ids: bool) -> Self {
         let link_of = |&pair: &Pair, &until: &Timestamp| Some((pair, until));
         Self {
-            records: PAIRS.open(scope, retention),
+            records: Records::new(scope, retention),
             key_counts: KEY_COUNTS.open(scope, retention),
             dormant: Dormant::new(scope, ("dormant sightings", keeper), link_of, has_text_ids),
-            lapses: Lapses::new(|record: &Record| record.until()),
-            sightings: None,
             touched: HashMap::with_hasher(scope.hasher()),
             sweep: Sweep::default(),
             now: Timestamp(i64::MIN),
-            counting: Counting::Off,
         }
     }
 
@@ -102,11 +81,17 @@ impl Pairs {
         !self.records.now().is_empty() || !self.dormant.is_empty()
     }
 
-    /// Keeps the sightings that a leap lapses in an `epoch` that closed `now`. To its `causes`, whose unlinks come
-    /// first, it adds the sightings that are in force again.
+    pub fn has_dormant(&self) -> bool {
+        !self.dormant.is_empty()
+    }
+
+    /// Keeps the sightings that a leap lapses in an `epoch` that closed `now`, among them the `former` ones that the
+    /// records no longer show, and the epoch's `own`. To its `causes`, whose unlinks come first, it adds the sightings
+    /// that are in force again.
     pub fn follow_leap(
         &mut self,
         (epoch, now): (Epoch, Timestamp),
+        (former, own): (impl Iterator<Item = (Pair, Timestamp)>, &[(Pair, Timestamp)]),
         causes: &mut VecDeque<(Pair, Cause)>,
         out: &mut Vec<Message>,
     ) {
@@ -115,9 +100,11 @@ impl Pairs {
         if dormant.is_idle() {
             return;
         }
-        let in_force = may_have_leapt.then(|| records.iter()).into_iter().flatten();
-        let in_force = in_force.filter_map(|(&pair, it)| Some((pair, Cause::Sighted(it.until()?))));
-        for (pair, cause) in in_force.chain(causes.iter().copied()) {
+        let recorded = records.iter().filter_map(|(&pair, it)| Some((pair, it.until()?)));
+        let in_force = may_have_leapt.then(|| recorded.chain(former)).into_iter().flatten();
+        let sighted = |(pair, until)| (pair, Cause::Sighted(until));
+        let rows = causes.iter().copied().chain(own.iter().copied().map(sighted));
+        for (pair, cause) in in_force.map(sighted).chain(rows) {
             match cause {
                 Cause::Unlinked => dormant.set(&pair, None),
                 Cause::Sighted(until) if dormant.takes(&pair, &until) => {
@@ -138,65 +125,38 @@ impl Pairs {
         out.extend(dormant.take_changes().map(|it| Message::Dormant(it.0, it.1)));
     }
 
-    /// By account, how many of these pairs are its cut links that only a sighting holds.
-    pub fn passing_links(&self) -> HashMap<u64, i64, SecretHasher> {
-        let mut links = HashMap::with_hasher(*self.touched.hasher());
-        for (&(from, to), _) in self.records.now().iter().filter(|it| is_passing(*it.1)) {
-            [from, to].into_iter().for_each(|account| *links.entry(account).or_default() += 1);
-        }
-        links
+    /// The work ahead has `left` some lapsed pairs. A `whole` sweep also visits all that are cut.
+    pub fn start(&mut self, now: Timestamp, left: Vec<Pair>, whole: bool) {
+        let sweep = self.records.sweep(now, left);
+        (self.now, self.sweep) = (now, if whole { Sweep::whole_table() } else { sweep });
     }
 
-    /// How many sighted or keyed pairs connect, and how many are cut.
-    pub fn sightings(&mut self) -> [u64; 2] {
-        *self.sightings.get_or_insert_with(|| {
-            let mut counts = [0; 2];
-            for (_, record) in self.records.now().iter() {
-                counts[usize::from(record.is_cut())] += u64::from(record.is_upheld());
-            }
-            counts
-        })
+    /// For an epoch in which all that lapses has gone ahead.
+    pub fn start_without_sweep(&mut self, now: Timestamp) {
+        self.now = now;
     }
 
-    pub fn start(&mut self, now: Timestamp, counting: Counting) {
-        let due = self.lapses.due(now, &self.records.now());
-        self.sweep = match due.filter(|_| counting != Counting::Afresh) {
-            Some(listed) => Sweep { listed, parts: 0..0 },
-            None => Sweep { listed: Vec::new(), parts: 0..SegmentSet::COUNT },
-        };
-        (self.now, self.counting) = (now, counting);
-    }
-
-    /// Up to `count` more of a sweep's pairs, until it is over. It has all that are lapsed, and if links
-    /// are counted afresh, all that are cut.
+    /// Up to `count` more of a sweep's pairs, until it is over.
     pub fn next_of(&self, sweep: &mut Sweep, count: usize) -> Option<Vec<Pair>> {
-        if sweep.listed.is_empty() {
-            let (part, records) = (sweep.parts.next()?, self.records.now());
-            let wanted = records.part(part).filter(|it| it.1.is_cut() || it.1.is_lapsed(self.now));
-            sweep.listed.extend(wanted.map(|it| it.0));
-        }
-        Some(sweep.listed.split_off(sweep.listed.len().saturating_sub(count)))
+        self.records.next_of(sweep, self.now, count)
     }
 
-    /// Every unlink must come before any sighting.
-    pub fn touch(&mut self, epoch: Epoch, causes: &[(Pair, Cause)], out: &mut Vec<Message>) {
-        let mut records = self.records.write(epoch);
-        records.present.prefetch(&Vec::from_iter(causes.iter().map(|it| it.0)));
+    /// The logs of the rings also have what was done ahead of the close, which is no part of a pair's sum. Each
+    /// pair comes with the record that went, or else has a new one. This must follow all that is [touched](Self::touch).
+    pub fn discount(&mut self, some: &[(Pair, Option<Record>)]) {
+        let records = self.records.now();
+        records.prefetch(&Vec::from_iter(some.iter().map(|it| it.0)));
+        for &(pair, lapsed) in some {
+            let added = || records.get(&pair).expect("it was added").held();
+            self.touched.entry(pair).or_default().delta -=
+                lapsed.map_or_else(added, |it| -it.held());
+        }
+    }
+
+    pub fn touch(&mut self, causes: &[(Pair, Cause)], out: &mut Vec<Message>) {
         for &(pair, cause) in causes {
             let entry = self.touched.entry(pair);
             if let Entry::Vacant(_) = entry {
-                if let Cause::Sighted(until) = cause {
-                    let old = records.present.get(&pair).copied();
-                    // Most sightings repeat one that has not lapsed, which is nothing to the rings.
-                    if let Some(old) = old.filter(|old| old.until() > Some(self.now)) {
-                        let until = old.until().max(Some(until));
-                        let new = Record::new(old.sum, until, old.is_cut());
-                        records.set(pair, Some(new.keyed(old.is_keyed())));
-                        continue;
-                    } else if until <= self.now {
-                        continue;
-                    }
-                }
                 out.push(Message::Touched(pair, 0));
             }
             let touched = entry.or_default();
@@ -226,7 +186,7 @@ impl Pairs {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.touched.is_empty() || !self.sweep.listed.is_empty() || !self.sweep.parts.is_empty()
+        !self.touched.is_empty() || !self.sweep.is_over()
     }
 
     /// Tells both owners of each touched link that has come or gone. Returns the others to count.
@@ -273,32 +233,21 @@ impl Pairs {
         graph: &mut Present,
         out: &mut Vec<Message>,
     ) {
-        let mut records = self.records.write(graph.epoch());
+        let mut records = self.records.write(graph.epoch(), some.iter().map(|it| it.0));
         let mut keys = self.key_counts.write(graph.epoch());
-        records.present.prefetch(&Vec::from_iter(some.iter().map(|it| it.0)));
-        for &(pair @ (from, to), reason) in some {
-            let record = records.present.get(&pair);
+        for &(pair, reason) in some {
+            let record = records.get(pair);
+            let record = record.as_ref();
             let Some(touched) = reason.as_touched(record, self.now) else { continue };
             let old = touched.before(record);
             let new = touched.after((pair, old), &keys.present, self.now);
             if let Some(count) = touched.keys_after((pair, old), &keys.present) {
                 keys.set(pair, (count > 1).then_some(count));
             }
-            let is_cut = new.exists() && (touched.is_smaller_muted || is_muted(to));
-            let new = Record::new(new.sum, new.until(), is_cut).keyed(new.is_keyed());
-            records.set(pair, new.if_needed());
-            if let Some(counts) = &mut self.sightings {
-                counts[usize::from(old.is_cut())] -= u64::from(old.is_upheld());
-                counts[usize::from(is_cut)] += u64::from(new.is_upheld());
-            }
-            if let Some(until) = new.until().filter(|_| new.until() != old.until()) {
-                self.lapses.note(pair, until);
-            }
-            if is_cut != old.is_cut() {
-                out.extend([from, to].map(|account| Message::Cut(account, is_cut)));
-            }
-            if self.counting == Counting::Changes && is_passing(new) != is_passing(old) {
-                out.extend([from, to].map(|account| Message::Passing(account, is_passing(new))));
+            let new = new.cut(new.exists() && (touched.is_smaller_muted || is_muted(pair.1)));
+            records.set(pair, Change { old, new }, out);
+            if let Some(until) = new.until().filter(|_| old.is_lapsed(self.now)) {
+                records.note_again(pair, until);
             }
             graph.correct(pair, touched.held, new.held());
         }
@@ -333,16 +282,23 @@ impl Touched {
         out: &mut Vec<Message>,
     ) {
         let old = self.before(record);
-        let is_counted = if counting == Counting::Afresh { self.held > 0 } else { old.exists() };
-        let more = i64::from(self.after((pair, old), keys, now).exists()) - i64::from(is_counted);
+        // A record that was made ahead for a pair with a sum has had its link counted twice.
+        let is_twice = record.is_some_and(|it| it.sum < old.sum);
+        let counted = match counting {
+            Counting::Afresh => i64::from(self.held > 0),
+            _ => i64::from(old.exists()) + i64::from(is_twice),
+        };
+        let more = i64::from(self.after((pair, old), keys, now).exists()) - counted;
         if more != 0 {
             out.extend([pair.0, pair.1].map(|account| Message::Degree(account, more)));
         }
     }
 
-    /// The pair when the last epoch ended.
+    /// The pair before this epoch's deltas. If the rings held other than its record says, that record was made
+    /// ahead of the close, and the difference is the sum that the pair had.
     fn before(&self, record: Option<&Record>) -> Record {
-        record.copied().unwrap_or(Record::new(self.held - self.delta, None, false))
+        let record = record.copied().unwrap_or(Record::NONE);
+        record.plus(self.held - self.delta - record.held())
     }
 
     /// How many keys hold the pair when this epoch ends, if that is a change.

@@ -14,6 +14,8 @@ pub enum Row {
     Limit(WorkerId, Box<HubLimit>),
     /// Copies of rows of `ignored`, only so that every worker can reserve for them.
     Marked(WorkerId, Box<[(u64, bool)]>),
+    /// This epoch has a row of `links`. Every worker is told, unless it knows of an earlier one.
+    Sum(WorkerId),
 }
 
 impl Routed for Row {
@@ -21,7 +23,7 @@ impl Routed for Row {
         match self {
             Self::Fact(Fact { says: Says::Keyed(update), .. }) => update.worker(router),
             Self::Fact(it) => router.worker_for(&it.account.max(it.other.unwrap_or(0))),
-            Self::Limit(worker, _) | Self::Marked(worker, ..) => *worker,
+            Self::Limit(worker, _) | Self::Marked(worker, ..) | Self::Sum(worker) => *worker,
         }
     }
 }

@@ -1,20 +1,24 @@
 //! The order of the steps, and who handles each message.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use hashbrown::hash_map::IntoIter;
-use tidewater::{Epoch, Retention, Scope, Timestamp};
+use tidewater::{Epoch, Retention, Scope, SecretHasher, Timestamp, WorkerId};
 use tidewater_rings::{Applied, BlockId, Present, Reading, Stage};
 
+use super::ahead::{Ahead, Tables};
+use super::forecast::Forecast;
 use super::message::{Finding, Message};
 use super::muting::{Counting, Muting};
-use super::pairs::{Cause, Pairs, Reason, Sweep, Touched};
+use super::pairs::{Cause, Pairs, Reason, Touched};
+use super::records::{Change, Sweep};
 use super::row::Row;
+use super::sums::Sums;
 use crate::dated::Dated;
 use crate::dormant_ends::DormantEnds;
 use crate::inputs::{Fact, HubLimit, Says};
 use crate::keyed::Keys;
-use crate::pair::{HELD_WHILE_CUT, Pair};
+use crate::pair::{HELD_WHILE_CUT, Pair, Record};
 use crate::reserve::{Findings, Lapsing, Note, SharedExposure, Survey, Surveyor};
 
 /// How many pairs are handled with the locks taken once, and their records fetched together.
@@ -28,7 +32,24 @@ enum Step {
     Correct,
 }
 
+/// What a worker knows of an epoch whose stage has yet to start.
+#[derive(Default)]
+struct Upcoming {
+    ahead: Ahead,
+    has_sum: bool,
+    /// Whether this worker needs all the steps, and whether it knows that every worker will take them.
+    needs_all_steps: bool,
+    takes_all_steps: bool,
+}
+
 pub struct Links {
+    hasher: SecretHasher,
+    has_skipped: Box<dyn Fn(Epoch) -> bool + Send>,
+    sums: Sums,
+    forecast: Forecast,
+    /// The epoch that has begun.
+    epoch: Option<Epoch>,
+    upcoming: BTreeMap<Epoch, Upcoming>,
     closed_at: Box<dyn Fn(Epoch) -> Option<i64> + Send>,
     /// Only text ids have them.
     dormant_ends: Option<DormantEnds>,
@@ -44,6 +65,7 @@ pub struct Links {
     counting: Counting,
     /// What the present step has yet to get through.
     causes: VecDeque<(Pair, Cause)>,
+    discounted: Vec<(Pair, Option<Record>)>,
     blocks: Vec<BlockId>,
     rechecks: Vec<(BlockId, u64)>,
     touched: IntoIter<Pair, Touched>,
@@ -58,8 +80,17 @@ impl Links {
         kinds: &[String],
         exposure: SharedExposure,
         dormant_ends: Option<DormantEnds>,
+        sums: Sums,
     ) -> Self {
+        let skipped_time = scope.skipped_time();
         Self {
+            hasher: scope.hasher(),
+            has_skipped: Box::new(move |epoch| skipped_time(epoch).is_some()),
+            sums,
+            forecast: Forecast::new(scope.hasher()),
+            epoch: None,
+            upcoming: BTreeMap::new(),
+            discounted: Vec::new(),
             closed_at: Box::new(scope.closed_at()),
             muting: Muting::new(scope, retention, kinds),
             pairs: Pairs::new(scope, retention, dormant_ends.is_some()),
@@ -86,9 +117,11 @@ impl Links {
 
     /// Tells of the epoch's changes in a block, and if need be of all its links.
     fn gather_from(&self, block: BlockId, graph: &mut Present, out: &mut Vec<Message>) {
-        graph.changes_in(block, |(account, far, delta)| {
-            out.extend((account < far).then_some(Message::Touched((account, far), delta)));
-        });
+        if self.sums.may_exist() {
+            graph.changes_in(block, |(account, far, delta)| {
+                out.extend((account < far).then_some(Message::Touched((account, far), delta)));
+            });
+        }
         if self.counting == Counting::Afresh {
             for (account, ..) in graph.ends(block, None).filter(|end| end.2 > 0) {
                 match out.last_mut() {
@@ -97,6 +130,30 @@ impl Links {
                 }
             }
         }
+    }
+
+    /// Nothing lapses in an epoch that an earlier release closed, which has no time.
+    fn time_of(&self, epoch: Epoch) -> Timestamp {
+        Timestamp((self.closed_at)(epoch).unwrap_or(i64::MIN))
+    }
+
+    /// Tells worker 0 that the epoch needs all the steps, or from there tells the rest.
+    fn take_all_steps(&mut self, tells: bool, graph: &Present, out: &mut Vec<Message>) {
+        let upcoming = self.upcoming.entry(graph.epoch()).or_default();
+        if !std::mem::replace(&mut upcoming.takes_all_steps, true) {
+            let told =
+                if graph.worker() == WorkerId(0) { 1..graph.workers() } else { 0..tells.into() };
+            out.extend(told.map(WorkerId).map(Message::AllSteps));
+        }
+    }
+
+    fn mute(&mut self, graph: &Present, out: &mut Vec<Message>) {
+        self.step = Step::Mute;
+        for account in self.muting.decide(graph.epoch()) {
+            let blocks = graph.blocks_of(account).into_iter();
+            out.extend(blocks.map(|block| Message::RecheckAll(block, account)));
+        }
+        self.pairs.recheck(out);
     }
 
     fn correct(&mut self, graph: &mut Present, out: &mut Vec<Message>) {
@@ -122,12 +179,30 @@ impl Stage for Links {
 
     fn begin_epoch(&mut self, epoch: Epoch) -> bool {
         (self.causes, self.rechecks, self.sweep) = Default::default();
-        self.muting.begin_epoch() | self.pairs.begin_epoch() | self.keys.begin_epoch(epoch)
+        (self.epoch, self.discounted) = (Some(epoch), Vec::new());
+        self.upcoming.retain(|&it, _| it >= epoch);
+        let runs =
+            self.muting.begin_epoch() | self.pairs.begin_epoch() | self.keys.begin_epoch(epoch);
+        self.pairs.records.tells_of_passing = self.muting.is_counting();
+        let upcoming = self.upcoming.entry(epoch).or_default();
+        upcoming.ahead.begin(self.forecast.begin_epoch(epoch));
+        upcoming.needs_all_steps |= self.pairs.has_dormant() || !self.keys.is_empty();
+        self.sums.begin_epoch(epoch);
+        if upcoming.has_sum {
+            self.sums.note_one();
+        }
+        runs
     }
 
     fn survey(&mut self, graph: &Present, out: &mut Vec<Note>) -> bool {
         if self.muting.begin_recount() {
-            out.extend(self.pairs.passing_links().into_iter().map(|it| Note::Passing(it.0, it.1)));
+            out.extend(
+                self.pairs
+                    .records
+                    .passing_links(self.hasher)
+                    .into_iter()
+                    .map(|it| Note::Passing(it.0, it.1)),
+            );
         }
         let (limits, ignores) = (self.muting.limits(), !self.muting.ignored.now().is_empty());
         let has_run = self.has_run.replace(false);
@@ -139,7 +214,7 @@ impl Stage for Links {
             checks_links: has_run == Some(true) || ignores || !limits.is_empty(),
             limits,
             with_cut_links: self.muting.accounts_with_cut_links(),
-            kept_sightings: self.pairs.sightings().iter().sum(),
+            kept_sightings: self.pairs.records.sightings().iter().sum(),
             keys: self.keys.size(),
             lapsing: Lapsing::default(),
         };
@@ -150,7 +225,7 @@ impl Stage for Links {
     }
 
     fn share(&mut self, out: &mut Vec<Note>) {
-        let [connecting, cut] = self.pairs.sightings();
+        let [connecting, cut] = self.pairs.records.sightings();
         let over_limits = self.muting.over_limits.as_ref().map(|it| it.groups.clone());
         let over_limits = over_limits.unwrap_or_default();
         out.push(self.surveyor.part(Lapsing {
@@ -169,18 +244,51 @@ impl Stage for Links {
         }
     }
 
-    fn hear(&mut self, epoch: Epoch, rows: &[Row]) {
-        for row in rows {
+    fn hear(&mut self, epoch: Epoch, rows: &mut Vec<Row>) -> bool {
+        let (upcoming, mut runs) = (self.upcoming.entry(epoch).or_default(), false);
+        rows.retain(|row| {
+            runs |= !matches!(row, Row::Sum(_));
             match *row {
+                Row::Fact(Fact { account, other: Some(other), says: Says::Until(until) }) => {
+                    let pair = (account.min(other), account.max(other));
+                    upcoming.ahead.sighted.extend((account != other).then_some((pair, until)));
+                }
+                Row::Fact(Fact { ref says, .. }) => {
+                    upcoming.needs_all_steps |= !matches!(says, Says::Ignore(_));
+                    return true;
+                }
                 Row::Limit(_, ref limit) => {
-                    self.exposure.lock().new_limits.push((epoch, HubLimit::clone(limit)))
+                    self.exposure.lock().new_limits.push((epoch, HubLimit::clone(limit)));
+                    return true;
                 }
                 Row::Marked(_, ref marks) => {
                     marks.iter().for_each(|it| self.exposure.lock().hear_mark(epoch, it.0, it.1))
                 }
-                Row::Fact(_) => {}
+                Row::Sum(_) => upcoming.has_sum = true,
             }
+            false
+        });
+        if upcoming.has_sum && self.epoch == Some(epoch) {
+            self.sums.note_one();
         }
+        runs
+    }
+
+    fn work_ahead(
+        &mut self,
+        has_closed: bool,
+        graph: &mut Present,
+        out: &mut Vec<Message>,
+    ) -> Option<usize> {
+        let closed_at = has_closed.then(|| self.time_of(graph.epoch()));
+        let Self { pairs, muting, forecast, .. } = self;
+        let upcoming = self.upcoming.get_mut(&graph.epoch()).expect("the epoch has begun");
+        let done = upcoming.ahead.work(closed_at, Tables { pairs, muting, forecast }, graph, out);
+        let leaves_lapses = has_closed && done.is_none() && upcoming.ahead.leaves_lapses();
+        if (upcoming.needs_all_steps || leaves_lapses) && !self.sums.may_exist() {
+            self.take_all_steps(true, graph, out);
+        }
+        done
     }
 
     fn hear_of_changes(&mut self, applied: Applied) {
@@ -198,48 +306,58 @@ impl Stage for Links {
                 Row::Fact(Fact { account, says: Says::Ignore(value), .. }) => {
                     marks.push((account, value))
                 }
-                Row::Fact(Fact { account, other: Some(other), says }) if account != other => {
+                Row::Fact(Fact { account, other: Some(other), .. }) if account != other => {
                     let pair = (account.min(other), account.max(other));
-                    match says {
-                        Says::Until(until) => self.causes.push_back((pair, Cause::Sighted(until))),
-                        _ => self.causes.push_front((pair, Cause::Unlinked)),
-                    }
+                    self.causes.push_back((pair, Cause::Unlinked));
                 }
-                Row::Fact(_) | Row::Marked(..) => {}
+                Row::Fact(_) | Row::Marked(..) | Row::Sum(_) => {}
             }
         }
-        self.counting = self.muting.apply(graph.epoch(), marks, limits);
-        // Nothing lapses in an epoch that an earlier release closed, which has no time.
-        let now = Timestamp((self.closed_at)(graph.epoch()).unwrap_or(i64::MIN));
-        self.pairs.follow_leap((graph.epoch(), now), &mut self.causes, out);
+        let (epoch, now) = (graph.epoch(), self.time_of(graph.epoch()));
+        let Upcoming { mut ahead, takes_all_steps, .. } =
+            self.upcoming.remove(&epoch).expect("the epoch has begun");
+        self.forecast.note_close(epoch, now);
+        self.counting = self.muting.apply(epoch, marks, limits);
         self.has_run = Some(true);
-        self.pairs.start(now, self.counting);
-        self.keys.start(graph.epoch(), now);
-        (self.step, self.blocks) = (Step::Gather, graph.blocks());
+        self.pairs.records.tells_of_passing = self.counting == Counting::Changes;
+        ahead.repeat_unlinked(&mut self.causes, self.hasher);
+        let sightings = (ahead.former(), &ahead.sighted[..]);
+        self.pairs.follow_leap((epoch, now), sightings, &mut self.causes, out);
+        self.keys.start(epoch, now);
+
+        let reads_blocks = self.sums.may_exist() || self.counting == Counting::Afresh;
+        if !(takes_all_steps || reads_blocks || (self.has_skipped)(epoch)) {
+            self.pairs.start_without_sweep(now);
+            return self.mute(graph, out);
+        }
+        self.pairs.start(now, ahead.take_left(), self.counting == Counting::Afresh);
+        (self.step, self.blocks) =
+            (Step::Gather, if reads_blocks { graph.blocks() } else { Vec::new() });
+        if self.sums.may_exist() {
+            self.discounted.extend(ahead.into_corrected());
+        }
     }
 
     fn begin(&mut self, round: u32, graph: &mut Present, out: &mut Vec<Message>) {
-        self.causes = VecDeque::new();
+        (self.causes, self.discounted) = Default::default();
         match round + u32::from(self.counting == Counting::Off) {
             1 => {
                 self.step = Step::Count;
                 self.sweep = self.pairs.count_touched(self.counting, out);
             }
-            2 => {
-                self.step = Step::Mute;
-                for account in self.muting.decide(graph.epoch()) {
-                    let blocks = graph.blocks_of(account).into_iter();
-                    out.extend(blocks.map(|block| Message::RecheckAll(block, account)));
-                }
-                self.pairs.recheck(out);
-            }
+            2 => self.mute(graph, out),
             _ => (self.step, (self.touched, self.sweep)) = (Step::Correct, self.pairs.take_work()),
         }
     }
 
-    fn work(&mut self, graph: &mut Present, out: &mut Vec<Message>) -> Option<usize> {
-        let some = Vec::from_iter(self.causes.drain(..AT_A_TIME.min(self.causes.len())));
-        (!some.is_empty()).then(|| self.pairs.touch(graph.epoch(), &some, out))?;
+    fn work(&mut self, _: &mut Present, out: &mut Vec<Message>) -> Option<usize> {
+        if self.causes.is_empty() {
+            let last = self.discounted.len().checked_sub(1)?;
+            self.pairs.discount(&self.discounted.split_off(last.saturating_sub(AT_A_TIME)));
+        } else {
+            let some = Vec::from_iter(self.causes.drain(..AT_A_TIME.min(self.causes.len())));
+            self.pairs.touch(&some, out);
+        }
         Some(AT_A_TIME)
     }
 
@@ -272,6 +390,7 @@ impl Stage for Links {
             if self.step == Step::Count {
                 self.pairs.count_swept(&pairs, self.counting, out);
             } else {
+                pairs.iter().for_each(|&pair| self.forecast.note_lapse(pair));
                 self.corrections.extend(pairs.into_iter().map(|pair| (pair, Reason::Lapsed)));
                 self.correct(graph, out);
             }
@@ -289,6 +408,18 @@ impl Stage for Links {
 
     fn handle(&mut self, message: Message, graph: &mut Present, out: &mut Vec<Message>) {
         match message {
+            Message::Sighted(pair, was_cut) => {
+                let is_cut = was_cut || self.muting.is_muted(pair.0);
+                graph.correct(pair, 0, if is_cut { HELD_WHILE_CUT } else { 1 });
+                self.muting.add_links_ahead(pair.0, 1);
+                out.extend((is_cut != was_cut).then_some(Message::SightedMuted(pair)));
+            }
+            Message::SightedMuted(pair) => {
+                let mut records = self.pairs.records.write(graph.epoch(), std::iter::empty());
+                let old = records.get(pair).expect("a new record does not lapse ahead");
+                records.set(pair, Change { old, new: old.cut(true) }, out);
+            }
+            Message::AllSteps(_) => self.take_all_steps(false, graph, out),
             Message::Touched(pair, delta) => {
                 Self::look_up(self.finding(pair, delta, 0), graph, out)
             }
