@@ -27,7 +27,7 @@ impl DormantEnds {
         *count += if is_more { 1 } else { -1 };
         if *count == 0 {
             counts.remove(&account);
-            self.registrar.add_candidate(account);
+            self.registrar.unsettled().candidates.push(account);
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Takes the rows of all inputs to the rings and their stages.
 //!
 //! ```text
-//!  inputs ─▶ gather ─ facts ─▶ (names) ─▶ sort ─▶ changes, the links stage's rows, flags
-//!               └──── rows without accounts ──▲
+//!  inputs ─▶ gather ─ facts ─▶ (naming) ─▶ sort ─▶ changes, the links stage's rows, flags
+//!               └──── rows without accounts ───▲
 //! ```
 //!
 //! Every operator costs every worker something in every step, whether its input is used or not. So there are two.
@@ -23,7 +23,7 @@ use crate::reserve::MOST_MARKS_HEARD;
 pub struct Sorted {
     pub changes: Stream<Change>,
     pub rows: Stream<Row>,
-    pub flags: Stream<(u64, bool)>,
+    pub flags: Stream<Fact<u64>>,
 }
 
 /// The rows that name accounts, and those that do not. It reads every input but `links`.
@@ -78,14 +78,14 @@ fn pass<T, U: Clone>(input: &mut Input<T>, output: &mut Output<U>, map: impl Fn(
 /// Sends each row on its way.
 pub fn sort(
     links: Option<Stream<Change>>,
-    facts: &Stream<Fact<u64>>,
+    facts: &[Stream<Fact<u64>>],
     others: &Stream<Row>,
     sums: Sums,
 ) -> Sorted {
-    let (scope, router) = (facts.scope(), facts.scope().router());
+    let (scope, router) = (others.scope(), others.scope().router());
     let mut operator = scope.operator("sort rows");
     let mut links = links.map(|it| operator.input(&it, Watch::Nothing));
-    let mut facts = operator.input(facts, Watch::Nothing);
+    let mut facts = Vec::from_iter(facts.iter().map(|it| operator.input(it, Watch::Nothing)));
     let mut others = operator.input(others, Watch::Nothing);
     let ((mut to_rings, changes), (mut to_links, rows), (mut to_watch, flags)) =
         (operator.output(), operator.output(), operator.output());
@@ -106,7 +106,7 @@ pub fn sort(
             .flatten()
             .for_each(|(capability, it)| send_changes(&capability, it, &mut to_links));
         others.by_ref().for_each(|(capability, it)| to_links.send(&capability, it));
-        for (capability, batch) in facts.by_ref() {
+        for (capability, batch) in facts.iter_mut().flatten() {
             marks_copied = marks_copied.max((capability.epoch(), 0));
             let (mut changes, mut rows, mut flags, mut marks): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
                 Default::default();
@@ -115,7 +115,7 @@ pub fn sort(
                     Says::Delta(delta) => {
                         changes.extend(other.map(|to| Change { from: account, to, delta }));
                     }
-                    Says::Flag(value) => flags.push((account, value)),
+                    ref says if matches!(says.meant(), Says::Flag(_)) => flags.push(fact),
                     Says::Ignore(value) if marks_copied.1 < MOST_MARKS_HEARD => {
                         marks_copied.1 += 1;
                         marks.push((account, value));
@@ -135,5 +135,5 @@ pub fn sort(
         }
     });
     let rows = rows.send_to(move |it: &Row| it.worker(&router));
-    Sorted { changes, rows, flags: flags.exchange(|it: &(u64, bool)| it.0) }
+    Sorted { changes, rows, flags: flags.exchange(|it: &Fact<u64>| it.account) }
 }

@@ -27,14 +27,16 @@ pub struct Entry {
 }
 
 /// The versions below which a source's rows do not count.
-#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub struct Bounds {
     pub floor: u128,
     pub horizon: u128,
 }
 
 /// What a row asks of one worker.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Update {
     /// The entry has no pair until its accounts have codes.
     Key(Key, Entry),

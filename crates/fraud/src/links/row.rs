@@ -21,8 +21,10 @@ pub enum Row {
 impl Routed for Row {
     fn worker(&self, router: &Router) -> WorkerId {
         match self {
-            Self::Fact(Fact { says: Says::Keyed(update), .. }) => update.worker(router),
-            Self::Fact(it) => router.worker_for(&it.account.max(it.other.unwrap_or(0))),
+            Self::Fact(it) => match it.says.meant() {
+                Says::Keyed(update) => update.worker(router),
+                _ => router.worker_for(&it.account.max(it.other.unwrap_or(0))),
+            },
             Self::Limit(worker, _) | Self::Marked(worker, ..) | Self::Sum(worker) => *worker,
         }
     }

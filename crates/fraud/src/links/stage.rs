@@ -16,7 +16,7 @@ use super::row::Row;
 use super::sums::Sums;
 use crate::dated::Dated;
 use crate::dormant_ends::DormantEnds;
-use crate::inputs::{Fact, HubLimit, Says};
+use crate::inputs::{Fact, HubLimit, Says, remove_each, take_withdrawn};
 use crate::keyed::Keys;
 use crate::pair::{HELD_WHILE_CUT, Pair, Record};
 use crate::reserve::{Findings, Lapsing, Note, SharedExposure, Survey, Surveyor};
@@ -71,6 +71,16 @@ pub struct Links {
     touched: IntoIter<Pair, Touched>,
     sweep: Sweep,
     corrections: Vec<(Pair, Reason)>,
+}
+
+fn pair_of(fact: &Fact<u64>) -> Option<Pair> {
+    let other = fact.other.filter(|&it| it != fact.account)?;
+    Some((fact.account.min(other), fact.account.max(other)))
+}
+
+fn sighting_of(fact: &Fact<u64>) -> Option<(Pair, Timestamp)> {
+    let Says::Until(until) = fact.says else { return None };
+    Some((pair_of(fact)?, until))
 }
 
 impl Links {
@@ -145,6 +155,37 @@ impl Links {
                 if graph.worker() == WorkerId(0) { 1..graph.workers() } else { 0..tells.into() };
             out.extend(told.map(WorkerId).map(Message::AllSteps));
         }
+    }
+
+    /// Hands out the rows that have waited for the close, and returns those of `ignored` and of `hub_limits`.
+    fn take_rows(
+        &mut self,
+        epoch: Epoch,
+        rows: Vec<Row>,
+        ahead: &mut Ahead,
+    ) -> (Vec<(u64, bool)>, Vec<HubLimit>) {
+        let (mut facts, mut marks, mut limits) = (Vec::new(), Vec::new(), Vec::new());
+        for row in rows {
+            match row {
+                Row::Fact(fact) => facts.push(fact),
+                Row::Limit(_, limit) => limits.push(*limit),
+                Row::Marked(..) | Row::Sum(_) => {}
+            }
+        }
+        let void = take_withdrawn(&mut facts);
+        // A provisional code had no links before this epoch, so an unlink takes away just what was done ahead.
+        let sightings = Vec::from_iter(void.iter().filter_map(sighting_of));
+        self.causes.extend(sightings.iter().map(|it| (it.0, Cause::Unlinked)));
+        remove_each(&mut ahead.sighted, sightings);
+        remove_each(&mut facts, void);
+        for fact in facts {
+            match fact.says {
+                Says::Keyed(_) => self.keys.take(epoch, fact),
+                Says::Ignore(value) => marks.push((fact.account, value)),
+                _ => self.causes.extend(pair_of(&fact).map(|it| (it, Cause::Unlinked))),
+            }
+        }
+        (marks, limits)
     }
 
     fn mute(&mut self, graph: &Present, out: &mut Vec<Message>) {
@@ -249,9 +290,8 @@ impl Stage for Links {
         rows.retain(|row| {
             runs |= !matches!(row, Row::Sum(_));
             match *row {
-                Row::Fact(Fact { account, other: Some(other), says: Says::Until(until) }) => {
-                    let pair = (account.min(other), account.max(other));
-                    upcoming.ahead.sighted.extend((account != other).then_some((pair, until)));
+                Row::Fact(ref fact @ Fact { says: Says::Until(_), .. }) => {
+                    upcoming.ahead.sighted.extend(sighting_of(fact));
                 }
                 Row::Fact(Fact { ref says, .. }) => {
                     upcoming.needs_all_steps |= !matches!(says, Says::Ignore(_));
@@ -296,26 +336,10 @@ impl Stage for Links {
     }
 
     fn start(&mut self, rows: Vec<Row>, graph: &mut Present, out: &mut Vec<Message>) {
-        let (mut marks, mut limits) = (Vec::new(), Vec::new());
-        for row in rows {
-            match row {
-                Row::Limit(_, limit) => limits.push(*limit),
-                Row::Fact(fact @ Fact { says: Says::Keyed(_), .. }) => {
-                    self.keys.take(graph.epoch(), fact)
-                }
-                Row::Fact(Fact { account, says: Says::Ignore(value), .. }) => {
-                    marks.push((account, value))
-                }
-                Row::Fact(Fact { account, other: Some(other), .. }) if account != other => {
-                    let pair = (account.min(other), account.max(other));
-                    self.causes.push_back((pair, Cause::Unlinked));
-                }
-                Row::Fact(_) | Row::Marked(..) | Row::Sum(_) => {}
-            }
-        }
         let (epoch, now) = (graph.epoch(), self.time_of(graph.epoch()));
         let Upcoming { mut ahead, takes_all_steps, .. } =
             self.upcoming.remove(&epoch).expect("the epoch has begun");
+        let (marks, limits) = self.take_rows(epoch, rows, &mut ahead);
         self.forecast.note_close(epoch, now);
         self.counting = self.muting.apply(epoch, marks, limits);
         self.has_run = Some(true);

@@ -12,6 +12,7 @@ use crate::alerts::{FLAG_NEWS_SINCE_FORMAT, Store};
 use crate::dated::Dated;
 use crate::dormant_ends::DormantEnds;
 use crate::flagged_rings;
+use crate::inputs::{Fact, Says, remove_each, take_withdrawn};
 use crate::names::Registrar;
 use crate::reserve::SharedExposure;
 use crate::tables::{FLAGGED, FLAGGED_RINGS};
@@ -49,8 +50,9 @@ impl Watch {
         flagged_rings::register(scope, flagged_rings.clone());
         Self {
             hasher: scope.hasher(),
-            unused: names
-                .map(|(it, ignored, dormant)| Unused::new(it, [flagged.clone(), ignored], dormant)),
+            unused: names.map(|(it, ignored, dormant)| {
+                Unused::new(scope, it, [flagged.clone(), ignored], dormant)
+            }),
             flagged,
             flagged_rings,
             store,
@@ -77,7 +79,7 @@ impl Watch {
 }
 
 impl Stage for Watch {
-    type Row = (u64, bool);
+    type Row = Fact<u64>;
     type Message = Message;
     type Note = tidewater::WorkerId;
 
@@ -93,10 +95,13 @@ impl Stage for Watch {
         self.unused.is_some() || !self.flagged.now().is_empty()
     }
 
-    fn start(&mut self, rows: Vec<(u64, bool)>, graph: &mut Present, out: &mut Vec<Message>) {
+    fn start(&mut self, mut rows: Vec<Fact<u64>>, graph: &mut Present, out: &mut Vec<Message>) {
         self.exposure.lock().may_have_flags = true;
         self.holder.tells_news = (self.tells_news_in)(graph.epoch());
-        self.changed = self.flagged.write(graph.epoch()).mark(rows);
+        let void = take_withdrawn(&mut rows);
+        remove_each(&mut rows, void);
+        let marks = rows.iter().map(|it| (it.account, it.says == Says::Flag(true)));
+        self.changed = self.flagged.write(graph.epoch()).mark(marks.collect());
         for &(account, _) in self.changed.iter().filter(|it| !it.1) {
             self.tell_holder(Flag { account, was: true, is: false }, graph, out);
         }

@@ -9,13 +9,13 @@
 //!  new, or a mark cleared ─────────┴▶ owner ─▶ each of its blocks' homes in turn ─▶ registrar
 //! ```
 
-use tidewater::{Epoch, SegmentSet};
+use tidewater::{Epoch, Scope, SegmentSet, Timestamp};
 use tidewater_rings::{BlockId, Present};
 
 use super::message::{Check, Message};
 use crate::dated::Dated;
 use crate::dormant_ends::DormantEnds;
-use crate::names::Registrar;
+use crate::names::{Registrar, Unsettled};
 
 /// How many of the registrar's candidates are sent on at a time.
 const AT_A_TIME: usize = 1024;
@@ -24,19 +24,25 @@ pub struct Unused {
     registrar: Registrar,
     marks: [Dated<u64, ()>; 2],
     dormant: DormantEnds,
+    closed_at: Box<dyn Fn(Epoch) -> Option<i64> + Send>,
+    now: Option<Timestamp>,
     /// What the round has yet to get through.
     blocks: Vec<BlockId>,
-    candidates: Vec<u64>,
 }
 
 impl Unused {
-    pub fn new(registrar: Registrar, marks: [Dated<u64, ()>; 2], dormant: DormantEnds) -> Self {
-        Self { registrar, marks, dormant, blocks: Vec::new(), candidates: Vec::new() }
+    pub fn new(
+        scope: &Scope,
+        registrar: Registrar,
+        marks: [Dated<u64, ()>; 2],
+        dormant: DormantEnds,
+    ) -> Self {
+        let closed_at = Box::new(scope.closed_at());
+        Self { registrar, marks, dormant, closed_at, now: None, blocks: Vec::new() }
     }
 
     /// So many epochs have just `given_way` for want of memory. The register is swept as if they had passed.
     pub fn begin_epoch(&mut self, epoch: Epoch, given_way: usize) {
-        self.candidates = Vec::new();
         for turn in (epoch.0..).take(SegmentSet::COUNT.min(1 + given_way)) {
             self.registrar.register.lock().sweep(turn);
         }
@@ -48,20 +54,30 @@ impl Unused {
     }
 
     pub fn start(&mut self, graph: &Present) {
-        (self.blocks, self.candidates) = (graph.blocks(), self.registrar.take_candidates());
+        (self.blocks, self.now) = (graph.blocks(), (self.closed_at)(graph.epoch()).map(Timestamp));
+        self.registrar.unsettled().rows = Vec::new();
     }
 
-    /// Sends some accounts to be checked, and returns how many, unless all have been.
+    /// Enters some new ids or sends some accounts to be checked, and returns how many, unless all is done.
     pub fn work(&mut self, graph: &Present, out: &mut Vec<Message>) -> Option<usize> {
-        let (accounts, check) = match self.blocks.pop() {
-            Some(block) => (graph.changed_accounts(block), Check::Changed(block)),
-            None => {
-                let last = self.candidates.len().checked_sub(1)?;
-                (self.candidates.split_off(last.saturating_sub(AT_A_TIME)), Check::Marks)
-            }
-        };
-        out.extend(accounts.iter().map(|&account| Message::Unused(account, check.clone())));
-        Some(1 + accounts.len())
+        if let Some(block) = self.blocks.pop() {
+            let accounts = graph.changed_accounts(block);
+            out.extend(accounts.iter().map(|&it| Message::Unused(it, Check::Changed(block))));
+            return Some(1 + accounts.len());
+        }
+        let Unsettled { newcomers, candidates, .. } = &mut *self.registrar.unsettled();
+        let check = |code| Message::Unused(code, Check::Marks);
+        let entered =
+            newcomers.enter_some(&self.registrar.register, graph.epoch(), |_, code, until| {
+                // A sighting that is in force has given it an end.
+                out.extend(self.now.is_none_or(|now| until <= now).then(|| check(code)));
+            });
+        entered.or_else(|| {
+            let rest = candidates.len().checked_sub(1)?.saturating_sub(AT_A_TIME);
+            out.extend(candidates.drain(rest..).map(check));
+            candidates.shrink_to(2 * rest);
+            Some(AT_A_TIME)
+        })
     }
 
     pub fn handle(&self, account: u64, check: Check, graph: &Present, out: &mut Vec<Message>) {
