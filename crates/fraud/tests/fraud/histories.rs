@@ -14,7 +14,12 @@ pub fn seeds(slowness: u64) -> std::ops::Range<u64> {
 }
 
 /// Each input is used in some histories and not in others, and comes and goes within one.
-fn churn(mut trial: Trial, more_accounts: &[u64]) {
+fn churn(trial: Trial, more_accounts: &[u64]) {
+    churn_with_sums_from(0, trial, more_accounts);
+}
+
+/// Before the epoch `first`, sightings stand in for the rows of `links`.
+fn churn_with_sums_from(first: i64, mut trial: Trial, more_accounts: &[u64]) {
     let mut random = trial.random.fork();
     let mut ids = Vec::from_iter((0..random.usize(2..60)).map(|_| trial.new_account()));
     ids.extend(more_accounts);
@@ -41,10 +46,10 @@ fn churn(mut trial: Trial, more_accounts: &[u64]) {
             let (a, b) = if random.bool() { (a, b) } else { (b, a) };
             let kind = model.kinds.get(random.usize(..4)).map_or("*", |it| it);
             rows.push(match random.choice(&inputs) {
-                Some(0) => {
+                Some(0) if now >= first * TICK => {
                     Row::Change(a, b, if old.is_some() == (random.u8(..4) > 0) { -1 } else { 1 })
                 }
-                Some(1) => Row::Sighting(a, b, now + random.i64(-2..12) * TICK / 2),
+                Some(0 | 1) => Row::Sighting(a, b, now + random.i64(-2..12) * TICK / 2),
                 Some(2) => Row::Unlink(a, b),
                 Some(3) => Row::Flag(a, random.u8(..3) == 0),
                 Some(4) => Row::Ignore(a, random.u8(..5) == 0),
@@ -69,6 +74,22 @@ fn they_match_with_text_ids_and_kinds_too() {
     for seed in seeds(2) {
         let kinds = ["customer", "card", "device"].map(String::from)[..seed as usize % 4].to_vec();
         churn(Trial::new(seed, Ids::Text { kinds }, Limits::tiny), &[]);
+    }
+}
+
+/// Until the first sum, sightings and lapses are all applied ahead of the close, whose time is often guessed wrong.
+#[test]
+fn they_match_before_any_pair_has_a_sum_and_when_the_first_comes() {
+    for seed in seeds(1) {
+        let kinds = vec!["customer".into(), "card".into()];
+        let ids = if seed % 3 == 0 { Ids::Text { kinds } } else { Ids::Numbers };
+        let mut trial = Trial::new(seed, ids, Limits::tiny);
+        match seed % 4 {
+            0 => trial.leaps = vec![2, 4, 100],
+            1 => {}
+            _ => trial.jitter = TICK,
+        }
+        churn_with_sums_from(trial.random.i64(8..40), trial, &[]);
     }
 }
 

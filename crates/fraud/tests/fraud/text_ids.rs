@@ -1,9 +1,9 @@
 //! Text ids that go out of use.
 
-use futures_util::FutureExt;
-use tidewater::{Epoch, Horizons, Ids, TestCluster, TestSnapshot, Timestamp};
-use tidewater_fraud::{self as fraud, Mark, Sighting};
-use tidewater_rings::{Limits, ring_of};
+use futures_util::{FutureExt, Stream, TryStreamExt};
+use tidewater::{Epoch, Forgotten, Horizons, Ids, Record, TestCluster, TestSnapshot, Timestamp};
+use tidewater_fraud::{self as fraud, KeyedLink, Mark, Op, Sighting, reads};
+use tidewater_rings::{LINKS, Limits, ring_of};
 
 use crate::trial::hash;
 
@@ -106,6 +106,74 @@ fn a_code_that_passes_to_another_id_is_still_the_first_ones_in_past_epochs() {
                 assert_eq!(found, code + distance, "epoch {epoch}");
                 assert_eq!(now(fraud::texts_of(&job, &[found])), [Some(text.into())]);
             }
+        }
+    }
+}
+
+/// The digest, and all that the exports have.
+fn state(run: &TestCluster, epoch: Epoch) -> impl PartialEq + std::fmt::Debug + use<> {
+    fn sorted<T: Ord>(parts: impl Stream<Item = Result<Vec<T>, Forgotten>>) -> Vec<T> {
+        let mut rows = now(parts.try_concat());
+        rows.sort_unstable();
+        rows
+    }
+    let job = TestSnapshot(run, epoch);
+    let marks = (sorted(reads::all_flagged(job)), sorted(reads::all_ignored(job)));
+    let links = (sorted(reads::all_links(job)), sorted(reads::all_sightings(job)));
+    (run.digest(epoch), marks, links, sorted(reads::all_keyed(job)), now(reads::hubs(&job, 9)))
+}
+
+/// Feeds one row, and has the job do all that it can with it.
+fn feed_one<A: Record>(run: &mut TestCluster, (input, number): (u8, i64), from: A, to: A) {
+    let until = Timestamp(2 + number % 3);
+    match input {
+        0 => run.feed(LINKS, &[(from, to, 1i8)]),
+        1 => run.feed(fraud::FLAGS, &[(from, true)]),
+        2 => run.feed(fraud::IGNORED, &[(from, true)]),
+        3 => {
+            let op = Op::Link { key: number.to_string().into(), pair: (from, to), until: None };
+            run.feed(fraud::KEYED_LINKS, &[KeyedLink { source: "s".into(), version: 1, op }]);
+        }
+        4 => run.feed(fraud::UNLINKS, &[(from, to)]),
+        _ => run.feed(fraud::SIGHTINGS, &[Sighting { from, to, until }]),
+    }
+    run.cut_off();
+}
+
+#[test]
+fn ids_that_collide_in_one_epoch_get_the_same_codes_in_whatever_order_their_rows_come() {
+    let texts = [TWINS[0], TWINS[1], "a", "b"];
+    for seed in 0..150 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let row = |number| ((random.u8(..9), number), random.usize(..4), random.usize(..4));
+        let rows = Vec::from_iter((0..2 + seed as i64 % 8).map(row));
+        // A twin that some row names first takes the first choice, and otherwise the smaller text does.
+        let rank = |id: usize| {
+            let is_first = rows.iter().any(|it| it.1 == id);
+            let is_second = rows.iter().any(|it| it.2 == id && ![1, 2].contains(&it.0.0));
+            (!is_first, !is_first && !is_second, texts[id])
+        };
+        let code = |id: usize| hash(texts[id]) + u64::from(id < 2 && rank(id) > rank(1 - id));
+
+        let numeric = |scope: &_| fraud::dataflow(scope, &Ids::Numbers, Limits::default());
+        let (mut run, mut right) = (cluster(), TestCluster::new(numeric, 1, 1, seed).unwrap());
+        run.feed(fraud::HUB_LIMITS, &[("*".to_owned(), 2u64)]);
+        right.feed(fraud::HUB_LIMITS, &[("*".to_owned(), 2u64)]);
+        for epoch in 0..5 {
+            for &(row, from, to) in rows.iter().filter(|_| epoch == 1) {
+                feed_one(&mut run, row, texts[from].to_owned(), texts[to].to_owned());
+                feed_one(&mut right, row, code(from), code(to));
+            }
+            let [found, right] = [&mut run, &mut right].map(|run| {
+                run.set_closed_at(epoch);
+                let epoch = run.finish_epoch().epoch;
+                state(run, epoch)
+            });
+            assert_eq!(found, right, "seed {seed}, epoch {epoch}");
+        }
+        for id in (0..2).filter(|&id| rows.iter().any(|it| it.1 == id)) {
+            let found = now(fraud::texts_of(&TestSnapshot(&run, Epoch(1)), &[code(id)]));
+            assert_eq!(found, [Some(texts[id].into())], "seed {seed}");
         }
     }
 }

@@ -25,6 +25,8 @@ pub struct Trial {
     pub upgraded_in: usize,
     /// The clocks leap ahead at random by so many ticks, and are set back.
     pub leaps: Vec<i64>,
+    /// Each epoch closes early by up to so much.
+    pub jitter: i64,
     /// By how much they are ahead, and the last time that they have skipped.
     leap: Option<(i64, i64)>,
     /// By epoch.
@@ -53,6 +55,7 @@ impl Trial {
             random,
             upgraded_in: 0,
             leaps: Vec::new(),
+            jitter: 0,
             leap: None,
             models: Vec::new(),
             blank,
@@ -133,7 +136,12 @@ impl Trial {
             self.leap =
                 (ahead == 0 || self.random.u8(..4) == 0).then_some((further, now + further));
         }
-        let Some((ahead, through)) = self.leap else { return (now, None) };
+        let Some((ahead, through)) = self.leap else {
+            return (
+                if self.jitter > 0 { now - self.random.i64(0..=self.jitter) } else { now },
+                None,
+            );
+        };
         (now + ahead, Some((now - now % (2 * TICK), through)).filter(|it| it.0 < it.1))
     }
 
