@@ -7,12 +7,11 @@
 //!
 //! Every operator costs every worker something in every step, whether its input is used or not. So there are two.
 
-use tidewater::{Capability, Epoch, Input, Output, Scope, Stream, Watch, WorkerId};
+use tidewater::{Capability, Epoch, Input, Output, Record, Scope, Stream, Watch, WorkerId};
 use tidewater_rings::{Change, Routed};
 
 use crate::inputs::{
-    AccountId, FLAGS, Fact, HUB_LIMITS, HubLimit, IGNORED, Mark, SIGHTINGS, Says, Sighting,
-    UNLINKS, Unlink,
+    FLAGS, Fact, HUB_LIMITS, HubLimit, IGNORED, Mark, SIGHTINGS, Says, Sighting, UNLINKS, Unlink,
 };
 use crate::keyed::{self, KEYED_LINKS};
 use crate::links::{Row, Sums};
@@ -27,7 +26,7 @@ pub struct Sorted {
 }
 
 /// The rows that name accounts, and those that do not. It reads every input but `links`.
-pub fn gather<A: AccountId>(
+pub fn gather<A: Record>(
     scope: &Scope,
     links: Option<Stream<Fact<A>>>,
 ) -> (Stream<Fact<A>>, Stream<Row>) {

@@ -20,6 +20,7 @@ use crate::inputs::{Fact, Says};
 use crate::names::{Registrar, Unsettled};
 use crate::newcomers::{Mention, Place};
 use crate::reserve::{SharedExposure, Unnamed};
+use crate::text::Text;
 
 /// How many ids are fetched from memory together.
 const AT_A_TIME: usize = 64;
@@ -29,7 +30,7 @@ const AT_NO_TIME: Timestamp = Timestamp(i64::MIN);
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Traveller<Other> {
     first_choice: u64,
-    text: String,
+    text: Text,
     other: Other,
     says: Says,
 }
@@ -42,7 +43,7 @@ type Recoding = BTreeMap<u64, u64>;
 
 /// The same rows, with codes, in several streams.
 pub fn encode(
-    facts: &Stream<Fact<String>>,
+    facts: &Stream<Fact<Text>>,
     kinds: &[String],
     own: &Registrar,
     exposure: SharedExposure,
@@ -100,18 +101,18 @@ struct Namer {
 }
 
 impl Namer {
-    fn traveller<T>(&self, text: String, other: T, says: Says) -> Traveller<T> {
-        let first_choice = first_choice(&text, &self.kinds).expect("its batch was checked");
+    fn traveller<T>(&self, text: Text, other: T, says: Says) -> Traveller<T> {
+        let first_choice = first_choice(text.as_str(), &self.kinds).expect("its batch was checked");
         Traveller { first_choice, text, other, says }
     }
 
     fn name_first(
         &self,
         epoch: Epoch,
-        rows: Vec<Traveller<Option<String>>>,
+        rows: Vec<Traveller<Option<Text>>>,
     ) -> (Vec<Traveller<Named>>, Vec<Fact<u64>>, bool) {
         let (mut halves, mut facts) = (Vec::with_capacity(rows.len()), Vec::new());
-        let links = |it: &Traveller<Option<String>>| it.other.as_ref() != Some(&it.text);
+        let links = |it: &Traveller<Option<Text>>| it.other.as_ref() != Some(&it.text);
         let is_contested = self.name(
             epoch,
             Place::First,
@@ -169,7 +170,7 @@ impl Namer {
                     _ => AT_NO_TIME,
                 };
                 let Traveller { first_choice, text, other, says } = row;
-                let mention = Mention { first_choice, text, place, until };
+                let mention = Mention { first_choice, text: text.as_str(), place, until };
                 let named = unsettled.newcomers.name(mention, &register, epoch);
                 each(named, other, says, &mut unsettled);
             }

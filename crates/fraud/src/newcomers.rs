@@ -22,9 +22,9 @@ pub enum Place {
 }
 
 /// One row's use of an id.
-pub struct Mention {
+pub struct Mention<T = String> {
     pub first_choice: u64,
-    pub text: String,
+    pub text: T,
     pub place: Place,
     /// The row keeps the id in use in an epoch that closes before this.
     pub until: Timestamp,
@@ -65,10 +65,15 @@ impl Newcomers {
     }
 
     /// An id's code, and whether that is provisional.
-    pub fn name(&mut self, mention: Mention, register: &Register, epoch: Epoch) -> (u64, bool) {
+    pub fn name(
+        &mut self,
+        mention: Mention<&str>,
+        register: &Register,
+        epoch: Epoch,
+    ) -> (u64, bool) {
         let mut from = mention.first_choice;
         loop {
-            let (code, is_known) = register.find(from, &mention.text, epoch);
+            let (code, is_known) = register.find(from, mention.text, epoch);
             if is_known {
                 return (code, false);
             }
@@ -87,7 +92,8 @@ impl Newcomers {
                 None => {
                     let at = u32::try_from(all.len()).expect("so many ids do not fit in memory");
                     by_code.insert(hash, at, |at| hasher.hash_one(all[at as usize].0));
-                    all.push((code, mention));
+                    let Mention { first_choice, text, place, until } = mention;
+                    all.push((code, Mention { first_choice, text: text.into(), place, until }));
                     return (code, true);
                 }
             }

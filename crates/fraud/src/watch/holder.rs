@@ -74,7 +74,7 @@ impl Holder {
 
     /// Tells the keepers of the old rings and the new what this worker has of them.
     pub fn start(&mut self, mut segments: Vec<Settled>, graph: &Present, out: &mut Vec<Message>) {
-        segments.sort_unstable_by_key(|it| it.ring.id);
+        segments.sort_by_cached_key(|it| it.ring.id);
         self.places.reserve(segments.len());
         for parts in segments.chunk_by_mut(|a, b| a.ring == b.ring) {
             let ring = parts[0].ring;
@@ -94,26 +94,39 @@ impl Holder {
             }
         }
         self.by_old_ring.sort_unstable();
-        for parts in self.by_old_ring.chunk_by(|a, b| a.0 == b.0) {
-            let fates = parts.iter().map(|&(_, place)| match segments[place as usize] {
-                Settled { old, ring, .. } if old == Some(ring) => Fate::Same,
-                Settled { ring, .. } => Fate::In(ring.id),
-            });
-            let fate = fates.reduce(Fate::and).expect("a chunk is not empty");
-            out.push(Message::ToKeeper(parts[0].0, ToKeeper::Had(graph.worker(), fate)));
-            let is_of_giant = |it: &Settled| it.stays && it.ring.size >= GIANT;
-            let staying = parts.iter().map(|it| segments[it.1 as usize]).filter(is_of_giant);
-            let mut sample = Vec::from_iter(staying.map(|it| it.least));
-            if !sample.is_empty() {
-                tidewater_rings::keep_smallest(
-                    &mut sample,
-                    4 * LISTED.div_ceil(graph.workers() as usize),
-                );
-                out.push(Message::ToKeeper(parts[0].0, ToKeeper::Stayed(sample.into())));
-            }
-        }
         self.watched = vec![Watched::No; segments.len()];
         self.segments = segments;
+        for parts in self.by_old_ring.chunk_by(|a, b| a.0 == b.0) {
+            // If all of the old ring is here, its own flags will tell whether its keeper cares.
+            if !self.is_whole(parts) {
+                self.tell_fate(parts, graph, out);
+            }
+        }
+    }
+
+    /// Whether some of `by_old_ring` are all of their ring.
+    fn is_whole(&self, parts: &[(u64, u32)]) -> bool {
+        let mut parts = parts.iter().map(|it| &self.segments[it.1 as usize]).peekable();
+        let size = parts.peek().and_then(|it| it.old).map(|old| old.size);
+        size == Some(parts.map(|it| it.accounts).sum())
+    }
+
+    /// Tells an old ring's keeper what has become of this worker's `parts` of it.
+    fn tell_fate(&self, parts: &[(u64, u32)], graph: &Present, out: &mut Vec<Message>) {
+        let (id, parts) = (parts[0].0, parts.iter().map(|it| &self.segments[it.1 as usize]));
+        let fate =
+            |it: &Settled| if it.old == Some(it.ring) { Fate::Same } else { Fate::In(it.ring.id) };
+        let fate = parts.clone().map(fate).reduce(Fate::and).expect("there is a part");
+        out.push(Message::ToKeeper(id, ToKeeper::Had(graph.worker(), fate)));
+        let staying = parts.filter(|it| it.stays && it.ring.size >= GIANT);
+        let mut sample = Vec::from_iter(staying.map(|it| it.least));
+        if !sample.is_empty() {
+            tidewater_rings::keep_smallest(
+                &mut sample,
+                4 * LISTED.div_ceil(graph.workers() as usize),
+            );
+            out.push(Message::ToKeeper(id, ToKeeper::Stayed(sample.into())));
+        }
     }
 
     pub fn flag(&mut self, block: BlockId, flag: Flag, graph: &Present, out: &mut Vec<Message>) {
@@ -123,7 +136,13 @@ impl Holder {
             return self.quiet.push((segment, flag));
         };
         let Settled { old, ring, .. } = self.segments[place as usize];
-        self.flagged_old_rings.extend(old.filter(|_| flag.was).map(|old| old.id));
+        if let Some(old) = old.filter(|_| flag.was)
+            && self.flagged_old_rings.insert(old.id)
+            && let parts = self.parts_of_old(old.id)
+            && self.is_whole(parts)
+        {
+            self.tell_fate(parts, graph, out);
+        }
         self.watch(ring.id, flag.was != flag.is, out);
         let of_ring = self.flags.entry(ring.id).or_default();
         self.watched_accounts +=
@@ -237,9 +256,12 @@ impl Holder {
 
     /// They are in the order of their new rings.
     fn places_of_old(&self, id: u64) -> Vec<usize> {
-        let start = self.by_old_ring.partition_point(|it| it.0 < id);
-        let places = self.by_old_ring[start..].iter().take_while(|it| it.0 == id);
-        places.map(|it| it.1 as usize).collect()
+        self.parts_of_old(id).iter().map(|it| it.1 as usize).collect()
+    }
+
+    fn parts_of_old(&self, id: u64) -> &[(u64, u32)] {
+        let rest = &self.by_old_ring[self.by_old_ring.partition_point(|it| it.0 < id)..];
+        &rest[..rest.partition_point(|it| it.0 == id)]
     }
 }
 

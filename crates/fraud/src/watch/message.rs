@@ -4,9 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Router, WorkerId};
 use tidewater_rings::{BlockId, Routed};
 
+use super::ring_sums::Term;
 use crate::alerts::{Remains, Share};
 use crate::code::registrar;
-use crate::tables::KindCounts;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -14,7 +14,7 @@ pub enum Message {
     /// About the ring with this id, in the last epoch or in this one.
     ToKeeper(u64, ToKeeper),
     ToHolder(WorkerId, u64, ToHolder),
-    Kinds(u64, KindsNews),
+    Kinds(u64, Term),
     /// This account's text id may be unused.
     Unused(u64, Check),
 }
@@ -22,10 +22,8 @@ pub enum Message {
 /// What has yet to be checked before an id is released.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Check {
-    /// Everything, beginning with a block in which its ends have changed.
-    Changed(BlockId),
-    /// Its marks, and then all its blocks.
-    Marks,
+    /// Its marks, and then all its blocks, but for one that has none of its ends.
+    Marks(Option<BlockId>),
     /// This block, and then those.
     Ends(BlockId, Box<[BlockId]>),
     Passed,
@@ -71,16 +69,6 @@ pub enum Fate {
     Scattered,
 }
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub enum KindsNews {
-    /// These accounts have left the old ring.
-    Lost(KindCounts),
-    /// Its others are in this ring.
-    Became(u64),
-    /// The new ring has these accounts.
-    Gained(KindCounts),
-}
-
 impl Fate {
     /// That of both groups together.
     pub fn and(self, other: Self) -> Self {
@@ -91,11 +79,10 @@ impl Fate {
 impl Routed for Message {
     fn worker(&self, router: &Router) -> WorkerId {
         match self {
-            Self::Flag(block, _)
-            | Self::Unused(_, Check::Changed(block) | Check::Ends(block, _)) => {
+            Self::Flag(block, _) | Self::Unused(_, Check::Ends(block, _)) => {
                 block.home(router.workers())
             }
-            Self::Unused(account, Check::Marks) => router.worker_for(account),
+            Self::Unused(account, Check::Marks(_)) => router.worker_for(account),
             Self::Unused(code, Check::Passed) => registrar(router, code),
             Self::ToKeeper(ring, _) | Self::Kinds(ring, _) => router.worker_for(ring),
             Self::ToHolder(holder, ..) => *holder,

@@ -9,12 +9,14 @@
 //! | 1 | Holders send their shares of each ring that has an alert, and of each flagged ring that broke up. |
 //! | 2 | Keepers add the shares up, and store them. |
 //!
-//! In round 0 it also releases the text ids that are [`unused`].
+//! The same rounds keep the counts of kinds, as [`ring_sums`]. In round 0 it also enters the new text ids, and releases
+//! those that are [`unused`].
 
 mod holder;
 mod keeper;
 mod kinds;
 mod message;
+mod ring_sums;
 mod stage;
 mod unused;
 

@@ -5,8 +5,9 @@ use tidewater_rings::{Present, Reading, Stage};
 
 use super::holder::{Holder, of_unchanged_ring};
 use super::keeper::Keeper;
-use super::kinds::Kinds;
+use super::kinds;
 use super::message::{Check, Flag, Message};
+use super::ring_sums::{RingSums, Term};
 use super::unused::Unused;
 use crate::alerts::{FLAG_NEWS_SINCE_FORMAT, Store};
 use crate::dated::Dated;
@@ -15,7 +16,7 @@ use crate::flagged_rings;
 use crate::inputs::{Fact, Says, remove_each, take_withdrawn};
 use crate::names::Registrar;
 use crate::reserve::SharedExposure;
-use crate::tables::{FLAGGED, FLAGGED_RINGS};
+use crate::tables::{FLAGGED, FLAGGED_RINGS, KINDS, KindCounts};
 
 pub struct Watch {
     hasher: SecretHasher,
@@ -24,7 +25,7 @@ pub struct Watch {
     store: Store,
     tells_news_in: Box<dyn Fn(Epoch) -> bool + Send>,
     exposure: SharedExposure,
-    kinds: Option<Kinds>,
+    kinds: Option<RingSums<KindCounts>>,
     unused: Option<Unused>,
     holder: Holder,
     keeper: Keeper,
@@ -58,7 +59,7 @@ impl Watch {
             store,
             tells_news_in: Box::new(scope.has_format(FLAG_NEWS_SINCE_FORMAT)),
             exposure,
-            kinds: (kinds > 0).then(|| Kinds::new(scope, retention, kinds)),
+            kinds: (kinds > 0).then(|| RingSums::new(KINDS.open(scope, retention), kinds)),
             holder: Holder::new(scope.hasher()),
             keeper: Keeper::default(),
             round: 0,
@@ -78,6 +79,10 @@ impl Watch {
     }
 }
 
+fn send_kinds(terms: Vec<(u64, Term)>, out: &mut Vec<Message>) {
+    out.extend(terms.into_iter().map(|(ring, term)| Message::Kinds(ring, term)));
+}
+
 impl Stage for Watch {
     type Row = Fact<u64>;
     type Message = Message;
@@ -90,7 +95,7 @@ impl Stage for Watch {
         self.flagged_rings.expire();
         let released = || self.unused.as_ref().map_or(0, |it| it.released_bytes(epoch));
         let given_way = self.store.expire(released);
-        self.kinds.iter().for_each(Kinds::expire);
+        self.kinds.iter().for_each(|it| it.table.expire());
         self.unused.iter_mut().for_each(|it| it.begin_epoch(epoch, given_way));
         self.unused.is_some() || !self.flagged.now().is_empty()
     }
@@ -105,8 +110,13 @@ impl Stage for Watch {
         for &(account, _) in self.changed.iter().filter(|it| !it.1) {
             self.tell_holder(Flag { account, was: true, is: false }, graph, out);
         }
-        let mut segments = graph.take_settled();
-        self.kinds.iter().for_each(|kinds| kinds.start(&mut segments, graph, out));
+        let segments = graph.take_settled();
+        if let Some(sums) = &self.kinds {
+            send_kinds(
+                sums.start(&segments, |part, counts| kinds::count(part, graph, counts)),
+                out,
+            );
+        }
         self.holder.start(segments, graph, out);
         self.unused.iter_mut().for_each(|it| it.start(graph));
         (self.round, self.untold) = (0, 0..SegmentSet::COUNT);
@@ -117,11 +127,15 @@ impl Stage for Watch {
         if round == 1 {
             self.keeper.ask_holders(out);
             self.holder.send_whole_rings(graph, out);
-            self.kinds.iter_mut().for_each(|kinds| kinds.pass_on(graph.epoch(), out));
+            self.kinds.iter_mut().for_each(|kinds| send_kinds(kinds.pass_on(), out));
         } else {
             self.kinds.iter_mut().for_each(|kinds| kinds.finish(graph.epoch()));
-            let kinds_of =
-                |ring| self.kinds.as_ref().and_then(|it| it.of(ring)).unwrap_or_default();
+            let kinds_of = |ring| {
+                self.kinds
+                    .as_ref()
+                    .and_then(|it| it.table.now().get(&ring).cloned())
+                    .unwrap_or_default()
+            };
             let keeper = std::mem::take(&mut self.keeper);
             keeper.finish(graph.epoch(), &self.flagged_rings, kinds_of, &self.store);
         }
@@ -145,16 +159,17 @@ impl Stage for Watch {
         graph: &mut Present,
         out: &mut Vec<Message>,
     ) -> Option<usize> {
+        self.unused.iter_mut().for_each(|it| it.release(graph.epoch()));
         self.holder.send_next(graph, out).map(|()| 1)
     }
 
     fn reads(message: &Message) -> Option<Reading> {
         match *message {
             Message::Flag(block, Flag { account, .. })
-            | Message::Unused(account, Check::Changed(block) | Check::Ends(block, _)) => {
+            | Message::Unused(account, Check::Ends(block, _)) => {
                 Some(Reading::Segment(block, account))
             }
-            Message::Unused(account, Check::Marks) => Some(Reading::Blocks(account)),
+            Message::Unused(account, Check::Marks(_)) => Some(Reading::Blocks(account)),
             _ => None,
         }
     }
@@ -164,11 +179,11 @@ impl Stage for Watch {
             Message::Flag(block, flag) => self.holder.flag(block, flag, graph, out),
             Message::ToHolder(_, ring, message) => self.holder.handle(ring, message, graph, out),
             Message::ToKeeper(ring, it) => self.keeper.handle((ring, it), &self.flagged_rings, out),
-            Message::Kinds(ring, news) => {
-                self.kinds.as_mut().expect("all workers count kinds, or none").handle(ring, news);
+            Message::Kinds(ring, term) => {
+                self.kinds.as_mut().expect("all workers count kinds, or none").hear(ring, term);
             }
             Message::Unused(account, check) => {
-                let unused = self.unused.as_ref().expect("all workers have text ids, or none");
+                let unused = self.unused.as_mut().expect("all workers have text ids, or none");
                 unused.handle(account, check, graph, out);
             }
         }
@@ -176,7 +191,7 @@ impl Stage for Watch {
 
     fn needs_next_round(&self) -> bool {
         self.keeper.has_work()
-            || self.kinds.as_ref().is_some_and(Kinds::has_work)
+            || self.kinds.as_ref().is_some_and(RingSums::has_work)
             || (self.round == 0 && self.holder.may_have_alerts())
     }
 }

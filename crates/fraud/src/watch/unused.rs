@@ -6,7 +6,7 @@
 //!
 //! ```text
 //!  an end has changed ─▶ its home ─┐
-//!  new, or a mark cleared ─────────┴▶ owner ─▶ each of its blocks' homes in turn ─▶ registrar
+//!  new, or a mark cleared ─────────┴▶ owner ─▶ the homes of its other blocks ─▶ registrar
 //! ```
 
 use tidewater::{Epoch, Scope, SegmentSet, Timestamp};
@@ -19,6 +19,8 @@ use crate::names::{Registrar, Unsettled};
 
 /// How many of the registrar's candidates are sent on at a time.
 const AT_A_TIME: usize = 1024;
+/// How many ids are fetched from memory together.
+const RELEASED_AT_A_TIME: usize = 64;
 
 pub struct Unused {
     registrar: Registrar,
@@ -28,6 +30,8 @@ pub struct Unused {
     now: Option<Timestamp>,
     /// What the round has yet to get through.
     blocks: Vec<BlockId>,
+    /// The codes that are to be released together.
+    passed: Vec<u64>,
 }
 
 impl Unused {
@@ -38,7 +42,15 @@ impl Unused {
         dormant: DormantEnds,
     ) -> Self {
         let closed_at = Box::new(scope.closed_at());
-        Self { registrar, marks, dormant, closed_at, now: None, blocks: Vec::new() }
+        Self {
+            registrar,
+            marks,
+            dormant,
+            closed_at,
+            now: None,
+            blocks: Vec::new(),
+            passed: Vec::new(),
+        }
     }
 
     /// So many epochs have just `given_way` for want of memory. The register is swept as if they had passed.
@@ -59,14 +71,13 @@ impl Unused {
     }
 
     /// Enters some new ids or sends some accounts to be checked, and returns how many, unless all is done.
-    pub fn work(&mut self, graph: &Present, out: &mut Vec<Message>) -> Option<usize> {
+    pub fn work(&mut self, graph: &mut Present, out: &mut Vec<Message>) -> Option<usize> {
         if let Some(block) = self.blocks.pop() {
-            let accounts = graph.changed_accounts(block);
-            out.extend(accounts.iter().map(|&it| Message::Unused(it, Check::Changed(block))));
-            return Some(1 + accounts.len());
+            let emptied = |account| out.push(Message::Unused(account, Check::Marks(Some(block))));
+            return Some(1 + graph.emptied_accounts(block, emptied));
         }
         let Unsettled { newcomers, candidates, .. } = &mut *self.registrar.unsettled();
-        let check = |code| Message::Unused(code, Check::Marks);
+        let check = |code| Message::Unused(code, Check::Marks(None));
         let entered =
             newcomers.enter_some(&self.registrar.register, graph.epoch(), |_, code, until| {
                 // A sighting that is in force has given it an end.
@@ -80,7 +91,16 @@ impl Unused {
         })
     }
 
-    pub fn handle(&self, account: u64, check: Check, graph: &Present, out: &mut Vec<Message>) {
+    /// Releases the codes that have passed since it was last called.
+    pub fn release(&mut self, epoch: Epoch) {
+        for some in std::mem::take(&mut self.passed).chunks(RELEASED_AT_A_TIME) {
+            let mut register = self.registrar.register.lock();
+            register.prefetch(some.iter().copied());
+            some.iter().for_each(|&code| register.release(code, epoch));
+        }
+    }
+
+    pub fn handle(&mut self, account: u64, check: Check, graph: &Present, out: &mut Vec<Message>) {
         let has_end = |block| graph.ends(block, Some(account)).any(|end| end.2 != 0);
         let is_marked = || {
             self.marks.iter().any(|it| it.now().contains_key(&account)) || self.dormant.has(account)
@@ -90,10 +110,13 @@ impl Unused {
             None => Check::Passed,
         };
         let next = match check {
-            Check::Changed(block) if !has_end(block) => Check::Marks,
-            Check::Marks if !is_marked() => in_each(graph.blocks_of(account)),
+            Check::Marks(emptied) if !is_marked() => {
+                let mut blocks = graph.blocks_of(account);
+                blocks.retain(|&it| Some(it) != emptied);
+                in_each(blocks)
+            }
             Check::Ends(block, rest) if !has_end(block) => in_each(rest.into()),
-            Check::Passed => return self.registrar.register.lock().release(account, graph.epoch()),
+            Check::Passed => return self.passed.push(account),
             _ => return,
         };
         out.push(Message::Unused(account, next));
