@@ -22,4 +22,4 @@ sweeps one part in 128 of the entries, and drops those that are older than every
 would have been simpler, but would take 8 bytes for each release for an hour.
 
 The price is that a job with text ids runs its epochs singly, since a row must not take a code that the epoch before
-then releases. An id that comes back is new again, so its rows wait for the close.
+then releases. An id that comes back is new again.

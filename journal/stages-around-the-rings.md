@@ -61,8 +61,9 @@ worker 0, which tells the rest, while the epoch is still open. An epoch in which
 **Before solving, the [links stage](../crates/fraud/src/links/mod.rs) decides which links connect.** Changes from
 `links` go straight to the algorithm, which holds one sum for each pair. The stage corrects that sum: to at least 1 for
 a sighted pair, and to -1 for a link that may not connect. Only such pairs have a record of their true sum and `until`.
-While any limit is set, each account also has a count of its links. The stage works after the close, in up to four
-rounds, and looks up every pair that the epoch has changed. An account that starts or stops connecting costs one change
+While any limit is set, each account also has a count of its links. Sightings are applied
+[ahead of the close](working-ahead.md). If an epoch has nothing else, and no pair has ever had a sum, the stage takes one
+round. Otherwise it takes up to four, and looks up the pairs that the epoch has changed. An account that starts or stops connecting costs one change
 for each of its links, or for each unit of their sums.
 
 **After solving, the [watch stage](../crates/fraud/src/watch/mod.rs) finds the alerts,** in up to three rounds. It looks
@@ -70,5 +71,6 @@ up every flagged account in every epoch, and sends one message for each ring tha
 of rings that have an alert, and of a giant ring only the smallest, which it caches. The alerts are stored before the
 epoch is complete, so they are ready when it is announced.
 
-**Text ids are [turned into codes](../crates/fraud/src/names.rs)** before all of that. A row whose ids are known passes
-at once, and one with a new id waits for the close. The watch stage releases the codes of unused ids.
+**Text ids are [turned into codes](../crates/fraud/src/naming.rs)** before all of that, as their rows arrive. A new id's
+code is provisional until the close. The watch stage enters the new ids in the register, and releases the codes of
+unused ones.

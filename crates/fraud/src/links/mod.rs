@@ -5,9 +5,9 @@
 //! is ignored or over its limit. So it keeps no second copy of the links, and it can begin on a graph that
 //! was loaded long before.
 //!
-//! Sightings and their lapses are applied [`ahead`] of the close. If that is all that an epoch has on any worker, and
-//! no pair has ever had a [sum](sums), the only step that is left is to mute. Otherwise it takes them all, each in a
-//! round of its own.
+//! Sightings are applied [`ahead`] of the close, and so are their lapses while no pair has ever had a [sum](sums). If
+//! that is all that an epoch has on any worker, the only step that is left is to mute. Otherwise it takes them all,
+//! each in a round of its own.
 //!
 //! | Step | What happens |
 //! |---|---|

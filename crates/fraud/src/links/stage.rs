@@ -321,6 +321,8 @@ impl Stage for Links {
         out: &mut Vec<Message>,
     ) -> Option<usize> {
         let closed_at = has_closed.then(|| self.time_of(graph.epoch()));
+        // Among sums, the stage would have to look up and remember each pair that had lapsed ahead.
+        self.forecast.lapses_ahead = self.forecast.lapses_ahead && !self.sums.may_exist();
         let Self { pairs, muting, forecast, .. } = self;
         let upcoming = self.upcoming.get_mut(&graph.epoch()).expect("the epoch has begun");
         let done = upcoming.ahead.work(closed_at, Tables { pairs, muting, forecast }, graph, out);

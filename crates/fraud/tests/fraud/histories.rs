@@ -80,7 +80,7 @@ fn they_match_with_text_ids_and_kinds_too() {
 /// Until the first sum, sightings and lapses are all applied ahead of the close, whose time is often guessed wrong.
 #[test]
 fn they_match_before_any_pair_has_a_sum_and_when_the_first_comes() {
-    for seed in seeds(1) {
+    for seed in seeds(2) {
         let kinds = vec!["customer".into(), "card".into()];
         let ids = if seed % 3 == 0 { Ids::Text { kinds } } else { Ids::Numbers };
         let mut trial = Trial::new(seed, ids, Limits::tiny);
