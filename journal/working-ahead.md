@@ -25,7 +25,8 @@ there, so each wrong guess is mended by something that they could do already.
   says. The difference is that sum. No flag marks a guess, since the difference is zero for every other record.
 - **An unlink** forgets the record, and the epoch's sightings of that pair are repeated from a list.
 - **The time of the close** is guessed as the last one plus the shortest of the last eight intervals. What lapsed too
-  soon is sighted again. After a start there is no guess, and sightings wait for the close. Otherwise a backfill of old
+  soon is sighted again. If over a sixteenth of the records would lapse, they wait for the close, since memory is kept
+  only for what an epoch can truly lapse. After a start there is no guess, and sightings wait for the close. Otherwise a backfill of old
   history would be linked in full, only to lapse.
 
 To learn that no guess about a sum was wrong, the stage must read the epoch's changes back and look each pair up. That

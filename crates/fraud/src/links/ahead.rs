@@ -43,6 +43,8 @@ pub struct Ahead {
     /// The time for which the latest sweep began.
     swept_to: Option<Timestamp>,
     sweep: Sweep,
+    /// Whether too many would lapse on the guess.
+    awaits_close: bool,
     /// The lapsed pairs that have a sum or a key too, which are the stage's to correct.
     left: Vec<Pair>,
     /// The pairs that have gained a record, and the first time at which one of those may lapse.
@@ -94,8 +96,14 @@ impl Ahead {
             let are_all_old = self.soonest_added.is_none() || self.soonest_added > self.time;
             let is_due = tables.forecast.lapses_ahead && are_all_old && self.swept_to != self.time;
             let time = self.time.filter(|_| is_due)?;
-            self.sweep = tables.pairs.records.sweep(time, std::mem::take(&mut self.left));
-            self.swept_to = self.time;
+            let records = &mut tables.pairs.records;
+            let sweep = match self.has_closed {
+                true => Some(records.sweep(time, std::mem::take(&mut self.left))),
+                false if self.awaits_close => return None,
+                false => records.sweep_if_small(time),
+            };
+            self.awaits_close = sweep.is_none();
+            (self.sweep, self.swept_to) = (sweep?, self.time);
         }
         Some(AT_A_TIME)
     }

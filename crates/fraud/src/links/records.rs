@@ -11,6 +11,10 @@ use crate::lapses::Lapses;
 use crate::pair::{Pair, Record};
 use crate::tables::PAIRS;
 
+/// At most one record in so many lapses on a guess, unless they are few.
+const GUESSED_ONE_IN: usize = 16;
+const SURELY_FEW: usize = if cfg!(debug_assertions) { 8 } else { 4096 };
+
 pub struct Records {
     table: Dated<Pair, Record>,
     lapses: Lapses<Pair, Record>,
@@ -112,6 +116,17 @@ impl Records {
         }
         let due = self.lapses.due(time, &records);
         due.map_or_else(Sweep::whole_table, |listed| Sweep { listed, parts: 0..0 })
+    }
+
+    /// The same for a time that is only guessed, unless so many have lapsed by then that the memory which is kept
+    /// for the epoch might not do.
+    pub fn sweep_if_small(&mut self, time: Timestamp) -> Option<Sweep> {
+        let (sweep, most) = (self.sweep(time, Vec::new()), self.now().len() / GUESSED_ONE_IN);
+        if sweep.parts.is_empty() && sweep.listed.len() <= most.max(SURELY_FEW) {
+            return Some(sweep);
+        }
+        self.lapses.forget();
+        None
     }
 
     /// Up to `count` more of a sweep's pairs, until it is over. It has all that are lapsed by `time`, and if it is of
