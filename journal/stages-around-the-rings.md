@@ -62,9 +62,9 @@ worker 0, which tells the rest, while the epoch is still open. An epoch in which
 `links` go straight to the algorithm, which holds one sum for each pair. The stage corrects that sum: to at least 1 for
 a sighted pair, and to -1 for a link that may not connect. Only such pairs have a record of their true sum and `until`.
 While any limit is set, each account also has a count of its links. Sightings are applied
-[ahead of the close](working-ahead.md). If an epoch has nothing else, and no pair has ever had a sum, the stage takes one
-round. Otherwise it takes up to four, and looks up the pairs that the epoch has changed. An account that starts or stops connecting costs one change
-for each of its links, or for each unit of their sums.
+[ahead of the close](working-ahead.md). If an epoch has nothing else, and no pair has ever had a sum, the stage takes
+one round. Otherwise it takes up to four, and looks up the pairs that the epoch has changed. An account that starts or
+stops connecting costs one change for each of its links, or for each unit of their sums.
 
 **After solving, the [watch stage](../crates/fraud/src/watch/mod.rs) finds the alerts,** in up to three rounds. It looks
 up every flagged account in every epoch, and sends one message for each ring that has changed. It reads the members only

@@ -26,8 +26,8 @@ there, so each wrong guess is mended by something that they could do already.
 - **An unlink** forgets the record, and the epoch's sightings of that pair are repeated from a list.
 - **The time of the close** is guessed as the last one plus the shortest of the last eight intervals. What lapsed too
   soon is sighted again. If over a sixteenth of the records would lapse, they wait for the close, since memory is kept
-  only for what an epoch can truly lapse. After a start there is no guess, and sightings wait for the close. Otherwise a backfill of old
-  history would be linked in full, only to lapse.
+  only for what an epoch can truly lapse. After a start there is no guess, and sightings wait for the close. Otherwise a
+  backfill of old history would be linked in full, only to lapse.
 
 To learn that no guess about a sum was wrong, the stage must read the epoch's changes back and look each pair up. That
 is needless while no pair has ever had a sum, so each worker stores one bit that says so. Then lapses go ahead too, and
@@ -57,8 +57,8 @@ the register never has to take an entry back.
 
 - The operators in front of the rings were folded into two, from about twenty.
 - Ids of up to 56 bytes are decoded with no allocation.
-- A new id is not checked for being unused if a sighting in force names it. An account whose ends have changed is checked
-  on its block's home with no message, and that block is not asked again.
+- A new id is not checked for being unused if a sighting in force names it. An account whose ends have changed is
+  checked on its block's home with no message, and that block is not asked again.
 - Kinds are [sums by ring](../crates/fraud/src/watch/ring_sums.rs), sent as terms of one column each. A ring that keeps
   its name and its accounts sends none. Flags do not use these sums: an alert lists its flagged members, and so counts
   them anyway.
