@@ -1,13 +1,13 @@
 //! By code, the latest id that has had it as its first choice, and the last epoch of that tenure.
 //!
-//! An id takes 24 bytes here, since its text is in a [page](crate::texts). Rows are matched by a hash of the text,
+//! An id takes 24 bytes here, since its text is in a [page](crate::text_pages). Rows are matched by a hash of the text,
 //! and so never wait for the disk. Format 18 had the texts here. A sweep moves those out, and until then a code is
 //! in one of two tables.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Epoch, Footprint, Locked, Scope, SegmentSet, State};
 
-use crate::texts::{PAGE_BITS, SavedTexts, Text, Texts};
+use crate::text_pages::{FoundText, PAGE_BITS, SavedTexts, Texts};
 
 /// The last epoch of a tenure that has not ended.
 pub const FOR_NOW: Epoch = Epoch(u64::MAX);
@@ -108,10 +108,10 @@ impl Tenures<'_> {
         }
     }
 
-    pub fn text(&self, code: u64) -> Option<Text> {
+    pub fn text(&self, code: u64) -> Option<FoundText> {
         Some(match self.get(code)? {
             Found::Paged(it) => self.texts.get(it.page(), (code, it.check)),
-            Found::Whole(it) => Text::from(&*it.text),
+            Found::Whole(it) => FoundText::from(&*it.text),
         })
     }
 

@@ -54,7 +54,7 @@ struct Use {
 }
 
 /// A text that has been found. It can be read once no state is locked.
-pub struct Text(Source);
+pub struct FoundText(Source);
 
 enum Source {
     Whole(Box<str>),
@@ -121,13 +121,13 @@ impl Texts<'_> {
     }
 
     /// The text with this code and check, which the page must have.
-    pub fn get(&self, page: u32, key: Key) -> Text {
+    pub fn get(&self, page: u32, key: Key) -> FoundText {
         let SavedTexts { pages, checker, cache, .. } = self.saved;
         if let Some(open) = self.open_if(page) {
-            return Text::from(search(&open.bytes, key, checker));
+            return FoundText::from(search(&open.bytes, key, checker));
         }
         let page = pages.lock().get(&page).expect("a page is kept while it is wanted").clone();
-        Text(Source::Page(page, key, *checker, cache.clone()))
+        FoundText(Source::Page(page, key, *checker, cache.clone()))
     }
 
     /// What a wanted text takes in the pages, on average.
@@ -168,7 +168,7 @@ impl Texts<'_> {
     }
 }
 
-impl Text {
+impl FoundText {
     /// It may wait for the disk.
     pub fn read(self) -> Box<str> {
         let (page, key, checker, cache) = match self.0 {
@@ -188,7 +188,7 @@ impl Text {
     }
 }
 
-impl From<&str> for Text {
+impl From<&str> for FoundText {
     fn from(text: &str) -> Self {
         Self(Source::Whole(text.into()))
     }
