@@ -15,7 +15,7 @@ use super::keyed::KeyOptions;
 use crate::blocking::block_on;
 use crate::client::{Announcement, Client};
 use crate::load::{
-    CheckedFile, Closer, Columns, Earlier, Keying, Mark, Record, Sender, Slices, Source, Standing,
+    CheckedFile, Closer, Columns, Earlier, Keying, Mark, Saved, Sender, Slices, Source, Standing,
     Start, Survey, Tally, announcement_from,
 };
 use crate::output::unless_reader_left;
@@ -272,33 +272,30 @@ impl Load {
             closer: Closer { client: client.clone(), at: self.at.clone() },
             progress: logged_progress_bar("loading", rows),
             reached: None,
+            flight: Default::default(),
         };
         let (mut last_epoch, mut distinct) = (0, BTreeSet::new());
-        let mut standing = Standing::default();
-        for file in files {
-            let overrules = standing.is_overruled_by(file);
-            let mut record = Record::read(&client, file).await?;
-            let was_loaded = record.batches == file.batches();
-            match was_loaded {
-                true => sender.progress.inc(file.rows),
-                false => sender
-                    .send(file, &mut record, overrules)
-                    .await
-                    .with_context(|| file.path.display().to_string())?,
+        let (mut standing, mut unsaved) = (Standing::default(), files.iter());
+        for next in files.iter().map(Some).chain([None]) {
+            let sent = match next {
+                Some(file) => sender.send(file, standing.is_overruled_by(file)).await,
+                None => sender.settle_all().await,
+            };
+            for (Saved { epoch, was_loaded }, file) in
+                sender.take_saved().into_iter().zip(&mut unsaved)
+            {
+                standing.add(file, was_loaded || epoch < status.open_epoch);
+                last_epoch = last_epoch.max(epoch);
+                distinct.insert((&file.id, file.rows));
+                sender.progress.suspend(|| self.report(file, was_loaded && file.rows > 0))?;
             }
-            standing.add(file, was_loaded || record.epoch < status.open_epoch);
-            sender.reached = sender.reached.max((file.rows > 0).then_some(record.epoch));
-            last_epoch = last_epoch.max(record.epoch);
-            distinct.insert((&file.id, file.rows));
-            sender.progress.suspend(|| self.report(file, was_loaded && file.rows > 0))?;
+            sent?;
         }
 
         if let Some(era) = era.filter(|_| self.keys.replace) {
             last_epoch = last_epoch.max(era.send_floor(&client).await?);
         }
-        for mark in &marks {
-            mark.clear(&client).await?;
-        }
+        Mark::clear_all(&client, &marks).await?;
         let open = client.status().await?.open_epoch;
         // The first epoch that holds all of the load, and does not say `loading` for it.
         let epoch = if marks.is_empty() { last_epoch } else { open };

@@ -168,7 +168,11 @@ impl CheckedFile {
             if survey.is_some() { Vouched::everything().ids } else { columns.vouched.ids.clone() };
         let (vouched, folders) =
             (Vouched { ids, ..columns.vouched.clone() }, Folders::of(&source.path));
-        let sightings = Sightings { survey, ..sightings(columns, mapping, &vouched, &folders) };
+        let sightings = Sightings {
+            survey,
+            input: Some(&columns.input),
+            ..sightings(columns, mapping, &vouched, &folders)
+        };
         let (tally, ending) = sightings.read(file, progress, |batch, its_rows| {
             if batches.is_empty() {
                 let lines = batch.split_inclusive(|&it| it == b'\n').skip(1);
@@ -274,7 +278,7 @@ fn sightings<'a>(
 ) -> Sightings<'a> {
     Sightings {
         mapping,
-        input: &columns.input,
+        input: None,
         vouched,
         folders,
         escape: columns.wanted.escape,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::checked::CheckedFile;
@@ -19,9 +20,11 @@ const SKETCH: &str = "load-rows-";
 const EVENTS: &str = "load-each-";
 /// How much of a path's end a mark keeps.
 const PATH_BYTES: usize = 200;
+/// The bookmarks of so many files are read or written side by side, since each takes round trips and a sync.
+pub const FILES_AT_ONCE: usize = 32;
 
 /// Says that a file's load has begun, and has not ended.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub struct Mark {
     pub key: String,
     /// The end of the file's path.
@@ -88,6 +91,11 @@ impl Mark {
 
     pub async fn clear(&self, client: &Client) -> Result<()> {
         overwrite(client, &format!("{MARK}{}", self.key), "").await
+    }
+
+    pub async fn clear_all(client: &Client, marks: &[Self]) -> Result<()> {
+        let clearings = Vec::from_iter(marks.iter().map(|it| it.clear(client)));
+        stream::iter(clearings).buffer_unordered(FILES_AT_ONCE).try_collect().await
     }
 }
 

@@ -1,4 +1,7 @@
-//! Sending a file's batches, each applied once however often and however late this is repeated.
+//! Sending files' batches, each applied once however often and however late this is repeated.
+//!
+//! A table may have thousands of small files. So a file is read and sent while the last batches of those before are on
+//! their way, unless its order among them matters.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -37,13 +40,44 @@ pub struct Sender {
     pub progress: ProgressBar,
     /// The latest epoch that has a batch of any of its files.
     pub reached: Option<u64>,
+    pub flight: Flight,
 }
 
-/// The batches of one file that its record does not yet vouch for.
-struct Flight {
+/// The files that have been begun, and not yet [taken](Sender::take_saved).
+#[derive(Default)]
+pub struct Flight {
+    saved: Vec<Saved>,
+    /// Oldest first.
+    unsaved: VecDeque<Unsaved>,
+}
+
+/// A file whose every batch is known to be applied.
+pub struct Saved {
+    /// None of them is in a later epoch than this.
+    pub epoch: u64,
+    /// Whether an earlier command had sent them all.
+    pub was_loaded: bool,
+}
+
+struct Unsaved {
+    file: Arc<CheckedFile>,
+    record: Record,
+    was_loaded: bool,
     lanes: Vec<Lane>,
     /// Those on their way, oldest first, each with its number.
     batches: VecDeque<(u64, JoinHandle<Result<Fate>>)>,
+    /// Whether no more will follow.
+    is_read: bool,
+}
+
+impl Flight {
+    fn batches(&self) -> usize {
+        self.unsaved.iter().map(|it| it.batches.len()).sum()
+    }
+
+    fn newest(&mut self) -> &mut Unsaved {
+        self.unsaved.back_mut().expect("a file is being sent")
+    }
 }
 
 /// Part of the cluster's status.
@@ -64,32 +98,59 @@ impl Admission {
 }
 
 impl Sender {
-    /// Sends the batches that `record` does not vouch for, and brings it up to date.
+    /// Sends the batches that the file's record does not vouch for. The last may still be on their way when it returns.
     /// If the file `overrules` an earlier one, it begins in a later epoch.
-    pub async fn send(
-        &mut self,
-        file: &Arc<CheckedFile>,
-        record: &mut Record,
-        mut overrules: bool,
-    ) -> Result<()> {
+    pub async fn send(&mut self, file: &Arc<CheckedFile>, overrules: bool) -> Result<()> {
+        if self.flight.unsaved.iter().any(|it| it.file.key == file.key) {
+            self.settle_all().await?;
+        }
+        let record = Record::read(&self.client, file).await?;
+        // After a salvage, a file may belong in an epoch of its own.
+        let keeps_order = self.columns.input.is_setting() || record.old_epoch.is_some();
+        if keeps_order {
+            self.settle_all().await?;
+        }
+        let (was_loaded, (lanes, batches)) = (record.batches == file.batches(), Default::default());
+        let unsaved =
+            Unsaved { file: file.clone(), record, was_loaded, lanes, batches, is_read: false };
+        self.flight.unsaved.push_back(unsaved);
+        match was_loaded {
+            true => self.progress.inc(file.rows),
+            false => self.send_newest(file, overrules).await?,
+        }
+        self.flight.newest().is_read = true;
+        self.settle_down_to(if keeps_order { 0 } else { LANES }).await
+    }
+
+    /// Returns once every file that was given to [`Self::send`] is saved.
+    pub async fn settle_all(&mut self) -> Result<()> {
+        self.settle_down_to(0).await
+    }
+
+    /// Tells of the files that have been saved since the last call, in the order in which they were given.
+    pub fn take_saved(&mut self) -> Vec<Saved> {
+        std::mem::take(&mut self.flight.saved)
+    }
+
+    async fn send_newest(&mut self, file: &Arc<CheckedFile>, mut overrules: bool) -> Result<()> {
         let (give, mut batches) = mpsc::channel(LANES);
         let (source, columns) = (file.clone(), self.columns.clone());
         let reading = spawn_blocking(move || {
             source.read(&columns, |batch, rows| Ok(give.blocking_send((batch, rows))?))
         });
         let begun = self.client.status().await?.open_epoch;
-        let is_too_late = record.is_ordered && Some(begun) > record.old_epoch;
+        let Unsaved { record, lanes, .. } = self.flight.newest();
+        let (first, is_too_late) =
+            (record.batches, record.is_ordered && Some(begun) > record.old_epoch);
         let lane = |lane| Lane::new(&self.client, &self.columns, &file.id, lane, is_too_late);
-        let mut flight = Flight { lanes: (0..LANES).map(lane).collect(), batches: VecDeque::new() };
+        lanes.extend((0..LANES).map(lane));
         for number in 0.. {
             let Some((batch, rows)) = batches.recv().await else { break };
-            if number >= record.batches {
+            if number >= first {
                 let begins_slice = self.slices.add(self.progress.position(), rows);
-                while flight.batches.len() >= if begins_slice { 1 } else { LANES } {
-                    self.settle_oldest(&mut flight, file, record).await?;
-                }
+                self.settle_down_to(if begins_slice { 0 } else { LANES - 1 }).await?;
                 if begins_slice {
-                    self.end_slice(record).await?;
+                    self.end_slice().await?;
                 }
                 if let Some(epoch) = self.reached.filter(|_| std::mem::take(&mut overrules)) {
                     match self.timer {
@@ -100,24 +161,45 @@ impl Sender {
                     }
                 }
                 self.slice_began.get_or_insert_with(Instant::now);
-                let sending = flight.lanes[number as usize % LANES]
-                    .clone()
-                    .send(number, Batch::csv(batch).begun_in(begun));
-                flight.batches.push_back((number, tokio::spawn(sending)));
+                let Unsaved { lanes, batches, .. } = self.flight.newest();
+                let lane = lanes[number as usize % LANES].clone();
+                let sending = lane.send(number, Batch::csv(batch).begun_in(begun));
+                batches.push_back((number, tokio::spawn(sending)));
             }
             self.progress.inc(rows);
         }
-        while !flight.batches.is_empty() {
-            self.settle_oldest(&mut flight, file, record).await?;
+        let read = reading.await?.with_context(|| file.path.display().to_string());
+        if read.is_err() {
+            self.settle_all().await?;
         }
-        reading.await??;
-        flight.lanes.iter().try_for_each(Lane::finish)
+        read
+    }
+
+    /// Waits for the oldest batches until only so many are `left` on their way.
+    async fn settle_down_to(&mut self, left: usize) -> Result<()> {
+        loop {
+            let must_wait = self.flight.batches() > left;
+            let has_work = |it: &mut Unsaved| must_wait || it.is_read && it.batches.is_empty();
+            let Some(mut oldest) = self.flight.unsaved.pop_front_if(has_work) else {
+                return Ok(());
+            };
+            let path = oldest.file.path.display().to_string();
+            if oldest.batches.is_empty() {
+                oldest.lanes.iter().try_for_each(Lane::finish).context(path)?;
+                let Unsaved { file, record: Record { epoch, .. }, was_loaded, .. } = oldest;
+                self.reached = self.reached.max((file.rows > 0).then_some(epoch));
+                self.flight.saved.push(Saved { epoch, was_loaded });
+            } else {
+                self.settle_oldest(&mut oldest).await.context(path)?;
+                self.flight.unsaved.push_front(oldest);
+            }
+        }
     }
 
     /// Every batch of the slice must have been settled.
-    async fn end_slice(&mut self, record: &Record) -> Result<()> {
+    async fn end_slice(&mut self) -> Result<()> {
         let (began, sent) = (self.slice_began.take(), Instant::now());
-        let Some((epoch, began)) = self.close_slice(record).await?.zip(began) else {
+        let Some((epoch, began)) = self.close_slice().await?.zip(began) else {
             return Ok(());
         };
         // Under a timer the epoch may still be open, and the next slice would join it.
@@ -131,16 +213,17 @@ impl Sender {
     }
 
     /// Returns the epoch that ends the slice, unless it is to stay open, or others will decide that.
-    async fn close_slice(&mut self, record: &Record) -> Result<Option<u64>> {
+    async fn close_slice(&mut self) -> Result<Option<u64>> {
         // After a salvage, the open epoch may be the one that the next slice belongs in.
         let open = self.client.status().await?.open_epoch;
-        let is_its_last = record.is_ordered && record.old_epoch <= Some(open);
-        if record.old_epoch.is_some() && (self.reached != Some(open) || is_its_last) {
+        let Record { old_epoch, is_ordered, .. } = self.flight.newest().record;
+        let is_its_last = is_ordered && old_epoch <= Some(open);
+        if old_epoch.is_some() && (self.reached != Some(open) || is_its_last) {
             return Ok(None);
         }
-        if self.timer.is_some_and(|period| period <= LONGEST_AWAITED_TIMER || record.is_ordered) {
+        if self.timer.is_some_and(|period| period <= LONGEST_AWAITED_TIMER || is_ordered) {
             // Ordered batches must be in before the timer closes their epochs.
-            return Ok(self.reached.filter(|_| !record.is_ordered));
+            return Ok(self.reached.filter(|_| !is_ordered));
         }
         Ok(self.try_close(open).await?.then_some(open))
     }
@@ -157,15 +240,11 @@ impl Sender {
         Ok(is_closed)
     }
 
-    async fn settle_oldest(
-        &mut self,
-        flight: &mut Flight,
-        file: &CheckedFile,
-        record: &mut Record,
-    ) -> Result<()> {
-        let (number, sending) = flight.batches.pop_front().expect("a batch is on its way");
+    async fn settle_oldest(&mut self, unsaved: &mut Unsaved) -> Result<()> {
+        let Unsaved { file, record, lanes, batches, .. } = unsaved;
+        let (number, sending) = batches.pop_front().expect("a batch is on its way");
         let fate = if record.is_ordered { sending.await?? } else { self.wait_for(sending).await? };
-        flight.lanes[number as usize % LANES].settle(number, fate);
+        lanes[number as usize % LANES].settle(number, fate);
         let epoch = match fate {
             Fate::In(epoch) => epoch,
             // Only the ids of announced epochs are forgotten.
@@ -180,7 +259,7 @@ impl Sender {
         self.reached = self.reached.max(Some(epoch));
         let before = record.batches;
         record.epoch = record.epoch.max(epoch);
-        record.batches = flight.lanes.iter().filter_map(Lane::doubt).min().unwrap_or(number + 1);
+        record.batches = lanes.iter().filter_map(Lane::doubt).min().unwrap_or(number + 1);
         let is_due = record.batches / RECORD_EVERY > before / RECORD_EVERY && !record.is_ordered;
         if is_due || record.batches == file.batches() {
             record.write(&self.client, &file.key).await?;

@@ -20,10 +20,14 @@ use super::tally::Tally;
 use crate::Timestamp;
 use crate::rows::{Input, JsonRow, Malformed, Mapper, Mapping, SIGHTING, Value, Vouched};
 
+/// So many events of a chunk show how much room its rows will need.
+const SAMPLED: usize = 256;
+
 /// One reading of a file of events.
 pub struct Sightings<'a> {
     pub mapping: &'a Mapping,
-    pub input: &'a Input,
+    /// What checks each row. A second reading needs nothing, since its batches must equal those that were checked.
+    pub input: Option<&'a Input>,
     pub vouched: &'a Vouched,
     pub folders: &'a Folders,
     /// What stands before a quote in CSV, besides another.
@@ -129,6 +133,9 @@ impl Sightings<'_> {
                     judged.iter().filter_map(|(other, it)| Some((other, Cells::of(it).ok()?)));
                 let judged = Vec::from_iter(judged);
                 for row in 0..rows {
+                    if row == SAMPLED {
+                        mapping.rows.reserve(rows / SAMPLED);
+                    }
                     let event = |field: usize| {
                         cells[field].as_ref().map_or(of_folder(field), |it| it.get(row))
                     };
@@ -168,8 +175,10 @@ impl Chunked<'_> {
             false => judge(),
         };
         mapper.map(event, judge, |row| {
-            rows.record.clear();
-            sightings.input.read(row, taken, &mut rows.record)?;
+            if let Some(input) = sightings.input {
+                rows.record.clear();
+                input.read(row, taken, &mut rows.record)?;
+            }
             sightings.survey.inspect(|it| it.add(row));
             rows.write(row);
             Ok(())
@@ -178,11 +187,17 @@ impl Chunked<'_> {
 }
 
 impl Rows {
+    /// Makes room for so many `times` what it holds.
+    fn reserve(&mut self, times: usize) {
+        self.text.reserve_exact(self.text.len() * times);
+        self.ends.reserve_exact(self.ends.len() * times);
+    }
+
     #[inline]
     fn write(&mut self, &[from, to, until]: &[Value; 3]) {
         if self.until.0 != until.time() {
             self.until.1.clear();
-            write_field(&mut self.until.1, until);
+            write!(self.until.1, "{until}").expect("a vector takes any bytes");
             self.until.0 = until.time();
             self.latest = self.latest.max(self.until.0);
         }

@@ -6,14 +6,15 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
+use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::checked::CheckedFile;
 use super::events::Events;
 use super::keyed::KEYED_LINKS;
 use super::linked::seem_applied;
 use super::opening::Opening;
-use super::record::{Earlier, Mark, Record};
+use super::record::{Earlier, FILES_AT_ONCE, Mark, Record};
 use super::sketch::Sketch;
 use crate::client::{self, Client};
 
@@ -63,8 +64,10 @@ impl Start<'_> {
         };
         let (mut ours, others): (Vec<_>, Vec<_>) =
             Mark::all(self.client).await?.into_iter().partition(is_ours);
+        let records = Vec::from_iter(self.files.iter().map(|file| Record::read(self.client, file)));
+        let records: Vec<_> = stream::iter(records).buffered(FILES_AT_ONCE).try_collect().await?;
         let mut unfinished = Vec::new();
-        for file in self.files {
+        for (file, record) in self.files.iter().zip(records) {
             let mark = Mark::new(&file.key, &file.path)?;
             ensure!(
                 are_keyed
@@ -84,7 +87,6 @@ impl Start<'_> {
             {
                 refuse_other_contents(file, loaded)?;
             }
-            let record = Record::read(self.client, file).await?;
             if record.batches < file.batches() {
                 unfinished.push((&**file, mark, record));
             }
@@ -110,16 +112,16 @@ impl Start<'_> {
 
         let is_in_use = |key: &String| keys.contains(key) || others.iter().any(|it| it.key == *key);
         let (mut room, resumed) = (Room::new(&earlier, is_in_use), ours.len());
-        for (file, mark, record) in unfinished {
-            let remembered = room.remember(self.client, file, &mark, &record).await;
-            if !ours[..resumed].iter().any(|it| it.key == mark.key) {
-                ours.push(mark);
+        for some in unfinished.chunks(FILES_AT_ONCE) {
+            let remembered = room.remember(self.client, some).await;
+            for (_, mark, _) in some {
+                if !ours[..resumed].iter().any(|it| it.key == mark.key) {
+                    ours.push(mark.clone());
+                }
             }
             // Running this again would not help, so no epoch is to wait for that.
             if remembered.as_ref().is_err_and(is_full) {
-                for mark in &ours[resumed..] {
-                    mark.clear(self.client).await?;
-                }
+                Mark::clear_all(self.client, &ours[resumed..]).await?;
             }
             remembered?;
         }
@@ -291,26 +293,27 @@ impl<'a> Room<'a> {
     async fn remember(
         &mut self,
         client: &Client,
-        file: &CheckedFile,
-        mark: &Mark,
-        record: &Record,
+        files: &[(&CheckedFile, Mark, Record)],
     ) -> Result<()> {
-        self.taken += Earlier::BOOKMARKS_PER_FILE;
-        if self.taken > MOST_BOOKMARKS {
-            self.forget_some(client).await?;
-        }
-        loop {
-            let written = async {
-                mark.set(client).await?;
-                Earlier::remember(client, file, record).await
-            };
-            match written.await {
-                Err(error) if is_full(&error) && !self.spare.is_empty() => {
-                    self.forget_some(client).await?
-                }
-                outcome => return outcome,
+        for _ in files {
+            self.taken += Earlier::BOOKMARKS_PER_FILE;
+            if self.taken > MOST_BOOKMARKS {
+                self.forget_some(client).await?;
             }
         }
+        let writes = Vec::from_iter(files.iter().map(|it| write(client, it)));
+        for (file, mut outcome) in files.iter().zip(join_all(writes).await) {
+            if outcome.as_ref().is_err_and(is_full) {
+                // Room may have been made since, for an earlier one of these.
+                outcome = write(client, file).await;
+            }
+            while outcome.as_ref().is_err_and(is_full) && !self.spare.is_empty() {
+                self.forget_some(client).await?;
+                outcome = write(client, file).await;
+            }
+            outcome?;
+        }
+        Ok(())
     }
 
     async fn forget_some(&mut self, client: &Client) -> Result<()> {
@@ -318,6 +321,11 @@ impl<'a> Room<'a> {
         self.taken = self.taken.saturating_sub(Earlier::BOOKMARKS_PER_FILE * keys.len());
         try_join_all(keys.into_iter().map(|key| Earlier::forget(client, key))).await.map(drop)
     }
+}
+
+async fn write(client: &Client, (file, mark, record): &(&CheckedFile, Mark, Record)) -> Result<()> {
+    mark.set(client).await?;
+    Earlier::remember(client, file, record).await
 }
 
 /// Whether the cluster has no room for another bookmark.
