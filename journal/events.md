@@ -50,12 +50,37 @@ A row group can be of any size, and its sightings are larger than it is. To map 
 order would need gigabytes. So each column has a reader of its own, which decodes 65,536 rows while the others do, and
 threads then map 4,096 rows each. Decompression is only 2% of the profile. Most is the checking of ids.
 
-Only a third of the sightings were of distinct pairs. Sending only each pair's latest would spare the job the rest, but
-would need memory for every pair, and would make a file's batches depend on the other files. It was not tried.
-
 One request at a time, a node mapped and checked these events a second. Each is the best of three, on 100,000 events
 with two links, in the dev profile on the same busy machine: 490,000 from CSV, 260,000 from JSON, 720,000 from a table
 in Python, and 39,000 from Python's dicts, whose encoding is the cost.
+
+### A whole load, on 8 quiet cores
+
+`load` and one node of 8 workers shared 8 cores of an idle machine, with the 91 files and limits of 5 to 20. The two
+programs ran alternately, three times each with the default timer, and once each with manual epochs.
+
+| | Before | After |
+|---|--:|--:|
+| By the clock, with the timer | 14.3 to 17.0 s | 12.3 to 14.3 s |
+| By the clock, with manual epochs | 12.5 s | 8.5 s |
+| CPU time of `load` | 8.9 to 11.7 s | 7.9 to 9.1 s |
+| CPU time of the node | 56 to 74 s | 54 to 59 s |
+
+**That is 140,000 to 235,000 events a second, and misses the aim of 2M.** The node's CPU time alone is 7 s of 8 cores.
+Seven tenths of it is the workers', and reading the batches is 8%. By itself, `load` would reach about 2M.
+
+- **Files now follow each other without a pause.** Each used to be read, sent, acknowledged and recorded before the next
+  was opened, and the node then used half of its cores. The bookmarks of 32 files are also written side by side. On a
+  busy machine, these two took a load of 91 tiny files from 6.0 s to 2.1 s, in each of three runs.
+- **The second pass checks no row,** since its batches must have the hashes of the first pass's. With room reserved for
+  a chunk's rows, that is the saving in CPU time.
+- **Sending only each pair's latest sighting** was the first guess, since only a third are of distinct pairs. A file of
+  just those took the node 56 s of CPU time in place of 77 to 80, on a busy machine. A new pair is what costs. That gain
+  would need memory for every pair, and would make a file's batches depend on the other files, so it was left.
+- **With the timer, each slice waits for a close,** which is most of the gap to manual epochs. `load` could close the
+  epoch itself if its token may. That was not tried.
+- **One epoch for everything** took 35 and 48 s, for most of which the node and `load` were both idle. The cause was not
+  found.
 
 ## JSON
 
