@@ -1,0 +1,378 @@
+//! A spanning forest of one rank's graph, with each tree's totals. Both levels of the design use it.
+//!
+//! Links change at once, and [`Forest::repair`] mends the trees for a whole batch. Each of its steps works through
+//! a queue, so that it can prefetch. A repair costs the subtrees that were cut off and the smaller sides of merges,
+//! and so at worst a few passes over the graph.
+
+use std::mem::take;
+
+use crate::graph::{Graph, Vertex};
+use crate::memory::prefetch;
+use crate::table::mix;
+
+/// So many vertices share one lower bound on their ids.
+const CHUNK: usize = 256;
+/// A vertex of this degree takes a rank this far above its parent's, so that other neighbours can replace that parent.
+const BUSY: u32 = 16;
+
+#[derive(Clone, Copy, Default)]
+pub struct Tree {
+    /// The wrapping sum of its vertices' weights, and their smallest id.
+    pub sum: u64,
+    pub least: u64,
+    pub size: u32,
+    /// How many of its vertices are shared. A tree with any is *open*, and the others are whole rings.
+    pub shared: u32,
+    /// Its vertex at the top level, while it is open.
+    pub label: u32,
+    /// Its root, or if it `is_merged`, the tree that takes it in.
+    root: u32,
+    is_merged: bool,
+    is_touched: bool,
+    /// Whether `least` has left, and so is only a lower bound.
+    is_stale: bool,
+}
+
+impl Tree {
+    fn digest(&self) -> u64 {
+        let term = self.sum.wrapping_sub(mix(self.least)).wrapping_mul(mix(self.least) | 1);
+        if self.size > 0 && self.shared == 0 { term } else { 0 }
+    }
+
+    fn offer(&mut self, least: u64, is_stale: bool) {
+        (self.least, self.is_stale) = (self.least, self.is_stale).min((least, is_stale));
+    }
+}
+
+pub struct Forest {
+    pub graph: Graph,
+    pub trees: Vec<Tree>,
+    /// The digest of the trees that are whole rings, as of the last repair.
+    pub digest: u64,
+    /// The vertices' weights at the top level. A shard has none, since its weights follow from the ids.
+    pub weights: Vec<u64>,
+    /// For the caller to drain: the trees that have changed, with their old sums and smallest ids, and the shared
+    /// vertices that may have changed tree.
+    pub touched: Vec<(u32, u64, u64)>,
+    pub moved: Vec<u32>,
+    /// How many times a repair has placed a vertex.
+    pub placed: u64,
+    floors: Vec<u64>,
+    free_trees: Vec<u32>,
+    /// Vertices whose parent has gone, vertices in no tree with the tree that they left, and links between trees.
+    orphans: Vec<u32>,
+    lost: Vec<(u32, u32)>,
+    bridges: Vec<(u32, u32)>,
+    queue: Vec<u32>,
+}
+
+impl Forest {
+    pub fn new() -> Self {
+        let mut graph = Graph::default();
+        graph.vertices.push(Vertex::default());
+        let (digest, weights, touched, moved, placed) = Default::default();
+        let (floors, free_trees, orphans, lost, bridges, queue) = Default::default();
+        let trees = vec![Tree::default()];
+        Self {
+            graph,
+            trees,
+            digest,
+            weights,
+            touched,
+            moved,
+            placed,
+            floors,
+            free_trees,
+            orphans,
+            lost,
+            bridges,
+            queue,
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.graph.bytes() + size_of_val(&self.trees[..]) + 8 * self.weights.len()
+    }
+
+    /// Frees what a load has left behind, and makes room to grow.
+    pub fn fit(&mut self) {
+        (self.orphans, self.lost, self.bridges, self.queue) = Default::default();
+        (self.touched, self.moved) = Default::default();
+        self.graph.reserve();
+        self.trees.reserve(self.trees.len());
+    }
+
+    pub fn prefetch_tree(&self, number: u32) {
+        prefetch(&self.trees, self.graph.at(number).tree as usize);
+    }
+
+    /// Changes a link's sum from `old` to `new`, neither of which is negative.
+    pub fn set_sum(&mut self, a: u32, b: u32, old: i64, new: i64) {
+        let was_linked = [a, b].map(|it| self.graph.at(it).is_linked());
+        self.graph.set_sum(a, b, old, new);
+        if old == 0 && new > 0 {
+            let trees = [a, b].map(|it| self.graph.at(it).tree);
+            self.note_link(a, was_linked[0]);
+            self.note_link(b, was_linked[1]);
+            if trees[0] != trees[1] && !trees.contains(&0) {
+                self.bridges.push((a, b));
+            }
+        } else if old > 0 && new == 0 {
+            for (near, far) in [(a, b), (b, a)] {
+                if self.graph.at(near).parent == far || !self.graph.at(near).is_linked() {
+                    self.orphans.push(near);
+                }
+            }
+        }
+    }
+
+    fn note_link(&mut self, number: u32, was_linked: bool) {
+        if !was_linked && self.graph.at(number).tree == 0 {
+            self.lost.push((number, 0));
+        }
+    }
+
+    /// Lets `change` alter a vertex's id, weight, ghosts or sharing.
+    pub fn update(&mut self, number: u32, change: impl FnOnce(&mut Self)) {
+        let old = *self.graph.at(number);
+        if old.tree != 0 {
+            self.count(number, old.tree, -1);
+        }
+        change(self);
+        let (new, chunk) = (*self.graph.at(number), number as usize / CHUNK);
+        if self.floors.len() <= chunk {
+            self.floors.resize(chunk + 1, u64::MAX);
+        }
+        self.floors[chunk] = self.floors[chunk].min(new.id);
+        if old.tree != 0 {
+            self.count(number, old.tree, 1);
+            self.orphans.extend((!new.is_linked()).then_some(number));
+        } else if new.is_linked() {
+            self.note_link(number, old.is_linked());
+        }
+    }
+
+    fn touch(&mut self, tree: u32) -> &mut Tree {
+        let it = &mut self.trees[tree as usize];
+        if !std::mem::replace(&mut it.is_touched, true) {
+            self.digest = self.digest.wrapping_sub(it.digest());
+            self.touched.push((tree, it.sum, it.least));
+        }
+        it
+    }
+
+    /// Adds a vertex to a tree's totals, or takes it away. Every copy of an account counts, so its home makes up for
+    /// its ghosts.
+    fn count(&mut self, number: u32, tree: u32, sign: i32) {
+        let vertex = *self.graph.at(number);
+        let of_account = || mix(vertex.id).wrapping_mul((1 - i64::from(vertex.ghosts)) as u64);
+        let weight = self.weights.get(number as usize).copied().unwrap_or_else(of_account);
+        let it = self.touch(tree);
+        it.sum = it.sum.wrapping_add(weight.wrapping_mul(sign as u64));
+        it.size = it.size.wrapping_add_signed(sign);
+        it.shared = it.shared.wrapping_add_signed(sign * i32::from(vertex.is(Vertex::SHARED)));
+        if sign > 0 {
+            it.offer(vertex.id, false);
+        } else {
+            it.is_stale |= it.least == vertex.id;
+        }
+    }
+
+    /// Makes the trees span the graph again. The caller must drain `touched` before it changes anything more.
+    pub fn repair(&mut self) {
+        self.cut_off();
+        self.reattach();
+        self.merge();
+        for at in 0..self.touched.len() {
+            let tree = self.touched[at].0;
+            if self.trees[tree as usize].size == 0 {
+                self.free_trees.push(tree);
+            } else if self.trees[tree as usize].is_stale {
+                let least = self.scan_for_least(tree).unwrap_or_else(|| self.walk_for_least(tree));
+                self.trees[tree as usize].least = least;
+            }
+            let it = &mut self.trees[tree as usize];
+            (it.is_touched, it.is_stale) = (false, false);
+            self.digest = self.digest.wrapping_add(it.digest());
+        }
+    }
+
+    /// Each orphan takes a parent of lower rank in its tree, or is lost and orphans its children.
+    fn cut_off(&mut self) {
+        let (mut orphans, mut done) = (take(&mut self.orphans), 0);
+        while let Some(&number) = orphans.get(done) {
+            done += 1;
+            orphans.get(done + 16).inspect(|&&it| self.graph.prefetch_vertex(it));
+            orphans.get(done + 10).inspect(|&&it| self.graph.prefetch_list(it, 0));
+            if let Some(&it) = orphans.get(done + 5) {
+                self.graph.prefetch_neighbours(it);
+                self.prefetch_tree(it);
+            }
+            let (graph, it) = (&self.graph, *self.graph.at(number));
+            if it.tree == 0 || it.parent == 0 && it.is_linked() {
+                continue;
+            }
+            let (list, before) = (graph.list(number), orphans.len());
+            let parent = list.iter().enumerate().find(|&(at, &far)| {
+                list.get(at + 16).inspect(|&&it| graph.prefetch_vertex(it));
+                orphans.extend((graph.at(far).parent == number).then_some(far));
+                graph.at(far).tree == it.tree && graph.at(far).rank < it.rank
+            });
+            if let Some((_, &parent)) = parent {
+                orphans.truncate(before);
+                self.graph.at_mut(number).parent = parent;
+            } else {
+                self.count(number, it.tree, -1);
+                (self.graph.at_mut(number).tree, self.graph.at_mut(number).parent) = (0, 0);
+                self.lost.push((number, it.tree));
+                self.moved.extend(it.is(Vertex::SHARED).then_some(number));
+            }
+        }
+        orphans.clear();
+        self.orphans = orphans;
+    }
+
+    /// Lost vertices join a neighbour's tree, or else start new ones, from the busiest first.
+    fn reattach(&mut self) {
+        let mut lost = take(&mut self.lost);
+        for (at, &(number, old)) in lost.iter().enumerate() {
+            lost.get(at + 16).inspect(|it| self.graph.prefetch_vertex(it.0));
+            lost.get(at + 10).inspect(|it| self.graph.prefetch_list(it.0, 0));
+            lost.get(at + 5).inspect(|it| self.graph.prefetch_neighbours(it.0));
+            let graph = &self.graph;
+            let placed = graph.neighbours(number).filter(|&it| graph.at(it).tree != 0);
+            let parent = placed.min_by_key(|&it| (graph.at(it).tree != old, graph.at(it).rank));
+            if let Some(parent) = parent.filter(|_| graph.at(number).tree == 0) {
+                self.place(number, parent, graph.at(parent).tree);
+            }
+        }
+        self.flood(false);
+        lost.retain(|it| self.graph.at(it.0).tree == 0 && self.graph.at(it.0).is_linked());
+        let degree = |number| self.graph.at(number).degree();
+        let mut busy = Vec::from_iter(lost.iter().map(|it| it.0).filter(|&it| degree(it) >= BUSY));
+        busy.sort_by_key(|&it| !degree(it));
+        for root in busy.into_iter().chain(lost.drain(..).map(|it| it.0)) {
+            if self.graph.at(root).tree == 0 {
+                let tree = self.new_tree(root);
+                self.place(root, 0, tree);
+                self.flood(false);
+            }
+        }
+        self.lost = lost;
+    }
+
+    fn new_tree(&mut self, root: u32) -> u32 {
+        self.free_trees.iter().rev().nth(4).inspect(|&&it| prefetch(&self.trees, it as usize));
+        let tree = self.free_trees.pop().unwrap_or_else(|| {
+            self.trees.push(Tree::default());
+            self.trees.len() as u32 - 1
+        });
+        self.trees[tree as usize] = Tree { least: u64::MAX, root, ..Tree::default() };
+        tree
+    }
+
+    fn place(&mut self, number: u32, parent: u32, tree: u32) {
+        if self.graph.at(number).tree == 0 {
+            self.count(number, tree, 1);
+        }
+        let step = if self.graph.at(number).degree() >= BUSY { BUSY } else { 1 };
+        let rank = self.graph.at(parent).rank.checked_add(step).expect("ranks fit in 32 bits");
+        let it = self.graph.at_mut(number);
+        (it.tree, it.parent, it.rank) = (tree, parent, rank);
+        self.moved.extend(it.is(Vertex::SHARED).then_some(number));
+        self.graph.prefetch_list(number, 0);
+        self.queue.push(number);
+        self.placed += 1;
+    }
+
+    /// Spreads the queued vertices' trees over lost vertices, and over other trees if it `is_merging`.
+    fn flood(&mut self, is_merging: bool) {
+        let mut done = 0;
+        while let Some(&number) = self.queue.get(done) {
+            done += 1;
+            self.queue.get(done + 12).inspect(|&&it| self.graph.prefetch_vertex(it));
+            self.queue.get(done + 6).inspect(|&&it| self.graph.prefetch_neighbours(it));
+            let tree = self.graph.at(number).tree;
+            for at in 0..self.graph.list(number).len() {
+                let list = self.graph.list(number);
+                list.get(at + 16).inspect(|&&it| self.graph.prefetch_vertex(it));
+                let (far, other) = (list[at], self.graph.at(list[at]).tree);
+                if far == 0 || other == tree {
+                } else if other == 0 || is_merging {
+                    self.place(far, number, tree);
+                } else {
+                    self.bridges.push((number, far));
+                }
+            }
+        }
+        self.queue.clear();
+    }
+
+    fn survivor(&self, mut tree: u32) -> u32 {
+        while self.trees[tree as usize].is_merged {
+            tree = self.trees[tree as usize].root;
+        }
+        tree
+    }
+
+    /// Unites the totals of linked trees by size, and then floods the trees that lost from those that survive.
+    fn merge(&mut self) {
+        let mut bridges = take(&mut self.bridges);
+        for at in 0..bridges.len() {
+            if let Some(&(a, b)) = bridges.get(at + 16) {
+                [a, b].into_iter().for_each(|it| self.graph.prefetch_vertex(it));
+            }
+            if let Some(&(a, b)) = bridges.get(at + 8) {
+                [a, b].into_iter().for_each(|it| self.prefetch_tree(it));
+            }
+            let (a, b) = bridges[at];
+            let mut trees = [a, b].map(|it| self.survivor(self.graph.at(it).tree));
+            if !self.graph.has_link(a, b) {
+                bridges[at] = (0, 0);
+            } else if trees[0] != trees[1] {
+                trees.sort_by_key(|&it| self.trees[it as usize].size);
+                let small = *self.touch(trees[0]);
+                let emptied = Tree { size: 0, shared: 0, root: trees[1], is_merged: true, ..small };
+                self.trees[trees[0] as usize] = emptied;
+                let large = self.touch(trees[1]);
+                large.sum = large.sum.wrapping_add(small.sum);
+                (large.size, large.shared) = (large.size + small.size, large.shared + small.shared);
+                large.offer(small.least, small.is_stale);
+            }
+        }
+        for (near, far) in bridges.drain(..).flat_map(|(a, b)| [(a, b), (b, a)]) {
+            let tree = self.graph.at(near).tree;
+            if tree != self.graph.at(far).tree && !self.trees[tree as usize].is_merged {
+                self.place(far, near, tree);
+            }
+        }
+        self.bridges = bridges;
+        self.flood(true);
+    }
+
+    /// Finds a large tree's smallest id in the few chunks that could hold it, unless a walk would be cheaper.
+    fn scan_for_least(&mut self, tree: u32) -> Option<u64> {
+        let it = self.trees[tree as usize];
+        let mut budget = (8 * it.size as usize).checked_sub(self.floors.len() + 8 * CHUNK)?;
+        let mut least = self.graph.at(it.root).id;
+        for (floor, chunk) in self.floors.iter_mut().zip(self.graph.vertices.chunks(CHUNK)) {
+            if *floor < least {
+                budget = budget.checked_sub(CHUNK)?;
+                *floor = chunk.iter().fold(u64::MAX, |floor, it| floor.min(it.id));
+                let members = chunk.iter().filter(|it| it.tree == tree);
+                least = members.fold(least, |least, it| least.min(it.id));
+            }
+        }
+        Some(least)
+    }
+
+    fn walk_for_least(&mut self, tree: u32) -> u64 {
+        let (graph, mut least) = (&self.graph, u64::MAX);
+        self.queue.push(self.trees[tree as usize].root);
+        while let Some(number) = self.queue.pop() {
+            least = least.min(graph.at(number).id);
+            self.queue.extend(graph.neighbours(number).filter(|&it| graph.at(it).parent == number));
+        }
+        least
+    }
+}
