@@ -102,8 +102,17 @@ impl Forest {
         self.trees.reserve(self.trees.len());
     }
 
+    pub fn prefetch_vertex(&self, number: u32) {
+        self.graph.prefetch_vertex(number);
+        if !self.weights.is_empty() {
+            prefetch(&self.weights, number as usize);
+        }
+    }
+
     pub fn prefetch_tree(&self, number: u32) {
-        prefetch(&self.trees, self.graph.at(number).tree as usize);
+        let tree = &self.trees[self.graph.at(number).tree as usize..];
+        prefetch(tree, 0);
+        prefetch(tree, 1);
     }
 
     /// Changes a link's sum from `old` to `new`, neither of which is negative.
@@ -202,7 +211,7 @@ impl Forest {
         let (mut orphans, mut done) = (take(&mut self.orphans), 0);
         while let Some(&number) = orphans.get(done) {
             done += 1;
-            orphans.get(done + 16).inspect(|&&it| self.graph.prefetch_vertex(it));
+            orphans.get(done + 16).inspect(|&&it| self.prefetch_vertex(it));
             orphans.get(done + 10).inspect(|&&it| self.graph.prefetch_list(it, 0));
             if let Some(&it) = orphans.get(done + 5) {
                 self.graph.prefetch_neighbours(it);
@@ -236,9 +245,12 @@ impl Forest {
     fn reattach(&mut self) {
         let mut lost = take(&mut self.lost);
         for (at, &(number, old)) in lost.iter().enumerate() {
-            lost.get(at + 16).inspect(|it| self.graph.prefetch_vertex(it.0));
-            lost.get(at + 10).inspect(|it| self.graph.prefetch_list(it.0, 0));
-            lost.get(at + 5).inspect(|it| self.graph.prefetch_neighbours(it.0));
+            lost.get(at + 20).inspect(|it| self.prefetch_vertex(it.0));
+            lost.get(at + 15).inspect(|it| self.graph.prefetch_list(it.0, 0));
+            lost.get(at + 10).inspect(|it| self.graph.prefetch_neighbours(it.0));
+            if let Some(it) = lost.get(at + 5) {
+                self.graph.neighbours(it.0).take(4).for_each(|it| self.prefetch_tree(it));
+            }
             let graph = &self.graph;
             let placed = graph.neighbours(number).filter(|&it| graph.at(it).tree != 0);
             let parent = placed.min_by_key(|&it| (graph.at(it).tree != old, graph.at(it).rank));

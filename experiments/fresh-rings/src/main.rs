@@ -49,7 +49,7 @@ struct Trial {
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u64).range(2..))]
     epochs: u64,
     /// 15 is a shard for each machine, and 60 a shard for each core
-    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u8).range(1..255))]
+    #[arg(long, default_value_t = 15, value_parser = clap::value_parser!(u8).range(1..255))]
     shards: u8,
     /// The most accounts that the load keeps together. At 1, homes are random
     #[arg(long, default_value_t = 4096)]
@@ -86,7 +86,8 @@ fn run_epoch(ranks: &mut Ranks, workload: &Workload, epoch: u64, is_late: bool) 
         if !is_late {
             ranks.settle();
         }
-        (0..PRODUCERS).for_each(|it| ranks.feed(moment.iter().skip(it).step_by(PRODUCERS).map(row)));
+        (0..PRODUCERS)
+            .for_each(|it| ranks.feed(moment.iter().skip(it).step_by(PRODUCERS).map(row)));
     }
     let before = ranks.take_tally();
     ranks.settle();
@@ -113,6 +114,7 @@ fn report(trial: &Trial, ranks: &Ranks, timely: &[Epoch], late: &[Epoch]) -> Vec
     let open = ranks.top.forest.graph.vertices.iter().filter(|it| it.is_linked()).count();
     let figures = [
         ("changes_m", changes / scale / 1e6),
+        ("barriers", 1.0),
         ("hops", after(timely, &|it| it.hops as f64) + PROGRESS_HOPS),
         ("worst_hops", worst(&|it| it.hops as f64) + PROGRESS_HOPS),
         ("wide_hops", after(timely, &|it| it.wide_hops as f64)),
@@ -125,7 +127,7 @@ fn report(trial: &Trial, ranks: &Ranks, timely: &[Epoch], late: &[Epoch]) -> Vec
         ("cpu_us", cpu / changes * 1e6),
         ("cpu_s", cpu / scale),
         ("top_s", whole(&|it| it.seconds[top]) / scale),
-        ("busiest_shard_s", timely.iter().map(busiest).sum::<f64>() / scale),
+        ("busiest_s", timely.iter().map(busiest).sum::<f64>() / scale),
         ("open_m", open as f64 / scale / 1e6),
         ("top_gb", ranks.top.forest.bytes() as f64 / scale / 1e9),
         ("hubs_m", ranks.shards[0].router.hubs.len() as f64 / scale / 1e6),

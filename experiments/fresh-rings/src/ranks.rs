@@ -69,7 +69,10 @@ impl Ranks {
     }
 
     pub fn digest(&self) -> u64 {
-        self.shards.iter().map(|it| it.forest.digest).fold(self.top.forest.digest, u64::wrapping_add)
+        self.shards
+            .iter()
+            .map(|it| it.forest.digest)
+            .fold(self.top.forest.digest, u64::wrapping_add)
     }
 
     /// Gives one of the shards a batch, for the next beat.

@@ -62,7 +62,8 @@ impl Router {
 
     /// An account's home, which becomes `otherwise` if it has none.
     pub fn home(&mut self, account: u64, otherwise: impl FnOnce(&Self) -> u8) -> u8 {
-        let home = self.directory.get(account).home.checked_sub(1).unwrap_or_else(|| otherwise(self));
+        let home =
+            self.directory.get(account).home.checked_sub(1).unwrap_or_else(|| otherwise(self));
         if home != NOWHERE {
             self.directory.set(account, Entry { home: home + 1, epoch: self.epoch as u8 });
         }

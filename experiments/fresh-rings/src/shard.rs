@@ -90,7 +90,9 @@ impl Shard {
         self.router.receive(inbox, &mut self.out);
         let rows = inbox.read::<Row>(Kind::Apply);
         for (at, group) in rows.chunks(GROUP).enumerate() {
-            let next = rows.iter().skip((at + 1) * GROUP).take(GROUP);
+            // The next group's slots, and this group's too if it is the first.
+            let next =
+                rows.iter().take((at + 2) * GROUP).skip(if at == 0 { 0 } else { (at + 1) * GROUP });
             next.flat_map(|it| [it.key, it.far]).for_each(|it| self.index.prefetch(it));
             let mut ends = [(0, 0); GROUP];
             for (ends, row) in ends.iter_mut().zip(group) {
@@ -204,7 +206,8 @@ impl Shard {
             }
         }
         for (far, sum) in sums {
-            deltas(sum).for_each(|it| self.router.send(self.router.row(id, far, it), &mut self.out));
+            deltas(sum)
+                .for_each(|it| self.router.send(self.router.row(id, far, it), &mut self.out));
         }
     }
 }

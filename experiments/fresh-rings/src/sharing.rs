@@ -94,7 +94,8 @@ impl Sharing {
         for (number, sum, least) in forest.touched.drain(..) {
             let tree = &mut forest.trees[number as usize];
             if tree.shared == 0 {
-                self.free_labels.extend(Some(std::mem::take(&mut tree.label)).filter(|&it| it != 0));
+                self.free_labels
+                    .extend(Some(std::mem::take(&mut tree.label)).filter(|&it| it != 0));
             } else if tree.label == 0 || (sum, least) != (tree.sum, tree.least) {
                 if tree.label == 0 {
                     tree.label = self.free_labels.pop().unwrap_or_else(|| {

@@ -2,7 +2,6 @@
 
 use crate::forest::Forest;
 use crate::graph::Vertex;
-use crate::memory::prefetch;
 use crate::wire::{Kind, Packet};
 
 pub struct Top {
@@ -28,10 +27,7 @@ impl Top {
         self.make_room(labels.max().unwrap_or(0));
         let forest = &mut self.forest;
         for (at, &(label, (sum, least))) in totals.iter().enumerate() {
-            if let Some(&(label, _)) = totals.get(at + 16) {
-                forest.graph.prefetch_vertex(label);
-                prefetch(&forest.weights, label as usize);
-            }
+            totals.get(at + 16).inspect(|it| forest.prefetch_vertex(it.0));
             totals.get(at + 8).inspect(|it| forest.prefetch_tree(it.0));
             forest.update(label, |it| {
                 (it.weights[label as usize], it.graph.at_mut(label).id) = (sum, least);

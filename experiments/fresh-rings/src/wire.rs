@@ -69,7 +69,11 @@ pub struct Row {
 
 impl Message for Row {
     fn write(self, bytes: &mut Vec<u8>) {
-        ((self.key, self.far), (self.delta, self.home)).write(bytes);
+        let mut row = [self.delta as u8; 18];
+        row[..8].copy_from_slice(&self.key.to_le_bytes());
+        row[8..16].copy_from_slice(&self.far.to_le_bytes());
+        row[17] = self.home;
+        bytes.extend_from_slice(&row);
     }
 
     fn read(bytes: &mut &[u8]) -> Self {
