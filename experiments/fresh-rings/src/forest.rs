@@ -379,12 +379,23 @@ impl Forest {
     }
 
     fn walk_for_least(&mut self, tree: u32) -> u64 {
-        let (graph, mut least) = (&self.graph, u64::MAX);
-        self.queue.push(self.trees[tree as usize].root);
-        while let Some(number) = self.queue.pop() {
-            least = least.min(graph.at(number).id);
-            self.queue.extend(graph.neighbours(number).filter(|&it| graph.at(it).parent == number));
-        }
+        let mut members = take(&mut self.queue);
+        self.walk(tree, &mut members);
+        let least = members.drain(..).fold(u64::MAX, |least, it| least.min(self.graph.at(it).id));
+        self.queue = members;
         least
+    }
+
+    /// Lists a tree's vertices.
+    pub fn walk(&self, tree: u32, members: &mut Vec<u32>) {
+        let (graph, mut done) = (&self.graph, 0);
+        members.clear();
+        members.push(self.trees[tree as usize].root);
+        while let Some(&number) = members.get(done) {
+            done += 1;
+            members.get(done + 8).inspect(|&&it| graph.prefetch_list(it, 0));
+            members.get(done + 4).inspect(|&&it| graph.prefetch_neighbours(it));
+            members.extend(graph.neighbours(number).filter(|&it| graph.at(it).parent == number));
+        }
     }
 }

@@ -11,6 +11,7 @@
 mod forest;
 mod graph;
 mod memory;
+mod moves;
 mod placement;
 mod ranks;
 mod router;
@@ -54,6 +55,9 @@ struct Trial {
     /// The most accounts that the load keeps together. At 1, homes are random
     #[arg(long, default_value_t = 4096)]
     group: u32,
+    /// Offer each small open tree a move once in so many epochs. It keeps the top small, and costs CPU and bytes
+    #[arg(long)]
+    sweep: Option<std::num::NonZeroUsize>,
 }
 
 /// One epoch's tallies, before its close and after it.
@@ -72,7 +76,7 @@ fn load(ranks: &mut Ranks, workload: &Workload) {
         workload.changes(0, piece).chunks(1 << 14).for_each(|it| ranks.feed(it.iter().map(row)));
         ranks.settle();
     }
-    ranks.is_loading = false;
+    ranks.defers_repairs = false;
     ranks.settle();
     ranks.shards.iter_mut().for_each(shard::Shard::fit);
     ranks.top.forest.fit();
@@ -80,8 +84,6 @@ fn load(ranks: &mut Ranks, workload: &Workload) {
 
 fn run_epoch(ranks: &mut Ranks, workload: &Workload, epoch: u64, is_late: bool) -> Epoch {
     let changes = workload.changes(epoch, Part::WHOLE);
-    ranks.take_tally();
-    ranks.begin(epoch);
     for moment in changes.chunks(changes.len().div_ceil(MOMENTS).max(1)) {
         if !is_late {
             ranks.settle();
@@ -147,19 +149,25 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut digests = vec![ranks.digest()];
     let mut run = |ranks: &mut Ranks, count, is_late| {
         Vec::from_iter((0..count).map(|_| {
+            ranks.take_tally();
+            ranks.begin(digests.len() as u64, trial.sweep.map(Into::into));
             let epoch = run_epoch(ranks, &workload, digests.len() as u64, is_late);
             digests.push(ranks.digest());
             epoch
         }))
     };
     let placed = |ranks: &Ranks| {
-        [ranks.shards.iter().map(|it| it.forest.placed).sum(), ranks.top.forest.placed]
+        [
+            ranks.shards.iter().map(|it| it.forest.placed).sum(),
+            ranks.top.forest.placed,
+            ranks.shards.iter().map(|it| it.moves.count).sum(),
+        ]
     };
     run(&mut ranks, trial.warm, false);
     let (before, timely) = (placed(&ranks), run(&mut ranks, trial.epochs, false));
     let (after, late) = (placed(&ranks), run(&mut ranks, trial.epochs / 2, true));
     let mut figures = report(&trial, &ranks, &timely, &late);
-    for (level, name) in ["placed_m", "top_placed_m"].into_iter().enumerate() {
+    for (level, name) in ["placed_m", "top_placed_m", "moved_m"].into_iter().enumerate() {
         let count = (after[level] - before[level]) as f64 / trial.epochs as f64;
         figures.push((name.into(), count / trial.scale / 1e6));
     }

@@ -29,8 +29,8 @@ pub struct Tally {
 pub struct Ranks {
     pub shards: Vec<Shard>,
     pub top: Top,
-    /// A load repairs only once, at its end.
-    pub is_loading: bool,
+    /// A load repairs only once, at its end, and so does a change of homes.
+    pub defers_repairs: bool,
     pub tally: Tally,
     inboxes: Vec<Packet>,
     batches: Vec<Vec<(u64, u64, i8)>>,
@@ -55,7 +55,7 @@ impl Ranks {
         Self {
             shards: (0..shards).map(|it| Shard::new(it as u8, shards)).collect(),
             top: Top::new(),
-            is_loading: true,
+            defers_repairs: true,
             tally: Tally { seconds: vec![0.0; shards + 1], ..Tally::default() },
             inboxes: vec![Packet::default(); shards + 1],
             batches: vec![Vec::new(); shards],
@@ -81,16 +81,28 @@ impl Ranks {
         self.batches[7 * self.fed % self.shards.len()].extend(batch);
     }
 
-    pub fn begin(&mut self, epoch: u64) {
+    /// Opens an epoch. Moves put a barrier before its first row.
+    pub fn begin(&mut self, epoch: u64, sweep: Option<usize>) {
+        self.on_each(|shard| shard.begin(epoch));
+        if let Some(sweep) = sweep {
+            self.on_each(|shard| shard.choose_moves(sweep));
+            self.defers_repairs = true;
+            self.settle();
+            self.defers_repairs = false;
+            self.on_each(Shard::send_moved_links);
+        }
+    }
+
+    fn on_each(&mut self, work: impl Fn(&mut Shard)) {
         for (shard, seconds) in self.shards.iter_mut().zip(&mut self.tally.seconds) {
-            *seconds += timed(|| shard.begin(epoch));
+            *seconds += timed(|| work(shard));
         }
     }
 
     /// Runs beats until no message is on its way. That is the one barrier, after which the top repairs its forest.
     pub fn settle(&mut self) {
         while self.beat() {}
-        if !self.is_loading {
+        if !self.defers_repairs {
             let seconds = timed(|| self.top.repair());
             self.tally.seconds[self.shards.len()] += seconds;
             self.tally.path_seconds += seconds;
@@ -106,7 +118,7 @@ impl Ranks {
                 Some(shard) => {
                     shard.receive(inbox);
                     shard.feed(&take(&mut self.batches[rank]));
-                    if !self.is_loading {
+                    if !self.defers_repairs {
                         shard.repair();
                     }
                 }

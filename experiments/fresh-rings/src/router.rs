@@ -17,7 +17,7 @@ struct Entry {
 }
 
 pub struct Router {
-    me: u8,
+    pub me: u8,
     shards: usize,
     pub epoch: u64,
     directory: Table<Entry>,
@@ -73,6 +73,11 @@ impl Router {
     pub fn receive(&mut self, inbox: &Packet, out: &mut [Packet]) {
         for (account, home) in inbox.read::<(u64, u8)>(Kind::Hub) {
             self.hubs.set(account, home + 1);
+        }
+        let moved = inbox.read::<(u64, u8)>(Kind::Moved);
+        for (at, &(account, home)) in moved.iter().enumerate() {
+            moved.get(at + AHEAD).inspect(|it| self.directory.prefetch(it.0));
+            self.directory.set(account, Entry { home: home + 1, epoch: self.epoch as u8 });
         }
         let freed = inbox.read::<u64>(Kind::Free);
         for (at, &account) in freed.iter().enumerate() {

@@ -9,6 +9,7 @@ use std::mem::take;
 
 use crate::forest::Forest;
 use crate::graph::Vertex;
+use crate::moves::Moves;
 use crate::router::{Router, owner};
 use crate::sharing::Sharing;
 use crate::table::Table;
@@ -24,6 +25,7 @@ pub struct Shard {
     pub router: Router,
     pub forest: Forest,
     sharing: Sharing,
+    pub moves: Moves,
     index: Table<u32>,
     /// The sums below zero, by the key's number and the far end's id.
     negatives: BTreeMap<(u32, u64), i64>,
@@ -36,10 +38,10 @@ pub struct Shard {
 
 impl Shard {
     pub fn new(me: u8, shards: usize) -> Self {
-        let (index, negatives, emptied, free) = Default::default();
+        let (index, negatives, emptied, free, moves) = Default::default();
         let (router, sharing) = (Router::new(me, shards), Sharing::new(me, shards));
         let (forest, out) = (Forest::new(), vec![Packet::default(); shards + 1]);
-        Self { me, router, forest, sharing, index, negatives, emptied, free, out }
+        Self { me, router, forest, sharing, moves, index, negatives, emptied, free, out }
     }
 
     pub fn bytes(&self) -> usize {
@@ -75,6 +77,15 @@ impl Shard {
         }
     }
 
+    /// No row may be on its way from now until [`Self::send_moved_links`], and no repair may run.
+    pub fn choose_moves(&mut self, sweep: usize) {
+        self.moves.choose(sweep, &self.router, &mut self.forest, &mut self.sharing, &mut self.out);
+    }
+
+    pub fn send_moved_links(&mut self) {
+        self.moves.send_links(&self.router, &mut self.forest, &mut self.emptied, &mut self.out);
+    }
+
     pub fn feed(&mut self, changes: &[(u64, u64, i8)]) {
         for (at, &(a, b, delta)) in changes.iter().enumerate() {
             if let Some(&(a, b, _)) = changes.get(at + 8) {
@@ -88,6 +99,9 @@ impl Shard {
 
     pub fn receive(&mut self, inbox: &Packet) {
         self.router.receive(inbox, &mut self.out);
+        for (account, home) in inbox.read::<(u64, u8)>(Kind::Rehome) {
+            self.sharing.rehome(&mut self.forest, self.index.get(account), home);
+        }
         let rows = inbox.read::<Row>(Kind::Apply);
         for (at, group) in rows.chunks(GROUP).enumerate() {
             // The next group's slots, and this group's too if it is the first.

@@ -57,6 +57,42 @@ impl Sharing {
         }
     }
 
+    fn ghost_labels<'a>(
+        told: &'a Told,
+        several: &'a HashMap<u32, Vec<u32>>,
+        vertex: &Vertex,
+        number: u32,
+    ) -> &'a [u32] {
+        match vertex.ghosts {
+            0 => &[],
+            1 => std::slice::from_ref(&told.ghost),
+            _ => &several[&number],
+        }
+    }
+
+    pub fn ghost_shards(&self, vertex: &Vertex, number: u32) -> impl Iterator<Item = u8> {
+        let labels = Self::ghost_labels(&self.told[number as usize], &self.several, vertex, number);
+        labels.iter().map(|it| (it % self.shards) as u8)
+    }
+
+    /// Every copy of an account that moves forgets what it has told and heard, and starts again.
+    pub fn rehome(&mut self, forest: &mut Forest, number: u32, home: u8) {
+        let (told, vertex) =
+            (std::mem::take(&mut self.told[number as usize]), forest.graph.at(number));
+        for &ghost in Self::ghost_labels(&told, &self.several, vertex, number) {
+            Self::count(&mut self.edges, told.own, ghost, -1);
+        }
+        if vertex.ghosts > 1 {
+            self.several.remove(&number);
+        }
+        let shared = Vertex::SHARED * u8::from(u32::from(home) != self.me);
+        forest.update(number, |forest| {
+            let it = forest.graph.at_mut(number);
+            (it.home, it.ghosts, it.flags) = (home, 0, it.flags & !Vertex::SHARED | shared);
+        });
+        forest.moved.push(number);
+    }
+
     pub fn hear_from_ghost(&mut self, forest: &mut Forest, number: u32, label: u32) {
         let (told, had) = (&mut self.told[number as usize], forest.graph.at(number).ghosts);
         self.scratch.clear();
@@ -115,11 +151,7 @@ impl Sharing {
             } else if u32::from(it.home) != self.me {
                 shards[it.home as usize].push(Kind::Ghost, (it.id, new.max(self.me)));
             } else {
-                let labels = match it.ghosts {
-                    0 => &[][..],
-                    1 => std::slice::from_ref(&told.ghost),
-                    _ => &self.several[&number],
-                };
+                let labels = Self::ghost_labels(told, &self.several, it, number);
                 for &ghost in labels {
                     Self::count(&mut self.edges, old, ghost, -1);
                     Self::count(&mut self.edges, new, ghost, 1);

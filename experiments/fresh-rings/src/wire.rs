@@ -21,9 +21,13 @@ pub enum Kind {
     Totals,
     /// Two labels, and a change in the number of accounts that they share, to the top.
     Edge,
+    /// An account and its new home, to its owner, and to each shard that has a ghost of it.
+    Moved,
+    Rehome,
 }
 
-pub const KINDS: [&str; 8] = ["hub", "free", "far", "key", "apply", "ghost", "totals", "edge"];
+pub const KINDS: [&str; 10] =
+    ["hub", "free", "far", "key", "apply", "ghost", "totals", "edge", "moved", "rehome"];
 
 pub trait Message: Sized {
     fn write(self, bytes: &mut Vec<u8>);
