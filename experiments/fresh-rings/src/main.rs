@@ -18,6 +18,8 @@ mod router;
 mod shard;
 mod sharing;
 mod table;
+#[cfg(test)]
+mod tests;
 mod top;
 mod wire;
 
@@ -55,9 +57,9 @@ struct Trial {
     /// The most accounts that the load keeps together. At 1, homes are random
     #[arg(long, default_value_t = 4096)]
     group: u32,
-    /// Offer each small open tree a move once in so many epochs. It keeps the top small, and costs CPU and bytes
-    #[arg(long)]
-    sweep: Option<std::num::NonZeroUsize>,
+    /// Offer each small open tree a move once in so many epochs. At 0 nothing moves, and the top grows
+    #[arg(long, default_value_t = 20)]
+    sweep: usize,
 }
 
 /// One epoch's tallies, before its close and after it.
@@ -150,7 +152,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut run = |ranks: &mut Ranks, count, is_late| {
         Vec::from_iter((0..count).map(|_| {
             ranks.take_tally();
-            ranks.begin(digests.len() as u64, trial.sweep.map(Into::into));
+            ranks.begin(digests.len() as u64, trial.sweep);
             let epoch = run_epoch(ranks, &workload, digests.len() as u64, is_late);
             digests.push(ranks.digest());
             epoch

@@ -82,9 +82,9 @@ impl Ranks {
     }
 
     /// Opens an epoch. Moves put a barrier before its first row.
-    pub fn begin(&mut self, epoch: u64, sweep: Option<usize>) {
+    pub fn begin(&mut self, epoch: u64, sweep: usize) {
         self.on_each(|shard| shard.begin(epoch));
-        if let Some(sweep) = sweep {
+        if sweep > 0 {
             self.on_each(|shard| shard.choose_moves(sweep));
             self.defers_repairs = true;
             self.settle();
