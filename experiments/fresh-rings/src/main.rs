@@ -34,7 +34,9 @@ static ALLOCATOR: memory::HugePages = memory::HugePages;
 /// An epoch's rows come at so many moments, from so many producers. The last moment is that of its close.
 const MOMENTS: usize = 10;
 const PRODUCERS: usize = 8;
-/// The barrier's report and advance, and the last report.
+/// The simulator counts turns, and there are always two: the shards', and then the top's repair.
+const BARRIERS: f64 = 2.0;
+/// These hops are assumed, and not run: a report and an advance between the turns, and the last report.
 const PROGRESS_HOPS: f64 = 3.0;
 
 #[derive(Parser)]
@@ -118,7 +120,7 @@ fn report(trial: &Trial, ranks: &Ranks, timely: &[Epoch], late: &[Epoch]) -> Vec
     let open = ranks.top.forest.graph.vertices.iter().filter(|it| it.is_linked()).count();
     let figures = [
         ("changes_m", changes / scale / 1e6),
-        ("barriers", 1.0),
+        ("barriers", BARRIERS),
         ("hops", after(timely, &|it| it.hops as f64) + PROGRESS_HOPS),
         ("worst_hops", worst(&|it| it.hops as f64) + PROGRESS_HOPS),
         ("wide_hops", after(timely, &|it| it.wide_hops as f64)),

@@ -99,7 +99,7 @@ impl Ranks {
         }
     }
 
-    /// Runs beats until no message is on its way. That is the one barrier, after which the top repairs its forest.
+    /// Runs beats until no message is on its way. Only then does the top repair its forest.
     pub fn settle(&mut self) {
         while self.beat() {}
         if !self.defers_repairs {

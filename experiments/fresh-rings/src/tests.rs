@@ -10,7 +10,7 @@ use crate::table::mix;
 #[test]
 fn random_changes_give_the_digests_of_a_plain_union_find() {
     let (mut hubs, mut moves) = (0, 0);
-    for seed in 0..800 {
+    for seed in 0..400 {
         let mut state = mix(seed);
         let mut below = |limit: u64| {
             state = mix(state);
@@ -30,7 +30,7 @@ fn random_changes_give_the_digests_of_a_plain_union_find() {
             ranks.begin(epoch, sweep);
             for _ in 0..1 + below(3) {
                 let (busy, undone) = (below(accounts), below(5));
-                for _ in 0..below(120) {
+                for _ in 0..below(400) {
                     let change = if below(4) < undone && !pending.is_empty() {
                         let old = pending.swap_remove(below(pending.len() as u64) as usize);
                         Change { from: old.to, to: old.from, delta: -old.delta }
