@@ -1,15 +1,16 @@
 # Rings from ghosts and a lasting top level
 
-**The rings job.** A design from a blank page does an ordinary change with a sixth of the CPU and a quarter of the bytes. It has cliffs, so it stays an experiment.
+**The rings job.** A design from a blank page does an ordinary change with a sixth of the CPU and a quarter of the
+bytes. It has cliffs, so it stays an experiment.
 
-The code is in [`experiments/fresh-rings`](../experiments/fresh-rings/src/main.rs). It is the bare algorithm, as ranks that exchange bytes in
-lock step. It has not run on a network.
+The code is in [`experiments/fresh-rings`](../experiments/fresh-rings/src/main.rs). It is the bare algorithm, as ranks
+that exchange bytes in lock step. It has not run on a network.
 
 ## The problem
 
-One thread does a change in 1 to 1.5 µs. [Segments](segments.md) take 8 to 14 on `ordinary` graphs, before the cost of the network and of
-checkpoints. They store each link twice, move millions of accounts an epoch, and solve every open segment afresh after each close. We asked
-what must cross the network at all, for a replica of 16 machines.
+One thread does a change in 1 to 1.5 µs. [Segments](segments.md) take 8 to 14 on `ordinary` graphs, before the cost of
+the network and of checkpoints. They store each link twice, move millions of accounts an epoch, and solve every open
+segment afresh after each close. We asked what must cross the network at all, for a replica of 16 machines.
 
 ## The options
 
@@ -27,26 +28,29 @@ Only the last was built.
 
 Fifteen machines hold a shard each, and the sixteenth holds the *top*.
 
-1. **A link is stored once,** at the home of its *key* end. A hub is the key only of links to other hubs, and otherwise a hash decides. Every shard
-   has the list of hubs. A flood therefore spreads itself, with no deputies or ranges.
-2. **A new account takes its first neighbour's home,** as its row passes the directory. Pairs of new accounts go to one shard in each epoch, so a
-   knot is born whole.
-3. **The far end is a *ghost*** if it has another home. Each shard keeps a spanning forest of its own links, ghosts included. A tree that shares no
-   account is a ring, and nobody hears of it.
-4. **A ghost tells its home which tree it is in.** The home tells the top how many accounts two trees share. Each *open* tree also sends its sum and
-   smallest id. Every copy of an account counts in those sums, and the home subtracts its ghosts.
-5. **The top keeps the same kind of forest over the open trees, from epoch to epoch.** It has every edge, so there are no probes, boundaries,
-   sketches or searches, and no chance of error.
-6. **Small open trees move lazily.** Once in 20 epochs each is offered a move to a neighbour's shard. This takes a barrier as the epoch opens.
+1. **A link is stored once,** at the home of its *key* end. A hub is the key only of links to other hubs, and otherwise
+   a hash decides. Every shard has the list of hubs. A flood therefore spreads itself, with no deputies or ranges.
+2. **A new account takes its first neighbour's home,** as its row passes the directory. Pairs of new accounts go to one
+   shard in each epoch, so a knot is born whole.
+3. **The far end is a *ghost*** if it has another home. Each shard keeps a spanning forest of its own links, ghosts
+   included. A tree that shares no account is a ring, and nobody hears of it.
+4. **A ghost tells its home which tree it is in.** The home tells the top how many accounts two trees share. Each *open*
+   tree also sends its sum and smallest id. Every copy of an account counts in those sums, and the home subtracts its
+   ghosts.
+5. **The top keeps the same kind of forest over the open trees, from epoch to epoch.** It has every edge, so there are
+   no probes, boundaries, sketches or searches, and no chance of error.
+6. **Small open trees move lazily.** Once in 20 epochs each is offered a move to a neighbour's shard. This takes a
+   barrier as the epoch opens.
 
 ## Ordinary graphs
 
-`race.py` ran each design three times, alternately, on a quiet machine of 32 cores, at scale 0.03. Segments are those of `a7304482`, as 16 ranks, with
-`count-segments.patch`. The five long seeds were drawn for this race, and 203 was the worst for the top of six earlier ones. Twelve epochs count. For ghosts they follow
-300 others, because the load's placement flatters the first ones. Every digest of every run matched the oracle.
+`race.py` ran each design three times, alternately, on a quiet machine of 32 cores, at scale 0.03. Segments are those of
+`a7304482`, as 16 ranks, with `count-segments.patch`. The five long seeds were drawn for this race, and 203 was the
+worst for the top of six earlier ones. Twelve epochs count. For ghosts they follow 300 others, because the load's
+placement flatters the first ones. Every digest of every run matched the oracle.
 
-Cells are segments → ghosts, scaled to scale 1. Times are medians of CPU time, with one thread for each machine. *After the close* adds up the slowest
-rank of each hop.
+Cells are segments → ghosts, scaled to scale 1. Times are medians of CPU time, with one thread for each machine. *After
+the close* adds up the slowest rank of each hop.
 
 | Graph | Barriers | Hops | Bytes a change | µs a change | MB to the busiest ranks | After the close, ms | An epoch that comes whole, ms |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -59,28 +63,33 @@ rank of each hop.
 | 22264 | 4.0 → 2 | 25 → 9 | 220 → 56 | 10.0 → 1.4 | 7.5 → 4.0 | 668 → 62 | 2,320 → 273 |
 | 203 | 2.2 → 2 | 13 → 10 | 249 → **85** | 10.4 → 2.1 | 5.9 → 6.3 | 441 → 43 | 1,939 → 278 |
 
-The worst single runs took 14.9 and 2.9 µs. **The aim of 70 bytes is missed on three seeds of six.** Those for barriers, hops and CPU are met. On
-`ordinary`, the top works for 0.14 to 0.32 s an epoch and the busiest shard for 0.23 to 0.32, against 1.5 to 2.5 for the busiest rank of segments. A
-link takes 51 bytes on `payments`, 101 on `identity-skewed`, and 96 to 140 on `ordinary`.
+The worst single runs took 14.9 and 2.9 µs. **The aim of 70 bytes is missed on three seeds of six.** Those for barriers,
+hops and CPU are met. On `ordinary`, the top works for 0.14 to 0.32 s an epoch and the busiest shard for 0.23 to 0.32,
+against 1.5 to 2.5 for the busiest rank of segments. A link takes 51 bytes on `payments`, 101 on `identity-skewed`, and
+96 to 140 on `ordinary`.
 
-Segments have since lost their extra rounds. At `b6b5083c`, one run of the first four seeds took 2 barriers, 13 to 15 hops and 209 to 335 bytes a change, and
-11 to 17 µs on a busy machine. Ghosts took 2 to 3.7 µs there. So the gap in hops has nearly closed, and those in bytes and CPU have not.
+Segments have since lost their extra rounds. At `b6b5083c`, one run of the first four seeds took 2 barriers, 13 to 15
+hops and 209 to 335 bytes a change, and 11 to 17 µs on a busy machine. Ghosts took 2 to 3.7 µs there. So the gap in hops
+has nearly closed, and those in bytes and CPU have not.
 
 **The race favours ghosts in several ways.**
 
 - They write no history and no feed, and have no engine around them. Segments do.
 - Three of their hops are an allowance for progress messages.
 - One thread places the initial graph, and is not counted. It sees the links in a random order.
-- A rank of segments can use its machine's four cores, but the top cannot. Shards can: with 60 of them, the busiest took a third of the time, for 6% more bytes.
-- A small graph fits the caches better. From scale 0.02 to 0.1 the whole cost stayed the same, but the top's rose by 45%.
+- A rank of segments can use its machine's four cores, but the top cannot. Shards can: with 60 of them, the busiest took
+  a third of the time, for 6% more bytes.
+- A small graph fits the caches better. From scale 0.02 to 0.1 the whole cost stayed the same, but the top's rose by
+  45%.
 
-We also ran 200 counted epochs of each graph at scale 0.02, on a busy machine. The worst took 76 to 132 ms after the close on `ordinary`, and 404 on
-`identity-skewed`.
+We also ran 200 counted epochs of each graph at scale 0.02, on a busy machine. The worst took 76 to 132 ms after the
+close on `ordinary`, and 404 on `identity-skewed`.
 
 ## Awkward graphs
 
-These are single runs at scale 0.01 on a busy machine, so times may be off by half. They count epochs 13 to 24, which flatters ghosts. Cells are segments → ghosts. *Busiest* is a rank's CPU-seconds for an
-epoch, and the top's are in brackets. Ghosts took 6 to 9 hops on all of them, and segments 12 to 44.
+These are single runs at scale 0.01 on a busy machine, so times may be off by half. They count epochs 13 to 24, which
+flatters ghosts. Cells are segments → ghosts. *Busiest* is a rank's CPU-seconds for an epoch, and the top's are in
+brackets. Ghosts took 6 to 9 hops on all of them, and segments 12 to 44.
 
 | Shape | Bytes a change | All CPU, s | Busiest, s | Worst epoch after the close, s |
 |---|--:|--:|--:|--:|
@@ -100,13 +109,16 @@ epoch, and the top's are in brackets. Ghosts took 6 to 9 hops on all of them, an
 | `new-hub` | 105 → 38 | 18 → **75** | 1.6 → **9.8** (0.0) | 2.8 → 4.4 |
 | `ageing` | 217 → 215 | 75 → 27 | 6.1 → 8.7 (1.5) | 3.7 → **13** |
 
-On `star`, ghosts take 34 bytes and 0.8 µs a change. Segments took 13,000 bytes, which we put down to the limit on a hot account that the simulator shrinks with the scale.
+On `star`, ghosts take 34 bytes and 0.8 µs a change. Segments took 13,000 bytes, which we put down to the limit on a hot
+account that the simulator shrinks with the scale.
 
 We inferred two causes of the cliffs, and removed neither.
 
-- **A shard labels every account, and its trees have no bound.** One link between two local giants relabels millions of accounts, and so does the loss of a
-  root. In `twins` that costs seconds, and only the order of its rows kept that before the close. Segments bound this by the size of a block.
-- **The top is one thread.** Where no grouping lasts, it gets most of the graph. Even on `ordinary`, five times the rate would fill it on most seeds.
+- **A shard labels every account, and its trees have no bound.** One link between two local giants relabels millions of
+  accounts, and so does the loss of a root. In `twins` that costs seconds, and only the order of its rows kept that
+  before the close. Segments bound this by the size of a block.
+- **The top is one thread.** Where no grouping lasts, it gets most of the graph. Even on `ordinary`, five times the rate
+  would fill it on most seeds.
 
 ## What we tried on the way
 
@@ -120,14 +132,16 @@ We inferred two causes of the cliffs, and removed neither.
 
 ## Wrong guesses
 
-- **We expected never to move an account.** Twelve epochs after a load, that looked right. But links that were placed by the load expire, and their
-  successors cross shards. The top's work about doubled over 300 epochs. In a real graph, lasting links would pile up there without end.
-- **We took the shards for the hard part.** They cost about what the one-thread model does. All that we changed after the first run was for the top.
+- **We expected never to move an account.** Twelve epochs after a load, that looked right. But links that were placed by
+  the load expire, and their successors cross shards. The top's work about doubled over 300 epochs. In a real graph,
+  lasting links would pile up there without end.
+- **We took the shards for the hard part.** They cost about what the one-thread model does. All that we changed after
+  the first run was for the top.
 
 ## The verdict
 
-**Ghosts win on ordinary graphs, by a margin that tuning is unlikely to close. They cannot replace segments yet,** because several awkward shapes become far
-more than a fifth slower. The sizes of these steps are guesses.
+**Ghosts win on ordinary graphs, by a margin that tuning is unlikely to close. They cannot replace segments yet,**
+because several awkward shapes become far more than a fifth slower. The sizes of these steps are guesses.
 
 | To ship | What it takes | Weeks |
 |---|---|--:|
@@ -142,10 +156,11 @@ more than a fifth slower. The sizes of these steps are guesses.
 
 **Segments could take these over one at a time,** in this order. We did not measure any of them alone.
 
-1. Create a new account at its neighbour's home, and send pairs of new accounts to one place. Free a directory entry only if no row has looked it up in
-   this epoch, which needs no quiet phase.
+1. Create a new account at its neighbour's home, and send pairs of new accounts to one place. Free a directory entry
+   only if no row has looked it up in this epoch, which needs no quiet phase.
 2. Store a hub's link only at the other end. That would replace hot accounts, deputies, ranges and chain links.
-3. Keep the coordinator's edges from epoch to epoch, as counts for pairs of segments. Only then does it pay to compact once in 20 epochs.
+3. Keep the coordinator's edges from epoch to epoch, as counts for pairs of segments. Only then does it pay to compact
+   once in 20 epochs.
 
 With all three, segments would be this design with bounded blocks, which is also the first step above.
 
@@ -158,4 +173,5 @@ git apply experiments/fresh-rings/count-segments.patch && cargo build --release 
 experiments/fresh-rings/race.py segments target/release/tidewater-sim --scale 0.03 ordinary:203
 ```
 
-All 39 shapes gave the oracle's digests at small scales, with moves and without. The crate's one test checks random graphs with sums below zero.
+All 39 shapes gave the oracle's digests at small scales, with moves and without. The crate's one test checks random
+graphs with sums below zero.
