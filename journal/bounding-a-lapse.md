@@ -40,7 +40,17 @@ seven eighths of what a node may use, and only if it is four epochs ahead. Other
 days, and then with other links. It kills one, and lets everything lapse as fast as the cluster allows. Each row is one
 run.
 
-FIGURES
+| Case | Sightings taken before | Now | Peak, MiB |
+|---|--:|--:|--:|
+| Groups of three, with text ids, a limit and a flag | 460,000 | 820,000 | 359 |
+| Pairs of numbers | 660,000 | 980,000 | 344 |
+| Pairs of texts | | 690,000 | 343 |
+| One flagged device | | 670,000 | 322 |
+| One cut device | | 680,000 | 319 |
+
+Those runs have [cold texts](cold-state.md) too, which do nothing for the second row. A later run on a starved machine
+stopped at 560,000 and 710,000, with forecasts well under the limit, and so probably on its timeouts. It took 11 steps
+and 1, and peaked at 375 MiB. A third took 980,000 pairs again, and first refused them at 32% of a node's memory.
 
 ## What is left
 

@@ -50,7 +50,20 @@ refuse a parameter that they do not know, and a client must work during a rollin
 
 ## What it gains
 
-FIGURES
+One node with two workers ran `bench --shape team`, and gave freed memory back within 0.1 s. Each cell is one run on a
+very busy machine, and the node fell behind in all of them. Digests were equal, and the bench's checks passed.
+
+| Resident bytes a link | Before | After | In the file, MiB |
+|---|--:|--:|--:|
+| 1.8M links, just loaded | 507 | 402 | 78 |
+| The same, after an hour's rows (`--rate 6`, 600 epochs) | 970 | 815 | 224 |
+| 240,000 links that last 330 epochs, after 3,600 (`--rate 40`) | 8,215 | 6,892 | 238 |
+
+The first two rows also have the lean checkpoints and the work ahead of the close, and their CPU was level, at 190 s
+against 186. The third has only cold texts and alerts, and took 12% more CPU.
+
+**That is far from the aim of 150.** We had taken the study's 1,915 bytes to be mostly alerts. They are mostly history,
+which fills `keep_bytes` at such a small scale, and the undo logs that may grow as large as the checkpoint.
 
 ## What is still in memory
 
