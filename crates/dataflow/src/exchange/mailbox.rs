@@ -32,10 +32,9 @@ pub(super) struct Mailbox {
 }
 
 impl Mailbox {
-    /// Adds whole frames, which a peer sent if there is a `source`. It may take the buffer, or
-    /// leave it to be used again.
-    pub fn put(&mut self, frames: &mut Vec<u8>, source: Option<Rank>) {
-        let source = source.map(|peer| (peer, frames.len()));
+    /// Adds whole frames. If a peer sent them, it is their `source`, with the credit that it is to have.
+    /// It may take the buffer, or leave it to be used again.
+    pub fn put(&mut self, frames: &mut Vec<u8>, source: Option<(Rank, usize)>) {
         if frames.len() > BUNDLE_BYTES / 4 {
             return self.bundles.push_back((std::mem::take(frames), Vec::from_iter(source)));
         }

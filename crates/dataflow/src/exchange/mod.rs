@@ -33,7 +33,7 @@ mod scratch;
 mod send_queues;
 mod wire;
 
-pub(crate) use frame::{Contents, Frame, Header, Malformed};
+pub(crate) use frame::{Contents, Frames, Header, Malformed};
 pub(crate) use grid::neighbours as grid_neighbours;
 pub(crate) use queues::{Delivered, Exchange};
 pub use scratch::Scratch;

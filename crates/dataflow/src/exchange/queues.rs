@@ -9,10 +9,10 @@ use parking_lot::Mutex;
 use tidewater_progress::reliable::Packet;
 use tidewater_progress::{Rank, WorkerId};
 
-use super::frame::{Frame, Header, Malformed};
+use super::frame::{Frames, Header, Malformed};
 use super::mailbox::{Mail, Mailbox};
 use super::routes::{Destination, Routes};
-use super::scratch::Scratch;
+use super::scratch::{Buffer, Scratch};
 use super::send_queues::SendQueues;
 use super::wire::Payload;
 use crate::Setup;
@@ -29,11 +29,11 @@ thread_local! {
 #[derive(Default)]
 #[must_use]
 pub(crate) struct Delivered {
-    /// The local workers that have new mail.
-    pub slots: Vec<usize>,
+    /// The local workers that have new mail, each with its bytes.
+    pub slots: Vec<(usize, usize)>,
     /// Whether frames were queued for other ranks.
     pub has_frames: bool,
-    /// Whether packets are ready to go.
+    /// Whether packets are ready to go, or the frames have just become enough to fill them.
     pub has_packets: bool,
 }
 
@@ -89,7 +89,7 @@ impl Exchange {
         if !mail.sources.is_empty() {
             let mut queues = self.send_queues.lock();
             queues.give_credit(mail.sources);
-            delivered.has_packets = queues.has_packets();
+            delivered.has_packets |= queues.has_packets();
         }
         delivered
     }
@@ -99,7 +99,7 @@ impl Exchange {
         let mut scratch = Scratch::default();
         scratch.follow(&self.routes);
         for &worker in workers {
-            header.wrap(worker, 1, record, scratch.frames_for(worker));
+            scratch.add(header.wrap(worker, 1, record), 0);
         }
         self.deliver(&mut scratch, None)
     }
@@ -116,13 +116,21 @@ impl Exchange {
             let mut bundles = arrived.iter().flat_map(|payload| payload.bundles.iter());
             let sorted = bundles.try_for_each(|frames| self.sort(frames, scratch));
             let delivered = self.deliver(scratch, Some(from));
-            sorted.map(|()| Delivered { has_packets, ..delivered })
+            sorted.map(|()| Delivered {
+                has_packets: has_packets || delivered.has_packets,
+                ..delivered
+            })
         })
     }
 
     /// Whether frames are waiting for [`Exchange::send`].
     pub fn has_frames(&self) -> bool {
         self.send_queues.lock().has_unrouted()
+    }
+
+    /// Whether they would fill a packet for every other rank.
+    pub fn frames_fill_packets(&self) -> bool {
+        self.send_queues.lock().fill_packets()
     }
 
     /// Makes packets of the frames for other ranks, as far as the windows allow, and returns how
@@ -164,32 +172,38 @@ impl Exchange {
     }
 
     /// Frames for local workers and frames to relay are told apart only by their routes.
-    fn sort(&self, mut frames: &[u8], scratch: &mut Scratch) -> Result<(), Malformed> {
-        while !frames.is_empty() {
-            let frame = Frame::take(&mut frames)?;
+    fn sort(&self, frames: &[u8], scratch: &mut Scratch) -> Result<(), Malformed> {
+        let (mut left, mut frames) = (frames.len(), Frames::new(frames));
+        while let Some(frame) = frames.take()? {
             self.routes.destination(frame.worker).ok_or(Malformed)?;
-            scratch.frames_for(frame.worker).extend_from_slice(frame.bytes);
+            scratch.add(frame, std::mem::replace(&mut left, frames.rest.len()) - frames.rest.len());
         }
         Ok(())
     }
 
     /// Moves the frames in `scratch` to mailboxes and send queues.
-    fn deliver(&self, scratch: &mut Scratch, source: Option<Rank>) -> Delivered {
-        let (mut slots, mut queues) = (Vec::new(), None);
-        scratch.drain(|destination, frames| match destination {
-            Destination::Slot(slot) => {
-                self.mail_bytes.fetch_add(frames.len(), Ordering::SeqCst);
-                self.mailboxes[slot].lock().put(frames, source);
-                slots.push(slot);
-            }
-            Destination::Rank(rank) => {
-                queues.get_or_insert_with(|| self.send_queues.lock()).put(rank, frames, source);
+    fn deliver(&self, scratch: &mut Scratch, from: Option<Rank>) -> Delivered {
+        let (mut delivered, mut queues) = (Delivered::default(), None);
+        scratch.drain(|destination, Buffer { frames, received, .. }| {
+            let source = from.map(|peer| (peer, *received));
+            match destination {
+                Destination::Slot(slot) => {
+                    self.mail_bytes.fetch_add(frames.len(), Ordering::SeqCst);
+                    delivered.slots.push((slot, frames.len()));
+                    self.mailboxes[slot].lock().put(frames, source);
+                }
+                Destination::Rank(rank) => {
+                    let queues = queues.get_or_insert_with(|| self.send_queues.lock());
+                    let were_few = !queues.fill_packets();
+                    queues.put(rank, frames, source);
+                    delivered.has_packets |= were_few && queues.fill_packets();
+                }
             }
         });
         if let Some(queues) = &queues {
             self.unsent_bytes.store(queues.unsent_bytes(), Ordering::SeqCst);
         }
-        Delivered { slots, has_frames: queues.is_some(), has_packets: false }
+        Delivered { has_frames: queues.is_some(), ..delivered }
     }
 
     fn change_queues<R>(&self, change: impl FnOnce(&mut SendQueues) -> R) -> R {

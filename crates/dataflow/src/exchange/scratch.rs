@@ -6,7 +6,7 @@
 use borsh::BorshSerialize;
 use tidewater_progress::WorkerId;
 
-use super::frame::Header;
+use super::frame::{Frame, Header};
 use super::routes::{Destination, Routes};
 use crate::{check_size, encode};
 
@@ -27,13 +27,26 @@ pub struct Scratch {
     addressed: Vec<WorkerId>,
     /// Earlier records of the present batch, in lots that are full.
     full_records: Vec<(WorkerId, (u32, Vec<u8>))>,
-    /// By destination: whole frames.
-    frames: Vec<Vec<u8>>,
+    /// By destination.
+    frames: Vec<Buffer>,
     filled: Vec<usize>,
     /// Earlier frames, in buffers that are full.
-    full_frames: Vec<(usize, Vec<u8>)>,
+    full_frames: Vec<(usize, Buffer)>,
+    /// The header of the last frame that was added, and how often that has changed.
+    header: Vec<u8>,
+    headers: u64,
     pub(crate) records_received: u64,
     pub(crate) records_sent: u64,
+}
+
+/// Whole frames for one destination.
+#[derive(Default)]
+pub(super) struct Buffer {
+    pub frames: Vec<u8>,
+    /// The bytes that they took in a peer's packet, if they came in one. That has its own headers.
+    pub received: usize,
+    /// Which of the headers its last frame has.
+    header: u64,
 }
 
 impl Scratch {
@@ -46,7 +59,7 @@ impl Scratch {
     pub(super) fn follow(&mut self, routes: &Routes) {
         if !self.routes.is(routes) {
             self.routes = routes.clone();
-            self.frames.resize_with(routes.destinations.len(), Vec::new);
+            self.frames.resize_with(routes.destinations.len(), Buffer::default);
             self.records.clear();
         }
     }
@@ -74,12 +87,12 @@ impl Scratch {
     pub(crate) fn wrap(&mut self, header: &Header) -> i64 {
         let mut total = 0;
         for (worker, (count, bytes)) in std::mem::take(&mut self.full_records) {
-            header.wrap(worker, count, &bytes, self.frames_for(worker));
+            self.add(header.wrap(worker, count, &bytes), 0);
             total += i64::from(count);
         }
         while let Some(worker) = self.addressed.pop() {
             let (count, mut bytes) = std::mem::take(&mut self.records[worker.index()]);
-            header.wrap(worker, count, &bytes, self.frames_for(worker));
+            self.add(header.wrap(worker, count, &bytes), 0);
             total += i64::from(count);
             recycle(&mut bytes);
             self.records[worker.index()].1 = bytes;
@@ -88,26 +101,36 @@ impl Scratch {
         total
     }
 
-    /// The buffer that a frame for `worker` must now be appended to.
+    /// Adds a frame, which took so many bytes in any packet in which it was `received`.
     #[inline]
-    pub(super) fn frames_for(&mut self, worker: WorkerId) -> &mut Vec<u8> {
-        let destination = self.routes.by_worker[worker.index()] as usize;
-        if self.frames[destination].is_empty() {
-            self.filled.push(destination);
-        } else if self.frames[destination].len() >= FULL_BYTES {
-            self.full_frames.push((destination, std::mem::take(&mut self.frames[destination])));
+    pub(super) fn add(&mut self, frame: Frame, received: usize) {
+        // A comparison in line is quicker than a call, for so few bytes.
+        if !self.header.iter().eq(frame.header) {
+            frame.header.clone_into(&mut self.header);
+            self.headers += 1;
         }
-        &mut self.frames[destination]
+        let destination = self.routes.by_worker[frame.worker.index()] as usize;
+        let buffer = &mut self.frames[destination];
+        if buffer.frames.is_empty() {
+            self.filled.push(destination);
+        } else if buffer.frames.len() >= FULL_BYTES {
+            self.full_frames.push((destination, std::mem::take(buffer)));
+        }
+        let is_new = std::mem::replace(&mut buffer.header, self.headers) != self.headers;
+        frame.write(is_new || buffer.frames.is_empty(), &mut buffer.frames);
+        buffer.received += received;
     }
 
     /// Shows each destination's frames to `deliver`, which may take them, and then forgets them.
-    pub(super) fn drain(&mut self, mut deliver: impl FnMut(Destination, &mut Vec<u8>)) {
-        for (destination, mut frames) in self.full_frames.drain(..) {
-            deliver(self.routes.destinations[destination], &mut frames);
+    pub(super) fn drain(&mut self, mut deliver: impl FnMut(Destination, &mut Buffer)) {
+        for (destination, mut buffer) in self.full_frames.drain(..) {
+            deliver(self.routes.destinations[destination], &mut buffer);
         }
         for destination in self.filled.drain(..) {
-            deliver(self.routes.destinations[destination], &mut self.frames[destination]);
-            recycle(&mut self.frames[destination]);
+            let buffer = &mut self.frames[destination];
+            deliver(self.routes.destinations[destination], buffer);
+            recycle(&mut buffer.frames);
+            buffer.received = 0;
         }
     }
 

@@ -67,10 +67,15 @@ impl SendQueues {
         }
     }
 
-    pub fn put(&mut self, to: Rank, frames: &mut Vec<u8>, source: Option<Rank>) {
+    pub fn put(&mut self, to: Rank, frames: &mut Vec<u8>, source: Option<(Rank, usize)>) {
         self.unrouted_bytes += frames.len();
         self.unsent_bytes += frames.len();
         self.unrouted.entry(to).or_default().put(frames, source);
+    }
+
+    /// Whether the frames that wait would fill a packet for every other rank.
+    pub fn fill_packets(&self) -> bool {
+        self.unrouted_bytes >= FULL_PACKET_BYTES * (self.ranks as usize - 1).max(1)
     }
 
     pub fn has_unrouted(&self) -> bool {

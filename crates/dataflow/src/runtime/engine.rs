@@ -316,10 +316,13 @@ impl Engine {
             signals.flush(Reason::Ready);
         }
         let mut schedule = schedule.lock();
-        let woken = schedule.wake(delivered.slots) + also(&mut schedule);
+        let woken = schedule.post(delivered.slots) + also(&mut schedule);
         let resumed = schedule.resume_if(|| exchange.has_room());
-        let is_idle = schedule.is_idle();
+        let (is_idle, has_gathered) = (schedule.is_idle(), schedule.has_gathered());
         drop(schedule);
+        if has_gathered {
+            signals.flush(Reason::Mail);
+        }
         signals.work(woken + resumed);
         is_idle
     }

@@ -1,7 +1,7 @@
 //! Deciding what to send now, and when to look again.
 //!
-//! A rank has four [duties](Duty), and for each one function says when it is next due. A flush does
-//! those that are due, and then asks all four again, to learn when to come back. Nothing rests on
+//! A rank has five [duties](Duty), and for each one function says when it is next due. A flush does
+//! those that are due, and then asks all five again, to learn when to come back. Nothing rests on
 //! their order: if one makes another due that has had its turn, the flush asks to be repeated at once.
 
 use std::sync::Arc;
@@ -45,9 +45,11 @@ pub struct Traffic {
     pub data_bytes: u64,
 }
 
-/// Something that a rank sends at a time of its own choosing.
+/// Something that a rank does at a time of its own choosing.
 #[derive(Clone, Copy)]
 enum Duty {
+    /// Wake the workers whose mail has been gathered.
+    Mail,
     /// Send the frames that are queued for other ranks.
     Frames,
     /// Report the sum up the tree.
@@ -59,7 +61,7 @@ enum Duty {
 }
 
 /// In the order in which one tends to lead to the next, which saves a flush.
-const DUTIES: [Duty; 4] = [Duty::Frames, Duty::Report, Duty::Advance, Duty::Tick];
+const DUTIES: [Duty; 5] = [Duty::Frames, Duty::Report, Duty::Advance, Duty::Tick, Duty::Mail];
 
 /// The state that an engine's steps and its flushes share.
 pub(super) struct Core {
@@ -71,6 +73,7 @@ pub(super) struct Core {
 
 #[derive(Default)]
 struct Timers {
+    next_mail: Duration,
     frames_sent_at: Duration,
     /// How long to wait after that before sending more.
     rest: Duration,
@@ -117,6 +120,10 @@ impl Flusher {
     /// When `duty` is next due, if at all. It mutes the reasons that could not make that sooner.
     fn due(&mut self, duty: Duty, core: &Core, now: Duration) -> Option<Duration> {
         match duty {
+            Duty::Mail => {
+                let due = core.schedule.lock().has_gathered().then_some(self.timers.next_mail);
+                due.inspect(|_| core.signals.mute(Reason::Mail))
+            }
             Duty::Frames => self.frames_due(core, now),
             Duty::Report => self.report_due(core, now),
             Duty::Advance => {
@@ -131,7 +138,12 @@ impl Flusher {
             return None;
         }
         core.signals.mute(Reason::Frames);
-        let rested_at = self.rested_at(&core.progress.lock());
+        let progress = core.progress.lock();
+        let mut rested_at = self.rested_at(&progress);
+        if !progress.is_awaited() && !core.exchange.frames_fill_packets() {
+            rested_at = rested_at.max(self.timers.frames_sent_at + self.pacing.gathering(0));
+        }
+        drop(progress);
         if now < rested_at || !self.cost.is_high() || core.schedule.lock().is_idle() {
             return Some(rested_at);
         }
@@ -192,6 +204,11 @@ impl Flusher {
         let report_gap = self.pacing.report_gap * self.costliness();
         let (pacing, timers) = (&self.pacing, &mut self.timers);
         match duty {
+            Duty::Mail => {
+                timers.next_mail = now + pacing.gathering(core.exchange.local_workers().len());
+                let woken = core.schedule.lock().release();
+                core.signals.work(woken);
+            }
             Duty::Frames => {
                 let packets = core
                     .exchange

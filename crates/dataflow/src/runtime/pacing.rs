@@ -32,6 +32,11 @@ pub struct Pacing {
     /// How many times longer those rests are while no closed epoch is unfinished. Early work then
     /// takes fewer packets, and leaves the network to the ledger.
     pub background_factor: u32,
+    /// While no frontier waits for a rank, it gathers small packets for so long, and its workers' small
+    /// deliveries too. So what it spends on an open epoch follows the records, and not the peers or workers.
+    pub gather: Duration,
+    /// A rank with many workers gathers their deliveries for so long for each, if that is longer.
+    pub gather_per_worker: Duration,
     /// The least time between two reports, so that a parent can keep up with all its children.
     /// It grows as the rests do where packets are costly.
     pub report_gap: Duration,
@@ -51,6 +56,12 @@ pub struct Pacing {
 }
 
 impl Pacing {
+    /// For how long a rank gathers what is small, for so many of its own `workers`.
+    pub(super) fn gathering(&self, workers: usize) -> Duration {
+        let longest = self.longest_rest * self.background_factor;
+        self.gather.max(self.gather_per_worker * workers as u32).min(longest)
+    }
+
     /// What suits a generation of this size.
     pub fn for_ranks(ranks: u32) -> Self {
         let children = Tree::new(ranks).children(Rank(0)).len() as u32;
@@ -65,6 +76,8 @@ impl Pacing {
             rest_per_packet: Duration::from_micros(60),
             longest_rest: Duration::from_millis(20),
             background_factor: 3,
+            gather: Duration::from_millis(8),
+            gather_per_worker: Duration::from_micros(250),
             report_gap: Duration::from_micros(48) * children,
             advance_gap: Duration::from_micros(if children + 1 < ranks { 40 } else { 0 })
                 * children,

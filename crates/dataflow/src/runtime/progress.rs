@@ -136,6 +136,7 @@ impl Progress {
         if !std::mem::replace(&mut self.is_cut_off, true) {
             self.signals.note(Note::CutOff(self.open));
             self.schedule.lock().add_to_sum(move_on(self.shape.early_inputs.values(), self.open));
+            self.pace_workers();
         }
     }
 
@@ -249,6 +250,13 @@ impl Progress {
             self.signals.flush(Reason::Ready);
         }
         self.tell_workers(advance.frontiers);
+        self.pace_workers();
+    }
+
+    /// Has workers' mail gathered for just as long as no frontier waits for them.
+    fn pace_workers(&self) {
+        let woken = self.schedule.lock().set_gathering(!self.is_awaited());
+        self.signals.work(woken);
     }
 
     fn reach(&mut self, epoch: Epoch, milestone: Milestone) {

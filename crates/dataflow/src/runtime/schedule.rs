@@ -3,6 +3,9 @@
 //! Workers wait in one queue that every thread takes from, so a slow worker holds up one thread
 //! and no other worker. A worker is never run by two threads at once, and its step is added to the
 //! sum before it can run again. So the sum always holds a prefix of each worker's steps.
+//!
+//! A step costs much the same however little mail it has. So while no frontier waits for this rank, a worker's
+//! mail is *gathered*: it wakes the worker only once it is worth a step, or when it is next released.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,6 +14,9 @@ use tidewater_progress::{Antichain, Epoch, Graph, Time};
 
 use crate::totals::Report;
 use crate::worker::{Interest, Outcome, View};
+
+/// This is a few hundred records.
+const WORTH_A_STEP_BYTES: usize = 8 << 10;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Status {
@@ -28,6 +34,10 @@ pub(super) struct Schedule {
     queue: VecDeque<usize>,
     /// The workers whose long work waits for room in the exchange.
     paused: Vec<usize>,
+    is_gathering: bool,
+    /// By worker, the bytes of mail that have been gathered since its last step began.
+    gathered: Vec<usize>,
+    has_gathered: bool,
     running: usize,
     finished_steps: u64,
     view: Arc<View>,
@@ -44,6 +54,9 @@ impl Schedule {
             interests: vec![Interest::default(); slots],
             queue: VecDeque::new(),
             paused: Vec::new(),
+            is_gathering: false,
+            gathered: vec![0; slots],
+            has_gathered: false,
             running: 0,
             finished_steps: 0,
             view: Arc::new(View { frontiers, admitted: first }),
@@ -73,9 +86,41 @@ impl Schedule {
         if self.started { self.queue.len() - before } else { 0 }
     }
 
+    /// Notes that workers have so many more bytes of mail. Returns how many threads that needs.
+    pub fn post(&mut self, mut mail: Vec<(usize, usize)>) -> usize {
+        if self.is_gathering {
+            mail.retain(|&(slot, bytes)| {
+                self.gathered[slot] += bytes;
+                self.has_gathered |= self.gathered[slot] < WORTH_A_STEP_BYTES;
+                self.gathered[slot] >= WORTH_A_STEP_BYTES
+            });
+        }
+        self.wake(mail.into_iter().map(|(slot, _)| slot))
+    }
+
+    /// Whether some mail may be waiting for [`Self::release`].
+    pub fn has_gathered(&self) -> bool {
+        self.has_gathered
+    }
+
+    /// Wakes the workers whose mail has been gathered. Returns how many threads that needs.
+    pub fn release(&mut self) -> usize {
+        if !std::mem::take(&mut self.has_gathered) {
+            return 0;
+        }
+        self.wake(Vec::from_iter((0..self.gathered.len()).filter(|&it| self.gathered[it] > 0)))
+    }
+
+    /// Says whether mail is to be gathered. Returns how many threads are needed.
+    pub fn set_gathering(&mut self, is_gathering: bool) -> usize {
+        self.is_gathering = is_gathering;
+        if is_gathering { 0 } else { self.release() }
+    }
+
     pub fn begin(&mut self) -> Option<(usize, Arc<View>)> {
         let slot = self.queue.pop_front_if(|_| self.started)?;
         self.statuses[slot] = Status::Running;
+        self.gathered[slot] = 0;
         self.running += 1;
         Some((slot, self.view.clone()))
     }

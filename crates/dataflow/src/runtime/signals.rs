@@ -42,6 +42,8 @@ pub(super) enum Reason {
     Tick = 16,
     /// An input has ended, or the engine has started, so what was held may now be urgent.
     Urgent = 32,
+    /// Mail has been gathered for local workers.
+    Mail = 64,
 }
 
 /// Wakes the driver, but not for what a coming flush will deal with anyway.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_progress::{Epoch, WatchId};
 
 use super::{Arrivals, Holder, Interest, SharedFrontier, SharedLog, Step, View};
-use crate::exchange::{Frame, Malformed};
+use crate::exchange::{Frames, Malformed};
 use crate::totals::Report;
 use crate::{Failure, Scratch};
 
@@ -110,22 +110,24 @@ impl Worker {
         admitted: Epoch,
         scratch: &mut Scratch,
     ) -> Result<(), Malformed> {
-        for mut frames in mail.iter().map(Vec::as_slice) {
-            while !frames.is_empty() {
-                let frame = Frame::take(&mut frames)?;
+        let mut opened = Vec::new();
+        for mut frames in mail.iter().map(|it| Frames::new(it)) {
+            while let Some(frame) = frames.take()? {
                 let contents = frame.open()?;
-                let epoch = contents.time.epoch();
+                let (epoch, channel) = (contents.time.epoch(), contents.channel);
                 if epoch <= admitted {
                     scratch.records_received += u64::from(contents.count);
-                    self.channels.get_mut(contents.channel).ok_or(Malformed)?.accept(contents)?;
+                    self.channels.get_mut(channel).ok_or(Malformed)?.accept(contents)?;
+                    opened.extend((!opened.contains(&channel)).then_some(channel));
                 } else {
                     let (earliest, held) = self.held_back.get_or_insert((epoch, Vec::new()));
                     *earliest = epoch.min(*earliest);
-                    held.extend_from_slice(frame.bytes);
+                    frame.write(true, held);
                 }
             }
         }
-        self.channels.iter_mut().for_each(|channel| channel.deliver());
+        // Most channels are idle, and not in the processor's cache.
+        opened.into_iter().for_each(|channel| self.channels[channel].deliver());
         Ok(())
     }
 
@@ -161,14 +163,17 @@ impl Worker {
                 self.running = None;
                 from = next + 1;
             }
+            if from == 0 {
+                break;
+            }
         }
         failure
     }
 
     fn take_runnable(&self, from: usize, has_room: bool) -> Option<usize> {
         let runnable = &mut self.log.lock().runnable;
-        (from..runnable.len()).find(|&operator| {
-            (has_room || !self.yielded[operator]) && std::mem::take(&mut runnable[operator])
-        })
+        let may_run =
+            |&operator: &usize| runnable[operator] && (has_room || !self.yielded[operator]);
+        (from..runnable.len()).find(may_run).inspect(|&operator| runnable[operator] = false)
     }
 }
