@@ -8,7 +8,7 @@ use tidewater_progress::{Graph, Holds, Summary};
 use crate::build::InputPort;
 use crate::{Capability, Record, Scope, Stream, Watch};
 
-/// How many records of a large batch are let in at each step: few enough to stay in cache.
+/// How many records are let in at each step: few enough to stay in cache.
 const SLICE: usize = 8192;
 
 impl Scope {
@@ -76,24 +76,30 @@ impl Stream<Vec<u8>> {
             for (capability, batches) in input {
                 unread.extend(batches.into_iter().map(|batch| (capability.clone(), batch, 0)));
             }
-            let Some((capability, batch, offset)) = unread.front_mut() else { return };
-            let (mut rest, mut records) = (&batch[*offset..], Vec::new());
-            while !rest.is_empty() && records.len() < SLICE {
-                match T::deserialize(&mut rest) {
-                    Ok(record) => records.push(record),
-                    // The capability is kept, so the epoch stalls rather than losing the batch.
-                    Err(error) => {
-                        return step.failure = Some(format!("unreadable batch: {error}"));
+            let mut room = SLICE;
+            while let Some((capability, batch, offset)) = unread.front_mut().filter(|_| room > 0) {
+                let (mut rest, mut records) = (&batch[*offset..], Vec::new());
+                while !rest.is_empty() && records.len() < room {
+                    match T::deserialize(&mut rest) {
+                        Ok(record) => records.push(record),
+                        // The capability is kept, so the epoch stalls rather than losing the batch.
+                        Err(error) => {
+                            return step.failure = Some(format!("unreadable batch: {error}"));
+                        }
                     }
                 }
+                room -= records.len();
+                output.send(capability, records);
+                *offset = batch.len() - rest.len();
+                if rest.is_empty() {
+                    unread_bytes.fetch_sub(batch.len(), Ordering::Relaxed);
+                    unread.pop_front();
+                }
             }
-            output.send(capability, records);
-            *offset = batch.len() - rest.len();
-            if rest.is_empty() {
-                unread_bytes.fetch_sub(batch.len(), Ordering::Relaxed);
-                unread.pop_front();
+            // It yields even after its last batch, so that the next waits for room.
+            if room < SLICE || !unread.is_empty() {
+                step.run_again();
             }
-            step.run_again();
         })
     }
 }

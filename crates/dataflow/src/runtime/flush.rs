@@ -73,7 +73,7 @@ pub(super) struct Core {
 
 #[derive(Default)]
 struct Timers {
-    next_mail: Duration,
+    mail_released_at: Duration,
     frames_sent_at: Duration,
     /// How long to wait after that before sending more.
     rest: Duration,
@@ -121,8 +121,12 @@ impl Flusher {
     fn due(&mut self, duty: Duty, core: &Core, now: Duration) -> Option<Duration> {
         match duty {
             Duty::Mail => {
-                let due = core.schedule.lock().has_gathered().then_some(self.timers.next_mail);
-                due.inspect(|_| core.signals.mute(Reason::Mail))
+                if !core.schedule.lock().has_gathered() {
+                    return None;
+                }
+                core.signals.mute(Reason::Mail);
+                let (workers, is_starting) = (core.exchange.local_workers().len(), core.progress.lock().is_awaited());
+                Some(self.timers.mail_released_at + self.pacing.gathering(workers, is_starting))
             }
             Duty::Frames => self.frames_due(core, now),
             Duty::Report => self.report_due(core, now),
@@ -140,8 +144,8 @@ impl Flusher {
         core.signals.mute(Reason::Frames);
         let progress = core.progress.lock();
         let mut rested_at = self.rested_at(&progress);
-        if !progress.is_awaited() && !core.exchange.frames_fill_packets() {
-            rested_at = rested_at.max(self.timers.frames_sent_at + self.pacing.gathering(0));
+        if !progress.is_urgent() && !core.exchange.frames_fill_packets() {
+            rested_at = rested_at.max(self.timers.frames_sent_at + self.pacing.gathering(0, progress.is_awaited()));
         }
         drop(progress);
         if now < rested_at || !self.cost.is_high() || core.schedule.lock().is_idle() {
@@ -180,7 +184,7 @@ impl Flusher {
         let held_since = *self.timers.sum_held_since.get_or_insert(now);
         let latest = held_since + self.pacing.longest_hold * self.costliness();
         // No frontier can pass frames that have yet to leave, or have only just left.
-        let held_until = match schedule.is_idle() {
+        let held_until = match schedule.is_idle() && !schedule.has_gathered() {
             true if self.is_root => now,
             true if !core.exchange.has_frames() => self.rested_at(&progress).min(latest),
             _ => latest,
@@ -205,7 +209,7 @@ impl Flusher {
         let (pacing, timers) = (&self.pacing, &mut self.timers);
         match duty {
             Duty::Mail => {
-                timers.next_mail = now + pacing.gathering(core.exchange.local_workers().len());
+                timers.mail_released_at = now;
                 let woken = core.schedule.lock().release();
                 core.signals.work(woken);
             }

@@ -14,6 +14,9 @@ const ALL_WINDOWS_BYTES: usize = 32 << 20;
 const LEAST_WINDOW_BYTES: usize = 512 << 10;
 const MOST_WINDOW_BYTES: usize = 8 << 20;
 
+/// The work with which an epoch starts is a chain of hops, and must end well before even a short epoch does.
+const QUICKER_AT_THE_START: u32 = 4;
+
 /// The engine's trade-offs between waiting and sending many packets.
 #[derive(Clone, Copy, Debug)]
 pub struct Pacing {
@@ -32,7 +35,7 @@ pub struct Pacing {
     /// How many times longer those rests are while no closed epoch is unfinished. Early work then
     /// takes fewer packets, and leaves the network to the ledger.
     pub background_factor: u32,
-    /// While no frontier waits for a rank, it gathers small packets for so long, and its workers' small
+    /// While no closed epoch is unfinished, a rank gathers small packets for so long, and its workers' small
     /// deliveries too. So what it spends on an open epoch follows the records, and not the peers or workers.
     pub gather: Duration,
     /// A rank with many workers gathers their deliveries for so long for each, if that is longer.
@@ -57,9 +60,10 @@ pub struct Pacing {
 
 impl Pacing {
     /// For how long a rank gathers what is small, for so many of its own `workers`.
-    pub(super) fn gathering(&self, workers: usize) -> Duration {
+    pub(super) fn gathering(&self, workers: usize, is_starting: bool) -> Duration {
         let longest = self.longest_rest * self.background_factor;
-        self.gather.max(self.gather_per_worker * workers as u32).min(longest)
+        let time = self.gather.max(self.gather_per_worker * workers as u32).min(longest);
+        if is_starting { time / QUICKER_AT_THE_START } else { time }
     }
 
     /// What suits a generation of this size.

@@ -253,9 +253,9 @@ impl Progress {
         self.pace_workers();
     }
 
-    /// Has workers' mail gathered for just as long as no frontier waits for them.
+    /// Has workers' mail gathered for just as long as no client waits.
     fn pace_workers(&self) {
-        let woken = self.schedule.lock().set_gathering(!self.is_awaited());
+        let woken = self.schedule.lock().set_gathering(!self.is_urgent());
         self.signals.work(woken);
     }
 

@@ -4,7 +4,7 @@
 //! and no other worker. A worker is never run by two threads at once, and its step is added to the
 //! sum before it can run again. So the sum always holds a prefix of each worker's steps.
 //!
-//! A step costs much the same however little mail it has. So while no frontier waits for this rank, a worker's
+//! A step costs much the same however little mail it has. So while no client waits for an epoch, a worker's
 //! mail is *gathered*: it wakes the worker only once it is worth a step, or when it is next released.
 
 use std::collections::VecDeque;

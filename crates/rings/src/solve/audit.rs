@@ -5,8 +5,9 @@
 
 use std::cell::RefCell;
 
+use super::dispatch::{Dispatch, Ticket};
 use super::message::Probe;
-use super::plan::{Dispatch, Kind, Plan, Ticket, all_far_ends, totals_of};
+use super::plan::{Kind, Plan, all_far_ends, totals_of};
 use crate::ids::SegmentId;
 use crate::map::Map;
 use crate::phase::Context;
