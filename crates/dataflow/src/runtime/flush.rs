@@ -125,7 +125,8 @@ impl Flusher {
                     return None;
                 }
                 core.signals.mute(Reason::Mail);
-                let (workers, is_starting) = (core.exchange.local_workers().len(), core.progress.lock().is_awaited());
+                let (workers, is_starting) =
+                    (core.exchange.local_workers().len(), core.progress.lock().is_awaited());
                 Some(self.timers.mail_released_at + self.pacing.gathering(workers, is_starting))
             }
             Duty::Frames => self.frames_due(core, now),
@@ -145,7 +146,8 @@ impl Flusher {
         let progress = core.progress.lock();
         let mut rested_at = self.rested_at(&progress);
         if !progress.is_urgent() && !core.exchange.frames_fill_packets() {
-            rested_at = rested_at.max(self.timers.frames_sent_at + self.pacing.gathering(0, progress.is_awaited()));
+            rested_at = rested_at
+                .max(self.timers.frames_sent_at + self.pacing.gathering(0, progress.is_awaited()));
         }
         drop(progress);
         if now < rested_at || !self.cost.is_high() || core.schedule.lock().is_idle() {
