@@ -21,17 +21,17 @@ fn assert_within(shape: Shape, seed: u64, bounds: [f64; 4]) {
 
 #[test]
 fn payments_needs_no_more_after_a_close() {
-    assert_within(Shape::Payments, 1, [2.0, 16.5, 10.3, 66.0]);
+    assert_within(Shape::Payments, 1, [2.0, 16.5, 7.2, 62.0]);
 }
 
 #[test]
 fn identity_skewed_needs_no_more_after_a_close() {
-    assert_within(Shape::IdentitySkewed, 1, [2.0, 16.5, 8.7, 73.0]);
+    assert_within(Shape::IdentitySkewed, 1, [2.0, 16.5, 6.8, 68.0]);
 }
 
 #[test]
 fn ordinary_graphs_need_no_more_after_a_close() {
-    assert_within(Shape::Ordinary, 1, [2.0, 19.8, 25.0, 111.0]);
-    assert_within(Shape::Ordinary, 2, [2.0, 19.5, 14.0, 88.0]);
-    assert_within(Shape::Ordinary, 3, [2.0, 17.5, 17.5, 95.0]);
+    assert_within(Shape::Ordinary, 1, [2.0, 19.3, 14.6, 80.0]);
+    assert_within(Shape::Ordinary, 2, [2.0, 19.5, 9.7, 77.0]);
+    assert_within(Shape::Ordinary, 3, [2.0, 17.5, 10.4, 69.0]);
 }
