@@ -3,7 +3,11 @@
 //!
 //! A *weight* counts vertices and link ends, and so stands for both memory and work.
 
-/// Thresholds for the job. The defaults suit any number of workers.
+/// A worker has about so many vertices if 512 share 400 million.
+const USUAL_VERTICES: u64 = 3 << 18;
+
+/// Thresholds for the job. The defaults suit any number of workers. Those on what one worker does in solving, which
+/// are `ahead`, `doubted` and `reported`, count once for each 786,000 of its vertices.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// The most link ends of one vertex, from 3 to 250. An account with more has several vertices.
@@ -96,6 +100,11 @@ impl Limits {
             hookable: 0,
             doubted: one_of(&[0, 6, 10_000]) as usize,
         }
+    }
+
+    /// How many times a worker with so many vertices may take a limit that is for one worker.
+    pub(crate) fn shares(vertices: u64) -> usize {
+        (vertices / USUAL_VERTICES).max(1) as usize
     }
 
     /// The weight from which a segment is never merged into another.
