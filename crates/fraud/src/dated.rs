@@ -63,9 +63,19 @@ impl<K: Key, V: Record + PartialEq> Table<K, V> {
 
     /// Makes this worker's part, and has it answer readers.
     pub fn open(&self, scope: &Scope, retention: &Retention) -> Dated<K, V> {
+        self.open_packed(scope, retention, tidewater::Packing::plain())
+    }
+
+    /// The same, with its own encoding in checkpoints.
+    pub fn open_packed(
+        &self,
+        scope: &Scope,
+        retention: &Retention,
+        packing: tidewater::Packing<K, V>,
+    ) -> Dated<K, V> {
         let name = self.name;
         let table = Dated {
-            present: scope.local(name),
+            present: scope.keyed_with(name, tidewater::Placement::Local, packing),
             log: scope.local(&format!("log of {name}")),
             first_page: scope.local(&format!("first page of {name}")),
             retention: retention.clone(),

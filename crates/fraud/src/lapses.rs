@@ -12,23 +12,42 @@ use tidewater::{Keyed, Record, Timestamp};
 const KEPT_ONE_IN: usize = 8;
 const FEWEST_KEPT: usize = if cfg!(debug_assertions) { 2 } else { 4096 };
 
+fn kept_of(records: usize) -> usize {
+    FEWEST_KEPT.max(records / KEPT_ONE_IN)
+}
+
 pub struct Lapses<K, V> {
     until_of: fn(&V) -> Option<Timestamp>,
     /// A key may have been sighted again since, or unlinked.
     soonest: BinaryHeap<Reverse<(Timestamp, K)>>,
     /// Every sighting that lapses before this time is in the heap.
     horizon: Option<Timestamp>,
+    refilled_at: Timestamp,
 }
 
 impl<K: Record + Hash + Ord, V: Record> Lapses<K, V> {
     pub fn new(until_of: fn(&V) -> Option<Timestamp>) -> Self {
-        Self { until_of, soonest: BinaryHeap::new(), horizon: None }
+        Self {
+            until_of,
+            soonest: BinaryHeap::new(),
+            horizon: None,
+            refilled_at: Timestamp(i64::MAX),
+        }
     }
 
     /// Call it when a key gains a sighting. One that is only extended needs no call.
     pub fn note(&mut self, key: K, until: Timestamp) {
         if Some(until) < self.horizon {
             self.soonest.push(Reverse((until, key)));
+        }
+    }
+
+    /// While nobody is waiting: makes the pass that would otherwise fall between the `last` close and `soon`. Nothing
+    /// may be due. If passes are that frequent, one more would not spare any.
+    pub fn prepare(&mut self, (last, soon): (Timestamp, Timestamp), records: &Keyed<K, V>) {
+        let is_rare = last.0.saturating_sub(self.refilled_at.0) > soon.0.saturating_sub(last.0);
+        if is_rare && Some(soon) >= self.horizon && self.refill(last, records).is_none() {
+            self.forget();
         }
     }
 
@@ -39,9 +58,8 @@ impl<K: Record + Hash + Ord, V: Record> Lapses<K, V> {
 
     /// The keys whose sightings have lapsed by `now`, unless they are too many to list.
     pub fn due(&mut self, now: Timestamp, records: &Keyed<K, V>) -> Option<Vec<K>> {
-        let kept = FEWEST_KEPT.max(records.len() / KEPT_ONE_IN);
-        if Some(now) >= self.horizon || self.soonest.len() > 2 * kept {
-            self.refill(now, kept, records)?;
+        if Some(now) >= self.horizon || self.soonest.len() > 2 * kept_of(records.len()) {
+            self.refill(now, records)?;
         }
         let mut due = Vec::new();
         while self.soonest.peek().is_some_and(|it| it.0.0 <= now) {
@@ -56,8 +74,9 @@ impl<K: Record + Hash + Ord, V: Record> Lapses<K, V> {
         Some(due)
     }
 
-    /// Returns `None` if over `kept` have lapsed, and leaves those out.
-    fn refill(&mut self, now: Timestamp, kept: usize, records: &Keyed<K, V>) -> Option<()> {
+    /// Returns `None` if more have lapsed than it keeps, and leaves those out.
+    fn refill(&mut self, now: Timestamp, records: &Keyed<K, V>) -> Option<()> {
+        let kept = kept_of(records.len());
         let sightings = || records.iter().filter_map(|(key, it)| Some(((self.until_of)(it)?, key)));
         let (mut later, mut lapsed) = (Vec::new(), 0);
         sightings()
@@ -70,7 +89,7 @@ impl<K: Record + Hash + Ord, V: Record> Lapses<K, V> {
         let is_kept = |until| until < horizon && (until > now || lapsed <= kept);
         let soonest = sightings().filter(|it| is_kept(it.0));
         self.soonest = soonest.map(|(until, key)| Reverse((until, key.clone()))).collect();
-        self.horizon = Some(horizon);
+        (self.horizon, self.refilled_at) = (Some(horizon), now);
         (lapsed <= kept).then_some(())
     }
 }

@@ -4,8 +4,12 @@
 //! deltas, except for a pair that has been sighted, that a key holds, or whose link exists but may not connect. Only those
 //! pairs have a record here.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Router, Timestamp, WorkerId};
+
+use crate::packing::{Packed, put_signed, take_signed};
 
 /// What the rings hold for a link that exists and does not connect. It is not zero, so that they keep the
 /// link among its accounts' ends.
@@ -104,5 +108,35 @@ impl Record {
     /// Itself, unless the held sum says it all.
     pub fn if_needed(self) -> Option<Self> {
         (self.is_cut() || self.is_upheld()).then_some(self)
+    }
+}
+
+/// No pair is `(0, 0)`.
+impl Packed for Record {
+    fn pack(&self, before: Option<&Self>, bytes: &mut Vec<u8>) {
+        put_signed(self.sum, bytes);
+        put_signed(self.packed.wrapping_sub(before.map_or(0, |it| it.packed)), bytes);
+    }
+
+    fn unpack(before: Option<&Self>, bytes: &mut &[u8]) -> io::Result<Self> {
+        let (sum, step) = (take_signed(bytes)?, take_signed(bytes)?);
+        Ok(Self { sum, packed: step.wrapping_add(before.map_or(0, |it| it.packed)) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn records_are_read_back_from_packed_runs_and_from_plain_ones() {
+        let sighted = |it: i64| {
+            Record::new(0, Some(Timestamp(1_700_000_000_000 + it * 7919 % 60_000)), false)
+        };
+        let mut records = Vec::from_iter((0..200).map(sighted));
+        records[3] = Record::new(i64::MIN, None, true);
+        records[4] = Record::new(i64::MAX, Some(Timestamp(-1)), true).keyed(true);
+        let entries = Vec::from_iter((1..).map(|to: u64| (0u64, to)).zip(records));
+        assert!(crate::packing::check(&entries) < 21 * entries.len());
     }
 }

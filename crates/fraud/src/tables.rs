@@ -4,9 +4,10 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
-use tidewater::{Router, WorkerId};
+use tidewater::{Router, WorkerId, varint};
 
 use crate::dated::Table;
+use crate::packing::Packed;
 use crate::pair::{self, Pair, Record};
 
 /// How many of some accounts are of each kind, in the order of the kinds.
@@ -44,5 +45,31 @@ impl BorshDeserialize for KindCounts {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let counts = (0..u32::deserialize_reader(reader)?).map(|_| u32::deserialize_reader(reader));
         counts.collect::<Result<_, _>>().map(Self)
+    }
+}
+
+/// No list of counts is empty.
+impl Packed for KindCounts {
+    fn pack(&self, _: Option<&Self>, bytes: &mut Vec<u8>) {
+        varint::put(self.0.len() as u64, bytes);
+        self.0.iter().for_each(|&count| varint::put(count.into(), bytes));
+    }
+
+    fn unpack(_: Option<&Self>, bytes: &mut &[u8]) -> io::Result<Self> {
+        let counts = (0..varint::read::<u8, _>(bytes)?).map(|_| varint::read::<u32, _>(bytes));
+        counts.collect::<Result<_, _>>().map(Self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counts_of_kinds_are_read_back_from_packed_runs_and_from_plain_ones() {
+        let counts =
+            |it: u32| KindCounts([0, it % 5, if it == 9 { u32::MAX } else { 2 }][..].into());
+        let entries = Vec::from_iter((0..100).map(|it| (u64::from(it), counts(it))));
+        assert!(crate::packing::check(&entries) < 13 * entries.len());
     }
 }

@@ -63,8 +63,8 @@ pub struct Tables<'a> {
 }
 
 impl Ahead {
-    pub fn begin(&mut self, guess: Option<Timestamp>) {
-        self.time = guess;
+    pub fn begin(&mut self, guess: Timestamp) {
+        self.time = Some(guess);
     }
 
     /// Does a little, and returns how many pairs' worth that was, unless all that has come is done.
@@ -152,7 +152,7 @@ impl Ahead {
     fn sight(&mut self, epoch: Epoch, some: Vec<Sighting>, tables: Tables, out: &mut Vec<Message>) {
         let Tables { pairs, muting, forecast } = tables;
         let mut records = pairs.records.write(epoch, some.iter().map(|it| it.0));
-        let first_added = self.added.len();
+        let (first_added, muted) = (self.added.len(), muting.muted());
         for (pair, until) in some {
             match records.get(pair) {
                 Some(old) if old.until() >= Some(until) => {}
@@ -164,7 +164,7 @@ impl Ahead {
                     records.set(pair, Change { old, new: old.sighted(until) }, out);
                 }
                 None => {
-                    let new = Record::new(0, Some(until), muting.is_muted(pair.1));
+                    let new = Record::new(0, Some(until), muted.contains_key(&pair.1));
                     records.set(pair, Change { old: Record::NONE, new }, out);
                     out.push(Message::Sighted(pair, new.is_cut()));
                     forecast.note_new(pair);
@@ -173,6 +173,7 @@ impl Ahead {
                 }
             }
         }
+        drop(muted);
         self.added[first_added..].iter().for_each(|pair| muting.add_links_ahead(pair.1, 1));
     }
 

@@ -38,8 +38,8 @@ impl Forecast {
         Self { closes, lapses_ahead: true, lapses: 0, last_minute: 0, sample }
     }
 
-    /// Returns the guess, unless the time of the epoch before is unknown.
-    pub fn begin_epoch(&mut self, epoch: Epoch) -> Option<Timestamp> {
+    /// Returns when the epoch before closed, if that is known, and the guesses for this one and the next.
+    pub fn begin_epoch(&mut self, epoch: Epoch) -> Option<[Timestamp; 3]> {
         self.lapses_ahead = self.last_minute * WASTED_ONE_IN <= self.lapses;
         (self.lapses, self.last_minute) = (0, 0);
         self.sample = HashSet::with_hasher(*self.sample.hasher());
@@ -50,7 +50,10 @@ impl Forecast {
         let intervals = times().zip(times().skip(1)).map(|(a, b)| b.saturating_sub(a).max(0));
         // One interval alone may be a leap.
         let interval = intervals.min().filter(|_| self.closes.len() > 2).unwrap_or(0);
-        Some(Timestamp(times().next_back()?.saturating_add(interval)))
+        let last = times().next_back()?;
+        Some(
+            [0, 1, 2].map(|epochs| Timestamp(last.saturating_add(interval.saturating_mul(epochs)))),
+        )
     }
 
     pub fn note_close(&mut self, epoch: Epoch, time: Timestamp) {

@@ -25,6 +25,7 @@ mod records;
 mod row;
 mod stage;
 mod sums;
+mod upcoming;
 
 pub use row::Row;
 pub use stage::Links;

@@ -5,11 +5,12 @@
 use std::collections::BTreeMap;
 
 use hashbrown::HashSet;
-use tidewater::{Epoch, Retention, Scope, SecretHasher, State};
+use tidewater::{Epoch, Locked, Placement, Retention, Scope, SecretHasher, State};
 
 use crate::code::kind_of;
 use crate::dated::Dated;
 use crate::inputs::{HubLimit, limits_by_kind};
+use crate::packing::packing;
 use crate::reserve::{OverLimits, Tally};
 use crate::tables::{CUT_LINKS, IGNORED_ACCOUNTS, LIMITS, MUTED};
 
@@ -33,6 +34,7 @@ pub struct Muting {
     cut_links: Dated<u64, u64>,
     /// The accounts whose counts of those this epoch has changed.
     recounted: HashSet<u64, SecretHasher>,
+    /// None of them is zero.
     degrees: State<u64, u64>,
     /// What has yet to be added to those.
     uncounted: Vec<(u64, i64)>,
@@ -58,7 +60,7 @@ impl Muting {
             limits: LIMITS.open(scope, retention),
             cut_links: CUT_LINKS.open(scope, retention),
             recounted: HashSet::with_hasher(scope.hasher()),
-            degrees: scope.keyed("counts of links"),
+            degrees: scope.keyed_with("counts of links", Placement::ByKey, packing()),
             uncounted: Vec::new(),
             tally: None,
             over_limits: None,
@@ -115,6 +117,10 @@ impl Muting {
 
     pub fn limits(&self) -> BTreeMap<String, u64> {
         self.limits.now().iter().map(|(kind, &limit)| (kind.clone(), limit)).collect()
+    }
+
+    pub fn muted(&self) -> Locked<'_, u64, ()> {
+        self.muted.now()
     }
 
     pub fn is_muted(&self, account: u64) -> bool {

@@ -8,6 +8,7 @@ use tidewater::{Epoch, Locked, Retention, Scope, SecretHasher, SegmentSet, Times
 use super::message::Message;
 use crate::dated::{Dated, Writer};
 use crate::lapses::Lapses;
+use crate::packing::packing;
 use crate::pair::{Pair, Record};
 use crate::tables::PAIRS;
 
@@ -64,7 +65,7 @@ impl Sweep {
 impl Records {
     pub fn new(scope: &Scope, retention: &Retention) -> Self {
         Self {
-            table: PAIRS.open(scope, retention),
+            table: PAIRS.open_packed(scope, retention, packing()),
             lapses: Lapses::new(|record: &Record| record.until()),
             sightings: None,
             tells_of_passing: false,
@@ -105,6 +106,11 @@ impl Records {
             }
             counts
         })
+    }
+
+    /// See [`Lapses::prepare`].
+    pub fn prepare(&mut self, times: (Timestamp, Timestamp)) {
+        self.lapses.prepare(times, &self.table.now());
     }
 
     /// Begins to look for the pairs that have lapsed by `time`. The last sweep has `left` some as they were.

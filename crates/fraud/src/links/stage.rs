@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use hashbrown::hash_map::IntoIter;
-use tidewater::{Epoch, Retention, Scope, SecretHasher, Timestamp, WorkerId};
+use tidewater::{Epoch, Retention, Scope, SecretHasher, Timestamp};
 use tidewater_rings::{Applied, BlockId, Present, Reading, Stage};
 
-use super::ahead::{Ahead, Tables};
+use super::ahead::Tables;
 use super::forecast::Forecast;
 use super::message::{Finding, Message};
 use super::muting::{Counting, Muting};
@@ -14,9 +14,9 @@ use super::pairs::{Cause, Pairs, Reason, Touched};
 use super::records::{Change, Sweep};
 use super::row::Row;
 use super::sums::Sums;
+use super::upcoming::{Upcoming, Waited};
 use crate::dated::Dated;
 use crate::dormant_ends::DormantEnds;
-use crate::inputs::{Fact, HubLimit, Says, remove_each, take_withdrawn};
 use crate::keyed::Keys;
 use crate::pair::{HELD_WHILE_CUT, Pair, Record};
 use crate::reserve::{Findings, Lapsing, Note, SharedExposure, Survey, Surveyor};
@@ -30,16 +30,6 @@ enum Step {
     Count,
     Mute,
     Correct,
-}
-
-/// What a worker knows of an epoch whose stage has yet to start.
-#[derive(Default)]
-struct Upcoming {
-    ahead: Ahead,
-    has_sum: bool,
-    /// Whether this worker needs all the steps, and whether it knows that every worker will take them.
-    needs_all_steps: bool,
-    takes_all_steps: bool,
 }
 
 pub struct Links {
@@ -71,16 +61,6 @@ pub struct Links {
     touched: IntoIter<Pair, Touched>,
     sweep: Sweep,
     corrections: Vec<(Pair, Reason)>,
-}
-
-fn pair_of(fact: &Fact<u64>) -> Option<Pair> {
-    let other = fact.other.filter(|&it| it != fact.account)?;
-    Some((fact.account.min(other), fact.account.max(other)))
-}
-
-fn sighting_of(fact: &Fact<u64>) -> Option<(Pair, Timestamp)> {
-    let Says::Until(until) = fact.says else { return None };
-    Some((pair_of(fact)?, until))
 }
 
 impl Links {
@@ -147,47 +127,6 @@ impl Links {
         Timestamp((self.closed_at)(epoch).unwrap_or(i64::MIN))
     }
 
-    /// Tells worker 0 that the epoch needs all the steps, or from there tells the rest.
-    fn take_all_steps(&mut self, tells: bool, graph: &Present, out: &mut Vec<Message>) {
-        let upcoming = self.upcoming.entry(graph.epoch()).or_default();
-        if !std::mem::replace(&mut upcoming.takes_all_steps, true) {
-            let told =
-                if graph.worker() == WorkerId(0) { 1..graph.workers() } else { 0..tells.into() };
-            out.extend(told.map(WorkerId).map(Message::AllSteps));
-        }
-    }
-
-    /// Hands out the rows that have waited for the close, and returns those of `ignored` and of `hub_limits`.
-    fn take_rows(
-        &mut self,
-        epoch: Epoch,
-        rows: Vec<Row>,
-        ahead: &mut Ahead,
-    ) -> (Vec<(u64, bool)>, Vec<HubLimit>) {
-        let (mut facts, mut marks, mut limits) = (Vec::new(), Vec::new(), Vec::new());
-        for row in rows {
-            match row {
-                Row::Fact(fact) => facts.push(fact),
-                Row::Limit(_, limit) => limits.push(*limit),
-                Row::Marked(..) | Row::Sum(_) => {}
-            }
-        }
-        let void = take_withdrawn(&mut facts);
-        // A provisional code had no links before this epoch, so an unlink takes away just what was done ahead.
-        let sightings = Vec::from_iter(void.iter().filter_map(sighting_of));
-        self.causes.extend(sightings.iter().map(|it| (it.0, Cause::Unlinked)));
-        remove_each(&mut ahead.sighted, sightings);
-        remove_each(&mut facts, void);
-        for fact in facts {
-            match fact.says {
-                Says::Keyed(_) => self.keys.take(epoch, fact),
-                Says::Ignore(value) => marks.push((fact.account, value)),
-                _ => self.causes.extend(pair_of(&fact).map(|it| (it, Cause::Unlinked))),
-            }
-        }
-        (marks, limits)
-    }
-
     fn mute(&mut self, graph: &Present, out: &mut Vec<Message>) {
         self.step = Step::Mute;
         for account in self.muting.decide(graph.epoch()) {
@@ -226,7 +165,10 @@ impl Stage for Links {
             self.muting.begin_epoch() | self.pairs.begin_epoch() | self.keys.begin_epoch(epoch);
         self.pairs.records.tells_of_passing = self.muting.is_counting();
         let upcoming = self.upcoming.entry(epoch).or_default();
-        upcoming.ahead.begin(self.forecast.begin_epoch(epoch));
+        if let Some([last, guess, next]) = self.forecast.begin_epoch(epoch) {
+            self.pairs.records.prepare((last, next));
+            upcoming.ahead.begin(guess);
+        }
         upcoming.needs_all_steps |= self.pairs.has_dormant() || !self.keys.is_empty();
         self.sums.begin_epoch(epoch);
         if upcoming.has_sum {
@@ -237,13 +179,8 @@ impl Stage for Links {
 
     fn survey(&mut self, graph: &Present, out: &mut Vec<Note>) -> bool {
         if self.muting.begin_recount() {
-            out.extend(
-                self.pairs
-                    .records
-                    .passing_links(self.hasher)
-                    .into_iter()
-                    .map(|it| Note::Passing(it.0, it.1)),
-            );
+            let passing = self.pairs.records.passing_links(self.hasher);
+            out.extend(passing.into_iter().map(|it| Note::Passing(it.0, it.1)));
         }
         let (limits, ignores) = (self.muting.limits(), !self.muting.ignored.now().is_empty());
         let has_run = self.has_run.replace(false);
@@ -286,28 +223,8 @@ impl Stage for Links {
     }
 
     fn hear(&mut self, epoch: Epoch, rows: &mut Vec<Row>) -> bool {
-        let (upcoming, mut runs) = (self.upcoming.entry(epoch).or_default(), false);
-        rows.retain(|row| {
-            runs |= !matches!(row, Row::Sum(_));
-            match *row {
-                Row::Fact(ref fact @ Fact { says: Says::Until(_), .. }) => {
-                    upcoming.ahead.sighted.extend(sighting_of(fact));
-                }
-                Row::Fact(Fact { ref says, .. }) => {
-                    upcoming.needs_all_steps |= !matches!(says, Says::Ignore(_));
-                    return true;
-                }
-                Row::Limit(_, ref limit) => {
-                    self.exposure.lock().new_limits.push((epoch, HubLimit::clone(limit)));
-                    return true;
-                }
-                Row::Marked(_, ref marks) => {
-                    marks.iter().for_each(|it| self.exposure.lock().hear_mark(epoch, it.0, it.1))
-                }
-                Row::Sum(_) => upcoming.has_sum = true,
-            }
-            false
-        });
+        let upcoming = self.upcoming.entry(epoch).or_default();
+        let runs = upcoming.hear(epoch, rows, &self.exposure);
         if upcoming.has_sum && self.epoch == Some(epoch) {
             self.sums.note_one();
         }
@@ -328,7 +245,7 @@ impl Stage for Links {
         let done = upcoming.ahead.work(closed_at, Tables { pairs, muting, forecast }, graph, out);
         let leaves_lapses = has_closed && done.is_none() && upcoming.ahead.leaves_lapses();
         if (upcoming.needs_all_steps || leaves_lapses) && !self.sums.may_exist() {
-            self.take_all_steps(true, graph, out);
+            upcoming.take_all_steps(true, graph, out);
         }
         done
     }
@@ -339,9 +256,11 @@ impl Stage for Links {
 
     fn start(&mut self, rows: Vec<Row>, graph: &mut Present, out: &mut Vec<Message>) {
         let (epoch, now) = (graph.epoch(), self.time_of(graph.epoch()));
-        let Upcoming { mut ahead, takes_all_steps, .. } =
-            self.upcoming.remove(&epoch).expect("the epoch has begun");
-        let (marks, limits) = self.take_rows(epoch, rows, &mut ahead);
+        let mut upcoming = self.upcoming.remove(&epoch).expect("the epoch has begun");
+        let Waited { unlinks, keyed, marks, limits } = upcoming.close(rows);
+        let Upcoming { mut ahead, takes_all_steps, .. } = upcoming;
+        self.causes.extend(unlinks.into_iter().map(|pair| (pair, Cause::Unlinked)));
+        keyed.into_iter().for_each(|fact| self.keys.take(epoch, fact));
         self.forecast.note_close(epoch, now);
         self.counting = self.muting.apply(epoch, marks, limits);
         self.has_run = Some(true);
@@ -445,7 +364,9 @@ impl Stage for Links {
                 let old = records.get(pair).expect("a new record does not lapse ahead");
                 records.set(pair, Change { old, new: old.cut(true) }, out);
             }
-            Message::AllSteps(_) => self.take_all_steps(false, graph, out),
+            Message::AllSteps(_) => {
+                self.upcoming.entry(graph.epoch()).or_default().take_all_steps(false, graph, out)
+            }
             Message::Touched(pair, delta) => {
                 Self::look_up(self.finding(pair, delta, 0), graph, out)
             }

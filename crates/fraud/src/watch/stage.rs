@@ -15,6 +15,7 @@ use crate::dormant_ends::DormantEnds;
 use crate::flagged_rings;
 use crate::inputs::{Fact, Says, remove_each, take_withdrawn};
 use crate::names::Registrar;
+use crate::packing::packing;
 use crate::reserve::SharedExposure;
 use crate::tables::{FLAGGED, FLAGGED_RINGS, KINDS, KindCounts};
 
@@ -59,7 +60,8 @@ impl Watch {
             store,
             tells_news_in: Box::new(scope.has_format(FLAG_NEWS_SINCE_FORMAT)),
             exposure,
-            kinds: (kinds > 0).then(|| RingSums::new(KINDS.open(scope, retention), kinds)),
+            kinds: (kinds > 0)
+                .then(|| RingSums::new(KINDS.open_packed(scope, retention, packing()), kinds)),
             holder: Holder::new(scope.hasher()),
             keeper: Keeper::default(),
             round: 0,
